@@ -1,0 +1,31 @@
+cmake_minimum_required(VERSION 3.25)
+project(hlfs VERSION 0.1.0 LANGUAGES CXX)
+
+if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang" OR CMAKE_CXX_COMPILER_VERSION VERSION_LESS 19)
+  message(FATAL_ERROR "hlfs requires clang 19 or later: g++ 12 miscompiles coroutines")
+endif()
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
+add_link_options(-fuse-ld=lld-19)
+
+find_package(Boost 1.81 REQUIRED)
+find_package(GTest REQUIRED)
+find_package(PkgConfig REQUIRED)
+find_package(Protobuf REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(Threads REQUIRED)
+
+include(cmake/targets.cmake)
+enable_testing()
+
+add_subdirectory(proto)
+file(GLOB component_files CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt tests/unit/*/CMakeLists.txt)
+foreach(component_file IN LISTS component_files)
+  cmake_path(GET component_file PARENT_PATH component_directory)
+  add_subdirectory(${component_directory})
+endforeach()

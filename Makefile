@@ -1,0 +1,25 @@
+BUILD_DIRECTORY := build/release
+
+.PHONY: build build-all configure lint test format clean
+
+build: configure
+	cmake --build $(BUILD_DIRECTORY) --target hlfs
+
+build-all: configure
+	cmake --build $(BUILD_DIRECTORY)
+
+configure:
+	scripts/install-packages scripts/packages.txt
+	test -f $(BUILD_DIRECTORY)/build.ninja || cmake --preset release
+
+lint: build-all
+	scripts/lint
+
+test: lint
+	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $$((($$(nproc) + 1) / 2))
+
+format:
+	find src tests -name '*.cc' -o -name '*.h' | xargs clang-format-19 -i
+
+clean:
+	rm -rf build

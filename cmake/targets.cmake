@@ -1,0 +1,20 @@
+include(GoogleTest)
+
+# Defines the static library hlfs_NAME from the sources of the current directory. The remaining arguments are its
+# dependencies.
+function(hlfs_add_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cc$")
+  add_library(hlfs_${name} STATIC ${sources})
+  target_include_directories(hlfs_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(hlfs_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Defines the GoogleTest executable NAME_test from the *_test.cc files of the current directory.
+function(hlfs_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *_test.cc)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 900)
+endfunction()

@@ -1,0 +1,1 @@
+hlfs_add_library(common spdlog::spdlog Boost::headers Threads::Threads isal)

@@ -1,0 +1,12 @@
+#include "common/check.h"
+
+#include <cstdlib>
+
+namespace hlfs {
+
+void abort_on_failed_check(const char* file, int line, const char* condition, const std::string& message) {
+  fmt::print(stderr, "{}:{}: check failed: {} {}\n", file, line, condition, message);
+  std::abort();
+}
+
+}  // namespace hlfs

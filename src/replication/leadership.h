@@ -1,0 +1,78 @@
+// The interface between a Raft group and the service that its leader runs.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "common/buffer.h"
+#include "common/ids.h"
+#include "common/result.h"
+#include "proto/command.pb.h"
+#include "runtime/synchronization.h"
+#include "runtime/task.h"
+#include "storage/key_value_reader.h"
+
+namespace hlfs {
+
+inline constexpr size_t kMaximumBlobBytes = 4 << 20;
+inline constexpr size_t kMaximumCommandBytes = 8 << 20;
+
+enum class Urgency : uint8_t {
+  kImmediate,
+  // Nothing waits for the entry: it is written and sent with the next immediate entry, or after a few milliseconds.
+  kDeferred,
+};
+
+// A blob that is durable on a majority of the replicas. While `registration` lives, a command may add it. A blob that
+// no command has added by then is deleted from every replica, by applying a later log entry.
+struct Upload {
+  proto::BlobReference blob;
+  ScopeGuard registration;
+};
+
+// One term of leadership of one group. It exists only once every entry of earlier terms is applied.
+//
+// The leader's service is destroyed, with all its coroutines, when the term ends for this replica. That happens only
+// from the event loop, never within one of these calls, so none of them reports a loss of leadership.
+class Leadership {
+ public:
+  virtual ~Leadership() = default;
+
+  virtual ShardId get_shard() const = 0;
+  virtual Term get_term() const = 0;
+
+  // The rows as of get_applied_index().
+  virtual const KeyValueReader& get_rows() const = 0;
+  virtual LogIndex get_applied_index() const = 0;
+
+  // The index that propose() assigns if it is called before the next return to the event loop. Always above 1.
+  virtual LogIndex get_next_index() const = 0;
+  // Appends `command`. Entries commit in order, so a command may depend on earlier ones that are not committed yet.
+  virtual LogIndex propose(const proto::Command& command, Urgency urgency) = 0;
+  // Waits until `index` is committed and applied. With kImmediate, deferred entries up to it are sent at once.
+  virtual Task<> wait_until_applied(LogIndex index, Urgency urgency = Urgency::kImmediate) = 0;
+
+  // Whether no later leader can have committed anything up to now. Check it after a read.
+  virtual bool has_lease() const = 0;
+  // Waits until has_lease().
+  virtual Task<> wait_for_lease() = 0;
+
+  // Whether so many entries are uncommitted that new operations should be refused with kOverloaded.
+  virtual bool is_overloaded() const = 0;
+  // Whether a majority of the replicas has only its reserved space left. Commands that free space still commit.
+  virtual bool is_full() const = 0;
+
+  // Stores `content` on a majority, and normally on every responsive replica. Fails with kNoSpace or kUnreachable.
+  virtual Task<Result<Upload>> upload_blob(Buffer content) = 0;
+  // Returns verified bytes. Reads another replica, and repairs the local copy, if that copy is corrupt. Fails with
+  // kNotFound if a command has deleted the blob, and with kUnreachable or kCorruption if no good copy is available.
+  virtual Task<Result<Buffer>> read_blob(proto::BlobReference blob, uint32_t offset, uint32_t length) = 0;
+};
+
+// The base of what a leader runs during its term.
+class LeaderService {
+ public:
+  virtual ~LeaderService() = default;
+};
+
+}  // namespace hlfs

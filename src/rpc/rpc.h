@@ -1,0 +1,119 @@
+// Typed requests and replies between processes. Single-threaded.
+//
+// A request is sent at most once and delivered at most once: this layer never retries. Messages to one address on
+// one lane arrive in order.
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "common/buffer.h"
+#include "common/result.h"
+#include "runtime/network.h"
+#include "runtime/runtime.h"
+#include "runtime/task.h"
+
+namespace hlfs {
+
+// Ids: 1-19 replication, 20-39 shards and clients, 40-79 cluster management, 80-99 inspection.
+template <class RequestType, class ResponseType>
+struct Method {
+  using Request = RequestType;
+  using Response = ResponseType;
+  uint16_t id;
+  Role minimum_role;  // A caller with a lower role gets kUnauthenticated.
+};
+
+struct CallOptions {
+  Duration timeout = 5s;
+  Lane lane = Lane::kControl;
+  Buffer payload;                   // Travels beside the request; the protocol thread does not copy it.
+  Buffer* reply_payload = nullptr;  // Receives the reply's payload.
+};
+
+// One connection, in either direction. Calls on it fail with kUnreachable once it is closed.
+class Channel;
+using ChannelHandle = std::shared_ptr<Channel>;
+
+// A received request. Movable; may outlive its connection and its RpcEndpoint. If it is destroyed without a reply,
+// the caller gets kInterrupted. Replies to a one-way message are dropped.
+class IncomingCall {
+ public:
+  IncomingCall(ChannelHandle channel, uint64_t call_id, Buffer payload);
+  IncomingCall(IncomingCall&& other) noexcept;
+  IncomingCall& operator=(IncomingCall&& other) noexcept;
+  ~IncomingCall();
+
+  const Buffer& get_payload() const { return payload_; }
+  const ChannelHandle& get_channel() const { return channel_; }
+  Role get_role() const;
+
+  void send_reply(const google::protobuf::MessageLite& response, Buffer payload = {});
+  // Transfers the code, the message and the redirect.
+  void send_error(const Error& error);
+
+ private:
+  ChannelHandle channel_;
+  uint64_t call_id_ = 0;
+  Buffer payload_;
+};
+
+// Opens connections on demand, reuses them, and dispatches the requests that arrive on any of them.
+class RpcEndpoint {
+ public:
+  RpcEndpoint(Runtime& runtime, Network& network);
+  ~RpcEndpoint();
+
+  // Accepts connections and returns the bound address; port 0 selects a free port.
+  Result<Address> listen(const Address& address);
+
+  // `handler` is called as handler(Request, IncomingCall). A request that does not parse gets kInvalidArgument.
+  template <class M, class Handler>
+  void register_handler(const M& method, Handler handler) {
+    register_raw_handler(method.id, method.minimum_role,
+                         [handler = std::move(handler)](std::string_view body, IncomingCall call) mutable {
+                           typename M::Request request;
+                           if (request.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
+                             handler(std::move(request), std::move(call));
+                           } else {
+                             call.send_error({ErrorCode::kInvalidArgument, "malformed request body"});
+                           }
+                         });
+  }
+
+  // `target` is an Address, or a ChannelHandle to call the peer of an existing connection. Besides the handler's
+  // errors, fails with kUnreachable, kOverloaded or kUnauthenticated (not executed), or with kTimeout or kInterrupted.
+  template <class Target, class M>
+  Task<Result<typename M::Response>> call(Target target, M method, const typename M::Request& request,
+                                          CallOptions options = {}) {
+    typename M::Response response;
+    HLFS_CO_TRY(co_await call_raw(get_channel(target, options.lane), method.id, request, response, options));
+    co_return response;
+  }
+
+  // Sends a message that has no reply. It is dropped if the connection fails or its queue is full.
+  template <class Target, class M>
+  void send(const Target& target, const M& method, const typename M::Request& request, Lane lane = Lane::kControl) {
+    send_raw(get_channel(target, lane), method.id, request);
+  }
+
+ private:
+  using RawHandler = std::function<void(std::string_view body, IncomingCall call)>;
+  struct State;
+
+  void register_raw_handler(uint16_t method_id, Role minimum_role, RawHandler handler);
+  ChannelHandle get_channel(const Address& address, Lane lane);
+  static ChannelHandle get_channel(const ChannelHandle& channel, Lane /*lane*/) { return channel; }
+  Task<Status> call_raw(ChannelHandle channel, uint16_t method_id, const google::protobuf::MessageLite& request,
+                        google::protobuf::MessageLite& response, const CallOptions& options);
+  void send_raw(const ChannelHandle& channel, uint16_t method_id, const google::protobuf::MessageLite& request);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace hlfs

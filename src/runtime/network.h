@@ -1,0 +1,68 @@
+// Authenticated, ordered message connections: TLS over TCP in production, a model in the simulator.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "common/buffer.h"
+#include "common/result.h"
+
+namespace hlfs {
+
+// "host:port".
+using Address = std::string;
+
+// What the key of a connection's initiator permits. Each role includes the lower ones.
+enum class Role : uint8_t { kClient = 1, kAdministrator = 2, kServer = 3 };
+
+// Bulk data has its own connections and threads, so that it never delays a control message.
+enum class Lane : uint8_t { kControl = 0, kBulk = 1 };
+
+inline constexpr size_t kMaximumMessageBytes = 32 << 20;  // Body and payload together.
+
+struct Message {
+  std::string body;
+  Buffer payload;
+};
+
+// Destroying a connection closes it; no handler runs afterwards. A handler may destroy its connection.
+class Connection {
+ public:
+  struct Handlers {
+    std::function<void()> on_established;  // Only for an outgoing connection. No message leaves before this call.
+    std::function<void(Message)> on_message;
+    std::function<void(Error)> on_closed;
+  };
+
+  virtual ~Connection() = default;
+
+  // Called once, before the return to the event loop. Handlers run only from the event loop.
+  virtual void set_handlers(Handlers handlers) = 0;
+  virtual void send(Message message) = 0;
+  virtual size_t get_queued_bytes() const = 0;
+  // The initiator's role on an accepted connection; kServer on an outgoing one.
+  virtual Role get_peer_role() const = 0;
+};
+
+// Destroying a listener stops accepting connections.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  virtual Address get_address() const = 0;
+};
+
+class Network {
+ public:
+  using AcceptHandler = std::function<void(std::unique_ptr<Connection>)>;
+
+  virtual ~Network() = default;
+
+  // A failure to connect is reported through on_closed.
+  virtual std::unique_ptr<Connection> connect(const Address& address, Lane lane) = 0;
+  virtual Result<std::unique_ptr<Listener>> listen(const Address& address, AcceptHandler handler) = 0;
+};
+
+}  // namespace hlfs

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace hlfs {
+
+// Returns false to end the scan. The views are valid during the call only.
+using RowVisitor = std::function<bool(std::string_view key, std::string_view value)>;
+
+// Synchronous reads of ordered rows. A read never returns wrong or partial data: a store that detects corruption
+// records it and stops the process, and the next start rebuilds the replica from its peers.
+class KeyValueReader {
+ public:
+  virtual ~KeyValueReader() = default;
+
+  virtual std::optional<std::string> get(std::string_view key) const = 0;
+  // Visits the rows with begin <= key < end in bytewise order. `visitor` may read this store but not write to it.
+  virtual void scan(std::string_view begin, std::string_view end, const RowVisitor& visitor) const = 0;
+  // Returns the current rows as a view that later writes do not change. It must not outlive this reader.
+  virtual std::unique_ptr<KeyValueReader> create_snapshot() const = 0;
+};
+
+}  // namespace hlfs
