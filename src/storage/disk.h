@@ -1,0 +1,76 @@
+// The data directory of one server: PosixDisk in production, SimulatedDrive::open_disk() in the simulator.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <type_traits>
+#include <utility>
+#include <vector>
+
+#include "runtime/runtime.h"
+#include "runtime/synchronization.h"
+#include "runtime/task.h"
+#include "storage/file_system.h"
+
+namespace hlfs {
+
+// Each queue has its own threads, so that a job never waits behind the jobs of another queue.
+enum class DiskQueue : uint8_t { kLog, kMetadata, kBlobRead, kBlobWrite };
+inline constexpr size_t kDiskQueueCount = 4;
+
+// Runs blocking jobs off the protocol thread. It must outlive every log and store that uses it. Not thread-safe.
+class Disk {
+ public:
+  // Runs on another thread and can outlive its submitter, so it owns everything that it uses.
+  using Job = std::function<void(FileSystem&)>;
+
+  virtual ~Disk() = default;
+
+  virtual DiskSpace get_space() = 0;
+
+  // Runs `job`, then calls `on_finished` (if any) from the event loop. Jobs with the same `order_key`, usually a path,
+  // run one at a time in the order of submission. Destroying the disk drops unfinished jobs and their callbacks.
+  void submit_job(DiskQueue queue, std::string order_key, Job job, Callback on_finished = {});
+
+  // Returns the result of `function(FileSystem&)`. The job is submitted by this call, before the task is awaited, and
+  // runs to its end even if the task is destroyed.
+  template <class Function, class Value = std::invoke_result_t<Function, FileSystem&>>
+  Task<Value> run_job(DiskQueue queue, std::string order_key, Function function) {
+    auto result = std::make_shared<std::optional<Value>>();
+    const Future<Value> future;
+    submit_job(
+        queue, std::move(order_key),
+        [result, function = std::move(function)](FileSystem& files) { result->emplace(function(files)); },
+        [result, future] { future.set_value(std::move(**result)); });
+    return future.take_value();
+  }
+
+  // The functions of file_system.h as jobs. Removal is durable; a crash during it may leave a part of the tree.
+  Task<Status> write_state_file(const std::string& path, std::string content);
+  Task<Result<std::string>> read_state_file(const std::string& path);
+  Task<Result<std::vector<std::string>>> list_directory(const std::string& path);
+  Task<Status> remove_path(const std::string& path);
+
+ protected:
+  // Runs and destroys `job`, in any order with other jobs, then calls `on_finished` from the event loop.
+  virtual void start_job(DiskQueue queue, Job job, Callback on_finished) = 0;
+
+ private:
+  struct QueuedJob {
+    DiskQueue queue;
+    Job job;
+    Callback on_finished;
+  };
+  using JobsByKey = std::map<std::string, std::list<QueuedJob>>;
+
+  void start_first_job(JobsByKey::iterator jobs);
+
+  JobsByKey jobs_by_key_;  // The first job of each list is running.
+};
+
+}  // namespace hlfs
