@@ -26,6 +26,8 @@ inline constexpr size_t kMaximumMessageBytes = 32 << 20;  // Body and payload to
 struct Message {
   std::string body;
   Buffer payload;
+
+  size_t get_size() const { return body.size() + payload.size(); }
 };
 
 // Destroying a connection closes it; no handler runs afterwards. A handler may destroy its connection.
@@ -41,6 +43,7 @@ class Connection {
 
   // Called once, before the return to the event loop. Handlers run only from the event loop.
   virtual void set_handlers(Handlers handlers) = 0;
+  // `message` has at most kMaximumMessageBytes. It is queued while the connection is being established.
   virtual void send(Message message) = 0;
   virtual size_t get_queued_bytes() const = 0;
   // The initiator's role on an accepted connection; kServer on an outgoing one.

@@ -1,0 +1,1 @@
+hlfs_add_library(production hlfs_runtime rocksdb ssl crypto)

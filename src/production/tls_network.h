@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+#include "common/time.h"
+#include "production/credentials.h"
+#include "production/event_loop.h"
+#include "runtime/network.h"
+
+namespace hlfs {
+
+struct TlsNetworkOptions {
+  Duration handshake_timeout = 5s;  // Includes the TCP connection.
+  // Accepted connections that have not authenticated yet. Beyond this count the oldest one is closed.
+  size_t maximum_handshake_count = 1024;
+  // Threads for the bulk lane. They start with its first connections.
+  size_t bulk_thread_count = 2;
+};
+
+// The production Network: checksummed frames over TLS 1.3 with pre-shared keys. Used from the thread of `loop` only.
+// Destroy its connections and listeners first, then the network, then the loop.
+//
+// A connection to a server of another cluster, or with a wrong key, closes with kUnauthenticated.
+class TlsNetwork final : public Network {
+ public:
+  TlsNetwork(EventLoop& loop, const Credentials& credentials, TlsNetworkOptions options = {});
+  ~TlsNetwork() override;
+
+  std::unique_ptr<Connection> connect(const Address& address, Lane lane) override;
+  // Requires server credentials. Fails with kBusy if the port is in use.
+  Result<std::unique_ptr<Listener>> listen(const Address& address, AcceptHandler handler) override;
+
+ private:
+  struct State;
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace hlfs
