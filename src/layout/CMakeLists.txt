@@ -1,0 +1,1 @@
+hlfs_add_library(layout hlfs_common hlfs_proto xxhash)

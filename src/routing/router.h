@@ -1,0 +1,82 @@
+// Delivers a request to the shard that can answer it. Clients and servers use the same routing.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "common/hint_cache.h"
+#include "proto/shard.pb.h"
+#include "routing/hybrid_clock.h"
+#include "routing/leader_tracker.h"
+#include "routing/map_cache.h"
+
+namespace hlfs {
+
+// A shard keeps a client record at least this long. A client repeats a request for at most half of it.
+inline constexpr Duration kClientRecordLifetime = 20min;
+
+enum class Delivery : uint8_t {
+  kIdempotent,   // Repeated until it is answered.
+  kExactlyOnce,  // Repeated under one request id until its outcome is known.
+  kAtMostOnce,   // An unknown outcome, kConflict and kOverloaded are returned to the caller.
+};
+
+// One operation. The router fills in the request's header; the priority stays the same if the call is sent again.
+struct ShardCall {
+  proto::ShardRequest request;
+  Instant deadline;
+  Delivery delivery = Delivery::kIdempotent;
+  Lane lane = Lane::kControl;  // kBulk for more than about 64 KiB in either direction.
+  Buffer payload;
+  Buffer reply_payload;
+};
+
+using ShardResult = Result<proto::ShardReply>;
+
+// Every call retries refusals until call.deadline. It then fails with kUnreachable if the request certainly had no
+// effect, and with kOutcomeUnknown if it may have had one. Other errors are the shard's answer.
+class Router {
+ public:
+  Router(Runtime& runtime, RpcEndpoint& rpc, MapCache& maps);
+
+  Task<ShardResult> call_shard(ShardId shard, ShardCall& call);
+  // Follows kMoved to the file's home.
+  Task<ShardResult> call_home(FileId file_id, ShardCall& call);
+  // Follows kStaleLayout to the holder of `name`, starting at its holder_hint.
+  Task<ShardResult> call_holder(const proto::NameReference& name, ShardCall& call);
+
+  // Returns a reference with the best hints that this router has.
+  proto::NameReference make_name_reference(FileId directory_id, std::string_view name);
+  ShardId guess_home(FileId file_id);
+  // Hints are also learned from the `entry` and the `attributes` of every reply.
+  void remember_home(FileId file_id, ShardId home);
+
+  uint64_t get_client_id() const { return client_id_; }
+  HybridClock& get_clock() { return clock_; }
+  MapCache& get_maps() { return maps_; }
+  Runtime& get_runtime() { return runtime_; }
+
+ private:
+  Task<ShardResult> send_copy(ShardId shard, ShardCall& call);
+  ScopeGuard acquire_slot(proto::RequestId& request_id);
+  void learn_from_reply(const proto::ShardReply& reply);
+
+  Runtime& runtime_;
+  MapCache& maps_;
+  HybridClock clock_;
+  LeaderTracker leaders_;
+  uint64_t client_id_;
+  uint64_t next_sequence_ = 1;
+  uint32_t slot_count_ = 0;
+  std::vector<uint32_t> free_slots_;
+  boost::unordered_flat_map<ShardId, LogIndex> known_indexes_;
+  HintCache<FileId, ShardId> homes_;
+  HintCache<FileId, LayoutEpoch> epochs_;
+};
+
+proto::ShardError encode_error(const Error& error);
+Error decode_error(const proto::ShardError& error);
+
+}  // namespace hlfs

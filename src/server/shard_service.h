@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+
+#include "proto/shard.pb.h"
+#include "replication/leadership.h"
+#include "routing/router.h"
+#include "rpc/rpc.h"
+#include "shard/options.h"
+
+namespace hlfs {
+
+// The file system on the leader of one shard, for one term. It resumes the shard's transactions and work queues,
+// follows the router's map (new tables, rebalance settings), and on shard 0 creates the root. The map must have a
+// table. All constructor arguments must outlive the service.
+class ShardService : public LeaderService {
+ public:
+  ShardService(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options);
+  ~ShardService() override;
+
+  // Handles one call of kShardMethod for this shard.
+  void handle_request(proto::ShardRequest request, IncomingCall call);
+  proto::ShardReport get_report();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace hlfs

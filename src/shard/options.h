@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <string_view>
+
+#include "common/ids.h"
+#include "common/time.h"
+#include "runtime/task.h"
+
+namespace hlfs {
+
+// Every server of a cluster must use the same values. Tests shrink them to reach rare paths.
+struct ShardOptions {
+  Duration directory_lease_duration = 2s;
+  // A file without names, and a client's file locks, last this long after the last RenewHandle.
+  Duration handle_timeout = 10s;
+  Duration listing_timeout = 5min;
+  // A file that a rename or an unlink misplaced waits this long, so that short-lived files never move.
+  Duration move_delay = 10s;
+  size_t inline_write_bytes = 16 << 10;  // A larger write goes to a blob.
+  size_t listing_page_size = 1024;
+  size_t batch_row_count = 256;  // For one handoff, one staging request and one deletion step.
+
+  // Awaited at each step of a protocol, so that a test can force a race or a crash there. The steps are
+  // "move.selected", "move.staged", "move.locked", "move.prepared", "move.committed", "repair.started",
+  // "handoff.switched", "handoff.released", "handoff.prepared", "handoff.committed" (with the directory's id), and for
+  // client operations "operation.prepared" and "operation.committed". From "move.locked" and "handoff.released" until
+  // the commit, conflicting changes wait.
+  std::function<Task<>(std::string_view step, ShardId shard, FileId file_id)> step_hook;
+};
+
+}  // namespace hlfs
