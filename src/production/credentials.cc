@@ -90,10 +90,6 @@ Result<Credentials> decode_credentials(std::string_view text) {
                     kFormatName);
 }
 
-std::string_view get_role_name(Role role) {
-  return role == Role::kServer ? "server" : role == Role::kAdministrator ? "administrator" : "client";
-}
-
 Signature sign_as_server(const Credentials& credentials, const Key& challenge) {
   const KeyPair key_pair = derive_signing_key(credentials);
   const DigestContext context(EVP_MD_CTX_new(), EVP_MD_CTX_free);

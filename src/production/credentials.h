@@ -33,9 +33,6 @@ std::string encode_credentials(const Credentials& credentials);
 // Fails with kInvalidArgument or kUnknownVersion. The message does not repeat `text`.
 Result<Credentials> decode_credentials(std::string_view text);
 
-// Returns "client", "administrator" or "server".
-std::string_view get_role_name(Role role);
-
 // Requires credentials of role kServer.
 Signature sign_as_server(const Credentials& credentials, const Key& challenge);
 bool verify_server_signature(const Credentials& credentials, const Key& challenge, const Signature& signature);

@@ -36,15 +36,35 @@ struct CallOptions {
   Buffer* reply_payload = nullptr;  // Receives the reply's payload.
 };
 
+struct RpcOptions {
+  // Limits per connection and direction. A call that would exceed one fails with kOverloaded.
+  size_t maximum_call_count = 65536;
+  size_t maximum_queued_bytes = 128 << 20;   // Not yet sent.
+  size_t maximum_request_bytes = 256 << 20;  // Received, and still held by an IncomingCall.
+
+  // After a failed connection attempt the next one waits; the delay doubles up to the maximum.
+  Duration initial_reconnect_delay = 2ms;
+  Duration maximum_reconnect_delay = 50ms;
+  // Once a connection attempt is overdue, new calls wait for it for at most overdue_connect_timeout.
+  Duration expected_connect_duration = 1s;
+  Duration overdue_connect_timeout = 100ms;
+  // A call that times out on a silent connection causes a ping. If the silence lasts this long, the connection closes.
+  Duration ping_timeout = 2s;
+  // An outgoing connection closes after one to two of these periods without traffic.
+  Duration idle_period = 3min;
+};
+
 // One connection, in either direction. Calls on it fail with kUnreachable once it is closed.
 class Channel;
 using ChannelHandle = std::shared_ptr<Channel>;
+
+bool is_channel_closed(const ChannelHandle& channel);
 
 // A received request. Movable; may outlive its connection and its RpcEndpoint. If it is destroyed without a reply,
 // the caller gets kInterrupted. Replies to a one-way message are dropped.
 class IncomingCall {
  public:
-  IncomingCall(ChannelHandle channel, uint64_t call_id, Buffer payload);
+  IncomingCall(ChannelHandle channel, uint64_t call_id, Buffer payload, size_t request_bytes);
   IncomingCall(IncomingCall&& other) noexcept;
   IncomingCall& operator=(IncomingCall&& other) noexcept;
   ~IncomingCall();
@@ -59,14 +79,17 @@ class IncomingCall {
 
  private:
   ChannelHandle channel_;
-  uint64_t call_id_ = 0;
+  uint64_t call_id_ = 0;  // 0 when no reply is due.
+  size_t request_bytes_ = 0;
   Buffer payload_;
 };
+
+using RawHandler = std::function<void(std::string_view body, IncomingCall call)>;
 
 // Opens connections on demand, reuses them, and dispatches the requests that arrive on any of them.
 class RpcEndpoint {
  public:
-  RpcEndpoint(Runtime& runtime, Network& network);
+  RpcEndpoint(Runtime& runtime, Network& network, RpcOptions options = {});
   ~RpcEndpoint();
 
   // Accepts connections and returns the bound address; port 0 selects a free port.
@@ -103,15 +126,14 @@ class RpcEndpoint {
   }
 
  private:
-  using RawHandler = std::function<void(std::string_view body, IncomingCall call)>;
   struct State;
 
   void register_raw_handler(uint16_t method_id, Role minimum_role, RawHandler handler);
   ChannelHandle get_channel(const Address& address, Lane lane);
   static ChannelHandle get_channel(const ChannelHandle& channel, Lane /*lane*/) { return channel; }
-  Task<Status> call_raw(ChannelHandle channel, uint16_t method_id, const google::protobuf::MessageLite& request,
-                        google::protobuf::MessageLite& response, const CallOptions& options);
-  void send_raw(const ChannelHandle& channel, uint16_t method_id, const google::protobuf::MessageLite& request);
+  static Task<Status> call_raw(ChannelHandle channel, uint16_t method_id, const google::protobuf::MessageLite& request,
+                               google::protobuf::MessageLite& response, const CallOptions& options);
+  static void send_raw(const ChannelHandle& channel, uint16_t method_id, const google::protobuf::MessageLite& request);
 
   std::unique_ptr<State> state_;
 };

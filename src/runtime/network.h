@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <string_view>
 
 #include "common/buffer.h"
 #include "common/result.h"
@@ -17,6 +18,10 @@ using Address = std::string;
 
 // What the key of a connection's initiator permits. Each role includes the lower ones.
 enum class Role : uint8_t { kClient = 1, kAdministrator = 2, kServer = 3 };
+
+constexpr std::string_view get_role_name(Role role) {
+  return role == Role::kServer ? "server" : role == Role::kAdministrator ? "administrator" : "client";
+}
 
 // Bulk data has its own connections and threads, so that it never delays a control message.
 enum class Lane : uint8_t { kControl = 0, kBulk = 1 };

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/check.h"
 #include "common/time.h"
 
 namespace hlfs {
@@ -19,6 +20,7 @@ class TimerQueue {
 
   Id insert(Instant deadline, T value) {
     if (free_slots_.empty()) {
+      HLFS_CHECK(slots_.size() < kMaximumSlotCount);
       free_slots_.push_back(slots_.size());
       slots_.emplace_back();
     }
@@ -30,7 +32,13 @@ class TimerQueue {
     return make_id(slot_index);
   }
 
-  bool contains(Id id) const { return get_slot_index(id) < slots_.size() && make_id(get_slot_index(id)) == id; }
+  // Accepts any integer as `id`.
+  bool contains(Id id) const {
+    const uint32_t slot_index = get_slot_index(id);
+    return slot_index < slots_.size() && slots_[slot_index].heap_index != kUnused && make_id(slot_index) == id;
+  }
+  // Requires contains(id).
+  const T& get_value(Id id) const { return slots_[get_slot_index(id)].value; }
 
   // Requires contains(id).
   T remove(Id id) {
@@ -38,7 +46,8 @@ class TimerQueue {
     const Node last = heap_.back();
     heap_.pop_back();
     if (slot.heap_index < heap_.size()) restore_order(slot.heap_index, last);
-    if (++slot.generation == 0) slot.generation = 1;
+    slot.heap_index = kUnused;
+    slot.generation = slot.generation % kMaximumGeneration + 1;
     free_slots_.push_back(get_slot_index(id));
     return std::exchange(slot.value, {});
   }
@@ -52,9 +61,12 @@ class TimerQueue {
   // Returns Instant::max() if the queue is empty.
   Instant get_first_deadline() const { return empty() ? Instant::max() : heap_.front().deadline; }
   Id get_first_id() const { return make_id(heap_.front().slot_index); }
-  const T& get_first_value() const { return slots_[heap_.front().slot_index].value; }
 
  private:
+  static constexpr uint64_t kMaximumSlotCount = 1 << 24;
+  static constexpr uint64_t kMaximumGeneration = UINT64_MAX / kMaximumSlotCount;
+  static constexpr uint32_t kUnused = UINT32_MAX;
+
   struct Node {
     Instant deadline;
     uint64_t sequence;
@@ -66,12 +78,12 @@ class TimerQueue {
   };
   struct Slot {
     T value;
-    uint32_t heap_index = 0;
-    uint32_t generation = 1;
+    uint32_t heap_index = kUnused;
+    uint64_t generation = 1;
   };
 
-  static uint32_t get_slot_index(Id id) { return static_cast<uint32_t>(id); }
-  Id make_id(uint32_t slot_index) const { return Id{slots_[slot_index].generation} << 32 | slot_index; }
+  static uint32_t get_slot_index(Id id) { return id % kMaximumSlotCount; }
+  Id make_id(uint32_t slot_index) const { return slots_[slot_index].generation * kMaximumSlotCount + slot_index; }
 
   void store_node(size_t index, const Node& node) {
     heap_[index] = node;

@@ -144,7 +144,7 @@ bool Simulator::run_next_event(Instant deadline) {
   time_ = std::min(events_.get_first_deadline(), deadline);
   if (events_.get_first_deadline() > deadline) return false;
   const TimerId id = events_.get_first_id();
-  SimulatedProcess* const process = events_.get_first_value().process;
+  SimulatedProcess* const process = events_.get_value(id).process;
   if (process != nullptr && process->is_paused()) {
     events_.set_deadline(id, Instant::max());
     process->deferred_timers_.push_back(id);

@@ -1,0 +1,1 @@
+hlfs_add_library(rpc hlfs_runtime protobuf::libprotobuf)

@@ -1,0 +1,123 @@
+#include "rpc/rpc.h"
+
+#include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "common/check.h"
+#include "common/event_counter.h"
+#include "rpc/channel.h"
+
+namespace hlfs {
+
+bool is_channel_closed(const ChannelHandle& channel) { return channel->is_closed(); }
+
+IncomingCall::IncomingCall(ChannelHandle channel, uint64_t call_id, Buffer payload, size_t request_bytes)
+    : channel_(std::move(channel)), call_id_(call_id), request_bytes_(request_bytes), payload_(std::move(payload)) {}
+
+IncomingCall::IncomingCall(IncomingCall&& other) noexcept
+    : channel_(std::move(other.channel_)),
+      call_id_(std::exchange(other.call_id_, 0)),
+      request_bytes_(other.request_bytes_),
+      payload_(std::move(other.payload_)) {}
+
+IncomingCall& IncomingCall::operator=(IncomingCall&& other) noexcept {
+  IncomingCall previous(std::move(other));
+  std::swap(channel_, previous.channel_);
+  std::swap(call_id_, previous.call_id_);
+  std::swap(request_bytes_, previous.request_bytes_);
+  std::swap(payload_, previous.payload_);
+  return *this;
+}
+
+IncomingCall::~IncomingCall() {
+  if (call_id_ != 0) send_error({ErrorCode::kInterrupted, "the request was abandoned without a reply"});
+  if (channel_) channel_->release_request(request_bytes_);
+}
+
+Role IncomingCall::get_role() const { return channel_->get_peer_role(); }
+
+void IncomingCall::send_reply(const google::protobuf::MessageLite& response, Buffer payload) {
+  if (call_id_ != 0) channel_->send_reply(std::exchange(call_id_, 0), response, std::move(payload));
+}
+
+void IncomingCall::send_error(const Error& error) {
+  if (call_id_ != 0) channel_->send_error(std::exchange(call_id_, 0), error);
+}
+
+struct RpcEndpoint::State {
+  void accept_connection(std::unique_ptr<Connection> connection) {
+    const uint64_t id = next_channel_id++;
+    accepted_channels[id] =
+        std::make_shared<Channel>(context, std::move(connection), [this, id] { accepted_channels.erase(id); });
+  }
+
+  void start_idle_timer() {
+    idle_timer.start(context.options.idle_period, [this] { close_idle_channels(); });
+  }
+
+  void close_idle_channels() {
+    for (auto& channels : outgoing_channels) {
+      for (const auto& [address, channel] : channels) {
+        if (channel->is_closed() || !channel->check_idle()) continue;
+        count_event<"rpc.idle_connection_closed">();
+        channel->close({ErrorCode::kUnreachable, "the idle connection was closed"});
+      }
+      erase_if(channels, [](const auto& entry) { return entry.second->is_closed(); });
+      if (!channels.empty()) start_idle_timer();
+    }
+  }
+
+  ChannelContext context;
+  // By lane. A closed channel stays until it is replaced, because it determines the reconnect delay.
+  std::array<boost::unordered_flat_map<Address, ChannelHandle>, 2> outgoing_channels;
+  std::map<uint64_t, ChannelHandle> accepted_channels;
+  uint64_t next_channel_id = 0;
+  std::vector<std::unique_ptr<Listener>> listeners;
+  Timer idle_timer{context.runtime};
+};
+
+RpcEndpoint::RpcEndpoint(Runtime& runtime, Network& network, RpcOptions options)
+    : state_(new State{.context = {runtime, network, options}}) {}
+
+RpcEndpoint::~RpcEndpoint() {
+  const Error cause{ErrorCode::kInterrupted, "the RPC endpoint was shut down"};
+  for (const auto& channels : state_->outgoing_channels) {
+    for (const auto& [address, channel] : channels) channel->close(cause);
+  }
+  for (const auto& [id, channel] : std::exchange(state_->accepted_channels, {})) channel->close(cause);
+}
+
+Result<Address> RpcEndpoint::listen(const Address& address) {
+  const auto accept = [this](auto connection) { state_->accept_connection(std::move(connection)); };
+  HLFS_TRY_ASSIGN(std::unique_ptr<Listener> listener, state_->context.network.listen(address, accept));
+  return state_->listeners.emplace_back(std::move(listener))->get_address();
+}
+
+void RpcEndpoint::register_raw_handler(uint16_t method_id, Role minimum_role, RawHandler handler) {
+  state_->context.handlers.insert_or_assign(method_id, ChannelContext::Handler{minimum_role, std::move(handler)});
+}
+
+ChannelHandle RpcEndpoint::get_channel(const Address& address, Lane lane) {
+  ChannelHandle& channel = state_->outgoing_channels[static_cast<size_t>(lane)][address];
+  if (!channel || channel->is_closed()) {
+    channel = std::make_shared<Channel>(state_->context, address, lane, channel ? channel->get_reconnect_delay() : 0s);
+    if (!state_->idle_timer.is_running()) state_->start_idle_timer();
+  }
+  return channel;
+}
+
+Task<Status> RpcEndpoint::call_raw(ChannelHandle channel, uint16_t method_id,
+                                   const google::protobuf::MessageLite& request,
+                                   google::protobuf::MessageLite& response, const CallOptions& options) {
+  PendingCall call(*channel, response, options.reply_payload);
+  HLFS_CO_TRY(channel->start_call(call, method_id, request, options));
+  co_await call.finished.wait();
+  co_return std::move(call.status);
+}
+
+void RpcEndpoint::send_raw(const ChannelHandle& channel, uint16_t method_id,
+                           const google::protobuf::MessageLite& request) {
+  channel->send_one_way(method_id, request);
+}
+
+}  // namespace hlfs

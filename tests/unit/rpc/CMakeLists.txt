@@ -1,0 +1,1 @@
+hlfs_add_test(rpc hlfs_rpc hlfs_simulation)
