@@ -1,0 +1,33 @@
+// Read-only check of the invariants I1-I6 and of promise P5, from the stored rows. docs/fsck.md lists the checks.
+#pragma once
+
+#include <cstddef>
+#include <string>
+
+#include "common/result.h"
+#include "fsck/fsck_report.h"
+#include "proto/cluster_map.pb.h"
+#include "rpc/rpc.h"
+#include "runtime/runtime.h"
+#include "runtime/task.h"
+
+namespace hlfs {
+
+struct FsckOptions {
+  // Reads every byte of every blob on every replica, instead of testing for presence only.
+  bool verify_content = false;
+  // Compares the rows of each follower with those of its leader.
+  bool compare_replicas = false;
+  // How long to repeat the check while a shard has no leader or transactions are in progress.
+  Duration quiet_timeout = 10s;
+  // Each of at most three sorts spills to a file in `temporary_directory` above this size.
+  size_t sort_memory_bytes = 128 << 20;
+  std::string temporary_directory = "/var/tmp";
+};
+
+// Needs the administrator role, and an InspectionService on every server. Violations are part of the report. Fails
+// with kUnreachable if a shard has no leader, and with kBusy if the cluster is not quiet, for all of `quiet_timeout`.
+Task<Result<FsckReport>> check_file_system(Runtime& runtime, RpcEndpoint& rpc, proto::ClusterMap map,
+                                           FsckOptions options = {});
+
+}  // namespace hlfs

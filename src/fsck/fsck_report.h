@@ -1,0 +1,50 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+namespace hlfs {
+
+struct FsckReport {
+  static constexpr uint64_t kExamplesPerKind = 5;
+
+  uint64_t file_count = 0;       // Inodes with a name, other than directories.
+  uint64_t directory_count = 0;  // The root included.
+  uint64_t name_count = 0;       // Entries of files other than directories.
+  uint64_t pointer_count = 0;    // Those of name_count that are not on the file's home.
+  uint64_t data_bytes = 0;
+  uint64_t blob_count = 0;
+  uint64_t row_count = 0;
+  // Followers that compare_replicas skipped because they were unreachable or at another log index.
+  uint64_t uncompared_replica_count = 0;
+
+  // Queued rebalancing work: inodes whose home has none of their entries or whose pointers await repair, and
+  // directories that do not follow the newest table yet.
+  uint64_t misplaced_count = 0;
+  // Queued cleanup by kind, such as "orphan". It is harmless, and ends by itself.
+  std::map<std::string, uint64_t> pending_counts;
+  std::map<std::string, uint64_t> violation_counts;
+  // "KIND: description", for the first kExamplesPerKind violations of each kind. ASCII only.
+  std::vector<std::string> violation_examples;
+
+  uint64_t get_pending_count() const;
+  uint64_t get_violation_count() const;
+  bool is_clean() const { return misplaced_count == 0 && violation_counts.empty(); }
+
+  template <class... Arguments>
+  void add_violation(const std::string& kind, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    if (++violation_counts[kind] > kExamplesPerKind) return;
+    violation_examples.push_back(kind + ": " + fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+};
+
+// Returns the report as lines of text.
+std::string describe_report(const FsckReport& report);
+
+}  // namespace hlfs
