@@ -1,0 +1,1 @@
+hlfs_add_library(raft hlfs_common hlfs_proto)

@@ -1,0 +1,173 @@
+// The leader's side of log replication: flow control, commitment and the lease.
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <utility>
+
+#include "common/check.h"
+#include "common/event_counter.h"
+#include "raft/raft_node.h"
+
+namespace hlfs {
+namespace {
+
+// Returns the highest value that a majority of the voters has reached.
+template <class GetValue>
+auto compute_majority_value(const proto::Configuration& configuration, GetValue get_value) {
+  boost::container::small_vector<decltype(get_value(ServerId{})), 8> values;
+  for (const uint32_t voter : configuration.voters()) values.push_back(get_value(ServerId{voter}));
+  std::sort(values.begin(), values.end());
+  return values[(values.size() - 1) / 2];
+}
+
+}  // namespace
+
+void RaftNode::become_leader(Instant now) {
+  count_event<"raft.leader_elected">();
+  role_ = Role::kLeader;
+  leader_ = self_;
+  needs_snapshot_ = false;
+  reports_.clear();
+  release_entries();
+  synchronize_followers();
+  term_start_index_ = heartbeat_commit_index_ = catch_up_index_ = propose({});
+  release_entries();
+  next_heartbeat_time_ = now + options_.heartbeat_interval;
+  quorum_deadline_ = now + options_.lease_duration + options_.election_jitter;
+  update_quorum_state(now);
+}
+
+LogIndex RaftNode::propose(proto::LogEntry entry) {
+  HLFS_CHECK(is_leading());
+  const bool changes_members = entry.has_configuration();
+  entry.set_term(term_);
+  log_.append(std::move(entry));
+  if (changes_members) synchronize_followers();
+  return log_.get_last_index();
+}
+
+void RaftNode::synchronize_followers() {
+  std::set<ServerId> members;
+  for (const uint32_t voter : get_configuration().voters()) members.emplace(voter);
+  for (const uint32_t learner : get_configuration().learners()) members.emplace(learner);
+  members.erase(self_);
+  std::erase_if(followers_, [&](const auto& follower) { return !members.contains(follower.first); });
+  for (const ServerId member : members) {
+    if (!followers_.contains(member)) reset_progress(followers_[member], released_index_ + 1);
+  }
+}
+
+// The new epoch invalidates every reply to an earlier message.
+void RaftNode::reset_progress(Progress& progress, LogIndex next_index) {
+  progress.epoch = ++last_epoch_;
+  progress.next_index = next_index;
+  progress.acknowledged_offset = log_.get_end_offset(std::max(next_index - 1, log_.get_base().index));
+  progress.needs_heartbeat = true;
+}
+
+void RaftNode::tick_leader(Instant now) {
+  update_quorum_state(now);
+  if (now >= quorum_deadline_) {
+    count_event<"raft.quorum_lost">();
+    return become_follower(term_, now);
+  }
+  if (transfer_ && now >= transfer_->deadline) {
+    count_event<"raft.transfer_timed_out">();
+    return start_election(/*is_transfer=*/true, now);
+  }
+  if (now + options_.tick_interval / 2 >= next_heartbeat_time_) {
+    next_heartbeat_time_ = now + options_.heartbeat_interval;
+    catch_up_index_ = std::exchange(heartbeat_commit_index_, std::max(commit_index_, term_start_index_));
+    for (auto& [follower, progress] : followers_) progress.needs_heartbeat = true;
+  }
+  approach_placement(now);
+}
+
+proto::Append& RaftNode::add_append(ServerId follower, Progress& progress, Instant now) {
+  proto::Append& append = *add_message(follower).mutable_append();
+  const LogIndex previous_index = std::max(progress.next_index - 1, log_.get_base().index);
+  *append.mutable_previous() = encode_position(log_.get_position(previous_index));
+  append.set_commit_index(commit_index_);
+  append.set_replicated_index(replicated_index_);
+  append.set_epoch(progress.epoch);
+  append.set_sent_at_ns(now.time_since_epoch().count());
+  append.set_is_heartbeat(std::exchange(progress.needs_heartbeat, false));
+  append.set_offers_snapshot(needs_snapshot(progress));
+  return append;
+}
+
+void RaftNode::send_appends(ServerId follower, Progress& progress, Instant now) {
+  const auto get_sent_offset = [&] { return log_.get_end_offset(progress.next_index - 1); };
+  const auto can_send_entry = [&] {
+    return !needs_snapshot(progress) && progress.next_index <= released_index_ &&
+           get_sent_offset() < progress.acknowledged_offset + options_.maximum_inflight_bytes;
+  };
+  while (can_send_entry()) {
+    proto::Append& append = add_append(follower, progress, now);
+    const uint64_t offset_limit = get_sent_offset() + options_.maximum_append_bytes;
+    while (can_send_entry() && get_sent_offset() < offset_limit) {
+      *append.add_entries() = log_.get_entry(progress.next_index++);
+    }
+  }
+  if (progress.needs_heartbeat) add_append(follower, progress, now);
+}
+
+void RaftNode::handle_append_reply(ServerId sender, const proto::AppendReply& reply, Instant now) {
+  const auto follower = followers_.find(sender);
+  if (follower == followers_.end() || reply.epoch() != follower->second.epoch) return;
+  Progress& progress = follower->second;
+  progress.acknowledged_send_time = std::max(progress.acknowledged_send_time, Instant(Duration(reply.sent_at_ns())));
+  progress.is_full = reply.is_full();
+  if (reply.has_rejection_hint()) {
+    count_event<"raft.append_rejected">();
+    const LogIndex next_index = log_.find_match_candidate(decode_position(reply.rejection_hint())) + 1;
+    const bool repeats_offer = needs_snapshot(progress) && next_index <= log_.get_base().index;
+    progress.durable_index = std::min(progress.durable_index, next_index - 1);
+    if (!repeats_offer) reset_progress(progress, next_index);
+  } else if (reply.durable_index() <= reply.matched_index() && reply.matched_index() <= released_index_) {
+    progress.next_index = std::max(progress.next_index, reply.matched_index() + 1);
+    progress.durable_index = std::max(progress.durable_index, reply.durable_index());
+    if (progress.durable_index >= log_.get_base().index) {
+      progress.acknowledged_offset =
+          std::max(progress.acknowledged_offset, log_.get_end_offset(progress.durable_index));
+    }
+  }
+  update_quorum_state(now);
+  complete_transfer_if_ready(now);
+}
+
+void RaftNode::update_quorum_state(Instant now) {
+  const LogIndex majority_index = compute_majority_value(get_configuration(), [&](ServerId voter) {
+    return voter == self_ ? durable_index_ : followers_.at(voter).durable_index;
+  });
+  // Entries of earlier terms commit only with one of this term.
+  if (majority_index >= term_start_index_) commit_index_ = std::max(commit_index_, majority_index);
+  replicated_index_ = commit_index_;
+  for (const auto& [follower, progress] : followers_) {
+    replicated_index_ = std::min(replicated_index_, progress.durable_index);
+  }
+  const Instant contact_time = compute_majority_value(get_configuration(), [&](ServerId voter) {
+    return voter == self_ ? now : followers_.at(voter).acknowledged_send_time;
+  });
+  lease_expiry_ = contact_time + get_usable_lease_duration(options_.lease_duration);
+  quorum_deadline_ = std::max(quorum_deadline_, contact_time + options_.lease_duration + options_.election_jitter);
+}
+
+bool RaftNode::is_responsive(const Progress& progress, Instant now) const {
+  return progress.acknowledged_send_time + options_.lease_duration > now;
+}
+
+bool RaftNode::is_replicating_to(ServerId follower, Instant now) const {
+  const Progress& progress = followers_.at(follower);
+  return is_responsive(progress, now) && !needs_snapshot(progress);
+}
+
+bool RaftNode::is_caught_up(ServerId follower, Instant now) const {
+  return is_replicating_to(follower, now) && followers_.at(follower).durable_index >= catch_up_index_;
+}
+
+bool RaftNode::is_majority_full() const {
+  return is_leader() &&
+         has_majority([&](ServerId voter) { return voter == self_ ? is_full_ : followers_.at(voter).is_full; });
+}
+
+}  // namespace hlfs

@@ -1,0 +1,94 @@
+// Moves a group to its placement, one server at a time, and its leadership to the preferred server.
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+#include "common/event_counter.h"
+#include "raft/raft_node.h"
+
+namespace hlfs {
+namespace {
+
+void remove_server(google::protobuf::RepeatedField<uint32_t>& servers, uint32_t server) {
+  servers.erase(std::find(servers.begin(), servers.end(), server));
+}
+
+}  // namespace
+
+void RaftNode::set_placement(const std::vector<ServerId>& members, uint64_t version) {
+  if (version < placement_version_) return;
+  placement_version_ = version;
+  if (std::exchange(placement_, members) != members) next_probe_time_ = Instant::min();
+}
+
+void RaftNode::approach_placement(Instant now) {
+  // A change needs a committed entry of this term, or it could compete with an uncommitted change of an earlier one.
+  if (transfer_ || commit_index_ < std::max(term_start_index_, log_.get_latest_configuration_index())) return;
+  if (placement_.empty() || placement_version_ < get_configuration().placement_version()) return;
+  if (std::optional<proto::Configuration> configuration = plan_configuration(now)) {
+    count_event<"raft.configuration_changed">();
+    configuration->set_placement_version(placement_version_);
+    proto::LogEntry entry;
+    *entry.mutable_configuration() = std::move(*configuration);
+    propose(std::move(entry));
+    release_entries();
+    update_quorum_state(now);
+  } else if (const std::optional<ServerId> successor = choose_successor(now); successor && now >= next_transfer_time_) {
+    transfer_leadership(*successor, now);
+  }
+}
+
+std::optional<proto::Configuration> RaftNode::plan_configuration(Instant now) const {
+  proto::Configuration next = get_configuration();
+  for (const uint32_t learner : get_configuration().learners()) {
+    const bool is_placed = contains_server(placement_, learner);
+    if (is_placed && !is_caught_up(ServerId{learner}, now)) continue;
+    remove_server(*next.mutable_learners(), learner);
+    if (is_placed) next.add_voters(learner);
+    return next;
+  }
+  for (const ServerId member : placement_) {
+    if (is_voter(member) || contains_server(next.learners(), member)) continue;
+    next.add_learners(member);
+    return next;
+  }
+  if (!next.learners().empty()) return std::nullopt;
+  // A leader never removes itself, and never leaves the group without a current majority.
+  const auto is_current = [&](uint32_t voter) { return voter == self_ || is_caught_up(ServerId{voter}, now); };
+  const auto current_count = std::ranges::count_if(next.voters(), is_current);
+  for (const uint32_t voter : get_configuration().voters()) {
+    if (voter == self_ || contains_server(placement_, voter)) continue;
+    if (2 * (current_count - (is_current(voter) ? 1 : 0)) <= next.voters_size() - 1) continue;
+    remove_server(*next.mutable_voters(), voter);
+    return next;
+  }
+  return std::nullopt;
+}
+
+std::optional<ServerId> RaftNode::choose_successor(Instant now) const {
+  const bool must_leave = !contains_server(placement_, self_);
+  for (const ServerId member : placement_) {
+    if (member == self_) break;
+    if (is_voter(member) && is_caught_up(member, now) && (must_leave || !followers_.at(member).is_full)) return member;
+    if (!must_leave) break;
+  }
+  return std::nullopt;
+}
+
+void RaftNode::transfer_leadership(ServerId target, Instant now) {
+  HLFS_CHECK(is_leading() && target != self_ && is_voter(target), "target={}", target);
+  count_event<"raft.transfer_started">();
+  transfer_ = {target, now + options_.lease_duration / 2};
+  // Bounds the disruption by a target that keeps failing to take over.
+  next_transfer_time_ = now + 5 * options_.lease_duration;
+  release_entries();
+  complete_transfer_if_ready(now);
+}
+
+void RaftNode::complete_transfer_if_ready(Instant now) {
+  if (!transfer_ || followers_.at(transfer_->target).durable_index < log_.get_last_index()) return;
+  add_message(transfer_->target).mutable_timeout_now();
+  become_follower(term_, now);
+}
+
+}  // namespace hlfs

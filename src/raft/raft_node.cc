@@ -1,0 +1,202 @@
+// Message dispatch, persistence and status.
+#include "raft/raft_node.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+#include "common/event_counter.h"
+
+namespace hlfs {
+
+RaftNode::RaftNode(ServerId self, const RaftOptions& options, DurableState state, uint64_t seed, Instant now)
+    : self_(self),
+      options_(options),
+      random_(seed),
+      last_tick_time_(now),
+      term_(std::max(state.term, state.log.get_last().term)),
+      log_(std::move(state.log)),
+      commit_index_(std::max(state.commit_index, log_.get_base().index)),
+      written_term_(term_),
+      durable_term_(term_),
+      written_index_(log_.get_last_index()),
+      durable_index_(written_index_),
+      probe_nonce_(random_()),
+      next_probe_time_(now),
+      probe_delay_(options.tick_interval),
+      granted_lease_expiry_(now + options.lease_duration),
+      next_transfer_time_(now) {
+  finish_recovery_if_answered(now);
+}
+
+void RaftNode::receive(proto::RaftMessage message, Instant now) {
+  const ServerId sender{message.sender()};
+  if (message.has_probe()) return answer_probe(sender, message.probe(), now);
+  if (message.has_probe_reply()) return handle_probe_reply(message, now);
+  if (is_recovering()) return handle_during_recovery(std::move(message));
+  if (message.has_vote_request()) return handle_vote_request(message, now);
+  if (message.term() > term_) become_follower(message.term(), now);
+  if (message.has_vote_reply()) return handle_vote_reply(message, now);
+  if (message.term() < term_) {
+    // The term of the reply deposes the sender.
+    if (message.has_append()) add_message(sender).mutable_append_reply();
+  } else if (message.has_append() && !is_leader()) {
+    handle_append(sender, *message.mutable_append(), now);
+  } else if (message.has_append_reply() && is_leader()) {
+    handle_append_reply(sender, message.append_reply(), now);
+  } else if (message.has_timeout_now() && !is_leader() && is_voter(self_) &&
+             log_.get_position(written_index_) >= get_required_position()) {
+    start_election(/*is_transfer=*/true, now);
+  }
+}
+
+void RaftNode::tick(Instant now) {
+  if (now - std::exchange(last_tick_time_, now) > options_.lease_duration / 2) {
+    // This process was stalled. Messages that disprove a timeout may be waiting in its sockets.
+    count_event<"raft.stall_detected">();
+    election_deadline_ = std::max(election_deadline_, now + options_.heartbeat_interval);
+    quorum_deadline_ = std::max(quorum_deadline_, now + 2 * options_.heartbeat_interval);
+  }
+  if (is_leader()) {
+    tick_leader(now);
+  } else if (!is_recovering()) {
+    tick_election(now);
+  }
+}
+
+proto::RaftMessage& RaftNode::add_message(ServerId receiver) {
+  proto::RaftMessage& message = messages_.emplace_back();
+  message.set_sender(self_);
+  message.set_receiver(receiver);
+  message.set_term(term_);
+  return message;
+}
+
+std::vector<proto::RaftMessage> RaftNode::take_messages(Instant now) {
+  send_probes(now);
+  for (auto& [follower, progress] : followers_) send_appends(follower, progress, now);
+  if (role_ == Role::kFollower && leader_) acknowledge_entries();
+  if (is_vote_unsent_ && durable_term_ == term_) {
+    is_vote_unsent_ = false;
+    send_vote_reply(*voted_for_, /*is_pre_vote=*/false, /*is_granted=*/true, term_);
+  }
+  return std::exchange(messages_, {});
+}
+
+void RaftNode::become_follower(Term term, Instant now) {
+  if (term > term_) {
+    term_ = term;
+    voted_for_.reset();
+    is_vote_unsent_ = false;
+    acknowledgment_ = {};
+  }
+  if (is_leader()) reset_election_deadline(now);
+  role_ = Role::kFollower;
+  leader_.reset();
+  followers_.clear();
+  transfer_.reset();
+}
+
+void RaftNode::truncate_log_after(LogIndex index) {
+  log_.truncate_after(index);
+  for (LogIndex* limit : {&written_index_, &durable_index_, &commit_index_, &acknowledgment_.matched_index}) {
+    *limit = std::min(*limit, index);
+  }
+  for (PendingWrite& write : pending_writes_) write.last_index = std::min(write.last_index, index);
+}
+
+bool RaftNode::has_majority(const std::function<bool(ServerId)>& predicate) const {
+  const auto& voters = get_configuration().voters();
+  return 2 * std::ranges::count_if(voters, [&](uint32_t voter) { return predicate(ServerId{voter}); }) > voters.size();
+}
+
+std::optional<proto::LogWrite> RaftNode::take_write(LogIndex limit) {
+  limit = std::min(limit, is_leader() ? released_index_ : log_.get_last_index());
+  if (written_term_ == term_ && written_index_ >= limit) return std::nullopt;
+  proto::LogWrite write;
+  write.set_term(written_term_ = term_);
+  if (written_index_ < limit) *write.mutable_previous() = encode_position(log_.get_position(written_index_));
+  const uint64_t offset_limit = log_.get_end_offset(written_index_) + options_.maximum_append_bytes;
+  while (written_index_ < limit && log_.get_end_offset(written_index_) < offset_limit) {
+    *write.add_entries() = log_.get_entry(++written_index_);
+  }
+  pending_writes_.push_back({term_, written_index_});
+  return write;
+}
+
+void RaftNode::confirm_write(Instant now) {
+  HLFS_CHECK(!pending_writes_.empty());
+  durable_term_ = pending_writes_.front().term;
+  durable_index_ = std::max(durable_index_, pending_writes_.front().last_index);
+  pending_writes_.pop_front();
+  if (!is_recovering() && log_.get_position(durable_index_) >= get_required_position()) reports_.clear();
+  if (is_leader()) update_quorum_state(now);
+  if (role_ == Role::kCandidate) count_votes(now);
+}
+
+void RaftNode::compact_log(LogIndex applied_index, uint64_t maximum_bytes) {
+  const LogIndex limit = std::min(applied_index, durable_index_);
+  LogIndex index = std::max(log_.get_base().index, std::min(limit, replicated_index_));
+  while (index < limit && log_.get_end_offset(limit) - log_.get_end_offset(index) > maximum_bytes) ++index;
+  log_.compact(index);
+}
+
+void RaftNode::restore_snapshot(LogPosition position, const proto::Configuration& configuration) {
+  HLFS_CHECK(!is_leader() && position.index >= log_.get_base().index);
+  if (!log_.contains(position)) truncate_log_after(log_.get_base().index);
+  log_.rebase(position, configuration);
+  for (LogIndex* index : {&written_index_, &durable_index_, &commit_index_}) *index = std::max(*index, position.index);
+  needs_snapshot_ = false;
+  // A candidate has asked for votes with the old log.
+  if (role_ == Role::kCandidate || role_ == Role::kPreCandidate) role_ = Role::kFollower;
+}
+
+std::vector<ServerId> RaftNode::list_peers() const {
+  std::vector<ServerId> peers;
+  const auto add_peer = [&](uint32_t server) {
+    if (server != self_ && !contains_server(peers, server)) peers.emplace_back(server);
+  };
+  if (leader_) add_peer(*leader_);
+  std::ranges::for_each(get_configuration().voters(), add_peer);
+  std::ranges::for_each(get_configuration().learners(), add_peer);
+  std::ranges::for_each(placement_, add_peer);
+  return peers;
+}
+
+proto::ReplicaStatus RaftNode::get_status(Instant now) const {
+  proto::ReplicaStatus status;
+  status.set_term(term_);
+  if (leader_) status.set_leader(*leader_);
+  *status.mutable_voters() = get_configuration().voters();
+  *status.mutable_learners() = get_configuration().learners();
+  status.set_is_configuration_committed(log_.get_latest_configuration_index() <= commit_index_);
+  status.set_last_index(log_.get_last_index());
+  status.set_commit_index(commit_index_);
+  for (const auto& [server, progress] : followers_) {
+    proto::FollowerStatus& follower = *status.add_followers();
+    follower.set_server(server);
+    follower.set_lag_entry_count(commit_index_ - std::min(commit_index_, progress.durable_index));
+    follower.set_is_responsive(is_responsive(progress, now));
+    follower.set_is_caught_up(is_caught_up(server, now));
+    follower.set_needs_snapshot(needs_snapshot(progress));
+    follower.set_is_full(progress.is_full);
+  }
+  if (is_recovering()) {
+    status.set_role(proto::REPLICA_RECOVERING);
+    for (const ServerId voter : list_unanswered_voters()) status.add_unanswered_voters(voter);
+    status.set_blocked_reason(
+        status.unanswered_voters().empty()
+            ? "no member has reported a log"
+            : fmt::format("recovery waits for an answer from server {}", fmt::join(status.unanswered_voters(), ", ")));
+  } else if (is_leader()) {
+    status.set_role(proto::REPLICA_LEADER);
+  } else {
+    status.set_role(role_ == Role::kFollower ? proto::REPLICA_FOLLOWER : proto::REPLICA_CANDIDATE);
+    if (!leader_) status.set_blocked_reason("no leader is known");
+  }
+  return status;
+}
+
+}  // namespace hlfs

@@ -1,0 +1,236 @@
+// The Raft core: one replica as a state machine without I/O. docs/replication.md describes the protocol.
+//
+// Inputs are messages, ticks, proposals and write confirmations. After any of them the owner may call take_write() and
+// take_messages(), in either order: a message that depends on a write appears only after confirm_write().
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <random>
+#include <set>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/time.h"
+#include "proto/raft.pb.h"
+#include "proto/replica_status.pb.h"
+#include "raft/raft_log.h"
+#include "raft/raft_options.h"
+
+namespace hlfs {
+
+class RaftNode {
+ public:
+  struct DurableState {
+    Term term = 0;
+    RaftLog log;
+    LogIndex commit_index = 0;  // Any index that is known to be committed, from the log's base to its end.
+  };
+
+  // Starts in recovery: `state` may be empty or outdated. `seed` must differ between starts.
+  RaftNode(ServerId self, const RaftOptions& options, DurableState state, uint64_t seed, Instant now);
+
+  // Gives an empty log the group's first entry. Every caller must pass the same `voters`.
+  void bootstrap(const std::vector<ServerId>& voters, Instant now);
+  // Sets the members that a leader moves the group to. The first one is the preferred leader.
+  void set_placement(const std::vector<ServerId>& members, uint64_t version);
+  // Ends the recovery without the missing answers.
+  void force_recovery(Instant now);
+  void set_full(bool is_full) { is_full_ = is_full; }
+
+  void receive(proto::RaftMessage message, Instant now);
+  void tick(Instant now);
+
+  // Requires is_leading(). The entry is neither written nor sent before the next release_entries().
+  LogIndex propose(proto::LogEntry entry);
+  void release_entries() { released_index_ = log_.get_last_index(); }
+  // Requires is_leading(). Gives up the lease at once, and the term when `target` has caught up or after a timeout.
+  void transfer_leadership(ServerId target, Instant now);
+
+  // Returns what must be written next, with no entry after `limit`. Writes become durable in order.
+  std::optional<proto::LogWrite> take_write(LogIndex limit);
+  // The oldest unconfirmed write is durable.
+  void confirm_write(Instant now);
+  // The field `shard` is left to the caller.
+  std::vector<proto::RaftMessage> take_messages(Instant now);
+
+  // Drops the applied entries that every member stores, and more if over `maximum_bytes` would remain.
+  void compact_log(LogIndex applied_index, uint64_t maximum_bytes);
+  // Returns the leader, if it no longer has the entries that this replica lacks.
+  std::optional<ServerId> get_snapshot_source() const { return needs_snapshot_ ? leader_ : std::nullopt; }
+  // The state machine was durably replaced by the state at `position`. Requires !is_leader() and position >= base.
+  void restore_snapshot(LogPosition position, const proto::Configuration& configuration);
+  // Whether the leader's log contradicts a committed entry, which takes a forced recovery or several damaged disks.
+  // The owner must then discard the replica's state.
+  bool has_diverged() const { return has_diverged_; }
+
+  bool is_recovering() const { return role_ == Role::kRecovering; }
+  bool is_leader() const { return role_ == Role::kLeader; }
+  bool is_leading() const { return is_leader() && !transfer_; }
+  Term get_term() const { return term_; }
+  std::optional<ServerId> get_leader() const { return transfer_ ? transfer_->target : leader_; }
+  const RaftLog& get_log() const { return log_; }
+  LogIndex get_commit_index() const { return commit_index_; }
+  // The last entry that take_write() has returned.
+  LogIndex get_written_index() const { return written_index_; }
+  LogIndex get_released_index() const { return released_index_; }
+  LogIndex get_replicated_index() const { return replicated_index_; }
+  // On a leader: the index of the first entry of its term.
+  LogIndex get_term_start_index() const { return term_start_index_; }
+  bool has_lease(Instant now) const { return is_leading() && now < lease_expiry_; }
+  bool is_majority_full() const;
+  // On a leader: whether `follower` has answered recently and is not waiting for a snapshot.
+  bool is_replicating_to(ServerId follower, Instant now) const;
+  // Returns the other servers of the configuration and of the placement, the leader first.
+  std::vector<ServerId> list_peers() const;
+  proto::ReplicaStatus get_status(Instant now) const;
+
+ private:
+  enum class Role : uint8_t { kRecovering, kFollower, kPreCandidate, kCandidate, kLeader };
+
+  // What a leader knows about a follower.
+  struct Progress {
+    uint64_t epoch = 0;
+    LogIndex next_index = 1;
+    LogIndex durable_index = 0;
+    uint64_t acknowledged_offset = 0;  // The log offset at which the entries in flight begin.
+    Instant acknowledged_send_time = Instant::min();
+    bool needs_heartbeat = true;
+    bool is_full = false;
+  };
+  struct PendingWrite {
+    Term term = 0;
+    LogIndex last_index = 0;
+  };
+  struct Transfer {
+    ServerId target;
+    Instant deadline;
+  };
+  // What a follower will acknowledge to the leader of the current term.
+  struct Acknowledgment {
+    uint64_t epoch = 0;
+    int64_t sent_at_ns = 0;
+    LogIndex matched_index = 0;
+    LogIndex reported_index = 0;
+    bool is_due = false;
+  };
+
+  // raft_node.cc
+  proto::RaftMessage& add_message(ServerId receiver);
+  void become_follower(Term term, Instant now);
+  void truncate_log_after(LogIndex index);
+  const proto::Configuration& get_configuration() const { return log_.get_latest_configuration(); }
+  bool is_voter(ServerId server) const { return contains_server(get_configuration().voters(), server); }
+  bool has_majority(const std::function<bool(ServerId)>& predicate) const;
+  Duration draw_duration(Duration maximum) { return Duration(random_() % (maximum.count() + 1)); }
+
+  // raft_recovery.cc
+  void send_probes(Instant now);
+  void answer_probe(ServerId sender, const proto::Probe& probe, Instant now);
+  void handle_probe_reply(const proto::RaftMessage& message, Instant now);
+  void handle_during_recovery(proto::RaftMessage message);
+  proto::ProbeReply describe_log() const;
+  proto::ProbeReply get_best_report() const;
+  std::vector<ServerId> list_unanswered_voters() const;
+  void finish_recovery_if_answered(Instant now);
+  void finish_recovery(Instant now);
+  LogPosition get_required_position() const;
+
+  // raft_election.cc
+  void reset_election_deadline(Instant now);
+  void tick_election(Instant now);
+  void start_pre_vote(Instant now);
+  void start_election(bool is_transfer, Instant now);
+  void request_votes();
+  void count_votes(Instant now);
+  void handle_vote_request(const proto::RaftMessage& message, Instant now);
+  void handle_vote_reply(const proto::RaftMessage& message, Instant now);
+  void send_vote_reply(ServerId candidate, bool is_pre_vote, bool is_granted, Term request_term);
+
+  // raft_follower.cc
+  void handle_append(ServerId sender, proto::Append& append, Instant now);
+  bool append_entries(proto::Append& append);
+  void reject_append(const proto::Append& append);
+  proto::AppendReply& add_append_reply();
+  void acknowledge_entries();
+
+  // raft_leader.cc
+  void become_leader(Instant now);
+  void tick_leader(Instant now);
+  void synchronize_followers();
+  void reset_progress(Progress& progress, LogIndex next_index);
+  void send_appends(ServerId follower, Progress& progress, Instant now);
+  proto::Append& add_append(ServerId follower, Progress& progress, Instant now);
+  void handle_append_reply(ServerId sender, const proto::AppendReply& reply, Instant now);
+  void update_quorum_state(Instant now);
+  bool needs_snapshot(const Progress& progress) const { return progress.next_index <= log_.get_base().index; }
+  bool is_responsive(const Progress& progress, Instant now) const;
+  bool is_caught_up(ServerId follower, Instant now) const;
+
+  // raft_membership.cc
+  void approach_placement(Instant now);
+  std::optional<proto::Configuration> plan_configuration(Instant now) const;
+  std::optional<ServerId> choose_successor(Instant now) const;
+  void complete_transfer_if_ready(Instant now);
+
+  const ServerId self_;
+  const RaftOptions options_;
+  std::mt19937_64 random_;
+  std::vector<proto::RaftMessage> messages_;
+  std::vector<ServerId> placement_;
+  uint64_t placement_version_ = 0;
+  bool is_full_ = false;
+  Instant last_tick_time_;
+
+  Role role_ = Role::kRecovering;
+  Term term_;
+  std::optional<ServerId> leader_;
+  RaftLog log_;
+  LogIndex commit_index_;
+  LogIndex replicated_index_ = 0;
+
+  Term written_term_;
+  Term durable_term_;
+  LogIndex written_index_;
+  LogIndex durable_index_;
+  std::deque<PendingWrite> pending_writes_;
+
+  const uint64_t probe_nonce_;
+  std::map<ServerId, proto::ProbeReply> reports_;  // Kept until this log is as complete as all of them.
+  std::set<ServerId> contacts_;                    // Servers that sent a message during the recovery.
+  std::optional<proto::RaftMessage> postponed_vote_request_;
+  bool may_have_granted_lease_ = false;
+  Instant next_probe_time_;
+  Duration probe_delay_;
+
+  // Not persisted: a replica never votes in the term in which its recovery ends.
+  std::optional<ServerId> voted_for_;
+  bool is_vote_unsent_ = false;
+  Instant granted_lease_expiry_;
+  Instant election_deadline_;
+  int election_round_count_ = 0;
+  bool is_transfer_election_ = false;
+  std::set<ServerId> votes_;
+
+  Acknowledgment acknowledgment_;
+  bool needs_snapshot_ = false;
+  bool has_diverged_ = false;
+
+  std::map<ServerId, Progress> followers_;
+  uint64_t last_epoch_ = 0;
+  LogIndex term_start_index_ = 0;
+  LogIndex released_index_ = 0;
+  // The commit index at the last two heartbeats. A follower that stores the older one has caught up.
+  LogIndex heartbeat_commit_index_ = 0;
+  LogIndex catch_up_index_ = 0;
+  Instant next_heartbeat_time_;
+  Instant lease_expiry_;
+  Instant quorum_deadline_;
+  Instant next_transfer_time_;
+  std::optional<Transfer> transfer_;
+};
+
+}  // namespace hlfs

@@ -1,0 +1,168 @@
+// The restart rule. A replica cannot tell that its disk is empty or old, so it learns from its peers what it may have
+// promised before it promises anything else.
+#include <algorithm>
+#include <utility>
+
+#include "common/event_counter.h"
+#include "raft/raft_node.h"
+
+namespace hlfs {
+namespace {
+
+// Keeps the terms after a forced recovery apart from those that only the missing voters have seen.
+constexpr Term kForcedTermIncrement = 1000;
+
+std::set<ServerId> list_reported_voters(const proto::ProbeReply& report) {
+  std::set<ServerId> voters;
+  for (const auto* configuration : {&report.latest_configuration(), &report.committed_configuration()}) {
+    for (const uint32_t voter : configuration->voters()) voters.emplace(voter);
+  }
+  // With two voters, a learner's promotion can commit without the other voter.
+  if (voters.size() <= 2) {
+    for (const uint32_t learner : report.latest_configuration().learners()) voters.emplace(learner);
+  }
+  return voters;
+}
+
+}  // namespace
+
+// The first entry equals the log of an old disk, so the recovery makes a repeated bootstrap harmless.
+void RaftNode::bootstrap(const std::vector<ServerId>& voters, Instant now) {
+  if (log_.get_last_index() > 0) return;
+  proto::LogEntry entry;
+  entry.mutable_configuration()->mutable_voters()->Add(voters.begin(), voters.end());
+  log_.append(std::move(entry));
+  next_probe_time_ = now;
+  finish_recovery_if_answered(now);
+}
+
+void RaftNode::force_recovery(Instant now) {
+  if (!is_recovering()) return;
+  count_event<"raft.recovery_forced">();
+  term_ += kForcedTermIncrement;
+  may_have_granted_lease_ = true;
+  finish_recovery(now);
+}
+
+// Probes continue after the recovery while there is no leader: a reported entry that was never committed can
+// disappear, and no candidate would then be complete enough.
+void RaftNode::send_probes(Instant now) {
+  if (now < next_probe_time_ || (!is_recovering() && (reports_.empty() || leader_))) return;
+  next_probe_time_ = now + probe_delay_;
+  probe_delay_ = std::min(2 * probe_delay_, options_.lease_duration / 2);
+  std::set<ServerId> targets = list_reported_voters(get_best_report());
+  targets.insert(placement_.begin(), placement_.end());
+  targets.insert(contacts_.begin(), contacts_.end());
+  for (const auto& [server, report] : reports_) targets.insert(server);
+  targets.erase(self_);
+  for (const ServerId target : targets) add_message(target).mutable_probe()->set_nonce(probe_nonce_);
+}
+
+proto::ProbeReply RaftNode::describe_log() const {
+  proto::ProbeReply report;
+  *report.mutable_last() = encode_position(log_.get_position(std::max(durable_index_, commit_index_)));
+  *report.mutable_latest_configuration() = get_configuration();
+  *report.mutable_committed_configuration() = log_.get_configuration(commit_index_);
+  return report;
+}
+
+void RaftNode::answer_probe(ServerId sender, const proto::Probe& probe, Instant now) {
+  proto::ProbeReply& reply = *add_message(sender).mutable_probe_reply();
+  reply = describe_log();
+  reply.set_nonce(probe.nonce());
+  reply.set_has_recent_leader(is_leader() || (leader_ && now < granted_lease_expiry_));
+  if (const auto follower = followers_.find(sender); follower != followers_.end()) {
+    // The sender has restarted and may have lost entries that it acknowledged.
+    follower->second.durable_index = 0;
+    reset_progress(follower->second, released_index_ + 1);
+  }
+  if (is_recovering() && !reports_.contains(sender) && contacts_.insert(sender).second) next_probe_time_ = now;
+}
+
+void RaftNode::handle_during_recovery(proto::RaftMessage message) {
+  if (contacts_.emplace(message.sender()).second) next_probe_time_ = Instant::min();
+  if (message.has_vote_request()) postponed_vote_request_ = std::move(message);
+}
+
+void RaftNode::handle_probe_reply(const proto::RaftMessage& message, Instant now) {
+  const proto::ProbeReply& reply = message.probe_reply();
+  const ServerId sender{message.sender()};
+  if (reply.nonce() != probe_nonce_) return;
+  if (!is_recovering()) {
+    if (reports_.contains(sender)) reports_[sender] = reply;
+    return;
+  }
+  const std::set<ServerId> known_voters = list_reported_voters(get_best_report());
+  reports_[sender] = reply;
+  term_ = std::max(term_, message.term());
+  may_have_granted_lease_ |= reply.has_recent_leader();
+  if (!std::ranges::includes(known_voters, list_reported_voters(get_best_report()))) next_probe_time_ = now;
+  finish_recovery_if_answered(now);
+}
+
+proto::ProbeReply RaftNode::get_best_report() const {
+  // Of two equal logs, the one that knows its configuration to be committed names fewer voters.
+  const auto get_rank = [](const proto::ProbeReply& report) {
+    return std::tuple(decode_position(report.last()), !report.latest_configuration().voters().empty(),
+                      -std::ssize(list_reported_voters(report)));
+  };
+  proto::ProbeReply best = describe_log();
+  for (const auto& [server, report] : reports_) {
+    if (get_rank(report) > get_rank(best)) best = report;
+  }
+  return best;
+}
+
+std::vector<ServerId> RaftNode::list_unanswered_voters() const {
+  std::set<ServerId> voters = list_reported_voters(get_best_report());
+  if (voters.empty()) voters.insert(placement_.begin(), placement_.end());
+  std::erase_if(voters, [&](ServerId voter) { return voter == self_ || reports_.contains(voter); });
+  return {voters.begin(), voters.end()};
+}
+
+void RaftNode::finish_recovery_if_answered(Instant now) {
+  if (!is_recovering()) return;
+  const proto::ProbeReply best = get_best_report();
+  const auto& voters = best.latest_configuration().voters();
+  if (voters.empty()) return;
+  if (!list_unanswered_voters().empty()) {
+    // A server that joins to replace a dead voter cannot wait for that voter. A majority proves that its promotion
+    // has not committed.
+    const auto answer_count =
+        std::ranges::count_if(voters, [&](uint32_t voter) { return reports_.contains(ServerId{voter}); });
+    const bool was_voter =
+        contains_server(voters, self_) || contains_server(best.committed_configuration().voters(), self_);
+    if (was_voter || 2 * answer_count <= voters.size()) return;
+    may_have_granted_lease_ = true;
+  }
+  finish_recovery(now);
+}
+
+void RaftNode::finish_recovery(Instant now) {
+  role_ = Role::kFollower;
+  voted_for_ = self_;
+  contacts_.clear();
+  if (log_.get_position(durable_index_) >= get_required_position()) {
+    reports_.clear();
+  } else {
+    count_event<"raft.recovered_behind_peers">();
+  }
+  // A leader that holds a lease has said so in its answer.
+  if (!may_have_granted_lease_) granted_lease_expiry_ = now;
+  election_deadline_ =
+      std::max(now, granted_lease_expiry_) + options_.heartbeat_interval + draw_duration(options_.election_jitter);
+  if (may_have_granted_lease_) election_deadline_ = std::max(election_deadline_, now + options_.lease_duration);
+  if (std::optional<proto::RaftMessage> request = std::exchange(postponed_vote_request_, {})) {
+    handle_vote_request(*request, now);
+  }
+  const bool is_preferred = get_configuration().voters_size() == 1 || (!placement_.empty() && placement_[0] == self_);
+  if (is_preferred && !may_have_granted_lease_ && voted_for_ == self_) start_pre_vote(now);
+}
+
+LogPosition RaftNode::get_required_position() const {
+  LogPosition position;
+  for (const auto& [server, report] : reports_) position = std::max(position, decode_position(report.last()));
+  return position;
+}
+
+}  // namespace hlfs
