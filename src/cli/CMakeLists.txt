@@ -1,0 +1,12 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(hlfs ${sources})
+set_source_files_properties(command.cc PROPERTIES COMPILE_DEFINITIONS HLFS_VERSION="${PROJECT_VERSION}")
+target_link_libraries(hlfs PRIVATE
+  hlfs_config
+)
+
+# A sanitizer replaces the allocator itself.
+if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  find_package(mimalloc REQUIRED)
+  target_link_libraries(hlfs PRIVATE -Wl,--no-as-needed mimalloc)
+endif()

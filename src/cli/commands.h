@@ -1,0 +1,6 @@
+// Each function adds one group of commands, and is defined in the file of that group.
+#pragma once
+
+#include "cli/command.h"
+
+namespace hlfs {}  // namespace hlfs

@@ -1,0 +1,24 @@
+#include <sys/resource.h>
+
+#include "cli/commands.h"
+
+namespace {
+
+// A process may have a connection to every server and to thousands of clients.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void register_commands([[maybe_unused]] hlfs::Command root) {
+  // In the order of --help.
+}
+
+}  // namespace
+
+int main(int argument_count, char** arguments) {
+  raise_descriptor_limit();
+  return hlfs::Command::run_program(argument_count, arguments, register_commands);
+}

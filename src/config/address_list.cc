@@ -1,0 +1,79 @@
+#include "config/address_list.h"
+
+#include <algorithm>
+#include <boost/algorithm/string.hpp>
+#include <limits>
+
+#include "config/text_file.h"
+
+namespace hlfs {
+namespace {
+
+constexpr auto kInvalid = ErrorCode::kInvalidArgument;
+
+bool is_valid_host(std::string_view host) {
+  if (host.size() > 2 && host.front() == '[' && host.back() == ']') {
+    return boost::all(host.substr(1, host.size() - 2), boost::is_xdigit() || boost::is_any_of(":."));
+  }
+  return !host.empty() && boost::all(host, boost::is_alnum() || boost::is_any_of(".-_"));
+}
+
+Status parse_attribute(const std::string& field, ServerSpecification& server) {
+  const size_t separator = field.find('=');
+  const std::string key = boost::to_lower_copy(field.substr(0, separator));
+  const std::string value = separator == std::string::npos ? "" : field.substr(separator + 1);
+  if (key == "domain" && !value.empty() && boost::all(value, boost::is_graph())) {
+    server.failure_domain = value;
+  } else if (key == "weight") {
+    server.weight = parse_unsigned(value).value_or(0);
+    if (server.weight == 0) return make_error(kInvalid, "weight '{}' is not a positive integer (GiB)", value);
+  } else {
+    return make_error(kInvalid, "field '{}' is neither domain=NAME (ASCII) nor weight=GIB; write one server per line",
+                      field);
+  }
+  return {};
+}
+
+Status append_server(const std::vector<std::string>& fields, std::vector<ServerSpecification>& servers) {
+  ServerSpecification server;
+  HLFS_TRY_ASSIGN(server.address, parse_address(fields.front()));
+  for (size_t index = 1; index < fields.size(); ++index) HLFS_TRY(parse_attribute(fields[index], server));
+  if (std::ranges::count(servers, server.address, &ServerSpecification::address) != 0) {
+    return make_error(kInvalid, "address {} is listed twice", server.address);
+  }
+  servers.push_back(std::move(server));
+  return {};
+}
+
+}  // namespace
+
+Result<Address> parse_address(std::string_view text) {
+  const size_t separator = text.ends_with(']') ? std::string_view::npos : text.rfind(':');
+  const std::string host = boost::to_lower_copy(std::string(text.substr(0, separator)));
+  if (!is_valid_host(host)) return make_error(kInvalid, "address '{}' is not of the form HOST or HOST:PORT", text);
+  if (separator == std::string_view::npos) return fmt::format("{}:{}", host, kDefaultPort);
+  const uint64_t port = parse_unsigned(text.substr(separator + 1)).value_or(0);
+  if (port == 0 || port > std::numeric_limits<uint16_t>::max()) {
+    return make_error(kInvalid, "the port of address '{}' is not a number from 1 to 65535", text);
+  }
+  return fmt::format("{}:{}", host, port);
+}
+
+Result<std::vector<ServerSpecification>> parse_address_list(std::string_view text, std::string_view source_name) {
+  std::vector<ServerSpecification> servers;
+  for (const TextLine& line : split_lines(text)) {
+    const std::vector<std::string> fields = split_fields(line.text);
+    if (fields.empty()) continue;
+    if (const Status status = append_server(fields, servers); !status) {
+      return make_line_error(source_name, line, status.error());
+    }
+  }
+  return servers;
+}
+
+Result<std::vector<ServerSpecification>> read_address_list(const std::filesystem::path& path) {
+  HLFS_TRY_ASSIGN(const std::string text, read_text_file(path));
+  return parse_address_list(text, path.string());
+}
+
+}  // namespace hlfs
