@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "fsck/facts.h"
+#include "fsck/fsck_report.h"
+#include "fsck/reachability_checker.h"
+#include "proto/cluster_map.pb.h"
+#include "proto/rows.pb.h"
+
+namespace hlfs::fsck {
+
+// The second pass for one file or directory: checks that the facts of all shards about it agree. Its memory grows
+// with the number of shards, not with the number of names.
+class FileChecker {
+ public:
+  FileChecker(uint64_t file_id, const proto::ClusterMap& map, FsckReport& report, ReachabilityChecker& reachability)
+      : file_id_(file_id), map_(map), report_(report), reachability_(reachability) {}
+
+  uint64_t get_file_id() const { return file_id_; }
+  // Facts must arrive in key order.
+  void add_fact(std::string_view key, std::string_view value);
+  // Call once, after the last fact.
+  void finish();
+
+ private:
+  struct QueueItem {
+    uint8_t queue;
+    uint64_t order;
+  };
+  struct ShardFacts {
+    std::optional<proto::Forward> forward;
+    proto::Placement placement;
+    bool has_residue = false;
+    bool has_rows_without_inode = false;
+    std::vector<QueueItem> queue_items;
+    std::optional<proto::BucketRuns> grant;
+    std::optional<proto::Range> range;
+    proto::Range entry_summary;
+    uint64_t entry_count = 0;  // Entries that refer to the file.
+
+    bool is_queued(uint8_t queue) const;
+  };
+
+  void add_name(std::string_view detail, uint32_t shard, std::string_view value);
+  void check_entry(std::string_view name_detail, uint32_t shard, const proto::Entry& entry);
+  void finish_name();
+  void check_forward_rows();
+  void check_placement(uint32_t shard, const ShardFacts& facts);
+  void check_queues(uint32_t shard, const ShardFacts& facts);
+  void check_range(uint32_t shard, const ShardFacts& facts);
+  void check_grants();
+  bool is_directory() const { return inode_ && inode_->attributes().type() == proto::FILE_TYPE_DIRECTORY; }
+  bool has_name() const { return inode_ && inode_->attributes().link_count() > 0; }
+  bool is_home(uint32_t shard) const { return inode_ && shard == home_; }
+
+  template <class... Arguments>
+  void add_violation(const char* kind, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    report_.add_violation(kind, "file={:#x} {}", file_id_, fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  uint64_t file_id_;
+  const proto::ClusterMap& map_;
+  FsckReport& report_;
+  ReachabilityChecker& reachability_;
+  std::optional<proto::Inode> inode_;
+  uint32_t home_ = 0;
+  std::map<uint32_t, ShardFacts> shards_;
+  std::string unmatched_name_;  // directory_id:8 name of the name-set row whose entry must come next.
+  bool is_misplaced_ = false;
+};
+
+}  // namespace hlfs::fsck
