@@ -1,1 +1,1 @@
-hlfs_add_library(simulation hlfs_runtime)
+hlfs_add_library(simulation hlfs_storage)

@@ -63,6 +63,8 @@ class SimulatedDrive {
  private:
   class ProcessDisk;
 
+  void require_closed() const;
+
   DriveOptions options_;
   std::unique_ptr<SimulatedFileSystem> files_;
   bool is_open_ = false;

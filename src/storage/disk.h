@@ -59,6 +59,8 @@ class Disk {
  protected:
   // Runs and destroys `job`, in any order with other jobs, then calls `on_finished` from the event loop.
   virtual void start_job(DiskQueue queue, Job job, Callback on_finished) = 0;
+  // For the destructor of an implementation, once no job runs.
+  void drop_jobs() { jobs_by_key_.clear(); }
 
  private:
   struct QueuedJob {

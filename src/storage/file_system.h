@@ -62,7 +62,8 @@ class Database : public KeyValueReader {
   virtual Status flush() = 0;
 };
 
-enum class OpenMode : uint8_t { kRead, kWrite, kCreateOrTruncate };
+// Every mode but kRead bypasses the page cache.
+enum class OpenMode : uint8_t { kRead, kReadUncached, kWrite, kCreateOrTruncate };
 
 // Paths are relative to the data directory, which is ".". A missing path is kNotFound unless stated otherwise.
 // Changes of a directory are durable after sync_directory(). Thread-safe.
@@ -87,6 +88,9 @@ class FileSystem {
 
 // Creates `path` and its ancestors, durably.
 Status create_directories(FileSystem& files, const std::string& path);
+
+// Removes a file or a directory tree, durably.
+Status remove_durably(FileSystem& files, const std::string& path);
 
 // Replaces a small checksummed file atomically and durably. Creates the ancestors of `path`.
 Status write_state_file(FileSystem& files, const std::string& path, std::string_view content);

@@ -38,12 +38,12 @@ class WriteAheadLog {
     // get_durable_sequence() has advanced.
     Callback on_durable;
     // A write or a sync failed. Nothing becomes durable afterwards; the server must restart. A full disk is not a
-    // failure: the log uses its spare segments, then waits until segments are released or space is freed.
+    // failure: the log uses its spare segments, then waits until space is freed.
     std::function<void(const Error&)> on_failed;
   };
 
   // Opens or creates the log in the directory "log" and replays, in order, the durable records that were not released.
-  // Released records can reappear, as a suffix of them, if nothing was synced after their release.
+  // A crash can undo a release that was not durable yet.
   //
   // Damage to the last write alone is a torn tail, and is dropped. Other damage fails with kCorruption, normally before
   // any record is visited, and changes nothing: call discard(), open again and rebuild from peers.
@@ -68,7 +68,7 @@ class WriteAheadLog {
 
   // Declares the records below `sequence` unnecessary for recovery; at most get_last_sequence() + 1. The release
   // becomes durable atomically with, or after, every record appended before this call. So a caller can append a
-  // checkpoint and release its predecessors at once.
+  // checkpoint and release its predecessors at once. Requests a sync if `sequence` has advanced.
   virtual void release_before(LogSequence sequence) = 0;
 
   // The disk space of the segments that hold unreleased records. Each sync takes at least kDiskBlockBytes.

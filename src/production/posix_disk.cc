@@ -1,0 +1,112 @@
+#include "production/posix_disk.h"
+
+#include <pthread.h>
+
+#include <array>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "production/posix_file_system.h"
+
+namespace hlfs {
+namespace {
+
+// Starts a thread whenever work finds none idle, up to a limit. The destructor drops the work that has not started.
+class WorkerPool {
+ public:
+  WorkerPool(const char* thread_name, size_t thread_limit) : thread_name_(thread_name), thread_limit_(thread_limit) {}
+  WorkerPool(const WorkerPool&) = delete;
+  WorkerPool& operator=(const WorkerPool&) = delete;
+  ~WorkerPool() {
+    {
+      const std::lock_guard lock(mutex_);
+      is_stopping_ = true;
+    }
+    work_available_.notify_all();
+    for (std::thread& thread : threads_) thread.join();
+  }
+
+  void submit_work(Callback work) {
+    bool needs_thread = false;
+    {
+      const std::lock_guard lock(mutex_);
+      queue_.push_back(std::move(work));
+      needs_thread = queue_.size() + busy_count_ > threads_.size() && threads_.size() < thread_limit_;
+    }
+    if (needs_thread) threads_.emplace_back([this] { run_worker(); });
+    work_available_.notify_one();
+  }
+
+ private:
+  void run_worker() {
+    pthread_setname_np(pthread_self(), thread_name_);
+    std::unique_lock lock(mutex_);
+    while (true) {
+      work_available_.wait(lock, [this] { return is_stopping_ || !queue_.empty(); });
+      if (is_stopping_) return;
+      Callback work = std::move(queue_.front());
+      queue_.pop_front();
+      ++busy_count_;
+      lock.unlock();
+      std::exchange(work, {})();
+      lock.lock();
+      --busy_count_;
+    }
+  }
+
+  const char* const thread_name_;
+  const size_t thread_limit_;
+  std::vector<std::thread> threads_;  // Used by the submitting thread only.
+  std::mutex mutex_;
+  std::condition_variable work_available_;
+  std::deque<Callback> queue_;
+  size_t busy_count_ = 0;
+  bool is_stopping_ = false;
+};
+
+class PosixDisk final : public Disk {
+ public:
+  PosixDisk(std::unique_ptr<FileSystem> files, PostFunction post) : files_(std::move(files)), post_(std::move(post)) {}
+  ~PosixDisk() override {
+    // The waiting jobs own open databases, which must be closed before the directory is unlocked.
+    pools_.reset();
+    drop_jobs();
+  }
+
+  DiskSpace get_space() override { return files_->get_space(); }
+
+ private:
+  // In the order of DiskQueue.
+  struct Pools {
+    std::array<WorkerPool, kDiskQueueCount> by_queue{
+        {{"hlfs-log", 1}, {"hlfs-metadata", 6}, {"hlfs-blob-read", 8}, {"hlfs-blob-write", 4}}};
+  };
+
+  void start_job(DiskQueue queue, Job job, Callback on_finished) override {
+    pools_->by_queue[static_cast<size_t>(queue)].submit_work([this, job = std::move(job),
+                                                              on_finished = std::move(on_finished),
+                                                              lifetime = std::weak_ptr(lifetime_)]() mutable {
+      std::exchange(job, {})(*files_);
+      post_([lifetime, on_finished = std::move(on_finished)] {
+        if (!lifetime.expired()) on_finished();
+      });
+    });
+  }
+
+  const std::unique_ptr<FileSystem> files_;
+  const PostFunction post_;
+  const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Expires for completions that are still posted.
+  std::unique_ptr<Pools> pools_ = std::make_unique<Pools>();
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Disk>> open_posix_disk(const std::filesystem::path& directory, PostFunction post) {
+  HLFS_TRY_ASSIGN(auto files, open_posix_file_system(directory));
+  return std::make_unique<PosixDisk>(std::move(files), std::move(post));
+}
+
+}  // namespace hlfs

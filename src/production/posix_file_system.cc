@@ -1,0 +1,210 @@
+#include "production/posix_file_system.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdlib>
+#include <cstring>
+
+#include "production/rocksdb_database.h"
+
+namespace hlfs {
+namespace {
+
+// The largest single write. A log write that arrives behind a blob write waits for at most this much per thread.
+constexpr size_t kWriteChunkBytes = 1 << 20;
+
+std::shared_ptr<char> allocate_blocks(size_t size) {
+  return {new (std::align_val_t{kDiskBlockBytes}) char[size],
+          [](char* bytes) { operator delete[](bytes, std::align_val_t{kDiskBlockBytes}); }};
+}
+
+Status check_call(int64_t result, std::string_view operation, const std::filesystem::path& path) {
+  if (result >= 0) return {};
+  const int error_number = errno;
+  return make_system_error(error_number, fmt::format("cannot {} {}", operation, path.string()));
+}
+
+Status check_code(const std::error_code& code, std::string_view operation, const std::filesystem::path& path) {
+  errno = code.value();
+  return check_call(code ? -1 : 0, operation, path);
+}
+
+// An open file or directory.
+class PosixFile final : public File {
+ public:
+  static Result<std::unique_ptr<PosixFile>> open(std::filesystem::path path, int flags) {
+    const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, 0600);
+    HLFS_TRY(check_call(descriptor, "open", path));
+    return std::make_unique<PosixFile>(descriptor, std::move(path));
+  }
+
+  PosixFile(int descriptor, std::filesystem::path path) : descriptor_(descriptor), path_(std::move(path)) {}
+  PosixFile(const PosixFile&) = delete;
+  PosixFile& operator=(const PosixFile&) = delete;
+  ~PosixFile() override { close(descriptor_); }
+
+  int get_descriptor() const { return descriptor_; }
+
+  Result<uint64_t> get_size() override {
+    struct stat attributes{};
+    HLFS_TRY(check_call(fstat(descriptor_, &attributes), "stat", path_));
+    return attributes.st_size;
+  }
+
+  Result<Buffer> read(uint64_t offset, size_t length) override {
+    const uint64_t begin = offset - offset % kDiskBlockBytes;
+    const size_t capacity = round_up_to_block(offset + length) - begin;
+    const std::shared_ptr<char> bytes = allocate_blocks(capacity);
+    size_t size = 0;
+    while (size < capacity && size % kDiskBlockBytes == 0) {
+      const ssize_t count = pread(descriptor_, bytes.get() + size, capacity - size, begin + size);
+      HLFS_TRY(check_call(count, "read", path_));
+      if (count == 0) break;
+      size += count;
+    }
+    return Buffer(bytes, {bytes.get(), size}).get_slice(offset - begin, length);
+  }
+
+  Status write(uint64_t offset, std::span<const std::string_view> parts) override {
+    thread_local const std::shared_ptr<char> kChunk = allocate_blocks(kWriteChunkBytes);
+    size_t size = 0;
+    for (std::string_view part : parts) {
+      while (!part.empty()) {
+        const size_t count = part.copy(kChunk.get() + size, kWriteChunkBytes - size);
+        part.remove_prefix(count);
+        size += count;
+        if (size < kWriteChunkBytes) continue;
+        HLFS_TRY(write_blocks(offset, {kChunk.get(), size}));
+        offset += std::exchange(size, 0);
+      }
+    }
+    std::memset(kChunk.get() + size, 0, round_up_to_block(size) - size);
+    return write_blocks(offset, {kChunk.get(), round_up_to_block(size)});
+  }
+
+  Status sync() override {
+    // The kernel reports a writeback error once and then considers the pages clean.
+    if (sync_status_) sync_status_ = check_call(fdatasync(descriptor_), "sync", path_);
+    if (!sync_status_) sync_status_.error().code = ErrorCode::kIoError;
+    return sync_status_;
+  }
+
+ private:
+  Status write_blocks(uint64_t offset, std::string_view blocks) {
+    while (!blocks.empty()) {
+      const ssize_t count = pwrite(descriptor_, blocks.data(), blocks.size(), offset);
+      HLFS_TRY(check_call(count, "write", path_));
+      blocks.remove_prefix(count);
+      offset += count;
+    }
+    return {};
+  }
+
+  const int descriptor_;
+  const std::filesystem::path path_;
+  Status sync_status_;
+};
+
+Status sync_directory_at(const std::filesystem::path& path) {
+  HLFS_TRY_ASSIGN(const auto directory, PosixFile::open(path, O_RDONLY | O_DIRECTORY));
+  return check_call(fsync(directory->get_descriptor()), "sync", path);
+}
+
+int get_open_flags(OpenMode mode) {
+  if (mode == OpenMode::kCreateOrTruncate) return O_RDWR | O_CREAT | O_TRUNC;
+  return mode == OpenMode::kWrite ? O_RDWR : O_RDONLY;
+}
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  PosixFileSystem(std::filesystem::path root, std::unique_ptr<PosixFile> locked_root)
+      : root_(std::move(root)), locked_root_(std::move(locked_root)) {}
+
+  Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override {
+    HLFS_TRY_ASSIGN(auto file, PosixFile::open(root_ / path, get_open_flags(mode)));
+    // A file system that refuses O_DIRECT is only slower, so the result is ignored.
+    if (mode != OpenMode::kRead) fcntl(file->get_descriptor(), F_SETFL, O_DIRECT);
+    return file;
+  }
+
+  Status rename_file(const std::string& source, const std::string& destination) override {
+    const int root = locked_root_->get_descriptor();
+    return check_call(renameat(root, source.c_str(), root, destination.c_str()), "rename", source);
+  }
+
+  Status remove_path(const std::string& path) override {
+    std::error_code code;
+    std::filesystem::remove_all(root_ / path, code);
+    return check_code(code, "remove", root_ / path);
+  }
+
+  Status create_directory(const std::string& path) override {
+    std::error_code code;
+    std::filesystem::create_directory(root_ / path, code);
+    return check_code(code, "create", root_ / path);
+  }
+
+  Status sync_directory(const std::string& path) override { return sync_directory_at(root_ / path); }
+
+  Result<std::vector<std::string>> list_directory(const std::string& path) override {
+    std::vector<std::string> names;
+    std::error_code code;
+    for (std::filesystem::directory_iterator entry(root_ / path, code), end; entry != end; entry.increment(code)) {
+      names.push_back(entry->path().filename());
+    }
+    HLFS_TRY(check_code(code, "list", root_ / path));
+    std::ranges::sort(names);
+    return names;
+  }
+
+  Result<std::unique_ptr<Database>> open_database(const std::string& path) override {
+    // RocksDB would create a missing directory.
+    HLFS_TRY(PosixFile::open(root_ / path, O_RDONLY | O_DIRECTORY));
+    return open_rocksdb_database(root_ / path);
+  }
+
+  // Reports no free space if the file system does not answer.
+  DiskSpace get_space() override {
+    struct statvfs usage{};
+    fstatvfs(locked_root_->get_descriptor(), &usage);
+    return {usage.f_blocks * usage.f_frsize, usage.f_bavail * usage.f_frsize};
+  }
+
+ private:
+  const std::filesystem::path root_;
+  const std::unique_ptr<PosixFile> locked_root_;
+};
+
+// Creates the missing directories of the absolute `path` durably, accessible to their owner only.
+Status create_private_directories(const std::filesystem::path& path) {
+  std::error_code ignored;
+  if (std::filesystem::exists(path, ignored)) return {};
+  HLFS_TRY(create_private_directories(path.parent_path()));
+  const int result = mkdir(path.c_str(), 0700);
+  if (errno != EEXIST) HLFS_TRY(check_call(result, "create", path));
+  return sync_directory_at(path.parent_path());
+}
+
+}  // namespace
+
+Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::filesystem::path& directory) {
+  std::error_code code;
+  std::filesystem::path root = std::filesystem::absolute(directory, code);
+  HLFS_TRY(check_code(code, "resolve", directory));
+  HLFS_TRY(create_private_directories(root));
+  HLFS_TRY_ASSIGN(auto locked_root, PosixFile::open(root, O_RDONLY | O_DIRECTORY));
+  const int result = flock(locked_root->get_descriptor(), LOCK_EX | LOCK_NB);
+  if (result < 0 && errno == EWOULDBLOCK) {
+    return make_error(ErrorCode::kBusy, "data directory {} is in use by another server", root.string());
+  }
+  HLFS_TRY(check_call(result, "lock", root));
+  return std::make_unique<PosixFileSystem>(std::move(root), std::move(locked_root));
+}
+
+}  // namespace hlfs

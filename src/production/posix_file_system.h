@@ -1,0 +1,14 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "common/result.h"
+#include "storage/file_system.h"
+
+namespace hlfs {
+
+// Creates `directory` if necessary and locks it until the result is destroyed. Fails with kBusy if it is locked.
+Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::filesystem::path& directory);
+
+}  // namespace hlfs

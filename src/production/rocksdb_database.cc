@@ -1,0 +1,199 @@
+#include "production/rocksdb_database.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
+#include <rocksdb/table.h>
+#include <rocksdb/utilities/table_properties_collectors.h>
+#include <rocksdb/write_buffer_manager.h>
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+#include <fstream>
+
+namespace hlfs {
+namespace {
+
+constexpr size_t kBlockCacheBytes = 512 << 20;
+constexpr size_t kMemtableBytes = 32 << 20;
+constexpr size_t kTotalMemtableBytes = 256 << 20;
+constexpr const char* kCorruptionMarker = "CORRUPT";
+
+[[noreturn]] void exit_process(const std::filesystem::path& directory, const rocksdb::Status& status, bool is_corrupt) {
+  // The marker needs no sync: if it is lost, the damage is detected again.
+  if (is_corrupt) std::ofstream(directory / kCorruptionMarker) << status.ToString() << '\n';
+  spdlog::critical("database {}: {}; {}", directory.string(), status.ToString(),
+                   is_corrupt ? "the next start rebuilds this replica from its peers" : "check the disk and restart");
+  spdlog::default_logger()->flush();
+  std::_Exit(EXIT_FAILURE);
+}
+
+Failure make_database_error(const std::filesystem::path& directory, const rocksdb::Status& status) {
+  ErrorCode code = ErrorCode::kIoError;
+  if (status.IsNoSpace()) code = ErrorCode::kNoSpace;
+  if (status.IsCorruption() || status.IsPathNotFound()) code = ErrorCode::kCorruption;
+  return make_error(code, "database {}: {}", directory.string(), status.ToString());
+}
+
+class ErrorListener final : public rocksdb::EventListener {
+ public:
+  explicit ErrorListener(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  void OnBackgroundError(rocksdb::BackgroundErrorReason, rocksdb::Status* status) override {
+    if (status->severity() >= rocksdb::Status::kFatalError) exit_process(directory_, *status, status->IsCorruption());
+  }
+  // Automatic recovery waits until two whole memtables fit on the disk; the next write resumes instead.
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason, rocksdb::Status, bool* auto_recovery) override {
+    *auto_recovery = false;
+  }
+
+ private:
+  std::filesystem::path directory_;
+};
+
+rocksdb::Options make_shared_options() {
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = rocksdb::NewLRUCache(kBlockCacheBytes, 4);
+  // Filters and indexes stay in memory, outside the cache, so that a miss never reads the disk.
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  table.optimize_filters_for_memory = true;
+
+  rocksdb::Options options;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.write_buffer_manager = std::make_shared<rocksdb::WriteBufferManager>(kTotalMemtableBytes);
+  options.create_if_missing = true;
+  options.write_buffer_size = kMemtableBytes;
+  options.max_write_buffer_number = 3;
+  options.memtable_whole_key_filtering = true;
+  options.memtable_prefix_bloom_size_ratio = 0.02;
+  options.allow_concurrent_memtable_write = false;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.compression = rocksdb::kLZ4Compression;
+  options.table_properties_collector_factories.push_back(
+      rocksdb::NewCompactOnDeletionCollectorFactory(/*sliding_window_size=*/4096, /*deletion_trigger=*/2048));
+  // Spreads the writeback of a new file, which would otherwise delay log syncs.
+  options.bytes_per_sync = 1 << 20;
+  options.allow_fallocate = false;
+  options.avoid_flush_during_shutdown = true;
+  options.max_file_opening_threads = 1;
+  options.max_manifest_file_size = 16 << 20;
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.max_log_file_size = 1 << 20;
+  options.keep_log_file_num = 2;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  options.env->SetBackgroundThreads(2, rocksdb::Env::LOW);
+  return options;
+}
+
+struct Instance {
+  std::filesystem::path directory;
+  std::unique_ptr<rocksdb::DB> database;
+};
+
+// Reads `snapshot`, or the latest rows if it is null.
+template <class Interface>
+class RocksDbReader : public Interface {
+ public:
+  RocksDbReader(std::shared_ptr<Instance> instance, std::shared_ptr<const rocksdb::Snapshot> snapshot)
+      : instance_(std::move(instance)), snapshot_(std::move(snapshot)) {
+    options_.snapshot = snapshot_.get();
+    options_.ignore_range_deletions = true;
+  }
+
+  std::optional<std::string> get(std::string_view key) const override {
+    std::string value;
+    const rocksdb::Status status = instance_->database->Get(options_, key, &value);
+    if (status.IsNotFound()) return std::nullopt;
+    check_read(status);
+    return value;
+  }
+
+  void scan(std::string_view begin, std::string_view end, const RowVisitor& visitor) const override {
+    const rocksdb::Slice upper_bound(end);
+    rocksdb::ReadOptions options = options_;
+    options.iterate_upper_bound = &upper_bound;
+    const std::unique_ptr<rocksdb::Iterator> iterator(instance_->database->NewIterator(options));
+    iterator->Seek(begin);
+    while (iterator->Valid() && visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) {
+      iterator->Next();
+    }
+    check_read(iterator->status());
+  }
+
+  std::unique_ptr<KeyValueReader> create_snapshot() const override {
+    std::shared_ptr<const rocksdb::Snapshot> snapshot = snapshot_;
+    if (snapshot == nullptr) {
+      rocksdb::DB* database = instance_->database.get();
+      snapshot.reset(database->GetSnapshot(),
+                     [database](const rocksdb::Snapshot* released) { database->ReleaseSnapshot(released); });
+    }
+    return std::make_unique<RocksDbReader<KeyValueReader>>(instance_, std::move(snapshot));
+  }
+
+ protected:
+  std::shared_ptr<Instance> instance_;
+
+ private:
+  // Every table file is open already, so an I/O error here is an unreadable block.
+  void check_read(const rocksdb::Status& status) const {
+    if (!status.ok()) exit_process(instance_->directory, status, /*is_corrupt=*/true);
+  }
+
+  std::shared_ptr<const rocksdb::Snapshot> snapshot_;
+  rocksdb::ReadOptions options_;
+};
+
+class RocksDbDatabase final : public RocksDbReader<Database> {
+ public:
+  explicit RocksDbDatabase(std::shared_ptr<Instance> instance) : RocksDbReader(std::move(instance), nullptr) {}
+
+  Status write(std::span<const RowChange> changes) override {
+    HLFS_TRY(resume_after_failure());
+    rocksdb::WriteBatch batch;
+    for (const RowChange& change : changes) {
+      HLFS_TRY(record_status(change.value ? batch.Put(change.key, *change.value) : batch.Delete(change.key)));
+    }
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    return record_status(instance_->database->Write(options, &batch));
+  }
+
+  Status flush() override {
+    HLFS_TRY(resume_after_failure());
+    rocksdb::FlushOptions options;
+    options.allow_write_stall = true;
+    return record_status(instance_->database->Flush(options));
+  }
+
+ private:
+  // After a full disk, RocksDB refuses every write until it is resumed.
+  Status resume_after_failure() { return has_failed_ ? record_status(instance_->database->Resume()) : Status(); }
+
+  Status record_status(const rocksdb::Status& status) {
+    has_failed_ = !status.ok();
+    return has_failed_ ? make_database_error(instance_->directory, status) : Status();
+  }
+
+  bool has_failed_ = false;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Database>> open_rocksdb_database(const std::filesystem::path& directory) {
+  std::error_code ignored;
+  if (std::filesystem::exists(directory / kCorruptionMarker, ignored)) {
+    return make_error(ErrorCode::kCorruption, "database {} is marked as corrupt", directory.string());
+  }
+  static const rocksdb::Options kSharedOptions = make_shared_options();
+  rocksdb::Options options = kSharedOptions;
+  options.listeners.push_back(std::make_shared<ErrorListener>(directory));
+  rocksdb::DB* database = nullptr;
+  const rocksdb::Status status = rocksdb::DB::Open(options, directory, &database);
+  if (!status.ok()) return make_database_error(directory, status);
+  return std::make_unique<RocksDbDatabase>(
+      std::make_shared<Instance>(Instance{directory, std::unique_ptr<rocksdb::DB>(database)}));
+}
+
+}  // namespace hlfs

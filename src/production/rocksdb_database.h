@@ -1,0 +1,18 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "common/result.h"
+#include "storage/file_system.h"
+
+namespace hlfs {
+
+// Opens or creates a RocksDB instance in the existing `directory`. All instances of the process share one block cache
+// and one memtable budget.
+//
+// A read cannot return an error. On corruption, the database creates the file CORRUPT in `directory` and ends the
+// process with status 1; this function then fails with kCorruption.
+Result<std::unique_ptr<Database>> open_rocksdb_database(const std::filesystem::path& directory);
+
+}  // namespace hlfs

@@ -1,0 +1,203 @@
+#include "storage/log_segments.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <map>
+#include <span>
+
+#include "common/event_counter.h"
+#include "storage/fixed_layout.h"
+
+namespace hlfs {
+namespace {
+
+constexpr uint64_t kLogFormatVersion = 1;
+constexpr const char* kIdentityPath = "log/identity";
+constexpr size_t kZeroFillBytes = 256 << 10;
+
+struct LogIdentity {
+  uint64_t version;
+  uint64_t log_id;
+};
+
+struct IndexedBatch {
+  LogBatchLocation location;
+  uint64_t file_number;
+};
+
+// What a scan of every file finds.
+struct LogScan {
+  uint64_t log_id = 0;
+  std::map<uint64_t, LogSegment> segments_by_number;
+  std::map<uint64_t, IndexedBatch> intact_batches_by_number;
+  uint64_t highest_header_number = 0;
+};
+
+// Consecutive retained batches in one file.
+struct BatchRun {
+  LogSegment segment;
+  size_t begin_offset = 0;
+};
+
+struct ReplayPlan {
+  LogState state;  // Without the retained segments.
+  std::deque<BatchRun> runs;
+};
+
+Result<uint64_t> load_log_id(FileSystem& files, uint64_t new_log_id) {
+  Result<std::string> content = read_state_file(files, kIdentityPath);
+  if (has_error(content, ErrorCode::kNotFound)) {
+    HLFS_TRY(discard_log(files));
+    HLFS_TRY(write_state_file(files, kIdentityPath, view_bytes(LogIdentity{kLogFormatVersion, new_log_id})));
+    return new_log_id;
+  }
+  if (!content) return Failure(content.error());
+  const LogIdentity identity = parse_fixed<LogIdentity>(*content).value_or(LogIdentity{});
+  if (identity.version != kLogFormatVersion) {
+    return make_error(ErrorCode::kUnknownVersion, "{}: log format version {}, expected {}", kIdentityPath,
+                      identity.version, kLogFormatVersion);
+  }
+  return identity.log_id;
+}
+
+Status scan_segment(FileSystem& files, uint64_t file_number, LogScan& scan) {
+  LogSegment segment{.file_number = file_number};
+  HLFS_TRY_ASSIGN(segment.file, files.open_file(get_log_segment_path(file_number), OpenMode::kWrite));
+  // A process that crashed before its sync has left a batch that is readable but not durable.
+  HLFS_TRY(segment.file->sync());
+  HLFS_TRY_ASSIGN(const uint64_t size, segment.file->get_size());
+  segment.capacity_bytes = size - size % kDiskBlockBytes;
+  HLFS_TRY_ASSIGN(const Buffer content, segment.file->read(0, segment.capacity_bytes));
+  for (const LogBatchLocation& batch : find_log_batches(content.get_view(), scan.log_id)) {
+    scan.highest_header_number = std::max(scan.highest_header_number, batch.header.number);
+    if (batch.is_intact) scan.intact_batches_by_number[batch.header.number] = {batch, file_number};
+  }
+  scan.segments_by_number[file_number] = std::move(segment);
+  return {};
+}
+
+Result<LogScan> scan_log(FileSystem& files, uint64_t new_log_id) {
+  LogScan scan;
+  HLFS_TRY_ASSIGN(scan.log_id, load_log_id(files, new_log_id));
+  HLFS_TRY_ASSIGN(const auto names, files.list_directory(kLogDirectory));
+  for (const std::string& name : names) {
+    uint64_t file_number = 0;
+    std::from_chars(name.data(), name.data() + name.size(), file_number);
+    if (get_log_segment_path(file_number) == fmt::format("{}/{}", kLogDirectory, name)) {
+      HLFS_TRY(scan_segment(files, file_number, scan));
+    }
+  }
+  return scan;
+}
+
+Failure make_damaged_batch_error(uint64_t number) {
+  count_event<"log.corruption_detected">();
+  return make_error(ErrorCode::kCorruption, "write-ahead log: batch {} is damaged and is not the last one", number);
+}
+
+// Walks from the newest batch back to the one with the first retained record, and moves their segments to `plan`.
+Status collect_runs(LogScan& scan, ReplayPlan& plan) {
+  const LogBatchHeader& last_batch = plan.state.last_batch;
+  LogSequence end_sequence = last_batch.first_sequence + last_batch.record_count;
+  for (uint64_t number = last_batch.number;; --number) {
+    const auto found = scan.intact_batches_by_number.find(number);
+    if (found == scan.intact_batches_by_number.end()) return make_damaged_batch_error(number);
+    const auto& [batch, file_number] = found->second;
+    if (batch.header.first_sequence + batch.header.record_count != end_sequence) {
+      return make_damaged_batch_error(number);
+    }
+    const size_t end_offset = batch.offset + get_log_batch_bytes(batch.header.payload_bytes);
+    if (auto segment = scan.segments_by_number.extract(file_number)) {
+      segment.mapped().used_bytes = end_offset;
+      plan.runs.push_front({std::move(segment.mapped()), end_offset});
+    }
+    BatchRun& run = plan.runs.front();
+    if (run.segment.file_number != file_number || run.begin_offset != end_offset) {
+      return make_damaged_batch_error(number);
+    }
+    run.begin_offset = batch.offset;
+    run.segment.first_sequence = end_sequence = batch.header.first_sequence;
+    if (end_sequence <= last_batch.first_retained_sequence) return {};
+  }
+}
+
+Result<ReplayPlan> plan_replay(LogScan scan) {
+  ReplayPlan plan{.state = {.log_id = scan.log_id}};
+  if (!scan.segments_by_number.empty()) plan.state.last_file_number = scan.segments_by_number.rbegin()->first;
+  if (!scan.intact_batches_by_number.empty()) {
+    plan.state.last_batch = scan.intact_batches_by_number.rbegin()->second.location.header;
+    HLFS_TRY(collect_runs(scan, plan));
+  }
+  // A batch is written only after its predecessor is durable, so only one batch can be torn.
+  const uint64_t next_number = plan.state.last_batch.number + 1;
+  if (scan.highest_header_number > next_number) return make_damaged_batch_error(next_number);
+  if (scan.highest_header_number == next_number) count_event<"log.torn_tail_dropped">();
+  for (auto& [file_number, segment] : scan.segments_by_number) plan.state.spare_segments.push_back(std::move(segment));
+  return plan;
+}
+
+Status replay_batches(std::string_view bytes, const LogState& state, const WriteAheadLog::RecordVisitor& visitor) {
+  while (!bytes.empty()) {
+    const std::optional<LogBatchLocation> batch = parse_log_batch(bytes, state.log_id);
+    if (!batch || !batch->is_intact) {
+      return make_error(ErrorCode::kCorruption, "write-ahead log: a batch changed between two reads");
+    }
+    std::string_view payload = bytes.substr(sizeof(LogBatchHeader), batch->header.payload_bytes);
+    for (LogSequence sequence = batch->header.first_sequence; const auto record = take_log_record(payload);
+         ++sequence) {
+      if (sequence >= state.last_batch.first_retained_sequence) visitor(sequence, *record);
+    }
+    bytes.remove_prefix(std::min(bytes.size(), get_log_batch_bytes(batch->header.payload_bytes)));
+  }
+  return {};
+}
+
+Status fill_with_zeros(File& file, size_t size) {
+  const std::string zeros(std::min(size, kZeroFillBytes), '\0');
+  for (size_t offset = 0; offset < size; offset += zeros.size()) {
+    HLFS_TRY(file.write(offset, std::array{std::string_view(zeros).substr(0, size - offset)}));
+  }
+  return file.sync();
+}
+
+}  // namespace
+
+std::string get_log_segment_path(uint64_t file_number) {
+  return fmt::format("{}/{:06}.segment", kLogDirectory, file_number);
+}
+
+Result<LogSegment> create_log_segment(FileSystem& files, uint64_t file_number, size_t capacity_bytes) {
+  const std::string path = get_log_segment_path(file_number);
+  LogSegment segment{.file_number = file_number, .capacity_bytes = capacity_bytes};
+  HLFS_TRY_ASSIGN(segment.file, files.open_file(path, OpenMode::kCreateOrTruncate));
+  if (Status status = fill_with_zeros(*segment.file, capacity_bytes); !status) {
+    HLFS_TRY(files.remove_path(path));
+    return Failure(status.error());
+  }
+  HLFS_TRY(files.sync_directory(kLogDirectory));
+  return segment;
+}
+
+Task<Result<LogState>> recover_log(Disk& disk, uint64_t new_log_id, const WriteAheadLog::RecordVisitor& visitor) {
+  const auto scan_and_plan = [new_log_id](FileSystem& files) {
+    return scan_log(files, new_log_id).and_then(plan_replay);
+  };
+  HLFS_CO_TRY_ASSIGN(ReplayPlan plan, co_await disk.run_job(DiskQueue::kLog, kLogDirectory, scan_and_plan));
+  for (const BatchRun& run : plan.runs) {
+    const auto read_run = [run](FileSystem&) {
+      return run.segment.file->read(run.begin_offset, run.segment.used_bytes - run.begin_offset);
+    };
+    HLFS_CO_TRY_ASSIGN(const Buffer bytes, co_await disk.run_job(DiskQueue::kLog, kLogDirectory, read_run));
+    HLFS_CO_TRY(replay_batches(bytes.get_view(), plan.state, visitor));
+    plan.state.retained_segments.push_back(run.segment);
+  }
+  co_return std::move(plan.state);
+}
+
+Status discard_log(FileSystem& files) {
+  HLFS_TRY(remove_durably(files, kIdentityPath));
+  return remove_durably(files, kLogDirectory);
+}
+
+}  // namespace hlfs

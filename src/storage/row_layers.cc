@@ -1,0 +1,82 @@
+#include "storage/row_layers.h"
+
+#include "common/check.h"
+
+namespace hlfs {
+namespace {
+
+// Iterates over the union of both buffers.
+class BufferCursor {
+ public:
+  BufferCursor(const RowLayers& layers, std::string_view begin)
+      : active_(layers.active_buffer, begin), frozen_(layers.frozen_buffer, begin) {
+    select_entry();
+  }
+
+  const RowMap::Entry* get_entry() const { return entry_; }
+
+  void advance() {
+    const std::string_view key = entry_->get_key();
+    for (RowMap::Cursor* cursor : {&active_, &frozen_}) {
+      if (cursor->get_entry() != nullptr && cursor->get_entry()->get_key() == key) cursor->advance();
+    }
+    select_entry();
+  }
+
+ private:
+  void select_entry() {
+    const RowMap::Entry* frozen = frozen_.get_entry();
+    entry_ = active_.get_entry();
+    if (entry_ == nullptr || (frozen != nullptr && frozen->get_key() < entry_->get_key())) entry_ = frozen;
+  }
+
+  RowMap::Cursor active_;
+  RowMap::Cursor frozen_;
+  const RowMap::Entry* entry_ = nullptr;
+};
+
+}  // namespace
+
+void RowLayers::apply_change(const RowChange& change) {
+  HLFS_CHECK(!change.key.empty() && change.key < kFirstReservedKey, "change.key is empty or starts with 0xff");
+  if (change.value || tables->may_contain_row(change.key) || frozen_buffer.find_entry(change.key) != nullptr) {
+    active_buffer.put_entry({change.key, change.value});
+  } else {
+    active_buffer.remove_entry(change.key);
+  }
+}
+
+std::optional<std::string> RowLayers::get_row(const KeyValueReader& database, std::string_view key) const {
+  for (const RowMap* buffer : {&active_buffer, &frozen_buffer}) {
+    if (const RowMap::Entry* entry = buffer->find_entry(key)) return std::optional<std::string>(entry->get_value());
+  }
+  return tables->get_row(database, key);
+}
+
+size_t RowLayers::scan_rows(const KeyValueReader& database, std::string_view begin, std::string_view end,
+                            const RowVisitor& visitor) const {
+  BufferCursor cursor(*this, begin);
+  size_t tombstone_count = 0;
+  const auto visit_buffered_row = [&] {
+    const RowMap::Entry& entry = *cursor.get_entry();
+    cursor.advance();
+    if (const auto value = entry.get_value()) return visitor(entry.get_key(), *value);
+    ++tombstone_count;
+    return true;
+  };
+  const auto visit_buffered_rows_before = [&](std::string_view key) {
+    while (cursor.get_entry() != nullptr && cursor.get_entry()->get_key() < key) {
+      if (!visit_buffered_row()) return false;
+    }
+    return true;
+  };
+  const auto visit_stored_row = [&](std::string_view key, std::string_view value) {
+    if (!visit_buffered_rows_before(key)) return false;
+    const bool is_overridden = cursor.get_entry() != nullptr && cursor.get_entry()->get_key() == key;
+    return is_overridden ? visit_buffered_row() : visitor(key, value);
+  };
+  if (tables->scan_rows(database, begin, end, std::ref(visit_stored_row))) visit_buffered_rows_before(end);
+  return tombstone_count;
+}
+
+}  // namespace hlfs

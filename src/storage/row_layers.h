@@ -1,0 +1,30 @@
+// The read path of a KeyValueStore: two write buffers over the table cache and the database.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "storage/row_map.h"
+#include "storage/table_cache.h"
+
+namespace hlfs {
+
+// Each layer overrides the following ones. A copy is a snapshot, if it is read with a snapshot of the database.
+struct RowLayers {
+  RowMap active_buffer;
+  // Is being written to the database, which therefore has either none or all of its changes.
+  RowMap frozen_buffer;
+  // Describes the database without `frozen_buffer`.
+  std::shared_ptr<const TableCache> tables;
+
+  void apply_change(const RowChange& change);
+  std::optional<std::string> get_row(const KeyValueReader& database, std::string_view key) const;
+  // Returns the number of buffered tombstones that the scan passed.
+  size_t scan_rows(const KeyValueReader& database, std::string_view begin, std::string_view end,
+                   const RowVisitor& visitor) const;
+};
+
+}  // namespace hlfs

@@ -1,0 +1,74 @@
+// The files of a KeyValueStore. Each generation is one database; the state file "current" names the valid one.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "storage/disk.h"
+#include "storage/key_value_store.h"
+#include "storage/table_cache.h"
+
+namespace hlfs {
+
+// An open generation. Its jobs run in the order of the calls, and so do those of all generations of one directory.
+class StoreGeneration {
+ public:
+  struct Content {
+    std::shared_ptr<const TableCache> tables;
+    LogIndex applied_index = 0;
+  };
+
+  // Opens the current generation, or creates the first, and deletes all others.
+  static Task<Result<std::shared_ptr<StoreGeneration>>> open_current(Disk& disk, std::string directory);
+  // Creates an empty generation, which is marked as obsolete.
+  static Task<Result<std::shared_ptr<StoreGeneration>>> create(Disk& disk, std::string directory, uint64_t number);
+  static Task<Status> destroy_all(Disk& disk, const std::string& directory);
+
+  StoreGeneration(Disk& disk, std::string directory);
+  StoreGeneration(const StoreGeneration&) = delete;
+  StoreGeneration& operator=(const StoreGeneration&) = delete;
+  // Submits a job that closes the database, and deletes it if it is obsolete.
+  ~StoreGeneration();
+
+  uint64_t get_number() const { return state_->number; }
+  const KeyValueReader& get_database() const { return *state_->database; }
+  void set_obsolete(bool is_obsolete) { is_obsolete_ = is_obsolete; }
+
+  Task<Content> load_content(size_t resident_table_bytes);
+  Task<Status> write_rows(std::vector<Row> rows);
+  // Writes `buffer` and `applied_index` atomically, and returns the successor of `tables`.
+  Task<Result<std::shared_ptr<const TableCache>>> write_buffer(RowMap buffer, LogIndex applied_index,
+                                                               std::shared_ptr<const TableCache> tables);
+  Task<Status> flush_database();
+  // After a failure, either this generation or the previous one is current.
+  Task<Status> make_current();
+
+ private:
+  // Shared with the jobs.
+  struct State {
+    std::string directory;
+    uint64_t number = 0;
+    std::unique_ptr<Database> database;
+
+    std::string get_path() const { return fmt::format("{}/{}", directory, number); }
+    Status create_database(FileSystem& files);
+    Status open_current(FileSystem& files);
+    Status write_current_file(FileSystem& files) const;
+  };
+
+  template <class Function>
+  auto run_job(Function function) {
+    return disk_.run_job(
+        DiskQueue::kMetadata, state_->directory,
+        [state = state_, function = std::move(function)](FileSystem& files) { return function(*state, files); });
+  }
+
+  Disk& disk_;
+  std::shared_ptr<State> state_;
+  bool is_obsolete_ = false;
+};
+
+}  // namespace hlfs

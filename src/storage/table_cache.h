@@ -1,0 +1,55 @@
+// What a KeyValueStore knows in memory about the rows in its database. A table is the rows with one first key byte.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "storage/file_system.h"
+#include "storage/row_map.h"
+
+namespace hlfs {
+
+// Keys from this one on belong to the store itself, and to no table.
+inline constexpr std::string_view kFirstReservedKey = "\xff";
+
+// Holds small tables completely, and the first key of each large one, so that a scan of a queue does not pass the
+// tombstones of its consumed rows. Each `database` parameter has the content that the cache describes, except for rows
+// that the caller overrides. Copies are cheap and independent.
+class TableCache {
+ public:
+  TableCache(const KeyValueReader& database, size_t resident_table_bytes);
+
+  std::optional<std::string> get_row(const KeyValueReader& database, std::string_view key) const;
+  // Returns false if `visitor` did.
+  bool scan_rows(const KeyValueReader& database, std::string_view begin, std::string_view end,
+                 const RowVisitor& visitor) const;
+  // Returns false only if the database has no row `key`. Reads no database.
+  bool may_contain_row(std::string_view key) const;
+
+  // Returns the changes of `buffer` without the deletions of absent rows. They point into `buffer`.
+  std::vector<RowChange> collect_changes(const KeyValueReader& database, const RowMap& buffer) const;
+  // Updates the cache after `changes` were written to `database`.
+  void record_changes(const KeyValueReader& database, std::span<const RowChange> changes);
+
+ private:
+  struct Table {
+    bool is_resident = true;
+    RowMap rows;            // If resident.
+    std::string first_key;  // If not resident: a lower bound of the keys.
+    // If not resident: the number of deletions after which the table may have become small enough.
+    int64_t deletions_until_reload = 0;
+  };
+
+  Table load_table(const KeyValueReader& database, std::string_view first_key) const;
+  const Table* find_table(std::string_view key) const;
+
+  size_t resident_table_bytes_;
+  std::map<uint8_t, Table> tables_;  // A missing table is empty.
+};
+
+}  // namespace hlfs
