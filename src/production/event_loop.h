@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/intrusive/list.hpp>
 #include <memory>
 #include <optional>
 #include <type_traits>
@@ -20,6 +21,11 @@ class DescriptorWatch {
   virtual void set_interest(bool is_readable_reported, bool is_writable_reported) = 0;
 };
 
+// Work that runs at the end of a loop iteration, after its events and timers. Destroying it cancels it.
+struct FlushHook : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  Callback callback;
+};
+
 // The production Runtime. Only post() and stop() are thread-safe; before run() starts, another thread may use the rest.
 class EventLoop final : public Runtime {
  public:
@@ -35,11 +41,13 @@ class EventLoop final : public Runtime {
 
   // Handles events until stop(). May be called again afterwards.
   void run();
-  // Ends the current call of run(), or else the next one.
+  // Ends the current call of run(), or else the next one, after the callbacks that were posted earlier.
   void stop();
   // Calls `callback` from the loop, in the order of the calls. A batch of calls costs one wakeup.
   void post(Callback callback);
 
+  // Calls hook.callback once before the loop waits again. Does nothing if `hook` is already scheduled.
+  void schedule_flush(FlushHook& hook);
   // Calls `callback` from the loop on every SIGTERM and SIGINT. For one loop per process.
   void handle_termination_signals(Callback callback);
   [[nodiscard]] std::unique_ptr<DescriptorWatch> watch_descriptor(int descriptor, Callback on_readable,

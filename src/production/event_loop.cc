@@ -1,0 +1,204 @@
+#include "production/event_loop.h"
+
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cerrno>
+#include <csignal>
+#include <ctime>
+#include <mutex>
+#include <random>
+#include <vector>
+
+#include "common/check.h"
+#include "production/file_descriptor.h"
+#include "production/poller.h"
+#include "runtime/timer_queue.h"
+
+namespace hlfs {
+namespace {
+
+constexpr Duration kMaximumDelay = 24h * 365;
+
+Duration read_clock(clockid_t clock_id) {
+  timespec time{};
+  clock_gettime(clock_id, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+int create_event_descriptor() {
+  const int descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  HLFS_CHECK(descriptor >= 0, "eventfd: errno={}", errno);
+  return descriptor;
+}
+
+// Returns false if the eventfd was not set.
+bool clear_event(int descriptor) {
+  eventfd_t count = 0;
+  return eventfd_read(descriptor, &count) == 0;
+}
+
+std::mt19937_64 create_random_generator() {
+  std::random_device device;
+  std::seed_seq seeds{device(), device(), device(), device(), device(), device(), device(), device()};
+  return std::mt19937_64(seeds);
+}
+
+// Never closed, because a signal may arrive at any time.
+int get_signal_descriptor() {
+  static const int descriptor = create_event_descriptor();
+  return descriptor;
+}
+
+void record_signal(int /*signal_number*/) {
+  const int saved_errno = errno;
+  eventfd_write(get_signal_descriptor(), 1);
+  errno = saved_errno;
+}
+
+}  // namespace
+
+struct EventLoop::State {
+  void run_until(const std::function<bool()>& predicate) {
+    while (true) {
+      run_ready_coroutines();
+      run_flush_hooks();
+      if (predicate()) return;
+      wait_for_events();
+      run_posted_callbacks();
+      run_expired_timers();
+    }
+  }
+
+  void wait_for_events() {
+    Duration timeout = timers.get_first_deadline() - Instant(read_clock(CLOCK_BOOTTIME));
+    if (timeout > 0s) {
+      // Sequentially consistent, like wake(): either this thread sees the work, or the other one sees is_waiting.
+      is_waiting = true;
+      if (has_posted_callbacks) timeout = 0s;
+    }
+    poller.dispatch_events(std::clamp(timeout, 0ns, kMaximumDelay));
+    is_waiting.store(false, std::memory_order_relaxed);
+  }
+
+  void wake() {
+    if (is_waiting && is_waiting.exchange(false)) eventfd_write(wakeup_descriptor.get_value(), 1);
+  }
+
+  void run_posted_callbacks() {
+    if (!has_posted_callbacks) return;
+    {
+      const std::lock_guard lock(mutex);
+      running_callbacks.swap(posted_callbacks);
+      has_posted_callbacks = false;
+    }
+    for (Callback& callback : running_callbacks) {
+      std::exchange(callback, {})();
+      run_ready_coroutines();
+    }
+    running_callbacks.clear();
+  }
+
+  void run_expired_timers() {
+    const Instant now(read_clock(CLOCK_BOOTTIME));
+    while (timers.get_first_deadline() <= now) {
+      timers.remove(timers.get_first_id())();
+      run_ready_coroutines();
+    }
+  }
+
+  void run_flush_hooks() {
+    while (!flush_hooks.empty()) {
+      const Callback callback = flush_hooks.front().callback;
+      flush_hooks.pop_front();
+      callback();
+      run_ready_coroutines();
+    }
+  }
+
+  Poller poller;
+  std::mt19937_64 random_generator = create_random_generator();
+  TimerQueue<Callback> timers;
+  boost::intrusive::list<FlushHook, boost::intrusive::constant_time_size<false>> flush_hooks;
+  std::vector<Callback> running_callbacks;
+  FileDescriptor wakeup_descriptor{create_event_descriptor()};
+  std::unique_ptr<DescriptorWatch> wakeup_watch = poller.watch_descriptor(
+      wakeup_descriptor.get_value(), [this] { clear_event(wakeup_descriptor.get_value()); }, {});
+  std::unique_ptr<DescriptorWatch> signal_watch;
+  bool is_stop_requested = false;
+
+  // Shared with other threads.
+  std::mutex mutex;
+  std::vector<Callback> posted_callbacks;
+  std::atomic<bool> has_posted_callbacks = false;
+  std::atomic<bool> is_waiting = false;
+};
+
+EventLoop::EventLoop() : state_(std::make_unique<State>()) {}
+
+EventLoop::~EventLoop() {
+  // The destructor of a callback may use the loop.
+  std::exchange(state_->posted_callbacks, {}).clear();
+  while (!state_->timers.empty()) state_->timers.remove(state_->timers.get_first_id());
+}
+
+Instant EventLoop::get_time() { return Instant(read_clock(CLOCK_BOOTTIME)); }
+
+Timestamp EventLoop::get_wall_time() { return read_clock(CLOCK_REALTIME).count(); }
+
+uint64_t EventLoop::generate_random() { return state_->random_generator(); }
+
+Runtime::TimerId EventLoop::start_timer(Duration delay, Callback callback) {
+  return state_->timers.insert(get_time() + std::clamp(delay, 0ns, kMaximumDelay), std::move(callback));
+}
+
+void EventLoop::cancel_timer(TimerId timer_id) {
+  if (state_->timers.contains(timer_id)) state_->timers.remove(timer_id);
+}
+
+void EventLoop::run() {
+  state_->run_until([this] { return std::exchange(state_->is_stop_requested, false); });
+}
+
+void EventLoop::stop() {
+  post([this] { state_->is_stop_requested = true; });
+}
+
+void EventLoop::post(Callback callback) {
+  {
+    const std::lock_guard lock(state_->mutex);
+    state_->posted_callbacks.push_back(std::move(callback));
+    state_->has_posted_callbacks = true;
+  }
+  state_->wake();
+}
+
+void EventLoop::schedule_flush(FlushHook& hook) {
+  if (!hook.is_linked()) state_->flush_hooks.push_back(hook);
+}
+
+void EventLoop::handle_termination_signals(Callback callback) {
+  const auto on_readable = [callback = std::move(callback)] {
+    if (clear_event(get_signal_descriptor())) callback();
+  };
+  state_->signal_watch.reset();
+  state_->signal_watch = watch_descriptor(get_signal_descriptor(), on_readable);
+  struct sigaction action{};
+  action.sa_handler = record_signal;
+  action.sa_flags = SA_RESTART;
+  for (const int signal_number : {SIGTERM, SIGINT}) HLFS_CHECK(sigaction(signal_number, &action, nullptr) == 0);
+}
+
+std::unique_ptr<DescriptorWatch> EventLoop::watch_descriptor(int descriptor, Callback on_readable,
+                                                             Callback on_writable) {
+  return state_->poller.watch_descriptor(descriptor, std::move(on_readable), std::move(on_writable));
+}
+
+void EventLoop::run_until_finished(Task<> task) {
+  TaskScope scope;
+  scope.spawn(std::move(task));
+  state_->run_until([&scope] { return scope.empty(); });
+}
+
+}  // namespace hlfs

@@ -1,0 +1,71 @@
+// Frames over TLS over one socket. Internal to TlsNetwork.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "production/event_loop.h"
+#include "production/frame.h"
+#include "production/tcp_socket.h"
+#include "production/tls_session.h"
+
+namespace hlfs {
+
+// Used by one thread at a time: that of the loop to which it is attached.
+class TlsStream : public std::enable_shared_from_this<TlsStream> {
+ public:
+  // The initiator passes its lane, and the acceptor nullopt.
+  TlsStream(const TlsContext& context, std::optional<Lane> lane, Address peer_address);
+
+  // An accepted stream detaches itself before it calls on_established, so that it can move to the thread of its lane.
+  void set_handlers(Connection::Handlers handlers) { handlers_ = std::move(handlers); }
+  void start_handshake_timer(EventLoop& loop, Duration timeout);
+  // Follows start_handshake_timer(). A failure is reported from the loop.
+  void set_socket(Result<FileDescriptor> socket);
+  // Resumes an accepted stream after on_established.
+  void attach(EventLoop& loop);
+
+  void send(Message message);
+  void set_reading(bool is_reading);
+  // Sends what the socket accepts at once, and calls no handler afterwards.
+  void close();
+
+  // Thread-safe.
+  size_t get_queued_bytes() const { return queued_bytes_.load(std::memory_order_relaxed); }
+  Role get_peer_role() const { return session_.get_peer_role(); }
+  Lane get_lane() const { return session_.get_lane(); }
+
+ private:
+  void watch_socket();
+  void detach();
+  void handle_readable();
+  void handle_writable();
+  void handle_input(std::string_view input);
+  void continue_handshake(std::string_view input);
+  Status receive_messages(std::string_view input);
+  Status flush();
+  void fail(Error cause);
+
+  TlsSession session_;
+  Address peer_address_;
+  bool is_initiator_;
+  bool is_established_ = false;
+  bool is_closed_ = false;
+  bool is_reading_ = true;
+  bool is_waiting_for_writable_;
+  FrameParser parser_;
+  FrameWriter writer_;
+  std::atomic<size_t> queued_bytes_ = 0;
+  std::string unprocessed_input_;  // Arrived with the end of the handshake, while detaching.
+  Connection::Handlers handlers_;
+  FileDescriptor socket_;
+
+  EventLoop* loop_ = nullptr;
+  std::unique_ptr<DescriptorWatch> watch_;
+  std::optional<Timer> timer_;
+  FlushHook flush_hook_;
+};
+
+}  // namespace hlfs
