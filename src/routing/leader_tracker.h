@@ -26,7 +26,7 @@ class LeaderTracker {
   struct ShardState {
     std::optional<ServerId> leader;
     size_t next_member_index = 0;
-    Instant last_reply_time;
+    Instant next_refresh_time;
     bool is_watched = false;
     boost::intrusive::list<Attempt, boost::intrusive::constant_time_size<false>> attempts;
   };

@@ -53,13 +53,19 @@ class Router {
   // Hints are also learned from the `entry` and the `attributes` of every reply.
   void remember_home(FileId file_id, ShardId home);
 
+  // Returns a call that has no operation yet.
+  ShardCall make_call(Duration timeout, Delivery delivery = Delivery::kIdempotent) {
+    return {.deadline = runtime_.get_time() + timeout, .delivery = delivery};
+  }
+
   uint64_t get_client_id() const { return client_id_; }
   HybridClock& get_clock() { return clock_; }
   MapCache& get_maps() { return maps_; }
   Runtime& get_runtime() { return runtime_; }
 
  private:
-  Task<ShardResult> send_copy(ShardId shard, ShardCall& call);
+  Task<ShardResult> run_attempt(ShardId shard, ShardCall& call);
+  Task<ShardResult> follow_redirects(ShardId shard, FileId file_id, ErrorCode refusal, ShardCall& call);
   ScopeGuard acquire_slot(proto::RequestId& request_id);
   void learn_from_reply(const proto::ShardReply& reply);
 

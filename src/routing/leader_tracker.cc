@@ -1,0 +1,95 @@
+#include "routing/leader_tracker.h"
+
+#include "common/event_counter.h"
+#include "routing/methods.h"
+
+namespace hlfs {
+namespace {
+
+// The other members are probed at this interval while a request has been unanswered for at least as long.
+constexpr Duration kProbeInterval = 200ms;
+
+bool has_server(const proto::ClusterMap& map, uint32_t server) {
+  return server < static_cast<uint32_t>(map.servers_size());
+}
+
+}  // namespace
+
+Task<Result<proto::ShardReply>> LeaderTracker::send_request(const proto::ShardRequest& request, CallOptions options) {
+  const ShardId shard{request.shard()};
+  const ClusterMapHandle map = maps_.get_map();
+  if (shard >= static_cast<uint32_t>(map->shards_size()) || map->shards(shard).members().empty()) {
+    std::ignore = co_await maps_.refresh_map();
+    co_return make_error(ErrorCode::kUnreachable, "map version {} has no shard {}", map->version(), shard);
+  }
+  ShardState& state = shards_[shard];
+  const auto& members = map->shards(shard).members();
+  Attempt attempt;
+  attempt.server = state.leader.value_or(ServerId{members[state.next_member_index % members.size()]});
+  attempt.start_time = runtime_.get_time();
+  state.attempts.push_back(attempt);
+  if (!std::exchange(state.is_watched, true)) tasks_.spawn(watch_attempts(shard));
+
+  std::optional<Result<proto::ShardReply>> result;
+  TaskScope scope;
+  const Address& address = map->servers(attempt.server).address();
+  scope.spawn(store_result(rpc_.call(address, kShardMethod, request, std::move(options)), result, &attempt.finished));
+  if (!result) co_await attempt.finished.wait();
+  if (!result) co_return make_error(ErrorCode::kInterrupted, "shard {} has a new leader", shard);
+  if (*result) {
+    state.leader = attempt.server;
+    if ((*result)->map_version() > maps_.get_map()->version()) maps_.start_refresh(address);
+  } else {
+    record_failure(shard, attempt.server, result->error());
+  }
+  co_return std::move(*result);
+}
+
+void LeaderTracker::record_failure(ShardId shard, ServerId server, const Error& error) {
+  if (error.code == ErrorCode::kOverloaded) return;
+  ShardState& state = shards_[shard];
+  const proto::ClusterMap& map = *maps_.get_map();
+  const auto& members = map.shards(shard).members();
+  if (state.leader.value_or(server) != server) return;  // Another request has already found a better guess.
+  state.leader.reset();
+  state.next_member_index = std::ranges::find(members, server) - members.begin() + 1;
+  if (error.code == ErrorCode::kNotLeader && error.redirect && has_server(map, error.redirect->target) &&
+      error.redirect->target != server) {
+    state.leader = ServerId{error.redirect->target};
+  } else if (runtime_.get_time() >= state.next_refresh_time) {
+    // The shard may have other members by now.
+    state.next_refresh_time = runtime_.get_time() + kProbeInterval;
+    maps_.start_refresh(std::nullopt);
+  }
+}
+
+Task<> LeaderTracker::watch_attempts(ShardId shard) {
+  ShardState& state = shards_[shard];
+  while (!state.attempts.empty()) {
+    co_await sleep_for(runtime_, kProbeInterval);
+    if (state.attempts.empty() || runtime_.get_time() - state.attempts.front().start_time < kProbeInterval) continue;
+    const ServerId silent_server = state.attempts.front().server;
+    const ClusterMapHandle map = maps_.get_map();
+    for (const uint32_t member : map->shards(shard).members()) {
+      if (member != silent_server) tasks_.spawn(probe_member(shard, ServerId{member}));
+    }
+  }
+  state.is_watched = false;
+}
+
+Task<> LeaderTracker::probe_member(ShardId shard, ServerId server) {
+  proto::ShardRequest request;
+  request.set_shard(shard);
+  request.mutable_ping();
+  const Address address = maps_.get_map()->servers(server).address();
+  if (!co_await rpc_.call(address, kShardMethod, request, {.timeout = 5 * kProbeInterval})) co_return;
+  ShardState& state = shards_[shard];
+  state.leader = server;
+  for (Attempt& attempt : state.attempts) {
+    if (attempt.server == server) continue;
+    count_event<"routing.request_interrupted_by_new_leader">();
+    attempt.finished.notify_all();
+  }
+}
+
+}  // namespace hlfs

@@ -1,0 +1,73 @@
+#include "shard/lease_table.h"
+
+#include "common/event_counter.h"
+#include "routing/methods.h"
+
+namespace hlfs {
+
+LeaseTable::LeaseTable(Runtime& runtime, RpcEndpoint& rpc, Duration lease_duration, bool may_have_inherited_leases)
+    : runtime_(runtime),
+      rpc_(rpc),
+      lease_duration_(lease_duration),
+      inherited_expiry_(runtime.get_time() + (may_have_inherited_leases ? lease_duration : 0s)),
+      expiry_timer_(runtime) {}
+
+bool LeaseTable::grant(FileId directory_id, uint64_t client_id, const ChannelHandle& channel) {
+  Directory& directory = directories_[directory_id];
+  if (directory.revocation_count > 0) return false;
+  directory.leases_by_client[client_id] = {channel, runtime_.get_time() + lease_duration_};
+  if (!expiry_timer_.is_running()) expiry_timer_.start(lease_duration_, [this] { drop_expired_leases(); });
+  return true;
+}
+
+void LeaseTable::release(FileId directory_id, uint64_t client_id) {
+  if (const auto found = directories_.find(directory_id); found != directories_.end()) {
+    found->second.leases_by_client.erase(client_id);
+  }
+}
+
+void LeaseTable::drop_expired_leases() {
+  const Instant now = runtime_.get_time();
+  for (auto directory = directories_.begin(); directory != directories_.end();) {
+    std::erase_if(directory->second.leases_by_client, [now](const auto& item) { return item.second.expiry <= now; });
+    const bool is_unused = directory->second.leases_by_client.empty() && directory->second.revocation_count == 0;
+    directory = is_unused ? directories_.erase(directory) : std::next(directory);
+  }
+  if (!directories_.empty()) expiry_timer_.start(lease_duration_, [this] { drop_expired_leases(); });
+}
+
+Task<> LeaseTable::recall_lease(FileId directory_id, uint64_t client_id, Lease lease) {
+  const Duration remaining_time = lease.expiry - runtime_.get_time();
+  if (remaining_time <= 0s) co_return;
+  if (const ChannelHandle channel = lease.channel.lock()) {
+    proto::RecallLeaseRequest request;
+    request.set_directory_id(directory_id);
+    if (co_await rpc_.call(channel, kRecallLeaseMethod, request, {.timeout = remaining_time})) {
+      count_event<"lease.recalled">();
+      release(directory_id, client_id);
+      co_return;
+    }
+  }
+  count_event<"lease.waited_out">();
+  while (runtime_.get_time() < lease.expiry) co_await sleep_for(runtime_, lease.expiry - runtime_.get_time());
+}
+
+Task<ScopeGuard> LeaseTable::revoke(FileId directory_id) {
+  Directory& directory = directories_[directory_id];
+  ++directory.revocation_count;
+  ScopeGuard revocation([this, &directory, directory_id] {
+    if (--directory.revocation_count == 0 && directory.leases_by_client.empty()) directories_.erase(directory_id);
+  });
+  TaskScope recalls;
+  for (const auto& [client_id, lease] : std::map(directory.leases_by_client)) {
+    recalls.spawn(recall_lease(directory_id, client_id, lease));
+  }
+  co_await recalls.wait_until_empty();
+  while (runtime_.get_time() < inherited_expiry_) {
+    count_event<"lease.inherited_lease_waited_out">();
+    co_await sleep_for(runtime_, inherited_expiry_ - runtime_.get_time());
+  }
+  co_return revocation;
+}
+
+}  // namespace hlfs

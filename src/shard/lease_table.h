@@ -1,0 +1,46 @@
+#pragma once
+
+#include <boost/unordered_map.hpp>
+#include <map>
+
+#include "common/ids.h"
+#include "rpc/rpc.h"
+#include "runtime/synchronization.h"
+
+namespace hlfs {
+
+// The leases that let clients cache the name, mode and owner of the directories whose home is this shard.
+class LeaseTable {
+ public:
+  // With `may_have_inherited_leases`, revoke() first waits out the longest lease of an earlier leader.
+  LeaseTable(Runtime& runtime, RpcEndpoint& rpc, Duration lease_duration, bool may_have_inherited_leases);
+
+  // Returns false while the directory's leases are revoked.
+  bool grant(FileId directory_id, uint64_t client_id, const ChannelHandle& channel);
+  void release(FileId directory_id, uint64_t client_id);
+
+  // Recalls the directory's leases, or waits until they expire. None is granted until the guard is destroyed.
+  Task<ScopeGuard> revoke(FileId directory_id);
+
+ private:
+  struct Lease {
+    std::weak_ptr<Channel> channel;
+    Instant expiry;
+  };
+  struct Directory {
+    std::map<uint64_t, Lease> leases_by_client;
+    int revocation_count = 0;
+  };
+
+  Task<> recall_lease(FileId directory_id, uint64_t client_id, Lease lease);
+  void drop_expired_leases();
+
+  Runtime& runtime_;
+  RpcEndpoint& rpc_;
+  Duration lease_duration_;
+  Instant inherited_expiry_;
+  boost::unordered_map<FileId, Directory> directories_;
+  Timer expiry_timer_;
+};
+
+}  // namespace hlfs

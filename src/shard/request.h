@@ -1,0 +1,46 @@
+#pragma once
+
+#include "proto/shard.pb.h"
+#include "shard/shard.h"
+
+namespace hlfs {
+
+// One request while it executes. A handler fills in `reply`, or fails before it has written anything. The reply is
+// sent once `rows` is committed.
+struct Request {
+  Request(Shard& shard, proto::ShardRequest request_message, IncomingCall incoming_call)
+      : message(std::move(request_message)), call(std::move(incoming_call)), rows(shard.store) {
+    shard.router.get_clock().observe_timestamp(message.time());
+    reply.set_time(shard.router.get_clock().generate_timestamp());
+  }
+
+  // The timestamp of the request's entry changes.
+  Timestamp get_time() const { return reply.time(); }
+
+  // Adds the client record with the reply as it is now to `rows`, if the request has an id.
+  void record_reply() {
+    if (!message.has_request_id()) return;
+    proto::ClientRecord record;
+    record.set_sequence(message.request_id().sequence());
+    record.set_log_index(rows.get_next_index());
+    record.unsafe_arena_set_allocated_reply(&reply);
+    rows.put(make_client_record_key(message.client_id(), message.request_id().slot()), record);
+    record.unsafe_arena_release_reply();
+    is_recorded = true;
+  }
+
+  void commit() {
+    record_reply();
+    rows.commit();
+  }
+
+  proto::ShardRequest message;
+  IncomingCall call;
+  Batch rows;
+  proto::ShardReply reply;
+  Buffer reply_payload;
+  bool is_recorded = false;
+  Urgency urgency = Urgency::kImmediate;  // kDeferred if the caller is in no hurry for the reply.
+};
+
+}  // namespace hlfs

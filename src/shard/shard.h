@@ -1,0 +1,60 @@
+#pragma once
+
+#include <boost/unordered_map.hpp>
+
+#include "routing/router.h"
+#include "shard/change_watch.h"
+#include "shard/handle_table.h"
+#include "shard/lease_table.h"
+#include "shard/lock_table.h"
+#include "shard/options.h"
+#include "shard/shard_store.h"
+
+namespace hlfs {
+
+// How long a shard waits for another one before it refuses its own request or postpones its own work.
+inline constexpr Duration kPeerTimeout = 3s;
+
+struct ActiveMove {
+  proto::MigrationState state = proto::MIGRATION_STATE_MISPLACED;
+  std::optional<ShardId> destination;
+};
+
+// What the operations of one shard's leader share during one term.
+struct Shard {
+  Shard(Leadership& shard_leadership, RpcEndpoint& rpc, Router& shard_router, const ShardOptions& shard_options)
+      : leadership(shard_leadership),
+        router(shard_router),
+        options(shard_options),
+        leases(runtime, rpc, options.directory_lease_duration, read_state().directory_count() > 0) {}
+
+  proto::ShardState read_state() { return Batch(store).get_or_default<proto::ShardState>(kShardStateKey); }
+
+  // Awaits ShardOptions::step_hook.
+  Task<> reach_step(std::string_view step, FileId file_id) const {
+    if (options.step_hook) co_await options.step_hook(step, id, file_id);
+  }
+
+  Leadership& leadership;
+  Router& router;
+  const ShardOptions& options;
+  Runtime& runtime = router.get_runtime();
+  const ShardId id = leadership.get_shard();
+  ShardStore store{leadership};
+  LockTable locks{runtime};
+  LeaseTable leases;
+  HandleTable handles{runtime, options.handle_timeout};
+  ChangeWatchers entry_watchers;  // Told when a directory's entries change or get an intent.
+  ChangeWatchers range_watchers;  // Told when a transaction examines a directory's range in order to shrink it.
+  boost::unordered_map<FileId, ActiveMove> active_moves;
+};
+
+// Changes the ShardState row through `update(proto::ShardState&)`.
+template <class Update>
+void update_shard_state(Batch& rows, Update update) {
+  auto state = rows.get_or_default<proto::ShardState>(kShardStateKey);
+  update(state);
+  rows.put(std::string(kShardStateKey), state);
+}
+
+}  // namespace hlfs

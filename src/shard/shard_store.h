@@ -1,0 +1,151 @@
+// The leader's view of a shard: the applied rows, overlaid with the writes that it has proposed.
+//
+// An operation evaluates against this view synchronously and proposes its writes, so operations on one row pipeline
+// without latches. In exchange, nothing that it read may leave the server before that is committed: a Batch tracks
+// the log index to wait for.
+#pragma once
+
+#include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "common/check.h"
+#include "replication/leadership.h"
+#include "shard/keys.h"
+
+namespace hlfs {
+
+template <class Message>
+Message parse_row(std::string_view value) {
+  Message message;
+  HLFS_CHECK(message.ParseFromArray(value.data(), static_cast<int>(value.size())), "row of type {} does not parse",
+             message.GetTypeName());
+  return message;
+}
+
+class ShardStore {
+ public:
+  explicit ShardStore(Leadership& leadership) : leadership_(leadership) {}
+
+  // Until the guard is destroyed, adds the key of every written 'F' row of `file_id` to `changed_keys`.
+  ScopeGuard track_file_writes(FileId file_id, std::set<std::string>& changed_keys);
+  // Is notified when an item is added to `queue`.
+  Notifier& get_queue_notifier(Queue queue) { return queue_notifiers_.at(static_cast<size_t>(queue)); }
+
+ private:
+  friend class Batch;
+  friend class RangeSnapshot;
+
+  struct PendingRow {
+    std::optional<std::string> value;
+    LogIndex index = 0;
+    LogIndex dependency = 0;  // What a reader of the row waits for.
+  };
+  using PendingRows = std::map<std::string, PendingRow, std::less<>>;
+
+  static void scan_merged(const PendingRows& pending_rows, const KeyValueReader& applied_rows, std::string_view begin,
+                          std::string_view end, const RowVisitor& visitor, LogIndex& dependency);
+  void add_pending_row(std::string key, PendingRow row);
+  void drop_applied_rows();
+
+  Leadership& leadership_;
+  PendingRows pending_rows_;
+  std::deque<std::pair<LogIndex, PendingRows::iterator>> pending_order_;
+  boost::unordered_flat_map<FileId, std::set<std::string>*> tracked_files_;
+  std::array<Notifier, 16> queue_notifiers_;
+};
+
+// The reads and writes of one operation. Writes are collected and committed without a suspension in between.
+class Batch {
+ public:
+  explicit Batch(ShardStore& store) : store_(store) {}
+
+  // Sees this batch's own writes.
+  std::optional<std::string> get_bytes(std::string_view key) { return read_row(key, dependency_); }
+  bool contains(std::string_view key) { return get_bytes(key).has_value(); }
+  template <class Message>
+  std::optional<Message> get(std::string_view key) {
+    return parse_optional_row<Message>(get_bytes(key));
+  }
+  template <class Message>
+  Message get_or_default(std::string_view key) {
+    return get<Message>(key).value_or(Message());
+  }
+  // Adds no dependency. Only for fields that no uncommitted entry can have changed in a way that might be undone.
+  template <class Message>
+  std::optional<Message> peek(std::string_view key) {
+    LogIndex ignored_dependency = 0;
+    return parse_optional_row<Message>(read_row(key, ignored_dependency));
+  }
+  // Does not see this batch's own writes. `visitor` may write to the batch, but not commit it.
+  void scan(std::string_view begin, std::string_view end, const RowVisitor& visitor);
+  void scan_prefix(std::string_view prefix, const RowVisitor& visitor) {
+    scan(prefix, make_prefix_end(prefix), visitor);
+  }
+  std::optional<QueueItem> find_first_item(Queue queue);
+
+  void put_bytes(std::string key, std::string value) { writes_.insert_or_assign(std::move(key), std::move(value)); }
+  void put(std::string key, const google::protobuf::MessageLite& value) {
+    put_bytes(std::move(key), value.SerializeAsString());
+  }
+  void erase(std::string key) { writes_.insert_or_assign(std::move(key), std::nullopt); }
+  void enqueue(Queue queue, QueueItem item);
+  void dequeue(Queue queue, QueueItem item) { erase(make_queue_key(queue, item)); }
+  void add_blob(const proto::BlobReference& blob) { *command_.add_added_blobs() = blob; }
+  void delete_blob(const proto::BlobId& blob_id) { *command_.add_deleted_blobs() = blob_id; }
+
+  bool has_writes() const { return !writes_.empty(); }
+  // The index that commit() will assign.
+  LogIndex get_next_index() const { return store_.leadership_.get_next_index(); }
+
+  // Proposes the writes, if there are any. The batch then depends on them, and can be used again.
+  void commit(Urgency urgency = Urgency::kImmediate) { propose_writes(urgency, false); }
+  // Proposes writes that any later leader would repeat, such as the resolution of an intent. Their readers wait only
+  // for what this batch read.
+  void commit_determined() { propose_writes(Urgency::kDeferred, true); }
+  // Makes the batch depend on everything that is proposed.
+  void depend_on_all_entries() { dependency_ = get_next_index() - 1; }
+
+  LogIndex get_dependency() const { return dependency_; }
+  // Waits until everything that the batch has read or written is committed.
+  Task<> wait_until_committed(Urgency urgency = Urgency::kImmediate) {
+    return store_.leadership_.wait_until_applied(dependency_, urgency);
+  }
+
+ private:
+  friend class RangeSnapshot;
+
+  template <class Message>
+  static std::optional<Message> parse_optional_row(const std::optional<std::string>& value) {
+    if (!value) return std::nullopt;
+    return parse_row<Message>(*value);
+  }
+  std::optional<std::string> read_row(std::string_view key, LogIndex& dependency);
+  void propose_writes(Urgency urgency, bool is_determined);
+
+  ShardStore& store_;
+  LogIndex dependency_ = 0;
+  std::map<std::string, std::optional<std::string>, std::less<>> writes_;
+  proto::Command command_;
+};
+
+// The rows of a key range as they are now, for later scans.
+class RangeSnapshot {
+ public:
+  // `rows` gets the dependency on the whole range.
+  RangeSnapshot(Batch& rows, std::string_view begin, std::string end);
+
+  void scan_from(std::string_view begin, const RowVisitor& visitor) const;
+
+ private:
+  std::string end_;
+  ShardStore::PendingRows pending_rows_;
+  std::unique_ptr<KeyValueReader> applied_rows_;
+};
+
+}  // namespace hlfs

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "shard/request.h"
+#include "transaction/action_handler.h"
+
+namespace hlfs {
+
+// Holds this shard's intents for the transactions of other shards, until their outcome is known.
+class Participant {
+ public:
+  // Restores the locks of the stored intents.
+  Participant(Shard& shard, ActionHandler& actions);
+
+  Task<Status> handle_prepare(Request& request);
+  Status handle_resolve(Request& request);
+
+  // Fills in the fields about intents.
+  void add_to_report(proto::ShardReport& report) const;
+
+ private:
+  struct HeldIntent {
+    proto::Intent intent;
+    LockGuard locks;
+  };
+  struct PendingTransaction {
+    std::vector<HeldIntent> intents;
+    LogIndex first_index = 0;
+    Instant query_time;
+    bool is_querying = false;
+  };
+
+  void hold_intent(proto::Intent intent, LockGuard locks, LogIndex index, Instant query_time);
+  void resolve_intents(const proto::TransactionId& transaction_id, bool is_committed);
+  void query_overdue_intents();
+  Task<> query_outcome(proto::TransactionId transaction_id);
+
+  Shard& shard_;
+  ActionHandler& actions_;
+  std::map<std::string, PendingTransaction> transactions_;  // By commit key.
+  Timer query_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace hlfs
