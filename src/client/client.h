@@ -39,7 +39,8 @@ struct DirectoryLayout {
 //
 // Refusals are retried for options.operation_timeout. An operation then fails with kUnreachable if it had no effect,
 // or with kOutcomeUnknown. Every other error is permanent. An operation by file id fails with kFileDeleted once the
-// inode is gone. Permissions are the caller's to check. Returned attributes include this client's buffered writes.
+// inode is gone. Permissions are the caller's to check. Reading or changing a file's attributes, linking and
+// renaming first flush this client's buffered writes of that file.
 class Client {
  public:
   Client(Runtime& runtime, Network& network, std::vector<Address> seed_addresses, ClientOptions options = {});

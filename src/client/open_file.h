@@ -31,11 +31,11 @@ class OpenFile {
   explicit OpenFile(std::shared_ptr<FileState> file);
   OpenFile(const OpenFile&) = delete;
   OpenFile& operator=(const OpenFile&) = delete;
-  // Without close(), buffered data is still written, but its errors are lost and locks are left to expire.
+  // Without close(), the handle is closed in the background, and write errors are lost.
   ~OpenFile();
 
   FileId get_file_id() const;
-  // The newest attributes that this client has seen, with its buffered writes. No round trip.
+  // The newest attributes that this client has seen, with the size after its buffered writes. No round trip.
   Attributes get_cached_attributes() const;
 
   // Short only at the end of the file. Sees this client's writes, and all writes that were flushed before the file
@@ -45,7 +45,7 @@ class OpenFile {
   Task<Status> write(uint64_t offset, Buffer data);
   // Buffers `data` for the end of the file, whose offset the home assigns. Up to kTransferBlockBytes stay contiguous.
   Task<Status> append(Buffer data);
-  // Returns once all earlier writes are durable and visible, or with the first error of a write since the handle was
+  // Returns once all earlier writes are durable and visible, or with the latest error of a write since the handle was
   // opened or last reported one. This is also fsync.
   Task<Status> flush();
   // Flushes, and releases the locks that were last taken through this handle.
@@ -69,12 +69,14 @@ class OpenFile {
 
  private:
   Status take_write_error();
+  uint64_t update_readahead(uint64_t offset, size_t length);
 
   std::shared_ptr<FileState> file_;
   uint64_t handle_id_;
   uint64_t reported_error_count_;
   uint64_t next_read_offset_ = 0;
   uint64_t sequential_bytes_ = 0;
+  uint64_t read_data_version_ = 0;
 };
 
 }  // namespace hlfs

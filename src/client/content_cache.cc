@@ -1,0 +1,118 @@
+#include "client/content_cache.h"
+
+#include "common/event_counter.h"
+
+namespace hlfs {
+namespace {
+
+constexpr uint64_t kFetchAlignment = 32 << 10;
+// Approximates the bookkeeping, and the rest of the message whose memory a payload keeps alive.
+constexpr size_t kSegmentOverheadBytes = 1024;
+
+constexpr uint64_t align_down(uint64_t value, uint64_t alignment) { return value - value % alignment; }
+constexpr uint64_t align_up(uint64_t value, uint64_t alignment) { return align_down(value + alignment - 1, alignment); }
+
+}  // namespace
+
+Task<Result<FileContent>> fetch_content(Session& session, FileId file_id, uint64_t offset, size_t length) {
+  count_event<"client.content_fetched">();
+  ShardCall call = session.make_call();
+  call.lane = select_lane(length);
+  proto::Read& request = *call.request.mutable_read();
+  request.set_file_id(file_id);
+  request.set_offset(offset);
+  request.set_length(length);
+  HLFS_CO_TRY_ASSIGN(proto::ShardReply reply, co_await session.get_router().call_home(file_id, call));
+  co_return FileContent{std::move(call.reply_payload), std::move(*reply.mutable_attributes())};
+}
+
+ContentCache::Segment* ContentCache::find_segment(const Key& key) {
+  const auto next = segments_.upper_bound(key);
+  if (next == segments_.begin()) return nullptr;
+  Segment& segment = std::prev(next)->second;
+  return key < Key{segment.key.file_id, segment.key.data_version, segment.key.offset + segment.length} ? &segment
+                                                                                                       : nullptr;
+}
+
+// Returns the segment that contains key.offset. A new one ends at `end`, its block's end or the next segment.
+ContentCache::Segment ContentCache::get_or_fetch_segment(Key key, uint64_t end) {
+  if (const Segment* segment = find_segment(key)) {
+    if (segment->data.is_ready()) lru_keys_.splice(lru_keys_.end(), lru_keys_, segment->lru_position);
+    return *segment;
+  }
+  end = std::min(end, align_up(key.offset + 1, kTransferBlockBytes));
+  const auto next = segments_.upper_bound(key);
+  if (next != segments_.end() && next->first < Key{key.file_id, key.data_version, end}) end = next->first.offset;
+  Segment segment{.key = key, .length = end - key.offset};
+  segments_.emplace(key, segment);
+  tasks_.spawn(fetch_segment(segment));
+  return segment;
+}
+
+Task<> ContentCache::fetch_segment(Segment segment) {
+  const Key& key = segment.key;
+  fetching_bytes_ += segment.length;
+  Result<FileContent> content = co_await fetch_content(session_, FileId{key.file_id}, key.offset, segment.length);
+  fetching_bytes_ -= segment.length;
+  if (content && content->attributes.data_version() == key.data_version && content->data.size() == segment.length) {
+    complete_segment(key, std::move(content->data));
+    co_return;
+  }
+  segments_.erase(key);
+  segment.data.set_value(content.map([](const FileContent&) { return std::optional<Buffer>(); }));
+}
+
+void ContentCache::complete_segment(const Key& key, Buffer data) {
+  Segment& segment = segments_.at(key);
+  segment.data.set_value(std::move(data));
+  segment.lru_position = lru_keys_.insert(lru_keys_.end(), key);
+  cached_bytes_ += segment.length + kSegmentOverheadBytes;
+  while (cached_bytes_ > session_.get_options().content_cache_bytes) {
+    const auto oldest = segments_.find(lru_keys_.front());
+    cached_bytes_ -= oldest->second.length + kSegmentOverheadBytes;
+    segments_.erase(oldest);
+    lru_keys_.pop_front();
+  }
+}
+
+void ContentCache::insert_whole_file(const Attributes& attributes, Buffer content) {
+  const Key key{attributes.file_id(), attributes.data_version(), 0};
+  const auto next = segments_.lower_bound(key);
+  const bool has_segment = next != segments_.end() && next->first < Key{key.file_id, key.data_version + 1, 0};
+  if (content.empty() || has_segment) return;
+  segments_.emplace(key, Segment{.key = key, .length = content.size()});
+  complete_segment(key, std::move(content));
+}
+
+void ContentCache::start_readahead(Key key, uint64_t end, uint64_t file_size) {
+  // Data that arrives beyond a fraction of the cache would be evicted before it is read.
+  const size_t fetch_limit = session_.get_options().content_cache_bytes / 4;
+  end = std::min(end, file_size);
+  while (key.offset < end && fetching_bytes_ + kTransferBlockBytes <= fetch_limit) {
+    const Segment segment = get_or_fetch_segment(key, file_size);
+    key.offset = segment.key.offset + segment.length;
+  }
+}
+
+Task<Result<std::optional<std::vector<Buffer>>>> ContentCache::read_range(const Attributes& attributes, uint64_t begin,
+                                                                          uint64_t end, uint64_t readahead_bytes) {
+  const uint64_t fetch_end = std::min(align_up(end, kFetchAlignment), attributes.size());
+  Key key{attributes.file_id(), attributes.data_version(), align_down(begin, kFetchAlignment)};
+  std::vector<Segment> segments;
+  while (key.offset < end) {
+    segments.push_back(get_or_fetch_segment(key, fetch_end));
+    key.offset = segments.back().key.offset + segments.back().length;
+  }
+  start_readahead(key, end + readahead_bytes, attributes.size());
+
+  std::vector<Buffer> pieces;
+  for (const Segment& segment : segments) {
+    HLFS_CO_TRY_ASSIGN(const std::optional<Buffer> data, co_await segment.data.get_value());
+    if (!data) co_return std::nullopt;
+    const uint64_t piece_begin = std::max(begin, segment.key.offset);
+    pieces.push_back(data->get_slice(piece_begin - segment.key.offset, end - piece_begin));
+  }
+  co_return pieces;
+}
+
+}  // namespace hlfs

@@ -1,0 +1,224 @@
+// The listing protocol of proto/shard.proto.
+#include "client/directory_listing.h"
+
+#include <algorithm>
+#include <deque>
+#include <optional>
+
+#include "client/name_resolver.h"
+#include "common/event_counter.h"
+#include "layout/name_hash.h"
+
+namespace hlfs {
+namespace {
+
+constexpr size_t kPageEntryCount = 1024;
+constexpr int kAttemptsWithoutDelay = 2;
+
+struct HashedEntry {
+  NameHash hash;
+  proto::NamedEntry entry;
+};
+
+Task<> close_snapshot(Session& session, ShardId shard, uint64_t listing_id) {
+  ShardCall call = session.make_release_call();
+  call.request.mutable_continue_listing()->set_listing_id(listing_id);
+  call.request.mutable_continue_listing()->set_is_closing(true);
+  std::ignore = co_await session.get_router().call_shard(shard, call);
+}
+
+// Reads one shard's snapshot, one page ahead.
+class ShardCursor {
+ public:
+  ShardCursor(Session& session, FileId directory_id, ShardId shard)
+      : session_(session), directory_id_(directory_id), shard_(shard) {}
+  ~ShardCursor() {
+    if (listing_id_ && (has_more_ || !is_confirmed_)) {
+      session_.get_background_tasks().spawn(close_snapshot(session_, shard_, *listing_id_));
+    }
+  }
+
+  // Returns the time of the shard's last entry change.
+  Task<Result<Timestamp>> begin_snapshot(bool delays_writers) {
+    ShardCall call = session_.make_call();
+    call.request.mutable_begin_listing()->set_directory_id(directory_id_);
+    call.request.mutable_begin_listing()->set_delays_writers(delays_writers);
+    HLFS_CO_TRY_ASSIGN(proto::ShardReply reply, co_await session_.get_router().call_shard(shard_, call));
+    listing_id_ = reply.listing_id();
+    add_page(reply);
+    co_return reply.modified_time();
+  }
+
+  Task<ShardResult> confirm_snapshot() {
+    ShardCall call = session_.make_call();
+    call.request.mutable_confirm_listing()->set_listing_id(*listing_id_);
+    ShardResult reply = co_await session_.get_router().call_shard(shard_, call);
+    is_confirmed_ = reply.has_value();
+    co_return reply;
+  }
+
+  bool empty() const { return entries_.empty(); }
+  bool has_more() const { return has_more_; }
+  const HashedEntry& get_next_entry() const { return entries_.front(); }
+  proto::NamedEntry take_next_entry() {
+    proto::NamedEntry entry = std::move(entries_.front().entry);
+    entries_.pop_front();
+    if (entries_.size() < page_size_) start_fetch();
+    return entry;
+  }
+
+  // Afterwards the cursor is empty only at its end.
+  Task<Status> wait_for_entry() {
+    while (entries_.empty() && has_more_) {
+      HLFS_CO_TRY(fetch_status_);
+      start_fetch();
+      co_await fetch_task_.wait_until_empty();
+    }
+    co_return Status();
+  }
+
+ private:
+  void add_page(proto::ShardReply& reply) {
+    has_more_ = reply.has_more();
+    page_size_ = reply.entries_size();
+    if (!reply.entries().empty()) last_name_ = reply.entries().rbegin()->name();
+    for (proto::NamedEntry& entry : *reply.mutable_entries()) {
+      const NameHash hash = hash_name(directory_id_, entry.name());
+      entries_.push_back({hash, std::move(entry)});
+    }
+  }
+
+  void start_fetch() {
+    if (has_more_ && fetch_status_ && fetch_task_.empty()) fetch_task_.spawn(fetch_page());
+  }
+
+  Task<> fetch_page() {
+    ShardCall call = session_.make_call();
+    call.request.mutable_continue_listing()->set_listing_id(*listing_id_);
+    call.request.mutable_continue_listing()->set_after_name(last_name_);
+    ShardResult reply = co_await session_.get_router().call_shard(shard_, call);
+    fetch_status_ = reply.map([this](proto::ShardReply& page) { add_page(page); });
+  }
+
+  Session& session_;
+  FileId directory_id_;
+  ShardId shard_;
+  std::optional<uint64_t> listing_id_;
+  bool is_confirmed_ = false;
+  bool has_more_ = false;
+  size_t page_size_ = 0;
+  std::string last_name_;
+  std::deque<HashedEntry> entries_;
+  Status fetch_status_;
+  TaskScope fetch_task_;
+};
+
+// Orders a heap of cursors by their next entries, the lowest on top.
+bool has_later_entry(const ShardCursor* left, const ShardCursor* right) {
+  const HashedEntry& left_entry = left->get_next_entry();
+  const HashedEntry& right_entry = right->get_next_entry();
+  return std::tie(left_entry.hash, left_entry.entry.name()) > std::tie(right_entry.hash, right_entry.entry.name());
+}
+
+Task<ShardResult> fetch_layout(Session& session, FileId directory_id, Timestamp modified_time) {
+  ShardCall call = session.make_call();
+  call.request.mutable_get_layout()->set_directory_id(directory_id);
+  call.request.mutable_get_layout()->set_modified_time(modified_time);
+  ShardResult reply = co_await session.get_router().call_home(directory_id, call);
+  if (has_error(reply, ErrorCode::kFileDeleted) || (reply && reply->attributes().link_count() == 0)) {
+    co_return make_error(ErrorCode::kNotFound);
+  }
+  co_return reply;
+}
+
+}  // namespace
+
+struct DirectoryListing::State {
+  Task<Status> take_snapshot(bool delays_writers);
+
+  Session& session;
+  NameResolver& names;
+  FileId directory_id;
+  Attributes attributes;
+  std::deque<ShardCursor> cursors;
+  std::vector<ShardCursor*> heap;           // Cursors that have an entry.
+  std::vector<ShardCursor*> empty_cursors;  // Cursors that may need a page before the merge can continue.
+};
+
+Task<Status> DirectoryListing::State::take_snapshot(bool delays_writers) {
+  HLFS_CO_TRY_ASSIGN(proto::ShardReply layout, co_await fetch_layout(session, directory_id, 0));
+  attributes = layout.attributes();
+  if (layout.grants().empty()) co_return Status();
+
+  std::vector<Task<Result<Timestamp>>> begins;
+  for (const proto::Grant& grant : layout.grants()) {
+    begins.push_back(cursors.emplace_back(session, directory_id, ShardId{grant.shard()}).begin_snapshot(delays_writers));
+  }
+  Timestamp modified_time = 0;
+  for (const Result<Timestamp>& time : co_await wait_for_all(std::move(begins))) {
+    HLFS_CO_TRY(time);
+    modified_time = std::max(modified_time, *time);
+  }
+
+  std::vector<Task<ShardResult>> confirmations;
+  confirmations.push_back(fetch_layout(session, directory_id, modified_time));
+  for (ShardCursor& cursor : cursors) confirmations.push_back(cursor.confirm_snapshot());
+  const std::vector<ShardResult> replies = co_await wait_for_all(std::move(confirmations));
+  for (const ShardResult& reply : replies) {
+    if (!reply) co_return Failure(reply.error());
+  }
+  if (replies.front()->grant_version() != layout.grant_version()) co_return make_error(ErrorCode::kSnapshotExpired);
+  attributes = replies.front()->attributes();
+  for (ShardCursor& cursor : cursors) empty_cursors.push_back(&cursor);
+  co_return Status();
+}
+
+DirectoryListing::DirectoryListing(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+DirectoryListing::~DirectoryListing() = default;
+
+Task<Result<std::unique_ptr<DirectoryListing>>> DirectoryListing::open(Session& session, NameResolver& names,
+                                                                       FileId directory_id) {
+  RestartLimit restarts(session);
+  while (true) {
+    auto state = std::make_unique<State>(session, names, directory_id);
+    const Status status = co_await state->take_snapshot(restarts.get_restart_count() >= kAttemptsWithoutDelay);
+    if (status) co_return std::unique_ptr<DirectoryListing>(new DirectoryListing(std::move(state)));
+    if (status.error().code != ErrorCode::kSnapshotExpired) co_return Failure(status.error());
+    count_event<"client.listing_restarted">();
+    state.reset();
+    HLFS_CO_TRY(co_await restarts.wait_for_restart(status.error()));
+  }
+}
+
+const Attributes& DirectoryListing::get_attributes() const { return state_->attributes; }
+
+Task<Result<std::vector<DirectoryEntry>>> DirectoryListing::read_page() {
+  State& state = *state_;
+  for (; !state.empty_cursors.empty(); state.empty_cursors.pop_back()) {
+    ShardCursor* cursor = state.empty_cursors.back();
+    HLFS_CO_TRY(co_await cursor->wait_for_entry());
+    if (cursor->empty()) continue;
+    state.heap.push_back(cursor);
+    std::ranges::push_heap(state.heap, has_later_entry);
+  }
+  std::vector<DirectoryEntry> page;
+  while (page.size() < kPageEntryCount && !state.heap.empty() && state.empty_cursors.empty()) {
+    std::ranges::pop_heap(state.heap, has_later_entry);
+    ShardCursor* cursor = state.heap.back();
+    proto::NamedEntry named = cursor->take_next_entry();
+    const FileId file_id{named.entry().file_id()};
+    state.names.remember_entry({state.directory_id, named.name()}, file_id);
+    state.session.get_router().remember_home(file_id, ShardId{named.entry().home()});
+    page.push_back({std::move(*named.mutable_name()), file_id, named.entry().type()});
+    if (cursor->empty()) {
+      state.heap.pop_back();
+      if (cursor->has_more()) state.empty_cursors.push_back(cursor);
+    } else {
+      std::ranges::push_heap(state.heap, has_later_entry);
+    }
+  }
+  co_return page;
+}
+
+}  // namespace hlfs

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "client/file_table.h"
+#include "client/held_locks.h"
+#include "client/write_queue.h"
+
+namespace hlfs {
+
+// What the handles of one file in one client share. Handles and background tasks own it. file_locks.cc has the locks.
+class FileState : public std::enable_shared_from_this<FileState> {
+ public:
+  FileState(FileTable& table, const Attributes& attributes);
+  FileState(const FileState&) = delete;
+  FileState& operator=(const FileState&) = delete;
+  ~FileState();
+
+  FileId get_file_id() const { return file_id_; }
+  Session& get_session() { return session_; }
+  uint64_t get_data_version() const { return attributes_.data_version(); }
+  Attributes get_cached_attributes() const;
+  // Keeps the newest attributes. Their data_version selects the cached content that reads may use.
+  void observe_attributes(const Attributes& attributes);
+
+  // Returns the new handle's id.
+  uint64_t add_handle();
+  // Sends the buffered writes and releases the handle's locks in the background.
+  void remove_handle(uint64_t handle_id);
+
+  Task<Result<Buffer>> read(uint64_t offset, size_t length, uint64_t readahead_bytes);
+  // An absent `offset` appends.
+  Task<Status> buffer_write(std::optional<uint64_t> offset, Buffer data);
+  // Sends the writes that are buffered now, and waits until each has succeeded or failed.
+  Task<> wait_for_writes();
+  bool has_writes() const { return writes_.get_write_count() > 0; }
+  uint64_t get_error_count() const { return error_count_; }
+  // Returns the latest write error if there are more than `reported_count`, which it updates.
+  Status take_error_since(uint64_t& reported_count) const;
+
+  const HeldLocks& get_locks() const { return locks_; }
+  // With `may_wait`, the home waits for up to a second before it answers kWouldBlock.
+  Task<Status> acquire_lock(FileLock lock, uint64_t handle_id, bool may_wait);
+  Task<Status> release_lock(FileLock lock);
+  Task<Status> release_handle_locks(uint64_t handle_id);
+  Task<Result<std::optional<FileLock>>> find_conflicting_lock(FileLock lock);
+
+ private:
+  Task<Result<std::vector<Buffer>>> read_uncached(uint64_t offset, size_t length);
+  Task<> wait_for_buffer_space();
+  void send_all_writes();
+  void send_sealed_writes();
+  Task<> send_write(std::shared_ptr<FileState> self, const PendingWrite& write);
+  Task<> close_handle(std::shared_ptr<FileState> self, uint64_t handle_id);
+  void schedule_renewal();
+  Task<> renew_handle(std::shared_ptr<FileState> self);
+  void mark_locks_lost();
+  Failure make_lock_lost_error() const;
+
+  FileTable& table_;
+  Session& session_;
+  FileId file_id_;
+  Attributes attributes_;
+  WriteQueue writes_;
+  size_t sent_write_count_ = 0;
+  Notifier write_finished_;
+  uint64_t error_count_ = 0;
+  std::optional<Error> last_error_;
+  HeldLocks locks_;
+  Timer write_back_timer_;
+  Timer renewal_timer_;
+};
+
+}  // namespace hlfs

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+
+#include "client/content_cache.h"
+#include "client/session.h"
+#include "common/hint_cache.h"
+
+namespace hlfs {
+
+class FileState;
+
+// The files that a client has open or is still writing, and the memory that they share.
+class FileTable {
+ public:
+  explicit FileTable(Session& session) : session_(session), contents_(session) {}
+
+  std::shared_ptr<FileState> open_file(const Attributes& attributes);
+  // Returns null unless the file is open or has writes in progress.
+  std::shared_ptr<FileState> find_file(FileId file_id) const;
+
+  // Waits for the file's buffered writes, and fails if one of them does.
+  Task<Status> flush_file(FileId file_id);
+  // Also waits for the handles that close in the background.
+  Task<Status> flush_all();
+  // Passes the attributes from a reply on to the open file, so that its reads are at least as new.
+  void observe_attributes(const Attributes& attributes);
+  // Whether this client has accepted a write that `attributes` may not include.
+  bool has_newer_write(const Attributes& attributes);
+
+  ContentCache& get_contents() { return contents_; }
+
+ private:
+  friend class FileState;
+
+  bool is_write_buffer_full() const { return buffered_bytes_ >= session_.get_options().write_buffer_bytes; }
+  std::vector<std::shared_ptr<FileState>> list_files() const;
+
+  Session& session_;
+  ContentCache contents_;
+  boost::unordered_flat_map<FileId, FileState*> files_;
+  HintCache<FileId, uint64_t> written_versions_{1 << 14};  // Outlasts a file, for lookups that overlap its close.
+  size_t buffered_bytes_ = 0;
+  bool has_unsealed_writes_ = false;
+  Notifier write_finished_;
+  uint64_t last_handle_id_ = 0;
+  // Each task owns a reference to its file.
+  TaskScope renewal_tasks_;
+  TaskScope write_tasks_;
+};
+
+}  // namespace hlfs

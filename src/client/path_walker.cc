@@ -1,0 +1,73 @@
+#include "client/path_walker.h"
+
+namespace hlfs {
+namespace {
+
+// The limits of Linux.
+constexpr size_t kMaximumPathBytes = 4095;
+constexpr int kMaximumSymlinkCount = 40;
+
+void skip_slashes(std::string_view& path) { path.remove_prefix(std::min(path.find_first_not_of('/'), path.size())); }
+
+}  // namespace
+
+// A relative `path` starts in the directory of `start`.
+Task<Result<PathLeaf>> PathWalker::walk_from(PathLeaf start, std::string_view path) {
+  if (path.empty()) co_return make_error(ErrorCode::kNotFound);
+  if (path.size() > kMaximumPathBytes) co_return make_error(ErrorCode::kNameTooLong);
+  PathLeaf leaf = path.starts_with('/') ? PathLeaf{.entry = {kRootId}} : std::move(start);
+  skip_slashes(path);
+  while (true) {
+    leaf.entry.name = path.substr(0, path.find('/'));
+    path.remove_prefix(leaf.entry.name.size());
+    leaf.has_trailing_slash = !path.empty();
+    skip_slashes(path);
+    if (path.empty()) co_return leaf;
+
+    if (auto lease = client_.find_lease(leaf.entry, client_.get_runtime().get_time())) {
+      leaf.parent = std::move(lease->attributes);
+    } else {
+      HLFS_CO_TRY_ASSIGN(ResolvedPath directory,
+                         co_await resolve_leaf(leaf, FinalSymlink::kFollow, {.expects_directory = true}));
+      if (!directory.attributes) co_return make_error(ErrorCode::kNotFound);
+      leaf.parent = std::move(directory.attributes);
+    }
+    leaf.entry.directory_id = get_file_id(*leaf.parent);
+  }
+}
+
+Task<Result<Attributes>> PathWalker::lookup_leaf(const PathLeaf& leaf, LookupOptions options) {
+  if (leaf.has_ordinary_name()) co_return co_await client_.lookup(leaf.entry, options);
+  FileId directory_id = leaf.entry.directory_id;
+  if (leaf.entry.name == ".." && leaf.parent) directory_id = FileId{leaf.parent->parent_id()};
+  if (options.needs_directory_times) co_return co_await client_.get_attributes(directory_id);
+  co_return co_await client_.get_directory_attributes(directory_id);
+}
+
+Task<Result<ResolvedPath>> PathWalker::resolve_leaf(PathLeaf leaf, FinalSymlink symlink, LookupOptions options) {
+  while (true) {
+    Result<Attributes> attributes = co_await lookup_leaf(leaf, options);
+    if (has_error(attributes, ErrorCode::kNotFound) || has_error(attributes, ErrorCode::kFileDeleted)) {
+      co_return ResolvedPath{std::move(leaf)};
+    }
+    if (!attributes) co_return Failure(std::move(attributes.error()));
+    const bool requires_directory = leaf.has_trailing_slash;
+    if (!is_symlink(*attributes) || (symlink == FinalSymlink::kNoFollow && !requires_directory)) {
+      if (requires_directory && !is_directory(*attributes)) co_return make_error(ErrorCode::kNotDirectory);
+      co_return ResolvedPath{std::move(leaf), std::move(*attributes)};
+    }
+    if (++symlink_count_ > kMaximumSymlinkCount) co_return make_error(ErrorCode::kSymlinkLoop);
+    HLFS_CO_TRY_ASSIGN(leaf, co_await walk_from(leaf, attributes->symlink_target()));
+    leaf.has_trailing_slash |= requires_directory;
+  }
+}
+
+Task<Result<ResolvedPath>> PathWalker::resolve_existing(std::string_view path, FinalSymlink symlink,
+                                                        LookupOptions options) {
+  HLFS_CO_TRY_ASSIGN(PathLeaf leaf, co_await walk_to_leaf(path));
+  Result<ResolvedPath> resolved = co_await resolve_leaf(std::move(leaf), symlink, options);
+  if (resolved && !resolved->attributes) co_return make_error(ErrorCode::kNotFound);
+  co_return resolved;
+}
+
+}  // namespace hlfs

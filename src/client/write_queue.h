@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/buffer.h"
+
+namespace hlfs {
+
+// Contiguous bytes within one block, or for the end of the file, that become one Write request.
+struct PendingWrite {
+  enum class State : uint8_t { kOpen, kSealed, kSent };
+
+  uint64_t sequence = 0;
+  std::optional<uint64_t> offset;  // Absent for an append.
+  bool requires_lock = false;
+  State state = State::kOpen;
+  Buffer data;              // While open, only until a second piece is merged.
+  std::string merged_data;  // Only while open.
+
+  size_t get_size() const { return data.size() + merged_data.size(); }
+};
+
+// Merges the writes of one file into requests, and decides which of them may be in flight together. Performs no I/O.
+class WriteQueue {
+ public:
+  // Takes as much of `data` as fits one request and returns that length. An absent `offset` appends.
+  size_t add_write(std::optional<uint64_t> offset, const Buffer& data, bool requires_lock);
+  // Stops merging into the current writes, which makes them sendable.
+  void seal_writes();
+  // Marks as sent, and returns, the sealed writes that overlap no earlier one. They are valid until remove_write.
+  std::vector<const PendingWrite*> take_sendable_writes();
+  void remove_write(uint64_t sequence);
+
+  uint64_t get_last_sequence() const { return last_sequence_; }
+  bool has_write_up_to(uint64_t sequence) const { return !writes_.empty() && writes_.front().sequence <= sequence; }
+  size_t get_write_count() const { return writes_.size(); }
+  size_t get_byte_count() const { return byte_count_; }
+  // Returns the size that a file of `size` bytes has after the writes.
+  uint64_t compute_final_size(uint64_t size) const;
+
+ private:
+  PendingWrite* find_merge_target(std::optional<uint64_t> offset, size_t length);
+
+  std::list<PendingWrite> writes_;
+  uint64_t last_sequence_ = 0;
+  size_t byte_count_ = 0;
+};
+
+}  // namespace hlfs
