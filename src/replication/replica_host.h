@@ -17,6 +17,7 @@
 
 namespace hlfs {
 
+class BlobStore;
 class Disk;
 
 // The members that a group should have, according to the cluster map.
@@ -42,7 +43,7 @@ struct ReplicaHostHandlers {
   std::function<std::unique_ptr<LeaderService>(ShardId, Leadership&)> create_service;
   // Called for every message; nullopt drops the message.
   std::function<std::optional<Address>(ServerId)> resolve_address;
-  // A log write, an fsync or a store write has failed. The host has stopped; the server must exit.
+  // A log write or an fsync has failed. The host has stopped; the server must exit.
   std::function<void(Error)> on_fatal_error;
   // Optional. The rows of a local replica, leader or not, have changed.
   std::function<void(ShardId)> on_rows_changed;
@@ -52,12 +53,14 @@ class ReplicaHost {
  public:
   // Reads the log and starts the recovery of every replica on `disk`. A corrupt log or store is discarded and rebuilt
   // from the peers. The references must outlive the host, and `rpc` must deliver no request after its destruction.
-  static Result<std::unique_ptr<ReplicaHost>> open(Runtime& runtime, RpcEndpoint& rpc, Disk& disk, ServerId server_id,
-                                                   const ReplicationOptions& options, ReplicaHostHandlers handlers);
+  static Task<Result<std::unique_ptr<ReplicaHost>>> open(Runtime& runtime, RpcEndpoint& rpc, Disk& disk,
+                                                         ServerId server_id, ReplicationOptions options,
+                                                         ReplicaHostHandlers handlers);
   virtual ~ReplicaHost() = default;
 
   // Creates the local replica if it does not exist, and calls set_placement(). Call it for every group whose placement
   // lists this server, after every start and every change of the map: a server without a replica answers no probe.
+  // Creation and removal proceed in the background, and are retried after a disk error, which get_status() shows.
   virtual Status start_replica(ShardId shard, const GroupPlacement& placement, StartMode mode) = 0;
   // Tells an existing replica, also one that `placement` no longer lists, where its group should be. The leader adds
   // each missing member as a learner, promotes it once it has caught up, removes the other members, and transfers
@@ -79,6 +82,10 @@ class ReplicaHost {
   // Returns the applied rows of the local replica, which may be outdated, or nullptr. The pointer, and any snapshot of
   // it, is valid until the return to the event loop.
   virtual const KeyValueReader* find_rows(ShardId shard) const = 0;
+  // Returns a snapshot of the applied rows, or nullptr. It delays the replica's removal and must not outlive the host.
+  virtual std::shared_ptr<const KeyValueReader> pin_rows(ShardId shard) const = 0;
+  // Returns the blob files of the local replica, or nullptr. The pointer is valid until the return to the event loop.
+  virtual BlobStore* find_blobs(ShardId shard) = 0;
   // Reads verified bytes on any replica, and repairs the local copy from a peer if necessary. Fails with kNotFound if
   // the local replica has neither the blob nor its row; the caller then asks the leader.
   virtual Task<Result<Buffer>> read_blob(ShardId shard, proto::BlobReference blob, uint32_t offset,

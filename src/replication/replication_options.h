@@ -5,11 +5,16 @@
 
 #include "common/time.h"
 #include "raft/raft_options.h"
+#include "storage/key_value_store.h"
+#include "storage/write_ahead_log.h"
 
 namespace hlfs {
 
 struct ReplicationOptions {
   RaftOptions raft;
+  LogOptions log;
+  KeyValueOptions store;
+
   // The longest time that a deferred entry waits for an immediate one.
   Duration deferral_delay = 5ms;
   // The longest time that a follower holds committed entries before it applies them as one batch.
@@ -20,15 +25,17 @@ struct ReplicationOptions {
   // A replica flushes its store, and releases its log, after applying this many bytes or after `flush_interval`.
   size_t flush_threshold_bytes = 16 << 20;
   Duration flush_interval = 60s;
-  // A leader keeps up to this many bytes of flushed entries for a follower that lags or receives a snapshot.
-  size_t maximum_retained_log_bytes = 128 << 20;
+  // Above this size of the shared log, the replica with the oldest record releases it.
+  size_t maximum_log_bytes = 128 << 20;
+  // A replica keeps this many bytes of applied entries in memory for a member that lags, and more during a snapshot.
+  size_t maximum_retained_log_bytes = 64 << 20;
 
-  size_t snapshot_chunk_bytes = 1 << 20;
+  size_t snapshot_chunk_bytes = 256 << 10;
   // The timeout of one blob or snapshot request.
   Duration bulk_timeout = 20s;
   // How long an upload that is durable on a majority waits for the other responsive replicas.
   Duration upload_straggler_timeout = 1s;
-  // The interval at which a leader logs a watermark, if uploads were abandoned.
+  // The interval at which a leader logs a watermark, if it has advanced.
   Duration upload_sweep_interval = 5s;
 
   Duration scrub_interval = 24h;  // Between the end of one pass over a replica's blobs and the start of the next.
@@ -37,13 +44,17 @@ struct ReplicationOptions {
 
 // Returns thresholds so small that a short simulation truncates logs, sends snapshots and scrubs blobs.
 inline ReplicationOptions make_simulation_replication_options() {
-  return {.flush_threshold_bytes = 8 << 10,
-          .flush_interval = 3s,
-          .maximum_retained_log_bytes = 32 << 10,
-          .snapshot_chunk_bytes = 4 << 10,
-          .bulk_timeout = 3s,
-          .upload_sweep_interval = 1s,
-          .scrub_interval = 10s};
+  return {
+      .log = {.minimum_segment_bytes = 32 << 10, .maximum_segment_bytes = 128 << 10, .maximum_spare_bytes = 256 << 10},
+      .store = {.buffer_bytes = 16 << 10, .resident_table_bytes = 2 << 10},
+      .flush_threshold_bytes = 8 << 10,
+      .flush_interval = 3s,
+      .maximum_log_bytes = 512 << 10,
+      .maximum_retained_log_bytes = 32 << 10,
+      .snapshot_chunk_bytes = 4 << 10,
+      .bulk_timeout = 3s,
+      .upload_sweep_interval = 1s,
+      .scrub_interval = 10s};
 }
 
 }  // namespace hlfs
