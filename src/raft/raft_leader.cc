@@ -96,17 +96,15 @@ proto::Append& RaftNode::add_append(ServerId follower, Progress& progress, Insta
 }
 
 void RaftNode::send_appends(ServerId follower, Progress& progress, Instant now) {
-  const auto get_sent_offset = [&] { return log_.get_end_offset(progress.next_index - 1); };
   const auto can_send_entry = [&] {
     return !needs_snapshot(progress) && progress.next_index <= released_index_ &&
-           get_sent_offset() < progress.acknowledged_offset + options_.maximum_inflight_bytes;
+           log_.get_end_offset(progress.next_index - 1) <
+               progress.acknowledged_offset + options_.maximum_inflight_bytes;
   };
   while (can_send_entry()) {
     proto::Append& append = add_append(follower, progress, now);
-    const uint64_t offset_limit = get_sent_offset() + options_.maximum_append_bytes;
-    while (can_send_entry() && get_sent_offset() < offset_limit) {
-      *append.add_entries() = log_.get_entry(progress.next_index++);
-    }
+    progress.next_index = 1 + log_.copy_entries(progress.next_index - 1, released_index_, options_.maximum_append_bytes,
+                                                *append.mutable_entries());
   }
   if (progress.needs_heartbeat) add_append(follower, progress, now);
 }
@@ -157,8 +155,8 @@ bool RaftNode::is_responsive(const Progress& progress, Instant now) const {
 }
 
 bool RaftNode::is_replicating_to(ServerId follower, Instant now) const {
-  const Progress& progress = followers_.at(follower);
-  return is_responsive(progress, now) && !needs_snapshot(progress);
+  const auto found = followers_.find(follower);
+  return found != followers_.end() && is_responsive(found->second, now) && !needs_snapshot(found->second);
 }
 
 bool RaftNode::is_caught_up(ServerId follower, Instant now) const {

@@ -82,12 +82,21 @@ bool RaftLog::rebase(LogPosition base, const proto::Configuration& configuration
 void RaftLog::replay(proto::LogWrite write) {
   if (!write.has_previous()) return;
   const LogPosition previous = decode_position(write.previous());
-  if (contains(previous)) {
-    truncate_after(previous.index);
-  } else {
-    *this = RaftLog(previous, {});
+  if (!contains(previous)) *this = RaftLog(previous, {});
+  LogIndex index = previous.index;
+  for (proto::LogEntry& entry : *write.mutable_entries()) {
+    if (contains({entry.term(), ++index})) continue;
+    truncate_after(index - 1);
+    append(std::move(entry));
   }
-  for (proto::LogEntry& entry : *write.mutable_entries()) append(std::move(entry));
+}
+
+LogIndex RaftLog::copy_entries(LogIndex previous_index, LogIndex last_index, uint64_t maximum_bytes,
+                               Entries& destination) const {
+  const uint64_t offset_limit = get_end_offset(previous_index) + maximum_bytes;
+  LogIndex index = previous_index;
+  while (index < last_index && get_end_offset(index) < offset_limit) *destination.Add() = get_entry(++index);
+  return index;
 }
 
 }  // namespace hlfs

@@ -31,6 +31,8 @@ bool contains_server(const Servers& servers, uint32_t server) {
 // Holds the entries after a base position. Everything up to the base is committed and applied.
 class RaftLog {
  public:
+  using Entries = google::protobuf::RepeatedPtrField<proto::LogEntry>;
+
   RaftLog() : RaftLog({}, {}) {}
   // `configuration` is the one in effect at `base`.
   RaftLog(LogPosition base, const proto::Configuration& configuration);
@@ -42,6 +44,9 @@ class RaftLog {
   LogPosition get_position(LogIndex index) const;
   // Requires base < index <= last.
   const proto::LogEntry& get_entry(LogIndex index) const { return get_slot(index).entry; }
+  // Copies the entries in (previous_index, last_index] until they reach `maximum_bytes`; returns the last index copied.
+  LogIndex copy_entries(LogIndex previous_index, LogIndex last_index, uint64_t maximum_bytes,
+                        Entries& destination) const;
   bool contains(LogPosition position) const;
   // Returns the last index up to `limit.index` whose term is at most `limit.term`, or a value below the base.
   LogIndex find_match_candidate(LogPosition limit) const;

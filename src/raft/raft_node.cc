@@ -118,10 +118,7 @@ std::optional<proto::LogWrite> RaftNode::take_write(LogIndex limit) {
   proto::LogWrite write;
   write.set_term(written_term_ = term_);
   if (written_index_ < limit) *write.mutable_previous() = encode_position(log_.get_position(written_index_));
-  const uint64_t offset_limit = log_.get_end_offset(written_index_) + options_.maximum_append_bytes;
-  while (written_index_ < limit && log_.get_end_offset(written_index_) < offset_limit) {
-    *write.add_entries() = log_.get_entry(++written_index_);
-  }
+  written_index_ = log_.copy_entries(written_index_, limit, options_.maximum_append_bytes, *write.mutable_entries());
   pending_writes_.push_back({term_, written_index_});
   return write;
 }
@@ -143,14 +140,15 @@ void RaftNode::compact_log(LogIndex applied_index, uint64_t maximum_bytes) {
   log_.compact(index);
 }
 
-void RaftNode::restore_snapshot(LogPosition position, const proto::Configuration& configuration) {
-  HLFS_CHECK(!is_leader() && position.index >= log_.get_base().index);
+void RaftNode::restore_snapshot(LogPosition position, const proto::Configuration& configuration, Term source_term,
+                                Instant now) {
+  HLFS_CHECK(position.index >= log_.get_base().index);
+  // A leader of a term before `source_term` may lack the snapshot's entries.
+  if (role_ != Role::kFollower || source_term > term_) become_follower(source_term, now);
   if (!log_.contains(position)) truncate_log_after(log_.get_base().index);
   log_.rebase(position, configuration);
   for (LogIndex* index : {&written_index_, &durable_index_, &commit_index_}) *index = std::max(*index, position.index);
   needs_snapshot_ = false;
-  // A candidate has asked for votes with the old log.
-  if (role_ == Role::kCandidate || role_ == Role::kPreCandidate) role_ = Role::kFollower;
 }
 
 std::vector<ServerId> RaftNode::list_peers() const {

@@ -61,8 +61,8 @@ class RaftNode {
   void compact_log(LogIndex applied_index, uint64_t maximum_bytes);
   // Returns the leader, if it no longer has the entries that this replica lacks.
   std::optional<ServerId> get_snapshot_source() const { return needs_snapshot_ ? leader_ : std::nullopt; }
-  // The state machine was durably replaced by the state at `position`. Requires !is_leader() and position >= base.
-  void restore_snapshot(LogPosition position, const proto::Configuration& configuration);
+  // The state machine was durably replaced by the state at `position`. It came from a replica in `source_term`.
+  void restore_snapshot(LogPosition position, const proto::Configuration& configuration, Term source_term, Instant now);
   // Whether the leader's log contradicts a committed entry, which takes a forced recovery or several damaged disks.
   // The owner must then discard the replica's state.
   bool has_diverged() const { return has_diverged_; }
@@ -81,8 +81,10 @@ class RaftNode {
   // On a leader: the index of the first entry of its term.
   LogIndex get_term_start_index() const { return term_start_index_; }
   bool has_lease(Instant now) const { return is_leading() && now < lease_expiry_; }
+  bool is_voter(ServerId server) const { return contains_server(get_configuration().voters(), server); }
+  bool has_majority(const std::function<bool(ServerId)>& predicate) const;
   bool is_majority_full() const;
-  // On a leader: whether `follower` has answered recently and is not waiting for a snapshot.
+  // On a leader: whether `follower` is a member that has answered recently and is not waiting for a snapshot.
   bool is_replicating_to(ServerId follower, Instant now) const;
   // Returns the other servers of the configuration and of the placement, the leader first.
   std::vector<ServerId> list_peers() const;
@@ -123,8 +125,6 @@ class RaftNode {
   void become_follower(Term term, Instant now);
   void truncate_log_after(LogIndex index);
   const proto::Configuration& get_configuration() const { return log_.get_latest_configuration(); }
-  bool is_voter(ServerId server) const { return contains_server(get_configuration().voters(), server); }
-  bool has_majority(const std::function<bool(ServerId)>& predicate) const;
   Duration draw_duration(Duration maximum) { return Duration(random_() % (maximum.count() + 1)); }
 
   // raft_recovery.cc

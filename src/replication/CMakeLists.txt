@@ -1,0 +1,1 @@
+hlfs_add_library(replication hlfs_raft hlfs_rpc hlfs_storage)

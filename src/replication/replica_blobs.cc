@@ -1,0 +1,146 @@
+#include "replication/replica_blobs.h"
+
+#include <spdlog/spdlog.h>
+
+#include <tuple>
+#include <utility>
+
+#include "common/event_counter.h"
+
+namespace hlfs {
+
+constexpr size_t kConcurrentBlobTransferCount = 8;
+
+ReplicaBlobs::ReplicaBlobs(const ReplicaContext& context, ShardId shard, const RaftNode& node,
+                           const StateMachine& state, std::unique_ptr<BlobStore> store)
+    : context_(context),
+      shard_(shard),
+      node_(node),
+      state_(state),
+      store_(std::move(store)),
+      transfer_slots_(kConcurrentBlobTransferCount) {}
+
+Task<Status> ReplicaBlobs::store_upload(proto::BlobReference blob, Buffer content) {
+  HLFS_CO_TRY(co_await store_->put_blob(blob, std::move(content)));
+  track_file(blob.id());
+  co_return Status{};
+}
+
+void ReplicaBlobs::track_file(const proto::BlobId& id) {
+  if (state_.has_blob_row(id)) return;
+  if (BlobKey(id) >= state_.get_watermark()) {
+    pending_.emplace(id);
+  } else {
+    remove_file(id);
+  }
+}
+
+// The job runs although nothing awaits it. BlobScrubber finds a file that survives it.
+void ReplicaBlobs::remove_file(const proto::BlobId& id) { std::ignore = store_->remove_blob(id); }
+
+void ReplicaBlobs::handle_applied(const proto::Command& command) {
+  for (const proto::BlobReference& blob : command.added_blobs()) pending_.erase(BlobKey(blob.id()));
+  for (const proto::BlobId& id : command.deleted_blobs()) remove_file(id);
+  while (!pending_.empty() && *pending_.begin() < state_.get_watermark()) {
+    const proto::BlobId id = pending_.extract(pending_.begin()).value().to_id();
+    if (state_.has_blob_row(id)) continue;
+    count_event<"replication.abandoned_upload_deleted">();
+    remove_file(id);
+  }
+}
+
+Task<Result<Buffer>> ReplicaBlobs::fetch_blob(RequiredBlob required) {
+  proto::FetchBlobRequest request;
+  request.set_shard(shard_);
+  *request.mutable_id() = required.blob.id();
+  request.set_added_index(required.added_index);
+  bool is_committed = state_.has_blob_row(required.blob.id());
+  bool have_all_answered = true;
+  for (const ServerId peer : node_.list_peers()) {
+    Buffer content;
+    const auto response = co_await context_.call_peer(peer, kFetchBlobMethod, request, {}, &content);
+    if (!response) {
+      // A replica without a log does not know which of its peers are voters.
+      have_all_answered &= !node_.is_voter(peer) && node_.get_log().get_last_index() > 0;
+      continue;
+    }
+    if (response->is_deleted()) co_return make_error(ErrorCode::kNotFound, "the blob was deleted");
+    is_committed |= response->is_damaged();
+    if (response->is_damaged() || response->is_unknown()) continue;
+    const uint32_t checksum = co_await compute_blob_checksum(context_.disk, content);
+    if (content.size() == required.blob.size() && checksum == required.blob.checksum()) co_return content;
+    have_all_answered = false;
+  }
+  co_return make_error(is_committed && have_all_answered ? ErrorCode::kCorruption : ErrorCode::kUnreachable,
+                       "no reachable replica of shard {} has a good copy of blob {}-{}", shard_, request.id().term(),
+                       request.id().sequence());
+}
+
+Task<Status> ReplicaBlobs::acquire_blob(RequiredBlob required, bool /*may_use_reserve*/) {
+  HLFS_CO_TRY_ASSIGN(const bool is_stored, co_await store_->contains_blob(required.blob.id()));
+  if (is_stored) co_return Status{};
+  const ScopeGuard slot = co_await transfer_slots_.acquire();
+  const Result<Buffer> content = co_await fetch_blob(required);
+  if (content) {
+    count_event<"replication.blob_fetched">();
+    co_return co_await store_->put_blob(required.blob, *content);
+  }
+  if (has_error(content, ErrorCode::kNotFound)) {
+    // This replica cannot lead before it has the committed entry that deleted the blob.
+    count_event<"replication.deleted_blob_waived">();
+  } else if (has_error(content, ErrorCode::kCorruption)) {
+    // Waiting cannot bring the blob back, and would keep this replica from protecting the shard's other data.
+    spdlog::error("{}", content.error().message);
+  } else {
+    co_return Failure(content.error());
+  }
+  co_return Status{};
+}
+
+Task<Status> ReplicaBlobs::acquire_blobs(std::vector<RequiredBlob> blobs, bool may_use_reserve) {
+  // After a failure, at most one batch of transfers is wasted.
+  constexpr size_t kBatchSize = 4 * kConcurrentBlobTransferCount;
+  for (auto next = blobs.begin(); next != blobs.end();) {
+    std::vector<Task<Status>> tasks;
+    while (next != blobs.end() && tasks.size() < kBatchSize) tasks.push_back(acquire_blob(*next++, may_use_reserve));
+    for (const Status& status : co_await wait_for_all(std::move(tasks))) HLFS_CO_TRY(status);
+  }
+  co_return Status{};
+}
+
+Task<Result<Buffer>> ReplicaBlobs::repair_blob(proto::BlobReference blob) {
+  HLFS_CO_TRY_ASSIGN(const Buffer content, co_await fetch_blob({blob, state_.get_applied().index}));
+  // A deletion after this check is ordered after the write.
+  if (!state_.has_blob_row(blob.id())) co_return content;
+  if (co_await store_->put_blob(blob, content)) count_event<"replication.blob_repaired">();
+  co_return content;
+}
+
+Task<Result<Buffer>> ReplicaBlobs::read_blob(proto::BlobReference blob, uint32_t offset, uint32_t length) {
+  Result<Buffer> local = co_await store_->read_blob(blob.id(), offset, length);
+  if (local) co_return local;
+  if (!state_.has_blob_row(blob.id())) {
+    co_return make_error(ErrorCode::kNotFound, "shard {} has no blob {}-{}", shard_, blob.id().term(),
+                         blob.id().sequence());
+  }
+  HLFS_CO_TRY_ASSIGN(const Buffer content, co_await repair_blob(blob));
+  co_return content.get_slice(offset, length);
+}
+
+Task<> ReplicaBlobs::serve_fetch(proto::FetchBlobRequest request, IncomingCall call) {
+  const Result<Buffer> content = co_await store_->read_blob(request.id(), 0, kMaximumBlobBytes);
+  proto::FetchBlobResponse response;
+  if (content) co_return call.send_reply(response, *content);
+  // A transient error must not make the requester conclude that the blob is lost.
+  if (has_error(content, ErrorCode::kIoError)) co_return call.send_error(content.error());
+  if (state_.has_blob_row(request.id())) {
+    response.set_is_damaged(true);
+  } else if (state_.get_applied().index >= request.added_index()) {
+    response.set_is_deleted(true);
+  } else {
+    response.set_is_unknown(true);
+  }
+  call.send_reply(response);
+}
+
+}  // namespace hlfs

@@ -1,0 +1,48 @@
+// One attempt to copy the state of a peer.
+//
+// The first pass reads the peer's current blob rows and fetches the blobs. It can take hours, so it pins nothing on
+// the peer. The second pass reads one snapshot of all rows, and fetches the blobs that were added since.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "replication/replica_blobs.h"
+
+namespace hlfs {
+
+// Its blobs are durable, and its rows are ready to commit.
+struct DownloadedSnapshot {
+  std::unique_ptr<KeyValueLoader> loader;
+  LogPosition position;
+  proto::ReplicaState state;
+  Term source_term = 0;
+};
+
+class SnapshotDownload {
+ public:
+  SnapshotDownload(const ReplicaContext& context, ShardId shard, ServerId source, const RaftNode& node,
+                   const StateMachine& state, ReplicaBlobs& blobs)
+      : context_(context), shard_(shard), source_(source), node_(node), state_(state), blobs_(blobs) {}
+
+  // Fails with kCanceled if a leader can continue from the local log after all.
+  Task<Result<DownloadedSnapshot>> download_snapshot();
+
+ private:
+  Task<Result<proto::SnapshotChunk>> read_chunk(uint64_t session, std::string start_key);
+  // Returns an id below which every live blob is now durable here.
+  Task<Result<BlobKey>> prefetch_blobs();
+  Task<Status> acquire_blobs(const proto::SnapshotChunk& chunk, BlobKey first_id);
+  void remove_deleted_blobs(const proto::SnapshotChunk& chunk, const std::string& start_key);
+
+  const ReplicaContext& context_;
+  const ShardId shard_;
+  const ServerId source_;
+  const RaftNode& node_;
+  const StateMachine& state_;
+  ReplicaBlobs& blobs_;
+  Term source_term_ = 0;
+};
+
+}  // namespace hlfs
