@@ -66,6 +66,7 @@ struct EventLoop::State {
       run_flush_hooks();
       if (predicate()) return;
       wait_for_events();
+      poller.dispatch_events();
       run_posted_callbacks();
       run_expired_timers();
     }
@@ -78,7 +79,7 @@ struct EventLoop::State {
       is_waiting = true;
       if (has_posted_callbacks) timeout = 0s;
     }
-    poller.dispatch_events(std::clamp(timeout, 0ns, kMaximumDelay));
+    poller.wait_for_events(std::clamp(timeout, 0ns, kMaximumDelay));
     is_waiting.store(false, std::memory_order_relaxed);
   }
 

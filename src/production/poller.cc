@@ -1,81 +1,80 @@
 #include "production/poller.h"
 
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
+#include <cerrno>
+#include <span>
+
+#include "common/check.h"
 
 namespace hlfs {
-namespace {
 
-using boost::asio::posix::stream_descriptor;
+struct Poller::Registration {
+  int descriptor;
+  Callback on_readable;
+  Callback on_writable;
+  uint32_t event_mask = 0;
 
-struct Registration : std::enable_shared_from_this<Registration> {
-  struct Direction {
-    stream_descriptor::wait_type wait_type;
-    Callback callback;
-    bool is_reported = false;
-    bool is_waiting = false;
-  };
-
-  Registration(boost::asio::io_context& context, int descriptor) : stream(context, descriptor) {}
-
-  void start_waiting(Direction& direction) {
-    if (!direction.is_reported || std::exchange(direction.is_waiting, true)) return;
-    stream.async_wait(direction.wait_type, [self = shared_from_this(), &direction](boost::system::error_code) {
-      direction.is_waiting = false;
-      if (direction.is_reported) direction.callback();
-      run_ready_coroutines();
-      self->start_waiting(direction);
-    });
+  void dispatch(uint32_t ready_events, uint32_t event, const Callback& callback) const {
+    if ((event_mask & event) == 0 || (ready_events & (event | EPOLLERR | EPOLLHUP)) == 0) return;
+    callback();
+    run_ready_coroutines();
   }
-
-  stream_descriptor stream;
-  Direction read{stream_descriptor::wait_read};
-  Direction write{stream_descriptor::wait_write};
 };
 
-class AsioWatch final : public DescriptorWatch {
+class Poller::Watch final : public DescriptorWatch {
  public:
-  explicit AsioWatch(std::shared_ptr<Registration> registration) : registration_(std::move(registration)) {
+  Watch(Poller& poller, Registration registration)
+      : poller_(poller), registration_(std::make_unique<Registration>(std::move(registration))) {
     set_interest(true, false);
   }
-  ~AsioWatch() override {
+  ~Watch() override {
     set_interest(false, false);
-    registration_->stream.release();
+    if (poller_.is_dispatching_) poller_.removed_registrations_.push_back(std::move(registration_));
   }
 
   void set_interest(bool is_readable_reported, bool is_writable_reported) override {
-    registration_->read.is_reported = is_readable_reported;
-    registration_->write.is_reported = is_writable_reported;
-    registration_->start_waiting(registration_->read);
-    registration_->start_waiting(registration_->write);
+    const uint32_t mask =
+        (is_readable_reported ? uint32_t{EPOLLIN} : 0) | (is_writable_reported ? uint32_t{EPOLLOUT} : 0);
+    const uint32_t previous_mask = std::exchange(registration_->event_mask, mask);
+    if (mask == previous_mask) return;
+    // epoll reports a hangup even with an empty mask, so a descriptor without interest is removed.
+    const int operation = previous_mask == 0 ? EPOLL_CTL_ADD : mask == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
+    epoll_event event{.events = mask, .data = {.ptr = registration_.get()}};
+    HLFS_CHECK(epoll_ctl(poller_.descriptor_.get_value(), operation, registration_->descriptor, &event) == 0,
+               "descriptor={}, errno={}", registration_->descriptor, errno);
   }
 
  private:
-  std::shared_ptr<Registration> registration_;
+  Poller& poller_;
+  std::unique_ptr<Registration> registration_;
 };
 
-}  // namespace
+Poller::Poller() : descriptor_(epoll_create1(EPOLL_CLOEXEC)) { HLFS_CHECK(descriptor_.is_open(), "errno={}", errno); }
 
-struct Poller::State {
-  boost::asio::io_context context{1};
-  boost::asio::executor_work_guard<boost::asio::io_context::executor_type> work{context.get_executor()};
-};
-
-Poller::Poller() : state_(std::make_unique<State>()) {}
 Poller::~Poller() = default;
 
 std::unique_ptr<DescriptorWatch> Poller::watch_descriptor(int descriptor, Callback on_readable, Callback on_writable) {
-  auto registration = std::make_shared<Registration>(state_->context, descriptor);
-  registration->read.callback = std::move(on_readable);
-  registration->write.callback = std::move(on_writable);
-  return std::make_unique<AsioWatch>(std::move(registration));
+  return std::make_unique<Watch>(*this, Registration{descriptor, std::move(on_readable), std::move(on_writable)});
 }
 
-void Poller::dispatch_events(Duration timeout) {
-  constexpr int kMaximumEventCount = 256;
-  if (timeout > 0s) state_->context.run_one_for(timeout);
-  for (int count = 0; count < kMaximumEventCount && state_->context.poll_one() > 0;) ++count;
+void Poller::wait_for_events(Duration timeout) {
+  timespec interval{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  while ((event_count_ = epoll_pwait2(descriptor_.get_value(), events_.data(), events_.size(), &interval, nullptr)) <
+         0) {
+    HLFS_CHECK(errno == EINTR, "epoll_pwait2 (Linux 5.11 or later): errno={}", errno);
+    // A process that was stopped must read its sockets before its timers expire.
+    interval = {};
+  }
+}
+
+void Poller::dispatch_events() {
+  is_dispatching_ = true;
+  for (const epoll_event& event : std::span(events_.data(), std::exchange(event_count_, 0))) {
+    const Registration& registration = *static_cast<const Registration*>(event.data.ptr);
+    registration.dispatch(event.events, EPOLLIN, registration.on_readable);
+    registration.dispatch(event.events, EPOLLOUT, registration.on_writable);
+  }
+  is_dispatching_ = false;
+  removed_registrations_.clear();
 }
 
 }  // namespace hlfs

@@ -1,10 +1,14 @@
-// Waits for file descriptors. Internal to EventLoop.
+// Level-triggered epoll. Internal to EventLoop; journal/event_loop.md compares it with Boost.Asio.
 #pragma once
 
+#include <sys/epoll.h>
+
+#include <array>
 #include <memory>
-#include <optional>
+#include <vector>
 
 #include "production/event_loop.h"
+#include "production/file_descriptor.h"
 
 namespace hlfs {
 
@@ -14,12 +18,20 @@ class Poller {
   ~Poller();
 
   std::unique_ptr<DescriptorWatch> watch_descriptor(int descriptor, Callback on_readable, Callback on_writable);
-  // Waits for at most `timeout` until a descriptor is ready, then calls the callbacks of all that are.
-  void dispatch_events(Duration timeout);
+  // Waits for at most `timeout` until a descriptor is ready. dispatch_events() must follow at once.
+  void wait_for_events(Duration timeout);
+  void dispatch_events();
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  struct Registration;
+  class Watch;
+
+  FileDescriptor descriptor_;
+  std::array<epoll_event, 256> events_{};
+  int event_count_ = 0;
+  bool is_dispatching_ = false;
+  // Removed during dispatch_events(): one of their callbacks may be running, and events_ may point to them.
+  std::vector<std::unique_ptr<Registration>> removed_registrations_;
 };
 
 }  // namespace hlfs

@@ -1,4 +1,5 @@
 // Measures echo calls between two event loops over loopback TLS, and between two simulated processes.
+// Usage: rpc_benchmark [PREFIX OF THE WORKLOAD NAME]
 #include <algorithm>
 #include <ctime>
 #include <thread>
@@ -18,6 +19,7 @@ struct Workload {
   size_t concurrency;
   size_t payload_bytes = 0;
   bool is_reconnecting = false;
+  size_t background_connect_count = 0;  // Another thread keeps this many handshakes with the server in progress.
 };
 
 constexpr Workload kWorkloads[] = {
@@ -26,6 +28,7 @@ constexpr Workload kWorkloads[] = {
     {"1024 calls", 1024},
     {"8 bulk calls of 4 MiB", 8, 4 << 20},
     {"connect and call", 1, 0, true},
+    {"call beside handshakes", 1, 0, false, 8},
 };
 
 double get_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
@@ -69,13 +72,21 @@ void measure_loopback(const Workload& workload) {
   const Address address = server.listen("127.0.0.1:0").value();
   const std::jthread server_thread([&] { server_loop.run(); });
 
+  const Credentials client_credentials = derive_credentials(credentials, Role::kClient);
+  std::jthread background_thread([&] {
+    EventLoop loop;
+    TlsNetwork network(loop, client_credentials);
+    loop.run_task(run_workload(loop, network, address, {"", workload.background_connect_count, 0, true}));
+  });
+
   EventLoop loop;
-  TlsNetwork network(loop, derive_credentials(credentials, Role::kClient));
+  TlsNetwork network(loop, client_credentials);
   const double start_cpu_seconds = get_cpu_seconds();
   const Instant start_time = loop.get_time();
   std::vector<Duration> latencies = loop.run_task(run_workload(loop, network, address, workload));
   const double call_rate = latencies.size() / to_seconds(loop.get_time() - start_time);
   const double cpu_seconds = get_cpu_seconds() - start_cpu_seconds;
+  background_thread.join();
   server_loop.stop();
   std::ranges::sort(latencies);
   fmt::print("{:22} {:8.0f} calls/s {:5.2f} GB/s  p50 {:7.1f} us  p99 {:7.1f} us  CPU {:7.2f} us/call\n", workload.name,
@@ -98,7 +109,10 @@ void measure_simulator() {
 }  // namespace
 }  // namespace hlfs
 
-int main() {  // NOLINT(bugprone-exception-escape): a failure to listen ends the benchmark.
-  for (const hlfs::Workload& workload : hlfs::kWorkloads) hlfs::measure_loopback(workload);
-  hlfs::measure_simulator();
+int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-escape): a failure ends the benchmark.
+  const std::string_view prefix = argument_count > 1 ? arguments[1] : "";
+  for (const hlfs::Workload& workload : hlfs::kWorkloads) {
+    if (workload.name.starts_with(prefix)) hlfs::measure_loopback(workload);
+  }
+  if (std::string_view("simulator").starts_with(prefix)) hlfs::measure_simulator();
 }
