@@ -1,6 +1,5 @@
 #include "production/frame.h"
 
-#include <algorithm>
 #include <boost/endian/conversion.hpp>
 
 #include "common/check.h"
@@ -26,8 +25,6 @@ uint32_t load_field(const Header& header, size_t offset) {
   return boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(&header[offset]));
 }
 
-uint32_t compute_size_checksum(const Header& header) { return compute_crc32c({header.data(), kChecksumOffset}); }
-
 }  // namespace
 
 void clear_and_shrink(std::string& bytes) {
@@ -40,7 +37,7 @@ void FrameWriter::append(Message message) {
   Header header;
   store_field(header, kBodySizeOffset, message.body.size());
   store_field(header, kPayloadSizeOffset, message.payload.size());
-  uint32_t checksum = compute_crc32c(message.body, compute_size_checksum(header));
+  uint32_t checksum = compute_crc32c(message.body, message.body.size());
   if (!message.payload.empty()) checksum = compute_crc32c(message.payload.get_view(), checksum);
   store_field(header, kChecksumOffset, checksum);
 
@@ -76,7 +73,7 @@ Result<std::optional<Message>> FrameParser::parse(std::string_view& input) {
   }
   body_.append(take_bytes(input, body_size_ - body_.size()));
   const std::string_view payload_bytes = take_bytes(input, payload_size_ - received_payload_bytes_);
-  std::ranges::copy(payload_bytes, payload_.get() + received_payload_bytes_);
+  payload_bytes.copy(payload_.get() + received_payload_bytes_, payload_bytes.size());
   received_payload_bytes_ += payload_bytes.size();
   if (body_.size() < body_size_ || received_payload_bytes_ < payload_size_) return std::nullopt;
 
@@ -96,7 +93,7 @@ Status FrameParser::start_frame() {
     return make_error(ErrorCode::kTooLarge, "frame of {} bytes exceeds the limit of {}", body_size_ + payload_size_,
                       kMaximumMessageBytes);
   }
-  checksum_ = compute_size_checksum(header_);
+  checksum_ = body_size_;
   body_.reserve(body_size_);
   if (payload_size_ > 0) payload_ = std::unique_ptr<char[]>(new char[payload_size_]);
   return {};

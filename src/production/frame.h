@@ -1,6 +1,6 @@
 // Messages in a byte stream, without I/O. A frame is a 12-byte header, the body and the payload. The header holds
-// three little-endian 32-bit integers: the body size, the payload size, and the CRC32C of the rest of the frame.
-// The TLS handshake negotiates the version of this format.
+// three little-endian 32-bit integers: the body size, the payload size, and the CRC32C of body and payload with
+// the body size as its initial value. The TLS handshake negotiates the version of this format.
 #pragma once
 
 #include <array>

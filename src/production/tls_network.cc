@@ -14,9 +14,14 @@
 namespace hlfs {
 namespace {
 
-// A handshake takes far longer than a request, so a burst of connections is spread over loop iterations.
+// A burst of connections is spread over loop iterations, so that requests run in between.
 constexpr int kAcceptsPerEvent = 4;
-constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr Duration kAcceptErrorDelay = 1s;
+constexpr Duration kHandshakeLimitDelay = 10ms;
+
+EventLoop& get_loop_on_demand(std::optional<LoopThread>& thread) {
+  return (thread ? *thread : thread.emplace()).get_loop();
+}
 
 class ControlConnection final : public Connection {
  public:
@@ -59,10 +64,9 @@ class Transport {
     return std::make_unique<ControlConnection>(stream);
   }
 
-  // Name resolution blocks, so it has its own thread.
-  EventLoop& get_resolver_loop() {
-    return (resolver_thread_ ? *resolver_thread_ : resolver_thread_.emplace()).get_loop();
-  }
+  // Name resolution blocks, and a handshake computes for as long as hundreds of requests: each has its own thread.
+  EventLoop& get_resolver_loop() { return get_loop_on_demand(resolver_thread_); }
+  EventLoop& get_handshake_loop() { return get_loop_on_demand(handshake_thread_); }
 
  private:
   EventLoop& loop_;
@@ -70,6 +74,7 @@ class Transport {
   TlsNetworkOptions options_;
   size_t bulk_connection_count_ = 0;
   std::deque<LoopThread> bulk_threads_;
+  std::optional<LoopThread> handshake_thread_;
   std::optional<LoopThread> resolver_thread_;  // Posts to the bulk threads, so it ends before them.
 };
 
@@ -81,12 +86,21 @@ class TlsListener final : public Listener {
         handler_(std::move(handler)),
         watch_(transport.get_loop().watch_descriptor(socket_.descriptor.get_value(), [this] { accept_sockets(); })),
         retry_timer_(transport.get_loop()) {}
+  ~TlsListener() override {
+    for (const auto& [id, handshake] : handshakes_) handshake.stream->close();
+  }
 
   Address get_address() const override { return socket_.address; }
 
  private:
+  struct Handshake {
+    std::shared_ptr<TlsStream> stream;
+    Instant start_time;
+  };
+
   void accept_sockets() {
     for (int accept_count = 0; accept_count < kAcceptsPerEvent; ++accept_count) {
+      if (handshakes_.size() >= transport_.get_options().maximum_handshake_count) return handle_handshake_limit();
       SocketAddress peer;
       FileDescriptor socket(accept4(socket_.descriptor.get_value(), reinterpret_cast<sockaddr*>(&peer.storage),
                                     &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
@@ -95,31 +109,42 @@ class TlsListener final : public Listener {
     }
   }
 
+  // A burst of valid peers waits in the kernel's backlog, but silent peers cannot occupy every slot for long.
+  void handle_handshake_limit() {
+    const Handshake& oldest = handshakes_.begin()->second;
+    if (transport_.get_loop().get_time() - oldest.start_time < transport_.get_options().handshake_eviction_age) {
+      return pause_accepting(kHandshakeLimitDelay);
+    }
+    count_event<"network.handshake_evicted">();
+    oldest.stream->close();
+    handshakes_.erase(handshakes_.begin());
+  }
+
   void handle_accept_error(int error_number) {
     if (error_number == EAGAIN || error_number == ECONNABORTED) return;
     // Without a free descriptor the socket stays readable, and retrying at once would take a whole core.
     count_event<"network.accept_failed">();
     spdlog::warn("{}", make_system_error(error_number, "cannot accept on " + socket_.address).value().message);
+    pause_accepting(kAcceptErrorDelay);
+  }
+
+  void pause_accepting(Duration delay) {
     watch_->set_interest(false, false);
-    retry_timer_.start(kAcceptRetryDelay, [this] { watch_->set_interest(true, false); });
+    retry_timer_.start(delay, [this] { watch_->set_interest(true, false); });
   }
 
   void start_handshake(FileDescriptor socket, Address peer_address) {
-    if (handshakes_.size() >= transport_.get_options().maximum_handshake_count) {
-      count_event<"network.handshake_evicted">();
-      handshakes_.erase(handshakes_.begin());
-    }
     const uint64_t id = next_handshake_id_++;
     const auto stream = std::make_shared<TlsStream>(transport_.get_context(), std::nullopt, std::move(peer_address));
-    handshakes_[id] = stream;
+    handshakes_[id] = {stream, transport_.get_loop().get_time()};
     stream->set_handlers({.on_established = [this, id] { finish_handshake(id); },
                           .on_closed = [this, id](const Error&) { handshakes_.erase(id); }});
-    stream->start_handshake_timer(transport_.get_loop(), transport_.get_options().handshake_timeout);
+    stream->start(transport_.get_loop(), &transport_.get_handshake_loop(), transport_.get_options().handshake_timeout);
     stream->set_socket(std::move(socket));
   }
 
   void finish_handshake(uint64_t id) {
-    const std::shared_ptr<TlsStream> stream = std::move(handshakes_.extract(id).mapped());
+    const std::shared_ptr<TlsStream> stream = std::move(handshakes_.extract(id).mapped().stream);
     EventLoop& loop = transport_.select_loop(stream->get_lane());
     handler_(transport_.make_connection(stream, loop, [stream, &loop] { stream->attach(loop); }));
   }
@@ -130,7 +155,7 @@ class TlsListener final : public Listener {
   std::unique_ptr<DescriptorWatch> watch_;
   Timer retry_timer_;
   uint64_t next_handshake_id_ = 0;
-  std::map<uint64_t, std::shared_ptr<TlsStream>> handshakes_;  // Oldest first.
+  std::map<uint64_t, Handshake> handshakes_;  // Oldest first.
 };
 
 // Runs on the resolver thread.
@@ -158,8 +183,9 @@ std::unique_ptr<Connection> TlsNetwork::connect(const Address& address, Lane lan
   const Duration timeout = state_->get_options().handshake_timeout;
   const bool is_host_name = has_error(socket_address, ErrorCode::kUnreachable);
   EventLoop* const stream_loop = &state_->select_loop(lane);
+  EventLoop* const handshake_loop = lane == Lane::kControl ? &state_->get_handshake_loop() : nullptr;
   auto connection = state_->make_connection(stream, *stream_loop, [=] {
-    stream->start_handshake_timer(*stream_loop, timeout);
+    stream->start(*stream_loop, handshake_loop, timeout);
     if (!is_host_name) stream->set_socket(socket_address.and_then(start_connecting));
   });
   if (is_host_name) {

@@ -12,8 +12,10 @@ namespace hlfs {
 
 struct TlsNetworkOptions {
   Duration handshake_timeout = 5s;  // Includes the TCP connection.
-  // Accepted connections that have not authenticated yet. Beyond this count the oldest one is closed.
-  size_t maximum_handshake_count = 1024;
+  // Accepted connections that have not authenticated yet. At this count new ones wait, and the oldest one is closed
+  // once it reaches handshake_eviction_age.
+  size_t maximum_handshake_count = 512;
+  Duration handshake_eviction_age = 1s;
   // Threads for the bulk lane. They start with its first connections.
   size_t bulk_thread_count = 2;
 };

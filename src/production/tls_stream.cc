@@ -36,9 +36,10 @@ TlsStream::TlsStream(const TlsContext& context, std::optional<Lane> lane, Addres
   flush_hook_.callback = [this] { shared_from_this()->handle_writable(); };
 }
 
-void TlsStream::start_handshake_timer(EventLoop& loop, Duration timeout) {
+void TlsStream::start(EventLoop& loop, EventLoop* handshake_loop, Duration handshake_timeout) {
   loop_ = &loop;
-  timer_.emplace(loop).start(timeout, [this] {
+  handshake_loop_ = handshake_loop;
+  timer_.emplace(loop).start(handshake_timeout, [this] {
     count_event<"network.handshake_timed_out">();
     shared_from_this()->fail({ErrorCode::kUnreachable, "timeout during the handshake"});
   });
@@ -70,7 +71,7 @@ void TlsStream::set_reading(bool is_reading) {
 }
 
 void TlsStream::close() {
-  if (watch_) std::ignore = flush();
+  if (watch_ && !is_handshake_step_running_) std::ignore = flush();
   is_closed_ = true;
   detach();
   socket_ = {};
@@ -93,19 +94,20 @@ void TlsStream::detach() {
 void TlsStream::handle_readable() {
   if (!unprocessed_input_.empty()) return handle_input(std::exchange(unprocessed_input_, {}));
   auto& buffer = get_receive_buffers().ciphertext;
-  const ssize_t byte_count = recv(socket_.get_value(), buffer.data(), buffer.size(), 0);
+  const ssize_t byte_count =
+      recv(socket_.get_value(), buffer.data(), is_established_ ? buffer.size() : kRecordBytes, 0);
   if (byte_count > 0) return handle_input({buffer.data(), static_cast<size_t>(byte_count)});
   if (byte_count == 0) return fail({ErrorCode::kInterrupted, "closed by the peer"});
   if (errno != EAGAIN) fail({ErrorCode::kInterrupted, std::generic_category().message(errno)});
 }
 
 void TlsStream::handle_writable() {
-  if (!is_established_) return continue_handshake({});
+  if (!is_established_) return start_handshake_step({});
   if (const Status status = flush(); !status) fail(status.error());
 }
 
 void TlsStream::handle_input(std::string_view input) {
-  if (!is_established_) return continue_handshake(input);
+  if (!is_established_) return start_handshake_step(input);
   if (const Status status = receive_messages(input); !status) {
     count_event<"network.malformed_frame_received">();
     spdlog::warn("closing the connection with {}: {}", peer_address_, status.error().message);
@@ -113,8 +115,28 @@ void TlsStream::handle_input(std::string_view input) {
   }
 }
 
-void TlsStream::continue_handshake(std::string_view input) {
-  const Result<bool> is_authenticated = session_.continue_handshake(input);
+void TlsStream::start_handshake_step(std::string_view input) {
+  unprocessed_input_ = input;
+  if (handshake_loop_ == nullptr) return finish_handshake_step(run_handshake_step());
+  is_handshake_step_running_ = true;
+  watch_->set_interest(false, false);
+  handshake_loop_->post([weak_self = weak_from_this(), loop = loop_] {
+    if (const auto self = weak_self.lock()) {
+      loop->post([self, result = self->run_handshake_step()] { self->finish_handshake_step(result); });
+    }
+  });
+}
+
+Result<bool> TlsStream::run_handshake_step() {
+  std::string_view input = unprocessed_input_;
+  Result<bool> is_authenticated = session_.continue_handshake(input);
+  unprocessed_input_ = std::string(input);
+  return is_authenticated;
+}
+
+void TlsStream::finish_handshake_step(const Result<bool>& is_authenticated) {
+  is_handshake_step_running_ = false;
+  if (is_closed_) return;
   if (!is_authenticated) {
     count_event<"network.handshake_failed">();
     return fail(is_authenticated.error());
@@ -124,14 +146,13 @@ void TlsStream::continue_handshake(std::string_view input) {
   is_established_ = true;
   const Callback on_established = std::exchange(handlers_.on_established, {});
   if (!is_initiator_) {
-    unprocessed_input_ = input;
     detach();
     return on_established();
   }
   timer_->cancel();
   loop_->schedule_flush(flush_hook_);
   if (on_established) on_established();
-  handle_input(input);
+  handle_input(std::exchange(unprocessed_input_, {}));
 }
 
 Status TlsStream::receive_messages(std::string_view input) {

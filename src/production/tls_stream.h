@@ -21,15 +21,16 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
 
   // An accepted stream detaches itself before it calls on_established, so that it can move to the thread of its lane.
   void set_handlers(Connection::Handlers handlers) { handlers_ = std::move(handlers); }
-  void start_handshake_timer(EventLoop& loop, Duration timeout);
-  // Follows start_handshake_timer(). A failure is reported from the loop.
+  // The cryptography of the handshake runs on `handshake_loop`, or on `loop` if that is null.
+  void start(EventLoop& loop, EventLoop* handshake_loop, Duration handshake_timeout);
+  // Follows start(). A failure is reported from the loop.
   void set_socket(Result<FileDescriptor> socket);
   // Resumes an accepted stream after on_established.
   void attach(EventLoop& loop);
 
   void send(Message message);
   void set_reading(bool is_reading);
-  // Sends what the socket accepts at once, and calls no handler afterwards.
+  // Sends what the socket accepts at once, and calls no handler afterwards. Must precede the destructor.
   void close();
 
   // Thread-safe.
@@ -43,7 +44,9 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   void handle_readable();
   void handle_writable();
   void handle_input(std::string_view input);
-  void continue_handshake(std::string_view input);
+  void start_handshake_step(std::string_view input);
+  Result<bool> run_handshake_step();
+  void finish_handshake_step(const Result<bool>& is_authenticated);
   Status receive_messages(std::string_view input);
   Status flush();
   void fail(Error cause);
@@ -52,17 +55,19 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   Address peer_address_;
   bool is_initiator_;
   bool is_established_ = false;
+  bool is_handshake_step_running_ = false;  // The handshake thread owns session_ and unprocessed_input_.
   bool is_closed_ = false;
   bool is_reading_ = true;
   bool is_waiting_for_writable_;
   FrameParser parser_;
   FrameWriter writer_;
   std::atomic<size_t> queued_bytes_ = 0;
-  std::string unprocessed_input_;  // Arrived with the end of the handshake, while detaching.
+  std::string unprocessed_input_;  // For a handshake step, or left over from the last one.
   Connection::Handlers handlers_;
   FileDescriptor socket_;
 
   EventLoop* loop_ = nullptr;
+  EventLoop* handshake_loop_ = nullptr;
   std::unique_ptr<DescriptorWatch> watch_;
   std::optional<Timer> timer_;
   FlushHook flush_hook_;
