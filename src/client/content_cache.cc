@@ -1,11 +1,14 @@
 #include "client/content_cache.h"
 
+#include <deque>
+
 #include "common/event_counter.h"
 
 namespace hlfs {
 namespace {
 
 constexpr uint64_t kFetchAlignment = 32 << 10;
+constexpr size_t kWindowSegmentCount = 8;  // In flight for one read.
 // Approximates the bookkeeping, and the rest of the message whose memory a payload keeps alive.
 constexpr size_t kSegmentOverheadBytes = 1024;
 
@@ -98,19 +101,20 @@ Task<Result<std::optional<std::vector<Buffer>>>> ContentCache::read_range(const 
                                                                           uint64_t end, uint64_t readahead_bytes) {
   const uint64_t fetch_end = std::min(align_up(end, kFetchAlignment), attributes.size());
   Key key{attributes.file_id(), attributes.data_version(), align_down(begin, kFetchAlignment)};
-  std::vector<Segment> segments;
-  while (key.offset < end) {
-    segments.push_back(get_or_fetch_segment(key, fetch_end));
-    key.offset = segments.back().key.offset + segments.back().length;
-  }
-  start_readahead(key, end + readahead_bytes, attributes.size());
-
+  std::deque<Segment> window;
   std::vector<Buffer> pieces;
-  for (const Segment& segment : segments) {
+  while (key.offset < end || !window.empty()) {
+    while (key.offset < end && window.size() < kWindowSegmentCount) {
+      window.push_back(get_or_fetch_segment(key, fetch_end));
+      key.offset = window.back().key.offset + window.back().length;
+      if (key.offset >= end) start_readahead(key, end + readahead_bytes, attributes.size());
+    }
+    const Segment& segment = window.front();
     HLFS_CO_TRY_ASSIGN(const std::optional<Buffer> data, co_await segment.data.get_value());
     if (!data) co_return std::nullopt;
     const uint64_t piece_begin = std::max(begin, segment.key.offset);
     pieces.push_back(data->get_slice(piece_begin - segment.key.offset, end - piece_begin));
+    window.pop_front();
   }
   co_return pieces;
 }

@@ -152,7 +152,8 @@ Task<Status> DirectoryListing::State::take_snapshot(bool delays_writers) {
 
   std::vector<Task<Result<Timestamp>>> begins;
   for (const proto::Grant& grant : layout.grants()) {
-    begins.push_back(cursors.emplace_back(session, directory_id, ShardId{grant.shard()}).begin_snapshot(delays_writers));
+    begins.push_back(
+        cursors.emplace_back(session, directory_id, ShardId{grant.shard()}).begin_snapshot(delays_writers));
   }
   Timestamp modified_time = 0;
   for (const Result<Timestamp>& time : co_await wait_for_all(std::move(begins))) {

@@ -14,7 +14,8 @@ class Session;
 // One snapshot of a directory's entries, in hash order. Holds at most two pages for each shard of the directory.
 class DirectoryListing {
  public:
-  static Task<Result<std::unique_ptr<DirectoryListing>>> open(Session& session, NameResolver& names, FileId directory_id);
+  static Task<Result<std::unique_ptr<DirectoryListing>>> open(Session& session, NameResolver& names,
+                                                              FileId directory_id);
   ~DirectoryListing();
 
   // The directory's attributes at the snapshot.

@@ -35,7 +35,8 @@ void FileState::mark_locks_lost() {
 }
 
 Failure FileState::make_lock_lost_error() const {
-  return make_error(ErrorCode::kLockLost, "file_id={}: the client's locks expired; unlock or reopen the file", file_id_);
+  return make_error(ErrorCode::kLockLost, "file_id={}: the client's locks expired; unlock or reopen the file",
+                    file_id_);
 }
 
 Task<Status> FileState::acquire_lock(FileLock lock, uint64_t handle_id, bool may_wait) {

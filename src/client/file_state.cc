@@ -52,7 +52,9 @@ void FileState::observe_attributes(const Attributes& attributes) {
 
 uint64_t FileState::add_handle() { return ++table_.last_handle_id_; }
 
-void FileState::remove_handle(uint64_t handle_id) { table_.write_tasks_.spawn(close_handle(shared_from_this(), handle_id)); }
+void FileState::remove_handle(uint64_t handle_id) {
+  table_.write_tasks_.spawn(close_handle(shared_from_this(), handle_id));
+}
 
 Task<> FileState::close_handle(std::shared_ptr<FileState> /*self*/, uint64_t handle_id) {
   send_all_writes();

@@ -31,7 +31,8 @@ proto::ReadOptions NameResolver::make_read_options(const LookupOptions& options)
 Task<Result<Attributes>> NameResolver::lookup(const EntryName& name, LookupOptions options) {
   HLFS_CO_TRY(validate_name(name.name));
   if (!options.needs_directory_times) {
-    if (auto lease = leases_.find_lease(name, session_.get_runtime().get_time())) co_return std::move(lease->attributes);
+    if (auto lease = leases_.find_lease(name, session_.get_runtime().get_time()))
+      co_return std::move(lease->attributes);
     if (options.expects_directory && leases_.wants_lease()) co_return co_await lookup_directory(name, options);
   }
   co_return co_await lookup_uncached(name, options);
@@ -42,7 +43,8 @@ Task<Result<Attributes>> NameResolver::lookup_directory(const EntryName& name, L
   if (const auto found = directory_lookups_.find(name); found != directory_lookups_.end()) {
     count_event<"client.lookup_shared">();
     co_await found->second->wait();
-    if (auto lease = leases_.find_lease(name, session_.get_runtime().get_time())) co_return std::move(lease->attributes);
+    if (auto lease = leases_.find_lease(name, session_.get_runtime().get_time()))
+      co_return std::move(lease->attributes);
     co_return co_await lookup_uncached(name, options);
   }
   directory_lookups_.emplace(name, std::make_shared<Notifier>());

@@ -3,11 +3,13 @@
 #include <limits>
 
 #include "client/path_walker.h"
+#include "runtime/synchronization.h"
 
 namespace hlfs {
 namespace {
 
 constexpr uint32_t kSetGroupId = 02000;
+constexpr size_t kLookupConcurrency = 512;
 
 Task<Result<Attributes>> resolve_attributes(Client& client, std::string_view path, FinalSymlink symlink,
                                             LookupOptions options = {}) {
@@ -30,7 +32,7 @@ Task<Status> check_new_leaf(Client& client, const PathLeaf& leaf) {
 }
 
 Task<Result<Attributes>> create_leaf(PathClient& paths, PathLeaf leaf, proto::FileType type, uint32_t mode,
-                                     Buffer content = {}, std::string symlink_target = {}) {
+                                     Buffer content = {}, std::string symlink_target = {}, uint64_t device = 0) {
   if (!leaf.has_ordinary_name()) co_return make_error(ErrorCode::kExists);
   if (leaf.has_trailing_slash && type == proto::FILE_TYPE_REGULAR) co_return make_error(ErrorCode::kIsDirectory);
   if (!leaf.parent) {
@@ -38,6 +40,7 @@ Task<Result<Attributes>> create_leaf(PathClient& paths, PathLeaf leaf, proto::Fi
   }
   NewFile file = paths.describe_new_file(*leaf.parent, type, mode);
   file.symlink_target = std::move(symlink_target);
+  file.device = device;
   co_return co_await paths.get_client().create(std::move(leaf.entry), std::move(file), std::move(content));
 }
 
@@ -103,7 +106,8 @@ Task<Result<EntryName>> PathClient::resolve_name(std::string path, FinalSymlink 
   if (resolved.leaf.has_ordinary_name()) co_return resolved.leaf.entry;
   if (!resolved.attributes) co_return make_error(ErrorCode::kNotFound);
   if (get_file_id(*resolved.attributes) == kRootId) co_return EntryName{kRootId};
-  co_return make_error(ErrorCode::kInvalidArgument, "the path ends in \"{}\", expected a name", resolved.leaf.entry.name);
+  co_return make_error(ErrorCode::kInvalidArgument, "the path ends in \"{}\", expected a name",
+                       resolved.leaf.entry.name);
 }
 
 Task<Result<FileId>> PathClient::resolve_directory(std::string path) {
@@ -142,7 +146,8 @@ Task<Result<std::unique_ptr<OpenFile>>> PathClient::open_file(std::string path, 
     HLFS_CO_TRY_ASSIGN(file, co_await create_or_find_file(*this, path, options.mode, {}));
   } else {
     const LookupOptions lookup_options{.expects_read = !options.truncates};
-    HLFS_CO_TRY_ASSIGN(file.attributes, co_await resolve_attributes(client_, path, FinalSymlink::kFollow, lookup_options));
+    HLFS_CO_TRY_ASSIGN(file.attributes,
+                       co_await resolve_attributes(client_, path, FinalSymlink::kFollow, lookup_options));
   }
   HLFS_CO_TRY_ASSIGN(std::unique_ptr<OpenFile> handle, client_.open_file(file.attributes));
   if (options.truncates && !file.is_created) HLFS_CO_TRY(co_await handle->truncate(0));
@@ -171,11 +176,40 @@ Task<Result<std::vector<DirectoryEntry>>> PathClient::list_directory(std::string
   co_return co_await client_.list_directory(directory_id);
 }
 
+Task<Result<std::vector<NamedAttributes>>> PathClient::list_with_attributes(std::string path) {
+  HLFS_CO_TRY_ASSIGN(const FileId directory_id, co_await resolve_directory(std::move(path)));
+  HLFS_CO_TRY_ASSIGN(std::vector<DirectoryEntry> entries, co_await client_.list_directory(directory_id));
+  std::vector<NamedAttributes> files;
+  files.reserve(entries.size());
+  const auto lookup_entries = [&]() -> Task<Status> {
+    while (!entries.empty()) {
+      EntryName name{directory_id, std::move(entries.back().name)};
+      entries.pop_back();
+      Result<Attributes> attributes = co_await client_.lookup(name, {.needs_directory_times = true});
+      if (has_error(attributes, ErrorCode::kNotFound)) continue;
+      if (!attributes) co_return Failure(std::move(attributes.error()));
+      files.push_back({std::move(name.name), std::move(*attributes)});
+    }
+    co_return Status();
+  };
+  std::vector<Task<Status>> workers;
+  while (workers.size() < std::min(entries.size(), kLookupConcurrency)) workers.push_back(lookup_entries());
+  for (const Status& status : co_await wait_for_all(std::move(workers))) HLFS_CO_TRY(status);
+  co_return files;
+}
+
 Task<Status> PathClient::remove_directory(std::string path) {
   HLFS_CO_TRY_ASSIGN(PathLeaf leaf, co_await resolve_parent(client_, path));
   if (leaf.entry.name.empty()) co_return make_error(ErrorCode::kBusy);
   if (leaf.entry.name == "..") co_return make_error(ErrorCode::kNotEmpty);
   co_return co_await client_.remove_directory(std::move(leaf.entry));
+}
+
+Task<Result<Attributes>> PathClient::create_special_file(std::string path, proto::FileType type, uint32_t mode,
+                                                         uint64_t device) {
+  HLFS_CO_TRY_ASSIGN(PathLeaf leaf, co_await resolve_parent(client_, path));
+  HLFS_CO_TRY(co_await check_new_leaf(client_, leaf));
+  co_return co_await create_leaf(*this, std::move(leaf), type, mode, {}, {}, device);
 }
 
 Task<Result<Attributes>> PathClient::create_symlink(std::string target, std::string path) {

@@ -22,6 +22,11 @@ struct OpenOptions {
   uint32_t mode = 0644;
 };
 
+struct NamedAttributes {
+  std::string name;
+  Attributes attributes;
+};
+
 enum class FinalSymlink : uint8_t { kFollow, kNoFollow };
 
 // Resolves a path one component at a time, as Linux does, and with its error codes. Every path starts at the root of
@@ -49,8 +54,12 @@ class PathClient {
   // mkdir -p.
   Task<Result<FileId>> create_directories(std::string path, uint32_t mode = 0755);
   Task<Result<std::vector<DirectoryEntry>>> list_directory(std::string path);
+  // ls -l: a listing, then concurrent lookups. Leaves out the names that disappear in between.
+  Task<Result<std::vector<NamedAttributes>>> list_with_attributes(std::string path);
   Task<Status> remove_directory(std::string path);
 
+  // mknod: a FIFO, a socket or a device.
+  Task<Result<Attributes>> create_special_file(std::string path, proto::FileType type, uint32_t mode, uint64_t device);
   Task<Result<Attributes>> create_symlink(std::string target, std::string path);
   Task<Result<std::string>> read_symlink(std::string path);
   // Does not follow a symlink at the end of `source`.

@@ -70,8 +70,8 @@ struct AttributeChanges {
 };
 
 struct LookupOptions {
-  bool expects_create = false;  // If the name is missing, the caller probably creates it next.
-  bool expects_read = false;    // Brings the content of a small file into the content cache in the same round trip.
+  bool expects_create = false;     // If the name is missing, the caller probably creates it next.
+  bool expects_read = false;       // Brings the content of a small file into the content cache in the same round trip.
   bool expects_directory = false;  // Concurrent lookups of the name wait for the lease that the first one gets.
   bool needs_directory_times = false;  // Bypasses the lease cache, whose times may be outdated.
 };

@@ -69,7 +69,8 @@ std::vector<const PendingWrite*> WriteQueue::take_sendable_writes() {
   std::vector<const PendingWrite*> sendable_writes;
   for (auto write = writes_.begin(); write != writes_.end(); ++write) {
     if (write->state != State::kSealed) continue;
-    if (std::any_of(writes_.begin(), write, [&](const auto& earlier) { return may_overlap(earlier, *write); })) continue;
+    if (std::any_of(writes_.begin(), write, [&](const auto& earlier) { return may_overlap(earlier, *write); }))
+      continue;
     write->state = State::kSent;
     sendable_writes.push_back(&*write);
   }

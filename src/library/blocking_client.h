@@ -21,6 +21,7 @@ class BlockingFile {
   Result<Attributes> get_attributes() const;
   Result<Buffer> read(uint64_t offset, size_t length) const;
   Status write(uint64_t offset, std::string_view data) const;
+  Status write(uint64_t offset, Buffer data) const;  // Copies no bytes.
   Status append(std::string_view data) const;
   Status flush() const;
   Status truncate(uint64_t size) const;
@@ -56,6 +57,7 @@ class BlockingClient {
   Result<Attributes> create_directory(const std::string& path, uint32_t mode = 0755) const;
   Result<FileId> create_directories(const std::string& path, uint32_t mode = 0755) const;
   Result<std::vector<DirectoryEntry>> list_directory(const std::string& path) const;
+  Result<std::vector<NamedAttributes>> list_with_attributes(const std::string& path) const;
   Status remove_directory(const std::string& path) const;
   Result<Attributes> create_symlink(const std::string& target, const std::string& path) const;
   Result<std::string> read_symlink(const std::string& path) const;

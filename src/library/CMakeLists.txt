@@ -1,0 +1,1 @@
+hlfs_add_library(library hlfs_client hlfs_config)
