@@ -9,6 +9,7 @@
 #include <rocksdb/write_buffer_manager.h>
 #include <spdlog/spdlog.h>
 
+#include <cstdio>
 #include <cstdlib>
 #include <fstream>
 
@@ -52,6 +53,20 @@ class ErrorListener final : public rocksdb::EventListener {
   std::filesystem::path directory_;
 };
 
+// Replaces the LOG file, whose writer fails an assertion on a full disk in RocksDB 7.8.
+class ForwardingLogger final : public rocksdb::Logger {
+ public:
+  ForwardingLogger() : Logger(rocksdb::WARN_LEVEL) {}
+
+  using Logger::Logv;
+  void LogHeader(const char*, va_list) override {}
+  void Logv(const char* format, va_list arguments) override {
+    char message[512];
+    std::vsnprintf(message, sizeof(message), format, arguments);
+    spdlog::warn("RocksDB: {}", message);
+  }
+};
+
 rocksdb::Options make_shared_options() {
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = rocksdb::NewLRUCache(kBlockCacheBytes, 4);
@@ -78,9 +93,7 @@ rocksdb::Options make_shared_options() {
   options.avoid_flush_during_shutdown = true;
   options.max_file_opening_threads = 1;
   options.max_manifest_file_size = 16 << 20;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.max_log_file_size = 1 << 20;
-  options.keep_log_file_num = 2;
+  options.info_log = std::make_shared<ForwardingLogger>();
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   options.env->SetBackgroundThreads(2, rocksdb::Env::LOW);

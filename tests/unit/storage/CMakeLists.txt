@@ -1,0 +1,1 @@
+hlfs_add_test(storage hlfs_simulation hlfs_production)

@@ -1,0 +1,127 @@
+#include "storage/blob_store.h"
+
+#include <set>
+
+#include "common/checksum.h"
+#include "unit/storage/test_machine.h"
+
+namespace hlfs {
+namespace {
+
+struct TestBlob {
+  TestBlob(uint64_t sequence, size_t size) : content(generate_bytes(sequence, size)) {
+    reference.mutable_id()->set_term(3);
+    reference.mutable_id()->set_sequence(sequence);
+    reference.set_size(size);
+    reference.set_checksum(compute_crc32c(content.get_view()));
+  }
+  const proto::BlobId& get_id() const { return reference.id(); }
+
+  Buffer content;
+  proto::BlobReference reference;
+};
+
+template <class Machine>
+std::unique_ptr<BlobStore> open_store(Machine& machine) {
+  return machine.run_task(BlobStore::open(machine.get_disk(), "replica/blobs")).value();
+}
+
+template <class Machine>
+class BlobStoreTest : public testing::Test, public Machine {};
+TYPED_TEST_SUITE(BlobStoreTest, Machines);
+
+TYPED_TEST(BlobStoreTest, ReadsEveryRangeAfterRestart) {
+  for (const size_t size : {0, 1, 4096, 16'384, 16'385, 1'044'480, 4 << 20}) {
+    const TestBlob blob(size, size);
+    EXPECT_EQ(this->run_task(compute_blob_checksum(this->get_disk(), blob.content)), blob.reference.checksum());
+    ASSERT_OK(this->run_task(open_store(*this)->put_blob(blob.reference, blob.content)));
+    this->restart();
+    const auto store = open_store(*this);
+    EXPECT_EQ(this->run_task(store->verify_blob(blob.get_id())).value(), size);
+    for (const uint32_t offset : {0U, 1U, 16'383U, 16'384U, 1'000'000U, UINT32_MAX}) {
+      for (const uint32_t length : {0U, 1U, 2U, 40'000U, UINT32_MAX}) {
+        ASSERT_OK_AND_ASSIGN(const Buffer bytes, this->run_task(store->read_blob(blob.get_id(), offset, length)));
+        EXPECT_TRUE(bytes.get_view() == blob.content.get_slice(offset, length).get_view());
+      }
+    }
+  }
+}
+
+TYPED_TEST(BlobStoreTest, ListsBlobsThatWerePutAndNotRemoved) {
+  const auto store = open_store(*this);
+  std::set<uint64_t> expected;
+  for (uint64_t sequence = 0; sequence < 20'000; sequence += 499) {
+    const TestBlob blob(sequence, 100);
+    std::ignore = store->put_blob(blob.reference, blob.content);
+    if (sequence % 2 == 0) {
+      std::ignore = store->remove_blob(blob.get_id());
+    } else {
+      expected.insert(sequence);
+    }
+    EXPECT_EQ(this->run_task(store->contains_blob(blob.get_id())).value(), expected.contains(sequence));
+  }
+  std::set<uint64_t> listed;
+  for (size_t partition = 0; partition < BlobStore::kPartitionCount; ++partition) {
+    ASSERT_OK_AND_ASSIGN(const auto ids, this->run_task(store->list_partition(partition)));
+    for (const proto::BlobId& id : ids) EXPECT_TRUE(id.term() == 3 && listed.insert(id.sequence()).second);
+  }
+  EXPECT_EQ(listed, expected);
+  EXPECT_ERROR(this->run_task(store->read_blob(TestBlob(0, 0).get_id(), 0, 1)), ErrorCode::kNotFound);
+  EXPECT_OK(this->run_task(store->remove_blob(TestBlob(0, 0).get_id())));
+}
+
+TYPED_TEST(BlobStoreTest, RefusesInvalidContent) {
+  const auto store = open_store(*this);
+  const TestBlob blob(1, 100);
+  EXPECT_ERROR(this->run_task(store->put_blob(blob.reference, TestBlob(2, 100).content)), ErrorCode::kCorruption);
+  const TestBlob large_blob(1, BlobStore::kMaximumBytes + 1);
+  EXPECT_ERROR(this->run_task(store->put_blob(large_blob.reference, large_blob.content)), ErrorCode::kTooLarge);
+  EXPECT_FALSE(this->run_task(store->contains_blob(blob.get_id())).value());
+}
+
+TEST(SimulatedBlobStoreTest, DetectsAndReplacesCorruptBlock) {
+  SimulatedMachine machine;
+  const auto store = open_store(machine);
+  const TestBlob blob(1, 100'000);
+  for (const uint64_t offset : {0, 30, 4095, 60'000, 4096 + 99'999}) {
+    ASSERT_OK(machine.run_task(store->put_blob(blob.reference, blob.content)));
+    EXPECT_OK(machine.run_task(store->verify_blob(blob.get_id())));
+    machine.drive.corrupt_file(machine.drive.list_paths().at(0), offset);
+    EXPECT_ERROR(machine.run_task(store->verify_blob(blob.get_id())), ErrorCode::kCorruption);
+    EXPECT_ERROR(machine.run_task(store->read_blob(blob.get_id(), 50'000, 50'000)), ErrorCode::kCorruption);
+    EXPECT_EQ(machine.run_task(store->read_blob(blob.get_id(), 0, 100)).has_value(), offset >= kDiskBlockBytes);
+  }
+}
+
+TEST(SimulatedBlobStoreTest, LeavesReserveUnused) {
+  SimulatedMachine machine;
+  machine.drive.get_options().capacity_bytes = 1'000'000;
+  const auto store = open_store(machine);
+  const TestBlob first(1, 850'000);
+  const TestBlob second(2, 50'000);
+  ASSERT_OK(machine.run_task(store->put_blob(first.reference, first.content)));
+  EXPECT_ERROR(machine.run_task(store->put_blob(second.reference, second.content)), ErrorCode::kNoSpace);
+  ASSERT_OK(machine.run_task(store->remove_blob(first.get_id())));
+  EXPECT_OK(machine.run_task(store->put_blob(second.reference, second.content)));
+}
+
+TEST(SimulatedBlobStoreTest, BlobThatWasReportedAsPresentSurvivesPowerLoss) {
+  int present_count = 0;
+  for (uint64_t seed = 0; seed < 1000; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedMachine machine(seed);
+    const TestBlob blob(seed, 20'000);
+    std::ignore = open_store(machine)->put_blob(blob.reference, blob.content);
+    machine.restart(/*loses_power=*/seed % 2 == 0);
+    if (!machine.run_task(open_store(machine)->contains_blob(blob.get_id())).value()) continue;
+    ++present_count;
+    std::ignore = open_store(machine)->put_blob(blob.reference, blob.content);
+    machine.restart();
+    ASSERT_OK(machine.run_task(open_store(machine)->verify_blob(blob.get_id())));
+  }
+  EXPECT_GT(present_count, 0);
+  EXPECT_LT(present_count, 1000);
+}
+
+}  // namespace
+}  // namespace hlfs
