@@ -13,12 +13,15 @@
 #include <cstdlib>
 #include <fstream>
 
+#include "common/event_counter.h"
+
 namespace hlfs {
 namespace {
 
 constexpr size_t kBlockCacheBytes = 512 << 20;
 constexpr size_t kMemtableBytes = 32 << 20;
 constexpr size_t kTotalMemtableBytes = 256 << 20;
+constexpr size_t kFlushMarginBytes = 1 << 20;
 constexpr const char* kCorruptionMarker = "CORRUPT";
 
 [[noreturn]] void exit_process(const std::filesystem::path& directory, const rocksdb::Status& status, bool is_corrupt) {
@@ -41,12 +44,14 @@ class ErrorListener final : public rocksdb::EventListener {
  public:
   explicit ErrorListener(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
-  void OnBackgroundError(rocksdb::BackgroundErrorReason, rocksdb::Status* status) override {
-    if (status->severity() >= rocksdb::Status::kFatalError) exit_process(directory_, *status, status->IsCorruption());
-  }
-  // Automatic recovery waits until two whole memtables fit on the disk; the next write resumes instead.
-  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason, rocksdb::Status, bool* auto_recovery) override {
-    *auto_recovery = false;
+  // DB::Resume() after a failed flush loses rows in RocksDB 7.8 (journal/key-value-store.md), so the process restarts
+  // instead. A compaction that finds no space has changed nothing, and RocksDB repeats it.
+  void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* status) override {
+    if (reason != rocksdb::BackgroundErrorReason::kCompaction || !status->IsNoSpace()) {
+      exit_process(directory_, *status, status->IsCorruption());
+    }
+    count_event<"store.compaction_without_space">();
+    *status = rocksdb::Status::OK();
   }
 
  private:
@@ -163,33 +168,39 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
   explicit RocksDbDatabase(std::shared_ptr<Instance> instance) : RocksDbReader(std::move(instance), nullptr) {}
 
   Status write(std::span<const RowChange> changes) override {
-    HLFS_TRY(resume_after_failure());
     rocksdb::WriteBatch batch;
     for (const RowChange& change : changes) {
-      HLFS_TRY(record_status(change.value ? batch.Put(change.key, *change.value) : batch.Delete(change.key)));
+      HLFS_TRY(convert_status(change.value ? batch.Put(change.key, *change.value) : batch.Delete(change.key)));
     }
+    HLFS_TRY(check_space_for_flush(batch.GetDataSize()));
     rocksdb::WriteOptions options;
     options.disableWAL = true;
-    return record_status(instance_->database->Write(options, &batch));
+    return convert_status(instance_->database->Write(options, &batch));
   }
 
   Status flush() override {
-    HLFS_TRY(resume_after_failure());
+    HLFS_TRY(check_space_for_flush(0));
     rocksdb::FlushOptions options;
     options.allow_write_stall = true;
-    return record_status(instance_->database->Flush(options));
+    return convert_status(instance_->database->Flush(options));
   }
 
  private:
-  // After a full disk, RocksDB refuses every write until it is resumed.
-  Status resume_after_failure() { return has_failed_ ? record_status(instance_->database->Resume()) : Status(); }
-
-  Status record_status(const rocksdb::Status& status) {
-    has_failed_ = !status.ok();
-    return has_failed_ ? make_database_error(instance_->directory, status) : Status();
+  // Refuses a call whose flush could run out of space, because a failed flush ends the process.
+  Status check_space_for_flush(size_t added_bytes) const {
+    uint64_t memtable_bytes = 0;
+    instance_->database->GetIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables, &memtable_bytes);
+    const uint64_t required_bytes = memtable_bytes + added_bytes + kFlushMarginBytes;
+    std::error_code ignored;
+    const uint64_t free_bytes = std::filesystem::space(instance_->directory, ignored).available;
+    if (free_bytes >= required_bytes) return {};
+    return make_error(ErrorCode::kNoSpace, "database {}: free_bytes={}, a flush needs {}",
+                      instance_->directory.string(), free_bytes, required_bytes);
   }
 
-  bool has_failed_ = false;
+  Status convert_status(const rocksdb::Status& status) const {
+    return status.ok() ? Status() : make_database_error(instance_->directory, status);
+  }
 };
 
 }  // namespace

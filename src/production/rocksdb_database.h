@@ -12,7 +12,8 @@ namespace hlfs {
 // and one memtable budget.
 //
 // A read cannot return an error. On corruption, the database creates the file CORRUPT in `directory` and ends the
-// process with status 1; this function then fails with kCorruption.
+// process with status 1; this function then fails with kCorruption. A failed background write ends the process too,
+// without that file.
 Result<std::unique_ptr<Database>> open_rocksdb_database(const std::filesystem::path& directory);
 
 }  // namespace hlfs

@@ -6,14 +6,13 @@
 
 #include "common/check.h"
 #include "common/event_counter.h"
+#include "storage/queue_heads.h"
 #include "storage/row_layers.h"
 #include "storage/store_generation.h"
 
 namespace hlfs {
 namespace {
 
-// A scan that passes this many buffered tombstones has the buffer written out early.
-constexpr size_t kScannedTombstoneLimit = 1024;
 // is_backlogged() holds from this multiple of KeyValueOptions::buffer_bytes.
 constexpr size_t kBacklogFactor = 8;
 constexpr Duration kWriteRetryDelay = 200ms;
@@ -54,8 +53,17 @@ class BufferedStore final : public KeyValueStore {
     return layers_.get_row(generation_->get_database(), key);
   }
   void scan(std::string_view begin, std::string_view end, const RowVisitor& visitor) const override {
-    const size_t tombstone_count = layers_.scan_rows(generation_->get_database(), begin, end, visitor);
-    if (tombstone_count >= kScannedTombstoneLimit) has_slow_scans_ = true;
+    if (begin.empty() || begin.size() > QueueHeads::kMaximumPrefixBytes) {
+      layers_.scan_rows(generation_->get_database(), begin, end, visitor);
+      return;
+    }
+    bool is_empty = true;
+    const auto visit_row = [&](std::string_view key, std::string_view value) {
+      if (std::exchange(is_empty, false)) queue_heads_.advance_head(begin, key);
+      return visitor(key, value);
+    };
+    layers_.scan_rows(generation_->get_database(), queue_heads_.get_head(begin), end, std::ref(visit_row));
+    if (is_empty) queue_heads_.advance_head(begin, end);
   }
   std::unique_ptr<KeyValueReader> create_snapshot() const override {
     return std::make_unique<StoreSnapshot>(generation_, generation_->get_database(), layers_);
@@ -63,7 +71,10 @@ class BufferedStore final : public KeyValueStore {
 
   void apply(std::span<const RowChange> changes, LogIndex applied_index) override {
     HLFS_CHECK(applied_index >= applied_index_, "applied_index={}, previous {}", applied_index, applied_index_);
-    for (const RowChange& change : changes) layers_.apply_change(change);
+    for (const RowChange& change : changes) {
+      layers_.apply_change(change);
+      if (change.value) queue_heads_.record_put(change.key);
+    }
     applied_index_ = applied_index;
     if (needs_write_out()) work_available_.notify_all();
   }
@@ -113,7 +124,7 @@ class BufferedStore final : public KeyValueStore {
 
   bool needs_write_out() const {
     if (retry_timer_.is_running()) return false;
-    return frozen_index_ || has_slow_scans_ || layers_.active_buffer.get_memory_bytes() >= options_.buffer_bytes;
+    return frozen_index_ || layers_.active_buffer.get_memory_bytes() >= options_.buffer_bytes;
   }
 
   Task<> run_operations() {
@@ -150,7 +161,6 @@ class BufferedStore final : public KeyValueStore {
                      [buffer = std::exchange(layers_.frozen_buffer, {}),
                       previous_tables = std::exchange(layers_.tables, std::move(*tables))](FileSystem&) {});
     written_index_ = *std::exchange(frozen_index_, std::nullopt);
-    has_slow_scans_ = false;
     co_return Status();
   }
 
@@ -181,6 +191,7 @@ class BufferedStore final : public KeyValueStore {
     is_generation_current_ = true;
     layers_ = {.tables = std::move(content.tables)};
     frozen_index_.reset();
+    queue_heads_ = {};
     applied_index_ = written_index_ = durable_index_ = content.applied_index;
   }
 
@@ -195,7 +206,7 @@ class BufferedStore final : public KeyValueStore {
   std::optional<LogIndex> frozen_index_;  // The applied index of the frozen buffer, until it is written.
   LogIndex written_index_ = 0;
   LogIndex durable_index_ = 0;
-  mutable bool has_slow_scans_ = false;
+  mutable QueueHeads queue_heads_;
   std::deque<Operation> operations_;
   Notifier work_available_;
   Timer retry_timer_;

@@ -42,6 +42,7 @@ class KeyValueLoader {
 };
 
 // Has no log: after a crash it holds the rows as of some applied index, at least get_durable_index().
+// A scan that begins at a prefix of one or two bytes, such as that of a queue, passes each leading tombstone only once.
 // Keys are not empty, and their first byte is not 0xff. Not thread-safe.
 class KeyValueStore : public KeyValueReader {
  public:

@@ -53,16 +53,13 @@ std::optional<std::string> RowLayers::get_row(const KeyValueReader& database, st
   return tables->get_row(database, key);
 }
 
-size_t RowLayers::scan_rows(const KeyValueReader& database, std::string_view begin, std::string_view end,
-                            const RowVisitor& visitor) const {
+void RowLayers::scan_rows(const KeyValueReader& database, std::string_view begin, std::string_view end,
+                          const RowVisitor& visitor) const {
   BufferCursor cursor(*this, begin);
-  size_t tombstone_count = 0;
   const auto visit_buffered_row = [&] {
     const RowMap::Entry& entry = *cursor.get_entry();
     cursor.advance();
-    if (const auto value = entry.get_value()) return visitor(entry.get_key(), *value);
-    ++tombstone_count;
-    return true;
+    return !entry.get_value() || visitor(entry.get_key(), *entry.get_value());
   };
   const auto visit_buffered_rows_before = [&](std::string_view key) {
     while (cursor.get_entry() != nullptr && cursor.get_entry()->get_key() < key) {
@@ -76,7 +73,6 @@ size_t RowLayers::scan_rows(const KeyValueReader& database, std::string_view beg
     return is_overridden ? visit_buffered_row() : visitor(key, value);
   };
   if (tables->scan_rows(database, begin, end, std::ref(visit_stored_row))) visit_buffered_rows_before(end);
-  return tombstone_count;
 }
 
 }  // namespace hlfs

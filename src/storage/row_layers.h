@@ -1,7 +1,6 @@
 // The read path of a KeyValueStore: two write buffers over the table cache and the database.
 #pragma once
 
-#include <cstddef>
 #include <memory>
 #include <optional>
 #include <string>
@@ -22,9 +21,8 @@ struct RowLayers {
 
   void apply_change(const RowChange& change);
   std::optional<std::string> get_row(const KeyValueReader& database, std::string_view key) const;
-  // Returns the number of buffered tombstones that the scan passed.
-  size_t scan_rows(const KeyValueReader& database, std::string_view begin, std::string_view end,
-                   const RowVisitor& visitor) const;
+  void scan_rows(const KeyValueReader& database, std::string_view begin, std::string_view end,
+                 const RowVisitor& visitor) const;
 };
 
 }  // namespace hlfs

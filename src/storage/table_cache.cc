@@ -1,7 +1,6 @@
 #include "storage/table_cache.h"
 
 #include <algorithm>
-#include <set>
 
 #include "common/event_counter.h"
 
@@ -9,6 +8,7 @@ namespace hlfs {
 namespace {
 
 uint8_t get_table_id(std::string_view key) { return key.empty() ? 0 : key.front(); }
+std::string get_table_begin(uint8_t table_id) { return {static_cast<char>(table_id)}; }
 std::string get_table_end(uint8_t table_id) { return {static_cast<char>(table_id + 1)}; }
 
 std::optional<std::string> find_first_key(const KeyValueReader& database, std::string_view begin,
@@ -27,24 +27,22 @@ TableCache::TableCache(const KeyValueReader& database, size_t resident_table_byt
     : resident_table_bytes_(resident_table_bytes) {
   std::string begin;
   while (const std::optional<std::string> first_key = find_first_key(database, begin, kFirstReservedKey)) {
-    tables_[get_table_id(*first_key)] = load_table(database, *first_key);
+    tables_[get_table_id(*first_key)] = load_table(database, get_table_id(*first_key));
     begin = get_table_end(get_table_id(*first_key));
   }
 }
 
-TableCache::Table TableCache::load_table(const KeyValueReader& database, std::string_view first_key) const {
+TableCache::Table TableCache::load_table(const KeyValueReader& database, uint8_t table_id) const {
   RowMap rows;
   int64_t row_count = 0;
-  database.scan(first_key, get_table_end(get_table_id(first_key)), [&](std::string_view key, std::string_view value) {
+  database.scan(get_table_begin(table_id), get_table_end(table_id), [&](std::string_view key, std::string_view value) {
     rows.put_entry({key, value});
     ++row_count;
     return rows.get_memory_bytes() <= resident_table_bytes_;
   });
   if (rows.get_memory_bytes() <= resident_table_bytes_) return {.rows = std::move(rows)};
   // Reloading then costs at most one row read per deletion, and happens at the latest when the table is empty.
-  return {.is_resident = false,
-          .first_key = std::string(RowMap::Cursor(rows, {}).get_entry()->get_key()),
-          .deletions_until_reload = row_count};
+  return {.is_resident = false, .deletions_until_reload = row_count};
 }
 
 const TableCache::Table* TableCache::find_table(std::string_view key) const {
@@ -68,8 +66,9 @@ bool TableCache::scan_rows(const KeyValueReader& database, std::string_view begi
       should_continue = table.rows.scan_rows(begin, end, visitor);
       continue;
     }
+    const std::string table_begin = get_table_begin(table_id);
     const std::string table_end = get_table_end(table_id);
-    const std::string_view lower_bound = std::max<std::string_view>(begin, table.first_key);
+    const std::string_view lower_bound = std::max<std::string_view>(begin, table_begin);
     const std::string_view upper_bound = std::min<std::string_view>(end, table_end);
     if (lower_bound >= upper_bound) continue;
     database.scan(lower_bound, upper_bound, [&](std::string_view key, std::string_view value) {
@@ -97,7 +96,6 @@ std::vector<RowChange> TableCache::collect_changes(const KeyValueReader& databas
 }
 
 void TableCache::record_changes(const KeyValueReader& database, std::span<const RowChange> changes) {
-  std::set<uint8_t> tables_without_first_row;
   for (const RowChange& change : changes) {
     if (change.key >= kFirstReservedKey) continue;
     Table& table = tables_[get_table_id(change.key)];
@@ -105,20 +103,15 @@ void TableCache::record_changes(const KeyValueReader& database, std::span<const 
       table.rows.apply_entry({change.key, change.value});
     } else if (!change.value) {
       --table.deletions_until_reload;
-      if (change.key == table.first_key) tables_without_first_row.insert(get_table_id(change.key));
-    } else if (change.key < table.first_key) {
-      table.first_key = change.key;
     }
   }
   for (auto& [table_id, table] : tables_) {
     if (table.is_resident && table.rows.get_memory_bytes() > resident_table_bytes_) {
       count_event<"store.table_evicted">();
-      table = load_table(database, RowMap::Cursor(table.rows, {}).get_entry()->get_key());
+      table = load_table(database, table_id);
     } else if (!table.is_resident && table.deletions_until_reload <= 0) {
       count_event<"store.table_reloaded">();
-      table = load_table(database, table.first_key);
-    } else if (tables_without_first_row.contains(table_id)) {
-      table.first_key = find_first_key(database, table.first_key, get_table_end(table_id)).value_or(table.first_key);
+      table = load_table(database, table_id);
     }
   }
 }

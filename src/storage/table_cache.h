@@ -17,8 +17,7 @@ namespace hlfs {
 // Keys from this one on belong to the store itself, and to no table.
 inline constexpr std::string_view kFirstReservedKey = "\xff";
 
-// Holds small tables completely, and the first key of each large one, so that a scan of a queue does not pass the
-// tombstones of its consumed rows. Each `database` parameter has the content that the cache describes, except for rows
+// Holds small tables completely. Each `database` parameter has the content that the cache describes, except for rows
 // that the caller overrides. Copies are cheap and independent.
 class TableCache {
  public:
@@ -39,13 +38,12 @@ class TableCache {
  private:
   struct Table {
     bool is_resident = true;
-    RowMap rows;            // If resident.
-    std::string first_key;  // If not resident: a lower bound of the keys.
+    RowMap rows;  // If resident.
     // If not resident: the number of deletions after which the table may have become small enough.
     int64_t deletions_until_reload = 0;
   };
 
-  Table load_table(const KeyValueReader& database, std::string_view first_key) const;
+  Table load_table(const KeyValueReader& database, uint8_t table_id) const;
   const Table* find_table(std::string_view key) const;
 
   size_t resident_table_bytes_;

@@ -58,13 +58,14 @@ class RandomWorkload {
   }
 
   void check_reads(const KeyValueReader& reader, const Rows& expected) {
-    const std::string begin = generate_key();
+    const std::string begin = generate_key().substr(0, random_() % 2 == 0 ? random_() % 3 : SIZE_MAX);
     const std::string end = generate_key();
     const auto found = expected.find(begin);
     ASSERT_EQ(reader.get(begin), found == expected.end() ? std::nullopt : std::optional(found->second));
     const size_t limit = 1 + random_() % 60;
     std::vector<Row> range;
-    for (auto row = expected.lower_bound(begin); row != expected.end() && row->first < end && range.size() < limit; ++row) {
+    for (auto row = expected.lower_bound(begin); row != expected.end() && row->first < end && range.size() < limit;
+         ++row) {
       range.emplace_back(*row);
     }
     ASSERT_EQ(scan_rows(reader, begin, end, limit), range);
@@ -76,7 +77,7 @@ class RandomWorkload {
   // Keys of many lengths, in groups that share a long prefix.
   std::string generate_key() {
     static constexpr std::string_view kTables("\x00\x01\x80\xfe", 4);
-    const std::string key = fmt::format("{}-group-{}-{}", kTables[random_() % 4], random_() % 4, random_() % 12);
+    const std::string key = fmt::format("{}{}-group-{}", kTables[random_() % 4], random_() % 4, random_() % 12);
     return key.substr(0, random_() % 8 == 0 ? 1 + random_() % key.size() : key.size());
   }
 
@@ -97,7 +98,7 @@ TYPED_TEST(KeyValueStoreTest, ReadsAndSnapshotsMatchModel) {
     workload.apply_changes(*store);
     ASSERT_NO_FATAL_FAILURE(workload.check_reads(*store, workload.rows));
     ASSERT_NO_FATAL_FAILURE(workload.check_reads(*snapshot, snapshot_rows));
-    if (step % 5 == 0) this->run_task(sleep_for(this->get_runtime(), 200us));
+    if (step % 10 == 0) this->run_task(sleep_for(this->get_runtime(), 200us));
     if (step % 1000 == 0) ASSERT_EQ(this->run_task(store->flush()).value(), step);
     if (step % 97 == 0) {
       snapshot = store->create_snapshot()->create_snapshot();
@@ -257,7 +258,7 @@ TEST(RocksDbStoreDeathTest, CorruptBlockEndsProcessAndFailsNextOpen) {
   EXPECT_OK(open_store(machine));
 }
 
-TEST(RocksDbStoreTest, ResumesAfterFullDisk) {
+TEST(RocksDbStoreTest, FlushSucceedsOnceFullDiskHasSpace) {
   PosixMachine machine;
   if (mount("tmpfs", machine.directory.c_str(), "tmpfs", 0, "size=16m") != 0) GTEST_SKIP() << "cannot mount a tmpfs";
   const ScopeGuard unmount([&] { umount2(machine.directory.c_str(), MNT_DETACH); });
@@ -275,6 +276,30 @@ TEST(RocksDbStoreTest, ResumesAfterFullDisk) {
     std::filesystem::remove(machine.directory / "filler");
     ASSERT_OK(machine.run_task(store->flush()));
   }
+  store.reset();
+  ASSERT_OK_AND_ASSIGN(store, open_store(machine));
+  EXPECT_TRUE(scan_rows(*store) == list_rows(expected));
+}
+
+TEST(RocksDbStoreTest, KeepsRowsWhenCompactionFindsNoSpace) {
+  PosixMachine machine;
+  if (mount("tmpfs", machine.directory.c_str(), "tmpfs", 0, "size=24m") != 0) GTEST_SKIP() << "cannot mount a tmpfs";
+  const ScopeGuard unmount([&] { umount2(machine.directory.c_str(), MNT_DETACH); });
+  machine.restart();
+  ASSERT_OK_AND_ASSIGN(auto store, open_store(machine, {}));
+  Rows expected;
+  const auto write_overlapping_file = [&](int file_index, int row_count) {
+    for (int index = 0; index < row_count; ++index) {
+      const std::string key = fmt::format("row{}-{}", index, file_index);
+      put_row(*store, key, expected[key] = generate_bytes(expected.size(), 10'000));
+    }
+    return machine.run_task(store->flush());
+  };
+  // The fourth file starts a compaction of 16 MB, with 8 MB free.
+  for (int file_index = 0; file_index < 4; ++file_index) ASSERT_OK(write_overlapping_file(file_index, 400));
+  while (get_event_counts().at("store.compaction_without_space") == 0) machine.run_task(sleep_for(machine.loop, 10ms));
+  ASSERT_EQ(mount("tmpfs", machine.directory.c_str(), "tmpfs", MS_REMOUNT, "size=64m"), 0);
+  ASSERT_OK(write_overlapping_file(4, 10));
   store.reset();
   ASSERT_OK_AND_ASSIGN(store, open_store(machine));
   EXPECT_TRUE(scan_rows(*store) == list_rows(expected));

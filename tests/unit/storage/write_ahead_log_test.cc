@@ -21,7 +21,8 @@ Result<std::unique_ptr<WriteAheadLog>> open_log(Machine& machine, Records& recor
     EXPECT_TRUE(records.empty() || records.rbegin()->first + 1 == sequence);
     records[sequence] = record;
   };
-  return machine.run_task(WriteAheadLog::open(machine.get_runtime(), machine.get_disk(), collect_record, kSmallSegments));
+  return machine.run_task(
+      WriteAheadLog::open(machine.get_runtime(), machine.get_disk(), collect_record, kSmallSegments));
 }
 
 // Writes `batch_count` batches of one block each, the first four to the first segment.
@@ -208,7 +209,8 @@ TEST(SimulatedLogTest, CrashLosesOnlyUnacknowledgedSuffix) {
       machine.restart(/*loses_power=*/machine.simulator.generate_boolean(0.7));
     }
   }
-  for (const char* event : {"log.torn_tail_dropped", "log.segment_recycled", "log.segment_deleted", "log.write_failed"}) {
+  for (const char* event :
+       {"log.torn_tail_dropped", "log.segment_recycled", "log.segment_deleted", "log.write_failed"}) {
     EXPECT_GT(get_event_counts().at(event), 0) << event;
   }
 }
