@@ -220,7 +220,8 @@ void FileChecker::check_range(uint32_t shard, const ShardFacts& facts) {
   } else if (facts.range && !is_subset(range.buckets(), facts.grant.value_or(proto::BucketRuns{}))) {
     add_violation("range_outside_grant", "shard={}", shard);
   }
-  if (!is_subset(facts.entry_summary.buckets(), range.buckets())) add_violation("entry_outside_range", "shard={}", shard);
+  if (!is_subset(facts.entry_summary.buckets(), range.buckets()))
+    add_violation("entry_outside_range", "shard={}", shard);
   if (range.entry_count() != facts.entry_summary.entry_count()) {
     add_violation("range_entry_count", "shard={} stored={} counted={}", shard, range.entry_count(),
                   facts.entry_summary.entry_count());
@@ -247,7 +248,8 @@ void FileChecker::check_grants() {
     }
   }
   std::ranges::sort(runs);
-  const auto overlap = std::ranges::adjacent_find(runs, [](auto left, auto right) { return left.second > right.first; });
+  const auto overlap =
+      std::ranges::adjacent_find(runs, [](auto left, auto right) { return left.second > right.first; });
   if (overlap != runs.end()) add_violation("overlapping_grants", "bucket={}", std::next(overlap)->first);
 }
 

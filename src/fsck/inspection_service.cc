@@ -108,7 +108,7 @@ Task<bool> InspectionService::is_blob_intact(const proto::CheckBlobsRequest& req
     if (is_present && *is_present) co_return true;
   }
   const KeyValueReader* rows = host_.find_rows(shard);
-  co_return rows != nullptr && host_.get_status(shard)->applied_index() > request.snapshot_index() &&
+  co_return rows != nullptr&& host_.get_status(shard)->applied_index() > request.snapshot_index() &&
       !rows->get(encode_blob_key(blob.id()));
 }
 

@@ -182,7 +182,8 @@ bool ShardChecker::add_block(uint64_t block_index, std::string_view value) {
     file_->allocated_bytes += extent.length();
     file_->end_offset = std::max(file_->end_offset, block_index * kBlockSize + end);
     const proto::BlobReference& blob = extent.blob();
-    if (extent.has_blob() && blobs.emplace(blob.id().term(), blob.id().sequence(), blob.size(), blob.checksum()).second) {
+    if (extent.has_blob() &&
+        blobs.emplace(blob.id().term(), blob.id().sequence(), blob.size(), blob.checksum()).second) {
       emit_blob_fact(blob, BlobSource::kExtent, file_->file_id);
     }
   }
