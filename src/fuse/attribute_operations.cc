@@ -1,0 +1,89 @@
+#include <unistd.h>
+
+#include "fuse/file_system.h"
+
+namespace hlfs {
+namespace {
+
+constexpr std::string_view kUserPrefix = "user.";
+constexpr std::string_view kTrustedPrefix = "trusted.";
+
+bool is_empty(const AttributeChanges& changes) {
+  return !changes.mode && !changes.user_id && !changes.group_id && !changes.size && !changes.access_time &&
+         !changes.modify_time && !changes.sets_access_time_to_now && !changes.sets_modify_time_to_now;
+}
+
+}  // namespace
+
+Task<Result<Attributes>> MountedFileSystem::get_attributes(Caller caller, NodeId node_id) {
+  threads_.take_state(caller.thread_id);
+  return client_.get_attributes(nodes_.get_node(node_id).file_id);
+}
+
+Task<Result<Attributes>> MountedFileSystem::set_attributes(Caller caller, NodeId node_id, AttributeChanges changes,
+                                                           bool is_open_for_writing) {
+  const Node& node = nodes_.get_node(node_id);
+  if (is_empty(changes)) co_return co_await client_.get_attributes(node.file_id);
+  // Only chown has a side effect that depends on the current attributes if the caller is root.
+  if (!caller.is_root() || changes.user_id || changes.group_id) {
+    HLFS_CO_TRY_ASSIGN(const Attributes file, co_await get_permission_attributes(node));
+    HLFS_CO_TRY(authorize_changes(caller, file, is_open_for_writing, changes));
+  }
+  co_return co_await client_.set_attributes(node.file_id, changes);
+}
+
+Task<Status> MountedFileSystem::check_access(Caller caller, NodeId node_id, int access_mask) {
+  if (access_mask == F_OK) co_return {};
+  HLFS_CO_TRY_ASSIGN(const Attributes file, co_await get_permission_attributes(nodes_.get_node(node_id)));
+  co_return hlfs::check_access(caller, file, access_mask);
+}
+
+Task<Result<std::string>> MountedFileSystem::read_symlink(NodeId node_id) {
+  HLFS_CO_TRY_ASSIGN(const Attributes file, co_await client_.get_attributes(nodes_.get_node(node_id).file_id));
+  co_return file.symlink_target();
+}
+
+Task<Result<std::string>> MountedFileSystem::get_xattr(Caller caller, NodeId node_id, std::string name) {
+  HLFS_CO_TRY(co_await authorize_xattr(caller, node_id, name, R_OK));
+  co_return co_await client_.get_xattr(nodes_.get_node(node_id).file_id, std::move(name));
+}
+
+Task<Result<std::string>> MountedFileSystem::list_xattrs(Caller caller, NodeId node_id) {
+  HLFS_CO_TRY_ASSIGN(const auto names, co_await client_.list_xattrs(nodes_.get_node(node_id).file_id));
+  std::string result;
+  for (const std::string& name : names) {
+    if (caller.is_root() || name.starts_with(kUserPrefix)) result.append(name).push_back('\0');
+  }
+  co_return result;
+}
+
+Task<Status> MountedFileSystem::set_xattr(Caller caller, NodeId node_id, std::string name, std::string value,
+                                          XattrMode mode) {
+  HLFS_CO_TRY(co_await authorize_xattr(caller, node_id, name, W_OK));
+  co_return co_await client_.set_xattr(nodes_.get_node(node_id).file_id, std::move(name), std::move(value), mode);
+}
+
+Task<Status> MountedFileSystem::remove_xattr(Caller caller, NodeId node_id, std::string name) {
+  HLFS_CO_TRY(co_await authorize_xattr(caller, node_id, name, W_OK));
+  co_return co_await client_.remove_xattr(nodes_.get_node(node_id).file_id, std::move(name));
+}
+
+Task<Status> MountedFileSystem::authorize_xattr(const Caller& caller, NodeId node_id, const std::string& name,
+                                                int access_mask) {
+  if (name.starts_with(kTrustedPrefix)) co_return {};  // The kernel requires CAP_SYS_ADMIN.
+  // Access control lists and security labels would be stored without being enforced.
+  if (!name.starts_with(kUserPrefix)) co_return make_error(ErrorCode::kNotSupported);
+  if (caller.is_root()) co_return {};
+  HLFS_CO_TRY_ASSIGN(const Attributes file, co_await get_permission_attributes(nodes_.get_node(node_id)));
+  if (access_mask == W_OK && is_directory(file) && is_restricted_by_sticky_bit(caller, file)) {
+    co_return make_error(ErrorCode::kNotPermitted);
+  }
+  co_return hlfs::check_access(caller, file, access_mask);
+}
+
+Task<Result<Attributes>> MountedFileSystem::get_permission_attributes(const Node& node) {
+  if (node.type == proto::FILE_TYPE_DIRECTORY) return client_.get_directory_attributes(node.file_id);
+  return client_.get_attributes(node.file_id);
+}
+
+}  // namespace hlfs

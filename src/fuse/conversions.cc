@@ -1,0 +1,98 @@
+#include "fuse/conversions.h"
+
+#include <sys/file.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <limits>
+
+namespace hlfs {
+namespace {
+
+// Indexed by proto::FileType.
+constexpr std::array<mode_t, proto::FileType_ARRAYSIZE> kTypeBits = {S_IFREG,  S_IFDIR, S_IFLNK, S_IFIFO,
+                                                                     S_IFSOCK, S_IFCHR, S_IFBLK};
+constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
+constexpr uint64_t kStatBlockBytes = 512;
+constexpr uint64_t kSpaceBlockBytes = 4096;
+// st_blksize. stdio and cp size their buffers by it, and every write(2) is one FUSE request.
+constexpr blksize_t kPreferredTransferBytes = 128 << 10;
+
+timespec to_timespec(Timestamp timestamp) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(timestamp));
+  return {.tv_sec = seconds.count(), .tv_nsec = (Duration(timestamp) - seconds).count()};
+}
+
+}  // namespace
+
+mode_t to_type_bits(proto::FileType type) { return kTypeBits.at(type); }
+
+NewFile to_new_file(mode_t mode, dev_t device) {
+  const auto type = static_cast<proto::FileType>(std::ranges::find(kTypeBits, mode & S_IFMT) - kTypeBits.begin());
+  return {.type = type, .mode = mode & ALLPERMS, .device = device};
+}
+
+struct stat to_stat(const Attributes& attributes) {
+  struct stat status{};
+  status.st_ino = attributes.file_id();
+  status.st_mode = to_type_bits(attributes.type()) | attributes.mode();
+  status.st_nlink = attributes.link_count();
+  status.st_uid = attributes.user_id();
+  status.st_gid = attributes.group_id();
+  status.st_rdev = attributes.device();
+  status.st_size = is_symlink(attributes) ? attributes.symlink_target().size() : attributes.size();
+  status.st_blksize = kPreferredTransferBytes;
+  status.st_blocks = (attributes.allocated_bytes() + kStatBlockBytes - 1) / kStatBlockBytes;
+  status.st_atim = to_timespec(attributes.access_time());
+  status.st_mtim = to_timespec(attributes.modify_time());
+  status.st_ctim = to_timespec(attributes.change_time());
+  return status;
+}
+
+struct statvfs to_statvfs(const SpaceUsage& usage) {
+  struct statvfs status{};
+  status.f_bsize = status.f_frsize = kSpaceBlockBytes;
+  status.f_blocks = usage.total_bytes / kSpaceBlockBytes;
+  status.f_bfree = status.f_bavail = usage.available_bytes / kSpaceBlockBytes;
+  // Only space limits the number of files.
+  status.f_ffree = status.f_favail = status.f_bavail;
+  status.f_files = usage.file_count + status.f_ffree;
+  status.f_namemax = NAME_MAX;
+  return status;
+}
+
+Timestamp to_timestamp(const timespec& time) {
+  constexpr int64_t kMaximumSeconds = std::numeric_limits<Timestamp>::max() / kNanosecondsPerSecond - 1;
+  return std::clamp<int64_t>(time.tv_sec, -kMaximumSeconds, kMaximumSeconds) * kNanosecondsPerSecond + time.tv_nsec;
+}
+
+FileLock to_file_lock(const struct flock& lock, uint64_t owner) {
+  FileLock result{.owner = owner};
+  if (lock.l_type == F_RDLCK) result.mode = proto::LOCK_MODE_SHARED;
+  if (lock.l_type == F_UNLCK) result.mode = proto::LOCK_MODE_UNLOCKED;
+  result.first_offset = lock.l_start;
+  if (lock.l_len != 0) result.last_offset = result.first_offset + lock.l_len - 1;
+  result.process_id = lock.l_pid;
+  return result;
+}
+
+FileLock to_file_lock(int operation, uint64_t owner) {
+  FileLock result{.owner = owner, .is_flock = true};
+  if ((operation & LOCK_SH) != 0) result.mode = proto::LOCK_MODE_SHARED;
+  if ((operation & LOCK_UN) != 0) result.mode = proto::LOCK_MODE_UNLOCKED;
+  return result;
+}
+
+struct flock to_flock(const FileLock& lock) {
+  struct flock result{};
+  result.l_type = F_WRLCK;
+  if (lock.mode == proto::LOCK_MODE_SHARED) result.l_type = F_RDLCK;
+  if (lock.mode == proto::LOCK_MODE_UNLOCKED) result.l_type = F_UNLCK;
+  result.l_start = lock.first_offset;
+  if (lock.last_offset < std::numeric_limits<off_t>::max()) result.l_len = lock.last_offset - lock.first_offset + 1;
+  result.l_pid = lock.process_id;
+  return result;
+}
+
+}  // namespace hlfs

@@ -1,0 +1,138 @@
+#include "fuse/mount.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <filesystem>
+#include <memory>
+
+#include "fuse/kernel_notifier.h"
+#include "fuse/request_dispatcher.h"
+#include "library/client_thread.h"
+
+namespace hlfs {
+namespace {
+
+// Requests that are read before the loop handles other events and sends the batched messages.
+constexpr int kRequestsPerEvent = 32;
+// FUSE_DIRECT_IO_ALLOW_MMAP of protocol 7.39, within `flags2`.
+constexpr uint32_t kDirectIoAllowsMmap = 1U << (36 - 32);
+
+// One connection to the kernel, served by the client's thread.
+class Session : public RequestContext {
+ public:
+  Session(Client& client, MountedFileSystem& file_system) : RequestContext{client, file_system} {}
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session();
+
+  Status mount(const MountOptions& options);
+  fuse_session* get_session() const { return session_; }
+  // Starts the handlers of the pending requests. Returns false once the file system is unmounted.
+  bool receive_requests();
+
+ private:
+  static ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* context);
+
+  fuse_session* session_ = nullptr;
+  fuse_buf buffer_{};
+  bool is_initialized_ = false;
+};
+
+Session::~Session() {
+  requests.cancel_all();
+  std::free(buffer_.mem);
+  if (session_ == nullptr) return;
+  fuse_session_unmount(session_);
+  fuse_session_destroy(session_);
+}
+
+Status Session::mount(const MountOptions& options) {
+  // Reads do not change access times; without noatime the kernel would invalidate them.
+  std::string option_list = "-ofsname=hlfs,subtype=hlfs,noatime";
+  if (geteuid() == 0) option_list += ",allow_other";
+  for (const std::string& option : options.kernel_options) option_list += "," + option;
+  std::string program_name = "hlfs";
+  char* argument_values[] = {program_name.data(), option_list.data()};
+  fuse_args arguments = FUSE_ARGS_INIT(2, argument_values);
+  const fuse_lowlevel_ops handlers = get_request_handlers();
+  session_ = fuse_session_new(&arguments, &handlers, sizeof handlers, static_cast<RequestContext*>(this));
+  fuse_opt_free_args(&arguments);
+  if (session_ == nullptr) return make_error(ErrorCode::kInvalidArgument, "invalid mount options: {}", option_list);
+  if (fuse_session_mount(session_, options.mount_point.c_str()) != 0) {
+    return make_error(ErrorCode::kIoError, "cannot mount on {}: FUSE requires /dev/fuse, and root or fusermount3",
+                      options.mount_point);
+  }
+  const int descriptor = fuse_session_fd(session_);
+  const fuse_custom_io io{
+      .writev = write_reply,
+      .read = [](int descriptor, void* buffer, size_t size, void*) { return read(descriptor, buffer, size); }};
+  if (fuse_session_custom_io(session_, &io, descriptor) != 0 || fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) {
+    return make_system_error(errno, "cannot configure /dev/fuse");
+  }
+  return {};
+}
+
+bool Session::receive_requests() {
+  for (int count = 0; count < kRequestsPerEvent; ++count) {
+    const int size = fuse_session_receive_buf(session_, &buffer_);
+    if (size <= 0) return size == -EAGAIN || size == -EINTR;
+    fuse_session_process_buf(session_, &buffer_);
+    is_initialized_ = true;
+  }
+  return true;
+}
+
+// Adds the capabilities that libfuse 3.14 cannot request to the reply to INIT, which is the first request.
+ssize_t Session::write_reply(int descriptor, iovec* parts, int part_count, void* context) {
+  auto& session = static_cast<Session&>(*static_cast<RequestContext*>(context));
+  if (!session.is_initialized_ && part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
+    const auto& request = *reinterpret_cast<fuse_init_in*>(static_cast<fuse_in_header*>(session.buffer_.mem) + 1);
+    auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
+    reply.flags |= request.flags & (FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_HANDLE_KILLPRIV_V2);
+    if ((request.flags & FUSE_INIT_EXT) != 0 && (request.flags2 & kDirectIoAllowsMmap) != 0) {
+      reply.flags2 |= kDirectIoAllowsMmap;
+      session.file_system.enable_uncached_reads();
+    }
+  }
+  return writev(descriptor, parts, part_count);
+}
+
+Task<Status> serve_mount(EventLoop& loop, Client& client, const MountOptions& options, const Callback& on_mounted) {
+  const Future<bool> is_stopping;
+  loop.handle_termination_signals([is_stopping] { is_stopping.set_value(true); });
+  KernelNotifier notifier(loop);
+  MountedFileSystem file_system(client, notifier, options.maximum_node_count);
+  Session session(client, file_system);
+  HLFS_CO_TRY(session.mount(options));
+  notifier.start(session.get_session());
+  std::unique_ptr<DescriptorWatch> watch;
+  watch = loop.watch_descriptor(fuse_session_fd(session.get_session()), [&] {
+    if (session.receive_requests()) return;
+    is_stopping.set_value(true);
+    watch.reset();
+  });
+  on_mounted();
+  co_await is_stopping.take_value();
+  co_await notifier.stop();
+  co_return {};
+}
+
+}  // namespace
+
+Status run_mount(const MountOptions& options, const Callback& on_mounted) {
+  MountOptions resolved_options = options;
+  std::error_code error;
+  resolved_options.mount_point = std::filesystem::canonical(options.mount_point, error);
+  if (!error && !std::filesystem::is_directory(resolved_options.mount_point, error) && !error) {
+    error = std::make_error_code(std::errc::not_a_directory);
+  }
+  if (error) return make_system_error(error.value(), fmt::format("mount point {}", options.mount_point));
+  HLFS_TRY_ASSIGN(const std::unique_ptr<ClientThread> thread, ClientThread::connect(options.config_path));
+  return thread->run([&] { return serve_mount(thread->get_loop(), thread->get_client(), resolved_options, on_mounted); });
+}
+
+}  // namespace hlfs

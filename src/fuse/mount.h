@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "runtime/runtime.h"
+
+namespace hlfs {
+
+struct MountOptions {
+  std::string config_path;  // Empty: $HLFS_CONFIG.
+  std::string mount_point;
+  std::vector<std::string> kernel_options;  // As for mount.fuse3, such as "ro".
+  size_t maximum_node_count = 1 << 18;
+};
+
+// Connects, mounts, calls `on_mounted` and serves requests until the file system is unmounted or the process receives
+// SIGTERM or SIGINT, which unmount it. Returns once all buffered writes are flushed.
+Status run_mount(const MountOptions& options, const Callback& on_mounted);
+
+}  // namespace hlfs

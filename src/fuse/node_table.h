@@ -1,0 +1,73 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "client/types.h"
+
+namespace hlfs {
+
+// Names an inode of the kernel. Never reused.
+using NodeId = uint64_t;
+inline constexpr NodeId kRootNodeId = 1;
+
+// The content that a node's page cache may hold.
+struct PageCacheState {
+  uint64_t data_version = 0;
+  bool is_older_content_dropped = false;
+};
+
+// An inode of the kernel. A file has one node per name: the kernel completes a rename between two names of one inode
+// without a request, which is wrong if another mount renamed the source to the target between the two lookups.
+struct Node : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  NodeId id = 0;
+  NodeId parent_id = 0;  // 0 for the root and for a shared node.
+  EntryName name;        // Where the file was last found.
+  FileId file_id;
+  proto::FileType type = proto::FILE_TYPE_REGULAR;
+  uint64_t lookup_count = 0;
+  uint32_t handle_count = 0;
+  uint32_t page_cache_handle_count = 0;
+  std::optional<PageCacheState> page_cache;
+  bool expects_create = false;  // This mount has created the directory or an entry in it.
+};
+
+// The nodes that the kernel knows. A reference stays valid until the kernel forgets the node, which it does not do
+// during a request for that node.
+class NodeTable {
+ public:
+  NodeTable();
+
+  Node& get_node(NodeId id);
+  Node* find_node(NodeId id);
+  Node* find_child(NodeId parent_id, const std::string& name);
+  size_t get_node_count() const { return nodes_.size(); }
+
+  // Returns the node of `file` under this name, and counts one lookup.
+  Node& add_lookup(const Node& parent, const std::string& name, const Attributes& file);
+  // The same for the one node of `file` that belongs to no name.
+  Node& add_shared_lookup(const Attributes& file);
+  void forget_lookups(NodeId id, uint64_t lookup_count);
+  // Follows a rename through this mount, for which the kernel moves its own entry.
+  void move_child(NodeId parent_id, const std::string& name, const Node& new_parent, const std::string& new_name);
+  // Returns the least recently used node, and makes it the most recently used. Requires a node besides the root.
+  Node& rotate_oldest_node();
+
+ private:
+  using ChildKey = std::pair<NodeId, std::string>;
+
+  Node& add_lookup(NodeId parent_id, EntryName name, const Attributes& file);
+  void mark_as_used(Node& node);
+
+  NodeId next_id_ = kRootNodeId + 1;
+  boost::intrusive::list<Node, boost::intrusive::constant_time_size<false>> nodes_by_use_;
+  boost::unordered_flat_map<NodeId, std::unique_ptr<Node>> nodes_;
+  boost::unordered_flat_map<ChildKey, Node*> children_;
+};
+
+}  // namespace hlfs
