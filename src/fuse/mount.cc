@@ -54,7 +54,7 @@ Status Session::mount(const MountOptions& options) {
   // Reads do not change access times; without noatime the kernel would invalidate them.
   std::string option_list = "-ofsname=hlfs,subtype=hlfs,noatime";
   if (geteuid() == 0) option_list += ",allow_other";
-  for (const std::string& option : options.kernel_options) option_list += "," + option;
+  if (!options.kernel_options.empty()) option_list += "," + options.kernel_options;
   std::string program_name = "hlfs";
   char* argument_values[] = {program_name.data(), option_list.data()};
   fuse_args arguments = FUSE_ARGS_INIT(2, argument_values);

@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <string>
-#include <vector>
 
 #include "common/result.h"
 #include "runtime/runtime.h"
@@ -12,7 +11,7 @@ namespace hlfs {
 struct MountOptions {
   std::string config_path;  // Empty: $HLFS_CONFIG.
   std::string mount_point;
-  std::vector<std::string> kernel_options;  // As for mount.fuse3, such as "ro".
+  std::string kernel_options;  // Comma-separated, as for mount.fuse3.
   size_t maximum_node_count = 1 << 18;
 };
 
