@@ -3,6 +3,7 @@ add_executable(hlfs ${sources})
 set_source_files_properties(command.cc PROPERTIES COMPILE_DEFINITIONS HLFS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(hlfs PRIVATE
   hlfs_config
+  hlfs_fuse
 )
 
 # A sanitizer replaces the allocator itself.

@@ -3,4 +3,8 @@
 
 #include "cli/command.h"
 
-namespace hlfs {}  // namespace hlfs
+namespace hlfs {
+
+void register_mount_command(Command root);
+
+}  // namespace hlfs

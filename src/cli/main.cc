@@ -14,6 +14,7 @@ void raise_descriptor_limit() {
 
 void register_commands([[maybe_unused]] hlfs::Command root) {
   // In the order of --help.
+  hlfs::register_mount_command(root);
 }
 
 }  // namespace

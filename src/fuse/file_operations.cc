@@ -195,8 +195,8 @@ FileHandle* MountedFileSystem::add_handle(Node& node, std::unique_ptr<OpenFile> 
 
   // The kernel would cache appended data at the offset that it assumes, but the home assigns the offset.
   const bool is_small_read = !handle->is_writable && attributes.size() <= kMaximumUncachedFileBytes;
-  handle->bypasses_page_cache = (flags & O_ACCMODE) == O_WRONLY ||
-                                (are_uncached_reads_enabled_ && (is_small_read || (flags & O_APPEND) != 0));
+  handle->bypasses_page_cache =
+      (flags & O_ACCMODE) == O_WRONLY || (are_uncached_reads_enabled_ && (is_small_read || (flags & O_APPEND) != 0));
   ++node.handle_count;
   node.page_cache_handle_count += !handle->bypasses_page_cache;
 

@@ -54,7 +54,8 @@ class MountedFileSystem {
   // ---- Attributes (attribute_operations.cc) ----
 
   Task<Result<Attributes>> get_attributes(Caller caller, NodeId node_id);
-  Task<Result<Attributes>> set_attributes(Caller caller, NodeId node_id, AttributeChanges changes, bool is_open_for_writing);
+  Task<Result<Attributes>> set_attributes(Caller caller, NodeId node_id, AttributeChanges changes,
+                                          bool is_open_for_writing);
   Task<Status> check_access(Caller caller, NodeId node_id, int access_mask);
   Task<Result<std::string>> read_symlink(NodeId node_id);
   Task<Result<std::string>> get_xattr(Caller caller, NodeId node_id, std::string name);

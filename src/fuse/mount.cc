@@ -67,9 +67,9 @@ Status Session::mount(const MountOptions& options) {
                       options.mount_point);
   }
   const int descriptor = fuse_session_fd(session_);
-  const fuse_custom_io io{
-      .writev = write_reply,
-      .read = [](int descriptor, void* buffer, size_t size, void*) { return read(descriptor, buffer, size); }};
+  const fuse_custom_io io{.writev = write_reply, .read = [](int descriptor, void* buffer, size_t size, void*) {
+                            return read(descriptor, buffer, size);
+                          }};
   if (fuse_session_custom_io(session_, &io, descriptor) != 0 || fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) {
     return make_system_error(errno, "cannot configure /dev/fuse");
   }
@@ -132,7 +132,8 @@ Status run_mount(const MountOptions& options, const Callback& on_mounted) {
   }
   if (error) return make_system_error(error.value(), fmt::format("mount point {}", options.mount_point));
   HLFS_TRY_ASSIGN(const std::unique_ptr<ClientThread> thread, ClientThread::connect(options.config_path));
-  return thread->run([&] { return serve_mount(thread->get_loop(), thread->get_client(), resolved_options, on_mounted); });
+  return thread->run(
+      [&] { return serve_mount(thread->get_loop(), thread->get_client(), resolved_options, on_mounted); });
 }
 
 }  // namespace hlfs

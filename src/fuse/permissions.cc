@@ -19,9 +19,7 @@ bool is_granted(const Caller& caller, const Attributes& file, uint32_t access_ma
   return grants_access(is_group_relevant && caller.is_in_group(file.group_id()) ? kGroupShift : 0);
 }
 
-uint32_t remove_privilege_bits(uint32_t mode) {
-  return mode & ~((mode & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID);
-}
+uint32_t remove_privilege_bits(uint32_t mode) { return mode & ~((mode & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID); }
 
 bool may_change_ownership(const Caller& caller, const Attributes& file, const AttributeChanges& changes) {
   if (caller.is_root()) return true;

@@ -135,8 +135,10 @@ AttributeChanges to_attribute_changes(const struct stat& status, int fields) {
   if (is_set(FUSE_SET_ATTR_UID)) changes.user_id = status.st_uid;
   if (is_set(FUSE_SET_ATTR_GID)) changes.group_id = status.st_gid;
   if (is_set(FUSE_SET_ATTR_SIZE)) changes.size = status.st_size;
-  if (is_set(FUSE_SET_ATTR_ATIME) && !changes.sets_access_time_to_now) changes.access_time = to_timestamp(status.st_atim);
-  if (is_set(FUSE_SET_ATTR_MTIME) && !changes.sets_modify_time_to_now) changes.modify_time = to_timestamp(status.st_mtim);
+  if (is_set(FUSE_SET_ATTR_ATIME) && !changes.sets_access_time_to_now)
+    changes.access_time = to_timestamp(status.st_atim);
+  if (is_set(FUSE_SET_ATTR_MTIME) && !changes.sets_modify_time_to_now)
+    changes.modify_time = to_timestamp(status.st_mtim);
   return changes;
 }
 
@@ -284,7 +286,8 @@ void add_handle_handlers(fuse_lowlevel_ops& handlers) {
   };
   handlers.create = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode, fuse_file_info* info) {
     start_request(
-        request, get_file_system(request).create_file(get_caller(request), parent, name, to_new_file(mode), info->flags),
+        request,
+        get_file_system(request).create_file(get_caller(request), parent, name, to_new_file(mode), info->flags),
         [](fuse_req_t request, const CreatedFile& file) {
           const fuse_entry_param parameters = to_entry_parameters(file.entry);
           const fuse_file_info info = to_file_info(file.handle);

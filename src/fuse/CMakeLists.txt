@@ -1,0 +1,2 @@
+pkg_check_modules(FUSE REQUIRED IMPORTED_TARGET fuse3>=3.14)
+hlfs_add_library(fuse hlfs_library PkgConfig::FUSE)
