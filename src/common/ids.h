@@ -1,7 +1,7 @@
 // Distinct integer types for the identifiers of the system.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <cstddef>
 #include <cstdint>
