@@ -1,0 +1,1 @@
+hlfs_add_test(production hlfs_production hlfs_rpc)
