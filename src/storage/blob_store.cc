@@ -107,11 +107,13 @@ struct BlobStore::Directory {
     return {};
   }
 
-  Status write_blob(FileSystem& files, BlobName name, std::string_view content) {
-    if (const DiskSpace space = files.get_space(); !space.has_space_for(sizeof(BlobHeader) + content.size())) {
+  Status write_blob(FileSystem& files, BlobName name, std::string_view content, bool may_use_reserve) {
+    const DiskSpace space = files.get_space();
+    const uint64_t reserved_bytes = space.get_reserved_bytes() / (may_use_reserve ? 2 : 1);
+    if (space.free_bytes < reserved_bytes + sizeof(BlobHeader) + content.size()) {
       count_event<"blob.no_space">();
       return make_error(ErrorCode::kNoSpace, "no space for a blob of {} bytes: free_bytes={}, reserved_bytes={}",
-                        content.size(), space.free_bytes, space.get_reserved_bytes());
+                        content.size(), space.free_bytes, reserved_bytes);
     }
     HLFS_TRY(create_partition(files, name.get_partition()));
     const std::string temporary_path = fmt::format("{}/{}", get_incoming_path(), name.format_file_name());
@@ -180,17 +182,17 @@ Task<Result<std::unique_ptr<BlobStore>>> BlobStore::open(Disk& disk, std::string
   co_return store;
 }
 
-Task<Status> BlobStore::put_blob(const proto::BlobReference& blob, Buffer content) {
+Task<Status> BlobStore::put_blob(const proto::BlobReference& blob, Buffer content, bool may_use_reserve) {
   const BlobName name = get_blob_name(blob.id());
   auto verify_and_write = [directory = directory_, name, size = blob.size(), checksum = blob.checksum(),
-                           content = std::move(content)](FileSystem& files) -> Status {
+                           may_use_reserve, content = std::move(content)](FileSystem& files) -> Status {
     if (content.size() > kMaximumBytes) {
       return make_error(ErrorCode::kTooLarge, "content.size()={}, the maximum is {}", content.size(), kMaximumBytes);
     }
     if (content.size() != size || compute_crc32c(content.get_view()) != checksum) {
       return make_corruption_error(directory->get_blob_path(name), "the content does not match its reference");
     }
-    return directory->write_blob(files, name, content.get_view());
+    return directory->write_blob(files, name, content.get_view(), may_use_reserve);
   };
   return disk_.run_job(DiskQueue::kBlobWrite, directory_->get_blob_path(name), std::move(verify_and_write));
 }

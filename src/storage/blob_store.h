@@ -30,7 +30,8 @@ class BlobStore {
 
   // Stores `content` durably, and atomically replaces an existing, possibly corrupt, copy. Fails with kCorruption if
   // `content` does not match the size and checksum of `blob`, and with kNoSpace rather than use the disk's reserve.
-  Task<Status> put_blob(const proto::BlobReference& blob, Buffer content);
+  // With `may_use_reserve`, for a blob that blocks the log, it may use half of the reserve.
+  Task<Status> put_blob(const proto::BlobReference& blob, Buffer content, bool may_use_reserve = false);
   // Returns the verified part of [offset, offset + length) that lies within the blob. Fails with kNotFound,
   // kCorruption or kIoError; after the last two, put_blob() repairs the copy.
   Task<Result<Buffer>> read_blob(const proto::BlobId& id, uint32_t offset, uint32_t length);

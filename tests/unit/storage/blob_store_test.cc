@@ -99,10 +99,14 @@ TEST(SimulatedBlobStoreTest, LeavesReserveUnused) {
   const auto store = open_store(machine);
   const TestBlob first(1, 850'000);
   const TestBlob second(2, 50'000);
+  const TestBlob third(3, 50'000);
   ASSERT_OK(machine.run_task(store->put_blob(first.reference, first.content)));
   EXPECT_ERROR(machine.run_task(store->put_blob(second.reference, second.content)), ErrorCode::kNoSpace);
+  EXPECT_OK(machine.run_task(store->put_blob(second.reference, second.content, /*may_use_reserve=*/true)));
+  EXPECT_ERROR(machine.run_task(store->put_blob(third.reference, third.content, /*may_use_reserve=*/true)),
+               ErrorCode::kNoSpace);
   ASSERT_OK(machine.run_task(store->remove_blob(first.get_id())));
-  EXPECT_OK(machine.run_task(store->put_blob(second.reference, second.content)));
+  EXPECT_OK(machine.run_task(store->put_blob(third.reference, third.content)));
 }
 
 TEST(SimulatedBlobStoreTest, BlobThatWasReportedAsPresentSurvivesPowerLoss) {
