@@ -5,6 +5,8 @@
 
 namespace hlfs {
 
+void register_bench_commands(Command root);
+void register_fsck_commands(Command root);
 void register_mount_command(Command root);
 
 }  // namespace hlfs

@@ -12,9 +12,11 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-void register_commands([[maybe_unused]] hlfs::Command root) {
+void register_commands(hlfs::Command root) {
   // In the order of --help.
   hlfs::register_mount_command(root);
+  hlfs::register_fsck_commands(root);
+  hlfs::register_bench_commands(root);
 }
 
 }  // namespace

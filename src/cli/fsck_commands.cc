@@ -1,0 +1,75 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "config/config.h"
+#include "fsck/fsck.h"
+#include "production/tls_network.h"
+#include "routing/map_cache.h"
+
+namespace hlfs {
+namespace {
+
+struct FsckArguments {
+  FsckOptions options;
+  uint32_t timeout_seconds = 10;
+  uint32_t sort_memory_mib = 128;
+  bool prints_json = false;
+};
+
+std::string encode_report(const FsckReport& report) {
+  const nlohmann::ordered_json json = {{"file_count", report.file_count},
+                                       {"directory_count", report.directory_count},
+                                       {"name_count", report.name_count},
+                                       {"pointer_count", report.pointer_count},
+                                       {"data_bytes", report.data_bytes},
+                                       {"blob_count", report.blob_count},
+                                       {"row_count", report.row_count},
+                                       {"uncompared_replica_count", report.uncompared_replica_count},
+                                       {"misplaced_count", report.misplaced_count},
+                                       {"pending_count", report.get_pending_count()},
+                                       {"violation_count", report.get_violation_count()},
+                                       {"pending", report.pending_counts},
+                                       {"violations", report.violation_counts},
+                                       {"violation_examples", report.violation_examples}};
+  return json.dump(2) + "\n";
+}
+
+Status run_fsck_command(const std::string& config_path, FsckArguments arguments) {
+  if (arguments.sort_memory_mib == 0) return make_error(ErrorCode::kInvalidArgument, "--sort-memory-mib must not be 0");
+  arguments.options.quiet_timeout = std::chrono::seconds(arguments.timeout_seconds);
+  arguments.options.sort_memory_bytes = size_t{arguments.sort_memory_mib} << 20;
+  HLFS_TRY_ASSIGN(const Config config, read_client_config(config_path));
+  EventLoop loop;
+  TlsNetwork network(loop, config.credentials);
+  RpcEndpoint rpc(loop, network);
+  MapCache maps(loop, rpc, config.addresses);
+  HLFS_TRY(loop.run_task(maps.wait_for_map(5s)));
+  HLFS_TRY_ASSIGN(const FsckReport report,
+                  loop.run_task(check_file_system(loop, rpc, *maps.get_map(), arguments.options)));
+  fmt::print("{}", arguments.prints_json ? encode_report(report) : describe_report(report));
+  if (report.is_clean()) return {};
+  if (report.get_violation_count() > 0) {
+    return make_error(ErrorCode::kCorruption, "{} violations", report.get_violation_count());
+  }
+  return make_error(ErrorCode::kBusy,
+                    "{} files or directories are misplaced; `hlfs rebalance wait` waits for their moves",
+                    report.misplaced_count);
+}
+
+}  // namespace
+
+void register_fsck_commands(Command root) {
+  const Command command = root.add_subcommand("fsck", "Check the stored rows of a quiet cluster; changes nothing",
+                                              "hlfs rebalance wait && hlfs fsck --verify-content");
+  auto& arguments = command.create_state<FsckArguments>();
+  FsckOptions& options = arguments.options;
+  command.add_flag("--verify-content", options.verify_content, "Verify the checksums of every blob on every replica");
+  command.add_flag("--compare-replicas", options.compare_replicas, "Compare each follower's rows with its leader's");
+  command.add_option("--timeout", arguments.timeout_seconds, "Seconds to wait for the cluster to become quiet");
+  command.add_option("--sort-memory-mib", arguments.sort_memory_mib, "Memory of each of the three sorts");
+  command.add_option("--temporary-directory", options.temporary_directory, "Directory for larger sorts");
+  command.add_flag("--json", arguments.prints_json, "Print JSON");
+  command.set_action([command, &arguments] { return run_fsck_command(command.get_config_path(), arguments); });
+}
+
+}  // namespace hlfs
