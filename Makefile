@@ -1,6 +1,6 @@
 BUILD_DIRECTORY := build/release
 
-.PHONY: build build-all configure lint test format clean
+.PHONY: build build-all configure demo lint test format clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --target hlfs
@@ -11,6 +11,9 @@ build-all: configure
 configure:
 	scripts/install-packages scripts/packages.txt
 	test -f $(BUILD_DIRECTORY)/build.ninja || cmake --preset release
+
+demo: build
+	benchmarks/demo.py
 
 lint: build-all
 	scripts/lint

@@ -1,0 +1,181 @@
+"""The experiments of run_experiment.py. Each starts its own clusters and returns its results."""
+
+import contextlib
+import math
+import os
+import statistics
+import time
+from argparse import Namespace
+
+from disk_limit import measure_disk_limit
+from load import (UNLIMITED_SECONDS, Load, run_bench, sleep_until_next_second, start_bench, start_posix_load,
+                  summarize_report, summarize_window)
+from local_cluster import ExperimentError, Json, LocalCluster, get_cpu_seconds, get_peak_memory_bytes, start_cluster
+from rebalance import sample_rebalance, summarize_migration
+
+POSIX_MOUNT_COUNT = 4
+# `hlfs bench` starts at a whole second, and its first second has cold caches.
+WARMUP_SECONDS = 2
+
+
+def start_fresh_cluster(arguments: Namespace, mount_count: int = 0) -> contextlib.AbstractContextManager[LocalCluster]:
+    return start_cluster(arguments.program, arguments.directory, arguments.servers, mount_count)
+
+
+def measure_with_cpu(load: Load, process_ids: list[int], seconds: float, allows_problems: bool = False) -> Json:
+    load.wait_until_ready()
+    initial_cpu_seconds = get_cpu_seconds(process_ids)
+    load.start_measurement()
+    time.sleep(seconds + 1.1)
+    cpu_seconds = get_cpu_seconds(process_ids) - initial_cpu_seconds
+    report = summarize_report(load.collect_report(allows_problems))
+    operation_count = report["operations_per_second"] * report["seconds"]
+    return report | {"system_cpu_us_per_operation": 1e6 * cpu_seconds / operation_count,
+                     "load_cpu_us_per_operation": 1e6 * report["load_cpu_seconds"] / operation_count}
+
+
+def run_steady(arguments: Namespace) -> Json:
+    """The pipeline mix without faults or growth, with the CPU time per operation."""
+    options = ["--seconds", arguments.seconds, "--keep-runs", 1]
+    if arguments.peer_mounts:
+        if not arguments.posix_load:
+            raise ExperimentError("--peer-mounts requires --posix-load")
+        with start_posix_load(arguments.posix_load, arguments.peer_mounts, *options, *arguments.load_options) as load:
+            return measure_with_cpu(load, arguments.peer_pids, arguments.seconds, allows_problems=True)
+    with start_fresh_cluster(arguments, POSIX_MOUNT_COUNT if arguments.posix_load else 0) as cluster:
+        if arguments.posix_load:
+            context = start_posix_load(arguments.posix_load, cluster.list_mounts(), *options, *arguments.load_options)
+        else:
+            context = start_bench(cluster, *options, "--workers", arguments.workers, *arguments.load_options)
+        with context as load:
+            report = measure_with_cpu(load, cluster.list_process_ids(), arguments.seconds)
+        return report | {"fsck": cluster.check_file_system()}
+
+
+def run_growth(arguments: Namespace) -> Json:
+    """Adds servers under an open loop: p99 before and during the rebalance, migration rates, the share moved."""
+    mount_count = POSIX_MOUNT_COUNT if arguments.posix_load else 0
+    with start_fresh_cluster(arguments, mount_count) as cluster, contextlib.ExitStack() as stack:
+        is_idle = arguments.rate == 0
+        pipeline = stack.enter_context(start_bench(
+            cluster, "--seconds", 0 if is_idle else UNLIMITED_SECONDS, "--workers", arguments.workers, "--rate",
+            arguments.rate, "--preload", arguments.preload, "--preload-size", arguments.preload_size,
+            *arguments.load_options))
+        loads = {"pipeline": pipeline}
+        if arguments.posix_load:
+            loads["posix"] = stack.enter_context(start_posix_load(
+                arguments.posix_load, cluster.list_mounts(), "--seconds", UNLIMITED_SECONDS, "--keep-runs", 1))
+        if arguments.bulk_delete:
+            loads["bulk_delete"] = stack.enter_context(start_bench(
+                cluster, "--workload", "delete", "--seconds", UNLIMITED_SECONDS, "--threads", 2, "--preload",
+                arguments.bulk_delete, "--rate", arguments.bulk_delete_rate))
+        for load in loads.values():
+            load.wait_until_ready()
+        cluster.run_command("rebalance", "wait")
+        for load in loads.values():
+            load.start_measurement()
+        steady_time = sleep_until_next_second() + WARMUP_SECONDS
+        time.sleep(WARMUP_SECONDS + (0 if is_idle else arguments.seconds) - 0.5)
+        add_time = sleep_until_next_second()
+        cluster.add_servers(arguments.added_servers)
+        migration = summarize_migration(sample_rebalance(cluster), add_time)
+        time.sleep(2)
+        for load in loads.values():
+            load.stop_measurement()
+        result = {name: summarize_report(load.collect_report()) for name, load in loads.items()}
+        if not is_idle:
+            result["before"] = summarize_window(cluster, pipeline, steady_time, add_time)
+            result["during"] = summarize_window(cluster, pipeline, add_time, add_time + migration["seconds"])
+        moved_share = result["pipeline"]["moved_file_count"] / max(1, result["pipeline"]["tracked_file_count"])
+        result["fsck"] = cluster.check_file_system()
+    return result | {"migration": migration, "moved_share": moved_share}
+
+
+def run_data(arguments: Namespace) -> Json:
+    """Write-only and read-only runs with files of 1-4 MiB, beside the disk's limit."""
+    disk = measure_disk_limit(arguments.directory)
+    options = ["--seconds", arguments.seconds, "--workers", arguments.workers, "--file-size", "1M-4M",
+               "--content-cache-mib", 0, *arguments.load_options]
+    with start_fresh_cluster(arguments) as cluster:
+        write = run_bench(cluster, "--workload", "create", *options)
+    with start_fresh_cluster(arguments) as cluster:
+        read = run_bench(cluster, "--workload", "read", "--preload", arguments.preload, *options)
+    return {"disk": disk, "write": write, "read": read,
+            "write_share_of_limit": write["write_mb_per_second"] / disk["three_copies_mb_per_second"]}
+
+
+def run_stream(arguments: Namespace) -> Json:
+    """Writes one large file through a mount, and reads it through another."""
+    disk = measure_disk_limit(arguments.directory)
+    block = bytearray(os.urandom(1 << 20))
+    block_count = math.ceil(arguments.gib * 1024)
+    with start_fresh_cluster(arguments, mount_count=2) as cluster:
+        write_mount, read_mount = cluster.list_mounts()
+        start_time = time.monotonic()
+        with open(write_mount / "stream", "wb") as output_file:
+            for index in range(block_count):
+                block[:8] = index.to_bytes(8, "big")
+                output_file.write(block)
+            output_file.flush()
+            os.fsync(output_file.fileno())
+        write_end_time = time.monotonic()
+        with open(read_mount / "stream", "rb") as input_file:
+            for index in range(block_count):
+                block[:8] = index.to_bytes(8, "big")
+                if input_file.read(len(block)) != block:
+                    raise ExperimentError(f"block {index} of the file differs")
+        megabytes = block_count * len(block) / 1e6
+        return {"disk": disk, "write_mb_per_second": megabytes / (write_end_time - start_time),
+                "read_mb_per_second": megabytes / (time.monotonic() - write_end_time),
+                "mount_peak_bytes": [get_peak_memory_bytes(cluster.get_process_id("mount", index)) for index in (0, 1)]}
+
+
+def run_skew(arguments: Namespace) -> Json:
+    """A file with many links, a directory with many entries, and lookups of missing names, each with its control."""
+    options = ["--seconds", arguments.seconds, "--workers", arguments.workers, "--file-size", 0,
+               *arguments.load_options]
+    runs = {"one_link": ("hard-links", 0), "many_links": ("hard-links", arguments.count),
+            "many_directories": ("create", arguments.count), "one_directory": ("large-directory", arguments.count),
+            "lookups": ("lookup", arguments.count // 10), "small_directories": ("small-directories", 0)}
+    result: Json = {}
+    for name, (workload, preload_count) in runs.items():
+        with start_fresh_cluster(arguments) as cluster:
+            result[name] = run_bench(cluster, "--workload", workload, "--preload", preload_count, *options)
+            result[name]["fsck"] = cluster.check_file_system()
+
+    def get_median_ms(name: str, operation: str) -> float:
+        return result[name]["latency"][operation]["p50_ms"]
+
+    result["ratios"] = {
+        "link_p50": get_median_ms("many_links", "link") / get_median_ms("one_link", "link"),
+        "stat_p50": get_median_ms("many_links", "stat") / get_median_ms("one_link", "stat"),
+        "create_rate": (result["one_directory"]["operations_per_second"] /
+                        result["many_directories"]["operations_per_second"]),
+        "missing_lookup_p50": get_median_ms("lookups", "stat_missing") / get_median_ms("lookups", "stat")}
+    return result
+
+
+def run_failover(arguments: Namespace) -> Json:
+    """Kills one server under a closed loop: p99, p99.9, the longest stall, and the time back to 90% throughput."""
+    with start_fresh_cluster(arguments) as cluster, start_bench(
+            cluster, "--seconds", UNLIMITED_SECONDS, "--workers", arguments.workers, *arguments.load_options) as load:
+        load.wait_until_ready()
+        load.start_measurement()
+        steady_time = sleep_until_next_second() + WARMUP_SECONDS
+        time.sleep(WARMUP_SECONDS + arguments.seconds - 0.5)
+        kill_time = sleep_until_next_second()
+        cluster.kill_server(arguments.killed_server)
+        time.sleep(arguments.seconds)
+        end_time = time.time()
+        load.stop_measurement()
+        report = summarize_report(load.collect_report())
+        counts = {interval["unix_second"]: interval["success_count"] for interval in report["timeline"]}
+        steady_rate = statistics.mean(counts.get(second, 0) for second in range(int(steady_time), int(kill_time)))
+        # The start of the first second with at least 90% of the steady rate.
+        recovery_seconds = next((second - kill_time for second in range(int(kill_time), int(end_time))
+                                 if counts.get(second, 0) >= 0.9 * steady_rate), None)
+        after = summarize_window(cluster, load, kill_time, math.floor(end_time))
+        result = {"before": summarize_window(cluster, load, steady_time, kill_time), "after": after,
+                  "longest_stall_ms": after["latency"]["overall"]["max_ms"], "recovery_seconds": recovery_seconds}
+        cluster.restart_servers()
+        return result | {"kill_time": kill_time, "pipeline": report, "fsck": cluster.check_file_system()}

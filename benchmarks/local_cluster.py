@@ -1,0 +1,134 @@
+"""A temporary cluster on this machine, driven through the `hlfs` command."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+DEFAULT_PROGRAM = Path(__file__).resolve().parent.parent / "build/release/bin/hlfs"
+POLL_SECONDS = 0.02
+
+
+class ExperimentError(Exception):
+    """A command has failed, or a result is wrong."""
+
+
+def wait_until(predicate: Callable[[], bool], description: str, timeout_seconds: float) -> None:
+    deadline = time.monotonic() + timeout_seconds
+    while not predicate():
+        if time.monotonic() > deadline:
+            raise ExperimentError(f"timeout after {timeout_seconds} s: {description}")
+        time.sleep(POLL_SECONDS)
+
+
+def get_cpu_seconds(process_ids: Iterable[int]) -> float:
+    """Returns the sum of the user and system times."""
+    tick_count = 0
+    for process_id in process_ids:
+        fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+        tick_count += int(fields[11]) + int(fields[12])
+    return tick_count / os.sysconf("SC_CLK_TCK")
+
+
+def get_peak_memory_bytes(process_id: int) -> int:
+    return 1024 * int(Path(f"/proc/{process_id}/status").read_text().partition("VmHWM:")[2].split()[0])
+
+
+class LocalCluster:
+    def __init__(self, program: Path, work_directory: Path) -> None:
+        self.work_directory = work_directory
+        self.directory = work_directory / "cluster"
+        self.command = [str(program), "--config", str(self.directory / "admin.conf")]
+
+    def run_command(self, *arguments: object) -> str:
+        """Returns the standard output of `hlfs ARGUMENTS`."""
+        words = [str(argument) for argument in arguments]
+        result = subprocess.run(self.command + words, capture_output=True, text=True, stdin=subprocess.DEVNULL)
+        if result.returncode != 0:
+            raise ExperimentError(f"hlfs {' '.join(words)} exited with status {result.returncode}:\n"
+                                  f"{result.stdout[:4000]}{result.stderr}")
+        return result.stdout
+
+    def query_json(self, *arguments: object) -> Json:
+        return json.loads(self.run_command(*arguments, "--json"))
+
+    def get_process_id(self, kind: str, index: int) -> int:
+        """`kind` is "server" or "mount"."""
+        return int((self.directory / kind / f"{index}.pid").read_text())
+
+    def list_process_ids(self) -> list[int]:
+        return [int(path.read_text()) for path in self.directory.glob("*/*.pid")]
+
+    def list_mounts(self) -> list[Path]:
+        return sorted(path.with_suffix("") for path in self.directory.glob("mount/*.pid"))
+
+    def add_servers(self, server_count: int) -> None:
+        self.run_command("cluster", "add", self.directory, "--servers", server_count)
+
+    def kill_server(self, server_id: int) -> None:
+        os.kill(self.get_process_id("server", server_id), signal.SIGKILL)
+
+    def restart_servers(self) -> None:
+        self.run_command("cluster", "start", self.directory)
+
+    def check_file_system(self, *options: str) -> Json:
+        """Waits for the rebalance, and raises unless fsck is clean."""
+        self.run_command("rebalance", "wait", "--timeout", 1800)
+        return self.query_json("fsck", "--timeout", 60, *options)
+
+
+@contextlib.contextmanager
+def ignore_interrupts() -> Iterator[None]:
+    handlers = {number: signal.signal(number, signal.SIG_IGN) for number in (signal.SIGINT, signal.SIGTERM)}
+    try:
+        yield
+    finally:
+        for number, handler in handlers.items():
+            signal.signal(number, handler)
+
+
+def print_log_tails(directory: Path) -> None:
+    for path in sorted(directory.glob("*/*.log")):
+        for line in path.read_text(errors="replace").splitlines()[-3:]:
+            print(f"{path.relative_to(directory)}: {line}", file=sys.stderr)
+
+
+@contextlib.contextmanager
+def start_cluster(program: Path, parent_directory: Path, server_count: int,
+                  mount_count: int = 0) -> Iterator[LocalCluster]:
+    """Stops the cluster and deletes its directory on exit, also after a failure or a signal."""
+    cluster = LocalCluster(program, Path(tempfile.mkdtemp(prefix="hlfs-", dir=parent_directory)))
+    try:
+        cluster.run_command("cluster", "start", cluster.directory, "--servers", server_count, "--mounts", mount_count)
+        yield cluster
+    except ExperimentError:
+        print_log_tails(cluster.directory)
+        raise
+    finally:
+        with ignore_interrupts():
+            if cluster.directory.exists():
+                cluster.run_command("cluster", "stop", cluster.directory)
+            shutil.rmtree(cluster.work_directory)
+
+
+def run_main(main: Callable[[], None]) -> None:
+    """Runs `main` with SIGTERM and SIGHUP acting like Ctrl-C, and turns a failure into a message and an exit status."""
+    for number in (signal.SIGTERM, signal.SIGHUP):
+        signal.signal(number, signal.default_int_handler)
+    try:
+        main()
+    except (ExperimentError, OSError) as error:
+        sys.exit(f"failed: {error}")
+    except KeyboardInterrupt:
+        print("interrupted", file=sys.stderr)
+        sys.exit(130)

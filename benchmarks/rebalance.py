@@ -1,0 +1,36 @@
+"""Observes a rebalance."""
+
+import time
+from collections.abc import Callable
+
+from local_cluster import ExperimentError, Json, LocalCluster
+
+SAMPLE_SECONDS = 0.1
+STALL_TIMEOUT_SECONDS = 300
+
+
+def sample_rebalance(cluster: LocalCluster, on_sample: Callable[[Json], None] = lambda sample: None) -> list[Json]:
+    """Returns samples of `rebalance status`, each with its `unix_time`, until no work is left."""
+    samples: list[Json] = []
+    last_progress_time = time.time()
+    while not samples or samples[-1]["state"] != "idle":
+        sample = cluster.query_json("rebalance", "status") | {"unix_time": time.time()}
+        if samples and sample["moved_file_count"] > samples[-1]["moved_file_count"]:
+            last_progress_time = time.time()
+        if time.time() - last_progress_time > STALL_TIMEOUT_SECONDS:
+            raise ExperimentError(f"the rebalance has moved nothing for {STALL_TIMEOUT_SECONDS} s: {sample}")
+        samples.append(sample)
+        on_sample(sample)
+        time.sleep(SAMPLE_SECONDS)
+    return samples
+
+
+def summarize_migration(samples: list[Json], start_time: float) -> Json:
+    """The rates cover the time from `start_time`, which precedes the start of the new servers, to the last sample."""
+    last_sample = samples[-1]
+    seconds = last_sample["unix_time"] - start_time
+    return {"start_time": start_time, "seconds": seconds, "moved_file_count": last_sample["moved_file_count"],
+            "moved_bytes": last_sample["moved_bytes"], "files_per_second": last_sample["moved_file_count"] / seconds,
+            "mb_per_second": last_sample["moved_bytes"] / seconds / 1e6,
+            "samples": [{key: sample[key] for key in ("unix_time", "moved_file_count", "moved_bytes")}
+                        for sample in samples]}

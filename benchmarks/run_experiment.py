@@ -1,0 +1,67 @@
+#!/usr/bin/python3
+"""Runs one experiment on a fresh local cluster and prints one line of JSON for each repetition.
+
+Options after `--` go to the load generator, as in: run_experiment.py growth --rate 50000 -- --burst-factor 2
+"""
+
+import argparse
+import json
+import os
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+import experiments
+from local_cluster import DEFAULT_PROGRAM, Json, run_main
+
+
+def build_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=__doc__)
+    subparsers = parser.add_subparsers(dest="experiment", required=True)
+
+    def add_experiment(function: Callable[[argparse.Namespace], Json], worker_count: int) -> argparse.ArgumentParser:
+        subparser = subparsers.add_parser(function.__name__.removeprefix("run_"), help=function.__doc__.replace(
+            "%", "%%") if function.__doc__ else None, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+        subparser.set_defaults(function=function)
+        subparser.add_argument("--program", type=Path, default=DEFAULT_PROGRAM, help="the hlfs binary")
+        subparser.add_argument("--directory", type=Path, default=Path("/var/tmp"), help="parent of the cluster")
+        subparser.add_argument("--servers", type=int, default=12, help="initial server count")
+        subparser.add_argument("--repetitions", type=int, default=1, help="runs, each on a fresh cluster")
+        if worker_count > 0:
+            subparser.add_argument("--workers", type=int, default=worker_count, help="workers of hlfs bench")
+            subparser.add_argument("--seconds", type=int, default=10, help="duration of each measured period")
+        return subparser
+
+    steady = add_experiment(experiments.run_steady, 512)
+    steady.add_argument("--posix-load", type=Path, help="run this load generator on 4 mounts instead of hlfs bench")
+    steady.add_argument("--peer-mounts", type=Path, nargs="+", help="run --posix-load on these mounts instead")
+    steady.add_argument("--peer-pids", type=int, nargs="+", default=[], help="the processes that serve --peer-mounts")
+    growth = add_experiment(experiments.run_growth, 1024)
+    growth.add_argument("--rate", type=float, default=20000, help="operations per second; 0 rebalances an idle cluster")
+    growth.add_argument("--added-servers", type=int, default=4, help="servers to add")
+    growth.add_argument("--preload", type=int, default=200000, help="files in the archive")
+    growth.add_argument("--preload-size", default="4K", help="size of an archived file, such as 1M-4M")
+    growth.add_argument("--bulk-delete", type=int, default=0, help="files that a second process deletes meanwhile")
+    growth.add_argument("--bulk-delete-rate", type=float, default=0, help="unlinks per second; 0 is a closed loop")
+    growth.add_argument("--posix-load", type=Path, help="also run this load generator on 4 mounts")
+    data = add_experiment(experiments.run_data, 64)
+    data.add_argument("--preload", type=int, default=1024, help="files of the read-only run")
+    add_experiment(experiments.run_stream, 0).add_argument("--gib", type=float, default=10, help="file size")
+    skew = add_experiment(experiments.run_skew, 128)
+    skew.add_argument("--count", type=int, default=1000000, help="links of the file, and entries of the directory")
+    failover = add_experiment(experiments.run_failover, 512)
+    failover.add_argument("--killed-server", type=int, default=5, help="the server that gets SIGKILL")
+    return parser
+
+
+def main() -> None:
+    separator_index = sys.argv.index("--") if "--" in sys.argv else len(sys.argv)
+    arguments = build_parser().parse_args(sys.argv[1:separator_index])
+    arguments.load_options = sys.argv[separator_index + 1:]
+    for _ in range(arguments.repetitions):
+        result = {"arguments": sys.argv[1:], "core_count": len(os.sched_getaffinity(0))} | arguments.function(arguments)
+        print(json.dumps(result), flush=True)
+
+
+if __name__ == "__main__":
+    run_main(main)
