@@ -6,6 +6,7 @@ target_link_libraries(hlfs PRIVATE
   hlfs_config
   hlfs_fsck
   hlfs_fuse
+  hlfs_transfer
 )
 
 # A sanitizer replaces the allocator itself.

@@ -1,0 +1,82 @@
+#include "cli/file_command.h"
+
+#include <unistd.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <set>
+
+#include "cli/name_escaping.h"
+
+namespace hlfs {
+namespace {
+
+constexpr Duration kRedrawInterval = 200ms;
+
+std::string_view get_last_component(std::string_view path) {
+  path = path.substr(0, path.find_last_not_of('/') + 1);
+  const std::string_view name = path.substr(path.rfind('/') + 1);
+  return name.empty() || name == ".." ? "." : name;
+}
+
+void draw_progress(const std::stop_token& stop, const TransferProgress& progress) {
+  const auto start_time = std::chrono::steady_clock::now();
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stopped;
+  bool is_drawn = false;
+  while (!stopped.wait_for(lock, stop, kRedrawInterval, [&] { return stop.stop_requested(); }) || is_drawn) {
+    const double seconds = to_seconds(std::chrono::steady_clock::now() - start_time);
+    const uint64_t name_count = progress.name_count;
+    const double megabytes = progress.byte_count / 1e6;
+    fmt::print(stderr, "\r{} names ({:.0f}/s)", name_count, name_count / seconds);
+    if (megabytes > 0) fmt::print(stderr, ", {:.1f} MB ({:.1f} MB/s)", megabytes, megabytes / seconds);
+    is_drawn = !stop.stop_requested();
+    fmt::print(stderr, "\x1b[K{}", is_drawn ? "\r" : "\n");
+  }
+}
+
+}  // namespace
+
+void set_client_action(Command command, std::function<Status(const BlockingClient&)> action) {
+  command.set_action([command, action = std::move(action)] {
+    return BlockingClient::connect(command.get_config_path()).and_then(action);
+  });
+}
+
+Error add_path_to_error(std::string_view path, const Error& error) {
+  return {error.code, fmt::format("{}: {}", escape_name(path), escape_name(describe_error(error)))};
+}
+
+Error add_paths_to_error(const CopyPaths& paths, const Error& error) {
+  return add_path_to_error(paths.source + " -> " + paths.target, error);
+}
+
+Result<std::vector<CopyPaths>> pair_with_target(std::vector<std::string> arguments, FileTree& target_tree) {
+  if (arguments.size() < 2) return make_error(ErrorCode::kInvalidArgument, "expected a source and a target");
+  const std::string target = std::move(arguments.back());
+  arguments.pop_back();
+  const Result<TreeEntry> entry = target_tree.get_entry(target, FinalSymlink::kFollow);
+  if (!entry && !is_permanent(entry.error().code)) return Failure(add_path_to_error(target, entry.error()));
+  if (!entry || !is_directory(entry->attributes)) {
+    if (arguments.size() == 1) return std::vector<CopyPaths>{{arguments.front(), target}};
+    return make_error(ErrorCode::kNotDirectory, "{}: the target of several sources must be a directory",
+                      escape_name(target));
+  }
+  std::vector<CopyPaths> pairs;
+  std::set<std::string> targets;
+  for (const std::string& source : arguments) {
+    CopyPaths pair{source, fmt::format("{}{}{}", target, target.ends_with('/') ? "" : "/", get_last_component(source))};
+    if (!pair.target.ends_with("/.") && !targets.insert(pair.target).second) {
+      return make_error(ErrorCode::kInvalidArgument, "{}: two sources have this target", escape_name(pair.target));
+    }
+    pairs.push_back(std::move(pair));
+  }
+  return pairs;
+}
+
+ProgressLine::ProgressLine(const TransferProgress& progress) {
+  if (isatty(STDERR_FILENO) != 0) thread_ = std::jthread(draw_progress, std::cref(progress));
+}
+
+}  // namespace hlfs

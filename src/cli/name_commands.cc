@@ -1,0 +1,120 @@
+// hlfs mkdir, mv, ln and rm.
+#include <charconv>
+
+#include "cli/commands.h"
+#include "cli/file_command.h"
+#include "cli/name_escaping.h"
+#include "client/tree_removal.h"
+
+namespace hlfs {
+namespace {
+
+struct NameArguments {
+  std::vector<std::string> paths;
+  std::string mode = "755";
+  bool creates_parents = false;
+  bool is_no_replace = false;
+  bool is_symbolic = false;
+  bool is_recursive = false;
+  bool removes_empty_directory = false;
+  bool ignores_missing = false;
+};
+
+Result<uint32_t> parse_mode(const std::string& text) {
+  uint32_t mode = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), mode, 8);
+  if (error == std::errc() && end == text.data() + text.size() && mode <= 07777) return mode;
+  return make_error(ErrorCode::kInvalidArgument, "--mode is {}, expected an octal number up to 7777",
+                    escape_name(text));
+}
+
+Status create_directories(const BlockingClient& client, const NameArguments& arguments) {
+  HLFS_TRY_ASSIGN(const uint32_t mode, parse_mode(arguments.mode));
+  for (const std::string& path : arguments.paths) {
+    if (arguments.creates_parents) {
+      HLFS_TRY(add_path(path, client.create_directories(path, mode)));
+    } else {
+      HLFS_TRY(add_path(path, client.create_directory(path, mode)));
+    }
+  }
+  return {};
+}
+
+Status apply_to_pairs(const BlockingClient& client, const NameArguments& arguments,
+                      const std::function<Result<Attributes>(const CopyPaths&)>& operation) {
+  HLFS_TRY_ASSIGN(const std::vector<CopyPaths> pairs, pair_with_target(arguments.paths, *make_cluster_tree(client)));
+  for (const CopyPaths& pair : pairs) {
+    if (const Result<Attributes> result = operation(pair); !result)
+      return Failure(add_paths_to_error(pair, result.error()));
+  }
+  return {};
+}
+
+Status rename_files(const BlockingClient& client, const NameArguments& arguments) {
+  const RenameMode mode = arguments.is_no_replace ? RenameMode::kNoReplace : RenameMode::kReplace;
+  return apply_to_pairs(client, arguments,
+                        [&](const CopyPaths& pair) { return client.rename(pair.source, pair.target, mode); });
+}
+
+Status link_files(const BlockingClient& client, const NameArguments& arguments) {
+  return apply_to_pairs(client, arguments, [&](const CopyPaths& pair) {
+    return arguments.is_symbolic ? client.create_symlink(pair.source, pair.target)
+                                 : client.link(pair.source, pair.target);
+  });
+}
+
+Status remove_path(const BlockingClient& client, const std::string& path, const NameArguments& arguments,
+                   TransferProgress& progress) {
+  ClientThread& thread = client.get_thread();
+  if (arguments.is_recursive)
+    return thread.run([&] { return remove_tree(thread.get_paths(), path, progress.name_count); });
+  Status status = client.unlink(path);
+  if (has_error(status, ErrorCode::kIsDirectory) && arguments.removes_empty_directory)
+    status = client.remove_directory(path);
+  if (status) ++progress.name_count;
+  return status;
+}
+
+Status remove_paths(const BlockingClient& client, const NameArguments& arguments) {
+  TransferProgress progress;
+  const ProgressLine line(progress);
+  for (const std::string& path : arguments.paths) {
+    const Status status = remove_path(client, path, arguments, progress);
+    if (!arguments.ignores_missing || !has_error(status, ErrorCode::kNotFound)) HLFS_TRY(add_path(path, status));
+  }
+  return {};
+}
+
+NameArguments& add_name_arguments(Command command, const std::string& paths_description,
+                                  Status (*action)(const BlockingClient&, const NameArguments&)) {
+  auto& arguments = command.create_state<NameArguments>();
+  command.add_required("PATHS", arguments.paths, paths_description);
+  set_client_action(command, [&arguments, action](const BlockingClient& client) { return action(client, arguments); });
+  return arguments;
+}
+
+}  // namespace
+
+void register_name_commands(Command root) {
+  const Command mkdir = root.add_subcommand("mkdir", "Create directories", "hlfs mkdir -p /runs/1/logs");
+  NameArguments& mkdir_arguments = add_name_arguments(mkdir, "The new directories", create_directories);
+  mkdir.add_flag("-p,--parents", mkdir_arguments.creates_parents,
+                 "Create missing parents, and accept an existing directory");
+  mkdir.add_option("-m,--mode", mkdir_arguments.mode, "Permission bits, in octal");
+
+  const Command mv = root.add_subcommand("mv", "Rename atomically", "hlfs mv /runs/1/out.bam.tmp /runs/1/out.bam");
+  NameArguments& mv_arguments = add_name_arguments(mv, "Sources, then the new name or a directory", rename_files);
+  mv.add_flag("-n,--no-replace", mv_arguments.is_no_replace, "Fail if the new name exists");
+
+  const Command ln = root.add_subcommand("ln", "Create hard links or symlinks", "hlfs ln /references/hg38.fa /runs/1");
+  NameArguments& ln_arguments = add_name_arguments(ln, "Sources, then the new name or a directory", link_files);
+  ln.add_flag("-s,--symbolic", ln_arguments.is_symbolic, "Create symlinks");
+
+  const Command rm = root.add_subcommand("rm", "Remove names or directory trees", "hlfs rm -r /runs/1");
+  NameArguments& rm_arguments = add_name_arguments(rm, "The names to remove", remove_paths);
+  rm.add_flag("-r,--recursive", rm_arguments.is_recursive, "Remove directories with their contents");
+  rm.add_flag("-d,--dir", rm_arguments.removes_empty_directory, "Remove empty directories");
+  rm.add_flag("-f,--force", rm_arguments.ignores_missing, "Ignore missing names");
+}
+
+}  // namespace hlfs

@@ -1,0 +1,1 @@
+hlfs_add_library(transfer hlfs_library)

@@ -1,0 +1,87 @@
+#include "transfer/file_tree.h"
+
+namespace hlfs {
+namespace {
+
+template <class T>
+Status discard_value(const Result<T>& result) {
+  return result.map([](const T& /*value*/) {});
+}
+
+class ClusterFile final : public TreeFile {
+ public:
+  explicit ClusterFile(BlockingFile file) : file_(std::move(file)) {}
+
+  Result<Buffer> read(uint64_t offset, size_t length) override { return file_.read(offset, length); }
+  Status write(uint64_t offset, Buffer data) override { return file_.write(offset, std::move(data)); }
+  Result<uint64_t> seek(uint64_t offset, SeekTarget target) override { return file_.seek(offset, target); }
+  Status truncate(uint64_t size) override { return file_.truncate(size); }
+  Status close() override { return file_.close(); }
+
+ private:
+  BlockingFile file_;
+};
+
+class ClusterTree final : public FileTree {
+ public:
+  explicit ClusterTree(BlockingClient client) : client_(std::move(client)) {}
+
+  Result<TreeEntry> get_entry(const std::string& path, FinalSymlink symlink) override {
+    HLFS_TRY_ASSIGN(Attributes attributes, client_.get_attributes(path, symlink));
+    return TreeEntry{std::move(attributes)};
+  }
+
+  Result<std::vector<std::string>> list_names(const std::string& path) override {
+    HLFS_TRY_ASSIGN(std::vector<DirectoryEntry> entries, client_.list_directory(path));
+    std::vector<std::string> names;
+    names.reserve(entries.size());
+    for (DirectoryEntry& entry : entries) names.push_back(std::move(entry.name));
+    return names;
+  }
+
+  Result<Buffer> read_file(const std::string& path) override { return client_.read_file(path); }
+  Result<std::unique_ptr<TreeFile>> open_file(const std::string& path) override { return open_with_options(path, {}); }
+  Result<std::unique_ptr<TreeFile>> create_open_file(const std::string& path, uint32_t mode) override {
+    return open_with_options(path, {.must_create = true, .mode = mode});
+  }
+
+  Status create_file(const std::string& path, const Attributes& attributes, Buffer content) override {
+    return discard_value(client_.get_thread().run([&] {
+      PathClient& paths = client_.get_thread().get_paths();
+      if (is_regular_file(attributes)) return paths.create_file(path, std::move(content), attributes.mode());
+      if (is_directory(attributes)) return paths.create_directory(path, attributes.mode());
+      if (is_symlink(attributes)) return paths.create_symlink(attributes.symlink_target(), path);
+      return paths.create_special_file(path, attributes.type(), attributes.mode(), attributes.device());
+    }));
+  }
+
+  Status set_metadata(const std::string& path, const Attributes& attributes) override {
+    AttributeChanges changes{.access_time = attributes.access_time(), .modify_time = attributes.modify_time()};
+    if (!is_symlink(attributes)) changes.mode = attributes.mode();
+    return discard_value(client_.set_attributes(path, changes, FinalSymlink::kNoFollow));
+  }
+
+  Status link(const std::string& source, const std::string& target) override {
+    return discard_value(client_.link(source, target));
+  }
+  Status rename(const std::string& source, const std::string& target) override {
+    return discard_value(client_.rename(source, target));
+  }
+  Status unlink(const std::string& path) override { return client_.unlink(path); }
+
+ private:
+  Result<std::unique_ptr<TreeFile>> open_with_options(const std::string& path, OpenOptions options) {
+    HLFS_TRY_ASSIGN(BlockingFile file, client_.open_file(path, options));
+    return std::make_unique<ClusterFile>(std::move(file));
+  }
+
+  BlockingClient client_;
+};
+
+}  // namespace
+
+std::unique_ptr<FileTree> make_cluster_tree(BlockingClient client) {
+  return std::make_unique<ClusterTree>(std::move(client));
+}
+
+}  // namespace hlfs

@@ -1,0 +1,57 @@
+// The operations that a copy needs, so that one algorithm serves both directions. Blocking and thread-safe.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "library/blocking_client.h"
+
+namespace hlfs {
+
+struct TreeEntry {
+  Attributes attributes;
+  uint64_t device_id = 0;  // With attributes.file_id, identifies the file.
+};
+
+class TreeFile {
+ public:
+  virtual ~TreeFile() = default;
+
+  // Short only at the end of the file.
+  virtual Result<Buffer> read(uint64_t offset, size_t length) = 0;
+  virtual Status write(uint64_t offset, Buffer data) = 0;
+  // Fails with kPastEndOfFile if no data follows `offset`.
+  virtual Result<uint64_t> seek(uint64_t offset, SeekTarget target) = 0;
+  virtual Status truncate(uint64_t size) = 0;
+  virtual Status close() = 0;
+};
+
+// Every method that creates a name fails with kExists if it exists, and follows no symlink there.
+class FileTree {
+ public:
+  virtual ~FileTree() = default;
+
+  virtual Result<TreeEntry> get_entry(const std::string& path, FinalSymlink symlink) = 0;
+  virtual Result<std::vector<std::string>> list_names(const std::string& path) = 0;
+  virtual Result<Buffer> read_file(const std::string& path) = 0;
+  virtual Result<std::unique_ptr<TreeFile>> open_file(const std::string& path) = 0;
+
+  virtual Result<std::unique_ptr<TreeFile>> create_open_file(const std::string& path, uint32_t mode) = 0;
+  // Creates a file of any type, with the type, mode, device and symlink target of `attributes`.
+  virtual Status create_file(const std::string& path, const Attributes& attributes, Buffer content) = 0;
+  // Sets the mode and the times, without following a symlink.
+  virtual Status set_metadata(const std::string& path, const Attributes& attributes) = 0;
+  virtual Status link(const std::string& source, const std::string& target) = 0;
+  virtual Status rename(const std::string& source, const std::string& target) = 0;
+  virtual Status unlink(const std::string& path) = 0;
+};
+
+std::unique_ptr<FileTree> make_local_tree();
+std::unique_ptr<FileTree> make_cluster_tree(BlockingClient client);
+
+// Reads `length` bytes at the descriptor's position, or fewer at the end of the input.
+Result<Buffer> read_descriptor(int descriptor, size_t length);
+Status write_descriptor(int descriptor, std::string_view data);
+
+}  // namespace hlfs

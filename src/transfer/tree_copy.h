@@ -1,0 +1,40 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "transfer/file_tree.h"
+
+namespace hlfs {
+
+struct TransferProgress {
+  std::atomic<uint64_t> name_count = 0;
+  std::atomic<uint64_t> byte_count = 0;
+};
+
+struct CopyPaths {
+  std::string source;
+  std::string target;  // The copy itself, not its directory.
+};
+
+struct CopyOptions {
+  bool is_recursive = false;
+  size_t thread_count = 64;
+  // Called for each file that fails, from any thread.
+  std::function<void(const CopyPaths& paths, const Error& error)> on_error;
+};
+
+// Copies files, and directories into new or existing ones, in parallel. Keeps hard links, symlinks (other than the
+// sources themselves), special files, holes, modes and times, but not owners. An existing file is replaced atomically,
+// and only by a complete copy. Continues after an error, unless the target is full or the cluster is unavailable.
+// Returns the first error.
+Status copy_trees(FileTree& source, FileTree& target, const std::vector<CopyPaths>& paths, const CopyOptions& options,
+                  TransferProgress& progress);
+
+// Creates or atomically replaces the file at `path` with everything that `descriptor` delivers.
+Status copy_from_stream(int descriptor, FileTree& target, const std::string& path, TransferProgress& progress);
+Status copy_to_stream(FileTree& source, const std::string& path, int descriptor, TransferProgress& progress);
+
+}  // namespace hlfs
