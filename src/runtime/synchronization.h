@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/result.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"
 
@@ -118,6 +119,19 @@ Task<std::vector<T>> wait_for_all(std::vector<Task<T>> tasks) {
   results.reserve(slots.size());
   for (std::optional<T>& slot : slots) results.push_back(std::move(*slot));
   co_return results;
+}
+
+// Like wait_for_all, but returns the values, or the error of the first task in order that failed.
+template <class T>
+Task<Result<std::vector<T>>> wait_for_all_values(std::vector<Task<Result<T>>> tasks) {
+  std::vector<Result<T>> results = co_await wait_for_all(std::move(tasks));
+  std::vector<T> values;
+  values.reserve(results.size());
+  for (Result<T>& result : results) {
+    if (!result) co_return Failure(std::move(result.error()));
+    values.push_back(std::move(*result));
+  }
+  co_return values;
 }
 
 // Returns the result of `task`, or cancels it and returns nullopt after `timeout`.

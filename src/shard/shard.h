@@ -47,6 +47,7 @@ struct Shard {
   ChangeWatchers entry_watchers;  // Told when a directory's entries change or get an intent.
   ChangeWatchers range_watchers;  // Told when a transaction examines a directory's range in order to shrink it.
   boost::unordered_map<FileId, ActiveMove> active_moves;
+  HintCache<FileId, bool> ungranted_lookups{4096};  // Directories whose home had to answer a lookup.
 };
 
 // Changes the ShardState row through `update(proto::ShardState&)`.

@@ -126,13 +126,7 @@ Task<Result<std::vector<PrepareResult>>> Transaction::prepare_all(
   std::vector<Task<Result<PrepareResult>>> prepares;
   prepares.reserve(actions.size());
   for (auto& [shard, action] : actions) prepares.push_back(prepare(shard, std::move(action)));
-  std::vector<Result<PrepareResult>> outcomes = co_await wait_for_all(std::move(prepares));
-  std::vector<PrepareResult> results;
-  for (Result<PrepareResult>& outcome : outcomes) {
-    if (!outcome) co_return Failure(std::move(outcome.error()));
-    results.push_back(std::move(*outcome));
-  }
-  co_return results;
+  return wait_for_all_values(std::move(prepares));
 }
 
 Task<Status> Transaction::acquire_locks(LockSet locks) {

@@ -82,4 +82,20 @@ class Transaction {
   std::vector<LockGuard> locks_;
 };
 
+// Awaits `run_attempt(priority)` again while it fails with kConflict and `may_retry()`, for up to kPeerTimeout. The
+// attempts share one priority, so that they become the oldest and stop losing.
+template <class Attempt>
+std::invoke_result_t<Attempt, Timestamp> retry_conflicts(
+    Shard& shard, Attempt run_attempt, std::function<bool()> may_retry = [] { return true; }) {
+  const Timestamp priority = shard.router.get_clock().generate_timestamp();
+  const Instant deadline = shard.runtime.get_time() + kPeerTimeout;
+  Backoff backoff(shard.runtime, 1ms, 100ms);
+  while (true) {
+    auto result = co_await run_attempt(priority);
+    if (!has_error(result, ErrorCode::kConflict) || shard.runtime.get_time() >= deadline || !may_retry())
+      co_return result;
+    co_await backoff.wait();
+  }
+}
+
 }  // namespace hlfs

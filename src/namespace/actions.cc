@@ -1,0 +1,120 @@
+#include "namespace/actions.h"
+
+#include "namespace/entries.h"
+#include "namespace/grants.h"
+#include "namespace/inode.h"
+
+namespace hlfs {
+namespace {
+
+// `name` has passed a prepare.
+EntryAddress get_address(const proto::NameReference& name) { return EntryAddress::create(name).value(); }
+
+}  // namespace
+
+LockSet NamespaceActions::get_locks(const proto::Action& action) {
+  switch (action.kind_case()) {
+    case proto::Action::kRemoveEntry:
+      return {get_address(action.remove_entry().name()).get_lock()};
+    case proto::Action::kPutEntry:
+      return {get_address(action.put_entry().name()).get_lock()};
+    case proto::Action::kRemoveName: {
+      const FileId file_id{action.remove_name().file_id()};
+      return {make_inode_lock(file_id), make_grants_lock(file_id)};
+    }
+    case proto::Action::kDropRange:
+      return {make_directory_lock(FileId{action.drop_range().directory_id()})};
+    case proto::Action::kLockAncestry:
+      return {{LockDomain::kAncestry, kRootId}};
+    default:
+      return {};
+  }
+}
+
+Task<Result<PreparedAction>> NamespaceActions::lock_action(proto::Action& action, LockOwner owner) {
+  LockSet locks = get_locks(action);
+  if (locks.empty())
+    co_return make_error(ErrorCode::kInvalidArgument, "action kind {} has no subject", action.kind_case() + 0);
+  PreparedAction prepared;
+  HLFS_CO_TRY_ASSIGN(prepared.locks, co_await shard_.locks.acquire(std::move(locks), owner));
+  co_return prepared;
+}
+
+Task<Result<PreparedAction>> NamespaceActions::prepare_action(proto::Action& action, LockOwner owner, Batch& rows) {
+  switch (action.kind_case()) {
+    case proto::Action::kRemoveEntry:
+      return prepare_remove_entry(action, owner, rows);
+    case proto::Action::kPutEntry:
+      return prepare_put_entry(action, owner, rows);
+    case proto::Action::kRemoveName:
+      return prepare_remove_name(action, owner, rows);
+    case proto::Action::kDropRange:
+      return prepare_drop_range(action, owner, rows);
+    default:
+      return lock_action(action, owner);
+  }
+}
+
+Task<Result<PreparedAction>> NamespaceActions::prepare_remove_entry(proto::Action& action, LockOwner owner,
+                                                                    Batch& rows) {
+  HLFS_CO_TRY_ASSIGN(const EntryAddress address, EntryAddress::create(action.remove_entry().name()));
+  Result<LockGuard> locks = co_await lock_entry(shard_, rows, address, EntryAccess::kUpdate, owner);
+  if (!locks && locks.error().code != ErrorCode::kNotFound) co_return Failure(std::move(locks.error()));
+  if (!locks || rows.get_or_default<proto::Entry>(address.key).file_id() != action.remove_entry().file_id()) {
+    co_return make_error(ErrorCode::kStaleEntry);
+  }
+  co_return PreparedAction{.locks = std::move(*locks)};
+}
+
+Task<Result<PreparedAction>> NamespaceActions::prepare_put_entry(proto::Action& action, LockOwner owner, Batch& rows) {
+  HLFS_CO_TRY_ASSIGN(const EntryAddress address, EntryAddress::create(action.put_entry().name()));
+  PreparedAction prepared;
+  HLFS_CO_TRY_ASSIGN(prepared.locks, co_await lock_entry(shard_, rows, address, EntryAccess::kCreate, owner));
+  if (auto entry = rows.get<proto::Entry>(address.key)) {
+    if (!action.put_entry().may_replace()) co_return make_error(ErrorCode::kExists);
+    *prepared.result.mutable_replaced_entry() = std::move(*entry);
+  }
+  co_return prepared;
+}
+
+Task<Result<PreparedAction>> NamespaceActions::prepare_remove_name(proto::Action& action, LockOwner owner,
+                                                                   Batch& rows) {
+  const FileId file_id{action.remove_name().file_id()};
+  ScopeGuard lease_revocation;
+  if (action.remove_name().is_directory()) lease_revocation = co_await shard_.leases.revoke(file_id);
+  HLFS_CO_TRY_ASSIGN(PreparedAction prepared, co_await lock_action(action, owner));
+  prepared.lease_revocation = std::move(lease_revocation);
+  HLFS_CO_TRY_ASSIGN(const Inode inode, locate_inode(shard_, rows, file_id));
+  HLFS_CO_TRY(check_name(rows, file_id, action.remove_name().name()));
+  if (inode.is_directory()) encode_grants(read_grants(rows, file_id), *prepared.result.mutable_grants());
+  co_return prepared;
+}
+
+Task<Result<PreparedAction>> NamespaceActions::prepare_drop_range(proto::Action& action, LockOwner owner, Batch& rows) {
+  const FileId directory_id{action.drop_range().directory_id()};
+  HLFS_CO_TRY_ASSIGN(PreparedAction prepared, co_await lock_action(action, owner));
+  shard_.range_watchers.report_change(directory_id);
+  if (rows.get_or_default<proto::Range>(make_range_key(directory_id)).entry_count() > 0) {
+    co_return make_error(ErrorCode::kNotEmpty);
+  }
+  co_return prepared;
+}
+
+void NamespaceActions::apply_action(const proto::Action& action, Timestamp time, Batch& rows) {
+  if (action.has_remove_entry()) {
+    change_entry(shard_, rows, get_address(action.remove_entry().name()), nullptr, time);
+  } else if (action.has_put_entry()) {
+    change_entry(shard_, rows, get_address(action.put_entry().name()), &action.put_entry().entry(), time);
+  } else if (action.has_remove_name()) {
+    Inode inode = Inode::find(rows, FileId{action.remove_name().file_id()}).value();
+    inode.record_change(time);
+    remove_name(shard_, rows, inode, action.remove_name().name());
+  } else if (action.has_drop_range()) {
+    const FileId directory_id{action.drop_range().directory_id()};
+    auto range = rows.get_or_default<proto::Range>(make_range_key(directory_id));
+    range.clear_buckets();
+    save_range(rows, directory_id, range);
+  }
+}
+
+}  // namespace hlfs

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "transaction/action_handler.h"
+
+namespace hlfs {
+
+// The actions of link, unlink, rmdir and rename.
+class NamespaceActions : public ActionHandler {
+ public:
+  explicit NamespaceActions(Shard& shard) : shard_(shard) {}
+
+  Task<Result<PreparedAction>> prepare_action(proto::Action& action, LockOwner owner, Batch& rows) override;
+  LockSet get_locks(const proto::Action& action) override;
+  void apply_action(const proto::Action& action, Timestamp time, Batch& rows) override;
+
+ protected:
+  // Acquires get_locks(action) and checks nothing.
+  Task<Result<PreparedAction>> lock_action(proto::Action& action, LockOwner owner);
+
+  Shard& shard_;
+
+ private:
+  Task<Result<PreparedAction>> prepare_remove_entry(proto::Action& action, LockOwner owner, Batch& rows);
+  Task<Result<PreparedAction>> prepare_put_entry(proto::Action& action, LockOwner owner, Batch& rows);
+  Task<Result<PreparedAction>> prepare_remove_name(proto::Action& action, LockOwner owner, Batch& rows);
+  Task<Result<PreparedAction>> prepare_drop_range(proto::Action& action, LockOwner owner, Batch& rows);
+};
+
+}  // namespace hlfs

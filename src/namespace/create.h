@@ -1,0 +1,13 @@
+#pragma once
+
+#include "shard/request.h"
+
+namespace hlfs {
+
+// The inode is born on the holder of its name, so one log entry creates both.
+Task<Status> handle_create(Shard& shard, Request& request);
+
+// Creates the root directory if this is shard 0 and it has never done so.
+void create_root(Shard& shard);
+
+}  // namespace hlfs

@@ -1,0 +1,45 @@
+// A holder's side of a directory: its range and its entries.
+#pragma once
+
+#include "layout/bucket_set.h"
+#include "shard/shard.h"
+
+namespace hlfs {
+
+// A valid name, with the keys that derive from it.
+struct EntryAddress {
+  static Result<EntryAddress> create(const proto::NameReference& name);
+
+  Lock get_lock() const { return {LockDomain::kEntries, directory_id, hash, hash}; }
+
+  FileId directory_id;
+  ShardId directory_home_hint;
+  NameHash hash;
+  std::string key;
+};
+
+inline Lock make_directory_lock(FileId directory_id) { return {LockDomain::kEntries, directory_id}; }
+LockSet make_bucket_locks(FileId directory_id, const BucketSet& buckets);
+
+enum class EntryAccess : uint8_t {
+  kRead,
+  kReadBeforeCreate,  // Like kRead, and acquires the grant.
+  kUpdate,            // Of an entry that must exist.
+  kCreate,
+};
+
+// Waits until this shard holds the name's bucket and no lock conflicts with `access`. Fails with kStaleLayout if
+// another shard holds it, and with kNotFound if the directory is gone or the bucket has no holder and needs none.
+Task<Status> wait_for_entry(Shard& shard, Batch& rows, const EntryAddress& address, EntryAccess access);
+// Like wait_for_entry, and locks the entry.
+Task<Result<LockGuard>> lock_entry(Shard& shard, Batch& rows, const EntryAddress& address, EntryAccess access,
+                                   LockOwner owner);
+
+// Writes or removes an entry, with the range's count and time and the placement of the files concerned.
+void change_entry(Shard& shard, Batch& rows, const EntryAddress& address, const proto::Entry* new_entry,
+                  Timestamp time);
+
+// Stores a range row, or erases it if it has no buckets.
+void save_range(Batch& rows, FileId directory_id, const proto::Range& range);
+
+}  // namespace hlfs

@@ -1,0 +1,125 @@
+#include "namespace/file_locks.h"
+
+#include "common/event_counter.h"
+#include "namespace/inode.h"
+
+namespace hlfs {
+namespace {
+
+constexpr Duration kMaximumWait = 1s;
+constexpr int kMaximumLockCount = 8192;
+
+bool has_same_owner(const proto::FileLock& left, const proto::FileLock& right) {
+  return left.client_id() == right.client_id() && left.owner() == right.owner() && left.is_flock() == right.is_flock();
+}
+
+bool overlaps(const proto::FileLock& left, const proto::FileLock& right) {
+  return left.first_offset() <= right.last_offset() && right.first_offset() <= left.last_offset();
+}
+
+bool is_followed_by(const proto::FileLock& left, const proto::FileLock& right) {
+  return right.first_offset() > 0 && left.last_offset() == right.first_offset() - 1;
+}
+
+bool conflicts(const proto::FileLock& held, const proto::FileLock& requested) {
+  return requested.mode() != proto::LOCK_MODE_UNLOCKED && held.is_flock() == requested.is_flock() &&
+         !has_same_owner(held, requested) && overlaps(held, requested) &&
+         (held.mode() == proto::LOCK_MODE_EXCLUSIVE || requested.mode() == proto::LOCK_MODE_EXCLUSIVE);
+}
+
+bool has_client(const proto::FileLocks& locks, uint64_t client_id) {
+  return std::ranges::any_of(locks.locks(), [&](const proto::FileLock& lock) { return lock.client_id() == client_id; });
+}
+
+// Returns `locks` with the owner's range set to the requested mode.
+proto::FileLocks apply_lock(const proto::FileLocks& locks, const proto::FileLock& requested) {
+  proto::FileLocks result;
+  proto::FileLock merged = requested;
+  for (const proto::FileLock& held : locks.locks()) {
+    const bool touches =
+        overlaps(held, requested) || is_followed_by(held, requested) || is_followed_by(requested, held);
+    if (!has_same_owner(held, requested) || !touches) {
+      *result.add_locks() = held;
+    } else if (held.mode() == requested.mode()) {
+      merged.set_first_offset(std::min(merged.first_offset(), held.first_offset()));
+      merged.set_last_offset(std::max(merged.last_offset(), held.last_offset()));
+    } else {
+      if (held.first_offset() < requested.first_offset())
+        (*result.add_locks() = held).set_last_offset(requested.first_offset() - 1);
+      if (held.last_offset() > requested.last_offset())
+        (*result.add_locks() = held).set_first_offset(requested.last_offset() + 1);
+    }
+  }
+  if (merged.mode() != proto::LOCK_MODE_UNLOCKED) *result.add_locks() = std::move(merged);
+  return result;
+}
+
+}  // namespace
+
+Status check_holds_lock(Request& request, FileId file_id) {
+  const auto locks = request.rows.get_or_default<proto::FileLocks>(make_file_key(file_id, FileRow::kLocks));
+  if (has_client(locks, request.message.client_id())) return {};
+  return make_error(ErrorCode::kLockLost, "the lock on file_id={} timed out and another client took it", file_id);
+}
+
+std::optional<proto::FileLock> FileLockService::find_conflict(FileId file_id, proto::FileLocks& locks,
+                                                              const proto::FileLock& requested) {
+  auto& held_locks = *locks.mutable_locks();
+  while (true) {
+    const auto conflict =
+        std::ranges::find_if(held_locks, [&](const auto& held) { return conflicts(held, requested); });
+    if (conflict == held_locks.end()) return std::nullopt;
+    const uint64_t client_id = conflict->client_id();
+    if (shard_.handles.is_alive(file_id, client_id)) return *conflict;
+    count_event<"file_lock.timed_out">();
+    const auto is_lost = [&](const proto::FileLock& held) { return held.client_id() == client_id; };
+    held_locks.erase(std::remove_if(held_locks.begin(), held_locks.end(), is_lost), held_locks.end());
+  }
+}
+
+Task<Status> FileLockService::handle_change_lock(Request& request) {
+  proto::ChangeLock& message = *request.message.mutable_change_lock();
+  proto::FileLock& requested = *message.mutable_lock();
+  if (requested.first_offset() > requested.last_offset() || !proto::LockMode_IsValid(requested.mode())) {
+    co_return make_error(ErrorCode::kInvalidArgument, "lock has an empty range or an unknown mode");
+  }
+  requested.set_client_id(request.message.client_id());
+  const FileId file_id{message.file_id()};
+  const std::string key = make_file_key(file_id, FileRow::kLocks);
+  const Instant deadline = shard_.runtime.get_time() + (message.may_wait() ? kMaximumWait : 0s);
+  while (true) {
+    HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_writable_inode(shard_, request.rows, file_id));
+    if (message.requires_lock()) HLFS_CO_TRY(check_holds_lock(request, file_id));
+    shard_.handles.renew(file_id, requested.client_id());
+    auto locks = request.rows.get_or_default<proto::FileLocks>(key);
+    std::optional<proto::FileLock> conflict = find_conflict(file_id, locks, requested);
+    if (conflict && !message.is_test()) {
+      const Duration remaining_time = deadline - shard_.runtime.get_time();
+      if (remaining_time <= 0s) co_return make_error(ErrorCode::kWouldBlock);
+      co_await wait_with_timeout(shard_.runtime, locks_changed_, remaining_time);
+      continue;
+    }
+    if (conflict) *request.reply.mutable_lock() = std::move(*conflict);
+    if (!message.is_test()) locks = apply_lock(locks, requested);
+    if (locks.locks_size() > kMaximumLockCount) {
+      co_return make_error(ErrorCode::kNoSpace, "a file can have {} locks", kMaximumLockCount);
+    }
+    request.reply.set_holds_lock(has_client(locks, requested.client_id()));
+    *request.reply.mutable_attributes() = inode.get_attributes();
+    if (message.is_test()) co_return Status{};
+    locks.locks().empty() ? request.rows.erase(key) : request.rows.put(key, locks);
+    request.commit();
+    locks_changed_.notify_all();
+    co_return Status{};
+  }
+}
+
+Task<Status> FileLockService::handle_renew_handle(Request& request) {
+  const FileId file_id{request.message.renew_handle().file_id()};
+  HLFS_CO_TRY(co_await wait_for_readable_inode(shard_, request.rows, file_id));
+  shard_.handles.renew(file_id, request.message.client_id());
+  request.reply.set_holds_lock(check_holds_lock(request, file_id).has_value());
+  co_return Status{};
+}
+
+}  // namespace hlfs

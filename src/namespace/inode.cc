@@ -1,0 +1,173 @@
+#include "namespace/inode.h"
+
+#include "common/event_counter.h"
+#include "layout/layout_table.h"
+
+namespace hlfs {
+namespace {
+
+void count_misplaced_file(Batch& rows, Queue queue, int delta) {
+  update_shard_state(rows, [&](proto::ShardState& state) {
+    if (queue == Queue::kLayoutMisplaced) {
+      state.set_layout_misplaced_count(state.layout_misplaced_count() + delta);
+    } else {
+      state.set_rename_misplaced_count(state.rename_misplaced_count() + delta);
+    }
+  });
+}
+
+// The root has no entry anywhere, and moves only off a shard that is being drained.
+bool is_misplaced_without_entries(Shard& shard, Batch& rows, FileId file_id) {
+  const std::optional<Inode> inode = Inode::find(rows, file_id);
+  if (!inode || !inode->has_name()) return false;
+  if (file_id != kRootId) return true;
+  const MapCache& maps = shard.router.get_maps();
+  return get_owned_buckets(*maps.find_table(maps.get_newest_epoch()), shard.id).empty();
+}
+
+}  // namespace
+
+std::optional<Inode> Inode::find(Batch& rows, FileId file_id) {
+  auto row = rows.get<proto::Inode>(make_file_key(file_id, FileRow::kInode));
+  if (!row) return std::nullopt;
+  std::optional<Inode> inode(std::in_place, std::move(*row));
+  inode->stored_usage_ = inode->compute_usage();
+  return inode;
+}
+
+proto::Entry Inode::make_entry(ShardId home) const {
+  proto::Entry entry;
+  entry.set_file_id(get_id());
+  entry.set_type(row.attributes().type());
+  entry.set_home(home);
+  entry.set_generation(row.generation());
+  return entry;
+}
+
+void Inode::record_change(Timestamp time) {
+  get_attributes().set_change_time(std::max(time, row.attributes().change_time() + 1));
+}
+
+bool Inode::record_entry_change(Timestamp time) {
+  if (!is_directory() || time <= row.times_set_at()) return false;
+  row.set_times_set_at(time);
+  get_attributes().set_modify_time(time);
+  get_attributes().set_change_time(std::max(time, row.attributes().change_time()));
+  return true;
+}
+
+Inode::Usage Inode::compute_usage() const {
+  if (!has_name()) return {};
+  if (is_directory()) return {.settled_epoch = row.settled_epoch()};
+  return {.file_count = 1, .data_bytes = static_cast<int64_t>(row.attributes().allocated_bytes())};
+}
+
+void Inode::store_usage(Batch& rows, Usage usage) {
+  const Usage old_usage = std::exchange(stored_usage_, usage);
+  if (usage.settled_epoch != old_usage.settled_epoch) {
+    if (old_usage.settled_epoch != 0) rows.dequeue(Queue::kDirectory, {old_usage.settled_epoch, get_id()});
+    if (usage.settled_epoch != 0) rows.enqueue(Queue::kDirectory, {usage.settled_epoch, get_id()});
+  }
+  const int directory_delta = int{usage.settled_epoch != 0} - int{old_usage.settled_epoch != 0};
+  if (usage.file_count == old_usage.file_count && usage.data_bytes == old_usage.data_bytes && directory_delta == 0)
+    return;
+  update_shard_state(rows, [&](proto::ShardState& state) {
+    state.set_file_count(state.file_count() + usage.file_count - old_usage.file_count);
+    state.set_data_bytes(state.data_bytes() + usage.data_bytes - old_usage.data_bytes);
+    state.set_directory_count(state.directory_count() + directory_delta);
+  });
+}
+
+void Inode::save(Batch& rows) {
+  rows.put(make_file_key(get_id(), FileRow::kInode), row);
+  store_usage(rows, compute_usage());
+}
+
+void Inode::erase(Batch& rows) {
+  rows.erase(make_file_key(get_id(), FileRow::kInode));
+  store_usage(rows, {});
+}
+
+Result<Inode> locate_inode(const Shard& shard, Batch& rows, FileId file_id) {
+  if (std::optional<Inode> inode = Inode::find(rows, file_id)) return std::move(*inode);
+  const ShardId birth_shard = get_birth_shard(file_id);
+  if (birth_shard == shard.id) {
+    if (const auto forward = rows.get<proto::Forward>(make_forward_key(file_id))) {
+      count_event<"inode.forward_row_followed">();
+      return make_redirect(ErrorCode::kMoved, {forward->home()});
+    }
+  } else if (!rows.contains(make_queue_key(Queue::kTombstone, {0, file_id}))) {
+    count_event<"inode.sent_to_birth_shard">();
+    return make_redirect(ErrorCode::kMoved, {birth_shard});
+  }
+  return make_error(ErrorCode::kFileDeleted);
+}
+
+Task<Result<Inode>> wait_for_readable_inode(Shard& shard, Batch& rows, FileId file_id) {
+  HLFS_CO_TRY(co_await shard.locks.wait_until_readable(make_inode_lock(file_id)));
+  co_return locate_inode(shard, rows, file_id);
+}
+
+Task<Result<Inode>> wait_for_writable_inode(Shard& shard, Batch& rows, FileId file_id) {
+  HLFS_CO_TRY(co_await shard.locks.wait_until_writable(make_inode_lock(file_id)));
+  co_return locate_inode(shard, rows, file_id);
+}
+
+Status check_name(Batch& rows, FileId file_id, const proto::NameReference& name) {
+  if (rows.contains(make_name_key(file_id, FileId{name.directory_id()}, name.name()))) return {};
+  count_event<"inode.name_not_in_name_set">();
+  return make_error(ErrorCode::kStaleEntry);
+}
+
+void add_name(Batch& rows, Inode& inode, const proto::NameReference& name) {
+  rows.put_bytes(make_name_key(inode.get_id(), FileId{name.directory_id()}, name.name()), {});
+  inode.get_attributes().set_link_count(inode.get_attributes().link_count() + 1);
+  if (inode.is_directory()) inode.get_attributes().set_parent_id(name.directory_id());
+}
+
+void remove_name(Shard& shard, Batch& rows, Inode& inode, const proto::NameReference& name) {
+  const FileId file_id = inode.get_id();
+  HLFS_CHECK(inode.has_name(), "file_id={}", file_id);
+  rows.erase(make_name_key(file_id, FileId{name.directory_id()}, name.name()));
+  inode.get_attributes().set_link_count(inode.get_attributes().link_count() - 1);
+  if (inode.has_name()) return inode.save(rows);
+  if (inode.is_directory()) {
+    inode.row.set_grant_version(inode.row.grant_version() + 1);
+    rows.scan_prefix(make_file_key(file_id, FileRow::kGrant), [&](std::string_view key, std::string_view /*value*/) {
+      rows.erase(std::string(key));
+      return true;
+    });
+  }
+  inode.save(rows);
+  rows.enqueue(Queue::kOrphan, {rows.get_next_index(), file_id});
+  update_placement(shard, rows, file_id, 0);
+}
+
+void update_placement(Shard& shard, Batch& rows, FileId file_id, int entry_count_delta, Queue queue) {
+  std::string key = make_placement_key(file_id);
+  auto placement = rows.get_or_default<proto::Placement>(key);
+  HLFS_CHECK(entry_count_delta >= 0 || placement.entry_count() > 0, "file_id={} has no local entry", file_id);
+  placement.set_entry_count(placement.entry_count() + entry_count_delta);
+  const bool was_misplaced = placement.misplaced_queue() != 0;
+  const bool is_misplaced = placement.entry_count() == 0 && is_misplaced_without_entries(shard, rows, file_id);
+  if (entry_count_delta == 0 && is_misplaced == was_misplaced) return;
+  if (is_misplaced && !was_misplaced) {
+    placement.set_misplaced_queue(static_cast<uint32_t>(queue));
+    placement.set_misplaced_index(rows.get_next_index());
+    rows.enqueue(queue, {placement.misplaced_index(), file_id});
+    count_misplaced_file(rows, queue, 1);
+  } else if (was_misplaced && !is_misplaced) {
+    const auto old_queue = static_cast<Queue>(placement.misplaced_queue());
+    rows.dequeue(old_queue, {placement.misplaced_index(), file_id});
+    count_misplaced_file(rows, old_queue, -1);
+    placement.clear_misplaced_queue();
+    placement.clear_misplaced_index();
+  }
+  if (placement.entry_count() == 0 && !is_misplaced) {
+    rows.erase(std::move(key));
+  } else {
+    rows.put(std::move(key), placement);
+  }
+}
+
+}  // namespace hlfs

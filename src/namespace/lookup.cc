@@ -1,0 +1,67 @@
+#include "namespace/lookup.h"
+
+#include "namespace/content.h"
+#include "namespace/entries.h"
+#include "namespace/inode.h"
+
+namespace hlfs {
+namespace {
+
+proto::MigrationState get_migration_state(Shard& shard, Batch& rows, const Inode& inode) {
+  if (const auto move = shard.active_moves.find(inode.get_id()); move != shard.active_moves.end()) {
+    return move->second.state;
+  }
+  if (rows.get_or_default<proto::Placement>(make_placement_key(inode.get_id())).misplaced_queue() != 0) {
+    return proto::MIGRATION_STATE_MISPLACED;
+  }
+  const bool is_repairing = rows.contains(make_queue_key(Queue::kRepair, {inode.row.arrival_index(), inode.get_id()}));
+  return is_repairing ? proto::MIGRATION_STATE_REPAIRING : proto::MIGRATION_STATE_PLACED;
+}
+
+void reply_with_inode(Shard& shard, Request& request, Inode& inode, const proto::ReadOptions& options) {
+  if (inode.is_directory()) {
+    inode.record_entry_change(options.own_change_time());
+    if (options.wants_lease() && inode.has_name()) offer_lease(shard, request, inode.get_id());
+  } else if (options.content_limit() > 0 && inode.get_attributes().size() <= options.content_limit()) {
+    if (std::optional<Buffer> content = read_inline_content(request.rows, inode)) {
+      request.reply.set_has_content(true);
+      request.reply_payload = std::move(*content);
+    }
+  }
+  if (options.wants_migration_state())
+    request.reply.set_migration_state(get_migration_state(shard, request.rows, inode));
+  request.reply.mutable_attributes()->Swap(&inode.get_attributes());
+}
+
+}  // namespace
+
+void offer_lease(Shard& shard, Request& request, FileId directory_id) {
+  if (!shard.leases.grant(directory_id, request.message.client_id(), request.call.get_channel())) return;
+  request.reply.set_lease_ms(static_cast<uint32_t>(shard.options.directory_lease_duration / 1ms));
+}
+
+Task<Status> handle_lookup(Shard& shard, Request& request) {
+  const proto::Lookup& message = request.message.lookup();
+  HLFS_CO_TRY_ASSIGN(const EntryAddress address, EntryAddress::create(message.name()));
+  const EntryAccess access = message.expects_create() ? EntryAccess::kReadBeforeCreate : EntryAccess::kRead;
+  HLFS_CO_TRY(co_await wait_for_entry(shard, request.rows, address, access));
+  auto entry = request.rows.get<proto::Entry>(address.key);
+  if (!entry) co_return make_error(ErrorCode::kNotFound);
+  const FileId file_id{entry->file_id()};
+  if (entry->home() == shard.id && shard.locks.is_readable(make_inode_lock(file_id))) {
+    if (std::optional<Inode> inode = Inode::find(request.rows, file_id))
+      reply_with_inode(shard, request, *inode, message.options());
+  }
+  *request.reply.mutable_entry() = std::move(*entry);
+  co_return Status{};
+}
+
+Task<Status> handle_get_attributes(Shard& shard, Request& request) {
+  const proto::GetAttributes& message = request.message.get_attributes();
+  HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_readable_inode(shard, request.rows, FileId{message.file_id()}));
+  if (message.has_name()) HLFS_CO_TRY(check_name(request.rows, inode.get_id(), message.name()));
+  reply_with_inode(shard, request, inode, message.options());
+  co_return Status{};
+}
+
+}  // namespace hlfs

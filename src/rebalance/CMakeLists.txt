@@ -1,0 +1,1 @@
+hlfs_add_library(rebalance hlfs_namespace)

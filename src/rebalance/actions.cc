@@ -1,0 +1,149 @@
+#include "rebalance/actions.h"
+
+#include "common/event_counter.h"
+#include "namespace/content.h"
+#include "namespace/entries.h"
+
+namespace hlfs {
+namespace {
+
+void scan_buckets(Batch& rows, FileId directory_id, const BucketSet& buckets, const RowVisitor& visitor) {
+  if (rows.get_or_default<proto::Range>(make_range_key(directory_id)).entry_count() == 0) return;
+  bool is_running = true;
+  for (const BucketRun& run : buckets.get_runs()) {
+    rows.scan(make_bucket_key(directory_id, run.begin), make_bucket_key(directory_id, run.end),
+              [&](std::string_view key, std::string_view value) { return is_running = visitor(key, value); });
+    if (!is_running) return;
+  }
+}
+
+// Returns the first buckets of `buckets`, up to the one in which the entry count reaches `entry_limit`.
+BucketSet select_batch(Batch& rows, FileId directory_id, const BucketSet& buckets, size_t entry_limit) {
+  Bucket end = kBucketCount;
+  scan_buckets(rows, directory_id, buckets, [&](std::string_view key, std::string_view /*value*/) {
+    if (--entry_limit == 0) end = get_bucket(parse_entry_hash(key)) + 1;
+    return entry_limit > 0;
+  });
+  return buckets & BucketSet(0, end);
+}
+
+FileId get_file_id(const proto::Action::InstallInode& action) { return FileId{action.inode().attributes().file_id()}; }
+
+}  // namespace
+
+LockSet RebalanceActions::get_locks(const proto::Action& action) {
+  switch (action.kind_case()) {
+    case proto::Action::kReleaseBuckets:
+      return make_bucket_locks(FileId{action.release_buckets().directory_id()},
+                               BucketSet(action.release_buckets().buckets()));
+    case proto::Action::kAdoptBuckets:
+      return make_bucket_locks(FileId{action.adopt_buckets().directory_id()},
+                               BucketSet(action.adopt_buckets().buckets()));
+    case proto::Action::kInstallInode:
+      return {make_inode_lock(get_file_id(action.install_inode()))};
+    case proto::Action::kSetForward:
+      return {make_inode_lock(FileId{action.set_forward().file_id()})};
+    default:
+      return NamespaceActions::get_locks(action);
+  }
+}
+
+Task<Result<PreparedAction>> RebalanceActions::prepare_action(proto::Action& action, LockOwner owner, Batch& rows) {
+  if (action.has_release_buckets()) return prepare_release(action, owner, rows);
+  if (action.has_adopt_buckets()) return prepare_adopt(action, owner);
+  if (action.has_install_inode()) return prepare_install(action, owner, rows);
+  return NamespaceActions::prepare_action(action, owner, rows);
+}
+
+Task<Result<PreparedAction>> RebalanceActions::prepare_release(proto::Action& action, LockOwner owner, Batch& rows) {
+  proto::Action::ReleaseBuckets& release = *action.mutable_release_buckets();
+  const FileId directory_id{release.directory_id()};
+  const BucketSet buckets =
+      select_batch(rows, directory_id, BucketSet(release.buckets()), shard_.options.batch_row_count);
+  *release.mutable_buckets() = buckets.to_proto();
+  HLFS_CO_TRY_ASSIGN(PreparedAction prepared, co_await lock_action(action, owner));
+  shard_.range_watchers.report_change(directory_id);
+  *prepared.result.mutable_buckets() = release.buckets();
+  prepared.result.set_modified_time(rows.get_or_default<proto::Range>(make_range_key(directory_id)).modified_time());
+  scan_buckets(rows, directory_id, buckets, [&](std::string_view key, std::string_view value) {
+    proto::NamedEntry& entry = *prepared.result.add_entries();
+    entry.set_name(std::string(parse_entry_name(key)));
+    *entry.mutable_entry() = parse_row<proto::Entry>(value);
+    return true;
+  });
+  co_return prepared;
+}
+
+Task<Result<PreparedAction>> RebalanceActions::prepare_adopt(proto::Action& action, LockOwner owner) {
+  HLFS_CO_TRY(check_free_space(shard_));
+  co_return co_await lock_action(action, owner);
+}
+
+Task<Result<PreparedAction>> RebalanceActions::prepare_install(proto::Action& action, LockOwner owner, Batch& rows) {
+  HLFS_CO_TRY_ASSIGN(PreparedAction prepared, co_await lock_action(action, owner));
+  const FileId file_id = get_file_id(action.install_inode());
+  if (rows.get_or_default<proto::Residue>(make_residue_key(file_id)).move_id() != action.install_inode().move_id()) {
+    count_event<"move.staged_rows_lost">();
+    co_return make_error(ErrorCode::kConflict, "the staged rows of file_id={} were discarded", file_id);
+  }
+  co_return prepared;
+}
+
+void RebalanceActions::apply_action(const proto::Action& action, Timestamp time, Batch& rows) {
+  if (action.has_release_buckets()) return apply_release(action.release_buckets(), rows);
+  if (action.has_adopt_buckets()) return apply_adopt(action.adopt_buckets(), rows);
+  if (action.has_install_inode()) return apply_install(action.install_inode(), rows);
+  if (action.has_set_forward()) {
+    return rows.put(make_forward_key(FileId{action.set_forward().file_id()}), action.set_forward().forward());
+  }
+  NamespaceActions::apply_action(action, time, rows);
+}
+
+void RebalanceActions::apply_release(const proto::Action::ReleaseBuckets& action, Batch& rows) {
+  const FileId directory_id{action.directory_id()};
+  const BucketSet buckets(action.buckets());
+  auto range = rows.get<proto::Range>(make_range_key(directory_id));
+  if (!range) return;
+  scan_buckets(rows, directory_id, buckets, [&](std::string_view key, std::string_view value) {
+    rows.erase(std::string(key));
+    update_placement(shard_, rows, FileId{parse_row<proto::Entry>(value).file_id()}, -1, Queue::kLayoutMisplaced);
+    range->set_entry_count(range->entry_count() - 1);
+    return true;
+  });
+  *range->mutable_buckets() = (BucketSet(range->buckets()) - buckets).to_proto();
+  save_range(rows, directory_id, *range);
+  shard_.entry_watchers.report_change(directory_id);
+}
+
+void RebalanceActions::apply_adopt(const proto::Action::AdoptBuckets& action, Batch& rows) {
+  const FileId directory_id{action.directory_id()};
+  auto range = rows.get_or_default<proto::Range>(make_range_key(directory_id));
+  *range.mutable_buckets() = (BucketSet(range.buckets()) | BucketSet(action.buckets())).to_proto();
+  range.set_entry_count(range.entry_count() + action.entries_size());
+  range.set_directory_home(action.directory_home());
+  save_range(rows, directory_id, range);
+  for (const proto::NamedEntry& entry : action.entries()) {
+    rows.put(make_entry_key(directory_id, entry.name()), entry.entry());
+    update_placement(shard_, rows, FileId{entry.entry().file_id()}, 1);
+  }
+  shard_.entry_watchers.report_change(directory_id);
+}
+
+void RebalanceActions::apply_install(const proto::Action::InstallInode& action, Batch& rows) {
+  const FileId file_id = get_file_id(action);
+  Inode inode(action.inode());
+  inode.row.set_arrival_index(rows.get_next_index());
+  inode.save(rows);
+  rows.enqueue(Queue::kRepair, {inode.row.arrival_index(), file_id});
+  if (action.is_layout_move()) {
+    update_shard_state(rows,
+                       [&](proto::ShardState& state) { state.set_layout_arrival_index(inode.row.arrival_index()); });
+  }
+  erase_residue(rows, file_id);
+  reclaimer_.forget_staged_rows(file_id);
+  if (get_birth_shard(file_id) == shard_.id) rows.erase(make_forward_key(file_id));
+  update_placement(shard_, rows, file_id, 0,
+                   action.is_layout_move() ? Queue::kLayoutMisplaced : Queue::kRenameMisplaced);
+}
+
+}  // namespace hlfs

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "namespace/actions.h"
+#include "namespace/reclamation.h"
+
+namespace hlfs {
+
+// Adds the actions of handoffs and inode moves.
+class RebalanceActions : public NamespaceActions {
+ public:
+  RebalanceActions(Shard& shard, Reclaimer& reclaimer) : NamespaceActions(shard), reclaimer_(reclaimer) {}
+
+  Task<Result<PreparedAction>> prepare_action(proto::Action& action, LockOwner owner, Batch& rows) override;
+  LockSet get_locks(const proto::Action& action) override;
+  void apply_action(const proto::Action& action, Timestamp time, Batch& rows) override;
+
+ private:
+  Task<Result<PreparedAction>> prepare_release(proto::Action& action, LockOwner owner, Batch& rows);
+  Task<Result<PreparedAction>> prepare_adopt(proto::Action& action, LockOwner owner);
+  Task<Result<PreparedAction>> prepare_install(proto::Action& action, LockOwner owner, Batch& rows);
+  void apply_release(const proto::Action::ReleaseBuckets& action, Batch& rows);
+  void apply_adopt(const proto::Action::AdoptBuckets& action, Batch& rows);
+  void apply_install(const proto::Action::InstallInode& action, Batch& rows);
+
+  Reclaimer& reclaimer_;
+};
+
+}  // namespace hlfs

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "rebalance/throttle.h"
+#include "transaction/coordinator.h"
+
+namespace hlfs {
+
+// One attempt to move a misplaced inode from this shard to a shard that holds one of its names. This shard keeps
+// serving the file until its decision, and a failure or a crash before it leaves only invisible rows at the
+// destination.
+class Move {
+ public:
+  Move(Coordinator& coordinator, Throttle& throttle, FileId file_id);
+
+  // Chooses the destination. Fails with kConflict if the file is no longer misplaced.
+  Task<Result<ShardId>> select_destination();
+  Task<Status> transfer_inode();
+
+ private:
+  Status check_misplaced();
+  Task<Status> copy_rows();
+  Task<Status> copy_changed_rows(bool is_locked);
+  // Returns false once the request is full.
+  bool add_staged_row(std::string_view key, std::optional<std::string_view> value);
+  Task<Status> send_staged_rows(bool is_locked);
+  Task<Status> commit_move(Timestamp priority);
+  Task<> cancel_staging();
+
+  Coordinator& coordinator_;
+  Shard& shard_;
+  Throttle& throttle_;
+  FileId file_id_;
+  uint64_t move_id_;
+  ShardId destination_;
+  Batch rows_;
+  proto::StageRows staged_rows_;
+  uint64_t staged_row_bytes_ = 0;
+  uint64_t staged_blob_bytes_ = 0;
+  uint32_t next_sequence_ = 0;
+  bool is_staging_incomplete_ = false;  // A request has failed, so the move must not commit.
+  std::set<std::string> changed_keys_;
+  ScopeGuard tracking_;
+  ScopeGuard registration_;
+};
+
+}  // namespace hlfs

@@ -1,0 +1,112 @@
+#include "rebalance/rebalancer.h"
+
+#include "common/event_counter.h"
+#include "namespace/inode.h"
+#include "rebalance/handoff.h"
+#include "rebalance/move.h"
+#include "rebalance/repair.h"
+
+namespace hlfs {
+namespace {
+
+// Moves to a destination that has failed are skipped for this long, so that they do not hold up the others.
+constexpr Duration kDestinationRetryDelay = 2s;
+
+uint64_t get_first_order(Batch& rows, Queue queue) { return rows.find_first_item(queue).value_or(QueueItem{}).order; }
+
+}  // namespace
+
+Rebalancer::Rebalancer(Coordinator& coordinator)
+    : coordinator_(coordinator),
+      shard_(coordinator.get_shard()),
+      adopted_epoch_(shard_.read_state().adopted_epoch()),
+      throttle_(shard_),
+      directories_(shard_, {.queue = Queue::kDirectory,
+                            .concurrency = throttle_.get_concurrency(),
+                            .process =
+                                [this](QueueItem item) {
+                                  return update_layout(coordinator_, throttle_, item.file_id, adopted_epoch_);
+                                },
+                            .pass_interval = 20ms,
+                            .get_order_limit = [this] { return throttle_.is_paused() ? 0 : adopted_epoch_.value; }}),
+      layout_moves_(shard_, make_move_settings(Queue::kLayoutMisplaced, 0s)),
+      rename_moves_(shard_, make_move_settings(Queue::kRenameMisplaced, shard_.options.move_delay)),
+      repairs_(shard_, {.queue = Queue::kRepair, .concurrency = repair_concurrency_, .process = [this](QueueItem item) {
+                          return repair_entries(shard_, item);
+                        }}) {
+  tasks_.spawn(follow_map());
+}
+
+QueueWorker::Settings Rebalancer::make_move_settings(Queue queue, Duration item_delay) {
+  return {.queue = queue,
+          .concurrency = throttle_.get_concurrency(),
+          .process = [this](QueueItem item) { return move_file(item.file_id); },
+          .item_delay = item_delay,
+          .get_order_limit = [this] { return throttle_.is_paused() ? 0 : std::numeric_limits<uint64_t>::max(); }};
+}
+
+void Rebalancer::adopt_newest_table() {
+  const LayoutEpoch epoch = shard_.router.get_maps().get_newest_epoch();
+  if (epoch <= adopted_epoch_) return;
+  adopted_epoch_ = epoch;
+  Batch rows(shard_.store);
+  update_shard_state(rows, [epoch](proto::ShardState& state) {
+    state.set_adopted_epoch(epoch);
+    state.clear_moved_file_count();
+    state.clear_moved_bytes();
+  });
+  update_placement(shard_, rows, kRootId, 0, Queue::kLayoutMisplaced);
+  rows.commit();
+}
+
+Task<> Rebalancer::follow_map() {
+  while (true) {
+    adopt_newest_table();
+    for (QueueWorker* worker : {&directories_, &layout_moves_, &rename_moves_}) worker->start_pass();
+    co_await shard_.router.get_maps().wait_for_change();
+  }
+}
+
+Task<Status> Rebalancer::move_file(FileId file_id) {
+  co_await throttle_.charge_bytes(0, Duration::max());
+  co_await throttle_.wait_for_turn();
+  if (shard_.active_moves.contains(file_id)) co_return Status{};
+  Move move(coordinator_, throttle_, file_id);
+  HLFS_CO_TRY_ASSIGN(const ShardId destination, co_await move.select_destination());
+  if (const auto failure = destination_failures_.find(destination); failure != destination_failures_.end()) {
+    if (shard_.runtime.get_time() < failure->second.retry_time) co_return Failure(failure->second.error);
+    destination_failures_.erase(failure);
+  }
+  const Status status = co_await move.transfer_inode();
+  if (status || status.error().code == ErrorCode::kConflict) co_return status;
+  count_event<"move.failed">();
+  const Failure failure =
+      make_error(status.error().code, "cannot move to shard {}: {}", destination, describe_error(status.error()));
+  // A damaged file must not block the others.
+  if (status.error().code != ErrorCode::kCorruption) {
+    destination_failures_.insert_or_assign(
+        destination, DestinationFailure{failure.value(), shard_.runtime.get_time() + kDestinationRetryDelay});
+  }
+  co_return failure;
+}
+
+void Rebalancer::add_to_report(Batch& rows, proto::ShardReport& report) {
+  const uint64_t oldest_epoch = get_first_order(rows, Queue::kDirectory);
+  report.set_has_outdated_directories(oldest_epoch != 0 && oldest_epoch < adopted_epoch_);
+  const uint64_t layout_index =
+      report.state().layout_misplaced_count() > 0 ? get_first_order(rows, Queue::kLayoutMisplaced) : 0;
+  const uint64_t rename_index =
+      report.state().rename_misplaced_count() > 0 ? get_first_order(rows, Queue::kRenameMisplaced) : 0;
+  const bool has_both = layout_index != 0 && rename_index != 0;
+  report.set_oldest_misplaced_index(has_both ? std::min(layout_index, rename_index) : layout_index + rename_index);
+  report.set_oldest_repair_index(get_first_order(rows, Queue::kRepair));
+  report.set_copying_count(shard_.active_moves.size());
+  const bool has_layout_repairs =
+      report.oldest_repair_index() != 0 && report.oldest_repair_index() <= report.state().layout_arrival_index();
+  if (report.has_outdated_directories() || layout_index != 0 || has_layout_repairs) report.set_has_layout_work(true);
+  for (QueueWorker* worker : {&directories_, &layout_moves_, &rename_moves_, &repairs_}) {
+    if (report.blocked_reason().empty()) report.set_blocked_reason(worker->get_blocked_reason());
+  }
+}
+
+}  // namespace hlfs

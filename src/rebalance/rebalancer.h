@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+
+#include "rebalance/throttle.h"
+#include "shard/queue_worker.h"
+#include "transaction/coordinator.h"
+
+namespace hlfs {
+
+// Adopts each new layout table and works through this shard's queues of directories, moves and repairs.
+class Rebalancer {
+ public:
+  // Adopts the newest table before it returns.
+  explicit Rebalancer(Coordinator& coordinator);
+
+  Throttle& get_throttle() { return throttle_; }
+  void expedite_moves() { rename_moves_.expedite_items(); }
+  // Fills in the fields about the queues. report.state() must be set.
+  void add_to_report(Batch& rows, proto::ShardReport& report);
+
+ private:
+  struct DestinationFailure {
+    Error error;
+    Instant retry_time;
+  };
+
+  void adopt_newest_table();
+  Task<> follow_map();
+  Task<Status> move_file(FileId file_id);
+  QueueWorker::Settings make_move_settings(Queue queue, Duration item_delay);
+
+  Coordinator& coordinator_;
+  Shard& shard_;
+  LayoutEpoch adopted_epoch_;
+  Throttle throttle_;
+  std::map<ShardId, DestinationFailure> destination_failures_;
+  Semaphore repair_concurrency_{64};
+  QueueWorker directories_;
+  QueueWorker layout_moves_;
+  QueueWorker rename_moves_;
+  QueueWorker repairs_;
+  TaskScope tasks_;
+};
+
+}  // namespace hlfs

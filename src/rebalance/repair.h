@@ -1,0 +1,13 @@
+// Points the entries of an inode that has arrived at its new home.
+#pragma once
+
+#include "shard/request.h"
+
+namespace hlfs {
+
+// Repairs every name of the file of `item`, then removes the item from the repair queue.
+Task<Status> repair_entries(Shard& shard, QueueItem item);
+
+Task<Status> handle_repair_entry(Shard& shard, Request& request);
+
+}  // namespace hlfs

@@ -1,0 +1,110 @@
+#include "rebalance/staging.h"
+
+#include "namespace/content.h"
+#include "namespace/extents.h"
+
+namespace hlfs {
+namespace {
+
+constexpr Duration kFetchTimeout = 30s;
+
+Task<Result<Upload>> copy_blob(Shard& shard, ShardId source_shard, proto::BlobReference blob) {
+  ShardCall call = shard.router.make_call(kFetchTimeout, Delivery::kAtMostOnce);
+  call.lane = Lane::kBulk;
+  *call.request.mutable_fetch_blob()->mutable_blob() = blob;
+  HLFS_CO_TRY(co_await shard.router.call_shard(source_shard, call));
+  HLFS_CO_TRY_ASSIGN(Upload upload, co_await shard.leadership.upload_blob(std::move(call.reply_payload)));
+  if (upload.blob.checksum() != blob.checksum() || upload.blob.size() != blob.size()) {
+    co_return make_error(ErrorCode::kCorruption, "the copy of blob {}.{} of shard {} has another checksum",
+                         blob.id().term(), blob.id().sequence(), source_shard);
+  }
+  co_return upload;
+}
+
+// Copies the blobs of a block row, and makes the row refer to the copies.
+Task<Result<std::vector<Upload>>> copy_block(Shard& shard, ShardId source_shard, std::string& row) {
+  auto block = parse_row<proto::Block>(row);
+  const std::vector<proto::BlobReference> blobs = collect_blobs(block);
+  std::vector<Task<Result<Upload>>> copies;
+  copies.reserve(blobs.size());
+  for (const proto::BlobReference& blob : blobs) copies.push_back(copy_blob(shard, source_shard, blob));
+  HLFS_CO_TRY_ASSIGN(std::vector<Upload> uploads, co_await wait_for_all_values(std::move(copies)));
+  for (proto::Extent& extent : *block.mutable_extents()) {
+    if (!extent.has_blob()) continue;
+    const auto original =
+        std::ranges::find_if(blobs, [&](const auto& blob) { return is_same_blob(blob, extent.blob()); });
+    *extent.mutable_blob() = uploads[original - blobs.begin()].blob;
+  }
+  if (!uploads.empty()) row = block.SerializeAsString();
+  co_return uploads;
+}
+
+// Deletes what an earlier move of the file left here, then starts the staging of `move_id`.
+Task<Status> begin_staging(Shard& shard, Batch& rows, FileId file_id, uint64_t move_id) {
+  while (true) {
+    HLFS_CO_TRY(co_await shard.locks.wait_until_writable(make_inode_lock(file_id)));
+    if (Inode::find(rows, file_id)) co_return make_error(ErrorCode::kConflict, "file_id={} is already here", file_id);
+    const bool has_residue = rows.contains(make_residue_key(file_id));
+    const bool is_empty = !has_residue || erase_file_rows(shard, rows, file_id);
+    put_residue(rows, file_id, is_empty ? move_id : 0);
+    rows.commit(Urgency::kDeferred);
+    if (is_empty) co_return Status{};
+    co_await rows.wait_until_committed();
+  }
+}
+
+Task<Status> wait_for_staging(Shard& shard, Batch& rows, FileId file_id, uint64_t move_id) {
+  HLFS_CO_TRY(co_await shard.locks.wait_until_writable(make_inode_lock(file_id)));
+  if (rows.get_or_default<proto::Residue>(make_residue_key(file_id)).move_id() == move_id) co_return Status{};
+  co_return make_error(ErrorCode::kConflict, "the staged rows of file_id={} were discarded", file_id);
+}
+
+}  // namespace
+
+Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, Request& request) {
+  proto::StageRows& message = *request.message.mutable_stage_rows();
+  const FileId file_id{message.file_id()};
+  Batch& rows = request.rows;
+  if (message.is_canceled()) {
+    HLFS_CO_TRY(co_await wait_for_staging(shard, rows, file_id, message.move_id()));
+    put_residue(rows, file_id, 0);
+    request.commit();
+    co_return Status{};
+  }
+  HLFS_CO_TRY(check_free_space(shard));
+  const ScopeGuard protection = reclaimer.protect_staged_rows(file_id);
+  if (message.sequence() == 0) HLFS_CO_TRY(co_await begin_staging(shard, rows, file_id, message.move_id()));
+
+  std::vector<Task<Result<std::vector<Upload>>>> copies;
+  for (proto::StageRows::Row& row : *message.mutable_rows()) {
+    if (parse_file_row_kind(row.key()) != FileRow::kBlock || !row.has_value()) continue;
+    copies.push_back(copy_block(shard, ShardId{message.source_shard()}, *row.mutable_value()));
+  }
+  HLFS_CO_TRY_ASSIGN(const auto uploads_by_block, co_await wait_for_all_values(std::move(copies)));
+
+  HLFS_CO_TRY(co_await wait_for_staging(shard, rows, file_id, message.move_id()));
+  for (const std::vector<Upload>& uploads : uploads_by_block) {
+    for (const Upload& upload : uploads) rows.add_blob(upload.blob);
+  }
+  for (proto::StageRows::Row& row : *message.mutable_rows()) {
+    if (parse_file_row_kind(row.key()) == FileRow::kBlock) {
+      save_block(rows, row.key(), rows.get_or_default<proto::Block>(row.key()), parse_row<proto::Block>(row.value()));
+    } else if (row.has_value()) {
+      rows.put_bytes(row.key(), std::move(*row.mutable_value()));
+    } else {
+      rows.erase(row.key());
+    }
+  }
+  request.commit();
+  co_return Status{};
+}
+
+Task<Status> handle_fetch_blob(Shard& shard, Request& request) {
+  proto::Extent extent;
+  *extent.mutable_blob() = request.message.fetch_blob().blob();
+  extent.set_length(extent.blob().size());
+  HLFS_CO_TRY_ASSIGN(request.reply_payload, co_await read_extent(shard, std::move(extent)));
+  co_return Status{};
+}
+
+}  // namespace hlfs

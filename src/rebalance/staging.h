@@ -1,0 +1,12 @@
+// The receiving side of a move, and the source's service for it. Staged rows are invisible, because no inode row
+// accompanies them until the move commits.
+#pragma once
+
+#include "namespace/reclamation.h"
+
+namespace hlfs {
+
+Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, Request& request);
+Task<Status> handle_fetch_blob(Shard& shard, Request& request);
+
+}  // namespace hlfs
