@@ -12,8 +12,6 @@ namespace {
 constexpr unsigned char kProtocolList[] = {6, 'h', 'l', 'f', 's', '/', '1'};
 constexpr unsigned char kCipherSuiteId[] = {0x13, 0x01};
 constexpr std::string_view kProofLabel = "EXPORTER-hlfs-server-proof";
-// RFC 8446 limits AES-GCM to 2^24.5 records per key.
-constexpr size_t kMaximumRecordsPerKey = 1 << 23;
 
 std::string format_identity(uint64_t cluster_id, Role role, Lane lane) {
   return fmt::format("hlfs {:016x} {} {}", cluster_id, get_role_name(role), lane == Lane::kBulk ? "bulk" : "control");
@@ -208,7 +206,7 @@ Result<size_t> TlsSession::decrypt(std::string_view& input, std::span<char> plai
 
 Status TlsSession::encrypt(std::string_view plaintext) {
   record_count_ += plaintext.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1;
-  if (record_count_ > kMaximumRecordsPerKey && SSL_is_init_finished(ssl_.get()) == 1) {
+  if (record_count_ > context_.maximum_records_per_key && SSL_is_init_finished(ssl_.get()) == 1) {
     HLFS_CHECK(SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1, "{}", take_error_text());
     record_count_ = 0;
   }

@@ -20,6 +20,7 @@ struct TlsContext {
 
   Credentials credentials;
   std::shared_ptr<SSL_CTX> settings;
+  size_t maximum_records_per_key = 1 << 23;  // RFC 8446 limits AES-GCM to 2^24.5.
 };
 
 // One end of a connection. The functions that take `input` remove the ciphertext that they consume from its front.

@@ -1,7 +1,11 @@
 // Measures echo calls between two event loops over loopback TLS, and between two simulated processes.
 // Usage: rpc_benchmark [PREFIX OF THE WORKLOAD NAME]
+#include <unistd.h>
+
 #include <algorithm>
 #include <ctime>
+#include <deque>
+#include <fstream>
 #include <thread>
 
 #include "production/tls_network.h"
@@ -94,6 +98,33 @@ void measure_loopback(const Workload& workload) {
              to_seconds(latencies[latencies.size() * 99 / 100]) * 1e6, cpu_seconds / latencies.size() * 1e6);
 }
 
+size_t get_resident_bytes() {
+  size_t total_page_count = 0;
+  size_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> total_page_count >> resident_page_count;
+  return resident_page_count * getpagesize();
+}
+
+void measure_idle_connections() {
+  constexpr size_t kConnectionCount = 400;
+  EventLoop loop;
+  TlsNetwork network(loop, generate_credentials());
+  RpcEndpoint server(loop, network);
+  server.register_handler(kEcho, reply_without_payload);
+  const Address address = server.listen("127.0.0.1:0").value();
+  std::deque<RpcEndpoint> clients;
+  size_t start_bytes = 0;
+  for (size_t index = 0; index <= kConnectionCount; ++index) {
+    HLFS_CHECK(loop.run_task(call_with_text(clients.emplace_back(loop, network), address, kEcho, "value")));
+    if (index == 0) start_bytes = get_resident_bytes();
+  }
+  const double start_cpu_seconds = get_cpu_seconds();
+  loop.run_task(sleep_for(loop, kRunDuration));
+  fmt::print("{:22} {:8} bytes per end, CPU {:.4f}%\n", "idle connections",
+             (get_resident_bytes() - start_bytes) / (2 * kConnectionCount),
+             100 * (get_cpu_seconds() - start_cpu_seconds) / to_seconds(kRunDuration));
+}
+
 void measure_simulator() {
   Simulator simulator(1);
   SimulatedProcess& process = simulator.add_process("server");
@@ -111,6 +142,7 @@ void measure_simulator() {
 
 int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-escape): a failure ends the benchmark.
   const std::string_view prefix = argument_count > 1 ? arguments[1] : "";
+  if (std::string_view("idle").starts_with(prefix)) hlfs::measure_idle_connections();
   for (const hlfs::Workload& workload : hlfs::kWorkloads) {
     if (workload.name.starts_with(prefix)) hlfs::measure_loopback(workload);
   }

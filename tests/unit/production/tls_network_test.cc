@@ -1,6 +1,7 @@
 #include "production/tls_network.h"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <random>
 
@@ -232,6 +233,18 @@ TEST_P(TlsNetworkTest, SilentPeersDoNotExcludeValidOnes) {
   const RawSocket second(listener.listener->get_address());
   expect_connection_succeeds(listener.listener->get_address());
   EXPECT_TRUE(wait_until([&] { return !first.transfer_bytes(); }));
+}
+
+TEST_P(TlsNetworkTest, ListenerRecoversFromDescriptorExhaustion) {
+  const RawSocket waiting_socket(address_);
+  const uint64_t failure_count = get_event_counts().at("network.accept_failed");
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit exhausted_limit{0, limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &exhausted_limit), 0);
+  EXPECT_TRUE(wait_until([&] { return get_event_counts().at("network.accept_failed") > failure_count; }));
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  expect_connection_succeeds(address_);
 }
 
 TEST_P(TlsNetworkTest, RefusedConnectionAndInvalidAddressAreUnreachable) {

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <openssl/ssl.h>
 
+#include <set>
+
 #include "support/assertions.h"
 
 namespace hlfs {
@@ -85,6 +87,30 @@ TEST(TlsSessionTest, FragmentedHandshakeLeadsToEncryptedAndAuthenticatedRecords)
   EXPECT_STREQ(plaintext.data(), "secret text");
   input = initiator.get_output();
   EXPECT_ERROR(acceptor.decrypt(input, plaintext), ErrorCode::kCorruption) << "a replayed record was accepted";
+}
+
+TEST(TlsSessionTest, KeyUpdatesAreTransparent) {
+  TlsContext context(generate_credentials());
+  context.maximum_records_per_key = 3;
+  TlsSession initiator(context, Lane::kControl);
+  TlsSession acceptor(context, std::nullopt);
+  std::string_view input;
+  ASSERT_OK(initiator.continue_handshake(input));
+  transfer_handshake(initiator, acceptor);
+  ASSERT_TRUE(transfer_handshake(acceptor, initiator));
+  ASSERT_TRUE(transfer_handshake(initiator, acceptor));
+
+  std::set<size_t> output_sizes;
+  for (char value = 0; value < 20; ++value) {
+    ASSERT_OK(initiator.encrypt({&value, 1}));
+    const std::string output = std::exchange(initiator.get_output(), {});
+    output_sizes.insert(output.size());
+    char plaintext = -1;
+    input = output;
+    EXPECT_EQ(acceptor.decrypt(input, {&plaintext, 1}), 1);
+    EXPECT_EQ(plaintext, value);
+  }
+  EXPECT_EQ(output_sizes.size(), 2) << "expected records with and without a key update";
 }
 
 }  // namespace

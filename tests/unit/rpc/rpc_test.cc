@@ -213,6 +213,30 @@ TEST_F(RpcTest, ReceiverLimitsHeldRequests) {
   EXPECT_OK(call(kEcho));
 }
 
+TEST_F(RpcTest, RepliesToPeerThatDoesNotReadAreBounded) {
+  start_server({.maximum_queued_bytes = 1000});
+  for (int index = 0; index < 4; ++index) start_call(kHold, "value");
+  simulator_.run_for(10ms);
+  client_process_.pause();
+  const Buffer payload(std::string(1000, 'p'));
+  held_calls_.at(0).send_reply(Text(), payload);
+  held_calls_.at(1).send_reply(Text(), payload);
+  client_process_.resume();
+  simulator_.run_for(10ms);
+  EXPECT_OK(results_[0].value());
+  EXPECT_ERROR(results_[1].value(), ErrorCode::kInterrupted);
+
+  const CallResult& last_result = start_call(kHold, "value");
+  simulator_.run_for(10ms);
+  client_process_.pause();
+  const Text large_response = make_text(std::string(kMaximumMessageBytes * 2 / 3, 'r'));
+  for (size_t index = 2; index < 5; ++index) held_calls_.at(index).send_reply(large_response);
+  EXPECT_TRUE(is_channel_closed(held_calls_[0].get_channel()));
+  client_process_.resume();
+  simulator_.run_for(1s);
+  EXPECT_ERROR(last_result.value(), ErrorCode::kInterrupted);
+}
+
 TEST_F(RpcTest, UnknownVersionClosesConnection) {
   std::string body = encode_rpc_header({RpcKind::kRequest, kHold.id, 1});
   body[0] = 2;
