@@ -1,0 +1,149 @@
+"""File objects for the io module."""
+
+from __future__ import annotations
+
+import errno
+import fcntl
+import io
+import os
+import sys
+from typing import TYPE_CHECKING, Any
+
+from . import _native
+
+if TYPE_CHECKING:
+    from _typeshed import ReadableBuffer, StrOrBytesPath, WriteableBuffer
+
+# The values of hlfs.proto.LockMode.
+_LOCK_MODES = {fcntl.LOCK_UN: 0, fcntl.LOCK_SH: 1, fcntl.LOCK_EX: 2}
+_BUFFER_BYTES = 128 << 10
+
+
+class File(io.RawIOBase):
+    """The counterpart of io.FileIO. Writes are durable and visible to other clients after fsync() or close()."""
+
+    def __init__(self, handle: _native.Handle, name: StrOrBytesPath, mode: str) -> None:
+        self._handle = handle
+        self.name = name
+        self.mode = mode
+        # None after an append, until the position is needed.
+        self._position: int | None = None if "a" in mode else 0
+
+    def readable(self) -> bool:
+        return "r" in self.mode or "+" in self.mode
+
+    def writable(self) -> bool:
+        return "r" not in self.mode or "+" in self.mode
+
+    def seekable(self) -> bool:
+        return True
+
+    def _get_handle(self, is_supported: bool = True) -> _native.Handle:
+        if self.closed:
+            raise ValueError("I/O operation on closed file")
+        if not is_supported:
+            raise io.UnsupportedOperation(f"not supported by a file with mode={self.mode!r}")
+        return self._handle
+
+    def tell(self) -> int:
+        handle = self._get_handle()
+        if self._position is None:
+            self._position = handle.stat().st_size
+        return self._position
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
+        handle = self._get_handle()
+        if whence == os.SEEK_CUR:
+            offset += self.tell()
+        elif whence == os.SEEK_END:
+            offset += handle.stat().st_size
+        elif whence not in (os.SEEK_SET, os.SEEK_DATA, os.SEEK_HOLE):
+            raise ValueError(f"whence={whence} is not supported")
+        if offset < 0:
+            raise OSError(errno.EINVAL, f"offset={offset} is negative", self.name)
+        if whence in (os.SEEK_DATA, os.SEEK_HOLE):
+            offset = handle.seek(offset, whence == os.SEEK_HOLE)
+        self._position = offset
+        return offset
+
+    def read(self, size: int | None = -1, /) -> bytes:
+        position = self.tell()
+        data = self._get_handle(self.readable()).read(position, sys.maxsize if size is None or size < 0 else size)
+        self._position = position + len(data)
+        return data
+
+    def readall(self) -> bytes:
+        return self.read()
+
+    def readinto(self, buffer: WriteableBuffer, /) -> int:
+        position = self.tell()
+        byte_count = self._get_handle(self.readable()).read_into(position, buffer)
+        self._position = position + byte_count
+        return byte_count
+
+    def write(self, data: ReadableBuffer, /) -> int:
+        position = None if "a" in self.mode else self.tell()
+        byte_count = self._get_handle(self.writable()).write(position, data)
+        self._position = None if position is None else position + byte_count
+        return byte_count
+
+    def truncate(self, size: int | None = None, /) -> int:
+        size = self.tell() if size is None else size
+        if size < 0:
+            raise OSError(errno.EINVAL, f"size={size} is negative", self.name)
+        self._get_handle(self.writable()).truncate(size)
+        return size
+
+    def stat(self) -> os.stat_result:
+        return self._get_handle().stat()
+
+    def fsync(self) -> None:
+        """Makes the earlier writes durable and visible, or raises the error of one of them."""
+        self._get_handle().flush()
+
+    def flock(self, operation: int) -> None:
+        """Like fcntl.flock, across clients. Flush a buffered file object before its lock is released."""
+        lock_mode = _LOCK_MODES.get(operation & ~fcntl.LOCK_NB)
+        if lock_mode is None:
+            raise OSError(errno.EINVAL, f"operation={operation} is not LOCK_SH, LOCK_EX or LOCK_UN", self.name)
+        may_wait = not operation & fcntl.LOCK_NB
+        # Each attempt returns within about a second, so that signal handlers run.
+        while not self._get_handle().try_flock(lock_mode, may_wait):
+            if not may_wait:
+                raise BlockingIOError(errno.EAGAIN, os.strerror(errno.EAGAIN), self.name)
+
+    def close(self) -> None:
+        try:
+            if not self.closed and not self._handle.is_inherited():
+                self._handle.close()
+        finally:
+            super().close()
+
+
+def open_file(
+    connection: _native.Connection,
+    path: StrOrBytesPath,
+    mode: str,
+    buffering: int,
+    permissions: int,
+    text_options: dict[str, Any],
+) -> Any:
+    """Builds the same layers as the built-in open(). Validates every argument before the file is changed."""
+    letters = set(mode)
+    is_binary = "b" in letters
+    if len(letters) != len(mode) or letters - set("rwxabt+") or len(letters & set("rwxa")) != 1 or letters >= set("bt"):
+        raise ValueError(f"invalid mode: {mode!r}")
+    if is_binary and any(value is not None for value in text_options.values()):
+        raise ValueError("binary mode takes no encoding, errors or newline")
+    if not is_binary:
+        if buffering == 0:
+            raise ValueError("text mode requires buffering")
+        io.TextIOWrapper(io.BytesIO(), **text_options)
+
+    handle = connection.open(path, "r" not in letters, "x" in letters, "w" in letters, permissions)
+    raw = File(handle, path, mode)
+    if buffering == 0:
+        return raw
+    buffer_type = io.BufferedRandom if "+" in letters else io.BufferedReader if "r" in letters else io.BufferedWriter
+    buffered = buffer_type(raw, buffering if buffering > 1 else _BUFFER_BYTES)
+    return buffered if is_binary else io.TextIOWrapper(buffered, line_buffering=buffering == 1, **text_options)

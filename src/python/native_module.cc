@@ -1,0 +1,295 @@
+// hlfs._native: the blocking client for python/hlfs. Every call releases the GIL; python/hlfs/_native.pyi has the
+// types.
+#include <pybind11/pybind11.h>
+#include <pybind11/stl.h>
+#include <unistd.h>
+
+#include "client/file_mode.h"
+#include "client/tree_removal.h"
+#include "library/blocking_client.h"
+
+namespace hlfs {
+namespace {
+
+namespace py = pybind11;
+
+// Accepts str, bytes and os.PathLike, as the os module does.
+std::string encode_path(py::handle path) {
+  PyObject* encoded = nullptr;
+  if (PyUnicode_FSConverter(path.ptr(), static_cast<void*>(&encoded)) == 0) throw py::error_already_set();
+  return py::reinterpret_steal<py::bytes>(encoded);
+}
+
+// OSError's constructor selects the subclass from the errno.
+[[noreturn]] void raise_error(const Error& error, py::handle path, py::handle second_path) {
+  const py::object message = py::bytes(describe_error(error)).attr("decode")("utf-8", "backslashreplace");
+  const py::object exception = py::handle(PyExc_OSError)(get_errno(error.code), message, path, py::none(), second_path);
+  PyErr_SetObject(exception.get_type().ptr(), exception.ptr());
+  throw py::error_already_set();
+}
+
+// Runs `function` without the GIL, and returns the value of its Result.
+template <class Function>
+auto call_without_gil(Function function, py::handle path = py::none(), py::handle second_path = py::none()) {
+  auto result = [&] {
+    const py::gil_scoped_release release;
+    return function();
+  }();
+  if (!result) raise_error(result.error(), path, second_path);
+  if constexpr (!std::is_same_v<decltype(result), Status>) return std::move(*result);
+}
+
+// The contiguous bytes of a Python object, which cannot be resized meanwhile.
+class ByteView {
+ public:
+  explicit ByteView(py::handle object, int flags = PyBUF_SIMPLE) {
+    if (PyObject_GetBuffer(object.ptr(), &buffer_, flags) != 0) throw py::error_already_set();
+  }
+  ByteView(const ByteView&) = delete;
+  ByteView& operator=(const ByteView&) = delete;
+  ~ByteView() { PyBuffer_Release(&buffer_); }
+
+  char* get_data() const { return static_cast<char*>(buffer_.buf); }
+  size_t get_size() const { return buffer_.len; }
+  std::string_view get_view() const { return {get_data(), get_size()}; }
+
+ private:
+  Py_buffer buffer_{};
+};
+
+// Owns an object that needs the client's thread. A forked child has no such thread, so it neither uses nor destroys it.
+template <class T>
+class ProcessLocal {
+ public:
+  explicit ProcessLocal(T value) : value_(std::make_unique<T>(std::move(value))) {}
+  ProcessLocal(ProcessLocal&&) noexcept = default;
+  ~ProcessLocal() {
+    if (is_inherited()) std::ignore = value_.release();
+    if (!value_) return;
+    const py::gil_scoped_release release;
+    value_.reset();
+  }
+
+  bool is_inherited() const { return process_id_ != getpid(); }
+  T& get_value() const {
+    if (is_inherited())
+      raise_error({ErrorCode::kBadHandle, "opened by the parent of this forked process"}, py::none(), py::none());
+    return *value_;
+  }
+
+ private:
+  std::unique_ptr<T> value_;
+  pid_t process_id_ = getpid();
+};
+
+using ClientConnection = ProcessLocal<BlockingClient>;
+using Handle = ProcessLocal<BlockingFile>;
+
+template <class Method, class... Arguments>
+auto call_path(const ClientConnection& connection, Method method, py::handle path, const Arguments&... arguments) {
+  const BlockingClient& client = connection.get_value();
+  const std::string encoded_path = encode_path(path);
+  return call_without_gil([&] { return std::invoke(method, client, encoded_path, arguments...); }, path);
+}
+
+template <class Method, class... Arguments>
+void call_two_paths(const ClientConnection& connection, Method method, py::handle source, py::handle target,
+                    const Arguments&... arguments) {
+  const BlockingClient& client = connection.get_value();
+  const std::string source_path = encode_path(source);
+  const std::string target_path = encode_path(target);
+  call_without_gil([&] { return (client.*method)(source_path, target_path, arguments...); }, source, target);
+}
+
+template <class Method, class... Arguments>
+auto call_file(const Handle& handle, Method method, const Arguments&... arguments) {
+  BlockingFile& file = handle.get_value();
+  return call_without_gil([&] { return std::invoke(method, file, arguments...); });
+}
+
+py::bytes to_bytes(const Buffer& buffer) { return {buffer.data(), buffer.size()}; }
+
+FinalSymlink to_final_symlink(bool follows) { return follows ? FinalSymlink::kFollow : FinalSymlink::kNoFollow; }
+
+py::object to_stat_result(const Attributes& attributes) {
+  // Leaked, because a static destructor would run after the interpreter has ended.
+  static const py::handle kStatResult = py::object(py::module_::import("os").attr("stat_result")).release();
+  const Duration times[] = {Duration(attributes.access_time()), Duration(attributes.modify_time()),
+                            Duration(attributes.change_time())};
+  const auto floor_seconds = [](Duration time) { return std::chrono::floor<std::chrono::seconds>(time).count(); };
+  return kStatResult(py::make_tuple(get_full_mode(attributes), attributes.file_id(), 0, attributes.link_count(),
+                                    attributes.user_id(), attributes.group_id(), attributes.size(),
+                                    floor_seconds(times[0]), floor_seconds(times[1]), floor_seconds(times[2]),
+                                    to_seconds(times[0]), to_seconds(times[1]), to_seconds(times[2]), times[0].count(),
+                                    times[1].count(), times[2].count(), kTransferBlockBytes,
+                                    (attributes.allocated_bytes() + S_BLKSIZE - 1) / S_BLKSIZE, attributes.device()));
+}
+
+Connection connect_to_cluster(py::handle config_path, double timeout_seconds) {
+  ClientOptions options;
+  options.operation_timeout = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(timeout_seconds));
+  const std::string path = encode_path(config_path);
+  return ClientConnection(call_without_gil([&] { return BlockingClient::connect(path, options); }));
+}
+
+Status remove_recursively(const BlockingClient& client, const std::string& path) {
+  std::atomic<uint64_t> removed_count = 0;
+  ClientThread& thread = client.get_thread();
+  return thread.run([&] { return remove_tree(thread.get_paths(), path, removed_count); });
+}
+
+// Returns false if the lock is not free now, or with `may_wait` within about a second.
+Result<bool> try_flock(BlockingFile& file, int mode, uint64_t owner, bool may_wait) {
+  const FileLock lock{.mode = static_cast<proto::LockMode>(mode),
+                      .owner = owner,
+                      .is_flock = true,
+                      .process_id = static_cast<uint32_t>(getpid())};
+  int attempt_count = 0;
+  const Status status =
+      may_wait ? file.wait_for_lock(lock, [&] { return ++attempt_count > 1; }) : file.change_lock(lock);
+  if (has_error(status, ErrorCode::kCanceled) || has_error(status, ErrorCode::kWouldBlock)) return false;
+  return status.map([] { return true; });
+}
+
+void define_handle(py::class_<Handle> type) {
+  type.def("is_inherited", &Handle::is_inherited);
+  type.def("stat", [](const Handle& self) { return to_stat_result(call_file(self, &BlockingFile::get_attributes)); });
+  type.def("read", [](const Handle& self, uint64_t offset, size_t length) {
+    return to_bytes(call_file(self, &BlockingFile::read, offset, length));
+  });
+  type.def("read_into", [](const Handle& self, uint64_t offset, py::handle buffer) {
+    const ByteView view(buffer, PyBUF_WRITABLE);
+    return call_file(self, [&](BlockingFile& file) {
+      return file.read(offset, view.get_size()).map([&](const Buffer& data) {
+        return data.get_view().copy(view.get_data(), data.size());
+      });
+    });
+  });
+  type.def("write", [](const Handle& self, std::optional<uint64_t> offset, py::handle data) {
+    const ByteView view(data);
+    call_file(self, [&](BlockingFile& file) {
+      return offset ? file.write(*offset, view.get_view()) : file.append(view.get_view());
+    });
+    return view.get_size();
+  });
+  type.def("seek", [](const Handle& self, uint64_t offset, bool finds_hole) {
+    return call_file(self, &BlockingFile::seek, offset, finds_hole ? SeekTarget::kHole : SeekTarget::kData);
+  });
+  type.def("truncate", [](const Handle& self, uint64_t size) { call_file(self, &BlockingFile::truncate, size); });
+  type.def("try_flock", [](const Handle& self, int mode, bool may_wait) {
+    return call_file(self, try_flock, mode, reinterpret_cast<uintptr_t>(&self), may_wait);
+  });
+  type.def("flush", [](const Handle& self) { call_file(self, &BlockingFile::flush); });
+  type.def("close", [](const Handle& self) { call_file(self, &BlockingFile::close); });
+}
+
+void define_content_methods(py::class_<ClientConnection>& type) {
+  type.def("open", [](const ClientConnection& self, py::handle path, bool may_create, bool must_create, bool truncates,
+                      uint32_t mode) {
+    return Handle(
+        call_path(self, &BlockingClient::open_file, path, OpenOptions{may_create, must_create, truncates, mode}));
+  });
+  type.def("read_file", [](const ClientConnection& self, py::handle path) {
+    return to_bytes(call_path(self, &BlockingClient::read_file, path));
+  });
+  type.def("write_file",
+           [](const ClientConnection& self, py::handle path, py::handle data, uint32_t mode, bool is_exclusive) {
+             const ByteView view(data);
+             call_path(self, is_exclusive ? &BlockingClient::create_file : &BlockingClient::write_file, path,
+                       view.get_view(), mode);
+           });
+}
+
+void define_attribute_methods(py::class_<ClientConnection>& type) {
+  type.def("stat", [](const ClientConnection& self, py::handle path, bool follows) {
+    return to_stat_result(call_path(self, &BlockingClient::get_attributes, path, to_final_symlink(follows)));
+  });
+  py::class_<AttributeChanges>(type, "AttributeChanges")
+      .def(py::init<>())
+      .def_readwrite("mode", &AttributeChanges::mode)
+      .def_readwrite("user_id", &AttributeChanges::user_id)
+      .def_readwrite("group_id", &AttributeChanges::group_id)
+      .def_readwrite("size", &AttributeChanges::size)
+      .def_readwrite("access_time", &AttributeChanges::access_time)
+      .def_readwrite("modify_time", &AttributeChanges::modify_time)
+      .def_readwrite("sets_access_time_to_now", &AttributeChanges::sets_access_time_to_now)
+      .def_readwrite("sets_modify_time_to_now", &AttributeChanges::sets_modify_time_to_now);
+  type.def("set_attributes", [](const ClientConnection& self, py::handle path, AttributeChanges changes, bool follows) {
+    call_path(self, &BlockingClient::set_attributes, path, changes, to_final_symlink(follows));
+  });
+  type.def("get_xattr", [](const ClientConnection& self, py::handle path, py::handle name) {
+    return py::bytes(call_path(self, &BlockingClient::get_xattr, path, encode_path(name)));
+  });
+  type.def("list_xattrs", [](const ClientConnection& self, py::handle path) {
+    py::list names;
+    for (const std::string& name : call_path(self, &BlockingClient::list_xattrs, path)) names.append(py::bytes(name));
+    return names;
+  });
+  type.def("set_xattr", [](const ClientConnection& self, py::handle path, py::handle name, py::handle value) {
+    call_path(self, &BlockingClient::set_xattr, path, encode_path(name), std::string(ByteView(value).get_view()));
+  });
+  type.def("remove_xattr", [](const ClientConnection& self, py::handle path, py::handle name) {
+    call_path(self, &BlockingClient::remove_xattr, path, encode_path(name));
+  });
+  type.def("get_space_usage", [](const ClientConnection& self) {
+    const BlockingClient& client = self.get_value();
+    const SpaceUsage usage = call_without_gil([&] { return client.get_space_usage(); });
+    return py::make_tuple(usage.total_bytes, usage.available_bytes, usage.file_count);
+  });
+}
+
+void define_name_methods(py::class_<ClientConnection>& type) {
+  type.def("list_names", [](const ClientConnection& self, py::handle path) {
+    py::list names;
+    for (const DirectoryEntry& entry : call_path(self, &BlockingClient::list_directory, path))
+      names.append(py::bytes(entry.name));
+    return names;
+  });
+  type.def("list_with_attributes", [](const ClientConnection& self, py::handle path) {
+    py::list files;
+    for (const NamedAttributes& file : call_path(self, &BlockingClient::list_with_attributes, path)) {
+      files.append(py::make_tuple(py::bytes(file.name), to_stat_result(file.attributes)));
+    }
+    return files;
+  });
+  type.def("create_directory", [](const ClientConnection& self, py::handle path, uint32_t mode) {
+    call_path(self, &BlockingClient::create_directory, path, mode);
+  });
+  type.def("create_directories", [](const ClientConnection& self, py::handle path, uint32_t mode) {
+    call_path(self, &BlockingClient::create_directories, path, mode);
+  });
+  type.def("remove_directory", [](const ClientConnection& self, py::handle path) {
+    call_path(self, &BlockingClient::remove_directory, path);
+  });
+  type.def("remove_tree",
+           [](const ClientConnection& self, py::handle path) { call_path(self, remove_recursively, path); });
+  type.def("unlink",
+           [](const ClientConnection& self, py::handle path) { call_path(self, &BlockingClient::unlink, path); });
+  type.def("read_symlink", [](const ClientConnection& self, py::handle path) {
+    return py::bytes(call_path(self, &BlockingClient::read_symlink, path));
+  });
+  type.def("create_symlink", [](const ClientConnection& self, py::handle target, py::handle path) {
+    call_two_paths(self, &BlockingClient::create_symlink, target, path);
+  });
+  type.def("link", [](const ClientConnection& self, py::handle source, py::handle target) {
+    call_two_paths(self, &BlockingClient::link, source, target);
+  });
+  type.def("rename", [](const ClientConnection& self, py::handle source, py::handle target, bool may_replace) {
+    call_two_paths(self, &BlockingClient::rename, source, target,
+                   may_replace ? RenameMode::kReplace : RenameMode::kNoReplace);
+  });
+}
+
+}  // namespace
+
+PYBIND11_MODULE(_native, module) {
+  define_handle({module, "Handle"});
+  py::class_<ClientConnection> connection(module, "Connection");
+  connection.def(py::init(&connect_to_cluster));
+  connection.def("is_inherited", &ClientConnection::is_inherited);
+  define_content_methods(connection);
+  define_attribute_methods(connection);
+  define_name_methods(connection);
+}
+
+}  // namespace hlfs
