@@ -20,10 +20,10 @@ network".
 | Calls/s, 64 in progress | 250,000-268,000 | 237,000-304,000 |
 | Calls/s, 1,024 in progress | 271,000-360,000 | 415,000-946,000 |
 
-Asio re-arms the descriptor with `epoll_ctl` after each event, and finding the end of a batch takes further
-`epoll_wait` calls. Timers, coroutines and TLS did not use Asio in either version, so the epoll version is no longer.
-It needs `epoll_pwait2` (Linux 5.11) for timeouts below a millisecond. The two-core round trip is mostly the wakeup of
-an idle virtual CPU. Busy polling was not built: many servers share one machine.
+Asio re-arms the descriptor with `epoll_ctl` after each event, and finding the end of a batch takes further `epoll_wait`
+calls. Timers, coroutines and TLS did not use Asio in either version, so both versions take about 80 lines. The epoll
+version needs `epoll_pwait2` (Linux 5.11) for timeouts below a millisecond. The two-core round trip is mostly the wakeup
+of an idle virtual CPU. Busy polling was not built: many servers share one machine.
 
 ## Batching
 
@@ -40,7 +40,7 @@ an idle virtual CPU. Busy polling was not built: many servers share one machine.
 
 ## Bulk data
 
-One connection carries 0.75-0.91 GB/s in 4 MiB payloads. AES-128-GCM alone runs at 3.05 GB/s per core
+One connection carries 0.71-0.91 GB/s in 4 MiB payloads. AES-128-GCM alone runs at 3.05 GB/s per core
 (`openssl speed`, 16 KiB). The profile is 43% cipher, 34% kernel, 6% `memmove` and 5% CRC, so removing every copy and
 the checksum would gain less than a fifth. `FrameParser::parse` showed 5% in a `std::ranges::copy`; replacing that with
 a plain memory copy made no measurable difference. More bandwidth comes from more connections, which are spread over
