@@ -8,6 +8,7 @@
 
 #include "client/client.h"
 #include "fuse/directory_stream.h"
+#include "fuse/entry_timeouts.h"
 #include "fuse/file_handle.h"
 #include "fuse/kernel_cache.h"
 #include "fuse/node_table.h"
@@ -20,6 +21,7 @@ namespace hlfs {
 struct NodeEntry {
   NodeId node_id = 0;
   Attributes attributes;
+  Duration timeout{};  // For which the kernel may cache the name.
 };
 
 struct CreatedFile {
@@ -27,7 +29,7 @@ struct CreatedFile {
   FileHandle* handle = nullptr;
 };
 
-// Runs on the client's thread. Destroy its tasks before it. The kernel must cache no attributes and no entries.
+// Runs on the client's thread. Destroy its tasks before it. The kernel must cache no attributes.
 // Parameters named `flags` are those of open(2).
 class MountedFileSystem {
  public:
@@ -36,6 +38,8 @@ class MountedFileSystem {
 
   // Call if the kernel can map files that were opened to bypass the page cache (Linux 6.6).
   void enable_uncached_reads() { are_uncached_reads_enabled_ = true; }
+
+  EntryTimeouts& get_entry_timeouts() { return entry_timeouts_; }
 
   // ---- Names (name_operations.cc) ----
 
@@ -113,6 +117,7 @@ class MountedFileSystem {
   size_t maximum_node_count_;
   bool are_uncached_reads_enabled_ = false;
   NodeTable nodes_;
+  EntryTimeouts entry_timeouts_{client_, nodes_};
   ThreadHistory threads_;
   boost::unordered_flat_map<FileId, FileUsage> usages_;
   boost::unordered_flat_map<FileHandle*, std::unique_ptr<FileHandle>> handles_;

@@ -80,6 +80,9 @@ bool Session::receive_requests() {
   for (int count = 0; count < kRequestsPerEvent; ++count) {
     const int size = fuse_session_receive_buf(session_, &buffer_);
     if (size <= 0) return size == -EAGAIN || size == -EINTR;
+    const auto& header = *static_cast<const fuse_in_header*>(buffer_.mem);
+    current_node_id = header.nodeid;
+    file_system.get_entry_timeouts().observe_request(header.pid);
     fuse_session_process_buf(session_, &buffer_);
     is_initialized_ = true;
   }
@@ -101,11 +104,17 @@ ssize_t Session::write_reply(int descriptor, iovec* parts, int part_count, void*
   return writev(descriptor, parts, part_count);
 }
 
-Task<Status> serve_mount(EventLoop& loop, Client& client, const MountOptions& options, const Callback& on_mounted) {
+// `timeouts` is set while the kernel may have cached entries.
+Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, const Callback& on_mounted,
+                         EntryTimeouts*& timeouts) {
+  EventLoop& loop = thread.get_loop();
+  Client& client = thread.get_client();
   const Future<bool> is_stopping;
   loop.handle_termination_signals([is_stopping] { is_stopping.set_value(true); });
   KernelNotifier notifier(loop);
   MountedFileSystem file_system(client, notifier, options.maximum_node_count);
+  timeouts = &file_system.get_entry_timeouts();
+  const ScopeGuard reset_timeouts([&timeouts] { timeouts = nullptr; });
   Session session(client, file_system);
   HLFS_CO_TRY(session.mount(options));
   notifier.start(session.get_session());
@@ -131,9 +140,18 @@ Status run_mount(const MountOptions& options, const Callback& on_mounted) {
     error = std::make_error_code(std::errc::not_a_directory);
   }
   if (error) return make_system_error(error.value(), fmt::format("mount point {}", options.mount_point));
-  HLFS_TRY_ASSIGN(const std::unique_ptr<ClientThread> thread, ClientThread::connect(options.config_path));
-  return thread->run(
-      [&] { return serve_mount(thread->get_loop(), thread->get_client(), resolved_options, on_mounted); });
+
+  EntryTimeouts* timeouts = nullptr;
+  ClientOptions client_options;
+  client_options.on_lease_recall = [&timeouts](DirectoryLease lease) -> Task<> {
+    while (timeouts != nullptr) {
+      const Duration delay = timeouts->get_recall_delay(get_file_id(lease.attributes));
+      if (delay == 0ns) break;
+      co_await sleep_for(timeouts->get_runtime(), delay);
+    }
+  };
+  HLFS_TRY_ASSIGN(const auto thread, ClientThread::connect(options.config_path, std::move(client_options)));
+  return thread->run([&] { return serve_mount(*thread, resolved_options, on_mounted, timeouts); });
 }
 
 }  // namespace hlfs

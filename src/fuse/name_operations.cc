@@ -27,7 +27,8 @@ Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_i
   // A failed lookup ends the system call, so the state is restored only on success.
   ThreadState thread = threads_.take_state(caller.thread_id);
   const Node& parent = nodes_.get_node(parent_id);
-  if (!caller.is_root()) HLFS_CO_TRY(co_await authorize_directory(caller, parent, X_OK));
+  // For user 0 this only takes the root directory's lease, which the kernel's caching of its entries requires.
+  if (!caller.is_root() || parent_id == kRootNodeId) HLFS_CO_TRY(co_await authorize_directory(caller, parent, X_OK));
   Result<Attributes> file = co_await client_.lookup({parent.file_id, name}, {.expects_create = parent.expects_create});
   if (!file) {
     threads_.get_state(caller.thread_id).resolved_node_id = thread.resolved_node_id;  // The source of a link.
@@ -41,7 +42,11 @@ Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_i
     if (is_regular_file(*file)) thread.reopened_file_id = {};
     entry = add_entry(parent, name, std::move(*file));
   }
-  if (!is_directory(entry.attributes)) thread.resolved_node_id = entry.node_id;
+  if (is_directory(entry.attributes)) {
+    entry.timeout = entry_timeouts_.grant_timeout(caller.thread_id, nodes_.get_node(entry.node_id));
+  } else {
+    thread.resolved_node_id = entry.node_id;
+  }
   threads_.get_state(caller.thread_id) = thread;
   co_return entry;
 }

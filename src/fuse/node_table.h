@@ -31,6 +31,7 @@ struct Node : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost
   FileId file_id;
   proto::FileType type = proto::FILE_TYPE_REGULAR;
   uint64_t lookup_count = 0;
+  Instant first_lookup_time;  // Directories only.
   uint32_t handle_count = 0;
   uint32_t page_cache_handle_count = 0;
   std::optional<PageCacheState> page_cache;

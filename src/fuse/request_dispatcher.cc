@@ -88,13 +88,23 @@ Task<> serve_request(fuse_req_t request, Task<Result<T>> task, SendReply send_re
   }
 }
 
+template <class T>
+Task<Result<T>> run_after_check(Task<Status> check, Task<Result<T>> task) {
+  HLFS_CO_TRY(co_await check);
+  co_return co_await task;
+}
+
 template <class T, class SendReply>
 void start_request(fuse_req_t request, Task<Result<T>> task, SendReply send_reply) {
+  EntryTimeouts& timeouts = get_file_system(request).get_entry_timeouts();
+  if (timeouts.has_late_entries()) {
+    task = run_after_check(timeouts.verify_path(get_context(request).current_node_id), std::move(task));
+  }
   get_context(request).requests.spawn(serve_request(request, std::move(task), std::move(send_reply)));
 }
 
 fuse_entry_param to_entry_parameters(const NodeEntry& entry) {
-  return {.ino = entry.node_id, .attr = to_stat(entry.attributes)};
+  return {.ino = entry.node_id, .attr = to_stat(entry.attributes), .entry_timeout = to_seconds(entry.timeout)};
 }
 
 fuse_file_info to_file_info(const FileHandle* handle) {

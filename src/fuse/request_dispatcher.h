@@ -9,6 +9,7 @@ namespace hlfs {
 struct RequestContext {
   Client& client;
   MountedFileSystem& file_system;
+  NodeId current_node_id = 0;  // Of the request that is being dispatched.
   // Destroying an unfinished request answers it with ENOTCONN.
   TaskScope requests;
 };

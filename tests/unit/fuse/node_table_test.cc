@@ -1,0 +1,53 @@
+#include "fuse/node_table.h"
+
+#include <gtest/gtest.h>
+
+namespace hlfs {
+namespace {
+
+class NodeTableTest : public testing::Test {
+ protected:
+  NodeId add_lookup(const std::string& name, uint64_t file_id) {
+    Attributes file;
+    file.set_file_id(file_id);
+    return nodes_.add_lookup(nodes_.get_node(kRootNodeId), name, file).id;
+  }
+
+  NodeTable nodes_;
+};
+
+TEST_F(NodeTableTest, EachNameOfAFileHasItsOwnNode) {
+  EXPECT_EQ(add_lookup("a", 7), add_lookup("a", 7));
+  EXPECT_NE(add_lookup("a", 7), add_lookup("b", 7));
+}
+
+TEST_F(NodeTableTest, NodeLivesUntilEveryLookupIsForgotten) {
+  const NodeId node_id = add_lookup("a", 7);
+  add_lookup("a", 7);
+  nodes_.forget_lookups(node_id, 1);
+  EXPECT_NE(nodes_.find_node(node_id), nullptr);
+  nodes_.forget_lookups(node_id, 1);
+  EXPECT_EQ(nodes_.get_node_count(), 1);
+  EXPECT_NE(add_lookup("a", 7), node_id);
+}
+
+TEST_F(NodeTableTest, ForgettingAReplacedFileKeepsItsSuccessor) {
+  const NodeId replaced_id = add_lookup("latest", 7);
+  const NodeId successor_id = add_lookup("tmp", 8);
+  nodes_.move_child(kRootNodeId, "tmp", nodes_.get_node(kRootNodeId), "latest");
+  EXPECT_EQ(nodes_.get_node(replaced_id).file_id, 7);
+  nodes_.forget_lookups(replaced_id, 1);
+  EXPECT_EQ(add_lookup("latest", 8), successor_id);
+  EXPECT_EQ(nodes_.find_child(kRootNodeId, "tmp"), nullptr);
+}
+
+TEST_F(NodeTableTest, RotationFollowsTheOrderOfUse) {
+  const NodeId first_id = add_lookup("a", 7);
+  const NodeId second_id = add_lookup("b", 8);
+  add_lookup("a", 7);
+  EXPECT_EQ(nodes_.rotate_oldest_node().id, second_id);
+  EXPECT_EQ(nodes_.rotate_oldest_node().id, first_id);
+}
+
+}  // namespace
+}  // namespace hlfs
