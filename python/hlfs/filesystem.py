@@ -35,7 +35,7 @@ class HlfsFileSystem(fsspec.AbstractFileSystem):
         """`config` and `timeout` are those of hlfs.Client. With `auto_mkdir`, writing a file creates its parents."""
         super().__init__(**options)
         self.auto_mkdir = auto_mkdir
-        key = (os.path.abspath(config or os.environ.get("HLFS_CONFIG", "")), timeout)
+        key = (os.path.abspath(config or os.environ.get("HLFS_CONFIG") or ""), timeout)
         self.client = _clients.get(key) or _clients.setdefault(key, Client(config, timeout=timeout))
 
     @classmethod
@@ -95,7 +95,10 @@ class HlfsFileSystem(fsspec.AbstractFileSystem):
         return datetime.datetime.fromtimestamp(self.info(path)["mtime"], datetime.timezone.utc)
 
     def mkdir(self, path: str, create_parents: bool = True, **options: Any) -> None:
-        (self.client.makedirs if create_parents else self.client.mkdir)(self._strip_protocol(path))
+        if create_parents:
+            self.makedirs(path)
+        else:
+            self.client.mkdir(self._strip_protocol(path))
 
     def makedirs(self, path: str, exist_ok: bool = False) -> None:
         self.client.makedirs(self._strip_protocol(path), exist_ok=exist_ok)

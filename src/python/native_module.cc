@@ -125,7 +125,7 @@ py::object to_stat_result(const Attributes& attributes) {
                                     (attributes.allocated_bytes() + S_BLKSIZE - 1) / S_BLKSIZE, attributes.device()));
 }
 
-Connection connect_to_cluster(py::handle config_path, double timeout_seconds) {
+ClientConnection connect_to_cluster(py::handle config_path, double timeout_seconds) {
   ClientOptions options;
   options.operation_timeout = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(timeout_seconds));
   const std::string path = encode_path(config_path);
