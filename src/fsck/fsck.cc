@@ -68,6 +68,7 @@ class ClusterCheck {
  private:
   Task<Status> run_on_all_shards(Task<Status> (ClusterCheck::*function)(Shard&)) {
     std::vector<Task<Status>> tasks;
+    tasks.reserve(shards_.size());
     for (Shard& shard : shards_) tasks.push_back((this->*function)(shard));
     for (const Status& status : co_await wait_for_all(std::move(tasks))) HLFS_CO_TRY(status);
     co_return Status{};
