@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -48,13 +50,19 @@ class AdminClient {
   MapCache& get_maps() { return maps_; }
 
  private:
+  using ServerStatuses = std::vector<proto::ServerStatus>;
+
+  Task<Status> load_map();
   Task<Result<proto::ServerStatus>> query_server(Address address, bool includes_reports);
+  Task<Result<proto::ServerStatus>> query_member(proto::ServerRecord server);
   Task<Result<proto::ServerStatus>> wait_for_server(Address address, Instant deadline);
-  Task<Result<std::vector<proto::ServerStatus>>> wait_for_servers(const std::vector<ServerSpecification>& servers,
-                                                                  Instant deadline);
-  Task<Status> bootstrap_map_group(const proto::ClusterMap& map, Instant deadline);
-  Task<Status> wait_for_map_state(std::function<std::string(const proto::ClusterMap&)> describe_pending_work,
-                                  Instant deadline);
+  Task<Result<ServerStatuses>> wait_for_servers(const std::vector<ServerSpecification>& servers, Instant deadline);
+  Task<Status> attempt_creation(const std::vector<ServerSpecification>& servers, Instant deadline);
+  Task<Result<proto::ChangeClusterReply>> send_change(const proto::ChangeClusterRequest& request, Duration timeout);
+  Task<Status> force_recovery(const ClusterSnapshot& snapshot, const proto::ForceRecoveryRequest& request,
+                              std::set<ShardId>& unblocked_groups);
+  // Waits until `describe_work` returns an empty string.
+  Task<Status> wait_for_map_work(std::function<std::string(const proto::ClusterMap&)> describe_work, Instant deadline);
   Task<Status> wait_for_status(bool ClusterStatus::* condition, Duration timeout);
 
   Runtime& runtime_;

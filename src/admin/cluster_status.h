@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "proto/management.pb.h"
+#include "cluster/status_queries.h"
 #include "routing/map_cache.h"
 
 namespace hlfs {
@@ -21,6 +21,7 @@ struct Problem {
   std::string code;  // Stable, such as "SERVER_DOWN". docs/operations.md lists the codes.
   std::string cause;
   std::string remedy;
+  bool is_warning = false;  // Does not affect ClusterStatus::is_healthy.
 };
 
 struct ServerSummary {
@@ -42,7 +43,7 @@ struct RebalanceStatus {
   uint64_t moved_file_count = 0;
   uint64_t moved_bytes = 0;
   uint64_t remaining_file_count = 0;
-  uint64_t remaining_bytes = 0;
+  uint64_t remaining_bytes = 0;  // Estimated from each shard's mean file size.
   uint64_t unfinished_shard_count = 0;
   uint64_t moving_group_count = 0;  // Raft groups whose replicas are moving to other servers.
   double files_per_second = 0;
@@ -60,6 +61,10 @@ struct ClusterStatus {
   std::vector<Problem> problems;
   RebalanceStatus rebalance;  // Without rates.
 };
+
+StatusIndex index_statuses(const ClusterSnapshot& snapshot);
+// Names a join, a removal or a move of replicas that is in progress; empty if there is none.
+std::string describe_map_work(const proto::ClusterMap& map);
 
 ClusterStatus summarize_cluster(const ClusterSnapshot& snapshot);
 RebalanceStatus summarize_rebalance(const ClusterSnapshot& snapshot);

@@ -22,14 +22,14 @@ Status parse_attribute(const std::string& field, ServerSpecification& server) {
   const size_t separator = field.find('=');
   const std::string key = boost::to_lower_copy(field.substr(0, separator));
   const std::string value = separator == std::string::npos ? "" : field.substr(separator + 1);
-  if (key == "domain" && !value.empty() && boost::all(value, boost::is_graph())) {
+  if (key == "domain") {
+    HLFS_TRY(check_failure_domain(value));
     server.failure_domain = value;
   } else if (key == "weight") {
     server.weight = parse_unsigned(value).value_or(0);
     if (server.weight == 0) return make_error(kInvalid, "weight '{}' is not a positive integer (GiB)", value);
   } else {
-    return make_error(kInvalid, "field '{}' is neither domain=NAME (ASCII) nor weight=GIB; write one server per line",
-                      field);
+    return make_error(kInvalid, "field '{}' is neither domain=NAME nor weight=GIB; write one server per line", field);
   }
   return {};
 }
@@ -57,6 +57,11 @@ Result<Address> parse_address(std::string_view text) {
     return make_error(kInvalid, "the port of address '{}' is not a number from 1 to 65535", text);
   }
   return fmt::format("{}:{}", host, port);
+}
+
+Status check_failure_domain(std::string_view name) {
+  if (!name.empty() && boost::all(name, boost::is_graph())) return {};
+  return make_error(kInvalid, "failure domain '{}' is not one word of printable ASCII", name);
 }
 
 Result<std::vector<ServerSpecification>> parse_address_list(std::string_view text, std::string_view source_name) {

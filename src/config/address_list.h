@@ -17,6 +17,8 @@ inline constexpr uint16_t kDefaultPort = 7460;
 
 // Accepts "host", "host:port", "[IPv6]" and "[IPv6]:port". Returns "host:port", in lower case.
 Result<Address> parse_address(std::string_view text);
+// Accepts printable ASCII without spaces.
+Status check_failure_domain(std::string_view name);
 
 // Fields are separated by white space, commas or semicolons. Errors name `source_name` and the line.
 Result<std::vector<ServerSpecification>> parse_address_list(std::string_view text, std::string_view source_name);

@@ -1,0 +1,43 @@
+// Facts that follow from a cluster map.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <optional>
+#include <vector>
+
+#include "common/ids.h"
+#include "proto/cluster_map.pb.h"
+#include "runtime/network.h"
+
+namespace hlfs {
+
+inline constexpr size_t kReplicaCount = 3;
+
+template <class Range>
+bool contains_id(const Range& ids, uint32_t id) {
+  return std::find(ids.begin(), ids.end(), id) != ids.end();
+}
+
+// Returns the map group, then every shard; nothing for version 0.
+std::vector<const proto::ShardRecord*> list_groups(const proto::ClusterMap& map);
+std::vector<proto::ShardRecord*> list_mutable_groups(proto::ClusterMap& map);
+// Returns the members and the leaving members: every server that may be a voter.
+std::vector<ServerId> list_hosts(const proto::ShardRecord& group);
+
+const proto::ServerRecord* find_server(const proto::ClusterMap& map, uint32_t id);
+// Ignores removed servers.
+const proto::ServerRecord* find_server_by_address(const proto::ClusterMap& map, const Address& address);
+
+inline bool is_removed(const proto::ServerRecord& server) { return server.membership() == proto::MEMBERSHIP_REMOVED; }
+// Whether the server may receive replicas and files.
+bool is_usable(const proto::ServerRecord& server);
+size_t count_usable_servers(const proto::ClusterMap& map);
+// Whether the shard's files are still moving to other shards because its weight is 0.
+bool is_draining(const proto::ShardRecord& group);
+
+// Whether `down_count` servers are few enough to be replaced automatically. A third of the servers, such as one of
+// three failure domains, are more likely cut off than lost, and their data might overfill the others.
+bool allows_replacement(const proto::ClusterMap& map, size_t down_count);
+
+}  // namespace hlfs

@@ -1,0 +1,118 @@
+#include "server/replica_supervisor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/map_queries.h"
+#include "cluster/status_queries.h"
+#include "common/event_counter.h"
+#include "server/data_directory.h"
+
+namespace hlfs {
+namespace {
+
+GroupPlacement get_placement(const proto::ShardRecord& group) {
+  return {std::vector<ServerId>(group.members().begin(), group.members().end()), group.placement_version()};
+}
+
+}  // namespace
+
+ReplicaSupervisor::ReplicaSupervisor(Runtime& runtime, Disk& disk, ReplicaHost& host, MapCache& maps,
+                                     MapDistributor& distributor, const ClusterOptions& options, ServerId id,
+                                     ClusterMapHandle stored_map)
+    : runtime_(runtime),
+      disk_(disk),
+      host_(host),
+      maps_(maps),
+      distributor_(distributor),
+      options_(options),
+      id_(id),
+      stored_map_(std::move(stored_map)) {
+  tasks_.spawn(follow_map());
+  tasks_.spawn(repair_peers());
+}
+
+void ReplicaSupervisor::permit_bootstrap(ShardId shard) {
+  // The caller repeats its request, which also repeats a start that has failed.
+  permitted_bootstraps_.insert(shard);
+  std::ignore = apply_stored_map();
+}
+
+Task<> ReplicaSupervisor::follow_map() {
+  Backoff backoff(runtime_, 100ms, 5s);
+  for (;;) {
+    const Status status = co_await store_and_apply_map();
+    if (!status) {
+      spdlog::warn("cannot apply cluster map {}: {}", maps_.get_map()->version(), describe_error(status.error()));
+      co_await backoff.wait();
+    } else if (maps_.get_map()->version() == stored_map_->version()) {
+      co_await maps_.wait_for_change();
+    }
+  }
+}
+
+// Replicas are created and deleted only by a stored map, so that a restart never deletes one that a newer map created.
+Task<Status> ReplicaSupervisor::store_and_apply_map() {
+  const ClusterMapHandle map = maps_.get_map();
+  Status status;
+  if (map->version() > stored_map_->version()) status = co_await write_stored_map(disk_, *map);
+  if (status) stored_map_ = map;
+  HLFS_CO_TRY(apply_stored_map());
+  if (status) co_return status;
+  for (const proto::ShardRecord* group : list_groups(*map)) {
+    if (host_.get_status(ShardId{group->id()})) host_.set_placement(ShardId{group->id()}, get_placement(*group));
+  }
+  co_return status;
+}
+
+Status ReplicaSupervisor::apply_stored_map() {
+  Status first_failure;
+  for (const proto::ShardRecord* group : list_groups(*stored_map_)) {
+    if (Status status = apply_group(*group); first_failure) first_failure = std::move(status);
+  }
+  return first_failure;
+}
+
+Status ReplicaSupervisor::apply_group(const proto::ShardRecord& group) {
+  const ShardId shard{group.id()};
+  if (contains_id(group.members(), id_) || contains_id(group.leaving_members(), id_)) {
+    const bool may_bootstrap = group.needs_bootstrap() && permitted_bootstraps_.contains(shard);
+    return host_.start_replica(shard, get_placement(group),
+                               may_bootstrap ? StartMode::kBootstrap : StartMode::kRecover);
+  }
+  const std::optional<proto::ReplicaStatus> replica = host_.get_status(shard);
+  if (!replica) return {};
+  if (!is_replica_obsolete(group, *replica)) {
+    host_.set_placement(shard, get_placement(group));
+    return {};
+  }
+  count_event<"server.replica_removed">();
+  return host_.remove_replica(shard);
+}
+
+// A peer with an empty or old disk answers no probe until it has the map, and the map group itself may be waiting for
+// that answer. So the members of a group repair each other's maps, which costs nothing while they are responsive.
+Task<> ReplicaSupervisor::repair_peers() {
+  for (bool is_first_round = true;; is_first_round = false) {
+    std::set<uint32_t> peers;
+    for (const ShardId shard : host_.list_replicas()) {
+      const proto::ReplicaStatus replica = *host_.get_status(shard);
+      peers.insert(replica.unanswered_voters().begin(), replica.unanswered_voters().end());
+      for (const proto::FollowerStatus& follower : replica.followers()) {
+        if (!follower.is_responsive()) peers.insert(follower.server());
+      }
+      if (is_first_round || !replica.has_leader()) peers.insert(replica.voters().begin(), replica.voters().end());
+    }
+    peers.erase(id_);
+    for (const uint32_t peer : peers) {
+      if (peers_in_repair_.emplace(peer).second) tasks_.spawn(synchronize_peer(ServerId{peer}));
+    }
+    co_await sleep_for(runtime_, options_.peer_repair_interval);
+  }
+}
+
+Task<> ReplicaSupervisor::synchronize_peer(ServerId peer) {
+  std::ignore = co_await distributor_.synchronize_server(peer, false);
+  peers_in_repair_.erase(peer);
+}
+
+}  // namespace hlfs

@@ -1,0 +1,1 @@
+hlfs_add_test(config hlfs_config)
