@@ -2,10 +2,12 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(hlfs ${sources})
 set_source_files_properties(command.cc PROPERTIES COMPILE_DEFINITIONS HLFS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(hlfs PRIVATE
+  hlfs_admin
   hlfs_bench
   hlfs_config
   hlfs_fsck
   hlfs_fuse
+  hlfs_server
   hlfs_transfer
 )
 

@@ -6,10 +6,14 @@
 namespace hlfs {
 
 void register_bench_commands(Command root);
+void register_cluster_commands(Command root);
 void register_fsck_commands(Command root);
-void register_mount_command(Command root);
 void register_inspection_commands(Command root);
-void register_transfer_commands(Command root);
+void register_mount_command(Command root);
 void register_name_commands(Command root);
+void register_rebalance_commands(Command root);
+void register_server_commands(Command root);
+void register_status_command(Command root);
+void register_transfer_commands(Command root);
 
 }  // namespace hlfs

@@ -14,6 +14,10 @@ void raise_descriptor_limit() {
 
 void register_commands(hlfs::Command root) {
   // In the order of --help.
+  hlfs::register_cluster_commands(root);
+  hlfs::register_server_commands(root);
+  hlfs::register_status_command(root);
+  hlfs::register_rebalance_commands(root);
   hlfs::register_mount_command(root);
   hlfs::register_fsck_commands(root);
   hlfs::register_bench_commands(root);

@@ -1,0 +1,134 @@
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/admin_session.h"
+#include "cli/commands.h"
+#include "config/address_list.h"
+#include "production/posix_disk.h"
+#include "server/server.h"
+
+namespace hlfs {
+namespace {
+
+struct RunOptions {
+  std::string data_directory;
+  std::string listen_address;
+  std::string advertised_address;
+  std::optional<uint32_t> id;
+};
+
+bool is_wildcard(const Address& address) { return address.starts_with("0.0.0.0:") || address.starts_with("[::]:"); }
+
+// Returns the configuration file's settings, overridden by the command line and completed by the defaults.
+Result<Config> read_server_config(const std::string& path, const RunOptions& options) {
+  HLFS_TRY_ASSIGN(Config config, read_config(path));
+  if (config.credentials.role != Role::kServer) {
+    return make_error(ErrorCode::kAccessDenied, "a server needs the key in server.conf, not the {} key",
+                      get_role_name(config.credentials.role));
+  }
+  if (!options.data_directory.empty()) config.data_directory = options.data_directory;
+  if (config.data_directory.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "pass --data-directory, or set data_directory in server.conf");
+  }
+  if (!options.listen_address.empty()) {
+    HLFS_TRY_ASSIGN(config.listen_address, parse_address(options.listen_address));
+  }
+  if (!options.advertised_address.empty()) {
+    HLFS_TRY_ASSIGN(config.advertised_address, parse_address(options.advertised_address));
+  }
+  if (is_wildcard(config.advertised_address)) {
+    return make_error(ErrorCode::kInvalidArgument, "no peer can connect to the advertised address {}",
+                      config.advertised_address);
+  }
+  if (config.listen_address.empty()) config.listen_address = fmt::format("127.0.0.1:{}", kDefaultPort);
+  if (config.advertised_address.empty() && !is_wildcard(config.listen_address)) {
+    config.advertised_address = config.listen_address;
+  }
+  return config;
+}
+
+Status run_server(const std::string& config_path, const RunOptions& options) {
+  HLFS_TRY_ASSIGN(const Config config, read_server_config(config_path, options));
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("server"));
+  EventLoop loop;
+  loop.handle_termination_signals([&loop] { loop.stop(); });
+  TlsNetwork network(loop, config.credentials);
+  HLFS_TRY_ASSIGN(const std::unique_ptr<Disk> disk, open_posix_disk(config.data_directory, [&loop](Callback callback) {
+                    loop.post(std::move(callback));
+                  }));
+  Status status;
+  ServerOptions server_options{.cluster_id = config.credentials.cluster_id,
+                               .listen_address = config.listen_address,
+                               .advertised_address = config.advertised_address,
+                               .expected_id = std::optional<ServerId>(options.id)};
+  server_options.on_failure = [&](const Error& error) {
+    status = make_error(error.code, "server in {}: {}", config.data_directory, describe_error(error));
+    loop.stop();
+  };
+  Server server(loop, network, *disk, std::move(server_options));
+  loop.run();
+  return status;
+}
+
+void register_run_command(Command server) {
+  Command command =
+      server.add_subcommand("run", "Run one server in the foreground, until SIGTERM",
+                            "hlfs --config server.conf server run --data-directory /srv/hlfs --listen 10.0.0.1:7460");
+  auto& options = command.create_state<RunOptions>();
+  command.add_option("--data-directory", options.data_directory, "All durable state of the server");
+  command.add_option("--listen", options.listen_address, "HOST[:PORT] [default: 127.0.0.1:7460]");
+  command.add_option("--advertise", options.advertised_address, "The address that peers use [default: --listen]");
+  command.add_option("--id", options.id, "Refuse to run as any other server than this one");
+  command.set_action([command, &options] { return run_server(command.get_config_path(), options); });
+}
+
+void register_remove_command(Command server) {
+  Command command = server.add_subcommand("remove", "Drain servers; stop them once `hlfs rebalance wait` has returned",
+                                          "hlfs server remove 12 13 && hlfs rebalance wait");
+  auto& ids = command.create_state<std::vector<uint32_t>>();
+  command.add_required("ID", ids, "The servers to remove");
+  set_admin_action(command, [&ids](AdminSession& session) -> Status {
+    HLFS_TRY(session.loop.run_task(session.admin.remove_servers(std::vector<ServerId>(ids.begin(), ids.end()))));
+    fmt::print("Draining. Stop the servers once `hlfs rebalance wait` has returned.\n");
+    return {};
+  });
+}
+
+void register_set_command(Command server) {
+  struct Options {
+    uint32_t id = 0;
+    std::optional<uint64_t> weight;
+    std::optional<std::string> failure_domain;
+  };
+  Command command = server.add_subcommand("set", "Change the weight or the failure domain of a server",
+                                          "hlfs server set 7 --weight 8000 --domain rack2");
+  auto& options = command.create_state<Options>();
+  command.add_required("ID", options.id, "The server");
+  command.add_option("--weight", options.weight, "In GiB; 0 follows the capacity of its disk");
+  command.add_option("--domain", options.failure_domain, "The name of its failure domain");
+  set_admin_action(command, [&options](AdminSession& session) -> Status {
+    if (!options.weight && !options.failure_domain) {
+      return make_error(ErrorCode::kInvalidArgument, "pass --weight or --domain");
+    }
+    proto::ChangeClusterRequest request;
+    proto::ServerChange& change = *request.mutable_server_change();
+    change.set_server_id(options.id);
+    if (options.weight) change.set_weight(*options.weight);
+    if (options.failure_domain) {
+      HLFS_TRY(check_failure_domain(*options.failure_domain));
+      change.set_failure_domain(*options.failure_domain);
+    }
+    return session.loop.run_task(session.admin.change_cluster(request));
+  });
+}
+
+}  // namespace
+
+void register_server_commands(Command root) {
+  Command server = root.add_subcommand("server", "Run, remove or reweight a server", "hlfs server remove 12");
+  register_run_command(server);
+  register_remove_command(server);
+  register_set_command(server);
+}
+
+}  // namespace hlfs
