@@ -10,3 +10,7 @@ target_sources(hlfs_history PRIVATE ${generated_schema}.cc)
 target_include_directories(hlfs_history PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 hlfs_add_test(history hlfs_history)
+
+add_subdirectory(workload)
+add_executable(history_tool tools/history_tool.cc)
+target_link_libraries(history_tool PRIVATE hlfs_library hlfs_workload)

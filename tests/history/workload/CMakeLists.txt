@@ -1,0 +1,1 @@
+hlfs_add_library(workload hlfs_history hlfs_client)
