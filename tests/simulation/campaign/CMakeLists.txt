@@ -1,0 +1,8 @@
+hlfs_add_library(campaign hlfs_simulated_cluster)
+add_executable(simulation_campaign main.cc)
+target_link_libraries(simulation_campaign PRIVATE hlfs_campaign)
+
+add_test(NAME simulation_campaign COMMAND simulation_campaign --count 1000)
+add_test(NAME simulation_regressions
+         COMMAND simulation_campaign --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/regression_seeds.txt)
+set_tests_properties(simulation_campaign simulation_regressions PROPERTIES TIMEOUT 1800 RUN_SERIAL ON)

@@ -1,0 +1,262 @@
+#include "simulation/campaign/fault_injector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <numeric>
+
+#include "common/event_counter.h"
+
+namespace hlfs {
+namespace {
+
+constexpr size_t kMaximumServerCount = 10;
+constexpr size_t kMaximumCrashedClientCount = 2;
+constexpr size_t kReplicaCount = 3;
+constexpr Duration kAdministratorTimeout = 5min;
+
+}  // namespace
+
+FaultInjector::FaultInjector(SimulatedCluster& cluster, BackgroundLoad& load, const RunConfiguration& configuration)
+    : cluster_(cluster), simulator_(cluster.get_simulator()), load_(load), configuration_(configuration) {
+  for (size_t index = 0; index < cluster.get_server_count(); ++index) {
+    old_images_[index] = cluster.get_server(index).get_drive().save_image();
+  }
+  administrator_tasks_.spawn(change_membership(Fault::kServerAddition, 0));
+  fault_tasks_.spawn(inject_faults_periodically());
+}
+
+void FaultInjector::schedule_fault(size_t server_index) { fault_tasks_.spawn(inject_random_fault(server_index)); }
+
+Status FaultInjector::heal_faults() {
+  fault_tasks_.cancel_all();
+  cluster_.heal_faults();
+  AdminClient& admin = cluster_.get_admin();
+  // A replica that restarted while the lost server was a voter waits for it, until the operator lifts that.
+  if (lost_server_ && !cluster_.run_task(admin.wait_until_serving(10s))) {
+    count_event<"campaign.recovery_forced">();
+    HLFS_TRY(cluster_.run_task(admin.recover_without({ServerId(*lost_server_)}, kAdministratorTimeout)));
+    HLFS_TRY(cluster_.run_task(admin.wait_until_serving(kAdministratorTimeout)));
+  }
+  cluster_.run_task(administrator_tasks_.wait_until_empty());
+  return membership_status_;
+}
+
+Task<> FaultInjector::inject_faults_periodically() {
+  while (true) {
+    co_await sleep_for(simulator_, simulator_.generate_duration(0s, configuration_.maximum_fault_gap));
+    const size_t index = select_server();
+    old_images_[index] = cluster_.get_server(index).get_drive().save_image();
+    schedule_fault(select_server());
+  }
+}
+
+Task<> FaultInjector::inject_random_fault(size_t server_index) {
+  const std::vector<Fault>& faults = configuration_.faults;
+  co_await sleep_for(simulator_, simulator_.generate_boolean(0.5) ? 0s : simulator_.generate_duration(0s, 3ms));
+  if (faults.empty() || server_index == lost_server_) co_return;
+  const Fault fault = faults[simulator_.generate_integer(0, std::ssize(faults) - 1)];
+  spdlog::info("simulation: fault {} with server{}", static_cast<int>(fault), server_index);
+  co_await inject_fault(fault, server_index);
+}
+
+Task<> FaultInjector::inject_fault(Fault fault, size_t server_index) {
+  SimulatedServer& server = cluster_.get_server(server_index);
+  std::vector<size_t> indexes{server_index};
+  switch (fault) {
+    case Fault::kCrash:
+      co_return co_await crash_servers(indexes, CrashMode::kProcessExit);
+    case Fault::kClusterPowerLoss:
+      indexes.resize(cluster_.get_server_count());
+      std::iota(indexes.begin(), indexes.end(), 0);
+      [[fallthrough]];
+    case Fault::kPowerLoss:
+      co_return co_await crash_servers(indexes, CrashMode::kPowerLoss);
+    case Fault::kPause:
+      co_return co_await pause_process(server.get_process());
+    case Fault::kIsolation:
+      co_return co_await isolate_process(server.get_process());
+    case Fault::kPartition:
+    case Fault::kOneWayPartition:
+      co_return co_await partition_process(server.get_process(), fault == Fault::kOneWayPartition);
+    case Fault::kConnectionReset:
+      co_return cluster_.get_network().reset_connections(server.get_process());
+    case Fault::kMessageDelay:
+      co_return co_await delay_messages();
+    case Fault::kClockStep:
+      co_return select_process().step_wall_clock(simulator_.generate_duration(-1h, 1h));
+    case Fault::kSlowDisk:
+    case Fault::kFullDisk:
+    case Fault::kDiskErrors:
+      co_return co_await degrade_drive(fault, server.get_drive());
+    case Fault::kCorruptBlob:
+    case Fault::kCorruptFile:
+    case Fault::kEmptyDisk:
+    case Fault::kOldDisk:
+    case Fault::kLostServer:
+      co_return co_await damage_drive(fault, server_index);
+    case Fault::kClientCrash:
+      co_return crash_client();
+    case Fault::kClientPause:
+      co_return co_await pause_process(select_client().get_process());
+    case Fault::kClientIsolation:
+      co_return co_await isolate_process(select_client().get_process());
+    case Fault::kServerAddition:
+    case Fault::kServerRemoval:
+    case Fault::kRebalancePause:
+      co_return administrator_tasks_.spawn(change_membership(fault, server_index));
+  }
+}
+
+Task<> FaultInjector::wait_for_fault_duration() {
+  return sleep_for(simulator_, simulator_.generate_duration(0s, configuration_.maximum_fault_duration));
+}
+
+size_t FaultInjector::select_server() { return simulator_.generate_random() % cluster_.get_server_count(); }
+
+SimulatedClient& FaultInjector::select_client() {
+  return *load_.get_clients()[simulator_.generate_random() % load_.get_clients().size()];
+}
+
+SimulatedProcess& FaultInjector::select_process() {
+  if (simulator_.generate_boolean(0.25)) return select_client().get_process();
+  return cluster_.get_server(select_server()).get_process();
+}
+
+Task<> FaultInjector::crash_servers(std::vector<size_t> indexes, CrashMode mode) {
+  std::erase_if(indexes, [this](size_t index) { return !cluster_.get_server(index).is_running(); });
+  for (const size_t index : indexes) cluster_.get_server(index).crash(mode);
+  co_await wait_for_fault_duration();
+  for (const size_t index : indexes) {
+    if (index != lost_server_) cluster_.get_server(index).start();
+    co_await sleep_for(simulator_, simulator_.generate_duration(0s, 50ms));
+  }
+}
+
+Task<> FaultInjector::pause_process(SimulatedProcess& process) {
+  if (process.is_crashed() || process.is_paused()) co_return;
+  process.pause();
+  co_await wait_for_fault_duration();
+  if (process.is_paused()) process.resume();
+}
+
+Task<> FaultInjector::isolate_process(SimulatedProcess& process) {
+  cluster_.get_network().isolate(process);
+  co_await wait_for_fault_duration();
+  cluster_.get_network().heal(process);
+}
+
+// Half of the time the peers are all other servers, so that clients still reach a deposed leader.
+Task<> FaultInjector::partition_process(SimulatedProcess& process, bool is_one_way) {
+  SimulatedNetwork& network = cluster_.get_network();
+  std::vector<SimulatedProcess*> peers{&select_process(), &select_process()};
+  if (simulator_.generate_boolean(0.5)) {
+    peers.clear();
+    for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
+      peers.push_back(&cluster_.get_server(index).get_process());
+    }
+  }
+  std::erase(peers, &process);
+  const bool is_outgoing = simulator_.generate_boolean(0.5);
+  for (const SimulatedProcess* peer : peers) {
+    spdlog::info("simulation: partition between {} and {}", process.get_name(), peer->get_name());
+    if (!is_one_way || is_outgoing) network.partition_one_way(process, *peer);
+    if (!is_one_way || !is_outgoing) network.partition_one_way(*peer, process);
+  }
+  co_await wait_for_fault_duration();
+  for (const SimulatedProcess* peer : peers) network.heal(process, *peer);
+}
+
+Task<> FaultInjector::delay_messages() {
+  NetworkOptions& options = cluster_.get_network().get_options();
+  options.long_delay_probability = 0.01;
+  options.maximum_long_delay = simulator_.generate_duration(10ms, 2s);
+  options.reset_probability = simulator_.generate_boolean(0.5) ? 0.01 : 0;
+  co_await wait_for_fault_duration();
+  options.long_delay_probability = options.reset_probability = 0;
+}
+
+Task<> FaultInjector::degrade_drive(Fault fault, SimulatedDrive& drive) {
+  DriveOptions& options = drive.get_options();
+  if (fault == Fault::kSlowDisk) options.log_latency = options.job_latency = simulator_.generate_duration(10ms, 300ms);
+  if (fault == Fault::kFullDisk)
+    options.capacity_bytes = drive.get_used_bytes() + simulator_.generate_integer(0, 1 << 16);
+  if (fault == Fault::kDiskErrors) options.error_probability = 0.02;
+  has_injected_disk_faults_ = has_injected_disk_faults_ || fault != Fault::kSlowDisk;
+  co_await wait_for_fault_duration();
+  options = configuration_.cluster.drive;
+}
+
+Task<> FaultInjector::damage_drive(Fault fault, size_t server_index) {
+  SimulatedServer& server = cluster_.get_server(server_index);
+  SimulatedDrive& drive = server.get_drive();
+  const ClusterMapHandle map = cluster_.get_admin().get_maps().get_map();
+  const bool is_member = std::cmp_less(server_index, map->servers_size()) &&
+                         map->servers(server_index).membership() != proto::MEMBERSHIP_JOINING;
+  if (has_damaged_drive_ || !is_member || (fault == Fault::kOldDisk && !old_images_.contains(server_index))) co_return;
+  if (fault == Fault::kLostServer && count_usable_servers() <= kReplicaCount) co_return;
+  has_damaged_drive_ = has_injected_disk_faults_ = true;
+  if (fault == Fault::kCorruptBlob) {
+    for (int count = 0; count < 3; ++count) drive.corrupt_random_file("blob");
+    co_return;
+  }
+  if (fault == Fault::kLostServer) {
+    count_event<"campaign.server_lost">();
+    lost_server_ = server_index;
+    co_return cluster_.destroy_server(server_index);
+  }
+  server.crash(CrashMode::kPowerLoss);
+  if (fault == Fault::kCorruptFile) drive.corrupt_random_file(simulator_.generate_boolean(0.5) ? "log" : "");
+  if (fault == Fault::kEmptyDisk) drive.wipe();
+  if (fault == Fault::kOldDisk) drive.restore_image(*old_images_[server_index]);
+  co_await wait_for_fault_duration();
+  server.start();
+  // Status does not show a corrupt block that nothing has read yet.
+  if (fault == Fault::kCorruptFile) co_return;
+  if (co_await cluster_.get_admin().wait_until_healthy(kAdministratorTimeout)) has_damaged_drive_ = false;
+}
+
+void FaultInjector::crash_client() {
+  if (crashed_client_count_ == kMaximumCrashedClientCount) return;
+  ++crashed_client_count_;
+  select_client().crash(simulator_.generate_boolean(0.5) ? CrashMode::kProcessExit : CrashMode::kPowerLoss);
+  load_.start_client();
+}
+
+size_t FaultInjector::count_usable_servers() {
+  const size_t member_count = cluster_.get_admin().get_maps().get_map()->servers_size();
+  return member_count - removed_servers_.size() - (lost_server_ ? 1 : 0);
+}
+
+// One change at a time keeps the index of each server equal to its id. The rebalances still overlap.
+Task<> FaultInjector::change_membership(Fault fault, size_t server_index) {
+  if (membership_mutex_.get_used_count() > 0) co_return;
+  const ScopeGuard guard = co_await membership_mutex_.acquire();
+  co_await sleep_for(simulator_, simulator_.generate_duration(0s, 1s));
+  const Status status = co_await send_membership_change(fault, server_index);
+  if (!status) membership_status_ = status;
+}
+
+Task<Status> FaultInjector::send_membership_change(Fault fault, size_t server_index) {
+  AdminClient& admin = cluster_.get_admin();
+  if (fault == Fault::kServerAddition) {
+    if (cluster_.get_server_count() + configuration_.added_server_count > kMaximumServerCount) co_return Status();
+    co_return co_await cluster_.add_servers(configuration_.added_server_count);
+  }
+  if (fault == Fault::kServerRemoval) {
+    if (count_usable_servers() <= kReplicaCount || std::ranges::count(removed_servers_, server_index) > 0) {
+      co_return Status();
+    }
+    count_event<"campaign.server_removed">();
+    spdlog::info("simulation: server{} is removed", server_index);
+    removed_servers_.push_back(server_index);
+    co_return co_await admin.remove_servers({ServerId(server_index)}, kAdministratorTimeout);
+  }
+  proto::ChangeClusterRequest request;
+  request.set_is_paused(true);
+  HLFS_CO_TRY(co_await admin.change_cluster(request, kAdministratorTimeout));
+  co_await wait_for_fault_duration();
+  request.set_is_paused(false);
+  co_return co_await admin.change_cluster(request, kAdministratorTimeout);
+}
+
+}  // namespace hlfs

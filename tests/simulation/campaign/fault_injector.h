@@ -1,0 +1,63 @@
+// Injects random faults of the fault model, and changes the membership of the cluster.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "simulation/background_load.h"
+#include "simulation/campaign/run_configuration.h"
+
+namespace hlfs {
+
+// Damages at most one disk until the cluster is healthy again, which keeps within the fault model.
+class FaultInjector {
+ public:
+  FaultInjector(SimulatedCluster& cluster, BackgroundLoad& load, const RunConfiguration& configuration);
+
+  // Injects a random fault at `server_index` from the event loop, so a step hook may call it.
+  void schedule_fault(size_t server_index);
+  // Stops injecting, heals the cluster, and waits for the administrator's requests. Runs the simulator.
+  Status heal_faults();
+  // Whether a disk has had a fault for which a server may exit.
+  bool has_injected_disk_faults() const { return has_injected_disk_faults_; }
+
+ private:
+  Task<> inject_faults_periodically();
+  Task<> inject_random_fault(size_t server_index);
+  Task<> inject_fault(Fault fault, size_t server_index);
+  Task<> wait_for_fault_duration();
+  size_t select_server();
+  SimulatedProcess& select_process();
+  SimulatedClient& select_client();
+
+  Task<> crash_servers(std::vector<size_t> indexes, CrashMode mode);
+  Task<> pause_process(SimulatedProcess& process);
+  Task<> isolate_process(SimulatedProcess& process);
+  Task<> partition_process(SimulatedProcess& process, bool is_one_way);
+  Task<> delay_messages();
+  Task<> degrade_drive(Fault fault, SimulatedDrive& drive);
+  Task<> damage_drive(Fault fault, size_t server_index);
+  void crash_client();
+  Task<> change_membership(Fault fault, size_t server_index);
+  Task<Status> send_membership_change(Fault fault, size_t server_index);
+  size_t count_usable_servers();
+
+  SimulatedCluster& cluster_;
+  Simulator& simulator_;
+  BackgroundLoad& load_;
+  const RunConfiguration& configuration_;
+  std::map<size_t, std::shared_ptr<const DriveImage>> old_images_;
+  std::optional<size_t> lost_server_;
+  std::vector<size_t> removed_servers_;
+  size_t crashed_client_count_ = 0;
+  bool has_damaged_drive_ = false;
+  bool has_injected_disk_faults_ = false;
+  Status membership_status_;
+  Semaphore membership_mutex_{1};
+  TaskScope administrator_tasks_;
+  TaskScope fault_tasks_;
+};
+
+}  // namespace hlfs

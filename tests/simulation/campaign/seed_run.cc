@@ -1,0 +1,110 @@
+#include "simulation/campaign/seed_run.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/event_counter.h"
+#include "history/workload/operations.h"
+#include "simulation/campaign/fault_injector.h"
+
+namespace hlfs {
+namespace {
+
+class SeedRun {
+ public:
+  explicit SeedRun(uint64_t seed)
+      : configuration_(generate_configuration(seed)),
+        cluster_(configuration_.cluster),
+        simulator_(cluster_.get_simulator()) {}
+
+  SeedResult run_phases() {
+    spdlog::info("simulation: {}", describe_configuration(configuration_));
+    const Instant start_time = simulator_.get_time();
+    Status status = run_load_and_faults();
+    if (status) {
+      status = cluster_.check_final_state();
+    } else if (Status history_status = cluster_.check_history(); !history_status) {
+      status = std::move(history_status);
+    }
+    if (status) status = check_errors();
+    if (has_error(status, ErrorCode::kTimeout)) status.error().message += "\n" + cluster_.describe_state();
+    return {std::move(status), simulator_.get_trace_hash(), simulator_.get_event_count(),
+            simulator_.get_time() - start_time, cluster_.get_history()};
+  }
+
+ private:
+  Status run_load_and_faults() {
+    SimulatedClient& client = cluster_.add_client();
+    HLFS_TRY(create_archive(client));
+    BackgroundLoad load(cluster_, kRootId, configuration_.workers_per_client);
+    load.populate_tree(client, configuration_.initial_action_count);
+    for (size_t index = 0; index < configuration_.client_count; ++index) load.start_client();
+
+    FaultInjector injector(cluster_, load, configuration_);
+    cluster_.set_step_hook([&](ProtocolStep step) { return handle_step(step, load, injector); });
+    simulator_.run_for(configuration_.duration);
+    load.request_stop();
+    const Status heal_status = injector.heal_faults();
+    has_injected_disk_faults_ = injector.has_injected_disk_faults();
+    return heal_status ? load.stop() : heal_status;
+  }
+
+  Status create_archive(SimulatedClient& client) {
+    if (configuration_.archive_file_count == 0) return {};
+    HLFS_TRY_ASSIGN(const auto directory,
+                    cluster_.execute(client, history::make_create_directory({kRootId, "archive"})));
+    for (size_t index = 0; index < configuration_.archive_file_count; ++index) {
+      const EntryName name{history::get_file_id(directory), std::to_string(index)};
+      HLFS_TRY(cluster_.execute(client, history::make_create(name, index, index)));
+    }
+    return {};
+  }
+
+  Task<> handle_step(ProtocolStep step, BackgroundLoad& load, FaultInjector& injector) {
+    if (!step.name.starts_with("operation.") || simulator_.generate_boolean(0.1)) load.focus_on_file(step.file_id);
+    if (simulator_.generate_boolean(configuration_.step_fault_probability)) {
+      const size_t random_index = simulator_.generate_random() % cluster_.get_server_count();
+      injector.schedule_fault(simulator_.generate_boolean(0.6) ? step.server_index : random_index);
+    }
+    if (configuration_.archive_file_count > 0 && step.name == "move.staged") return hold_move();
+    if (!simulator_.generate_boolean(configuration_.step_delay_probability)) return skip_delay();
+    return sleep_for(simulator_, simulator_.generate_duration(0s, configuration_.maximum_step_delay));
+  }
+
+  static Task<> skip_delay() { co_return; }
+
+  // Keeps many files between their copy and their commit while the faults arrive.
+  Task<> hold_move() {
+    const size_t file_count = configuration_.archive_file_count + configuration_.initial_action_count;
+    if (++held_move_count_ == file_count / 20 + 1) count_event<"campaign.five_percent_of_files_in_flight">();
+    const ScopeGuard guard([this] { --held_move_count_; });
+    co_await sleep_for(simulator_, simulator_.generate_duration(0s, 1s));
+  }
+
+  // Damage to one disk must stay invisible to clients, and only a disk fault may stop a server.
+  Status check_errors() {
+    for (const history::Operation& operation : cluster_.get_history()) {
+      const std::optional<ErrorCode> code = history::find_error_code(operation.outcome());
+      const bool is_disk_error = code == ErrorCode::kNoSpace || code == ErrorCode::kIoError;
+      if (code != ErrorCode::kCorruption && (!is_disk_error || has_injected_disk_faults_)) continue;
+      return make_error(*code, "unexpected error: {}", history::format_operation(operation));
+    }
+    for (size_t index = 0; index < cluster_.get_server_count() && !has_injected_disk_faults_; ++index) {
+      const std::vector<Error>& failures = cluster_.get_server(index).get_failures();
+      if (failures.empty()) continue;
+      return make_error(failures[0].code, "server{} exited: {}", index, describe_error(failures[0]));
+    }
+    return {};
+  }
+
+  RunConfiguration configuration_;
+  size_t held_move_count_ = 0;
+  bool has_injected_disk_faults_ = false;
+  SimulatedCluster cluster_;
+  Simulator& simulator_;
+};
+
+}  // namespace
+
+SeedResult run_seed(uint64_t seed) { return SeedRun(seed).run_phases(); }
+
+}  // namespace hlfs

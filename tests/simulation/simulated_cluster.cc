@@ -1,0 +1,177 @@
+#include "simulation/simulated_cluster.h"
+
+#include <spdlog/spdlog.h>
+
+#include "fsck/fsck.h"
+#include "history/checker.h"
+#include "simulation/simulation_log.h"
+
+namespace hlfs {
+namespace {
+
+constexpr Duration kConvergenceTimeout = 5min;
+
+void require_success(const Status& status, std::string_view action) {
+  HLFS_CHECK(status.has_value(), "{}: {}", action, describe_error(status.error()));
+}
+
+Status add_context(Status status, std::string_view context) {
+  if (status) return status;
+  return make_error(status.error().code, "{}: {}", context, describe_error(status.error()));
+}
+
+}  // namespace
+
+ServerOptions make_simulation_server_options() {
+  return {.cluster_id = 1,
+          .shard = {.directory_lease_duration = 500ms,
+                    .handle_timeout = 3s,
+                    .listing_timeout = 20s,
+                    .move_delay = 200ms,
+                    .inline_write_bytes = 64,
+                    .listing_page_size = 16,
+                    .batch_row_count = 16},
+          .replication = make_simulation_replication_options()};
+}
+
+SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
+    : options_(std::move(options)),
+      simulator_(options_.seed, options_.network),
+      log_attachment_(attach_simulation_log(simulator_)),
+      recorder_(simulator_),
+      admin_process_(simulator_.add_process("admin", {.role = Role::kAdministrator})) {
+  std::vector<ServerSpecification> servers = start_servers(options_.server_count);
+  admin_ = std::make_unique<AdminClient>(admin_process_, admin_process_.get_network(), get_addresses());
+  require_success(run_task(admin_->create_cluster(std::move(servers))), "create_cluster");
+}
+
+std::vector<ServerSpecification> SimulatedCluster::start_servers(size_t count) {
+  std::vector<ServerSpecification> specifications;
+  while (specifications.size() < count) {
+    const size_t index = servers_.size();
+    SimulatedProcess& process =
+        simulator_.add_process(fmt::format("server{}", index), simulator_.generate_process_options(Role::kServer));
+    ServerOptions options = options_.server;
+    options.shard.step_hook = [this, index](std::string_view step, ShardId shard, FileId file_id) {
+      return run_step_hook({step, shard, file_id, index});
+    };
+    servers_.emplace_back(process, std::move(options), options_.drive);
+    specifications.push_back({.address = process.get_address(), .weight = 1});
+  }
+  return specifications;
+}
+
+std::vector<Address> SimulatedCluster::get_addresses() {
+  std::vector<Address> addresses;
+  addresses.reserve(servers_.size());
+  for (SimulatedServer& server : servers_) addresses.push_back(server.get_process().get_address());
+  return addresses;
+}
+
+Task<> SimulatedCluster::run_step_hook(ProtocolStep step) {
+  spdlog::debug("simulation: shard {} reaches {} for file {}", step.shard, step.name, step.file_id);
+  if (!step_hook_) co_return;
+  const StepHook hook = step_hook_;
+  co_await hook(step);
+  SimulatedProcess& process = servers_[step.server_index].get_process();
+  if (process.is_paused()) co_await sleep_for(process, 0s);
+}
+
+Task<Status> SimulatedCluster::add_servers(size_t count) {
+  HLFS_CO_TRY(co_await admin_->add_servers(start_servers(count), kConvergenceTimeout));
+  co_return Status();
+}
+
+void SimulatedCluster::destroy_server(size_t index) {
+  servers_.at(index).crash(CrashMode::kPowerLoss);
+  destroyed_indexes_.push_back(index);
+}
+
+SimulatedClient& SimulatedCluster::start_client() {
+  SimulatedProcess& process = simulator_.add_process(fmt::format("client{}", clients_.size()),
+                                                     simulator_.generate_process_options(Role::kClient));
+  return clients_.emplace_back(process, get_addresses(), options_.client, recorder_);
+}
+
+SimulatedClient& SimulatedCluster::add_client() {
+  SimulatedClient& client = start_client();
+  require_success(run_task(client.get_client().connect()), "connect");
+  return client;
+}
+
+void SimulatedCluster::heal_faults() {
+  spdlog::info("simulation: all faults heal");
+  step_hook_ = {};
+  get_network().heal_all();
+  get_network().get_options().long_delay_probability = 0;
+  get_network().get_options().reset_probability = 0;
+  for (size_t index = 0; index < servers_.size(); ++index) {
+    SimulatedServer& server = servers_[index];
+    server.get_drive().get_options() = options_.drive;
+    if (server.get_process().is_paused()) server.get_process().resume();
+    if (std::ranges::count(destroyed_indexes_, index) == 0) server.start();
+  }
+  for (SimulatedClient& client : clients_) {
+    if (client.get_process().is_paused()) client.get_process().resume();
+  }
+}
+
+Result<FsckReport> SimulatedCluster::run_fsck() {
+  const FsckOptions options{.verify_content = true, .compare_replicas = true, .quiet_timeout = 1min};
+  return run_task(check_file_system(admin_process_, admin_->get_rpc(), *admin_->get_maps().get_map(), options));
+}
+
+// Orphans expire and the scrub repairs damaged blobs by themselves; fsck reports both until then.
+Status SimulatedCluster::wait_for_cleanup() {
+  const Instant deadline = simulator_.get_time() + kConvergenceTimeout;
+  for (Duration delay = options_.server.shard.handle_timeout;; delay += delay / 2) {
+    HLFS_TRY_ASSIGN(const FsckReport report, run_fsck());
+    if (report.is_clean() && report.get_pending_count() == 0) return {};
+    if (simulator_.get_time() > deadline) return make_error(ErrorCode::kCorruption, "{}", describe_report(report));
+    simulator_.run_for(delay);
+  }
+}
+
+Status SimulatedCluster::check_convergence() {
+  heal_faults();
+  HLFS_TRY(add_context(run_task(admin_->wait_for_rebalance(kConvergenceTimeout)), "the rebalance did not finish"));
+  return add_context(wait_for_cleanup(), "fsck");
+}
+
+Status SimulatedCluster::check_history() const {
+  const history::CheckResult result = history::check_history(get_history());
+  if (result.verdict == history::Verdict::kLinearizable) return {};
+  return make_error(ErrorCode::kCorruption, "history: {}", result.counterexample);
+}
+
+std::string SimulatedCluster::describe_state() {
+  const Result<ClusterSnapshot> snapshot = run_task(admin_->collect_snapshot());
+  if (!snapshot) return describe_error(snapshot.error());
+  std::string text;
+  for (const Problem& problem : summarize_cluster(*snapshot).problems) {
+    text += fmt::format("{}: {}\n", problem.code, problem.cause);
+  }
+  proto::ClusterMap map = *snapshot->map;
+  map.clear_tables();
+  text += fmt::format("map: {}\n", map.ShortDebugString());
+  for (size_t index = 0; index < servers_.size(); ++index) {
+    if (!servers_[index].is_running()) continue;
+    const proto::ServerStatus status = servers_[index].find_server()->get_status(true);
+    text += fmt::format("server{}: map_version={}\n", index, status.map_version());
+    for (const auto& replica : status.replicas()) text += fmt::format("  {}\n", replica.ShortDebugString());
+    for (const auto& report : status.reports()) text += fmt::format("  report: {}\n", report.ShortDebugString());
+  }
+  return text;
+}
+
+Status SimulatedCluster::check_final_state() {
+  Status status = check_convergence();
+  if (status) {
+    status = add_context(run_task(history::read_tree(add_client().get_recording_client(), kRootId, options_.workload)),
+                         "reading the tree");
+  }
+  HLFS_TRY(check_history());
+  return status;
+}
+
+}  // namespace hlfs

@@ -1,0 +1,114 @@
+// A whole cluster on the simulator: the production servers, clients and administrator, with a recorded history.
+//
+//   SimulatedCluster cluster({.seed = 7});
+//   SimulatedClient& client = cluster.add_client();
+//   ASSERT_OK(cluster.execute(client, history::make_create({kRootId, "a"})));
+//   ASSERT_OK(cluster.run_task(cluster.add_servers(1)));
+//   cluster.get_server(0).crash(CrashMode::kPowerLoss);
+//   EXPECT_OK(cluster.check_final_state());
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "admin/admin_client.h"
+#include "fsck/fsck_report.h"
+#include "history/workload/random_workload.h"
+#include "simulation/simulated_machines.h"
+
+namespace hlfs {
+
+// Returns options with limits and timeouts so small that a short simulation reaches every path.
+ServerOptions make_simulation_server_options();
+
+struct SimulatedClusterOptions {
+  uint64_t seed = 1;
+  size_t server_count = 4;
+  ServerOptions server = make_simulation_server_options();
+  ClientOptions client{.operation_timeout = 2min, .handle_renewal_interval = 500ms};
+  DriveOptions drive;
+  NetworkOptions network;
+  history::WorkloadOptions workload;  // Tells the final check which parts of the files to read.
+};
+
+struct ProtocolStep {
+  std::string_view name;  // See ShardOptions::step_hook.
+  ShardId shard;
+  FileId file_id;
+  size_t server_index;
+};
+
+// The functions that return no Task and that wait run the simulator, so a coroutine must not call them.
+class SimulatedCluster {
+ public:
+  using StepHook = std::function<Task<>(ProtocolStep)>;
+
+  // Returns once the cluster serves. All servers have the same weight.
+  explicit SimulatedCluster(SimulatedClusterOptions options = {});
+
+  Simulator& get_simulator() { return simulator_; }
+  SimulatedNetwork& get_network() { return simulator_.get_network(); }
+  AdminClient& get_admin() { return *admin_; }
+  const history::History& get_history() const { return recorder_.get_history(); }
+  const SimulatedClusterOptions& get_options() const { return options_; }
+
+  // The index of a server is its id, unless calls of add_servers have overlapped.
+  SimulatedServer& get_server(size_t index) { return servers_.at(index); }
+  size_t get_server_count() const { return servers_.size(); }
+  // Starts `count` empty servers and joins them. Returns once a layout table includes them.
+  Task<Status> add_servers(size_t count);
+  // Stops a server for good: heal_faults() does not start it.
+  void destroy_server(size_t index);
+
+  // Returns a connected client.
+  SimulatedClient& add_client();
+  // Returns a client that has yet to connect, without running the simulator.
+  SimulatedClient& start_client();
+  std::deque<SimulatedClient>& get_clients() { return clients_; }
+
+  // The server that reaches a step awaits the hook. Its task ends when that server's leadership does.
+  void set_step_hook(StepHook hook) { step_hook_ = std::move(hook); }
+
+  template <class T>
+  T run_task(Task<T> task) {
+    return simulator_.run_task(std::move(task), 1h);
+  }
+  Result<history::Outcome> execute(SimulatedClient& client, history::Operation operation) {
+    return run_task(client.get_recording_client().execute(std::move(operation)));
+  }
+
+  // Ends partitions, pauses, message faults, disk errors and capacity limits, removes the step hook, and starts the
+  // servers that are down.
+  void heal_faults();
+  Result<FsckReport> run_fsck();
+  // Heals, and requires that the rebalance and all cleanup finish, that fsck finds nothing, that every name can be
+  // read, and that the history is linearizable. No client may be active or hold a file open.
+  Status check_final_state();
+  // Does the same, except for reading the tree and checking the history.
+  Status check_convergence();
+  Status check_history() const;
+  // Returns the problems that the status names, and the state of every replica.
+  std::string describe_state();
+
+ private:
+  std::vector<ServerSpecification> start_servers(size_t count);
+  std::vector<Address> get_addresses();
+  Task<> run_step_hook(ProtocolStep step);
+  Status wait_for_cleanup();
+
+  SimulatedClusterOptions options_;
+  Simulator simulator_;
+  ScopeGuard log_attachment_;
+  history::Recorder recorder_;
+  StepHook step_hook_;
+  std::deque<SimulatedServer> servers_;
+  std::vector<size_t> destroyed_indexes_;
+  std::deque<SimulatedClient> clients_;
+  SimulatedProcess& admin_process_;
+  std::unique_ptr<AdminClient> admin_;
+};
+
+}  // namespace hlfs

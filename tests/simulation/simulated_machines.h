@@ -1,0 +1,71 @@
+// The machines of a SimulatedCluster: the production Server and Client on simulated devices.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/client.h"
+#include "history/workload/recording_client.h"
+#include "server/server.h"
+#include "simulation/simulated_drive.h"
+#include "simulation/simulator.h"
+
+namespace hlfs {
+
+// None of the methods may be called from this server's own coroutines, such as a step hook.
+class SimulatedServer {
+ public:
+  // Starts the server. If it fails, it exits and starts again after a delay, as under a service manager.
+  SimulatedServer(SimulatedProcess& process, ServerOptions options, DriveOptions drive_options);
+
+  // Does nothing if the server is running.
+  void start();
+  // With kPowerLoss the drive drops or tears unsynced writes, also if the server is not running.
+  void crash(CrashMode mode = CrashMode::kProcessExit);
+
+  bool is_running() const { return server_ != nullptr; }
+  // Null unless it is running.
+  Server* find_server() { return server_.get(); }
+  SimulatedProcess& get_process() { return process_; }
+  // Wipe it or restore an image only while the server is not running.
+  SimulatedDrive& get_drive() { return drive_; }
+  // The causes of the exits that no call of crash() requested.
+  const std::vector<Error>& get_failures() const { return failures_; }
+
+ private:
+  void handle_failure(Error error);
+
+  SimulatedProcess& process_;
+  ServerOptions options_;
+  SimulatedDrive drive_;
+  std::vector<Error> failures_;
+  Timer restart_timer_;
+  std::unique_ptr<Disk> disk_;
+  std::unique_ptr<Server> server_;
+};
+
+class SimulatedClient {
+ public:
+  SimulatedClient(SimulatedProcess& process, std::vector<Address> seed_addresses, ClientOptions options,
+                  history::Recorder& recorder);
+
+  // Cancels the tasks, and leaves the outcomes of their operations unknown. The client does not start again.
+  void crash(CrashMode mode = CrashMode::kProcessExit);
+  bool is_running() const { return client_ != nullptr; }
+
+  // A mutation through it is missing from the history, so no recorded operation may observe its effect.
+  Client& get_client() { return *client_; }
+  history::RecordingClient& get_recording_client() { return *recording_client_; }
+  SimulatedProcess& get_process() { return process_; }
+  // For the tasks that use the client.
+  TaskScope& get_tasks() { return tasks_; }
+
+ private:
+  SimulatedProcess& process_;
+  std::unique_ptr<Client> client_;
+  std::optional<history::RecordingClient> recording_client_;
+  TaskScope tasks_;
+};
+
+}  // namespace hlfs
