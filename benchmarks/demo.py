@@ -16,7 +16,7 @@ KILLED_SERVER = 4
 WARMUP_SECONDS = 2
 STEADY_SECONDS = 8
 DOWN_SECONDS = 3
-# The throttle makes the move last about this long, so that the kill falls within it on any disk.
+# Until the restart the move is limited to the rate for this duration, so that the kill falls within it on any disk.
 MOVE_SECONDS = 15
 MEAN_FILE_BYTES = 2.5 * 2**20
 
@@ -53,6 +53,7 @@ class MoveObserver:
         announce_step(f"Restarting server {KILLED_SERVER}")
         self.cluster.restart_servers()
         self.restart_time = time.time()
+        self.cluster.run_command("rebalance", "limit", 0)
 
 
 def describe_latency(window: Json) -> str:
@@ -64,17 +65,17 @@ def describe_latency(window: Json) -> str:
 def run_demo(cluster: LocalCluster, file_count: int, rate: int) -> list[tuple[str, str]]:
     """Returns the rows of the result table."""
     announce_step(f"Loading {file_count} files of 1-4 MiB")
-    with start_bench(cluster, "--preload", file_count, "--preload-size", "1M-4M", "--large-share", 0.02, "--workers",
-                     64, "--rate", rate, "--seconds", UNLIMITED_SECONDS, "--progress") as load:
+    with start_bench(cluster, "--preload", file_count, "--preload-size", "1M-4M", "--large-share", 0.01, "--workers",
+                     256, "--rate", rate, "--seconds", UNLIMITED_SECONDS, "--progress") as load:
         load.wait_until_ready()
         announce_step(f"Running the pipeline mix at {rate} operations per second")
         load.start_measurement()
         time.sleep(WARMUP_SECONDS + STEADY_SECONDS)
         bytes_per_server = file_count * MEAN_FILE_BYTES / SERVER_COUNT
         moved_bytes_per_server = bytes_per_server * ADDED_SERVER_COUNT / (SERVER_COUNT + ADDED_SERVER_COUNT)
-        cluster.run_command("rebalance", "throttle", f"{moved_bytes_per_server / MOVE_SECONDS / 2**20:.3f}")
+        cluster.run_command("rebalance", "limit", f"{moved_bytes_per_server / MOVE_SECONDS / 2**20:.3f}")
         add_time = sleep_until_next_second()
-        announce_step(f"Adding {ADDED_SERVER_COUNT} servers; the move is throttled to last about {MOVE_SECONDS} s")
+        announce_step(f"Adding {ADDED_SERVER_COUNT} servers")
         cluster.add_servers(ADDED_SERVER_COUNT)
         observer = MoveObserver(cluster, load)
         migration = summarize_migration(sample_rebalance(cluster, observer.handle_sample), add_time)
@@ -82,8 +83,8 @@ def run_demo(cluster: LocalCluster, file_count: int, rate: int) -> list[tuple[st
             raise ExperimentError("the move ended before a server could be killed; use a larger --files")
         if observer.restart_time is None:
             observer.restart_server()
+        time.sleep(2)
         load.stop_measurement()
-        cluster.run_command("rebalance", "throttle", 0)
         announce_step("Reading every file back")
         report = load.collect_report()
         before = summarize_window(cluster, load, add_time - STEADY_SECONDS, add_time)
@@ -93,7 +94,8 @@ def run_demo(cluster: LocalCluster, file_count: int, rate: int) -> list[tuple[st
     moved_share = report["moved_file_count"] / report["tracked_file_count"]
     return [
         ("operations", f"{report['operation_count']}, with {report['error_count']} errors and "
-                       f"{report['wrong_answer_count']} wrong answers; {report['verified_name_count']} names verified"),
+                       f"{report['wrong_answer_count']} wrong answers; {report['unissued_count']} not issued in time"),
+        ("names read back", str(report["verified_name_count"])),
         ("p99 before the move", describe_latency(before)),
         ("p99 during the move", describe_latency(during) + ", including the kill"),
         ("move", f"{migration['moved_file_count']} files, {migration['moved_bytes'] / 1e6:.0f} MB in "
@@ -109,7 +111,7 @@ def main() -> None:
     parser.add_argument("--program", type=Path, default=DEFAULT_PROGRAM, help="the hlfs binary")
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"), help="parent of the cluster; needs 5 GB")
     parser.add_argument("--files", type=int, default=384, help="files of 1-4 MiB to load")
-    parser.add_argument("--rate", type=int, default=min(4000, 250 * len(os.sched_getaffinity(0))),
+    parser.add_argument("--rate", type=int, default=min(2000, 250 * len(os.sched_getaffinity(0))),
                         help="operations per second")
     arguments = parser.parse_args()
     if arguments.files < 1 or arguments.rate < 1:

@@ -98,7 +98,7 @@ def ignore_interrupts() -> Iterator[None]:
 
 
 def print_log_tails(directory: Path) -> None:
-    for path in sorted(directory.glob("*/*.log")):
+    for path in sorted(directory.glob("log/*")):
         for line in path.read_text(errors="replace").splitlines()[-3:]:
             print(f"{path.relative_to(directory)}: {line}", file=sys.stderr)
 
