@@ -59,9 +59,10 @@ Task<Result<CreatedOrFound>> create_or_find_file(PathClient& paths, std::string_
     Result<Attributes> created = co_await create_leaf(paths, leaf, proto::FILE_TYPE_REGULAR, mode, content);
     if (created) co_return CreatedOrFound{std::move(*created), true};
     if (created.error().code != ErrorCode::kExists) co_return Failure(std::move(created.error()));
-    HLFS_CO_TRY_ASSIGN(ResolvedPath resolved, co_await walker.resolve_leaf(leaf, FinalSymlink::kFollow, {}));
-    if (resolved.attributes) co_return CreatedOrFound{std::move(*resolved.attributes), false};
-    leaf = std::move(resolved.leaf);
+    HLFS_CO_TRY_ASSIGN(ResolvedPath resolved, co_await walker.resolve_leaf(leaf, FinalSymlink::kNoFollow, {}));
+    if (!resolved.attributes) continue;
+    if (!is_symlink(*resolved.attributes)) co_return CreatedOrFound{std::move(*resolved.attributes), false};
+    HLFS_CO_TRY_ASSIGN(leaf, co_await walker.follow_symlink(resolved.leaf, *resolved.attributes));
   }
 }
 

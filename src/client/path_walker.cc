@@ -44,6 +44,11 @@ Task<Result<Attributes>> PathWalker::lookup_leaf(const PathLeaf& leaf, LookupOpt
   co_return co_await client_.get_directory_attributes(directory_id);
 }
 
+Task<Result<PathLeaf>> PathWalker::follow_symlink(const PathLeaf& leaf, const Attributes& symlink) {
+  if (++symlink_count_ > kMaximumSymlinkCount) co_return make_error(ErrorCode::kSymlinkLoop);
+  co_return co_await walk_from(leaf, symlink.symlink_target());
+}
+
 Task<Result<ResolvedPath>> PathWalker::resolve_leaf(PathLeaf leaf, FinalSymlink symlink, LookupOptions options) {
   while (true) {
     Result<Attributes> attributes = co_await lookup_leaf(leaf, options);
@@ -56,8 +61,7 @@ Task<Result<ResolvedPath>> PathWalker::resolve_leaf(PathLeaf leaf, FinalSymlink 
       if (requires_directory && !is_directory(*attributes)) co_return make_error(ErrorCode::kNotDirectory);
       co_return ResolvedPath{std::move(leaf), std::move(*attributes)};
     }
-    if (++symlink_count_ > kMaximumSymlinkCount) co_return make_error(ErrorCode::kSymlinkLoop);
-    HLFS_CO_TRY_ASSIGN(leaf, co_await walk_from(leaf, attributes->symlink_target()));
+    HLFS_CO_TRY_ASSIGN(leaf, co_await follow_symlink(leaf, *attributes));
     leaf.has_trailing_slash |= requires_directory;
   }
 }

@@ -33,6 +33,8 @@ class PathWalker {
   Task<Result<ResolvedPath>> resolve_leaf(PathLeaf leaf, FinalSymlink symlink, LookupOptions options);
   // Both steps. Fails with kNotFound if the leaf does not exist.
   Task<Result<ResolvedPath>> resolve_existing(std::string_view path, FinalSymlink symlink, LookupOptions options);
+  // Returns the leaf of the target of the symlink at `leaf`.
+  Task<Result<PathLeaf>> follow_symlink(const PathLeaf& leaf, const Attributes& symlink);
 
  private:
   Task<Result<PathLeaf>> walk_from(PathLeaf start, std::string_view path);

@@ -1,0 +1,218 @@
+"""The Python package, and through it the blocking library and path resolution."""
+import concurrent.futures
+import errno
+import fcntl
+import io
+import multiprocessing
+import os
+import pathlib
+import pickle
+import random
+import sys
+
+import fsspec
+import pytest
+
+from local_cluster import HLFS_BINARY
+
+sys.path.insert(0, str(pathlib.Path(HLFS_BINARY).parents[1] / "python"))
+import hlfs  # noqa: E402
+import hlfs.filesystem  # noqa: E402
+
+
+@pytest.fixture(scope="module")
+def client(shared_cluster):
+    with hlfs.Client(shared_cluster.client_config) as connected_client:
+        yield connected_client
+
+
+@pytest.fixture
+def directory(client, request):
+    path = "/" + request.node.name.replace("[", "_").replace("]", "")
+    client.mkdir(path)
+    return path
+
+
+@pytest.fixture
+def filesystem(shared_cluster):
+    return fsspec.filesystem("hlfs", config=str(shared_cluster.client_config))
+
+
+def run_path_operation(module, open_file, name, first_path, second_path):
+    """Returns a result that is comparable between hlfs.Client and os."""
+    try:
+        if name in ("stat", "lstat"):
+            return getattr(module, name)(first_path).st_mode >> 12
+        if name == "listdir":
+            return sorted(module.listdir(first_path))
+        if name == "symlink":
+            return module.symlink(first_path.split("/root/")[1], second_path)
+        if name in ("rename", "link"):
+            return getattr(module, name)(first_path, second_path)
+        if name.endswith("b"):
+            with open_file(first_path, name) as file:
+                return file.read() if name == "rb" else file.write(b"x")
+        return getattr(module, name)(first_path)
+    except OSError as error:
+        return type(error), errno.errorcode[error.errno]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_paths_resolve_as_on_linux(client, directory, tmp_path, seed):
+    generator = random.Random(seed)
+    operations = "stat lstat listdir mkdir mkdir rmdir unlink readlink symlink link rename rb wb ab xb".split()
+    client.mkdir(f"{directory}/root")
+    (tmp_path / "root").mkdir()
+
+    def generate_path():
+        names = generator.choices(["a", "b", "c", "d"], k=generator.choice([1, 1, 2, 2, 3]))
+        return "/root/" + "/".join(names) + generator.choice([""] * 12 + ["/", "//", "/.", "/./a"])
+
+    for step in range(1500):
+        name, paths = generator.choice(operations), (generate_path(), generate_path())
+        expected = run_path_operation(os, open, name, *(f"{tmp_path}{path}" for path in paths))
+        actual = run_path_operation(client, client.open, name, *(f"{directory}{path}" for path in paths))
+        # With two faulty paths, POSIX leaves the choice of the error open.
+        if name in ("rename", "link") and isinstance(expected, tuple) and isinstance(actual, tuple):
+            continue
+        assert actual == expected, f"step {step}: {name}{paths}"
+
+
+def test_dot_dot_follows_the_real_parent(client, directory):
+    client.makedirs(f"{directory}/a/b")
+    client.symlink(f"{directory}/a/b", f"{directory}/link")
+    assert client.listdir(f"{directory}/link/..") == ["b"]
+    client.rename(f"{directory}/a/b", f"{directory}/b")
+    assert client.stat(f"{directory}/b/..").st_ino == client.stat(directory).st_ino
+    assert client.stat("/../..").st_ino == 1
+
+
+def test_errors_are_oserror_subclasses(client, directory):
+    client.makedirs(f"{directory}/full/child")
+    client.write_bytes(f"{directory}/file", b"data")
+    client.symlink("loop", f"{directory}/loop")
+    with pytest.raises(FileNotFoundError) as missing:
+        client.rename(f"{directory}/missing", f"{directory}/new")
+    assert (missing.value.filename, missing.value.filename2) == (f"{directory}/missing", f"{directory}/new")
+    for function, names, expected_errno in [
+        (client.rename, ["file", "full"], errno.EISDIR),
+        (client.rename, ["full", "file"], errno.ENOTDIR),
+        (client.rename, ["full", "full/child/inner"], errno.EINVAL),
+        (client.rename, ["file", "new/"], errno.ENOTDIR),
+        (client.link, ["full", "new"], errno.EPERM),
+        (client.link, ["file", "loop"], errno.EEXIST),
+        (client.rmdir, ["full"], errno.ENOTEMPTY),
+        (client.stat, ["loop"], errno.ELOOP),
+        (client.mkdir, ["x" * 256], errno.ENAMETOOLONG),
+    ]:
+        with pytest.raises(OSError) as failure:
+            function(*(f"{directory}/{name}" for name in names))
+        assert failure.value.errno == expected_errno, names
+    for mode, options in [("rw", {}), ("wb", {"encoding": "utf-8"}), ("w", {"newline": "x"})]:
+        with pytest.raises(ValueError):
+            client.open(f"{directory}/file", mode, **options)
+    assert client.read_bytes(f"{directory}/file") == b"data"
+
+
+def test_unreachable_cluster_is_named(start_cluster):
+    cluster = start_cluster(3)
+    with hlfs.Client(cluster.client_config, timeout=0.5) as short_client:
+        cluster.stop()
+        with pytest.raises(OSError) as failure:
+            short_client.exists("/file")
+        assert failure.value.errno in (errno.EHOSTUNREACH, errno.EIO)
+    with pytest.raises(OSError, match="unreachable"):
+        hlfs.Client(cluster.client_config)
+
+
+def test_names_attributes_and_xattrs(client, directory):
+    path = directory.encode() + b"/\xff"
+    client.write_bytes(path, bytearray(b"data"), permissions=0o600)
+    assert client.listdir(directory.encode()) == [b"\xff"]
+    assert client.listdir(pathlib.PurePosixPath(directory)) == ["\udcff"]
+    client.chown(path, 7, -1)
+    client.truncate(path, 2)
+    client.utime(path, ns=(1, 1_234_567_890_123_456_789))
+    status = client.listdir_stat(directory)["\udcff"]
+    assert (status.st_mode, status.st_uid, status.st_size) == (0o100600, 7, 2)
+    assert status.st_mtime_ns == 1_234_567_890_123_456_789
+    client.setxattr(path, "user.sum", b"\0\1")
+    assert (client.listxattr(path), client.getxattr(path, "user.sum")) == (["user.sum"], b"\0\1")
+    client.removexattr(path, "user.sum")
+    assert client.listxattr(path) == []
+    usage = client.get_space_usage()
+    assert 0 < usage.available_bytes <= usage.total_bytes
+
+
+def test_file_objects(client, directory):
+    path, data = f"{directory}/file", random.randbytes(41 << 20)
+    with client.open(path, "w+b") as file:
+        for offset in range(0, len(data), 100_000):
+            file.write(data[offset:offset + 100_000])
+        assert file.seek(-5, os.SEEK_END) == len(data) - 5
+        assert file.read() == data[-5:]
+    with client.open(path, "rb") as file:
+        assert b"".join(iter(lambda: file.read(70_000), b"")) == data
+    assert client.read_bytes(path) == data
+    for mode in "wa":
+        with client.open(path, mode, encoding="utf-8") as file:
+            file.write(f"{mode}é\n")
+    with client.open(path, encoding="utf-8") as file:
+        assert list(file) == ["wé\n", "aé\n"]
+        with pytest.raises(io.UnsupportedOperation):
+            file.write("x")
+
+
+def increment_counter(client, path):
+    for _ in range(20):
+        with client.open(path, "r+b", buffering=0) as file:
+            file.flock(fcntl.LOCK_EX)
+            value = int(file.read())
+            file.seek(0)
+            file.write(b"%d" % (value + 1))
+
+
+def test_flock_excludes_threads_and_forked_processes(client, directory):
+    path = f"{directory}/counter"
+    client.write_bytes(path, b"0")
+    processes = [multiprocessing.get_context("fork").Process(target=increment_counter, args=(client, path)) for _ in "ab"]
+    for process in processes:
+        process.start()
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        list(pool.map(increment_counter, [client, client, pickle.loads(pickle.dumps(client))], [path] * 3))
+    for process in processes:
+        process.join()
+    assert client.read_bytes(path) == b"100"
+
+
+def test_fsspec_operations(filesystem, directory, tmp_path):
+    filesystem.mkdir(f"{directory}/a/b")
+    filesystem.pipe({f"{directory}/a/b/one.txt": b"0123456789", f"{directory}/a/two.txt": b"2"})
+    with fsspec.open(f"hlfs://{directory}/a/text.gz", "wt", compression="infer", **filesystem.storage_options) as file:
+        file.write("text")
+    assert filesystem.cat_file(f"{directory}/a/text.gz", 0, 2) == b"\x1f\x8b"
+    assert filesystem.cat_file(f"{directory}/a/b/one.txt", -4, -1) == b"678"
+    assert filesystem.glob(f"{directory}/**.txt") == [f"{directory}/a/b/one.txt", f"{directory}/a/two.txt"]
+    file_id = filesystem.info(f"{directory}/a/two.txt")["ino"]
+    filesystem.mv(f"{directory}/a", f"{directory}/moved")
+    assert filesystem.info(f"{directory}/moved/two.txt")["ino"] == file_id
+    filesystem.copy(f"{directory}/moved", f"{directory}/copy", recursive=True)
+    filesystem.get(f"{directory}/copy", str(tmp_path / "local"), recursive=True)
+    filesystem.put(str(tmp_path / "local"), f"{directory}/uploaded", recursive=True)
+    assert filesystem.cat(f"{directory}/uploaded/b/one.txt") == b"0123456789"
+
+    filesystem.symlink(directory, f"{directory}/uploaded/loop")
+    assert len(filesystem.find(f"{directory}/uploaded")) == 4
+    filesystem.rm([f"{directory}/uploaded", f"{directory}/c*"], recursive=True)
+    assert pickle.loads(pickle.dumps(filesystem)).ls(directory) == [f"{directory}/moved"]
+
+
+def test_fsspec_transaction_publishes_only_on_success(filesystem, directory):
+    with pytest.raises(KeyError), filesystem.transaction:
+        filesystem.pipe_file(f"{directory}/discarded", b"data")
+        raise KeyError
+    with filesystem.transaction:
+        filesystem.pipe_file(f"{directory}/committed", b"data")
+        assert not filesystem.exists(f"{directory}/committed")
+    assert filesystem.cat(f"{directory}/*") == {f"{directory}/committed": b"data"}
+    assert len(filesystem.ls(directory)) == 1

@@ -1,0 +1,1 @@
+hlfs_add_test(client_simulation hlfs_simulated_cluster)
