@@ -1,6 +1,7 @@
 #include "storage/row_map.h"
 
 #include <algorithm>
+#include <boost/endian/conversion.hpp>
 #include <iterator>
 #include <utility>
 
@@ -25,6 +26,23 @@ std::vector<T> take_suffix(std::vector<T>& elements, size_t begin) {
 
 }  // namespace
 
+struct RowMap::SearchKey {
+  SearchKey(std::string_view key) : bytes(key) {
+    key.copy(reinterpret_cast<char*>(prefix.data()), sizeof(prefix));
+    for (uint64_t& word : prefix) boost::endian::big_to_native_inplace(word);
+  }
+  explicit SearchKey(const Entry& entry) : prefix(entry.key_prefix_), bytes(entry.get_key()) {}
+
+  std::strong_ordering compare_with(const Entry& entry) const {
+    if (prefix[0] != entry.key_prefix_[0]) return prefix[0] <=> entry.key_prefix_[0];
+    if (prefix[1] != entry.key_prefix_[1]) return prefix[1] <=> entry.key_prefix_[1];
+    return bytes <=> entry.get_key();
+  }
+
+  KeyPrefix prefix{};
+  std::string_view bytes;
+};
+
 // Never empty. Nodes are not merged: the maps are short-lived or small, and queues empty whole nodes.
 struct RowMap::Node {
   // In an inner node, entries[index] is a lower bound of children[index]; entries[0] is not compared.
@@ -32,14 +50,16 @@ struct RowMap::Node {
   std::vector<std::shared_ptr<Node>> children;
 
   bool is_leaf() const { return children.empty(); }
-  size_t find_child(std::string_view key) const {
-    return std::ranges::upper_bound(entries.begin() + 1, entries.end(), key, {}, &Entry::get_key) - entries.begin() - 1;
+  size_t find_child(const SearchKey& key) const {
+    const auto is_at_most_key = [&](const Entry& entry) { return std::is_gteq(key.compare_with(entry)); };
+    return std::partition_point(entries.begin() + 1, entries.end(), is_at_most_key) - entries.begin() - 1;
   }
-  size_t find_lower_bound(std::string_view key) const {
-    return std::ranges::lower_bound(entries, key, {}, &Entry::get_key) - entries.begin();
+  size_t find_lower_bound(const SearchKey& key) const {
+    const auto is_below_key = [&](const Entry& entry) { return std::is_gt(key.compare_with(entry)); };
+    return std::ranges::partition_point(entries, is_below_key) - entries.begin();
   }
-  bool has_key_at(size_t index, std::string_view key) const {
-    return index < entries.size() && entries[index].get_key() == key;
+  bool has_key_at(size_t index, const SearchKey& key) const {
+    return index < entries.size() && std::is_eq(key.compare_with(entries[index]));
   }
   void insert_child(size_t index, std::shared_ptr<Node> child) {
     entries.insert(entries.begin() + index, Entry(child->entries.front().get_key(), std::nullopt));
@@ -55,7 +75,7 @@ struct RowMap::Node {
 };
 
 RowMap::Entry::Entry(std::string_view key, std::optional<std::string_view> value)
-    : key_size_(key.size()), value_size_(value ? value->size() : 0), is_tombstone_(!value) {
+    : key_prefix_(SearchKey(key).prefix), key_size_(key.size()), value_size_(value ? value->size() : 0), is_tombstone_(!value) {
   bytes_ = std::make_shared_for_overwrite<char[]>(key_size_ + value_size_);
   std::ranges::copy(key, bytes_.get());
   if (value) std::ranges::copy(*value, bytes_.get() + key_size_);
@@ -64,11 +84,12 @@ RowMap::Entry::Entry(std::string_view key, std::optional<std::string_view> value
 RowMap::Cursor::Cursor(const RowMap& map, std::string_view begin) {
   const Node* node = map.root_.get();
   if (node == nullptr) return;
+  const SearchKey key(begin);
   while (!node->is_leaf()) {
-    levels_.push_back({node, node->find_child(begin)});
+    levels_.push_back({node, node->find_child(key)});
     node = node->children[levels_.back().index].get();
   }
-  levels_.push_back({node, node->find_lower_bound(begin)});
+  levels_.push_back({node, node->find_lower_bound(key)});
   find_entry();
 }
 
@@ -93,17 +114,19 @@ void RowMap::Cursor::find_entry() {
 }
 
 const RowMap::Entry* RowMap::find_entry(std::string_view key) const {
+  const SearchKey search_key(key);
   const Node* node = root_.get();
   if (node == nullptr) return nullptr;
-  while (!node->is_leaf()) node = node->children[node->find_child(key)].get();
-  const size_t index = node->find_lower_bound(key);
-  return node->has_key_at(index, key) ? &node->entries[index] : nullptr;
+  while (!node->is_leaf()) node = node->children[node->find_child(search_key)].get();
+  const size_t index = node->find_lower_bound(search_key);
+  return node->has_key_at(index, search_key) ? &node->entries[index] : nullptr;
 }
 
 void RowMap::put_entry(Entry entry) {
   if (root_ == nullptr) root_ = std::make_shared<Node>();
   memory_bytes_ += entry.get_memory_bytes();
-  std::shared_ptr<Node> sibling = insert_into(root_, std::move(entry));
+  const SearchKey key(entry);
+  std::shared_ptr<Node> sibling = insert_into(root_, key, std::move(entry));
   if (sibling == nullptr) return;
   std::shared_ptr<Node> previous_root = std::exchange(root_, std::make_shared<Node>());
   root_->insert_child(0, std::move(previous_root));
@@ -111,13 +134,13 @@ void RowMap::put_entry(Entry entry) {
 }
 
 // Returns the new right sibling of `node` if it was split.
-std::shared_ptr<RowMap::Node> RowMap::insert_into(std::shared_ptr<Node>& node, Entry entry) {
+std::shared_ptr<RowMap::Node> RowMap::insert_into(std::shared_ptr<Node>& node, const SearchKey& key, Entry&& entry) {
   Node& target = make_exclusive(node);
   if (!target.is_leaf()) {
-    const size_t index = target.find_child(entry.get_key());
-    std::shared_ptr<Node> sibling = insert_into(target.children[index], std::move(entry));
+    const size_t index = target.find_child(key);
+    std::shared_ptr<Node> sibling = insert_into(target.children[index], key, std::move(entry));
     if (sibling != nullptr) target.insert_child(index + 1, std::move(sibling));
-  } else if (const size_t index = target.find_lower_bound(entry.get_key()); target.has_key_at(index, entry.get_key())) {
+  } else if (const size_t index = target.find_lower_bound(key); target.has_key_at(index, key)) {
     memory_bytes_ -= target.entries[index].get_memory_bytes();
     target.entries[index] = std::move(entry);
   } else {
@@ -132,7 +155,7 @@ void RowMap::remove_entry(std::string_view key) {
 }
 
 // Resets `node` if it becomes empty.
-void RowMap::remove_from(std::shared_ptr<Node>& node, std::string_view key) {
+void RowMap::remove_from(std::shared_ptr<Node>& node, const SearchKey& key) {
   Node& target = make_exclusive(node);
   size_t index = 0;
   if (target.is_leaf()) {

@@ -1,6 +1,7 @@
 // An ordered map of rows and tombstones whose copies take constant time.
 #pragma once
 
+#include <array>
 #include <boost/container/small_vector.hpp>
 #include <cstddef>
 #include <cstdint>
@@ -17,6 +18,10 @@ namespace hlfs {
 class RowMap {
  private:
   struct Node;
+  struct SearchKey;
+  // The first bytes of a key, padded with zeros, as big-endian integers. They decide most comparisons, without the
+  // cache miss of reading the key.
+  using KeyPrefix = std::array<uint64_t, 2>;
 
  public:
   class Entry {
@@ -32,8 +37,11 @@ class RowMap {
     size_t get_memory_bytes() const { return key_size_ + value_size_ + kOverheadBytes; }
 
    private:
-    static constexpr size_t kOverheadBytes = 80;
+    friend SearchKey;
 
+    static constexpr size_t kOverheadBytes = 100;
+
+    KeyPrefix key_prefix_;
     std::shared_ptr<char[]> bytes_;
     uint32_t key_size_;
     uint32_t value_size_ : 31;
@@ -77,8 +85,8 @@ class RowMap {
   size_t get_memory_bytes() const { return memory_bytes_; }
 
  private:
-  std::shared_ptr<Node> insert_into(std::shared_ptr<Node>& node, Entry entry);
-  void remove_from(std::shared_ptr<Node>& node, std::string_view key);
+  std::shared_ptr<Node> insert_into(std::shared_ptr<Node>& node, const SearchKey& key, Entry&& entry);
+  void remove_from(std::shared_ptr<Node>& node, const SearchKey& key);
 
   std::shared_ptr<Node> root_;
   size_t memory_bytes_ = 0;

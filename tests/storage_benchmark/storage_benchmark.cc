@@ -21,6 +21,7 @@ namespace hlfs {
 namespace {
 
 constexpr Duration kRunTime = 3s;
+constexpr Duration kAppendInterval = 500us;
 
 class LatencySamples {
  public:
@@ -62,7 +63,7 @@ class Benchmark {
     std::ranges::generate(random_bytes_, std::ref(random_));
   }
 
-  // Syncs records of 200 bytes one at a time, while `writer_count` coroutines put blobs of `blob_bytes`.
+  // Syncs records of 200 bytes on a fixed schedule, while `writer_count` coroutines put blobs of `blob_bytes`.
   void measure_log_and_blobs(int writer_count, size_t blob_bytes) {
     const auto blobs = loop_.run_task(BlobStore::open(*disk_, "blobs")).value();
     const auto log = loop_.run_task(WriteAheadLog::open(loop_, *disk_, [](LogSequence, std::string_view) {})).value();
@@ -104,14 +105,21 @@ class Benchmark {
  private:
   Task<LatencySamples> sync_records(WriteAheadLog& log) {
     LatencySamples samples;
-    for (const Instant end = loop_.get_time() + kRunTime; loop_.get_time() < end;) {
-      const Instant start = loop_.get_time();
-      const LogSequence sequence = log.append(generate_value(200));
-      if (sequence % 1000 == 0) log.release_before(sequence);
-      co_await log.wait_until_durable(sequence);
-      samples.add_sample(loop_.get_time() - start);
+    TaskScope appends;
+    const Instant start = loop_.get_time();
+    for (Instant scheduled = start; scheduled < start + kRunTime; scheduled += kAppendInterval) {
+      if (const Duration delay = scheduled - loop_.get_time(); delay > 0s) co_await sleep_for(loop_, delay);
+      appends.spawn(sync_record(log, scheduled, samples));
     }
+    co_await appends.wait_until_empty();
     co_return samples;
+  }
+
+  Task<> sync_record(WriteAheadLog& log, Instant scheduled, LatencySamples& samples) {
+    const LogSequence sequence = log.append(generate_value(200));
+    if (sequence % 1000 == 0) log.release_before(sequence);
+    co_await log.wait_until_durable(sequence);
+    samples.add_sample(loop_.get_time() - scheduled);
   }
 
   Task<> put_blobs(BlobStore& blobs, size_t blob_bytes, uint64_t& blob_count) {

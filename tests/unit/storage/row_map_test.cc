@@ -11,6 +11,11 @@ namespace {
 
 using Rows = std::map<std::string, std::string>;
 
+// Some keys differ only in trailing zero bytes, or only after their first 16 bytes.
+std::string make_key(uint64_t number) {
+  return std::to_string(number / 12) + std::string(number % 12 / 2 * 4, '\0') + (number % 2 == 0 ? "" : "\xf0");
+}
+
 void expect_rows(const RowMap& map, const Rows& expected, const std::string& begin) {
   std::vector<Rows::value_type> scanned;
   map.scan_rows(begin, "z", [&](std::string_view key, std::string_view value) {
@@ -27,7 +32,7 @@ TEST(RowMapTest, CopiesKeepTheirRowsWhileTheTreeGrowsAndShrinks) {
   Rows expected;
   std::vector<std::pair<RowMap, Rows>> copies;
   for (int step = 0; step < 400'000; ++step) {
-    const std::string key = std::to_string(random() % 12'000);
+    const std::string key = make_key(random() % 12'000);
     const bool is_growing = step / 100'000 % 2 == 0;
     if (random() % 100 < (is_growing ? 80 : 1)) {
       map.put_entry({key, expected[key] = std::to_string(step)});
