@@ -7,17 +7,43 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
+#include <chrono>
 #include <cstdlib>
 #include <cstring>
+#include <mutex>
 
 #include "production/rocksdb_database.h"
 
 namespace hlfs {
 namespace {
 
-// The largest single write. A log write that arrives behind a blob write waits for at most this much per thread.
-constexpr size_t kWriteChunkBytes = 1 << 20;
+// The largest single read or write.
+constexpr size_t kChunkBytes = 256 << 10;
+
+// A log sync waits for every write that the device has queued. So while the log is active, only one large write of
+// another file is in progress at a time; journal/blob-store.md has the measurements.
+class WriteScheduler {
+ public:
+  // The result must live until the write has finished.
+  std::unique_lock<std::mutex> begin_write(OpenMode mode, size_t size) {
+    const auto now = std::chrono::steady_clock::now();
+    if (mode == OpenMode::kWriteLog) {
+      last_log_write_time_ = now;
+    } else if (size >= kLargeWriteBytes && now - last_log_write_time_.load() < kLogActivityWindow) {
+      return std::unique_lock(large_write_mutex_);
+    }
+    return {};
+  }
+
+ private:
+  static constexpr size_t kLargeWriteBytes = 128 << 10;
+  static constexpr std::chrono::milliseconds kLogActivityWindow{5};
+
+  std::atomic<std::chrono::steady_clock::time_point> last_log_write_time_;
+  std::mutex large_write_mutex_;
+};
 
 std::shared_ptr<char> allocate_blocks(size_t size) {
   return {new (std::align_val_t{kDiskBlockBytes}) char[size],
@@ -36,24 +62,32 @@ Status check_code(const std::error_code& code, std::string_view operation, const
 }
 
 // An open file or directory.
-class PosixFile final : public File {
- public:
-  static Result<std::unique_ptr<PosixFile>> open(std::filesystem::path path, int flags) {
-    const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, 0600);
-    HLFS_TRY(check_call(descriptor, "open", path));
-    return std::make_unique<PosixFile>(descriptor, std::move(path));
+struct Descriptor {
+  Descriptor(int initial_number, std::filesystem::path initial_path)
+      : number(initial_number), path(std::move(initial_path)) {}
+  Descriptor(Descriptor&& other) noexcept : number(std::exchange(other.number, -1)), path(std::move(other.path)) {}
+  ~Descriptor() {
+    if (number >= 0) close(number);
   }
 
-  PosixFile(int descriptor, std::filesystem::path path) : descriptor_(descriptor), path_(std::move(path)) {}
-  PosixFile(const PosixFile&) = delete;
-  PosixFile& operator=(const PosixFile&) = delete;
-  ~PosixFile() override { close(descriptor_); }
+  int number;
+  std::filesystem::path path;
+};
 
-  int get_descriptor() const { return descriptor_; }
+Result<Descriptor> open_descriptor(std::filesystem::path path, int flags) {
+  const int number = open(path.c_str(), flags | O_CLOEXEC, 0600);
+  HLFS_TRY(check_call(number, "open", path));
+  return Descriptor(number, std::move(path));
+}
+
+class PosixFile final : public File {
+ public:
+  PosixFile(Descriptor descriptor, OpenMode mode, std::shared_ptr<WriteScheduler> scheduler)
+      : descriptor_(std::move(descriptor)), mode_(mode), scheduler_(std::move(scheduler)) {}
 
   Result<uint64_t> get_size() override {
     struct stat attributes{};
-    HLFS_TRY(check_call(fstat(descriptor_, &attributes), "stat", path_));
+    HLFS_TRY(check_call(fstat(descriptor_.number, &attributes), "stat", descriptor_.path));
     return attributes.st_size;
   }
 
@@ -63,8 +97,9 @@ class PosixFile final : public File {
     const std::shared_ptr<char> bytes = allocate_blocks(capacity);
     size_t size = 0;
     while (size < capacity && size % kDiskBlockBytes == 0) {
-      const ssize_t count = pread(descriptor_, bytes.get() + size, capacity - size, begin + size);
-      HLFS_TRY(check_call(count, "read", path_));
+      const ssize_t count =
+          pread(descriptor_.number, bytes.get() + size, std::min(capacity - size, kChunkBytes), begin + size);
+      HLFS_TRY(check_call(count, "read", descriptor_.path));
       if (count == 0) break;
       size += count;
     }
@@ -72,14 +107,14 @@ class PosixFile final : public File {
   }
 
   Status write(uint64_t offset, std::span<const std::string_view> parts) override {
-    thread_local const std::shared_ptr<char> kChunk = allocate_blocks(kWriteChunkBytes);
+    thread_local const std::shared_ptr<char> kChunk = allocate_blocks(kChunkBytes);
     size_t size = 0;
     for (std::string_view part : parts) {
       while (!part.empty()) {
-        const size_t count = part.copy(kChunk.get() + size, kWriteChunkBytes - size);
+        const size_t count = part.copy(kChunk.get() + size, kChunkBytes - size);
         part.remove_prefix(count);
         size += count;
-        if (size < kWriteChunkBytes) continue;
+        if (size < kChunkBytes) continue;
         HLFS_TRY(write_blocks(offset, {kChunk.get(), size}));
         offset += std::exchange(size, 0);
       }
@@ -90,51 +125,53 @@ class PosixFile final : public File {
 
   Status sync() override {
     // The kernel reports a writeback error once and then considers the pages clean.
-    if (sync_status_) sync_status_ = check_call(fdatasync(descriptor_), "sync", path_);
+    if (sync_status_) sync_status_ = check_call(fdatasync(descriptor_.number), "sync", descriptor_.path);
     if (!sync_status_) sync_status_.error().code = ErrorCode::kIoError;
     return sync_status_;
   }
 
  private:
   Status write_blocks(uint64_t offset, std::string_view blocks) {
+    const auto permit = scheduler_->begin_write(mode_, blocks.size());
     while (!blocks.empty()) {
-      const ssize_t count = pwrite(descriptor_, blocks.data(), blocks.size(), offset);
-      HLFS_TRY(check_call(count, "write", path_));
+      const ssize_t count = pwrite(descriptor_.number, blocks.data(), blocks.size(), offset);
+      HLFS_TRY(check_call(count, "write", descriptor_.path));
       blocks.remove_prefix(count);
       offset += count;
     }
     return {};
   }
 
-  const int descriptor_;
-  const std::filesystem::path path_;
+  const Descriptor descriptor_;
+  const OpenMode mode_;
+  const std::shared_ptr<WriteScheduler> scheduler_;
   Status sync_status_;
 };
 
 Status sync_directory_at(const std::filesystem::path& path) {
-  HLFS_TRY_ASSIGN(const auto directory, PosixFile::open(path, O_RDONLY | O_DIRECTORY));
-  return check_call(fsync(directory->get_descriptor()), "sync", path);
+  HLFS_TRY_ASSIGN(const auto directory, open_descriptor(path, O_RDONLY | O_DIRECTORY));
+  return check_call(fsync(directory.number), "sync", path);
 }
 
 int get_open_flags(OpenMode mode) {
   if (mode == OpenMode::kCreateOrTruncate) return O_RDWR | O_CREAT | O_TRUNC;
-  return mode == OpenMode::kWrite ? O_RDWR : O_RDONLY;
+  return mode == OpenMode::kWriteLog ? O_RDWR : O_RDONLY;
 }
 
 class PosixFileSystem final : public FileSystem {
  public:
-  PosixFileSystem(std::filesystem::path root, std::unique_ptr<PosixFile> locked_root)
+  PosixFileSystem(std::filesystem::path root, Descriptor locked_root)
       : root_(std::move(root)), locked_root_(std::move(locked_root)) {}
 
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override {
-    HLFS_TRY_ASSIGN(auto file, PosixFile::open(root_ / path, get_open_flags(mode)));
+    HLFS_TRY_ASSIGN(auto file, open_descriptor(root_ / path, get_open_flags(mode)));
     // A file system that refuses O_DIRECT is only slower, so the result is ignored.
-    if (mode != OpenMode::kRead) fcntl(file->get_descriptor(), F_SETFL, O_DIRECT);
-    return file;
+    if (mode != OpenMode::kRead) fcntl(file.number, F_SETFL, O_DIRECT);
+    return std::make_unique<PosixFile>(std::move(file), mode, scheduler_);
   }
 
   Status rename_file(const std::string& source, const std::string& destination) override {
-    const int root = locked_root_->get_descriptor();
+    const int root = locked_root_.number;
     return check_call(renameat(root, source.c_str(), root, destination.c_str()), "rename", source);
   }
 
@@ -165,20 +202,21 @@ class PosixFileSystem final : public FileSystem {
 
   Result<std::unique_ptr<Database>> open_database(const std::string& path) override {
     // RocksDB would create a missing directory.
-    HLFS_TRY(PosixFile::open(root_ / path, O_RDONLY | O_DIRECTORY));
+    HLFS_TRY(open_descriptor(root_ / path, O_RDONLY | O_DIRECTORY));
     return open_rocksdb_database(root_ / path);
   }
 
   // Reports no free space if the file system does not answer.
   DiskSpace get_space() override {
     struct statvfs usage{};
-    fstatvfs(locked_root_->get_descriptor(), &usage);
+    fstatvfs(locked_root_.number, &usage);
     return {usage.f_blocks * usage.f_frsize, usage.f_bavail * usage.f_frsize};
   }
 
  private:
   const std::filesystem::path root_;
-  const std::unique_ptr<PosixFile> locked_root_;
+  const Descriptor locked_root_;
+  const std::shared_ptr<WriteScheduler> scheduler_ = std::make_shared<WriteScheduler>();
 };
 
 // Creates the missing directories of the absolute `path` durably, accessible to their owner only.
@@ -198,8 +236,8 @@ Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::filesystem
   std::filesystem::path root = std::filesystem::absolute(directory, code);
   HLFS_TRY(check_code(code, "resolve", directory));
   HLFS_TRY(create_private_directories(root));
-  HLFS_TRY_ASSIGN(auto locked_root, PosixFile::open(root, O_RDONLY | O_DIRECTORY));
-  const int result = flock(locked_root->get_descriptor(), LOCK_EX | LOCK_NB);
+  HLFS_TRY_ASSIGN(auto locked_root, open_descriptor(root, O_RDONLY | O_DIRECTORY));
+  const int result = flock(locked_root.number, LOCK_EX | LOCK_NB);
   if (result < 0 && errno == EWOULDBLOCK) {
     return make_error(ErrorCode::kBusy, "data directory {} is in use by another server", root.string());
   }

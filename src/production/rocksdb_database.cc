@@ -93,7 +93,7 @@ rocksdb::Options make_shared_options() {
   options.table_properties_collector_factories.push_back(
       rocksdb::NewCompactOnDeletionCollectorFactory(/*sliding_window_size=*/4096, /*deletion_trigger=*/2048));
   // Spreads the writeback of a new file, which would otherwise delay log syncs.
-  options.bytes_per_sync = 1 << 20;
+  options.bytes_per_sync = 256 << 10;
   options.allow_fallocate = false;
   options.avoid_flush_during_shutdown = true;
   options.max_file_opening_threads = 1;

@@ -63,7 +63,12 @@ class Database : public KeyValueReader {
 };
 
 // Every mode but kRead bypasses the page cache.
-enum class OpenMode : uint8_t { kRead, kReadUncached, kWrite, kCreateOrTruncate };
+enum class OpenMode : uint8_t {
+  kRead,
+  kReadUncached,
+  kWriteLog,          // An existing file, whose writes are latency-critical.
+  kCreateOrTruncate,  // Its large writes yield to those of kWriteLog files.
+};
 
 // Paths are relative to the data directory, which is ".". A missing path is kNotFound unless stated otherwise.
 // Changes of a directory are durable after sync_directory(). Thread-safe.

@@ -5,6 +5,15 @@
 namespace hlfs {
 namespace {
 
+// Far above any real log, and far enough below the end of the type that no counter wraps.
+constexpr uint64_t kMaximumCounter = uint64_t{1} << 63;
+
+bool is_header_valid(const LogBatchHeader& header) {
+  return header.header_checksum == compute_header_checksum(header) && header.number < kMaximumCounter &&
+         header.first_sequence < kMaximumCounter &&
+         header.first_retained_sequence <= header.first_sequence + header.record_count;
+}
+
 bool is_payload_intact(const LogBatchHeader& header, std::string_view payload) {
   if (payload.size() != header.payload_bytes || compute_crc32c(payload) != header.payload_checksum) return false;
   size_t record_count = 0;
@@ -36,9 +45,7 @@ LogBatchHeader seal_log_batch(LogBatchHeader header, std::string_view payload) {
 
 std::optional<LogBatchLocation> parse_log_batch(std::string_view bytes, uint64_t log_id) {
   const auto header = parse_fixed<LogBatchHeader>(bytes);
-  if (!header || header->log_id != log_id || header->header_checksum != compute_header_checksum(*header)) {
-    return std::nullopt;
-  }
+  if (!header || header->log_id != log_id || !is_header_valid(*header)) return std::nullopt;
   const std::string_view payload = bytes.substr(sizeof(LogBatchHeader), header->payload_bytes);
   return LogBatchLocation{.header = *header, .is_intact = is_payload_intact(*header, payload)};
 }

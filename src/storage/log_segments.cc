@@ -63,7 +63,7 @@ Result<uint64_t> load_log_id(FileSystem& files, uint64_t new_log_id) {
 
 Status scan_segment(FileSystem& files, uint64_t file_number, LogScan& scan) {
   LogSegment segment{.file_number = file_number};
-  HLFS_TRY_ASSIGN(segment.file, files.open_file(get_log_segment_path(file_number), OpenMode::kWrite));
+  HLFS_TRY_ASSIGN(segment.file, files.open_file(get_log_segment_path(file_number), OpenMode::kWriteLog));
   // A process that crashed before its sync has left a batch that is readable but not durable.
   HLFS_TRY(segment.file->sync());
   HLFS_TRY_ASSIGN(const uint64_t size, segment.file->get_size());
@@ -170,12 +170,13 @@ std::string get_log_segment_path(uint64_t file_number) {
 Result<LogSegment> create_log_segment(FileSystem& files, uint64_t file_number, size_t capacity_bytes) {
   const std::string path = get_log_segment_path(file_number);
   LogSegment segment{.file_number = file_number, .capacity_bytes = capacity_bytes};
-  HLFS_TRY_ASSIGN(segment.file, files.open_file(path, OpenMode::kCreateOrTruncate));
-  if (Status status = fill_with_zeros(*segment.file, capacity_bytes); !status) {
+  HLFS_TRY_ASSIGN(const auto new_file, files.open_file(path, OpenMode::kCreateOrTruncate));
+  if (Status status = fill_with_zeros(*new_file, capacity_bytes); !status) {
     HLFS_TRY(files.remove_path(path));
     return Failure(status.error());
   }
   HLFS_TRY(files.sync_directory(kLogDirectory));
+  HLFS_TRY_ASSIGN(segment.file, files.open_file(path, OpenMode::kWriteLog));
   return segment;
 }
 

@@ -75,7 +75,10 @@ struct RowMap::Node {
 };
 
 RowMap::Entry::Entry(std::string_view key, std::optional<std::string_view> value)
-    : key_prefix_(SearchKey(key).prefix), key_size_(key.size()), value_size_(value ? value->size() : 0), is_tombstone_(!value) {
+    : key_prefix_(SearchKey(key).prefix),
+      key_size_(key.size()),
+      value_size_(value ? value->size() : 0),
+      is_tombstone_(!value) {
   bytes_ = std::make_shared_for_overwrite<char[]>(key_size_ + value_size_);
   std::ranges::copy(key, bytes_.get());
   if (value) std::ranges::copy(*value, bytes_.get() + key_size_);
