@@ -83,4 +83,4 @@ def test_works_with_one_server_down_but_not_with_two(cluster):
 def test_refuses_client_credentials(cluster):
     result = run_hlfs("--config", cluster.client_config, "fsck", check=False)
     assert (result.returncode, result.stdout) == (1, "")
-    assert "role" in result.stderr
+    assert "requires administrator credentials" in result.stderr
