@@ -5,12 +5,8 @@
 namespace hlfs {
 namespace {
 
-// Far above any real log, and far enough below the end of the type that no counter wraps.
-constexpr uint64_t kMaximumCounter = uint64_t{1} << 63;
-
 bool is_header_valid(const LogBatchHeader& header) {
-  return header.header_checksum == compute_header_checksum(header) && header.number < kMaximumCounter &&
-         header.first_sequence < kMaximumCounter &&
+  return header.header_checksum == compute_header_checksum(header) && header.number > 0 && header.first_sequence > 0 &&
          header.first_retained_sequence <= header.first_sequence + header.record_count;
 }
 

@@ -71,7 +71,10 @@ Status scan_segment(FileSystem& files, uint64_t file_number, LogScan& scan) {
   HLFS_TRY_ASSIGN(const Buffer content, segment.file->read(0, segment.capacity_bytes));
   for (const LogBatchLocation& batch : find_log_batches(content.get_view(), scan.log_id)) {
     scan.highest_header_number = std::max(scan.highest_header_number, batch.header.number);
-    if (batch.is_intact) scan.intact_batches_by_number[batch.header.number] = {batch, file_number};
+    if (batch.is_intact &&
+        !scan.intact_batches_by_number.try_emplace(batch.header.number, IndexedBatch{batch, file_number}).second) {
+      return make_error(ErrorCode::kCorruption, "write-ahead log: batch {} exists twice", batch.header.number);
+    }
   }
   scan.segments_by_number[file_number] = std::move(segment);
   return {};

@@ -33,7 +33,9 @@ std::string generate_batch(FuzzedDataProvider& input, LogBatchHeader& previous) 
   for (uint32_t index = 0; index < header.record_count; ++index) {
     append_log_record(payload, std::string(input.ConsumeIntegralInRange(0, 3000), 'x'));
   }
-  if (input.ConsumeBool()) input.ConsumeData(&header.number, input.ConsumeIntegralInRange(0, 28));
+  for (uint64_t* counter : {&header.number, &header.first_sequence, &header.first_retained_sequence}) {
+    if (input.ConsumeBool()) *counter = input.ConsumeIntegral<uint8_t>();
+  }
   if (input.ConsumeBool()) payload += input.ConsumeRandomLengthString(16);
   previous = seal_log_batch(header, payload);
   return std::string(view_bytes(previous)) + payload;
