@@ -26,7 +26,7 @@ constexpr ProblemType kProblemTypes[] = {
      "Start the awaited servers. If one will never return: hlfs cluster recover ID --accept-data-loss"},
     {"SHARD_NO_LEADER", "Start the members that are down. With two of three up, an election takes about a second."},
     {"MAP_UNAVAILABLE", "Start the members of the map group. Files are served, but the cluster cannot change."},
-    {"SHARD_NOT_CREATED", "Start its members. An empty server at the same address may stand in for a lost one."},
+    {"SHARD_NOT_CREATED", "Start its members, or remove one that is lost: hlfs server remove ID"},
     {"SERVER_DOWN", "Start the server, with an empty data directory if its disk is lost, or: hlfs server remove ID"},
     {"REPLACEMENT_SUSPENDED", "Start the servers, add servers, or remove the lost ones: hlfs server remove ID"},
     {"SERVER_FAILED", "Its replicas are rebuilt elsewhere. Start it to use it again, or: hlfs server remove ID"},

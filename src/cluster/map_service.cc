@@ -116,7 +116,11 @@ Task<> MapService::bootstrap_shards(ServerId id, uint64_t incarnation) {
   request.set_incarnation(incarnation);
   request.set_recipient(id);
   for (const proto::ShardRecord& shard : map->shards()) {
-    if (shard.needs_bootstrap() && contains_id(shard.members(), id)) request.add_shards(shard.id());
+    if (!shard.needs_bootstrap() || !contains_id(shard.members(), id)) continue;
+    request.add_shards(shard.id());
+    for (const uint32_t member : shard.members()) {
+      if (map->servers(member).is_failed()) request.add_lost_servers(member);
+    }
   }
   const bool is_map_current = leadership_.has_lease() && update_mutex_.get_used_count() == 0;
   if (request.shards().empty() || map->map_group().needs_bootstrap() || !is_map_current) co_return;

@@ -31,10 +31,12 @@ ReplicaSupervisor::ReplicaSupervisor(Runtime& runtime, Disk& disk, ReplicaHost& 
   tasks_.spawn(repair_peers());
 }
 
-void ReplicaSupervisor::permit_bootstrap(ShardId shard) {
+bool ReplicaSupervisor::permit_bootstrap(ShardId shard) {
   // The caller repeats its request, which also repeats a start that has failed.
   permitted_bootstraps_.insert(shard);
   std::ignore = apply_stored_map();
+  const std::optional<proto::ReplicaStatus> replica = host_.get_status(shard);
+  return replica && replica->last_index() > 0;
 }
 
 Task<> ReplicaSupervisor::follow_map() {

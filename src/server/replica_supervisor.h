@@ -16,8 +16,9 @@ class ReplicaSupervisor {
   ReplicaSupervisor(Runtime& runtime, Disk& disk, ReplicaHost& host, MapCache& maps, MapDistributor& distributor,
                     const ClusterOptions& options, ServerId id, ClusterMapHandle stored_map);
 
-  // Lets this process create the group, for as long as the map says that it needs a bootstrap.
-  void permit_bootstrap(ShardId shard);
+  // Lets this process create the group, for as long as the map says that it needs a bootstrap. Returns whether
+  // the local replica has its first entry.
+  bool permit_bootstrap(ShardId shard);
 
  private:
   Task<> follow_map();

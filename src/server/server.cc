@@ -190,14 +190,18 @@ class Server::Implementation {
     static_cast<MapService*>(*service)->handle_change(std::move(request), std::move(call));
   }
 
+  // Returns whether the replica of `shard` waited for none but `lost_servers`, and now no longer does.
+  bool force_recovery(ShardId shard, const google::protobuf::RepeatedField<uint32_t>& lost_servers) {
+    const std::optional<proto::ReplicaStatus> replica = host_->get_status(shard);
+    const auto is_lost = [&](uint32_t id) { return contains_id(lost_servers, id); };
+    return replica && !replica->unanswered_voters().empty() &&
+           std::ranges::all_of(replica->unanswered_voters(), is_lost) && host_->force_recovery(shard);
+  }
+
   void handle_force_recovery(const proto::ForceRecoveryRequest& request, IncomingCall call) {
-    const auto is_lost = [&](uint32_t id) { return contains_id(request.lost_servers(), id); };
-    const proto::ServerStatus status = get_status(false);
     proto::ForceRecoveryReply reply;
-    for (const proto::ReplicaStatus& replica : status.replicas()) {
-      if (replica.unanswered_voters().empty() || !std::ranges::all_of(replica.unanswered_voters(), is_lost)) continue;
-      spdlog::warn("an administrator has forced the recovery of shard {}", replica.shard());
-      if (host_->force_recovery(ShardId{replica.shard()})) reply.add_shards(replica.shard());
+    for (const ShardId shard : host_ ? host_->list_replicas() : std::vector<ShardId>()) {
+      if (force_recovery(shard, request.lost_servers())) reply.add_shards(shard);
     }
     call.send_reply(reply);
   }
@@ -227,7 +231,12 @@ class Server::Implementation {
   Task<Status> bootstrap_groups(proto::BootstrapRequest request) {
     if (request.incarnation() != incarnation_) co_return make_error(ErrorCode::kConflict, "the server has restarted");
     HLFS_CO_TRY(co_await join_as(ServerId{request.recipient()}));
-    for (const uint32_t shard : request.shards()) supervisor_->permit_bootstrap(ShardId{shard});
+    for (const uint32_t id : request.shards()) {
+      const ShardId shard{id};
+      if (!supervisor_->permit_bootstrap(shard)) continue;
+      // No table names the shard, so it has no acknowledged write that a forced recovery could lose.
+      if (force_recovery(shard, request.lost_servers())) count_event<"server.bootstrap_without_failed_member">();
+    }
     co_return Status();
   }
 

@@ -1,0 +1,149 @@
+// Map distribution, replacement, removal and forced recovery.
+#include <gmock/gmock.h>
+
+#include "cluster/map_queries.h"
+#include "history/workload/operations.h"
+#include "simulation/background_load.h"
+#include "support/assertions.h"
+
+namespace hlfs {
+namespace {
+
+using testing::Contains;
+using testing::Field;
+
+SimulatedClusterOptions make_options(size_t server_count, uint64_t seed = 1) {
+  SimulatedClusterOptions options{.seed = seed, .server_count = server_count};
+  options.server.cluster.replacement_timeout = 10s;
+  return options;
+}
+
+void create_files(SimulatedCluster& cluster) {
+  SimulatedClient& client = cluster.add_client();
+  for (uint64_t index = 0; index < 60; ++index) {
+    ASSERT_OK(cluster.execute(client, history::make_create({kRootId, std::to_string(index)}, 200, index)));
+  }
+}
+
+ClusterStatus get_status(SimulatedCluster& cluster) {
+  return cluster.run_task(cluster.get_admin().get_status()).value();
+}
+
+auto has_problem(const char* code) { return Field(&ClusterStatus::problems, Contains(Field(&Problem::code, code))); }
+
+TEST(MapDistributionTest, NewVersionReachesEveryServerAtOnceDespiteCrashedRelays) {
+  SimulatedCluster cluster(make_options(100));
+  for (size_t index = 7; index < 100; index += 7) cluster.get_server(index).crash();
+  proto::ChangeClusterRequest request;
+  request.set_bytes_per_second(5);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().change_cluster(request)));
+  cluster.get_simulator().run_for(100ms);
+  for (size_t index = 0; index < 100; ++index) {
+    Server* server = cluster.get_server(index).find_server();
+    EXPECT_TRUE(server == nullptr || server->get_maps().get_map()->rebalance().bytes_per_second() == 5) << index;
+  }
+}
+
+TEST(MapDistributionTest, IdleMessagesPerServerDoNotGrowWithTheCluster) {
+  const auto count_messages_per_server = [](size_t server_count) {
+    SimulatedCluster cluster(make_options(server_count));
+    cluster.get_simulator().run_for(5s);
+    const uint64_t initial_count = cluster.get_network().get_message_count();
+    cluster.get_simulator().run_for(10s);
+    return (cluster.get_network().get_message_count() - initial_count) / server_count;
+  };
+  EXPECT_LE(count_messages_per_server(200), count_messages_per_server(10));
+}
+
+TEST(MapDistributionTest, ShardsServeAcrossARestartWhileTheMapGroupIsDown) {
+  SimulatedCluster cluster(make_options(3));
+  ASSERT_OK(cluster.run_task(cluster.add_servers(3)));
+  cluster.get_simulator().run_for(1s);
+  for (size_t index = 0; index < 6; ++index) cluster.get_server(index).crash(CrashMode::kPowerLoss);
+  for (size_t index = 3; index < 6; ++index) cluster.get_server(index).start();
+  for (uint32_t shard = 3; shard < 6; ++shard) {
+    Router& router = cluster.get_admin().get_router();
+    ShardCall call{.deadline = router.get_runtime().get_time() + 30s};
+    call.request.mutable_get_report();
+    EXPECT_OK(cluster.run_task(router.call_shard(ShardId{shard}, call)));
+  }
+  EXPECT_THAT(get_status(cluster), has_problem("MAP_UNAVAILABLE"));
+  EXPECT_EQ(get_status(cluster).rebalance.state, "running");
+}
+
+TEST(ReplacementTest, FailedServerIsDrainedAndIsUsedAgainWhenItReturns) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedCluster cluster(make_options(5, seed));
+    create_files(cluster);
+    cluster.get_server(0).crash(CrashMode::kPowerLoss);
+    cluster.get_simulator().run_for(30s);
+    ASSERT_OK(cluster.run_task(cluster.get_admin().wait_for_rebalance(1min)));
+    EXPECT_EQ(get_status(cluster).servers[0].state, "failed");
+    EXPECT_EQ(get_status(cluster).servers[0].file_count, 0);
+
+    // Every group has three live replicas again, so a second loss stops none.
+    cluster.get_server(1).crash(CrashMode::kPowerLoss);
+    EXPECT_OK(cluster.run_task(cluster.get_admin().wait_until_serving(8s)));
+    cluster.heal_faults();
+    cluster.get_simulator().run_for(30s);
+    ASSERT_OK(cluster.check_final_state());
+    EXPECT_GT(get_status(cluster).servers[0].file_count, 0);
+  }
+}
+
+TEST(ReplacementTest, NothingMovesWhileManyServersAreDown) {
+  SimulatedCluster cluster(make_options(9));
+  create_files(cluster);
+  const uint64_t version = get_status(cluster).map_version;
+  for (const size_t index : {4, 6, 8}) cluster.get_server(index).crash(CrashMode::kPowerLoss);
+  cluster.get_simulator().run_for(1min);
+  EXPECT_THAT(get_status(cluster), has_problem("REPLACEMENT_SUSPENDED"));
+  EXPECT_EQ(get_status(cluster).map_version, version);
+  EXPECT_OK(cluster.check_final_state());
+}
+
+TEST(RemovalTest, RemovalAndGrowthOverlapUnderLoad) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedCluster cluster(make_options(6, seed));
+    create_files(cluster);
+    SimulatedClient& client = cluster.add_client();
+    BackgroundLoad load(cluster, kRootId, 3);
+    load.populate_tree(client, 50);
+    load.start_client();
+    ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({ServerId{0}, ServerId{1}, ServerId{2}})));
+    ASSERT_OK(cluster.run_task(cluster.add_servers(1)));
+    ASSERT_OK(cluster.run_task(cluster.add_servers(2)));
+    ASSERT_OK(cluster.run_task(cluster.get_admin().wait_for_rebalance(5min)));
+    ASSERT_OK(load.stop());
+    EXPECT_EQ(load.count_unknown_outcomes(), 0);
+    cluster.get_simulator().run_for(1s);
+    for (size_t index = 0; index < 3; ++index) {
+      EXPECT_THAT(cluster.get_server(index).find_server()->find_replica_host()->list_replicas(), testing::IsEmpty());
+      cluster.destroy_server(index);
+    }
+    ASSERT_OK(cluster.check_final_state());
+    EXPECT_TRUE(get_status(cluster).is_healthy);
+  }
+}
+
+TEST(RecoveryTest, OperatorUnblocksTheMapGroupAndTheShardsAfterATotalPowerLoss) {
+  for (const size_t server_count : {3, 4, 7}) {
+    SCOPED_TRACE(server_count);
+    SimulatedCluster cluster(make_options(server_count));
+    create_files(cluster);
+    for (size_t index = 0; index < server_count; ++index) cluster.get_server(index).crash(CrashMode::kPowerLoss);
+    cluster.destroy_server(0);
+    cluster.heal_faults();
+    cluster.get_simulator().run_for(1min);
+    EXPECT_THAT(get_status(cluster), has_problem("SHARD_BLOCKED"));
+    ASSERT_OK_AND_ASSIGN(const auto groups, cluster.run_task(cluster.get_admin().recover_without({ServerId{0}})));
+    EXPECT_THAT(groups, testing::IsSupersetOf({kMapShard, ShardId{0}}));
+    ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({ServerId{0}})));
+    EXPECT_OK(cluster.check_final_state());
+  }
+}
+
+}  // namespace
+}  // namespace hlfs
