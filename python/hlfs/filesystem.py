@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import concurrent.futures
 import datetime
 import os
 import posixpath
@@ -9,7 +10,7 @@ import secrets
 import shutil
 import stat
 import weakref
-from typing import IO, Any
+from typing import IO, Any, Callable
 
 import fsspec
 
@@ -17,9 +18,16 @@ from .client import Client
 
 _TYPE_NAMES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory", stat.S_IFLNK: "link"}
 _BLOCK_BYTES = 4 << 20
+_THREAD_COUNT = 32
 
 # fsspec keeps one instance per thread. They share a connection, and so its caches.
 _clients: weakref.WeakValueDictionary[tuple[str, float], Client] = weakref.WeakValueDictionary()
+
+
+def _call_concurrently(function: Callable[..., Any], *argument_lists: Any) -> list[concurrent.futures.Future[Any]]:
+    """Returns one finished future for each tuple of arguments."""
+    with concurrent.futures.ThreadPoolExecutor(_THREAD_COUNT) as pool:
+        return [pool.submit(function, *arguments) for arguments in zip(*argument_lists)]
 
 
 class HlfsFileSystem(fsspec.AbstractFileSystem):
@@ -163,6 +171,25 @@ class HlfsFileSystem(fsspec.AbstractFileSystem):
                 start, end, _ = slice(start, end).indices(file.seek(0, os.SEEK_END))
             offset = file.seek(start or 0)
             return file.read(-1 if end is None else max(end - offset, 0))
+
+    def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
+        paths = self.expand_path(path, recursive=recursive)
+        if not isinstance(path, list) and paths == [self._strip_protocol(path)]:
+            return self.cat_file(paths[0], **options)
+        futures = _call_concurrently(lambda match: self.cat_file(match, **options), paths)
+        contents: dict[str, Any] = {}
+        for match, future in zip(paths, futures):
+            if on_error == "raise" or future.exception() is None:
+                contents[match] = future.result()
+            elif on_error == "return":
+                contents[match] = future.exception()
+        return contents
+
+    def pipe(self, path: Any, value: bytes | None = None, **options: Any) -> None:
+        if not isinstance(path, dict):
+            return super().pipe(path, value, **options)
+        for future in _call_concurrently(lambda name: self.pipe_file(name, path[name], **options), path):
+            future.result()
 
     def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **options: Any) -> None:
         if self._intrans:

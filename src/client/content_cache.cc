@@ -97,12 +97,12 @@ void ContentCache::start_readahead(Key key, uint64_t end, uint64_t file_size) {
   }
 }
 
-Task<Result<std::optional<std::vector<Buffer>>>> ContentCache::read_range(const Attributes& attributes, uint64_t begin,
-                                                                          uint64_t end, uint64_t readahead_bytes) {
+Task<Result<std::optional<BufferList>>> ContentCache::read_range(const Attributes& attributes, uint64_t begin,
+                                                                 uint64_t end, uint64_t readahead_bytes) {
   const uint64_t fetch_end = std::min(align_up(end, kFetchAlignment), attributes.size());
   Key key{attributes.file_id(), attributes.data_version(), align_down(begin, kFetchAlignment)};
   std::deque<Segment> window;
-  std::vector<Buffer> pieces;
+  BufferList pieces;
   while (key.offset < end || !window.empty()) {
     while (key.offset < end && window.size() < kWindowSegmentCount) {
       window.push_back(get_or_fetch_segment(key, fetch_end));

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "client/buffer_list.h"
 #include "client/session.h"
 
 namespace hlfs {
@@ -26,8 +27,8 @@ class ContentCache {
   void insert_whole_file(const Attributes& attributes, Buffer content);
   // Returns [begin, end) of the version that `attributes` describe, in order; the range lies within the file. Returns
   // nullopt if the home no longer has that version. Also starts to fetch up to `readahead_bytes` after `end`.
-  Task<Result<std::optional<std::vector<Buffer>>>> read_range(const Attributes& attributes, uint64_t begin,
-                                                              uint64_t end, uint64_t readahead_bytes);
+  Task<Result<std::optional<BufferList>>> read_range(const Attributes& attributes, uint64_t begin, uint64_t end,
+                                                     uint64_t readahead_bytes);
 
  private:
   struct Key {

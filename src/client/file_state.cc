@@ -12,16 +12,6 @@ constexpr uint64_t kMaximumFileBytes = std::numeric_limits<int64_t>::max();
 constexpr size_t kWindowWriteCount = 64;
 constexpr size_t kWindowBytes = 8 * kTransferBlockBytes;
 
-Buffer concatenate_buffers(const std::vector<Buffer>& pieces) {
-  if (pieces.size() == 1) return pieces.front();
-  size_t size = 0;
-  for (const Buffer& piece : pieces) size += piece.size();
-  std::string bytes;
-  bytes.reserve(size);
-  for (const Buffer& piece : pieces) bytes.append(piece.get_view());
-  return Buffer(std::move(bytes));
-}
-
 }  // namespace
 
 FileState::FileState(FileTable& table, const Attributes& attributes)
@@ -76,22 +66,21 @@ Task<> FileState::renew_handle(std::shared_ptr<FileState> /*self*/) {
   if (!has_error(reply, ErrorCode::kFileDeleted)) schedule_renewal();
 }
 
-Task<Result<Buffer>> FileState::read(uint64_t offset, size_t length, uint64_t readahead_bytes) {
-  if (length == 0 || offset >= kMaximumFileBytes) co_return Buffer();
+Task<Result<BufferList>> FileState::read(uint64_t offset, size_t length, uint64_t readahead_bytes) {
+  if (length == 0 || offset >= kMaximumFileBytes) co_return BufferList();
   if (has_writes()) co_await wait_for_writes();
   if (offset < attributes_.size()) {
     const uint64_t end = offset + std::min<uint64_t>(length, attributes_.size() - offset);
-    HLFS_CO_TRY_ASSIGN(const auto pieces,
+    HLFS_CO_TRY_ASSIGN(std::optional<BufferList> pieces,
                        co_await table_.contents_.read_range(attributes_, offset, end, readahead_bytes));
-    if (pieces) co_return concatenate_buffers(*pieces);
+    if (pieces) co_return std::move(*pieces);
     count_event<"client.content_outdated">();
   }
-  HLFS_CO_TRY_ASSIGN(const std::vector<Buffer> pieces, co_await read_uncached(offset, length));
-  co_return concatenate_buffers(pieces);
+  co_return co_await read_uncached(offset, length);
 }
 
-Task<Result<std::vector<Buffer>>> FileState::read_uncached(uint64_t offset, size_t length) {
-  std::vector<Buffer> pieces;
+Task<Result<BufferList>> FileState::read_uncached(uint64_t offset, size_t length) {
+  BufferList pieces;
   while (length > 0) {
     const size_t piece_length = std::min(length, kTransferBlockBytes);
     HLFS_CO_TRY_ASSIGN(FileContent content, co_await fetch_content(session_, file_id_, offset, piece_length));

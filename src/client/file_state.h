@@ -29,7 +29,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
   // Sends the buffered writes and releases the handle's locks in the background.
   void remove_handle(uint64_t handle_id);
 
-  Task<Result<Buffer>> read(uint64_t offset, size_t length, uint64_t readahead_bytes);
+  Task<Result<BufferList>> read(uint64_t offset, size_t length, uint64_t readahead_bytes);
   // An absent `offset` appends.
   Task<Status> buffer_write(std::optional<uint64_t> offset, Buffer data);
   // Sends the writes that are buffered now, and waits until each has succeeded or failed.
@@ -47,7 +47,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Task<Result<std::optional<FileLock>>> find_conflicting_lock(FileLock lock);
 
  private:
-  Task<Result<std::vector<Buffer>>> read_uncached(uint64_t offset, size_t length);
+  Task<Result<BufferList>> read_uncached(uint64_t offset, size_t length);
   Task<> wait_for_buffer_space();
   void send_all_writes();
   void send_sealed_writes();

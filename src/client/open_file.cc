@@ -43,6 +43,10 @@ uint64_t OpenFile::update_readahead(uint64_t offset, size_t length) {
 }
 
 Task<Result<Buffer>> OpenFile::read(uint64_t offset, size_t length) {
+  co_return (co_await read_buffers(offset, length)).map(concatenate_buffers);
+}
+
+Task<Result<BufferList>> OpenFile::read_buffers(uint64_t offset, size_t length) {
   return file_->read(offset, length, update_readahead(offset, length));
 }
 

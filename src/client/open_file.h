@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "client/buffer_list.h"
 #include "client/types.h"
 #include "common/buffer.h"
 #include "common/result.h"
@@ -41,6 +42,8 @@ class OpenFile {
   // Short only at the end of the file. Sees this client's writes, and all writes that were flushed before the file
   // was opened or last locked. A read at the known end of the file asks the home whether the file has grown.
   Task<Result<Buffer>> read(uint64_t offset, size_t length);
+  // The same without a copy, which for a large range would stall the event loop.
+  Task<Result<BufferList>> read_buffers(uint64_t offset, size_t length);
   // Buffers `data`, and waits only while the client's write buffer is full. May report the error of an earlier write.
   Task<Status> write(uint64_t offset, Buffer data);
   // Buffers `data` for the end of the file, whose offset the home assigns. Up to kTransferBlockBytes stay contiguous.

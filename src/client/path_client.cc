@@ -132,11 +132,15 @@ Task<Result<Attributes>> PathClient::write_file(std::string path, Buffer content
 }
 
 Task<Result<Buffer>> PathClient::read_file(std::string path) {
+  co_return (co_await read_file_buffers(std::move(path))).map(concatenate_buffers);
+}
+
+Task<Result<BufferList>> PathClient::read_file_buffers(std::string path) {
   HLFS_CO_TRY_ASSIGN(const Attributes attributes,
                      co_await resolve_attributes(client_, path, FinalSymlink::kFollow, {.expects_read = true}));
   HLFS_CO_TRY_ASSIGN(const std::unique_ptr<OpenFile> file, client_.open_file(attributes));
-  if (attributes.size() == 0) co_return Buffer();
-  co_return co_await file->read(0, std::numeric_limits<int64_t>::max());
+  if (attributes.size() == 0) co_return BufferList();
+  co_return co_await file->read_buffers(0, std::numeric_limits<int64_t>::max());
 }
 
 Task<Result<std::unique_ptr<OpenFile>>> PathClient::open_file(std::string path, OpenOptions options) {

@@ -48,6 +48,7 @@ class PathClient {
   // Creates the file, or replaces the content of the existing one. Durable when it returns.
   Task<Result<Attributes>> write_file(std::string path, Buffer content, uint32_t mode = 0644);
   Task<Result<Buffer>> read_file(std::string path);
+  Task<Result<BufferList>> read_file_buffers(std::string path);
   Task<Result<std::unique_ptr<OpenFile>>> open_file(std::string path, OpenOptions options = {});
 
   Task<Result<Attributes>> create_directory(std::string path, uint32_t mode = 0755);

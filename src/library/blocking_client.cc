@@ -21,6 +21,14 @@ T call_file(ClientThread& thread, const std::string& path, Task<T> (Client::*met
   });
 }
 
+Result<Attributes> write_large_file(const BlockingClient& client, const std::string& path, std::string_view content,
+                                    OpenOptions options) {
+  HLFS_TRY_ASSIGN(const BlockingFile file, client.open_file(path, options));
+  HLFS_TRY(file.write(0, content));
+  HLFS_TRY(file.flush());
+  return file.get_attributes();
+}
+
 }  // namespace
 
 BlockingFile::BlockingFile(std::shared_ptr<ClientThread> thread, std::unique_ptr<OpenFile> file)
@@ -44,14 +52,27 @@ Result<Attributes> BlockingFile::get_attributes() const {
 }
 
 Result<Buffer> BlockingFile::read(uint64_t offset, size_t length) const {
-  return run_on_file([&](OpenFile& file) { return file.read(offset, length); });
+  return read_buffers(offset, length).map(concatenate_buffers);
+}
+
+Result<BufferList> BlockingFile::read_buffers(uint64_t offset, size_t length) const {
+  return run_on_file([&](OpenFile& file) { return file.read_buffers(offset, length); });
 }
 
 Status BlockingFile::write(uint64_t offset, Buffer data) const {
   return run_on_file([&](OpenFile& file) { return file.write(offset, std::move(data)); });
 }
 
-Status BlockingFile::write(uint64_t offset, std::string_view data) const { return write(offset, copy_to_buffer(data)); }
+// Copies one block at a time, so that the write buffer bounds the memory and the transfer overlaps the copy.
+Status BlockingFile::write(uint64_t offset, std::string_view data) const {
+  do {
+    const std::string_view block = data.substr(0, kTransferBlockBytes - offset % kTransferBlockBytes);
+    HLFS_TRY(write(offset, copy_to_buffer(block)));
+    offset += block.size();
+    data.remove_prefix(block.size());
+  } while (!data.empty());
+  return {};
+}
 
 Status BlockingFile::append(std::string_view data) const {
   return run_on_file([buffer = copy_to_buffer(data)](OpenFile& file) { return file.append(buffer); });
@@ -104,15 +125,23 @@ Result<Attributes> BlockingClient::set_attributes(const std::string& path, const
 }
 
 Result<Attributes> BlockingClient::create_file(const std::string& path, std::string_view content, uint32_t mode) const {
+  if (content.size() > kTransferBlockBytes)
+    return write_large_file(*this, path, content, {.must_create = true, .mode = mode});
   return call_paths(*thread_, &PathClient::create_file, path, copy_to_buffer(content), mode);
 }
 
 Result<Attributes> BlockingClient::write_file(const std::string& path, std::string_view content, uint32_t mode) const {
+  if (content.size() > kTransferBlockBytes)
+    return write_large_file(*this, path, content, {.may_create = true, .truncates = true, .mode = mode});
   return call_paths(*thread_, &PathClient::write_file, path, copy_to_buffer(content), mode);
 }
 
 Result<Buffer> BlockingClient::read_file(const std::string& path) const {
-  return call_paths(*thread_, &PathClient::read_file, path);
+  return read_file_buffers(path).map(concatenate_buffers);
+}
+
+Result<BufferList> BlockingClient::read_file_buffers(const std::string& path) const {
+  return call_paths(*thread_, &PathClient::read_file_buffers, path);
 }
 
 Result<BlockingFile> BlockingClient::open_file(const std::string& path, OpenOptions options) const {

@@ -20,6 +20,7 @@ class BlockingFile {
 
   Result<Attributes> get_attributes() const;
   Result<Buffer> read(uint64_t offset, size_t length) const;
+  Result<BufferList> read_buffers(uint64_t offset, size_t length) const;
   Status write(uint64_t offset, std::string_view data) const;
   Status write(uint64_t offset, Buffer data) const;  // Copies no bytes.
   Status append(std::string_view data) const;
@@ -53,6 +54,7 @@ class BlockingClient {
   Result<Attributes> create_file(const std::string& path, std::string_view content = {}, uint32_t mode = 0644) const;
   Result<Attributes> write_file(const std::string& path, std::string_view content, uint32_t mode = 0644) const;
   Result<Buffer> read_file(const std::string& path) const;
+  Result<BufferList> read_file_buffers(const std::string& path) const;
   Result<BlockingFile> open_file(const std::string& path, OpenOptions options = {}) const;
   Result<Attributes> create_directory(const std::string& path, uint32_t mode = 0755) const;
   Result<FileId> create_directories(const std::string& path, uint32_t mode = 0755) const;

@@ -107,7 +107,16 @@ auto call_file(const Handle& handle, Method method, const Arguments&... argument
   return call_without_gil([&] { return std::invoke(method, file, arguments...); });
 }
 
-py::bytes to_bytes(const Buffer& buffer) { return {buffer.data(), buffer.size()}; }
+py::bytes to_bytes(const BufferList& buffers) {
+  const size_t size = count_bytes(buffers);
+  auto bytes = py::reinterpret_steal<py::bytes>(PyBytes_FromStringAndSize(nullptr, size));
+  if (!bytes) throw py::error_already_set();
+  std::optional<py::gil_scoped_release> release;
+  if (size >= kTransferBlockBytes) release.emplace();
+  copy_bytes(buffers, PyBytes_AS_STRING(bytes.ptr()));
+  release.reset();
+  return bytes;
+}
 
 FinalSymlink to_final_symlink(bool follows) { return follows ? FinalSymlink::kFollow : FinalSymlink::kNoFollow; }
 
@@ -155,13 +164,13 @@ void define_handle(py::class_<Handle> type) {
   type.def("is_inherited", &Handle::is_inherited);
   type.def("stat", [](const Handle& self) { return to_stat_result(call_file(self, &BlockingFile::get_attributes)); });
   type.def("read", [](const Handle& self, uint64_t offset, size_t length) {
-    return to_bytes(call_file(self, &BlockingFile::read, offset, length));
+    return to_bytes(call_file(self, &BlockingFile::read_buffers, offset, length));
   });
   type.def("read_into", [](const Handle& self, uint64_t offset, py::handle buffer) {
     const ByteView view(buffer, PyBUF_WRITABLE);
     return call_file(self, [&](BlockingFile& file) {
-      return file.read(offset, view.get_size()).map([&](const Buffer& data) {
-        return data.get_view().copy(view.get_data(), data.size());
+      return file.read_buffers(offset, view.get_size()).map([&](const BufferList& buffers) {
+        return copy_bytes(buffers, view.get_data());
       });
     });
   });
@@ -190,7 +199,7 @@ void define_content_methods(py::class_<ClientConnection>& type) {
         call_path(self, &BlockingClient::open_file, path, OpenOptions{may_create, must_create, truncates, mode}));
   });
   type.def("read_file", [](const ClientConnection& self, py::handle path) {
-    return to_bytes(call_path(self, &BlockingClient::read_file, path));
+    return to_bytes(call_path(self, &BlockingClient::read_file_buffers, path));
   });
   type.def("write_file",
            [](const ClientConnection& self, py::handle path, py::handle data, uint32_t mode, bool is_exclusive) {
