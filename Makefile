@@ -19,6 +19,7 @@ lint: build-all
 	scripts/lint
 
 test: lint
+	scripts/install-packages scripts/test-packages.txt
 	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $$((($$(nproc) + 1) / 2))
 
 format:

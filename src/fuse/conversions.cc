@@ -3,16 +3,14 @@
 #include <sys/file.h>
 
 #include <algorithm>
-#include <array>
 #include <climits>
 #include <limits>
+
+#include "client/file_mode.h"
 
 namespace hlfs {
 namespace {
 
-// Indexed by proto::FileType.
-constexpr std::array<mode_t, proto::FileType_ARRAYSIZE> kTypeBits = {S_IFREG,  S_IFDIR, S_IFLNK, S_IFIFO,
-                                                                     S_IFSOCK, S_IFCHR, S_IFBLK};
 constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
 constexpr uint64_t kStatBlockBytes = 512;
 constexpr uint64_t kSpaceBlockBytes = 4096;
@@ -26,17 +24,14 @@ timespec to_timespec(Timestamp timestamp) {
 
 }  // namespace
 
-mode_t to_type_bits(proto::FileType type) { return kTypeBits.at(type); }
-
 NewFile to_new_file(mode_t mode, dev_t device) {
-  const auto type = static_cast<proto::FileType>(std::ranges::find(kTypeBits, mode & S_IFMT) - kTypeBits.begin());
-  return {.type = type, .mode = mode & ALLPERMS, .device = device};
+  return {.type = get_file_type(mode), .mode = mode & ALLPERMS, .device = device};
 }
 
 struct stat to_stat(const Attributes& attributes) {
   struct stat status{};
   status.st_ino = attributes.file_id();
-  status.st_mode = to_type_bits(attributes.type()) | attributes.mode();
+  status.st_mode = get_full_mode(attributes);
   status.st_nlink = attributes.link_count();
   status.st_uid = attributes.user_id();
   status.st_gid = attributes.group_id();

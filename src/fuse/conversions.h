@@ -10,8 +10,6 @@
 
 namespace hlfs {
 
-// Returns the S_IFMT bits of `type`.
-mode_t to_type_bits(proto::FileType type);
 // `mode` has type and permission bits.
 NewFile to_new_file(mode_t mode, dev_t device = 0);
 struct stat to_stat(const Attributes& attributes);

@@ -8,6 +8,7 @@
 #include <fstream>
 #include <vector>
 
+#include "client/file_mode.h"
 #include "common/event_counter.h"
 #include "fuse/conversions.h"
 #include "runtime/synchronization.h"
@@ -160,7 +161,7 @@ Task<Result<std::string>> read_directory(fuse_req_t request, DirectoryStream* st
     if (used_size + entry_size > size) return false;
     struct stat status{};
     status.st_ino = entry.file_id;
-    status.st_mode = to_type_bits(entry.type);
+    status.st_mode = get_type_bits(entry.type);
     buffer.resize(used_size + entry_size);
     fuse_add_direntry(request, &buffer[used_size], entry_size, entry.name.c_str(), &status, next_offset);
     return true;

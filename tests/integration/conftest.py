@@ -1,5 +1,7 @@
 """Fixtures with real processes. For another scope, use local_cluster.create_local_cluster in a fixture of your own."""
 import contextlib
+import os
+import tempfile
 
 import pytest
 
@@ -18,3 +20,20 @@ def shared_cluster():
     """A cluster of four servers for the tests of one file that leave it healthy."""
     with create_local_cluster(4) as cluster:
         yield cluster
+
+
+@pytest.fixture(scope="module")
+def mounted_cluster():
+    """Like shared_cluster, with two mounts."""
+    if not os.access("/dev/fuse", os.R_OK | os.W_OK):
+        pytest.skip("/dev/fuse is not accessible")
+    with create_local_cluster(4, 2) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def directories(mounted_cluster):
+    """The paths of one new directory on both mounts."""
+    name = os.path.basename(tempfile.mkdtemp(dir=mounted_cluster.get_mount(0)))
+    os.chmod(mounted_cluster.get_mount(0) / name, 0o755)
+    return [mounted_cluster.get_mount(index) / name for index in range(2)]

@@ -1,0 +1,134 @@
+"""Mounting, unmounting, and the mount's behavior under faults."""
+import contextlib
+import errno
+import fcntl
+import os
+import pathlib
+import signal
+import subprocess
+import time
+
+import pytest
+
+from local_cluster import HLFS_BINARY, REPOSITORY, kill_process, run_hlfs, wait_until
+from mount_support import expect_errno
+
+
+def is_mounted(path):
+    return f" {path} " in pathlib.Path("/proc/self/mounts").read_text()
+
+
+@pytest.fixture
+def mount_point(tmp_path):
+    yield tmp_path
+    if is_mounted(tmp_path):
+        subprocess.run(["fusermount3", "-u", "-z", tmp_path], check=True)
+
+
+@contextlib.contextmanager
+def pause_processes(pids):
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def test_bad_arguments_are_reported(mounted_cluster, mount_point):
+    for arguments, message in [([mount_point / "missing"], "No such file"),
+                               ([mounted_cluster.client_config], "Not a directory"),
+                               (["-o", "misspelled", mount_point], "misspelled")]:
+        result = mounted_cluster.run("mount", *arguments, check=False)
+        assert result.returncode == 1 and message in result.stderr
+    assert "missing.conf" in run_hlfs("mount", "--config", "missing.conf", mount_point, check=False).stderr
+    assert not is_mounted(mount_point)
+
+
+def test_helper_accepts_fstab_options(mounted_cluster, directories, mount_point):
+    environment = {"PATH": f"{os.path.dirname(HLFS_BINARY)}:{os.environ['PATH']}"}
+    subprocess.run([REPOSITORY / "packaging/mount.hlfs", mounted_cluster.client_config, mount_point, "-n", "-o",
+                    "ro,_netdev,nofail,x-systemd.automount"], env=environment, check=True)
+    assert f"{mounted_cluster.client_config} {mount_point} fuse.hlfs ro," in pathlib.Path("/proc/self/mounts").read_text()
+    assert directories[0].name in os.listdir(mount_point)
+    expect_errno(errno.EROFS, os.mkdir, mount_point / "new")
+
+
+def test_sigterm_flushes_and_unmounts(mounted_cluster, directories):
+    descriptor = os.open(directories[0] / "file", os.O_CREAT | os.O_WRONLY)
+    os.write(descriptor, b"buffered")
+    kill_process(mounted_cluster.get_mount_pid(0), signal.SIGTERM)
+    expect_errno(errno.ENOTCONN, os.close, descriptor)
+    assert not is_mounted(mounted_cluster.get_mount(0))
+    assert (directories[1] / "file").read_bytes() == b"buffered"
+    mounted_cluster.start()
+
+
+def test_lock_of_a_killed_mount_expires(mounted_cluster, directories):
+    descriptor = os.open(directories[0] / "file", os.O_CREAT | os.O_WRONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    kill_process(mounted_cluster.get_mount_pid(0))
+    expect_errno(errno.ENOTCONN, os.close, descriptor)
+    with open(directories[1] / "file", "rb") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+    mounted_cluster.start()
+
+
+def test_write_fails_after_a_paused_mount_has_lost_its_lock(mounted_cluster, directories):
+    descriptor = os.open(directories[0] / "file", os.O_CREAT | os.O_WRONLY | os.O_SYNC)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    with open(directories[1] / "file", "rb") as file:
+        with pause_processes([mounted_cluster.get_mount_pid(0)]):
+            fcntl.flock(file, fcntl.LOCK_EX)
+        expect_errno(errno.EIO, os.write, descriptor, b"unprotected")
+        assert file.read() == b""
+    os.close(descriptor)
+
+
+def test_paused_mount_does_not_resolve_a_renamed_directory(mounted_cluster, directories):
+    paused, other = directories
+    (other / "old/run").mkdir(parents=True)
+    for _ in range(10_000):
+        os.stat(paused / "old/run")
+    with pause_processes([mounted_cluster.get_mount_pid(0)]):
+        os.rename(other / "old", other / "new")
+    assert not (paused / "old/run").exists()
+
+
+def test_open_files_and_locks_survive_the_failure_of_each_server(mounted_cluster, directories):
+    with open(directories[0] / "log", "ab", buffering=0) as writer, open(directories[1] / "log", "rb") as reader:
+        fcntl.flock(writer, fcntl.LOCK_EX)
+        for server_id in range(4):
+            mounted_cluster.kill_server(server_id)
+            writer.write(b"%d" % server_id)
+            os.fsync(writer.fileno())
+            for index in range(20):
+                (directories[1] / f"{server_id}-{index}").touch(exist_ok=False)
+            expect_errno(errno.EAGAIN, fcntl.flock, reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            mounted_cluster.start()
+            mounted_cluster.wait_until_healthy()
+    assert (directories[1] / "log").read_bytes() == b"0123"
+    assert len(os.listdir(directories[0])) == 81
+
+
+def test_process_that_waits_for_the_cluster_can_be_terminated(mounted_cluster, directories):
+    with pause_processes([mounted_cluster.get_server_pid(server_id) for server_id in range(4)]):
+        process = subprocess.Popen(["stat", directories[0] / "missing"])
+        time.sleep(1)
+        process.terminate()
+        assert process.wait(timeout=60) == -signal.SIGTERM
+    mounted_cluster.wait_until_healthy()
+
+
+def test_old_inodes_are_evicted(mounted_cluster, directories, mount_point, monkeypatch):
+    mounted_cluster.run("mount", "--max-inodes", 100, mount_point)
+    directory = mount_point / directories[0].name
+    monkeypatch.chdir(directory)
+    os.mknod("oldest")
+    descriptor = os.open("oldest", os.O_PATH)
+    for index in range(1000):
+        os.mknod(str(index))
+    wait_until(lambda: os.readlink(f"/proc/self/fd/{descriptor}").endswith(" (deleted)"))
+    os.close(descriptor)
+    assert os.getcwd() == str(directory) and os.path.exists("oldest")
