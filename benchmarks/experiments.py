@@ -16,6 +16,8 @@ from rebalance import sample_rebalance, summarize_migration
 POSIX_MOUNT_COUNT = 4
 # `hlfs bench` starts at a whole second, and its first second has cold caches.
 WARMUP_SECONDS = 2
+# The operations in progress at the kill then belong to the same second of the timeline as the kill.
+KILL_DELAY_SECONDS = 0.2
 
 
 def start_fresh_cluster(arguments: Namespace, mount_count: int = 0) -> contextlib.AbstractContextManager[LocalCluster]:
@@ -161,21 +163,23 @@ def run_failover(arguments: Namespace) -> Json:
             cluster, "--seconds", UNLIMITED_SECONDS, "--workers", arguments.workers, *arguments.load_options) as load:
         load.wait_until_ready()
         load.start_measurement()
-        steady_time = sleep_until_next_second() + WARMUP_SECONDS
+        steady_second = sleep_until_next_second() + WARMUP_SECONDS
         time.sleep(WARMUP_SECONDS + arguments.seconds - 0.5)
-        kill_time = sleep_until_next_second()
+        kill_second = sleep_until_next_second()
+        time.sleep(KILL_DELAY_SECONDS)
+        kill_time = time.time()
         cluster.kill_server(arguments.killed_server)
         time.sleep(arguments.seconds)
         end_time = time.time()
         load.stop_measurement()
         report = summarize_report(load.collect_report())
         counts = {interval["unix_second"]: interval["success_count"] for interval in report["timeline"]}
-        steady_rate = statistics.mean(counts.get(second, 0) for second in range(int(steady_time), int(kill_time)))
-        # The start of the first second with at least 90% of the steady rate.
-        recovery_seconds = next((second - kill_time for second in range(int(kill_time), int(end_time))
+        steady_rate = statistics.mean(counts.get(second, 0) for second in range(steady_second, kill_second))
+        # The start of the first whole second with at least 90% of the steady rate.
+        recovery_seconds = next((second - kill_time for second in range(kill_second + 1, int(end_time))
                                  if counts.get(second, 0) >= 0.9 * steady_rate), None)
         after = summarize_window(cluster, load, kill_time, math.floor(end_time))
-        result = {"before": summarize_window(cluster, load, steady_time, kill_time), "after": after,
+        result = {"before": summarize_window(cluster, load, steady_second, kill_second), "after": after,
                   "longest_stall_ms": after["latency"]["overall"]["max_ms"], "recovery_seconds": recovery_seconds}
         cluster.restart_servers()
         return result | {"kill_time": kill_time, "pipeline": report, "fsck": cluster.check_file_system()}

@@ -102,7 +102,7 @@ def summarize_window(cluster: LocalCluster, load: Load, begin_time: float, end_t
     return {key: report[key] for key in ("seconds", "operations_per_second", "latency")}
 
 
-def sleep_until_next_second() -> float:
+def sleep_until_next_second() -> int:
     """Returns the Unix time, so that an event begins an interval of the timeline."""
     next_second = math.floor(time.time()) + 1
     time.sleep(max(0, next_second - time.time()))

@@ -97,9 +97,9 @@ void Generator::record_wrong_answer(const std::string& kind, const std::string& 
   record_problem(report_.wrong_answers, kind, detail);
 }
 
-void Generator::add_to_counter(uint64_t BenchReport::* counter) {
+void Generator::add_to_counter(uint64_t BenchReport::* counter, uint64_t amount) {
   const std::lock_guard lock(report_mutex_);
-  ++(report_.*counter);
+  report_.*counter += amount;
 }
 
 }  // namespace hlfs::bench

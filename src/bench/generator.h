@@ -83,7 +83,7 @@ class Generator {
   void record_unissued_operation(Duration scheduled_offset);
   void record_error(const std::string& kind, const std::string& detail);
   void record_wrong_answer(const std::string& kind, const std::string& detail);
-  void add_to_counter(uint64_t BenchReport::* counter);
+  void add_to_counter(uint64_t BenchReport::* counter, uint64_t amount = 1);
 
  private:
   IntervalStatistics& get_interval(Duration offset);

@@ -7,6 +7,8 @@
 namespace hlfs::bench {
 namespace {
 
+constexpr int kMaximumListingAttempts = 10;
+
 class LargeDirectoryWorker final : public Worker {
  public:
   using Worker::Worker;
@@ -44,10 +46,20 @@ class LargeDirectoryWorker final : public Worker {
     co_await begin_operation(kList);
     const auto& counts = shared_.completed_create_counts;
     const std::vector<uint64_t> minimum_counts(counts.begin(), counts.end());
-    NameSets names(options_.worker_count);
-    if (!finish_operation(path_, co_await read_names(names))) co_return;
+    NameSets names;
+    Status status;
+    // A leader change ends a listing. The new one counts as part of the same operation.
+    for (int attempt = 0; attempt < kMaximumListingAttempts; ++attempt) {
+      names = NameSets(options_.worker_count);
+      status = co_await read_names(names);
+      if (!has_error(status, ErrorCode::kSnapshotExpired)) break;
+    }
+    if (!finish_operation(path_, status)) co_return;
     for (size_t worker = 0; worker < names.size(); ++worker) {
       const auto prefix_length = std::ranges::find(names[worker], false) - names[worker].begin();
+      if (generator_.get_phase() == Phase::kVerification) {
+        generator_.add_to_counter(&BenchReport::verified_name_count, prefix_length);
+      }
       if (std::cmp_greater_equal(prefix_length, std::max<uint64_t>(minimum_counts[worker], names[worker].size()))) {
         continue;
       }
@@ -64,8 +76,6 @@ class LargeDirectoryWorker final : public Worker {
       if (page.empty()) co_return Status{};
       for (const DirectoryEntry& entry : page) {
         if (!add_name(entry.name, names)) generator_.record_wrong_answer("list_unexpected", path_ + "/" + entry.name);
-        if (generator_.get_phase() == Phase::kVerification)
-          generator_.add_to_counter(&BenchReport::verified_name_count);
       }
     }
   }

@@ -1,0 +1,1 @@
+hlfs_add_test(simulated_bench hlfs_bench hlfs_simulated_cluster)
