@@ -25,7 +25,12 @@ bool record_created_shards(proto::ClusterMap& map, const Observations& observati
   std::vector<proto::ShardRecord*> created_shards;
   for (proto::ShardRecord& shard : *map.mutable_shards()) {
     if (!shard.needs_bootstrap()) continue;
-    if (has_reached_placement(shard, find_leader(shard, observations.statuses))) {
+    const LeaderView leader = find_leader(shard, observations.statuses);
+    // A follower that still recovers would wait for the leader forever if that were lost now.
+    const auto is_ready = [&](const proto::FollowerStatus& follower) {
+      return follower.is_caught_up() || is_silent(follower.server());
+    };
+    if (has_reached_placement(shard, leader) && std::ranges::all_of(leader.replica->followers(), is_ready)) {
       created_shards.push_back(&shard);
     } else if (map.tables().empty() || std::ranges::none_of(shard.members(), is_silent)) {
       return false;

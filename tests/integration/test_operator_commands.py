@@ -104,8 +104,8 @@ def test_server_that_stays_down_is_replaced(start_cluster, tmp_path):
 
 @contextlib.contextmanager
 def run_server(config, data_directory, address):
-    command = [HLFS_BINARY, "--config", config, "server", "run", "--data-directory", data_directory, "--listen", address]
-    with subprocess.Popen(command) as process:
+    options = ["--config", config, "--data-directory", data_directory, "--listen", address]
+    with subprocess.Popen([HLFS_BINARY, "server", "run", *options]) as process:
         try:
             yield
         finally:

@@ -16,6 +16,9 @@ TEST(MapProgressTest, BatchEntersOneTableOnlyOnceAllItsShardsServe) {
   std::vector<proto::ServerStatus> statuses = model.make_statuses();
   statuses[11].clear_replicas();
   model.advance(statuses);
+  statuses = model.make_statuses();
+  statuses[11].mutable_replicas(0)->add_followers()->set_is_caught_up(false);
+  model.advance(statuses);
   EXPECT_EQ(model.map.tables_size(), 1);
   model.settle();
   EXPECT_EQ(model.map.tables_size(), 2);
