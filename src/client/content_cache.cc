@@ -78,6 +78,13 @@ void ContentCache::complete_segment(const Key& key, Buffer data) {
   }
 }
 
+// Makes the segment the next one to be evicted.
+void ContentCache::demote_segment(const Key& key) {
+  const Segment* segment = find_segment(key);
+  if (segment != nullptr && segment->data.is_ready())
+    lru_keys_.splice(lru_keys_.begin(), lru_keys_, segment->lru_position);
+}
+
 void ContentCache::insert_whole_file(const Attributes& attributes, Buffer content) {
   const Key key{attributes.file_id(), attributes.data_version(), 0};
   const auto next = segments_.lower_bound(key);
@@ -114,6 +121,9 @@ Task<Result<std::optional<BufferList>>> ContentCache::read_range(const Attribute
     if (!data) co_return std::nullopt;
     const uint64_t piece_begin = std::max(begin, segment.key.offset);
     pieces.push_back(data->get_slice(piece_begin - segment.key.offset, end - piece_begin));
+    // A scan of a file that cannot fit would otherwise evict every hot file.
+    const bool is_consumed = segment.key.offset + segment.length <= end;
+    if (is_consumed && attributes.size() > session_.get_options().content_cache_bytes) demote_segment(segment.key);
     window.pop_front();
   }
   co_return pieces;

@@ -49,6 +49,7 @@ class ContentCache {
   Segment get_or_fetch_segment(Key key, uint64_t end);
   void start_readahead(Key key, uint64_t end, uint64_t file_size);
   Task<> fetch_segment(Segment segment);
+  void demote_segment(const Key& key);
   void complete_segment(const Key& key, Buffer data);
 
   Session& session_;

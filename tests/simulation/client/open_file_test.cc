@@ -9,7 +9,8 @@ class OpenFileTest : public ClientFixture {
       : ClientFixture({.client = {.operation_timeout = 30s,
                                   .handle_renewal_interval = 500ms,
                                   .write_buffer_bytes = 1 << 20,
-                                  .write_back_delay = 1min}}) {}
+                                  .write_back_delay = 1min,
+                                  .content_cache_bytes = 4 * kTransferBlockBytes}}) {}
 
   void SetUp() override {
     ASSERT_OK_AND_ASSIGN(first_file_, run_task(first_.open_file("/file", {.must_create = true})));
@@ -98,6 +99,22 @@ TEST_F(OpenFileTest, HotFileCostsOneTransferPerVersion) {
       ASSERT_TRUE(describe_content(read) == content);
   }
   EXPECT_EQ(count_new_events("client.content_fetched"), 2);
+}
+
+TEST_F(OpenFileTest, ScanReadsAheadAndKeepsHotFilesCached) {
+  constexpr size_t kBlockCount = 6;
+  constexpr size_t kReadBytes = 128 << 10;
+  const std::string reference(200'000, 'r');
+  ASSERT_OK(run_task(second_.write_file("/reference", Buffer(reference))));
+  ASSERT_TRUE(read_file(first_, "/reference") == reference);
+  ASSERT_OK(run_task(first_file_->truncate(kBlockCount * kTransferBlockBytes)));
+  for (size_t offset = 0; offset < kBlockCount * kTransferBlockBytes; offset += kReadBytes) {
+    ASSERT_EQ(describe_content(run_task(first_file_->read(offset, kReadBytes))).size(), kReadBytes);
+  }
+  const uint64_t fetch_count = count_new_events("client.content_fetched");
+  EXPECT_LE(fetch_count, kBlockCount + 3);
+  EXPECT_TRUE(read_file(first_, "/reference") == reference);
+  EXPECT_EQ(count_new_events("client.content_fetched"), fetch_count);
 }
 
 TEST_F(OpenFileTest, ReadNeverMixesCachedAndNewerContent) {
