@@ -1,0 +1,2 @@
+hlfs_add_test(replication hlfs_replication hlfs_simulation)
+target_sources(replication_test PRIVATE checked_service.cc replica_cluster.cc)

@@ -1,0 +1,205 @@
+// Random faults against replica hosts under load. HLFS_FIRST_SEED and HLFS_SEED_COUNT select the runs.
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <numeric>
+#include <random>
+
+#include "common/event_counter.h"
+#include "replica_cluster.h"
+
+namespace hlfs {
+namespace {
+
+ReplicaClusterOptions generate_options(uint64_t seed) {
+  std::mt19937_64 random(seed);
+  ReplicaClusterOptions options{.seed = seed, .runs_random_operations = true};
+  options.group_size = std::array{3, 3, 3, 3, 3, 1, 2, 5}[random() % 8];
+  options.server_count = options.group_size + random() % 3;
+  options.group_count = 1 + random() % 3;
+  options.replication.raft.maximum_append_bytes = 500 << random() % 8;
+  options.replication.raft.maximum_inflight_bytes = 4000 << random() % 8;
+  options.replication.maximum_retained_log_bytes = 4000 << random() % 8;
+  options.replication.snapshot_chunk_bytes = 200 << random() % 8;
+  // Without a scrub, nothing hides a blob that replication has left out.
+  if (random() % 2 == 0) options.replication.scrub_interval = 24h;
+  return options;
+}
+
+class FaultSimulation {
+ public:
+  explicit FaultSimulation(uint64_t seed) : options_(generate_options(seed)), cluster_(options_) {}
+
+  // Returns the trace hash.
+  uint64_t run_faults() {
+    NetworkOptions& network = cluster_.get_network().get_options();
+    network.maximum_delay = simulator_.generate_duration(200us, 20ms);
+    if (simulator_.generate_boolean(0.5)) network.long_delay_probability = 0.001;
+    if (simulator_.generate_boolean(0.5)) network.reset_probability = 0.002;
+    const Duration maximum_gap = simulator_.generate_duration(300ms, 3s);
+    for (int step = 0; step < 40 && !testing::Test::HasFailure(); ++step) {
+      simulator_.run_for(simulator_.generate_duration(0s, simulator_.generate_boolean(0.3) ? 20ms : maximum_gap));
+      update_damage();
+      inject_fault();
+    }
+    network = {};
+    heal_faults();
+    for (uint32_t shard = 0; shard < options_.group_count; ++shard) {
+      const uint64_t count = cluster_.get_history(shard).get_applied_count();
+      const auto has_progressed = [&] {
+        start_servers();
+        return cluster_.get_history(shard).get_applied_count() > count + 50;
+      };
+      EXPECT_TRUE(simulator_.run_until(has_progressed, 30s)) << cluster_.wait_for_convergence(0s);
+    }
+    cluster_.stop_random_operations();
+    EXPECT_EQ(cluster_.wait_for_convergence(), "");
+    return simulator_.get_trace_hash();
+  }
+
+ private:
+  // The one server whose disk may lack what it acknowledged.
+  struct Damage {
+    uint32_t server = 0;
+    bool may_include_blobs = false;
+    std::map<uint32_t, uint64_t> required_counts;
+  };
+
+  uint32_t pick_server() {
+    const std::optional<uint32_t> leader = cluster_.find_leader(pick_shard());
+    return leader && simulator_.generate_boolean(0.4) ? *leader : simulator_.generate_integer(0, options_.server_count - 1);
+  }
+  uint32_t pick_shard() { return simulator_.generate_integer(0, options_.group_count - 1); }
+  CrashMode pick_crash_mode() { return simulator_.generate_boolean(0.6) ? CrashMode::kPowerLoss : CrashMode::kProcessExit; }
+
+  void start_servers() {
+    for (uint32_t id = 0; id < options_.server_count; ++id) cluster_.start_server(id);
+  }
+
+  void heal_faults() {
+    cluster_.get_network().heal_all();
+    for (uint32_t id = 0; id < options_.server_count; ++id) {
+      ReplicaCluster::Server& server = cluster_.get_server(id);
+      server.drive.get_options() = {};
+      if (server.process.is_paused()) server.process.resume();
+    }
+    start_servers();
+  }
+
+  // The damage ends when each replica has applied a command that was committed after its recovery.
+  void update_damage() {
+    if (!damage_ || damage_->may_include_blobs) return;
+    for (uint32_t shard = 0; shard < options_.group_count; ++shard) {
+      if (!cluster_.is_member(damage_->server, shard)) continue;
+      const auto status = cluster_.get_status(damage_->server, shard);
+      if (!status || status->role() == proto::REPLICA_RECOVERING) return;
+      const auto required = damage_->required_counts.emplace(shard, cluster_.get_history(shard).get_applied_count());
+      const KeyValueReader& rows = *cluster_.get_server(damage_->server).host->find_rows(ShardId{shard});
+      if (read_chain_head(rows).count <= required.first->second) return;
+    }
+    damage_.reset();
+  }
+
+  void damage_disk(ReplicaCluster::Server& server) {
+    if (options_.group_size == 1 || (damage_ && damage_->server != server.id)) return;
+    cluster_.crash_server(server.id, pick_crash_mode());
+    damage_ = {.server = server.id, .may_include_blobs = damage_ && damage_->may_include_blobs};
+    const int64_t kind = simulator_.generate_integer(0, 9);
+    spdlog::info("damage of kind {} on server {}", kind, server.id);
+    if (kind < 3) {
+      server.drive.wipe();
+    } else if (kind < 7 && images_.contains(server.id)) {
+      server.drive.restore_image(*images_.at(server.id));
+    } else if (kind == 9 && options_.replication.scrub_interval < 1min) {
+      damage_->may_include_blobs |= server.drive.corrupt_random_file("/blobs/");
+    } else {
+      server.drive.corrupt_random_file(simulator_.generate_boolean(0.5) ? "log/" : "/rows/");
+    }
+    cluster_.start_server(server.id);
+  }
+
+  void move_group() {
+    const uint32_t shard = pick_shard();
+    if (cluster_.get_history(shard).get_term_count() == 0) return;
+    std::vector<uint32_t> members(options_.server_count);
+    std::iota(members.begin(), members.end(), 0);
+    std::shuffle(members.begin(), members.end(), std::mt19937_64(simulator_.generate_random()));
+    members.resize(options_.group_size);
+    spdlog::info("shard {} moves to {}", shard, fmt::join(members, ","));
+    cluster_.move_group(shard, members);
+  }
+
+  void inject_fault() {
+    ReplicaCluster::Server& server = cluster_.get_server(pick_server());
+    ReplicaCluster::Server& other = cluster_.get_server(pick_server());
+    const int64_t choice = simulator_.generate_integer(0, 99);
+    spdlog::info("time={:.3f} fault={} server={} other={}", to_seconds(simulator_.get_time().time_since_epoch()), choice, server.id, other.id);
+    if (choice < 27) {
+      heal_faults();
+    } else if (choice < 40) {
+      cluster_.crash_server(server.id, pick_crash_mode());
+      if (simulator_.generate_boolean(0.6)) cluster_.start_server(server.id);
+    } else if (choice < 43) {
+      for (uint32_t id = 0; id < options_.server_count; ++id) cluster_.crash_server(id, CrashMode::kPowerLoss);
+      start_servers();
+    } else if (choice < 50) {
+      cluster_.get_network().isolate(server.process);
+    } else if (choice < 55) {
+      cluster_.get_network().partition(server.process, other.process);
+    } else if (choice < 60) {
+      cluster_.get_network().partition_one_way(server.process, other.process);
+    } else if (choice < 65) {
+      if (server.is_running()) server.process.pause();
+    } else if (choice < 77) {
+      damage_disk(server);
+    } else if (choice < 82) {
+      for (uint32_t id = 0; id < options_.server_count; ++id) images_[id] = cluster_.get_server(id).drive.save_image();
+    } else if (choice < 90) {
+      move_group();
+    } else if (choice < 94) {
+      server.drive.get_options().capacity_bytes = server.drive.get_used_bytes() * 11 / 10;
+    } else if (choice < 97) {
+      server.drive.get_options().error_probability = 0.01;
+    } else {
+      server.drive.get_options().log_latency = simulator_.generate_duration(1ms, 300ms);
+    }
+  }
+
+  const ReplicaClusterOptions options_;
+  ReplicaCluster cluster_;
+  Simulator& simulator_ = cluster_.get_simulator();
+  std::optional<Damage> damage_;
+  std::map<uint32_t, std::shared_ptr<const DriveImage>> images_;
+};
+
+uint64_t get_setting(const char* name, uint64_t default_value) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? default_value : std::stoull(text);
+}
+
+TEST(FaultSimulationTest, GroupsStaySafeAndConverge) {
+  const uint64_t first_seed = get_setting("HLFS_FIRST_SEED", 1);
+  const uint64_t seed_count = get_setting("HLFS_SEED_COUNT", 200);
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    std::printf("seed=%lu\n", seed);
+    std::fflush(stdout);
+    FaultSimulation(seed).run_faults();
+    ASSERT_FALSE(HasFailure()) << "seed=" << seed;
+  }
+  if (seed_count < 200) return;
+  for (const auto& [name, count] : get_event_counts()) {
+    // Only an operator causes these.
+    if (name == "raft.recovery_forced" || name == "replication.diverged_replica_discarded") continue;
+    if (name.starts_with("raft.") || name.starts_with("replication.")) EXPECT_GT(count, 0) << name;
+  }
+}
+
+TEST(FaultSimulationTest, SeedDeterminesTheTrace) {
+  const uint64_t trace_hash = FaultSimulation(7).run_faults();
+  EXPECT_EQ(FaultSimulation(7).run_faults(), trace_hash);
+}
+
+}  // namespace
+}  // namespace hlfs
