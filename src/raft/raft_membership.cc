@@ -25,7 +25,10 @@ void RaftNode::approach_placement(Instant now) {
   // A change needs a committed entry of this term, or it could compete with an uncommitted change of an earlier one.
   if (transfer_ || commit_index_ < std::max(term_start_index_, log_.get_latest_configuration_index())) return;
   if (placement_.empty() || placement_version_ < get_configuration().placement_version()) return;
-  if (std::optional<proto::Configuration> configuration = plan_configuration(now)) {
+  std::optional<proto::Configuration> configuration = plan_configuration(now);
+  // The version is logged even without a change, so that no later leader re-adds a member of an older placement.
+  if (!configuration && placement_version_ > get_configuration().placement_version()) configuration = get_configuration();
+  if (configuration) {
     count_event<"raft.configuration_changed">();
     configuration->set_placement_version(placement_version_);
     proto::LogEntry entry;

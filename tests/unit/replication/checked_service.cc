@@ -81,7 +81,7 @@ Task<> CheckedService::write_row(std::string key, std::string value) {
 }
 
 Task<Result<proto::BlobReference>> CheckedService::add_blob(size_t size) {
-  std::string content = fmt::to_string(runtime_.generate_random());
+  std::string content = std::to_string(runtime_.generate_random());
   content.resize(size, 'b');
   HLFS_CO_TRY_ASSIGN(Upload upload, co_await leadership_.upload_blob(Buffer(std::move(content))));
   proto::Command command;
