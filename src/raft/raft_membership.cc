@@ -26,8 +26,7 @@ void RaftNode::approach_placement(Instant now) {
   if (transfer_ || commit_index_ < std::max(term_start_index_, log_.get_latest_configuration_index())) return;
   if (placement_.empty() || placement_version_ < get_configuration().placement_version()) return;
   std::optional<proto::Configuration> configuration = plan_configuration(now);
-  // The version is logged even without a change, so that no later leader re-adds a member of an older placement.
-  if (!configuration && placement_version_ > get_configuration().placement_version()) configuration = get_configuration();
+  if (!configuration && needs_confirmation()) (configuration = get_configuration())->clear_removed_voter();
   if (configuration) {
     count_event<"raft.configuration_changed">();
     configuration->set_placement_version(placement_version_);
@@ -41,8 +40,14 @@ void RaftNode::approach_placement(Instant now) {
   }
 }
 
+// The version is logged even without a change, so that no later leader re-adds a member of an older placement.
+bool RaftNode::needs_confirmation() const {
+  return get_configuration().has_removed_voter() || placement_version_ > get_configuration().placement_version();
+}
+
 std::optional<proto::Configuration> RaftNode::plan_configuration(Instant now) const {
   proto::Configuration next = get_configuration();
+  next.clear_removed_voter();
   for (const uint32_t learner : get_configuration().learners()) {
     const bool is_placed = contains_server(placement_, learner);
     if (is_placed && !is_caught_up(ServerId{learner}, now)) continue;
@@ -63,6 +68,7 @@ std::optional<proto::Configuration> RaftNode::plan_configuration(Instant now) co
     if (voter == self_ || contains_server(placement_, voter)) continue;
     if (2 * (current_count - (is_current(voter) ? 1 : 0)) <= next.voters_size() - 1) continue;
     remove_server(*next.mutable_voters(), voter);
+    next.set_removed_voter(voter);
     return next;
   }
   return std::nullopt;

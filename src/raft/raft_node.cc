@@ -169,8 +169,9 @@ proto::ReplicaStatus RaftNode::get_status(Instant now) const {
   if (leader_) status.set_leader(*leader_);
   *status.mutable_voters() = get_configuration().voters();
   *status.mutable_learners() = get_configuration().learners();
-  status.set_is_configuration_committed(log_.get_latest_configuration_index() <= commit_index_);
-  status.set_placement_version(get_configuration().placement_version());
+  status.set_is_configuration_committed(log_.get_latest_configuration_index() <= commit_index_ &&
+                                        !needs_confirmation());
+
   status.set_last_index(log_.get_last_index());
   status.set_commit_index(commit_index_);
   for (const auto& [server, progress] : followers_) {

@@ -173,6 +173,7 @@ class RaftNode {
   // raft_membership.cc
   void approach_placement(Instant now);
   std::optional<proto::Configuration> plan_configuration(Instant now) const;
+  bool needs_confirmation() const;
   std::optional<ServerId> choose_successor(Instant now) const;
   void complete_transfer_if_ready(Instant now);
 

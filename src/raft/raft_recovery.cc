@@ -14,12 +14,11 @@ constexpr Term kForcedTermIncrement = 1000;
 
 std::set<ServerId> list_reported_voters(const proto::ProbeReply& report) {
   std::set<ServerId> voters;
-  for (const auto* configuration : {&report.latest_configuration(), &report.committed_configuration()}) {
-    for (const uint32_t voter : configuration->voters()) voters.emplace(voter);
-  }
+  for (const uint32_t voter : report.configuration().voters()) voters.emplace(voter);
+  if (report.configuration().has_removed_voter()) voters.emplace(report.configuration().removed_voter());
   // With two voters, a learner's promotion can commit without the other voter.
   if (voters.size() <= 2) {
-    for (const uint32_t learner : report.latest_configuration().learners()) voters.emplace(learner);
+    for (const uint32_t learner : report.configuration().learners()) voters.emplace(learner);
   }
   return voters;
 }
@@ -61,8 +60,8 @@ void RaftNode::send_probes(Instant now) {
 proto::ProbeReply RaftNode::describe_log() const {
   proto::ProbeReply report;
   *report.mutable_last() = encode_position(log_.get_position(std::max(durable_index_, commit_index_)));
-  *report.mutable_latest_configuration() = get_configuration();
-  *report.mutable_committed_configuration() = log_.get_configuration(commit_index_);
+  *report.mutable_configuration() = get_configuration();
+  if (log_.get_latest_configuration_index() <= commit_index_) report.mutable_configuration()->clear_removed_voter();
   return report;
 }
 
@@ -103,7 +102,7 @@ void RaftNode::handle_probe_reply(const proto::RaftMessage& message, Instant now
 proto::ProbeReply RaftNode::get_best_report() const {
   // Of two equal logs, the one that knows its configuration to be committed names fewer voters.
   const auto get_rank = [](const proto::ProbeReply& report) {
-    return std::tuple(decode_position(report.last()), !report.latest_configuration().voters().empty(),
+    return std::tuple(decode_position(report.last()), !report.configuration().voters().empty(),
                       -std::ssize(list_reported_voters(report)));
   };
   proto::ProbeReply best = describe_log();
@@ -123,15 +122,15 @@ std::vector<ServerId> RaftNode::list_unanswered_voters() const {
 void RaftNode::finish_recovery_if_answered(Instant now) {
   if (!is_recovering()) return;
   const proto::ProbeReply best = get_best_report();
-  const auto& voters = best.latest_configuration().voters();
+  const auto& voters = best.configuration().voters();
   if (voters.empty()) return;
   if (!list_unanswered_voters().empty()) {
     // A server that joins to replace a dead voter cannot wait for that voter. A majority proves that its promotion
     // has not committed.
     const auto answer_count =
         std::ranges::count_if(voters, [&](uint32_t voter) { return reports_.contains(ServerId{voter}); });
-    const bool was_voter =
-        contains_server(voters, self_) || contains_server(best.committed_configuration().voters(), self_);
+    const bool was_voter = contains_server(voters, self_) ||
+                           (best.configuration().has_removed_voter() && best.configuration().removed_voter() == self_);
     if (was_voter || 2 * answer_count <= voters.size()) return;
     may_have_granted_lease_ = true;
   }

@@ -184,7 +184,7 @@ void Replica::compact_log() {
                     context_.options.maximum_retained_log_bytes + snapshot_source_.get_sent_bytes());
 }
 
-// A flushed configuration is known to be committed after a restart, so the recovery does not wait for removed voters.
+// If the log is corrupt, the flushed configuration tells whether there are peers to rebuild it from.
 bool Replica::is_checkpoint_due(Instant now) const {
   const Duration age = now - last_checkpoint_time_;
   if (age < kMinimumCheckpointInterval) return false;

@@ -76,14 +76,14 @@ Task<Result<Buffer>> ReplicaBlobs::fetch_blob(RequiredBlob required) {
                        request.id().sequence());
 }
 
-Task<Status> ReplicaBlobs::acquire_blob(RequiredBlob required, bool /*may_use_reserve*/) {
+Task<Status> ReplicaBlobs::acquire_blob(RequiredBlob required, bool may_use_reserve) {
   HLFS_CO_TRY_ASSIGN(const bool is_stored, co_await store_->contains_blob(required.blob.id()));
   if (is_stored) co_return Status{};
   const ScopeGuard slot = co_await transfer_slots_.acquire();
   const Result<Buffer> content = co_await fetch_blob(required);
   if (content) {
     count_event<"replication.blob_fetched">();
-    co_return co_await store_->put_blob(required.blob, *content);
+    co_return co_await store_->put_blob(required.blob, *content, may_use_reserve);
   }
   if (has_error(content, ErrorCode::kNotFound)) {
     // This replica cannot lead before it has the committed entry that deleted the blob.

@@ -56,7 +56,10 @@ void GroupHistory::add_service(CheckedService& service) {
 }
 
 CheckedService::CheckedService(Runtime& runtime, Leadership& leadership, GroupHistory& history)
-    : runtime_(runtime), leadership_(leadership), history_(history), proposed_head_(read_chain_head(leadership.get_rows())) {
+    : runtime_(runtime),
+      leadership_(leadership),
+      history_(history),
+      proposed_head_(read_chain_head(leadership.get_rows())) {
   history_.add_service(*this);
 }
 

@@ -69,10 +69,13 @@ class FaultSimulation {
 
   uint32_t pick_server() {
     const std::optional<uint32_t> leader = cluster_.find_leader(pick_shard());
-    return leader && simulator_.generate_boolean(0.4) ? *leader : simulator_.generate_integer(0, options_.server_count - 1);
+    return leader && simulator_.generate_boolean(0.4) ? *leader
+                                                      : simulator_.generate_integer(0, options_.server_count - 1);
   }
   uint32_t pick_shard() { return simulator_.generate_integer(0, options_.group_count - 1); }
-  CrashMode pick_crash_mode() { return simulator_.generate_boolean(0.6) ? CrashMode::kPowerLoss : CrashMode::kProcessExit; }
+  CrashMode pick_crash_mode() {
+    return simulator_.generate_boolean(0.6) ? CrashMode::kPowerLoss : CrashMode::kProcessExit;
+  }
 
   void start_servers() {
     for (uint32_t id = 0; id < options_.server_count; ++id) cluster_.start_server(id);
@@ -135,7 +138,8 @@ class FaultSimulation {
     ReplicaCluster::Server& server = cluster_.get_server(pick_server());
     ReplicaCluster::Server& other = cluster_.get_server(pick_server());
     const int64_t choice = simulator_.generate_integer(0, 99);
-    spdlog::info("time={:.3f} fault={} server={} other={}", to_seconds(simulator_.get_time().time_since_epoch()), choice, server.id, other.id);
+    spdlog::info("time={:.3f} fault={} server={} other={}", to_seconds(simulator_.get_time().time_since_epoch()),
+                 choice, server.id, other.id);
     if (choice < 27) {
       heal_faults();
     } else if (choice < 40) {

@@ -34,7 +34,8 @@ ReplicaCluster::ReplicaCluster(const ReplicaClusterOptions& options)
   spdlog::cfg::load_env_levels();
   for (uint32_t shard = 0; shard < options.group_count; ++shard) {
     std::vector<uint32_t> members(options.group_size);
-    for (uint32_t index = 0; index < options.group_size; ++index) members[index] = (shard + index) % options.server_count;
+    for (uint32_t index = 0; index < options.group_size; ++index)
+      members[index] = (shard + index) % options.server_count;
     move_group(shard, members);
   }
   for (uint32_t id = 0; id < options.server_count; ++id) {
@@ -121,6 +122,7 @@ void ReplicaCluster::apply_map(Server& server) {
       std::ignore = server.host->remove_replica(shard);
     }
   }
+  server.map_version = map_version_;
 }
 
 void ReplicaCluster::record_completed_move(uint32_t shard) {
@@ -128,7 +130,7 @@ void ReplicaCluster::record_completed_move(uint32_t shard) {
   const std::optional<uint32_t> leader = find_leader(shard);
   if (!leader) return;
   const proto::ReplicaStatus status = *get_status(*leader, shard);
-  if (status.placement_version() == group.placement.version && has_members(status, group.placement.members)) {
+  if (get_server(*leader).map_version >= group.placement.version && has_members(status, group.placement.members)) {
     group.members = {group.placement.members.begin(), group.placement.members.end()};
   }
 }
@@ -169,7 +171,8 @@ std::string ReplicaCluster::find_blob_difference(uint32_t server, uint32_t shard
   }
   std::vector<Task<Result<uint32_t>>> checks;
   checks.reserve(blobs.size());
-  for (const proto::BlobReference& blob : blobs) checks.push_back(host.find_blobs(ShardId{shard})->verify_blob(blob.id()));
+  for (const proto::BlobReference& blob : blobs)
+    checks.push_back(host.find_blobs(ShardId{shard})->verify_blob(blob.id()));
   for (const Result<uint32_t>& size : simulator_.run_task(wait_for_all(std::move(checks)))) {
     if (!size) return fmt::format("server {}: {}", server, describe_error(size.error()));
   }

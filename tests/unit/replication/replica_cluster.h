@@ -29,6 +29,7 @@ class ReplicaCluster {
     ServerId id;
     SimulatedProcess& process;
     SimulatedDrive drive;
+    uint64_t map_version = 0;
     std::optional<Error> fatal_error;  // Of the last process, which has exited.
     std::unique_ptr<Disk> disk;
     std::unique_ptr<RpcEndpoint> rpc;
