@@ -18,11 +18,12 @@ RaftNode::RaftNode(ServerId self, const RaftOptions& options, DurableState state
       last_tick_time_(now),
       term_(std::max(state.term, state.log.get_last().term)),
       log_(std::move(state.log)),
-      commit_index_(std::max(state.commit_index, log_.get_base().index)),
+      commit_index_(log_.contains(state.committed) ? state.committed.index : log_.get_base().index),
       written_term_(term_),
       durable_term_(term_),
       written_index_(log_.get_last_index()),
       durable_index_(written_index_),
+      durable_commit_index_(commit_index_),
       probe_nonce_(random_()),
       next_probe_time_(now),
       probe_delay_(options.tick_interval),
@@ -114,12 +115,15 @@ bool RaftNode::has_majority(const std::function<bool(ServerId)>& predicate) cons
 
 std::optional<proto::LogWrite> RaftNode::take_write(LogIndex limit) {
   limit = std::min(limit, is_leader() ? released_index_ : log_.get_last_index());
-  if (written_term_ == term_ && written_index_ >= limit) return std::nullopt;
+  const bool is_requested = std::exchange(is_commit_write_requested_, false) && pending_writes_.empty();
+  if (!is_requested && written_term_ == term_ && written_index_ >= limit) return std::nullopt;
   proto::LogWrite write;
   write.set_term(written_term_ = term_);
   if (written_index_ < limit) *write.mutable_previous() = encode_position(log_.get_position(written_index_));
   written_index_ = log_.copy_entries(written_index_, limit, options_.maximum_append_bytes, *write.mutable_entries());
-  pending_writes_.push_back({term_, written_index_});
+  const LogIndex commit_index = std::min(commit_index_, written_index_);
+  *write.mutable_committed() = encode_position(log_.get_position(commit_index));
+  pending_writes_.push_back({term_, written_index_, commit_index});
   return write;
 }
 
@@ -127,6 +131,7 @@ void RaftNode::confirm_write(Instant now) {
   HLFS_CHECK(!pending_writes_.empty());
   durable_term_ = pending_writes_.front().term;
   durable_index_ = std::max(durable_index_, pending_writes_.front().last_index);
+  durable_commit_index_ = std::max(durable_commit_index_, pending_writes_.front().commit_index);
   pending_writes_.pop_front();
   if (!is_recovering() && log_.get_position(durable_index_) >= get_required_position()) reports_.clear();
   if (is_leader()) update_quorum_state(now);
@@ -147,7 +152,8 @@ void RaftNode::restore_snapshot(LogPosition position, const proto::Configuration
   if (role_ != Role::kFollower || source_term > term_) become_follower(source_term, now);
   if (!log_.contains(position)) truncate_log_after(log_.get_base().index);
   log_.rebase(position, configuration);
-  for (LogIndex* index : {&written_index_, &durable_index_, &commit_index_}) *index = std::max(*index, position.index);
+  for (LogIndex* index : {&written_index_, &durable_index_, &commit_index_, &durable_commit_index_})
+    *index = std::max(*index, position.index);
   needs_snapshot_ = false;
 }
 

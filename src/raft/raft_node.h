@@ -27,7 +27,7 @@ class RaftNode {
   struct DurableState {
     Term term = 0;
     RaftLog log;
-    LogIndex commit_index = 0;  // Any index that is known to be committed, from the log's base to its end.
+    LogPosition committed;  // Ignored unless `log` contains it.
   };
 
   // Starts in recovery: `state` may be empty or outdated. `seed` must differ between starts.
@@ -52,6 +52,8 @@ class RaftNode {
 
   // Returns what must be written next, with no entry after `limit`. Writes become durable in order.
   std::optional<proto::LogWrite> take_write(LogIndex limit);
+  // Makes the next take_write() record the commit index, even if there is nothing else to write.
+  void request_commit_write() { is_commit_write_requested_ = true; }
   // The oldest unconfirmed write is durable.
   void confirm_write(Instant now);
   // The field `shard` is left to the caller.
@@ -74,6 +76,8 @@ class RaftNode {
   std::optional<ServerId> get_leader() const { return transfer_ ? transfer_->target : leader_; }
   const RaftLog& get_log() const { return log_; }
   LogIndex get_commit_index() const { return commit_index_; }
+  // The commit index that a restart would find.
+  LogIndex get_durable_commit_index() const { return durable_commit_index_; }
   // The last entry that take_write() has returned.
   LogIndex get_written_index() const { return written_index_; }
   LogIndex get_released_index() const { return released_index_; }
@@ -106,6 +110,7 @@ class RaftNode {
   struct PendingWrite {
     Term term = 0;
     LogIndex last_index = 0;
+    LogIndex commit_index = 0;
   };
   struct Transfer {
     ServerId target;
@@ -197,6 +202,8 @@ class RaftNode {
   Term durable_term_;
   LogIndex written_index_;
   LogIndex durable_index_;
+  LogIndex durable_commit_index_;
+  bool is_commit_write_requested_ = false;
   std::deque<PendingWrite> pending_writes_;
 
   const uint64_t probe_nonce_;

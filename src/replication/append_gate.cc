@@ -22,7 +22,7 @@ void AppendGate::collect_missing_blobs(LogIndex index, std::vector<RequiredBlob>
   if (!entry.adds_blobs()) return;
   const proto::Command command = parse_command(entry);
   for (const proto::BlobReference& blob : command.added_blobs()) {
-    if (!blobs_.is_pending(blob.id())) missing.push_back({blob, index});
+    if (!blobs_.has_durable_upload(blob.id())) missing.push_back({blob, index});
   }
 }
 
@@ -50,10 +50,7 @@ Task<> AppendGate::fetch_missing_blobs(LogIndex first_index) {
   while (index <= log.get_last_index() && missing.size() < batch_size) collect_missing_blobs(index++, missing);
   const LogPosition last = log.get_position(index - 1);
   const Status status = co_await blobs_.acquire_blobs(missing, std::exchange(may_use_reserve_, false));
-  for (const RequiredBlob& required : missing) {
-    if (status || co_await blobs_.get_store().contains_blob(required.blob.id()) == true)
-      blobs_.track_file(required.blob.id());
-  }
+  for (const RequiredBlob& required : missing) blobs_.track_file(required.blob.id());
   if (status) {
     cleared_ = last;
     error_.reset();
@@ -77,7 +74,7 @@ void AppendGate::remove_deleted_blobs() {
   reclaimed_index_ = std::max(reclaimed_index_, node_.get_written_index());
   while (reclaimed_index_ < node_.get_commit_index()) {
     const proto::Command command = parse_command(node_.get_log().get_entry(++reclaimed_index_));
-    for (const proto::BlobId& id : command.deleted_blobs()) blobs_.remove_file(id);
+    for (const proto::BlobId& id : command.deleted_blobs()) blobs_.reclaim_file(id);
   }
 }
 

@@ -37,16 +37,15 @@ void BlobScrubber::suspend_sweeps() {
 Task<> BlobScrubber::sweep_files() {
   size_t file_count = 0;
   for (size_t partition = 0; partition < BlobStore::kPartitionCount; ++partition) {
-    const auto ids = co_await blobs_.get_store().list_partition(partition);
-    if (!ids) {
+    Backoff backoff(context_.runtime, 1s, 1min);
+    Result<std::vector<proto::BlobId>> ids;
+    while (!(ids = co_await blobs_.get_store().list_partition(partition))) {
       spdlog::warn("cannot list blobs: {}", describe_error(ids.error()));
-      continue;
+      co_await backoff.wait();
     }
     for (const proto::BlobId& id : *ids) {
       if (++file_count % kRowsPerStep == 0) co_await sleep_for(context_.runtime, kSweepStepDelay);
-      if (state_.has_blob_row(id)) continue;
-      // A listed file need not be durable, and a pending blob must be.
-      if (co_await blobs_.get_store().contains_blob(id) == true) blobs_.track_file(id);
+      blobs_.track_file(id);
     }
   }
 }

@@ -99,6 +99,7 @@ void Replica::tick(bool is_disk_full) {
   handle_node_change();
   if (leader_term_) leader_term_->log_watermark_if_due(now);
   snapshot_source_.expire_sessions(now);
+  if (blobs_.remove_released_files()) node_.request_commit_write();
   compact_log();
   if (checkpoint_task_.empty() && is_checkpoint_due(now)) checkpoint_task_.spawn(write_checkpoint());
   flush_output();

@@ -21,31 +21,49 @@ ReplicaBlobs::ReplicaBlobs(const ReplicaContext& context, ShardId shard, const R
       transfer_slots_(kConcurrentBlobTransferCount) {}
 
 Task<Status> ReplicaBlobs::store_upload(proto::BlobReference blob, Buffer content) {
-  HLFS_CO_TRY(co_await store_->put_blob(blob, std::move(content)));
-  track_file(blob.id());
-  co_return Status{};
+  const Status status = co_await store_->put_blob(blob, std::move(content));
+  track_file(blob.id(), status.has_value());
+  co_return status;
 }
 
-void ReplicaBlobs::track_file(const proto::BlobId& id) {
+bool ReplicaBlobs::has_durable_upload(const proto::BlobId& id) const {
+  const auto found = pending_.find(BlobKey(id));
+  return found != pending_.end() && found->second;
+}
+
+void ReplicaBlobs::track_file(const proto::BlobId& id, bool is_durable) {
   if (state_.has_blob_row(id)) return;
   if (BlobKey(id) >= state_.get_watermark()) {
-    pending_.emplace(id);
+    pending_[BlobKey(id)] |= is_durable;
   } else {
-    remove_file(id);
+    release_file(BlobKey(id));
   }
 }
 
-// The job runs although nothing awaits it. BlobScrubber finds a file that survives it.
-void ReplicaBlobs::remove_file(const proto::BlobId& id) { std::ignore = store_->remove_blob(id); }
+// The job runs although nothing awaits it. Applying the entry repeats it.
+void ReplicaBlobs::reclaim_file(const proto::BlobId& id) { std::ignore = store_->remove_blob(id); }
+
+bool ReplicaBlobs::remove_released_files() {
+  while (!released_files_.empty() && released_files_.front().applied_index <= node_.get_durable_commit_index()) {
+    removal_tasks_.spawn(remove_file(released_files_.front().id));
+    released_files_.pop_front();
+  }
+  return !released_files_.empty();
+}
+
+Task<> ReplicaBlobs::remove_file(BlobKey id) {
+  Backoff backoff(context_.runtime, 1s, 1min);
+  while (!co_await store_->remove_blob(id.to_id())) co_await backoff.wait();
+}
 
 void ReplicaBlobs::handle_applied(const proto::Command& command) {
   for (const proto::BlobReference& blob : command.added_blobs()) pending_.erase(BlobKey(blob.id()));
-  for (const proto::BlobId& id : command.deleted_blobs()) remove_file(id);
-  while (!pending_.empty() && *pending_.begin() < state_.get_watermark()) {
-    const proto::BlobId id = pending_.extract(pending_.begin()).value().to_id();
-    if (state_.has_blob_row(id)) continue;
+  for (const proto::BlobId& id : command.deleted_blobs()) release_file(BlobKey(id));
+  while (!pending_.empty() && pending_.begin()->first < state_.get_watermark()) {
+    const BlobKey id = pending_.extract(pending_.begin()).key();
+    if (state_.has_blob_row(id.to_id())) continue;
     count_event<"replication.abandoned_upload_deleted">();
-    remove_file(id);
+    release_file(id);
   }
 }
 
@@ -54,24 +72,19 @@ Task<Result<Buffer>> ReplicaBlobs::fetch_blob(RequiredBlob required) {
   request.set_shard(shard_);
   *request.mutable_id() = required.blob.id();
   request.set_added_index(required.added_index);
-  bool is_committed = state_.has_blob_row(required.blob.id());
-  bool have_all_answered = true;
+  // Without a leader, the list of peers may be outdated.
+  bool have_all_answered = node_.get_leader().has_value();
   for (const ServerId peer : node_.list_peers()) {
     Buffer content;
     const auto response = co_await context_.call_peer(peer, kFetchBlobMethod, request, {}, &content);
-    if (!response) {
-      // A replica without a log does not know which of its peers are voters.
-      have_all_answered &= !node_.is_voter(peer) && node_.get_log().get_last_index() > 0;
-      continue;
-    }
+    have_all_answered &= response.has_value();
+    if (!response || response->is_missing()) continue;
     if (response->is_deleted()) co_return make_error(ErrorCode::kNotFound, "the blob was deleted");
-    is_committed |= response->is_damaged();
-    if (response->is_damaged() || response->is_unknown()) continue;
     const uint32_t checksum = co_await compute_blob_checksum(context_.disk, content);
     if (content.size() == required.blob.size() && checksum == required.blob.checksum()) co_return content;
     have_all_answered = false;
   }
-  co_return make_error(is_committed && have_all_answered ? ErrorCode::kCorruption : ErrorCode::kUnreachable,
+  co_return make_error(have_all_answered ? ErrorCode::kCorruption : ErrorCode::kUnreachable,
                        "no reachable replica of shard {} has a good copy of blob {}-{}", shard_, request.id().term(),
                        request.id().sequence());
 }
@@ -123,8 +136,12 @@ Task<Result<Buffer>> ReplicaBlobs::read_blob(proto::BlobReference blob, uint32_t
     co_return make_error(ErrorCode::kNotFound, "shard {} has no blob {}-{}", shard_, blob.id().term(),
                          blob.id().sequence());
   }
-  HLFS_CO_TRY_ASSIGN(const Buffer content, co_await repair_blob(blob));
-  co_return content.get_slice(offset, length);
+  const Result<Buffer> content = co_await repair_blob(blob);
+  if (content) co_return content->get_slice(offset, length);
+  if (!state_.has_blob_row(blob.id())) co_return make_error(ErrorCode::kNotFound, "the blob was deleted");
+  // The local error may be transient.
+  if (has_error(local, ErrorCode::kIoError)) co_return make_error(ErrorCode::kUnreachable, "{}", local.error().message);
+  co_return content;
 }
 
 Task<> ReplicaBlobs::serve_fetch(proto::FetchBlobRequest request, IncomingCall call) {
@@ -133,13 +150,8 @@ Task<> ReplicaBlobs::serve_fetch(proto::FetchBlobRequest request, IncomingCall c
   if (content) co_return call.send_reply(response, *content);
   // A transient error must not make the requester conclude that the blob is lost.
   if (has_error(content, ErrorCode::kIoError)) co_return call.send_error(content.error());
-  if (state_.has_blob_row(request.id())) {
-    response.set_is_damaged(true);
-  } else if (state_.get_applied().index >= request.added_index()) {
-    response.set_is_deleted(true);
-  } else {
-    response.set_is_unknown(true);
-  }
+  response.set_is_deleted(state_.get_applied().index >= request.added_index() && !state_.has_blob_row(request.id()));
+  response.set_is_missing(!response.is_deleted());
   call.send_reply(response);
 }
 

@@ -4,8 +4,9 @@
 // passes its id.
 #pragma once
 
+#include <deque>
+#include <map>
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "raft/raft_node.h"
@@ -30,11 +31,14 @@ class ReplicaBlobs {
 
   // Stores an upload durably, and tracks it until it is added or abandoned.
   Task<Status> store_upload(proto::BlobReference blob, Buffer content);
-  // Whether the blob is pending, and therefore durable.
-  bool is_pending(const proto::BlobId& id) const { return pending_.contains(BlobKey(id)); }
+  bool has_durable_upload(const proto::BlobId& id) const;
   // Records that the file of `id` may exist. Deletes it if no entry can add it any more.
-  void track_file(const proto::BlobId& id);
-  void remove_file(const proto::BlobId& id);
+  void track_file(const proto::BlobId& id, bool is_durable = false);
+  // Deletes the file of a blob that a committed entry deletes, before that entry is applied. For a full disk.
+  void reclaim_file(const proto::BlobId& id);
+  // Deletes the files that applied entries have released, as far as the log durably records their commitment. A peer
+  // that lags needs either the file or that record. Returns whether other files still wait for it.
+  bool remove_released_files();
   // Call after each applied command, and with an empty one after a snapshot.
   void handle_applied(const proto::Command& command);
 
@@ -47,8 +51,15 @@ class ReplicaBlobs {
   Task<> serve_fetch(proto::FetchBlobRequest request, IncomingCall call);
 
  private:
-  // Fails with kNotFound if a committed entry has deleted the blob, with kCorruption if every voter has answered and
-  // none has a good copy of a committed blob, and otherwise with kUnreachable.
+  struct ReleasedFile {
+    LogIndex applied_index = 0;
+    BlobKey id;
+  };
+
+  void release_file(BlobKey id) { released_files_.push_back({state_.get_applied().index, id}); }
+  Task<> remove_file(BlobKey id);
+  // Fails with kNotFound if a committed entry has deleted the blob, with kCorruption if every peer has answered and
+  // none has a good copy, and otherwise with kUnreachable.
   Task<Result<Buffer>> fetch_blob(RequiredBlob required);
   Task<Status> acquire_blob(RequiredBlob required, bool may_use_reserve);
 
@@ -57,8 +68,10 @@ class ReplicaBlobs {
   const RaftNode& node_;
   const StateMachine& state_;
   std::unique_ptr<BlobStore> store_;
-  std::set<BlobKey> pending_;
+  std::map<BlobKey, bool> pending_;  // Whether the file is known to be durable.
+  std::deque<ReleasedFile> released_files_;
   Semaphore transfer_slots_;
+  TaskScope removal_tasks_;
 };
 
 }  // namespace hlfs

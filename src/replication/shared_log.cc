@@ -26,6 +26,7 @@ void SharedLog::replay_record(LogSequence sequence, std::string_view bytes) {
   first_sequences_.emplace(shard, sequence);
   RaftNode::DurableState& state = replayed_states_[shard];
   state.term = std::max(state.term, record.write().term());
+  state.committed = std::max(state.committed, decode_position(record.write().committed()));
   state.log.replay(std::move(*record.mutable_write()));
 }
 
@@ -64,6 +65,8 @@ void SharedLog::append_checkpoint(ShardId shard, const RaftNode& node, LogIndex 
     *write.mutable_previous() = encode_position(node.get_log().get_position(previous_index));
     previous_index = node.get_log().copy_entries(previous_index, node.get_written_index(),
                                                  options_.raft.maximum_append_bytes, *write.mutable_entries());
+    const LogIndex commit_index = std::min(node.get_commit_index(), previous_index);
+    *write.mutable_committed() = encode_position(node.get_log().get_position(commit_index));
     append_write(shard, std::move(write));
   } while (previous_index < node.get_written_index());
   file_->release_before(get_first_required_sequence());

@@ -58,7 +58,7 @@ void SnapshotDownload::remove_deleted_blobs(const proto::SnapshotChunk& chunk, c
   const std::string_view begin_key = std::max<std::string_view>(start_key, kBlobRowsBegin);
   state_.get_store().scan(begin_key, end_key, [&](std::string_view key, std::string_view value) {
     const auto get_key = [](const proto::RowWrite& row) { return std::string_view(row.key()); };
-    if (!std::ranges::binary_search(chunk.rows(), key, {}, get_key)) blobs_.remove_file(decode_blob_row(value)->id());
+    if (!std::ranges::binary_search(chunk.rows(), key, {}, get_key)) blobs_.reclaim_file(decode_blob_row(value)->id());
     return true;
   });
 }

@@ -52,7 +52,7 @@ class FaultSimulation {
         start_servers();
         return cluster_.get_history(shard).get_applied_count() > count + 50;
       };
-      EXPECT_TRUE(simulator_.run_until(has_progressed, 30s)) << cluster_.wait_for_convergence(0s);
+      EXPECT_TRUE(simulator_.run_until(has_progressed, 30s)) << cluster_.describe_group(shard);
     }
     cluster_.stop_random_operations();
     EXPECT_EQ(cluster_.wait_for_convergence(), "");

@@ -160,7 +160,9 @@ std::optional<uint32_t> ReplicaCluster::find_leader(uint32_t shard) {
 }
 
 size_t ReplicaCluster::count_blob_files(uint32_t server, uint32_t shard) {
-  return get_server(server).drive.list_paths(fmt::format("replicas/{}/blobs/", shard)).size();
+  const std::vector<std::string> paths = get_server(server).drive.list_paths(fmt::format("replicas/{}/blobs/", shard));
+  return std::ranges::count_if(paths,
+                               [](const std::string& path) { return path.find("/incoming/") == std::string::npos; });
 }
 
 std::string ReplicaCluster::find_blob_difference(uint32_t server, uint32_t shard) {
@@ -202,17 +204,21 @@ std::string ReplicaCluster::find_difference(uint32_t shard) {
   return std::ranges::all_of(members, is_up) ? "" : "a member is down";
 }
 
+std::string ReplicaCluster::describe_group(uint32_t shard) {
+  std::string text = fmt::format("shard {} on {}", shard, fmt::join(get_placement(shard), ","));
+  for (const auto& server : servers_) {
+    const auto status = get_status(server->id, shard);
+    text += fmt::format("\nserver {}: {} {}", server->id, status ? status->ShortDebugString() : "no replica",
+                        server->fatal_error ? describe_error(*server->fatal_error) : "");
+  }
+  return text;
+}
+
 std::string ReplicaCluster::wait_for_convergence(Duration timeout) {
   const Instant deadline = simulator_.get_time() + timeout;
   for (uint32_t shard = 0; shard < groups_.size(); ++shard) {
     for (std::string difference; !(difference = find_difference(shard)).empty(); simulator_.run_for(250ms)) {
-      if (simulator_.get_time() < deadline) continue;
-      for (const auto& server : servers_) {
-        const auto status = get_status(server->id, shard);
-        difference += fmt::format("\nserver {}: {} {}", server->id, status ? status->ShortDebugString() : "no replica",
-                                  server->fatal_error ? describe_error(*server->fatal_error) : "");
-      }
-      return fmt::format("shard {} on {}: {}", shard, fmt::join(get_placement(shard), ","), difference);
+      if (simulator_.get_time() >= deadline) return difference + "\n" + describe_group(shard);
     }
   }
   return {};

@@ -53,6 +53,7 @@ class ReplicaCluster {
   // Returns the server whose service has a lease.
   std::optional<uint32_t> find_leader(uint32_t shard = 0);
   CheckedService* find_service(uint32_t server, uint32_t shard = 0);
+  std::string describe_group(uint32_t shard = 0);
   size_t count_blob_files(uint32_t server, uint32_t shard = 0);
 
   void start_server(uint32_t id);
