@@ -16,8 +16,10 @@ bool is_empty(const AttributeChanges& changes) {
 }  // namespace
 
 Task<Result<Attributes>> MountedFileSystem::get_attributes(Caller caller, NodeId node_id) {
-  threads_.take_state(caller.thread_id);
-  return client_.get_attributes(nodes_.get_node(node_id).file_id);
+  const ThreadState thread = threads_.take_state(caller.thread_id);
+  const Node& node = nodes_.get_node(node_id);
+  if (const Attributes* attributes = find_reusable_lookup(thread, node)) co_return *attributes;
+  co_return co_await client_.get_attributes(node.file_id);
 }
 
 Task<Result<Attributes>> MountedFileSystem::set_attributes(Caller caller, NodeId node_id, AttributeChanges changes,

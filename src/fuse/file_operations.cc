@@ -44,7 +44,12 @@ Task<Result<FileHandle*>> MountedFileSystem::open_file(Caller caller, NodeId nod
   const ThreadState thread = threads_.take_state(caller.thread_id);
   Node& node = nodes_.get_node(node_id);
   const bool expects_read = (flags & O_ACCMODE) != O_WRONLY && (flags & O_TRUNC) == 0;
-  HLFS_CO_TRY_ASSIGN(std::unique_ptr<OpenFile> file, co_await client_.open_file(node.file_id, expects_read));
+  std::unique_ptr<OpenFile> file;
+  if (const Attributes* attributes = find_reusable_lookup(thread, node)) {
+    HLFS_CO_TRY_ASSIGN(file, client_.open_file(*attributes));
+  } else {
+    HLFS_CO_TRY_ASSIGN(file, co_await client_.open_file(node.file_id, expects_read));
+  }
   HLFS_CO_TRY(co_await prepare_existing_file(caller, *file, flags));
   if (thread.resolved_node_id == node_id && thread.reopened_file_id == 0 &&
       should_share_page_cache(file->get_cached_attributes(), flags)) {

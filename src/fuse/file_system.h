@@ -10,6 +10,7 @@
 #include "fuse/directory_stream.h"
 #include "fuse/entry_timeouts.h"
 #include "fuse/file_handle.h"
+#include "fuse/file_system_options.h"
 #include "fuse/kernel_cache.h"
 #include "fuse/node_table.h"
 #include "fuse/permissions.h"
@@ -33,8 +34,7 @@ struct CreatedFile {
 // Parameters named `flags` are those of open(2).
 class MountedFileSystem {
  public:
-  // Above `maximum_node_count`, the kernel is asked to forget the least recently used nodes.
-  MountedFileSystem(Client& client, KernelCache& kernel_cache, size_t maximum_node_count);
+  MountedFileSystem(Client& client, KernelCache& kernel_cache, FileSystemOptions options);
 
   // Call if the kernel can map files that were opened to bypass the page cache (Linux 6.6).
   void enable_uncached_reads() { are_uncached_reads_enabled_ = true; }
@@ -105,6 +105,7 @@ class MountedFileSystem {
   Task<Result<Attributes>> create_entry(const Caller& caller, Node& parent, const std::string& name, NewFile file);
   NodeEntry add_entry(const Node& parent, const std::string& name, Attributes attributes);
   Task<> evict_nodes();
+  const Attributes* find_reusable_lookup(const ThreadState& thread, const Node& node);
 
   Task<Status> prepare_existing_file(const Caller& caller, OpenFile& file, int flags);
   Task<Status> remove_privileges(const Caller& caller, OpenFile& file);
@@ -114,7 +115,7 @@ class MountedFileSystem {
 
   Client& client_;
   KernelCache& kernel_cache_;
-  size_t maximum_node_count_;
+  FileSystemOptions options_;
   bool are_uncached_reads_enabled_ = false;
   NodeTable nodes_;
   EntryTimeouts entry_timeouts_{client_, nodes_};

@@ -112,7 +112,7 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
   const Future<bool> is_stopping;
   loop.handle_termination_signals([is_stopping] { is_stopping.set_value(true); });
   KernelNotifier notifier(loop);
-  MountedFileSystem file_system(client, notifier, options.maximum_node_count);
+  MountedFileSystem file_system(client, notifier, options.file_system);
   timeouts = &file_system.get_entry_timeouts();
   const ScopeGuard reset_timeouts([&timeouts] { timeouts = nullptr; });
   Session session(client, file_system);

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <cstddef>
 #include <string>
 
 #include "common/result.h"
+#include "fuse/file_system_options.h"
 #include "runtime/runtime.h"
 
 namespace hlfs {
@@ -12,7 +12,7 @@ struct MountOptions {
   std::string config_path;  // Empty: $HLFS_CONFIG.
   std::string mount_point;
   std::string kernel_options;  // Comma-separated, as for mount.fuse3.
-  size_t maximum_node_count = 1 << 18;
+  FileSystemOptions file_system;
 };
 
 // Connects, mounts, calls `on_mounted` and serves requests until the file system is unmounted or the process receives

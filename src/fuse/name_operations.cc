@@ -20,8 +20,8 @@ Task<Result<bool>> check_entry_owner(Client& client, const Caller& caller, const
 
 }  // namespace
 
-MountedFileSystem::MountedFileSystem(Client& client, KernelCache& kernel_cache, size_t maximum_node_count)
-    : client_(client), kernel_cache_(kernel_cache), maximum_node_count_(maximum_node_count) {}
+MountedFileSystem::MountedFileSystem(Client& client, KernelCache& kernel_cache, FileSystemOptions options)
+    : client_(client), kernel_cache_(kernel_cache), options_(options) {}
 
 Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_id, std::string name) {
   // A failed lookup ends the system call, so the state is restored only on success.
@@ -29,7 +29,8 @@ Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_i
   const Node& parent = nodes_.get_node(parent_id);
   // For user 0 this only takes the root directory's lease, which the kernel's caching of its entries requires.
   if (!caller.is_root() || parent_id == kRootNodeId) HLFS_CO_TRY(co_await authorize_directory(caller, parent, X_OK));
-  Result<Attributes> file = co_await client_.lookup({parent.file_id, name}, {.expects_create = parent.expects_create});
+  const LookupOptions options{.expects_create = parent.expects_create, .expects_read = options_.reuses_lookups};
+  Result<Attributes> file = co_await client_.lookup({parent.file_id, name}, options);
   if (!file) {
     threads_.get_state(caller.thread_id).resolved_node_id = thread.resolved_node_id;  // The source of a link.
     co_return Failure(std::move(file.error()));
@@ -46,6 +47,10 @@ Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_i
     entry.timeout = entry_timeouts_.grant_timeout(caller.thread_id, nodes_.get_node(entry.node_id));
   } else {
     thread.resolved_node_id = entry.node_id;
+    if (options_.reuses_lookups) {
+      thread.resolved_attributes = std::make_shared<Attributes>(entry.attributes);
+      thread.resolved_at = get_time();
+    }
   }
   threads_.get_state(caller.thread_id) = thread;
   co_return entry;
@@ -154,16 +159,23 @@ Task<Result<Attributes>> MountedFileSystem::create_entry(const Caller& caller, N
 
 NodeEntry MountedFileSystem::add_entry(const Node& parent, const std::string& name, Attributes attributes) {
   const NodeId node_id = nodes_.add_lookup(parent, name, attributes).id;
-  if (nodes_.get_node_count() > maximum_node_count_ && eviction_.empty()) eviction_.spawn(evict_nodes());
+  if (nodes_.get_node_count() > options_.maximum_node_count && eviction_.empty()) eviction_.spawn(evict_nodes());
   return {node_id, std::move(attributes)};
+}
+
+const Attributes* MountedFileSystem::find_reusable_lookup(const ThreadState& thread, const Node& node) {
+  // With an open handle, the request may come from a descriptor and not from a path.
+  const bool is_reusable = thread.resolved_attributes && thread.resolved_node_id == node.id && node.handle_count == 0 &&
+                           get_time() < thread.resolved_at + 5ms;
+  return is_reusable ? thread.resolved_attributes.get() : nullptr;
 }
 
 // The kernel drops entries only under memory pressure, and never learns of names that other mounts have removed.
 Task<> MountedFileSystem::evict_nodes() {
   constexpr size_t kBatchSize = 256;
-  while (nodes_.get_node_count() > maximum_node_count_) {
+  while (nodes_.get_node_count() > options_.maximum_node_count) {
     std::vector<std::pair<NodeId, std::string>> entries;
-    for (size_t count = 0; count < kBatchSize && nodes_.get_node_count() > maximum_node_count_; ++count) {
+    for (size_t count = 0; count < kBatchSize && nodes_.get_node_count() > options_.maximum_node_count; ++count) {
       const Node node = nodes_.rotate_oldest_node();
       if (node.handle_count != 0 || node.parent_id == 0) continue;
       if (node.type == proto::FILE_TYPE_DIRECTORY) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <vector>
 
 #include "fuse/node_table.h"
@@ -12,6 +13,9 @@ struct ThreadState {
   uint32_t thread_id = 0;
   NodeId resolved_node_id = 0;  // The latest lookup of a file other than a directory.
   FileId reopened_file_id;      // An open of this file was answered with ESTALE, to repeat it on the shared node.
+  // The result of that lookup, if FileSystemOptions::reuses_lookups is set.
+  std::shared_ptr<const Attributes> resolved_attributes;
+  Instant resolved_at;
 };
 
 // A direct-mapped table: a collision resets the state, so an empty state must always be safe.

@@ -120,7 +120,8 @@ def test_appends_from_two_mounts_do_not_overlap(directories):
                 file.write(line)
                 os.fsync(file.fileno())
 
-    run_concurrently(lambda: append_lines(directories[0], b"first\n"), lambda: append_lines(directories[1], b"second\n"))
+    run_concurrently(lambda: append_lines(directories[0], b"first\n"),
+                     lambda: append_lines(directories[1], b"second\n"))
     assert sorted((directories[0] / "log").read_bytes().split()) == [b"first"] * 200 + [b"second"] * 200
 
 

@@ -13,9 +13,11 @@ import pytest
 from local_cluster import HLFS_BINARY, REPOSITORY, kill_process, run_hlfs, wait_until
 from mount_support import expect_errno
 
+MOUNT_TABLE = pathlib.Path("/proc/self/mounts")
+
 
 def is_mounted(path):
-    return f" {path} " in pathlib.Path("/proc/self/mounts").read_text()
+    return f" {path} " in MOUNT_TABLE.read_text()
 
 
 @pytest.fixture
@@ -50,7 +52,7 @@ def test_helper_accepts_fstab_options(mounted_cluster, directories, mount_point)
     environment = {"PATH": f"{os.path.dirname(HLFS_BINARY)}:{os.environ['PATH']}"}
     subprocess.run([REPOSITORY / "packaging/mount.hlfs", mounted_cluster.client_config, mount_point, "-n", "-o",
                     "ro,_netdev,nofail,x-systemd.automount"], env=environment, check=True)
-    assert f"{mounted_cluster.client_config} {mount_point} fuse.hlfs ro," in pathlib.Path("/proc/self/mounts").read_text()
+    assert f"{mounted_cluster.client_config} {mount_point} fuse.hlfs ro," in MOUNT_TABLE.read_text()
     assert directories[0].name in os.listdir(mount_point)
     expect_errno(errno.EROFS, os.mkdir, mount_point / "new")
 

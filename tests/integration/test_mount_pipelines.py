@@ -127,7 +127,7 @@ def test_git_clone_passes_gc_and_fsck(directories, rebalance, source_tree):
     first, second = directories
     run_program("git", "init", source_tree)
     run_program("git", "add", ".", cwd=source_tree)
-    run_program("git", "-c", "user.name=test", "-c", "user.email=test@localhost", "commit", "-m", "Add", cwd=source_tree)
+    run_program("git", "-c", "user.name=test", "-c", "user.email=test@localhost", "commit", "-mAdd", cwd=source_tree)
     run_program("git", "clone", source_tree, first / "origin")
     rebalance.start()
     run_program("git", "clone", second / "origin", second / "clone")
