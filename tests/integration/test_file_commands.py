@@ -119,7 +119,8 @@ def test_errors_name_the_cause_and_change_nothing(shared_cluster, directory, tmp
 
 
 def test_names_survive_in_json(shared_cluster, directory):
-    names = [b"\xff\xfe", b"line\nbreak", b"back\\x41", "é\U0001f9ec".encode(), b"\xc0\xaf", b"\xed\xa0\x80", b"\xe2\x82"]
+    names = [b"\xff\xfe", b"line\nbreak", b"back\\x41", "é\U0001f9ec".encode(), b"\xc0\xaf"]
+    names += [b"\xed\xa0\x80", b"\xe2\x82"]
     shared_cluster.run("mkdir", *(directory.encode() + b"/" + name for name in names))
     escaped_names = [file["name"] for file in shared_cluster.run_json("ls", directory)]
     assert [name.encode().decode("unicode_escape").encode("latin-1") for name in escaped_names] == sorted(names)
@@ -131,7 +132,8 @@ def test_info_and_layout_agree(shared_cluster, directory):
     shared_cluster.run("put", "-", f"{directory}/file", input="data")
     for index in range(12):
         shared_cluster.run("ln", f"{directory}/file", f"{directory}/link{index}")
-    infos = [shared_cluster.run_json("info", f"{directory}/{name}") for name in ["file", *map("link{}".format, range(12))]]
+    infos = [shared_cluster.run_json("info", f"{directory}/link{index}") for index in range(12)]
+    infos.append(shared_cluster.run_json("info", f"{directory}/file"))
     assert len({(info["file_id"], info["data_server"]) for info in infos}) == 1
     assert {(info["link_count"], info["migration_state"]) for info in infos} == {(13, "placed")}
     assert {info["hop_count"] for info in infos} == {0, 1}

@@ -175,7 +175,8 @@ def increment_counter(client, path):
 def test_flock_excludes_threads_and_forked_processes(client, directory):
     path = f"{directory}/counter"
     client.write_bytes(path, b"0")
-    processes = [multiprocessing.get_context("fork").Process(target=increment_counter, args=(client, path)) for _ in "ab"]
+    context = multiprocessing.get_context("fork")
+    processes = [context.Process(target=increment_counter, args=(client, path)) for _ in range(2)]
     for process in processes:
         process.start()
     with concurrent.futures.ThreadPoolExecutor() as pool:
