@@ -58,3 +58,7 @@ run each, and three of `hlfs status`.
 | `hlfs status` | 0.14-0.17 s | 0.79-1.09 s |
 | Idle CPU per server: median, maximum | 0.51%, 0.80% | 0.47%, 0.96% |
 | Resident memory: median, maximum | 34 MB, 40 MB | 35 MB, 76 MB |
+
+`hlfs status` is bound by its own TLS handshakes, one for each server: at 300 servers it used 0.25-0.33 s of CPU, of
+which 39% was in libcrypto and 40% in the kernel. Relaying it through servers would spread that cost, but a paused relay
+would then hide healthy servers, so it was not built.
