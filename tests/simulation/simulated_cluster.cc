@@ -116,26 +116,43 @@ void SimulatedCluster::heal_faults() {
   }
 }
 
-Result<FsckReport> SimulatedCluster::run_fsck() {
-  const FsckOptions options{.verify_content = true, .compare_replicas = true, .quiet_timeout = 1min};
-  return run_task(check_file_system(admin_process_, admin_->get_rpc(), *admin_->get_maps().get_map(), options));
+Result<ClusterMapHandle> SimulatedCluster::fetch_map() {
+  return run_task(admin_->collect_snapshot()).map([](const ClusterSnapshot& snapshot) { return snapshot.map; });
 }
 
-// Orphans expire and the scrub repairs damaged blobs by themselves; fsck reports both until then.
-Status SimulatedCluster::wait_for_cleanup() {
-  const Instant deadline = simulator_.get_time() + kConvergenceTimeout;
-  for (Duration delay = options_.server.shard.handle_timeout;; delay += delay / 2) {
-    HLFS_TRY_ASSIGN(const FsckReport report, run_fsck());
-    if (report.is_clean() && report.get_pending_count() == 0) return {};
-    if (simulator_.get_time() > deadline) return make_error(ErrorCode::kCorruption, "{}", describe_report(report));
-    simulator_.run_for(delay);
+Result<FsckReport> SimulatedCluster::run_fsck() {
+  HLFS_TRY_ASSIGN(const ClusterMapHandle map, fetch_map());
+  const FsckOptions options{.verify_content = true, .compare_replicas = true, .quiet_timeout = 1min};
+  return run_task(check_file_system(admin_process_, admin_->get_rpc(), *map, options));
+}
+
+// Once the wait for the rebalance has ended, only cleanup may remain: orphans that expire, blobs that the scrub
+// repairs, and followers that catch up. An abandoned operation, or a change of the map, may still add work.
+Result<std::string> SimulatedCluster::describe_remaining_work() {
+  HLFS_TRY_ASSIGN(const ClusterMapHandle map, fetch_map());
+  HLFS_TRY(add_context(run_task(admin_->wait_for_rebalance(kConvergenceTimeout)), "the rebalance did not finish"));
+  HLFS_TRY_ASSIGN(const FsckReport report, run_fsck());
+  HLFS_TRY_ASSIGN(const ClusterMapHandle later_map, fetch_map());
+  if (later_map->version() != map->version()) return "the map keeps changing";
+  const bool has_abandoned_operation = std::ranges::any_of(get_history(), [](const history::Operation& operation) {
+    return history::get_effect(operation) == history::Effect::kMayWrite;
+  });
+  if (report.get_violation_count() > 0 || (report.misplaced_count > 0 && !has_abandoned_operation)) {
+    return make_error(ErrorCode::kCorruption, "fsck: {}", describe_report(report));
   }
+  if (report.is_clean() && report.get_pending_count() == 0 && report.uncompared_replica_count == 0) return "";
+  return describe_report(report);
 }
 
 Status SimulatedCluster::check_convergence() {
   heal_faults();
-  HLFS_TRY(add_context(run_task(admin_->wait_for_rebalance(kConvergenceTimeout)), "the rebalance did not finish"));
-  return add_context(wait_for_cleanup(), "fsck");
+  const Instant deadline = simulator_.get_time() + kConvergenceTimeout;
+  for (Duration delay = options_.server.shard.handle_timeout;; delay += delay / 4) {
+    HLFS_TRY_ASSIGN(const std::string remaining_work, describe_remaining_work());
+    if (remaining_work.empty()) return {};
+    if (simulator_.get_time() > deadline) return make_error(ErrorCode::kTimeout, "work remains: {}", remaining_work);
+    simulator_.run_for(delay);
+  }
 }
 
 Status SimulatedCluster::check_history() const {

@@ -83,6 +83,8 @@ class SimulatedCluster {
   // Ends partitions, pauses, message faults, disk errors and capacity limits, removes the step hook, and starts the
   // servers that are down.
   void heal_faults();
+  // Returns the newest map that any server has.
+  Result<ClusterMapHandle> fetch_map();
   Result<FsckReport> run_fsck();
   // Heals, and requires that the rebalance and all cleanup finish, that fsck finds nothing, that every name can be
   // read, and that the history is linearizable. No client may be active or hold a file open.
@@ -97,7 +99,7 @@ class SimulatedCluster {
   std::vector<ServerSpecification> start_servers(size_t count);
   std::vector<Address> get_addresses();
   Task<> run_step_hook(ProtocolStep step);
-  Status wait_for_cleanup();
+  Result<std::string> describe_remaining_work();
 
   SimulatedClusterOptions options_;
   Simulator simulator_;
