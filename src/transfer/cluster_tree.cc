@@ -8,6 +8,13 @@ Status discard_value(const Result<T>& result) {
   return result.map([](const T& /*value*/) {});
 }
 
+Task<Result<Attributes>> start_create(PathClient& paths, const std::string& path, const Attributes& attributes,
+                                      Buffer content) {
+  if (is_regular_file(attributes)) return paths.create_file(path, std::move(content), attributes.mode());
+  if (is_symlink(attributes)) return paths.create_symlink(attributes.symlink_target(), path);
+  return paths.create_special_file(path, attributes.type(), attributes.mode(), attributes.device());
+}
+
 class ClusterFile final : public TreeFile {
  public:
   explicit ClusterFile(BlockingFile file) : file_(std::move(file)) {}
@@ -45,19 +52,23 @@ class ClusterTree final : public FileTree {
     return open_with_options(path, {.must_create = true, .mode = mode});
   }
 
+  Status create_directory(const std::string& path, uint32_t mode) override {
+    return discard_value(client_.create_directory(path, mode));
+  }
+
   Status create_file(const std::string& path, const Attributes& attributes, Buffer content) override {
-    return discard_value(client_.get_thread().run([&] {
-      PathClient& paths = client_.get_thread().get_paths();
-      if (is_regular_file(attributes)) return paths.create_file(path, std::move(content), attributes.mode());
-      if (is_directory(attributes)) return paths.create_directory(path, attributes.mode());
-      if (is_symlink(attributes)) return paths.create_symlink(attributes.symlink_target(), path);
-      return paths.create_special_file(path, attributes.type(), attributes.mode(), attributes.device());
+    ClientThread& thread = client_.get_thread();
+    return discard_value(thread.run([&]() -> Task<Result<Attributes>> {
+      HLFS_CO_TRY_ASSIGN(const Attributes file,
+                         co_await start_create(thread.get_paths(), path, attributes, std::move(content)));
+      co_return co_await thread.get_client().set_attributes(
+          get_file_id(file), {.access_time = attributes.access_time(), .modify_time = attributes.modify_time()});
     }));
   }
 
   Status set_metadata(const std::string& path, const Attributes& attributes) override {
-    AttributeChanges changes{.access_time = attributes.access_time(), .modify_time = attributes.modify_time()};
-    if (!is_symlink(attributes)) changes.mode = attributes.mode();
+    const AttributeChanges changes{
+        .mode = attributes.mode(), .access_time = attributes.access_time(), .modify_time = attributes.modify_time()};
     return discard_value(client_.set_attributes(path, changes, FinalSymlink::kNoFollow));
   }
 

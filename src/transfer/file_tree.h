@@ -38,7 +38,8 @@ class FileTree {
   virtual Result<std::unique_ptr<TreeFile>> open_file(const std::string& path) = 0;
 
   virtual Result<std::unique_ptr<TreeFile>> create_open_file(const std::string& path, uint32_t mode) = 0;
-  // Creates a file of any type, with the type, mode, device and symlink target of `attributes`.
+  virtual Status create_directory(const std::string& path, uint32_t mode) = 0;
+  // Creates any other type of file, with the type, mode, times, device and symlink target of `attributes`.
   virtual Status create_file(const std::string& path, const Attributes& attributes, Buffer content) = 0;
   // Sets the mode and the times, without following a symlink.
   virtual Status set_metadata(const std::string& path, const Attributes& attributes) = 0;

@@ -110,17 +110,22 @@ class LocalTree final : public FileTree {
     return open_local_file(path, O_WRONLY | O_CREAT | O_EXCL, mode);
   }
 
+  Status create_directory(const std::string& path, uint32_t mode) override {
+    return check_call(mkdir(path.c_str(), mode), "mkdir");
+  }
+
   Status create_file(const std::string& path, const Attributes& attributes, Buffer content) override {
-    if (is_directory(attributes)) return check_call(mkdir(path.c_str(), attributes.mode()), "mkdir");
-    if (is_symlink(attributes))
-      return check_call(symlink(attributes.symlink_target().c_str(), path.c_str()), "symlink");
-    if (!is_regular_file(attributes)) {
-      return check_call(mknod(path.c_str(), get_full_mode(attributes), attributes.device()), "mknod");
+    if (is_symlink(attributes)) {
+      HLFS_TRY(check_call(symlink(attributes.symlink_target().c_str(), path.c_str()), "symlink"));
+    } else if (!is_regular_file(attributes)) {
+      HLFS_TRY(check_call(mknod(path.c_str(), get_full_mode(attributes), attributes.device()), "mknod"));
+    } else {
+      HLFS_TRY_ASSIGN(const std::unique_ptr<TreeFile> file, create_open_file(path, attributes.mode()));
+      const Status status = file->write(0, std::move(content)).and_then([&] { return file->close(); });
+      if (!status) std::ignore = unlink(path);
+      HLFS_TRY(status);
     }
-    HLFS_TRY_ASSIGN(const std::unique_ptr<TreeFile> file, create_open_file(path, attributes.mode()));
-    Status status = file->write(0, std::move(content)).and_then([&] { return file->close(); });
-    if (!status) std::ignore = unlink(path);
-    return status;
+    return set_metadata(path, attributes);
   }
 
   Status set_metadata(const std::string& path, const Attributes& attributes) override {

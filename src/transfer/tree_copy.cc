@@ -125,7 +125,7 @@ class TreeCopier {
   Status copy_directory(JobPool& pool, const CopyPaths& paths, const Attributes& attributes, DirectoryGuard parent) {
     if (!options_.is_recursive) return make_error(ErrorCode::kIsDirectory, "the source is a directory; use -r");
     HLFS_TRY_ASSIGN(const std::vector<std::string> names, source_.list_names(paths.source));
-    HLFS_TRY(ensure_directory(paths.target, attributes));
+    HLFS_TRY(ensure_directory(paths.target, attributes.mode()));
     const auto guard = std::make_shared<ScopeGuard>([this, paths, attributes, parent = std::move(parent)] {
       if (!is_aborted_) record_status(paths, target_.set_metadata(paths.target, attributes));
     });
@@ -134,9 +134,8 @@ class TreeCopier {
   }
 
   // Never descends through a symlink, which could lead out of the target tree.
-  Status ensure_directory(const std::string& path, Attributes attributes) {
-    attributes.set_mode(attributes.mode() | S_IRWXU);
-    const Status status = target_.create_file(path, attributes, {});
+  Status ensure_directory(const std::string& path, uint32_t mode) {
+    const Status status = target_.create_directory(path, mode | S_IRWXU);
     if (!has_error(status, ErrorCode::kExists)) return status;
     HLFS_TRY_ASSIGN(const TreeEntry existing, target_.get_entry(path, FinalSymlink::kNoFollow));
     if (!is_directory(existing.attributes)) return make_error(ErrorCode::kNotDirectory);
@@ -171,8 +170,7 @@ class TreeCopier {
       progress_.byte_count += content.size();
     }
     return create_or_replace_file(target_, paths.target, [&](const std::string& path) -> Status {
-      HLFS_TRY(target_.create_file(path, attributes, content));
-      return target_.set_metadata(path, attributes);
+      return target_.create_file(path, attributes, content);
     });
   }
 
