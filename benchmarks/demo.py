@@ -66,7 +66,7 @@ def run_demo(cluster: LocalCluster, file_count: int, rate: int) -> list[tuple[st
     """Returns the rows of the result table."""
     announce_step(f"Loading {file_count} files of 1-4 MiB")
     with start_bench(cluster, "--preload", file_count, "--preload-size", "1M-4M", "--large-share", 0.01, "--workers",
-                     256, "--rate", rate, "--seconds", UNLIMITED_SECONDS, "--progress") as load:
+                     max(16, rate // 8), "--rate", rate, "--seconds", UNLIMITED_SECONDS, "--progress") as load:
         load.wait_until_ready()
         announce_step(f"Running the pipeline mix at {rate} operations per second")
         load.start_measurement()

@@ -38,17 +38,17 @@ def measure_with_cpu(load: Load, process_ids: list[int], seconds: float, allows_
 
 def run_steady(arguments: Namespace) -> Json:
     """The pipeline mix without faults or growth, with the CPU time per operation."""
-    options = ["--seconds", arguments.seconds, "--keep-runs", 1]
+    options = ["--seconds", arguments.seconds, *arguments.load_options]
     if arguments.peer_mounts:
         if not arguments.posix_load:
             raise ExperimentError("--peer-mounts requires --posix-load")
-        with start_posix_load(arguments.posix_load, arguments.peer_mounts, *options, *arguments.load_options) as load:
+        with start_posix_load(arguments.posix_load, arguments.peer_mounts, *options) as load:
             return measure_with_cpu(load, arguments.peer_pids, arguments.seconds, allows_problems=True)
     with start_fresh_cluster(arguments, POSIX_MOUNT_COUNT if arguments.posix_load else 0) as cluster:
         if arguments.posix_load:
-            context = start_posix_load(arguments.posix_load, cluster.list_mounts(), *options, *arguments.load_options)
+            context = start_posix_load(arguments.posix_load, cluster.list_mounts(), *options)
         else:
-            context = start_bench(cluster, *options, "--workers", arguments.workers, *arguments.load_options)
+            context = start_bench(cluster, "--workers", arguments.workers, *options)
         with context as load:
             report = measure_with_cpu(load, cluster.list_process_ids(), arguments.seconds)
         return report | {"fsck": cluster.check_file_system()}
@@ -66,7 +66,7 @@ def run_growth(arguments: Namespace) -> Json:
         loads = {"pipeline": pipeline}
         if arguments.posix_load:
             loads["posix"] = stack.enter_context(start_posix_load(
-                arguments.posix_load, cluster.list_mounts(), "--seconds", UNLIMITED_SECONDS, "--keep-runs", 1))
+                arguments.posix_load, cluster.list_mounts(), "--seconds", UNLIMITED_SECONDS))
         if arguments.bulk_delete:
             loads["bulk_delete"] = stack.enter_context(start_bench(
                 cluster, "--workload", "delete", "--seconds", UNLIMITED_SECONDS, "--threads", 2, "--preload",
@@ -158,7 +158,7 @@ def run_skew(arguments: Namespace) -> Json:
 
 
 def run_failover(arguments: Namespace) -> Json:
-    """Kills one server under a closed loop: p99, p99.9, the longest stall, and the time back to 90% throughput."""
+    """Kills one server under a closed loop: p99, p99.9, the longest stall, and the time until throughput recovers."""
     with start_fresh_cluster(arguments) as cluster, start_bench(
             cluster, "--seconds", UNLIMITED_SECONDS, "--workers", arguments.workers, *arguments.load_options) as load:
         load.wait_until_ready()

@@ -72,8 +72,8 @@ def start_bench(cluster: LocalCluster, *options: object) -> contextlib.AbstractC
 def start_posix_load(program: Path, mounts: Sequence[Path],
                      *options: object) -> contextlib.AbstractContextManager[Load]:
     """docs/benchmarks.md lists the options that `program` must accept."""
-    prefix = f"load-{time.time_ns()}"
-    return start_load([program, "--mounts", ",".join(map(str, mounts)), "--prefix", prefix, *options])
+    return start_load([program, "--mounts", ",".join(map(str, mounts)), "--prefix", f"load-{time.time_ns()}",
+                       "--keep-runs", 1, *options])
 
 
 def run_bench(cluster: LocalCluster, *options: object) -> Json:

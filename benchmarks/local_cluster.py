@@ -97,9 +97,10 @@ def ignore_interrupts() -> Iterator[None]:
             signal.signal(number, handler)
 
 
-def print_log_tails(directory: Path) -> None:
+def print_logged_problems(directory: Path) -> None:
     for path in sorted(directory.glob("log/*")):
-        for line in path.read_text(errors="replace").splitlines()[-3:]:
+        lines = [line for line in path.read_text(errors="replace").splitlines() if "[info]" not in line]
+        for line in lines[-10:]:
             print(f"{path.relative_to(directory)}: {line}", file=sys.stderr)
 
 
@@ -112,7 +113,7 @@ def start_cluster(program: Path, parent_directory: Path, server_count: int,
         cluster.run_command("cluster", "start", cluster.directory, "--servers", server_count, "--mounts", mount_count)
         yield cluster
     except ExperimentError:
-        print_log_tails(cluster.directory)
+        print_logged_problems(cluster.directory)
         raise
     finally:
         with ignore_interrupts():

@@ -20,8 +20,8 @@ def build_parser() -> argparse.ArgumentParser:
     subparsers = parser.add_subparsers(dest="experiment", required=True)
 
     def add_experiment(function: Callable[[argparse.Namespace], Json], worker_count: int) -> argparse.ArgumentParser:
-        subparser = subparsers.add_parser(function.__name__.removeprefix("run_"), help=function.__doc__.replace(
-            "%", "%%") if function.__doc__ else None, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+        subparser = subparsers.add_parser(function.__name__.removeprefix("run_"), help=function.__doc__,
+                                          formatter_class=argparse.ArgumentDefaultsHelpFormatter)
         subparser.set_defaults(function=function)
         subparser.add_argument("--program", type=Path, default=DEFAULT_PROGRAM, help="the hlfs binary")
         subparser.add_argument("--directory", type=Path, default=Path("/var/tmp"), help="parent of the cluster")
