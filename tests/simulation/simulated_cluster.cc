@@ -146,6 +146,7 @@ Result<std::string> SimulatedCluster::describe_remaining_work() {
 
 Status SimulatedCluster::check_convergence() {
   heal_faults();
+  HLFS_TRY(add_context(run_task(admin_->wait_until_serving(kConvergenceTimeout)), "the cluster does not serve"));
   const Instant deadline = simulator_.get_time() + kConvergenceTimeout;
   for (Duration delay = options_.server.shard.handle_timeout;; delay += delay / 4) {
     HLFS_TRY_ASSIGN(const std::string remaining_work, describe_remaining_work());

@@ -38,6 +38,22 @@ Task<> RandomWorkload::execute_action(RecordingClient& client, Action action) {
   const Operation operation = generate_operation(action);
   const Result<Outcome> result = co_await client.execute(operation);
   learn_from_result(operation, result);
+  const Kind kind = operation.kind();
+  if (result && (kind == WRITE || kind == APPEND || kind == PUNCH_HOLE)) co_await read_back(client, operation);
+}
+
+// The checker keeps every order of concurrent writes until a read tells them apart.
+Task<> RandomWorkload::read_back(RecordingClient& client, const Operation& write) {
+  const FileId file_id{write.file_id()};
+  uint64_t end = write.offset() + write.length();
+  if (write.kind() == APPEND) {
+    const Result<Outcome> attributes = co_await client.execute(make_get_attributes(file_id));
+    if (!attributes || attributes->file().size() == 0) co_return;
+    end = attributes->file().size();
+  }
+  const uint64_t block_offset = (end - 1) / kTransferBlockBytes * kTransferBlockBytes;
+  const uint64_t length = std::min(end - block_offset, get_window_bytes(options_));
+  std::ignore = co_await client.execute(make_read(file_id, end - length, length));
 }
 
 Task<> RandomWorkload::execute_random_action(RecordingClient& client) {

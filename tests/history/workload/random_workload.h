@@ -67,6 +67,7 @@ class RandomWorkload {
   Operation generate_operation(Action action);
   Operation generate_file_operation(Action action, FileId file_id);
   Operation generate_set_xattr(FileId file_id);
+  Task<> read_back(RecordingClient& client, const Operation& write);
   void learn_from_result(const Operation& operation, const Result<Outcome>& result);
 
   Runtime& runtime_;

@@ -32,6 +32,7 @@ Status FaultInjector::heal_faults() {
   cluster_.heal_faults();
   AdminClient& admin = cluster_.get_admin();
   // A replica that restarted while the lost server was a voter waits for it, until the operator lifts that.
+  if (lost_server_) simulator_.run_for(5s);
   if (lost_server_ && !cluster_.run_task(admin.wait_until_serving(10s))) {
     count_event<"campaign.recovery_forced">();
     HLFS_TRY(cluster_.run_task(admin.recover_without({ServerId(*lost_server_)}, kAdministratorTimeout)));
