@@ -66,8 +66,9 @@ class ProcessLocal {
   ~ProcessLocal() {
     if (is_inherited()) std::ignore = value_.release();
     if (!value_) return;
-    const py::gil_scoped_release release;
+    PyThreadState* thread_state = PyEval_SaveThread();
     value_.reset();
+    PyEval_RestoreThread(thread_state);
   }
 
   bool is_inherited() const { return process_id_ != getpid(); }

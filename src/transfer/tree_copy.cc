@@ -37,7 +37,7 @@ Status replace_file(FileTree& tree, const std::string& path, const CreateFunctio
 
 // For a `create` whose file is complete at once.
 Status create_or_replace_file(FileTree& tree, const std::string& path, const CreateFunction& create) {
-  const Status status = create(path);
+  Status status = create(path);
   return has_error(status, ErrorCode::kExists) ? replace_file(tree, path, create) : status;
 }
 
@@ -135,7 +135,7 @@ class TreeCopier {
 
   // Never descends through a symlink, which could lead out of the target tree.
   Status ensure_directory(const std::string& path, uint32_t mode) {
-    const Status status = target_.create_directory(path, mode | S_IRWXU);
+    Status status = target_.create_directory(path, mode | S_IRWXU);
     if (!has_error(status, ErrorCode::kExists)) return status;
     HLFS_TRY_ASSIGN(const TreeEntry existing, target_.get_entry(path, FinalSymlink::kNoFollow));
     if (!is_directory(existing.attributes)) return make_error(ErrorCode::kNotDirectory);
