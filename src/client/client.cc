@@ -101,6 +101,10 @@ std::optional<DirectoryLease> Client::find_lease(FileId directory_id, Instant no
   return state_->leases.find_lease(directory_id, now);
 }
 
+std::optional<FileId> Client::find_leased_id(const EntryName& name, Instant now) {
+  return state_->leases.find_leased_id(name, now);
+}
+
 Task<Result<Attributes>> Client::create(EntryName name, NewFile file, Buffer content) {
   HLFS_CO_TRY(validate_name(name.name));
   HLFS_CO_TRY(validate_new_file(file, content));

@@ -56,10 +56,12 @@ class Client {
   // A directory may be answered from its lease.
   Task<Result<Attributes>> lookup(EntryName name, LookupOptions options = {});
   // Returns the lease that answers a lookup of `name` at `now`, and marks it as in use, which keeps it renewed.
-  // The only thread-safe method. `now` is a reading of the Runtime's clock.
+  // Thread-safe. `now` is a reading of the Runtime's clock.
   std::optional<DirectoryLease> find_lease(const EntryName& name, Instant now);
   // The same by id; this is the only way to find the lease of the root. Also thread-safe.
   std::optional<DirectoryLease> find_lease(FileId directory_id, Instant now);
+  // The same by name, without copying the lease. Also thread-safe.
+  std::optional<FileId> find_leased_id(const EntryName& name, Instant now);
 
   // Creates a file of any type. `content` has at most kTransferBlockBytes and appears atomically with the name.
   Task<Result<Attributes>> create(EntryName name, NewFile file, Buffer content = {});

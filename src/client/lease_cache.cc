@@ -19,23 +19,34 @@ LeaseCache::LeaseCache(Session& session) : session_(session) {
 
 std::optional<DirectoryLease> LeaseCache::find_lease(const EntryName& name, Instant now) {
   const std::lock_guard lock(mutex_);
-  const auto found = directory_ids_.find(name);
-  if (found == directory_ids_.end()) return std::nullopt;
-  return use_lease(found->second, now);
+  const DirectoryLease* lease = use_lease(name, now);
+  return lease == nullptr ? std::nullopt : std::optional(*lease);
 }
 
 std::optional<DirectoryLease> LeaseCache::find_lease(FileId directory_id, Instant now) {
   const std::lock_guard lock(mutex_);
-  return use_lease(directory_id, now);
+  const DirectoryLease* lease = use_lease(directory_id, now);
+  return lease == nullptr ? std::nullopt : std::optional(*lease);
 }
 
-std::optional<DirectoryLease> LeaseCache::use_lease(FileId directory_id, Instant now) {
+std::optional<FileId> LeaseCache::find_leased_id(const EntryName& name, Instant now) {
+  const std::lock_guard lock(mutex_);
+  const DirectoryLease* lease = use_lease(name, now);
+  return lease == nullptr ? std::nullopt : std::optional(get_file_id(lease->attributes));
+}
+
+const DirectoryLease* LeaseCache::use_lease(const EntryName& name, Instant now) {
+  const auto found = directory_ids_.find(name);
+  return found == directory_ids_.end() ? nullptr : use_lease(found->second, now);
+}
+
+const DirectoryLease* LeaseCache::use_lease(FileId directory_id, Instant now) {
   const auto found = records_.find(directory_id);
-  if (found == records_.end()) return std::nullopt;
+  if (found == records_.end()) return nullptr;
   Record& record = *found->second;
-  if (record.is_recalled || now >= record.lease.expiry) return std::nullopt;
+  if (record.is_recalled || now >= record.lease.expiry) return nullptr;
   record.is_used = true;
-  return record.lease;
+  return &record.lease;
 }
 
 bool LeaseCache::wants_lease() const {

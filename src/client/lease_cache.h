@@ -10,13 +10,14 @@
 namespace hlfs {
 
 // The directory leases of a client. A lease stays here until it expires or its recall is acknowledged, so the recall
-// hook sees every lease that find_lease has returned. Only find_lease is thread-safe.
+// hook sees every lease that find_lease has returned. Only the find methods are thread-safe.
 class LeaseCache {
  public:
   explicit LeaseCache(Session& session);
 
   std::optional<DirectoryLease> find_lease(const EntryName& name, Instant now);
   std::optional<DirectoryLease> find_lease(FileId directory_id, Instant now);
+  std::optional<FileId> find_leased_id(const EntryName& name, Instant now);
 
   bool wants_lease() const;
   // Stores the lease in `reply`, if it has one. `name` is the one that the request confirmed, or else empty.
@@ -36,7 +37,8 @@ class LeaseCache {
     Timer timer;
   };
 
-  std::optional<DirectoryLease> use_lease(FileId directory_id, Instant now);
+  const DirectoryLease* use_lease(const EntryName& name, Instant now);
+  const DirectoryLease* use_lease(FileId directory_id, Instant now);
   bool was_recalled_since(FileId directory_id, Instant time) const;
   void remove_name(const DirectoryLease& lease);
   void maintain_lease(FileId directory_id);

@@ -35,10 +35,10 @@ Task<Result<Attributes>> create_leaf(PathClient& paths, PathLeaf leaf, proto::Fi
                                      Buffer content = {}, std::string symlink_target = {}, uint64_t device = 0) {
   if (!leaf.has_ordinary_name()) co_return make_error(ErrorCode::kExists);
   if (leaf.has_trailing_slash && type == proto::FILE_TYPE_REGULAR) co_return make_error(ErrorCode::kIsDirectory);
-  if (!leaf.parent) {
-    HLFS_CO_TRY_ASSIGN(leaf.parent, co_await paths.get_client().get_directory_attributes(leaf.entry.directory_id));
-  }
-  NewFile file = paths.describe_new_file(*leaf.parent, type, mode);
+  const Result<Attributes> parent = co_await paths.get_client().get_directory_attributes(leaf.entry.directory_id);
+  if (has_error(parent, ErrorCode::kFileDeleted)) co_return make_error(ErrorCode::kNotFound);
+  if (!parent) co_return parent;
+  NewFile file = paths.describe_new_file(*parent, type, mode);
   file.symlink_target = std::move(symlink_target);
   file.device = device;
   co_return co_await paths.get_client().create(std::move(leaf.entry), std::move(file), std::move(content));

@@ -11,11 +11,12 @@ void skip_slashes(std::string_view& path) { path.remove_prefix(std::min(path.fin
 
 }  // namespace
 
-// A relative `path` starts in the directory of `start`.
-Task<Result<PathLeaf>> PathWalker::walk_from(PathLeaf start, std::string_view path) {
+// A relative `path` starts in `directory_id`.
+Task<Result<PathLeaf>> PathWalker::walk_from(FileId directory_id, std::string_view path) {
   if (path.empty()) co_return make_error(ErrorCode::kNotFound);
   if (path.size() > kMaximumPathBytes) co_return make_error(ErrorCode::kNameTooLong);
-  PathLeaf leaf = path.starts_with('/') ? PathLeaf{.entry = {kRootId}} : std::move(start);
+  PathLeaf leaf{.entry = {path.starts_with('/') ? kRootId : directory_id}};
+  Instant now = client_.get_runtime().get_time();
   skip_slashes(path);
   while (true) {
     leaf.entry.name = path.substr(0, path.find('/'));
@@ -24,29 +25,32 @@ Task<Result<PathLeaf>> PathWalker::walk_from(PathLeaf start, std::string_view pa
     skip_slashes(path);
     if (path.empty()) co_return leaf;
 
-    if (auto lease = client_.find_lease(leaf.entry, client_.get_runtime().get_time())) {
-      leaf.parent = std::move(lease->attributes);
-    } else {
-      HLFS_CO_TRY_ASSIGN(ResolvedPath directory,
-                         co_await resolve_leaf(leaf, FinalSymlink::kFollow, {.expects_directory = true}));
-      if (!directory.attributes) co_return make_error(ErrorCode::kNotFound);
-      leaf.parent = std::move(directory.attributes);
+    if (const std::optional<FileId> leased_id = client_.find_leased_id(leaf.entry, now)) {
+      leaf.entry.directory_id = *leased_id;
+      continue;
     }
-    leaf.entry.directory_id = get_file_id(*leaf.parent);
+    HLFS_CO_TRY_ASSIGN(const ResolvedPath directory,
+                       co_await resolve_leaf(leaf, FinalSymlink::kFollow, {.expects_directory = true}));
+    if (!directory.attributes) co_return make_error(ErrorCode::kNotFound);
+    leaf.entry.directory_id = get_file_id(*directory.attributes);
+    now = client_.get_runtime().get_time();
   }
 }
 
 Task<Result<Attributes>> PathWalker::lookup_leaf(const PathLeaf& leaf, LookupOptions options) {
   if (leaf.has_ordinary_name()) co_return co_await client_.lookup(leaf.entry, options);
   FileId directory_id = leaf.entry.directory_id;
-  if (leaf.entry.name == ".." && leaf.parent) directory_id = FileId{leaf.parent->parent_id()};
+  if (leaf.entry.name == "..") {
+    HLFS_CO_TRY_ASSIGN(const Attributes directory, co_await client_.get_directory_attributes(directory_id));
+    directory_id = FileId{directory.parent_id()};
+  }
   if (options.needs_directory_times) co_return co_await client_.get_attributes(directory_id);
   co_return co_await client_.get_directory_attributes(directory_id);
 }
 
 Task<Result<PathLeaf>> PathWalker::follow_symlink(const PathLeaf& leaf, const Attributes& symlink) {
   if (++symlink_count_ > kMaximumSymlinkCount) co_return make_error(ErrorCode::kSymlinkLoop);
-  co_return co_await walk_from(leaf, symlink.symlink_target());
+  co_return co_await walk_from(leaf.entry.directory_id, symlink.symlink_target());
 }
 
 Task<Result<ResolvedPath>> PathWalker::resolve_leaf(PathLeaf leaf, FinalSymlink symlink, LookupOptions options) {

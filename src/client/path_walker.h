@@ -10,8 +10,7 @@ namespace hlfs {
 
 // The last component of a path, in its resolved directory.
 struct PathLeaf {
-  EntryName entry;                   // The name is "." or ".." as in the path, and empty for the root.
-  std::optional<Attributes> parent;  // Absent for the root, which the walk does not read.
+  EntryName entry;  // The name is "." or ".." as in the path, and empty for the root.
   bool has_trailing_slash = false;
 
   bool has_ordinary_name() const { return !entry.name.empty() && entry.name != "." && entry.name != ".."; }
@@ -28,7 +27,7 @@ class PathWalker {
   explicit PathWalker(Client& client) : client_(client) {}
 
   // Resolves every component but the last.
-  Task<Result<PathLeaf>> walk_to_leaf(std::string_view path) { return walk_from({.entry = {kRootId}}, path); }
+  Task<Result<PathLeaf>> walk_to_leaf(std::string_view path) { return walk_from(kRootId, path); }
   // Also looks the leaf up. A trailing slash follows a symlink and requires a directory.
   Task<Result<ResolvedPath>> resolve_leaf(PathLeaf leaf, FinalSymlink symlink, LookupOptions options);
   // Both steps. Fails with kNotFound if the leaf does not exist.
@@ -37,7 +36,7 @@ class PathWalker {
   Task<Result<PathLeaf>> follow_symlink(const PathLeaf& leaf, const Attributes& symlink);
 
  private:
-  Task<Result<PathLeaf>> walk_from(PathLeaf start, std::string_view path);
+  Task<Result<PathLeaf>> walk_from(FileId directory_id, std::string_view path);
   Task<Result<Attributes>> lookup_leaf(const PathLeaf& leaf, LookupOptions options);
 
   Client& client_;
