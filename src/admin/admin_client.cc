@@ -240,7 +240,7 @@ Task<Result<std::vector<ShardId>>> AdminClient::recover_without(std::vector<Serv
   request.mutable_lost_servers()->Assign(lost_servers.begin(), lost_servers.end());
   std::set<ShardId> unblocked_groups;
   for (Backoff backoff = create_backoff(runtime_);; co_await backoff.wait()) {
-    HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await collect_snapshot());
+    HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await wait_for_snapshot(deadline));
     HLFS_CO_TRY(co_await force_recovery(snapshot, request, unblocked_groups));
     const ClusterStatus status = summarize_cluster(snapshot);
     if (status.is_serving) break;
@@ -276,6 +276,15 @@ Task<Result<ClusterSnapshot>> AdminClient::collect_snapshot() {
     }
   }
   co_return snapshot;
+}
+
+// Waits through an outage of all servers, but only of a cluster that has answered before.
+Task<Result<ClusterSnapshot>> AdminClient::wait_for_snapshot(Instant deadline) {
+  HLFS_CO_TRY(co_await load_map());
+  for (Backoff backoff = create_backoff(runtime_);; co_await backoff.wait()) {
+    Result<ClusterSnapshot> snapshot = co_await collect_snapshot();
+    if (snapshot || runtime_.get_time() >= deadline) co_return snapshot;
+  }
 }
 
 Task<Result<ClusterStatus>> AdminClient::get_status() {
@@ -330,7 +339,7 @@ Task<Status> AdminClient::wait_for_map_work(std::function<std::string(const prot
 
 Task<Status> AdminClient::wait_for_rebalance(Duration timeout) {
   const Instant deadline = runtime_.get_time() + timeout;
-  HLFS_CO_TRY(co_await collect_snapshot());
+  HLFS_CO_TRY(co_await wait_for_snapshot(deadline));  // Finds the newest map.
   // A join adds its table only when it ends, so the files are checked again after any work of the map.
   LayoutEpoch finished_epoch;
   do {

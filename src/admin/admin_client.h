@@ -53,6 +53,7 @@ class AdminClient {
   using ServerStatuses = std::vector<proto::ServerStatus>;
 
   Task<Status> load_map();
+  Task<Result<ClusterSnapshot>> wait_for_snapshot(Instant deadline);
   Task<Result<proto::ServerStatus>> query_server(Address address, bool includes_reports);
   Task<Result<proto::ServerStatus>> query_member(proto::ServerRecord server);
   Task<Result<proto::ServerStatus>> wait_for_server(Address address, Instant deadline);
