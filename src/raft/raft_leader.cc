@@ -137,8 +137,10 @@ void RaftNode::update_quorum_state(Instant now) {
   const LogIndex majority_index = compute_majority_value(get_configuration(), [&](ServerId voter) {
     return voter == self_ ? durable_index_ : followers_.at(voter).durable_index;
   });
-  // Entries of earlier terms commit only with one of this term.
-  if (majority_index >= term_start_index_) commit_index_ = std::max(commit_index_, majority_index);
+  // Entries of earlier terms commit only with one of this term. A new voter counts only once it stores its promotion.
+  if (majority_index >= std::max(term_start_index_, log_.get_latest_configuration_index())) {
+    commit_index_ = std::max(commit_index_, majority_index);
+  }
   replicated_index_ = commit_index_;
   for (const auto& [follower, progress] : followers_) {
     replicated_index_ = std::min(replicated_index_, progress.durable_index);

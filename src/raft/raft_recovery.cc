@@ -160,7 +160,11 @@ void RaftNode::finish_recovery(Instant now) {
 
 LogPosition RaftNode::get_required_position() const {
   LogPosition position;
-  for (const auto& [server, report] : reports_) position = std::max(position, decode_position(report.last()));
+  for (const auto& [server, report] : reports_) {
+    // A learner cannot become a candidate, and no entry commits by its acknowledgment alone.
+    if (contains_server(report.configuration().voters(), server))
+      position = std::max(position, decode_position(report.last()));
+  }
   return position;
 }
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/event_counter.h"
+#include "replication/blob_rows.h"
 
 namespace hlfs {
 
@@ -67,11 +68,12 @@ void ReplicaBlobs::handle_applied(const proto::Command& command) {
   }
 }
 
-Task<Result<Buffer>> ReplicaBlobs::fetch_blob(RequiredBlob required) {
+Task<Result<Buffer>> ReplicaBlobs::fetch_blob(RequiredBlob required, bool may_repair) {
   proto::FetchBlobRequest request;
   request.set_shard(shard_);
   *request.mutable_id() = required.blob.id();
   request.set_added_index(required.added_index);
+  request.set_may_repair(may_repair);
   // Without a leader, the list of peers may be outdated.
   bool have_all_answered = node_.get_leader().has_value();
   for (const ServerId peer : node_.list_peers()) {
@@ -93,7 +95,7 @@ Task<Status> ReplicaBlobs::acquire_blob(RequiredBlob required, bool may_use_rese
   HLFS_CO_TRY_ASSIGN(const bool is_stored, co_await store_->contains_blob(required.blob.id()));
   if (is_stored) co_return Status{};
   const ScopeGuard slot = co_await transfer_slots_.acquire();
-  const Result<Buffer> content = co_await fetch_blob(required);
+  const Result<Buffer> content = co_await fetch_blob(required, /*may_repair=*/true);
   if (content) {
     count_event<"replication.blob_fetched">();
     co_return co_await store_->put_blob(required.blob, *content, may_use_reserve);
@@ -122,7 +124,8 @@ Task<Status> ReplicaBlobs::acquire_blobs(std::vector<RequiredBlob> blobs, bool m
 }
 
 Task<Result<Buffer>> ReplicaBlobs::repair_blob(proto::BlobReference blob) {
-  HLFS_CO_TRY_ASSIGN(const Buffer content, co_await fetch_blob({blob, state_.get_applied().index}));
+  HLFS_CO_TRY_ASSIGN(const Buffer content,
+                     co_await fetch_blob({blob, state_.get_applied().index}, /*may_repair=*/false));
   // A deletion after this check is ordered after the write.
   if (!state_.has_blob_row(blob.id())) co_return content;
   if (co_await store_->put_blob(blob, content)) count_event<"replication.blob_repaired">();
@@ -145,11 +148,17 @@ Task<Result<Buffer>> ReplicaBlobs::read_blob(proto::BlobReference blob, uint32_t
 }
 
 Task<> ReplicaBlobs::serve_fetch(proto::FetchBlobRequest request, IncomingCall call) {
-  const Result<Buffer> content = co_await store_->read_blob(request.id(), 0, kMaximumBlobBytes);
+  Result<Buffer> content = co_await store_->read_blob(request.id(), 0, kMaximumBlobBytes);
+  const bool is_local_error_transient = has_error(content, ErrorCode::kIoError);
+  if (!content && request.may_repair()) {
+    const std::optional<std::string> row = state_.get_store().get(encode_blob_key(request.id()));
+    if (row) content = co_await repair_blob(decode_blob_row(*row).value());
+  }
   proto::FetchBlobResponse response;
   if (content) co_return call.send_reply(response, *content);
   // A transient error must not make the requester conclude that the blob is lost.
-  if (has_error(content, ErrorCode::kIoError)) co_return call.send_error(content.error());
+  if (is_local_error_transient || has_error(content, ErrorCode::kUnreachable))
+    co_return call.send_error(content.error());
   response.set_is_deleted(state_.get_applied().index >= request.added_index() && !state_.has_blob_row(request.id()));
   response.set_is_missing(!response.is_deleted());
   call.send_reply(response);

@@ -60,7 +60,7 @@ class ReplicaBlobs {
   Task<> remove_file(BlobKey id);
   // Fails with kNotFound if a committed entry has deleted the blob, with kCorruption if every peer has answered and
   // none has a good copy, and otherwise with kUnreachable.
-  Task<Result<Buffer>> fetch_blob(RequiredBlob required);
+  Task<Result<Buffer>> fetch_blob(RequiredBlob required, bool may_repair);
   Task<Status> acquire_blob(RequiredBlob required, bool may_use_reserve);
 
   const ReplicaContext& context_;

@@ -1,0 +1,1 @@
+hlfs_add_test(raft hlfs_raft)

@@ -1,0 +1,155 @@
+// Elections, leases, transfers and membership. Hashes name fixes in canonical/raft or cowsql/raft.
+#include <gmock/gmock.h>
+
+#include "scripted_group.h"
+
+namespace hlfs {
+namespace {
+
+using testing::ElementsAre;
+using testing::UnorderedElementsAre;
+
+TEST(RaftElectionTest, IsolatedFollowerDoesNotDisturbLeader) {
+  ScriptedGroup group(3);
+  const Term term = group.get_node(0).get_term();
+  group.members[2].is_isolated = true;
+  group.run_for(10s);
+  group.members[2].is_isolated = false;
+  group.run_for(2s);
+  EXPECT_TRUE(group.get_node(0).is_leading());
+  EXPECT_EQ(group.get_node(2).get_term(), term);
+}
+
+TEST(RaftElectionTest, LeaseEndsBeforeSuccessorIsElected) {
+  ScriptedGroup group(3);
+  group.members[0].is_isolated = true;
+  const Instant start = group.now;
+  while (group.get_node(0).has_lease(group.now)) group.run_for(group.options.tick_interval);
+  EXPECT_EQ(group.get_node(1).get_term(), group.get_node(0).get_term());
+  group.wait_for_leader();
+  EXPECT_LT(group.now - start, 2s);
+  group.run_for(500ms);
+  EXPECT_FALSE(group.get_node(0).is_leader());
+}
+
+TEST(RaftElectionTest, StallOfAllProcessesCausesNoElection) {
+  ScriptedGroup group(3);
+  const Term term = group.get_node(0).get_term();
+  group.now += 5s;
+  EXPECT_FALSE(group.get_node(0).has_lease(group.now));
+  group.run_for(2s);
+  EXPECT_TRUE(group.get_node(0).has_lease(group.now));
+  EXPECT_EQ(group.get_node(0).get_term(), term);
+}
+
+// a54636b, 634cb11, f65b6e7
+TEST(RaftElectionTest, ElectionWaitsForDurableTermAndEntries) {
+  for (const uint32_t stalled : {1, 2}) {
+    ScriptedGroup group(3);
+    group.members[stalled].is_disk_stalled = true;
+    const LogIndex index = group.propose(0, "committed without the stalled disk");
+    group.settle();
+    group.members[0].is_isolated = true;
+    group.run_for(5s);
+    EXPECT_FALSE(group.get_node(1).is_leader() || group.get_node(2).is_leader());
+    group.members[stalled].is_disk_stalled = false;
+    EXPECT_EQ(group.get_node(group.wait_for_leader()).get_log().get_entry(index).command(),
+              "committed without the stalled disk");
+  }
+}
+
+// 4fbd3c0, 2a38d3d
+TEST(RaftElectionTest, ReplicaThatAwaitsSnapshotVotesAndEndsItsCandidacyOnInstallation) {
+  ScriptedGroup group(3);
+  group.members[2].is_isolated = true;
+  const LogIndex index = group.propose(0, "command");
+  group.run_for(200ms);
+  for (const uint32_t id : {0, 1}) group.get_node(id).compact_log(index, 0);
+  group.members[2].is_isolated = false;
+  group.run_for(200ms);
+  ASSERT_TRUE(group.get_node(2).get_snapshot_source());
+  group.members[0].is_isolated = true;
+  ASSERT_EQ(group.wait_for_leader(), 1);
+
+  group.members[2].is_isolated = true;
+  group.run_for(2s);
+  ASSERT_EQ(group.get_node(2).get_status(group.now).role(), proto::REPLICA_CANDIDATE);
+  const RaftLog& log = group.get_node(1).get_log();
+  group.get_node(2).restore_snapshot(log.get_base(), log.get_configuration(index), group.get_node(1).get_term(),
+                                     group.now);
+  EXPECT_EQ(group.get_node(2).get_status(group.now).role(), proto::REPLICA_FOLLOWER);
+}
+
+// 458be3d2
+TEST(RaftElectionTest, TransferEndsLeaseAndWaitsForDurableLog) {
+  ScriptedGroup group(3);
+  const Term term = group.get_node(0).get_term();
+  group.members[1].is_disk_stalled = true;
+  group.propose(0, "sent but not stored");
+  group.settle();
+  group.get_node(0).transfer_leadership(ServerId{1}, group.now);
+  EXPECT_FALSE(group.get_node(0).has_lease(group.now));
+  group.settle();
+  EXPECT_EQ(group.get_node(1).get_term(), term);
+  group.members[1].is_disk_stalled = false;
+  group.settle();
+  EXPECT_TRUE(group.get_node(1).has_lease(group.now));
+}
+
+TEST(RaftElectionTest, FailedTransferContinuesInNewTerm) {
+  ScriptedGroup group(3);
+  const Term term = group.get_node(0).get_term();
+  group.members[1].is_isolated = true;
+  group.propose(0, "command");
+  group.get_node(0).transfer_leadership(ServerId{1}, group.now);
+  EXPECT_EQ(group.wait_for_leader(), 0);
+  EXPECT_EQ(group.get_node(0).get_term(), term + 1);
+}
+
+TEST(RaftMembershipTest, GroupMovesToDisjointPlacement) {
+  ScriptedGroup group(3);
+  for (const uint32_t id : {3, 4, 5}) group.restart_node(id);
+  group.set_placement({4, 5, 3}, 1);
+  group.run_for(5s);
+  const proto::ReplicaStatus status = group.get_node(4).get_status(group.now);
+  EXPECT_EQ(status.role(), proto::REPLICA_LEADER);
+  EXPECT_THAT(status.voters(), UnorderedElementsAre(3, 4, 5));
+  EXPECT_TRUE(status.is_configuration_committed());
+}
+
+TEST(RaftMembershipTest, LearnerReplacesDeadVoterOnlyAfterCatchingUp) {
+  ScriptedGroup group(3);
+  group.members[2].is_isolated = true;
+  group.restart_node(3);
+  group.members[3].is_disk_stalled = true;
+  group.set_placement({0, 1, 3}, 1);
+  group.run_for(3s);
+  EXPECT_THAT(group.get_node(0).get_status(group.now).learners(), ElementsAre(3));
+  group.members[3].is_disk_stalled = false;
+  group.run_for(1s);
+  EXPECT_THAT(group.get_node(0).get_status(group.now).voters(), ElementsAre(0, 1, 3));
+}
+
+// baa8f52
+TEST(RaftMembershipTest, TruncationRestoresPreviousConfiguration) {
+  ScriptedGroup group(3);
+  group.members[0].is_isolated = true;
+  group.get_node(0).set_placement({ServerId{0}, ServerId{1}}, 1);
+  group.wait_for_leader();
+  ASSERT_THAT(group.get_node(0).get_status(group.now).voters(), ElementsAre(0, 1));
+  group.members[0].is_isolated = false;
+  group.run_for(500ms);
+  EXPECT_THAT(group.get_node(0).get_status(group.now).voters(), ElementsAre(0, 1, 2));
+}
+
+TEST(RaftMembershipTest, LeaderIgnoresOlderPlacement) {
+  ScriptedGroup group(3);
+  group.get_node(0).set_placement({ServerId{1}, ServerId{0}, ServerId{2}}, 2);
+  group.get_node(1).set_placement({ServerId{0}, ServerId{1}}, 1);
+  group.run_for(3s);
+  EXPECT_TRUE(group.get_node(1).is_leading());
+  EXPECT_THAT(group.get_node(1).get_status(group.now).voters(), ElementsAre(0, 1, 2));
+}
+
+}  // namespace
+}  // namespace hlfs

@@ -1,0 +1,165 @@
+// The restart rule.
+#include <gmock/gmock.h>
+
+#include "scripted_group.h"
+
+namespace hlfs {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(RaftRecoveryTest, EmptyFollowerCatchesUpInIdleGroup) {
+  ScriptedGroup group(3);
+  group.propose(0, "command");
+  group.settle();
+  group.members[2].disk = {};
+  group.restart_node(2);
+  group.run_for(500ms);
+  EXPECT_EQ(group.members[2].disk.log.get_last(), group.get_node(0).get_log().get_last());
+}
+
+TEST(RaftRecoveryTest, OldDiskCannotElectLeaderThatLacksCommittedEntry) {
+  ScriptedGroup group(3);
+  const RaftNode::DurableState old_disk = group.members[1].disk;
+  group.members[2].is_isolated = true;
+  const LogIndex index = group.propose(0, "acknowledged");
+  group.settle();
+  ASSERT_EQ(group.get_node(0).get_commit_index(), index);
+  group.members[0].is_isolated = true;
+  group.members[2].is_isolated = false;
+  group.members[1].disk = old_disk;
+  group.restart_node(1);
+  group.run_for(10s);
+  EXPECT_THAT(group.get_node(1).get_status(group.now).unanswered_voters(), ElementsAre(0));
+
+  // Server 0 answers the probe, and nothing else.
+  group.members[0].is_isolated = false;
+  group.should_hold = [](const auto& message) { return message.sender() == 0 && !message.has_probe_reply(); };
+  group.run_for(10s);
+  EXPECT_FALSE(group.get_node(1).is_recovering());
+  EXPECT_FALSE(group.get_node(1).is_leader() || group.get_node(2).is_leader());
+  group.should_hold = {};
+  EXPECT_EQ(group.wait_for_leader(), 0);
+}
+
+TEST(RaftRecoveryTest, AcknowledgmentFromBeforeRestartDoesNotCount) {
+  for (const bool is_delayed : {false, true}) {
+    ScriptedGroup group(3);
+    group.members[0].is_disk_stalled = group.members[2].is_isolated = true;
+    if (is_delayed) group.should_hold = [](const auto& message) { return message.has_append_reply(); };
+    const LogIndex index = group.propose(0, "command");
+    group.settle();
+    group.members[1].disk = {};
+    group.restart_node(1).set_placement({ServerId{0}}, 0);
+    group.settle();
+    group.members[0].is_disk_stalled = false;
+    group.deliver_held_messages();
+    EXPECT_LT(group.get_node(0).get_commit_index(), index);
+  }
+}
+
+TEST(RaftRecoveryTest, ReplyToProbeOfEarlierStartIsIgnored) {
+  ScriptedGroup group(3);
+  group.should_hold = [](const auto& message) { return message.has_probe_reply(); };
+  group.restart_node(1);
+  group.settle();
+  group.restart_node(1);
+  for (const proto::RaftMessage& message : group.held_messages) group.deliver(message);
+  EXPECT_TRUE(group.get_node(1).is_recovering());
+}
+
+TEST(RaftRecoveryTest, RestartedFollowerHonorsLeaseThatItMayHaveGranted) {
+  ScriptedGroup group(3);
+  // Server 2 has no contact with the leader, and campaigns.
+  group.should_hold = [](const auto& message) { return message.sender() == 0 && message.receiver() == 2; };
+  group.run_for(3s);
+  group.should_hold = [](const auto& message) { return message.sender() == 0 && !message.has_probe_reply(); };
+  group.restart_node(1);
+  for (; group.get_node(0).has_lease(group.now); group.run_for(group.options.tick_interval)) {
+    EXPECT_EQ(group.get_node(2).get_term(), group.get_node(0).get_term());
+  }
+  EXPECT_FALSE(group.get_node(1).is_recovering());
+}
+
+TEST(RaftRecoveryTest, RestartedReplicaDoesNotVoteInReportedTerm) {
+  ScriptedGroup group(3);
+  group.members[1].disk = {};
+  group.should_hold = [](const auto& message) { return message.has_append(); };
+  group.restart_node(1).set_placement({ServerId{0}}, 0);
+  group.settle();
+  ASSERT_FALSE(group.get_node(1).is_recovering());
+  proto::RaftMessage request;
+  request.set_sender(2);
+  request.set_receiver(1);
+  request.set_term(group.get_node(0).get_term());
+  *request.mutable_vote_request()->mutable_last() = encode_position(group.get_node(0).get_log().get_last());
+  request.mutable_vote_request()->set_is_transfer(true);
+  group.deliver(request);
+  EXPECT_TRUE(group.get_node(1).take_messages(group.now).empty());
+}
+
+TEST(RaftRecoveryTest, EmptyReplicasNeverFormGroup) {
+  ScriptedGroup group(3);
+  for (const uint32_t id : {0, 1, 2}) {
+    group.members[id].disk = {};
+    group.restart_node(id);
+  }
+  group.set_placement({0, 1, 2}, 1);
+  group.run_for(10s);
+  for (const uint32_t id : {0, 1, 2}) EXPECT_TRUE(group.get_node(id).is_recovering());
+}
+
+TEST(RaftRecoveryTest, RepeatedBootstrapOnEmptyDiskLosesNothing) {
+  ScriptedGroup group(3);
+  const LogIndex index = group.propose(0, "acknowledged");
+  group.settle();
+  group.members[0].disk = {};
+  group.restart_node(0).bootstrap({ServerId{0}, ServerId{1}, ServerId{2}}, group.now);
+  group.run_for(3s);
+  EXPECT_EQ(group.get_node(0).get_log().get_entry(index).command(), "acknowledged");
+}
+
+TEST(RaftRecoveryTest, RemovedVoterIsNotAwaitedAfterRestartOfAll) {
+  ScriptedGroup group(4);
+  group.set_placement({0, 1, 2}, 1);
+  group.run_for(1s);
+  ASSERT_TRUE(group.get_node(0).get_status(group.now).is_configuration_committed());
+  group.members.erase(3);
+  for (const uint32_t id : {0, 1, 2}) group.restart_node(id);
+  group.settle();
+  for (const uint32_t id : {0, 1, 2}) EXPECT_FALSE(group.get_node(id).is_recovering());
+}
+
+TEST(RaftRecoveryTest, EntryThatOnlyLearnerStoredDoesNotBlockElection) {
+  ScriptedGroup group(1);
+  group.restart_node(1);
+  group.should_hold = [](const auto& message) { return message.append_reply().durable_index() > 0; };
+  group.set_placement({0, 1}, 1);
+  group.run_for(500ms);
+  group.members[0].is_disk_stalled = true;
+  const LogIndex index = group.propose(0, "lost by the leader");
+  group.settle();
+  ASSERT_EQ(group.members[1].disk.log.get_last_index(), index);
+  group.members[0].is_disk_stalled = false;
+  group.restart_node(0);
+  EXPECT_EQ(group.wait_for_leader(), 0);
+}
+
+TEST(RaftRecoveryTest, ForcedRecoveryServesAndReturningVoterDetectsDivergence) {
+  ScriptedGroup group(3);
+  const RaftNode::DurableState old_disk = group.members[1].disk;
+  group.members[2].is_isolated = true;
+  group.propose(0, "lost by the override");
+  group.settle();
+  group.members[0].is_isolated = true;
+  group.members[2].is_isolated = false;
+  group.members[1].disk = old_disk;
+  group.restart_node(1).force_recovery(group.now);
+  group.wait_for_leader();
+  group.members[0].is_isolated = false;
+  group.run_for(1s);
+  EXPECT_TRUE(group.get_node(0).has_diverged());
+}
+
+}  // namespace
+}  // namespace hlfs

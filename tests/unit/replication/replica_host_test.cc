@@ -1,0 +1,275 @@
+#include <gmock/gmock.h>
+
+#include "common/event_counter.h"
+#include "replica_cluster.h"
+#include "storage/blob_store.h"
+#include "support/assertions.h"
+
+namespace hlfs {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+uint64_t get_event_count(const std::string& name) { return get_event_counts().at("replication." + name); }
+
+class ReplicaHostTest : public testing::Test {
+ protected:
+  void start_cluster(const ReplicaClusterOptions& options = {}) {
+    cluster_.emplace(options);
+    ASSERT_EQ(cluster_->wait_for_convergence(), "");
+  }
+  Simulator& get_simulator() { return cluster_->get_simulator(); }
+  SimulatedDrive& get_drive(uint32_t server) { return cluster_->get_server(server).drive; }
+
+  CheckedService& wait_for_service(uint32_t shard = 0) {
+    HLFS_CHECK(get_simulator().run_until([&] { return cluster_->find_leader(shard).has_value(); }, 10s), "{}",
+               cluster_->describe_group(shard));
+    return *cluster_->find_service(*cluster_->find_leader(shard), shard);
+  }
+  void write_rows(int count, uint32_t shard = 0) {
+    CheckedService& service = wait_for_service(shard);
+    for (int index = 0; index < count; ++index) {
+      get_simulator().run_task(service.write_row(fmt::format("row{}", index), std::string(500, 'v')));
+    }
+  }
+  Result<proto::BlobReference> add_blob(size_t size = 5000) {
+    return get_simulator().run_task(wait_for_service().add_blob(size));
+  }
+  void delete_blob(const proto::BlobReference& blob) {
+    get_simulator().run_task(wait_for_service().delete_blob(blob.id()));
+  }
+  void fill_drive(uint32_t server) {
+    get_drive(server).get_options().capacity_bytes = get_drive(server).get_used_bytes() * 109 / 100;
+  }
+
+  std::optional<ReplicaCluster> cluster_;
+};
+
+TEST_F(ReplicaHostTest, NewGroupServesBeforeFirstElectionTimeout) {
+  cluster_.emplace(ReplicaClusterOptions{});
+  ASSERT_TRUE(
+      get_simulator().run_until([&] { return cluster_->find_leader() == 0; }, RaftOptions().heartbeat_interval));
+  const Result<LeaderService*> service = cluster_->get_server(1).host->find_service(ShardId{0});
+  EXPECT_ERROR(service, ErrorCode::kNotLeader);
+}
+
+TEST_F(ReplicaHostTest, ShardServesWithinTwoSecondsOfLeaderFailureAndLeadershipReturns) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    start_cluster({.seed = seed});
+    write_rows(3);
+    cluster_->crash_server(0, CrashMode::kPowerLoss);
+    ASSERT_TRUE(get_simulator().run_until([&] { return cluster_->find_leader().has_value(); }, 2s));
+    write_rows(3);
+    const uint32_t leader = *cluster_->find_leader();
+    EXPECT_EQ(cluster_->get_server(3 - leader).host->find_service(ShardId{0}).error().redirect->target, leader);
+    cluster_->start_server(0);
+    EXPECT_EQ(cluster_->wait_for_convergence(), "");
+  }
+}
+
+TEST_F(ReplicaHostTest, StatusNamesUnansweredVoterAndOverrideEndsWait) {
+  start_cluster();
+  write_rows(3);
+  for (const uint32_t id : {0, 1, 2}) cluster_->crash_server(id, CrashMode::kPowerLoss);
+  for (const uint32_t id : {0, 1}) cluster_->start_server(id);
+  get_simulator().run_for(10s);
+  EXPECT_FALSE(cluster_->find_leader());
+  EXPECT_THAT(cluster_->get_status(0)->unanswered_voters(), ElementsAre(2));
+  EXPECT_THAT(cluster_->get_status(0)->blocked_reason(), HasSubstr("server 2"));
+  for (const uint32_t id : {0, 1}) ASSERT_OK(cluster_->get_server(id).host->force_recovery(ShardId{0}));
+  EXPECT_EQ(read_chain_head(wait_for_service().get_leadership().get_rows()).count, 3);
+}
+
+TEST_F(ReplicaHostTest, ReplicaThatContradictsForcedRecoveryIsRebuilt) {
+  start_cluster();
+  const auto old_image = get_drive(1).save_image();
+  cluster_->crash_server(2);
+  write_rows(3);
+  ASSERT_OK(add_blob());
+  get_simulator().run_for(5s);
+  cluster_->crash_server(0);
+  cluster_->crash_server(1);
+  get_drive(1).restore_image(*old_image);
+  cluster_->get_history().forget_after(0);
+  for (const uint32_t id : {1, 2}) cluster_->start_server(id);
+  get_simulator().run_for(1s);
+  for (const uint32_t id : {1, 2}) ASSERT_OK(cluster_->get_server(id).host->force_recovery(ShardId{0}));
+  wait_for_service();
+  const uint64_t discard_count = get_event_count("diverged_replica_discarded");
+  cluster_->start_server(0);
+  ASSERT_TRUE(
+      get_simulator().run_until([&] { return get_event_count("diverged_replica_discarded") > discard_count; }, 5s));
+  cluster_->get_history().forget_after(0);
+  EXPECT_EQ(cluster_->wait_for_convergence(), "");
+}
+
+TEST_F(ReplicaHostTest, DeferredEntriesShareMessagesOfNextImmediateEntry) {
+  ReplicaClusterOptions options;
+  options.replication.raft = {.heartbeat_interval = 10s, .lease_duration = 60s};
+  start_cluster(options);
+  CheckedService& service = wait_for_service();
+  const uint64_t message_count = cluster_->get_network().get_message_count();
+  for (int count = 0; count < 3; ++count) {
+    service.propose_command({}, Urgency::kDeferred);
+    get_simulator().run_for(1ms);
+  }
+  write_rows(1);
+  get_simulator().run_for(100ms);
+  EXPECT_EQ(cluster_->get_network().get_message_count() - message_count, 4);
+}
+
+TEST_F(ReplicaHostTest, IdleGroupDoesNotPinLog) {
+  start_cluster({.group_count = 2});
+  write_rows(1, 1);
+  write_rows(5000, 0);
+  get_simulator().run_for(2s);
+  // The 5,000 syncs have written 20 MB.
+  EXPECT_LT(get_drive(0).list_paths("log/").size(), 16);
+  for (const uint32_t id : {0, 1, 2}) cluster_->crash_server(id, CrashMode::kPowerLoss);
+  for (const uint32_t id : {0, 1, 2}) cluster_->start_server(id);
+  EXPECT_EQ(cluster_->wait_for_convergence(), "");
+}
+
+TEST_F(ReplicaHostTest, SnapshotFinishesUnderContinuousWrites) {
+  start_cluster();
+  write_rows(2000);
+  ASSERT_OK(add_blob());
+  cluster_->crash_server(2);
+  get_drive(2).wipe();
+  cluster_->start_server(2);
+  const uint64_t snapshot_count = get_event_count("snapshot_installed");
+  // The writes during the transfer exceed maximum_retained_log_bytes many times.
+  write_rows(3000);
+  EXPECT_EQ(get_event_count("snapshot_installed"), snapshot_count + 1);
+  EXPECT_TRUE(cluster_->get_status(0)->followers(1).is_caught_up());
+  EXPECT_EQ(cluster_->wait_for_convergence(), "");
+}
+
+TEST_F(ReplicaHostTest, LaggingFollowerPassesBlobThatWasDeletedBeforeRestart) {
+  start_cluster();
+  get_simulator().run_for(1s);  // A checkpoint after the crash would replace the entries by a snapshot.
+  cluster_->crash_server(2);
+  ASSERT_OK_AND_ASSIGN(const proto::BlobReference blob, add_blob());
+  delete_blob(blob);
+  ASSERT_TRUE(get_simulator().run_until(
+      [&] { return cluster_->count_blob_files(0) + cluster_->count_blob_files(1) == 0; }, 2s));
+  for (const uint32_t id : {0, 1}) cluster_->crash_server(id);
+  for (const uint32_t id : {0, 1, 2}) cluster_->start_server(id);
+  const uint64_t waiver_count = get_event_count("deleted_blob_waived");
+  EXPECT_EQ(cluster_->wait_for_convergence(), "");
+  EXPECT_EQ(get_event_count("deleted_blob_waived"), waiver_count + 1);
+}
+
+TEST_F(ReplicaHostTest, UploadIsKeptWhileRegisteredAndDeletedAfterwards) {
+  start_cluster();
+  ASSERT_OK_AND_ASSIGN(Upload upload,
+                       get_simulator().run_task(wait_for_service().get_leadership().upload_blob(Buffer("content"))));
+  ASSERT_OK(add_blob());
+  cluster_->crash_server(2);
+  cluster_->start_server(2);
+  get_simulator().run_for(30s);
+  for (const uint32_t id : {0, 1, 2}) EXPECT_EQ(cluster_->count_blob_files(id), 2);
+  upload.registration = {};
+  get_simulator().run_for(2s);
+  for (const uint32_t id : {0, 1, 2}) EXPECT_EQ(cluster_->count_blob_files(id), 1);
+}
+
+TEST_F(ReplicaHostTest, ReadRepairsCorruptCopyAndReportsDeletedBlob) {
+  start_cluster();
+  ASSERT_OK_AND_ASSIGN(const proto::BlobReference blob, add_blob());
+  ASSERT_EQ(cluster_->wait_for_convergence(), "");
+  const uint64_t repair_count = get_event_count("blob_repaired");
+  get_drive(1).corrupt_file(get_drive(1).list_paths("replicas/0/blobs/").at(0), kDiskBlockBytes + 100);
+  ReplicaHost& host = *cluster_->get_server(1).host;
+  ASSERT_OK_AND_ASSIGN(const Buffer content, get_simulator().run_task(host.read_blob(ShardId{0}, blob, 99, 3)));
+  EXPECT_EQ(content.get_view(), "bbb");
+  EXPECT_EQ(get_event_count("blob_repaired"), repair_count + 1);
+  delete_blob(blob);
+  ASSERT_EQ(cluster_->wait_for_convergence(), "");
+  EXPECT_ERROR(get_simulator().run_task(host.read_blob(ShardId{0}, blob, 0, 1)), ErrorCode::kNotFound);
+}
+
+TEST_F(ReplicaHostTest, ScrubRepairsCorruptAndMissingBlobs) {
+  start_cluster();
+  ASSERT_OK_AND_ASSIGN(const proto::BlobReference blob, add_blob());
+  get_drive(1).corrupt_file(get_drive(1).list_paths("replicas/0/blobs/").at(0), kDiskBlockBytes);
+  ASSERT_OK(get_simulator().run_task(cluster_->get_server(2).host->find_blobs(ShardId{0})->remove_blob(blob.id())));
+  EXPECT_EQ(cluster_->wait_for_convergence(), "");
+}
+
+TEST_F(ReplicaHostTest, NewMemberGetsBlobThatIsCorruptOnLeader) {
+  ReplicaClusterOptions options{.group_size = 2};
+  options.replication.scrub_interval = 24h;
+  start_cluster(options);
+  ASSERT_OK(add_blob());
+  get_drive(0).corrupt_file(get_drive(0).list_paths("replicas/0/blobs/").at(0), kDiskBlockBytes);
+  cluster_->move_group(0, {0, 2});
+  EXPECT_EQ(cluster_->wait_for_convergence(), "");
+}
+
+TEST_F(ReplicaHostTest, FullFollowerDoesNotStopGroupAndFullGroupStillDeletes) {
+  start_cluster();
+  ASSERT_OK_AND_ASSIGN(const proto::BlobReference large_blob, add_blob(kMaximumBlobBytes));
+  fill_drive(2);
+  ASSERT_OK(add_blob());
+  get_simulator().run_for(3s);
+  EXPECT_FALSE(wait_for_service().get_leadership().is_full());
+  EXPECT_THAT(cluster_->get_status(2)->blocked_reason(), HasSubstr("no space"));
+  fill_drive(1);
+  get_simulator().run_for(1s);
+  EXPECT_TRUE(wait_for_service().get_leadership().is_full());
+  EXPECT_ERROR(add_blob(), ErrorCode::kNoSpace);
+  delete_blob(large_blob);
+  EXPECT_EQ(cluster_->wait_for_convergence(), "");
+  EXPECT_OK(add_blob());
+}
+
+TEST_F(ReplicaHostTest, FullFollowersThatLackDifferentBlobsStillCommit) {
+  start_cluster();
+  ASSERT_OK(add_blob(kMaximumBlobBytes));
+  CheckedService& service = wait_for_service();
+  proto::Command command;
+  std::vector<Upload> uploads;
+  for (const uint32_t full_server : {1, 2}) {
+    get_drive(1).get_options() = {};
+    fill_drive(full_server);
+    ASSERT_OK_AND_ASSIGN(uploads.emplace_back(),
+                         get_simulator().run_task(service.get_leadership().upload_blob(Buffer("content"))));
+    *command.add_added_blobs() = uploads.back().blob;
+  }
+  fill_drive(1);
+  get_simulator().run_task(service.get_leadership().wait_until_applied(service.propose_command(command)), 10s);
+  EXPECT_EQ(list_blob_rows(service.get_leadership().get_rows()).size(), 3);
+}
+
+TEST_F(ReplicaHostTest, FailedLogWriteStopsServer) {
+  start_cluster();
+  get_drive(1).get_options().error_probability = 1;
+  write_rows(3);
+  ASSERT_TRUE(get_simulator().run_until([&] { return !cluster_->get_server(1).is_running(); }, 1s));
+  EXPECT_EQ(cluster_->get_server(1).fatal_error->code, ErrorCode::kIoError);
+}
+
+TEST_F(ReplicaHostTest, SoleReplicaKeepsItsCorruptFiles) {
+  start_cluster({.server_count = 1, .group_size = 1});
+  write_rows(3);
+  get_simulator().run_for(1s);
+  cluster_->crash_server(0);
+  const auto image = get_drive(0).save_image();
+  get_drive(0).corrupt_file("replicas/0/rows/current", 20);
+  cluster_->start_server(0);
+  get_simulator().run_for(3s);
+  EXPECT_THAT(cluster_->get_status(0)->blocked_reason(), HasSubstr("cannot open the replica"));
+
+  cluster_->crash_server(0);
+  get_drive(0).restore_image(*image);
+  for (const std::string& path : get_drive(0).list_paths("log/")) get_drive(0).corrupt_file(path, 20);
+  cluster_->start_server(0);
+  get_simulator().run_for(3s);
+  ASSERT_TRUE(cluster_->get_server(0).fatal_error);
+  EXPECT_THAT(cluster_->get_server(0).fatal_error->message, HasSubstr("no other voter"));
+}
+
+}  // namespace
+}  // namespace hlfs
