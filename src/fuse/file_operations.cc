@@ -136,19 +136,24 @@ Task<Status> MountedFileSystem::allocate(Caller caller, FileHandle& handle, int 
 }
 
 Task<Status> MountedFileSystem::change_lock(FileHandle& handle, FileLock lock, std::function<bool()> is_canceled) {
-  const FileId file_id = handle.node.file_id;
+  Node& node = handle.node;
+  const FileId file_id = node.file_id;
   usages_[file_id].has_used_locks = true;
   // close(2) does not wait for RELEASE, but the locks that it releases must not conflict with a later request.
   while (usages_[file_id].closing_count != 0) co_await handle_closed_.wait();
   if (lock.mode == proto::LOCK_MODE_UNLOCKED) {
     // Modified mappings must reach the home before the next owner reads the file.
-    if (handle.is_writable) co_await kernel_cache_.invalidate_pages(handle.node.id, 0, 0);
+    if (handle.is_writable && node.page_cache_handle_count != 0) co_await kernel_cache_.invalidate_pages(node.id, 0, 0);
     co_return co_await handle.file->change_lock(lock);
   }
   Task<Status> task =
       is_canceled ? handle.file->wait_for_lock(lock, std::move(is_canceled)) : handle.file->change_lock(lock);
   HLFS_CO_TRY(co_await task);
-  co_await kernel_cache_.invalidate_pages(handle.node.id, 0, 0);
+  const uint64_t data_version = handle.file->get_cached_attributes().data_version();
+  if (node.page_cache_handle_count != 0 && node.locked_data_version != data_version) {
+    co_await kernel_cache_.invalidate_pages(node.id, 0, 0);
+    node.locked_data_version = data_version;
+  }
   co_return {};
 }
 

@@ -177,7 +177,8 @@ Task<> MountedFileSystem::evict_nodes() {
     std::vector<std::pair<NodeId, std::string>> entries;
     for (size_t count = 0; count < kBatchSize && nodes_.get_node_count() > options_.maximum_node_count; ++count) {
       const Node node = nodes_.rotate_oldest_node();
-      if (node.handle_count != 0 || node.parent_id == 0) continue;
+      const Node* current = nodes_.find_child(node.parent_id, node.name.name);
+      if (node.handle_count != 0 || node.parent_id == 0 || current == nullptr || current->id != node.id) continue;
       if (node.type == proto::FILE_TYPE_DIRECTORY) {
         // Dropping the entry of an existing directory would make getcwd fail within it.
         const Result<Attributes> directory = co_await client_.lookup(node.name);
@@ -188,7 +189,7 @@ Task<> MountedFileSystem::evict_nodes() {
     }
     const bool has_few_candidates = entries.size() < kBatchSize / 2;
     co_await kernel_cache_.invalidate_entries(std::move(entries));
-    if (has_few_candidates) co_await sleep_for(client_.get_runtime(), 100ms);
+    if (has_few_candidates) co_await sleep_for(client_.get_runtime(), 1s);
   }
 }
 

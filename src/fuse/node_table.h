@@ -35,6 +35,7 @@ struct Node : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost
   uint32_t handle_count = 0;
   uint32_t page_cache_handle_count = 0;
   std::optional<PageCacheState> page_cache;
+  std::optional<uint64_t> locked_data_version;  // The version at which taking a lock last dropped the pages.
   bool expects_create = false;  // This mount has created the directory or an entry in it.
 };
 
