@@ -7,6 +7,7 @@ target_link_libraries(hlfs PRIVATE
   hlfs_config
   hlfs_fsck
   hlfs_fuse
+  hlfs_monitoring
   hlfs_server
   hlfs_transfer
 )

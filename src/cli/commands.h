@@ -9,6 +9,7 @@ void register_bench_commands(Command root);
 void register_cluster_commands(Command root);
 void register_fsck_commands(Command root);
 void register_inspection_commands(Command root);
+void register_monitoring_commands(Command root);
 void register_mount_command(Command root);
 void register_name_commands(Command root);
 void register_rebalance_commands(Command root);

@@ -4,6 +4,8 @@
 #include "cli/admin_session.h"
 #include "cli/commands.h"
 #include "config/address_list.h"
+#include "monitoring/http_server.h"
+#include "monitoring/metrics_format.h"
 #include "production/posix_disk.h"
 #include "server/server.h"
 
@@ -14,6 +16,7 @@ struct RunOptions {
   std::string data_directory;
   std::string listen_address;
   std::string advertised_address;
+  std::string metrics_address;
   std::optional<uint32_t> id;
 };
 
@@ -36,6 +39,9 @@ Result<Config> read_server_config(const std::string& path, const RunOptions& opt
   if (!options.advertised_address.empty()) {
     HLFS_TRY_ASSIGN(config.advertised_address, parse_address(options.advertised_address));
   }
+  if (!options.metrics_address.empty()) {
+    HLFS_TRY_ASSIGN(config.metrics_address, parse_http_address(options.metrics_address));
+  }
   if (is_wildcard(config.advertised_address)) {
     return make_error(ErrorCode::kInvalidArgument, "no peer can connect to the advertised address {}",
                       config.advertised_address);
@@ -45,6 +51,10 @@ Result<Config> read_server_config(const std::string& path, const RunOptions& opt
     config.advertised_address = config.listen_address;
   }
   return config;
+}
+
+Task<HttpResponse> serve_metrics(Server& server) {
+  co_return HttpResponse{.content_type = kMetricsContentType, .body = format_metrics(server.get_metrics())};
 }
 
 Status run_server(const std::string& config_path, const RunOptions& options) {
@@ -66,6 +76,11 @@ Status run_server(const std::string& config_path, const RunOptions& options) {
     loop.stop();
   };
   Server server(loop, network, *disk, std::move(server_options));
+  std::unique_ptr<HttpServer> metrics_server;
+  if (!config.metrics_address.empty()) {
+    const HttpRoutes routes{{"/metrics", [&server] { return serve_metrics(server); }}};
+    HLFS_TRY_ASSIGN(metrics_server, HttpServer::listen(loop, config.metrics_address, routes));
+  }
   loop.run();
   return status;
 }
@@ -78,6 +93,8 @@ void register_run_command(Command server) {
   command.add_option("--data-directory", options.data_directory, "All durable state of the server");
   command.add_option("--listen", options.listen_address, "HOST[:PORT] [default: 127.0.0.1:7460]");
   command.add_option("--advertise", options.advertised_address, "The address that peers use [default: --listen]");
+  command.add_option("--metrics", options.metrics_address,
+                     "Serve Prometheus metrics at [HOST:]PORT; HOST defaults to 127.0.0.1");
   command.add_option("--id", options.id, "Refuse to run as any other server than this one");
   command.set_action([command, &options] { return run_server(command.get_config_path(), options); });
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "proto/management.pb.h"
+#include "proto/metrics.pb.h"
 #include "rpc/rpc.h"
 
 namespace hlfs {
@@ -16,5 +17,6 @@ inline constexpr Method<proto::ChangeClusterRequest, proto::ChangeClusterReply> 
     44, Role::kAdministrator};
 inline constexpr Method<proto::ForceRecoveryRequest, proto::ForceRecoveryReply> kForceRecoveryMethod{
     45, Role::kAdministrator};
+inline constexpr Method<proto::GetMetricsRequest, proto::ServerMetrics> kGetMetricsMethod{60, Role::kClient};
 
 }  // namespace hlfs

@@ -59,6 +59,14 @@ Result<Address> parse_address(std::string_view text) {
   return fmt::format("{}:{}", host, port);
 }
 
+Result<Address> parse_http_address(std::string_view text) {
+  if (parse_unsigned(text)) return parse_address(fmt::format("127.0.0.1:{}", text));
+  if (text.find(':') == std::string_view::npos || text.ends_with(']')) {
+    return make_error(kInvalid, "address '{}' is not of the form PORT or HOST:PORT", text);
+  }
+  return parse_address(text);
+}
+
 Status check_failure_domain(std::string_view name) {
   if (!name.empty() && boost::all(name, boost::is_graph())) return {};
   return make_error(kInvalid, "failure domain '{}' is not one word of printable ASCII", name);

@@ -17,6 +17,8 @@ inline constexpr uint16_t kDefaultPort = 7460;
 
 // Accepts "host", "host:port", "[IPv6]" and "[IPv6]:port". Returns "host:port", in lower case.
 Result<Address> parse_address(std::string_view text);
+// Accepts "host:port", and "port" for loopback.
+Result<Address> parse_http_address(std::string_view text);
 // Accepts printable ASCII without spaces.
 Status check_failure_domain(std::string_view name);
 

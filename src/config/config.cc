@@ -24,11 +24,13 @@ Status parse_setting(const std::string& key, const std::string& value, Config& c
     HLFS_TRY_ASSIGN(config.listen_address, parse_address(value));
   } else if (key == "advertise") {
     HLFS_TRY_ASSIGN(config.advertised_address, parse_address(value));
+  } else if (key == "metrics") {
+    HLFS_TRY_ASSIGN(config.metrics_address, parse_http_address(value));
   } else if (key == "data_directory") {
     config.data_directory = value;
   } else {
-    return make_error(kInvalid, "unknown key '{}'; expected credentials, address, listen, advertise or data_directory",
-                      key);
+    return make_error(
+        kInvalid, "unknown key '{}'; expected credentials, address, listen, advertise, metrics or data_directory", key);
   }
   return {};
 }
@@ -81,6 +83,7 @@ Status write_config(const std::filesystem::path& path, const Config& config) {
   };
   append_setting("listen", config.listen_address);
   append_setting("advertise", config.advertised_address);
+  append_setting("metrics", config.metrics_address);
   append_setting("data_directory", config.data_directory);
   for (const Address& address : config.addresses) append_setting("address", address);
   return write_private_file(path, text);

@@ -20,6 +20,7 @@ struct Config {
   // For servers only; empty if the file has no such key.
   Address listen_address;
   Address advertised_address;
+  Address metrics_address;
   std::string data_directory;
 };
 

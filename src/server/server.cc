@@ -22,16 +22,18 @@ namespace {
 // A group elects its leader before the first layout table exists. This starts the file system once there is one.
 class ShardLeader : public LeaderService {
  public:
-  ShardLeader(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options) {
-    task_.spawn(start_service(leadership, rpc, router, options));
+  ShardLeader(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options,
+              RequestStatistics& statistics) {
+    task_.spawn(start_service(leadership, rpc, router, options, statistics));
   }
 
   ShardService* find_service() { return service_ ? &*service_ : nullptr; }
 
  private:
-  Task<> start_service(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options) {
+  Task<> start_service(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options,
+                       RequestStatistics& statistics) {
     while (router.get_maps().get_map()->tables().empty()) co_await router.get_maps().wait_for_change();
-    service_.emplace(leadership, rpc, router, options);
+    service_.emplace(leadership, rpc, router, options, statistics);
   }
 
   std::optional<ShardService> service_;
@@ -84,6 +86,18 @@ class Server::Implementation {
     return status;
   }
 
+  proto::ServerMetrics get_metrics() {
+    proto::ServerMetrics metrics;
+    *metrics.mutable_status() = get_status(true);
+    statistics_.add_to_metrics(metrics);
+    for (const auto& [name, count] : get_event_counts()) {
+      proto::NamedCount& event = *metrics.add_events();
+      event.set_name(name);
+      event.set_count(count);
+    }
+    return metrics;
+  }
+
  private:
   friend class Server;
 
@@ -133,7 +147,8 @@ class Server::Implementation {
   }
 
   std::unique_ptr<LeaderService> create_service(ShardId shard, Leadership& leadership) {
-    if (shard != kMapShard) return std::make_unique<ShardLeader>(leadership, rpc_, router_, options_.shard);
+    if (shard != kMapShard)
+      return std::make_unique<ShardLeader>(leadership, rpc_, router_, options_.shard, statistics_);
     return std::make_unique<MapService>(runtime_, leadership, rpc_, maps_, distributor_, options_.cluster);
   }
 
@@ -158,6 +173,8 @@ class Server::Implementation {
     rpc_.register_handler(kGetServerStatusMethod, [this](const auto& request, IncomingCall call) {
       call.send_reply(get_status(request.includes_reports()));
     });
+    rpc_.register_handler(kGetMetricsMethod,
+                          [this](const auto& /*request*/, IncomingCall call) { call.send_reply(get_metrics()); });
     register_coroutine(kInstallMapMethod, &Implementation::install_map);
     register_coroutine(kBootstrapShardsMethod, &Implementation::bootstrap_groups);
     register_coroutine(kBootstrapMapMethod, &Implementation::bootstrap_map_group);
@@ -173,6 +190,7 @@ class Server::Implementation {
   void handle_shard_request(proto::ShardRequest request, IncomingCall call) {
     const Result<ShardService*> service = find_shard(ShardId{request.shard()});
     if (service) return (*service)->handle_request(std::move(request), std::move(call));
+    statistics_.record_error(service.error().code);
     call.send_error(service.error());
   }
 
@@ -261,6 +279,7 @@ class Server::Implementation {
   std::optional<ServerId> id_;
   Future<Status> start_status_;
   Semaphore join_mutex_{1};
+  RequestStatistics statistics_;
   RpcEndpoint rpc_;
   MapCache maps_;
   Router router_;
@@ -282,5 +301,6 @@ ReplicaHost* Server::find_replica_host() { return implementation_->host_.get(); 
 RpcEndpoint& Server::get_rpc() { return implementation_->rpc_; }
 MapCache& Server::get_maps() { return implementation_->maps_; }
 proto::ServerStatus Server::get_status(bool includes_reports) { return implementation_->get_status(includes_reports); }
+proto::ServerMetrics Server::get_metrics() { return implementation_->get_metrics(); }
 
 }  // namespace hlfs

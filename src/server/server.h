@@ -8,6 +8,7 @@
 
 #include "cluster/options.h"
 #include "proto/management.pb.h"
+#include "proto/metrics.pb.h"
 #include "replication/replica_host.h"
 #include "replication/replication_options.h"
 #include "routing/map_cache.h"
@@ -48,6 +49,7 @@ class Server {
   RpcEndpoint& get_rpc();
   MapCache& get_maps();
   proto::ServerStatus get_status(bool includes_reports);
+  proto::ServerMetrics get_metrics();
 
  private:
   class Implementation;

@@ -39,8 +39,9 @@ Task<Status> make_ready_task(Status status) { co_return status; }
 
 class ShardService::Implementation {
  public:
-  Implementation(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options)
-      : shard_(leadership, rpc, router, options) {
+  Implementation(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options,
+                 RequestStatistics& statistics)
+      : statistics_(statistics), shard_(leadership, rpc, router, options) {
     create_root(shard_);
   }
 
@@ -50,6 +51,7 @@ class ShardService::Implementation {
     }
     if (message.has_request_id() && shard_.leadership.is_overloaded()) {
       count_event<"shard.refused_when_overloaded">();
+      statistics_.record_error(ErrorCode::kOverloaded);
       return call.send_error(
           {ErrorCode::kOverloaded, fmt::format("shard {} has too many uncommitted entries", shard_.id)});
     }
@@ -79,7 +81,7 @@ class ShardService::Implementation {
     Request request(shard_, std::move(message), std::move(call));
     const bool is_measured =
         request.message.has_request_id() && request.call.get_payload().size() <= shard_.options.inline_write_bytes;
-    const Instant start_time = is_measured ? shard_.runtime.get_time() : Instant();
+    const Instant start_time = shard_.runtime.get_time();
     {
       ScopeGuard slot;
       if (request.message.has_request_id()) slot = co_await records_.lock_slot(request);
@@ -91,7 +93,10 @@ class ShardService::Implementation {
       co_await request.rows.wait_until_committed(request.urgency);
     }
     if (!request.is_recorded && !shard_.leadership.has_lease()) co_await shard_.leadership.wait_for_lease();
-    if (is_measured) rebalancer_.get_throttle().record_latency(shard_.runtime.get_time() - start_time);
+    const Duration latency = shard_.runtime.get_time() - start_time;
+    if (is_measured) rebalancer_.get_throttle().record_latency(latency);
+    statistics_.record_latency(request.message.operation_case(), latency);
+    if (request.reply.has_error()) statistics_.record_error(static_cast<ErrorCode>(request.reply.error().code()));
     request.reply.set_shard(shard_.id);
     request.reply.set_map_version(shard_.router.get_maps().get_map()->version());
     request.reply.set_log_index(shard_.leadership.get_applied_index());
@@ -193,6 +198,7 @@ class ShardService::Implementation {
         make_error(ErrorCode::kUnknownVersion, "the request has no operation that this server knows"));
   }
 
+  RequestStatistics& statistics_;
   Shard shard_;
   ClientRecords records_{shard_};
   Reclaimer reclaimer_{shard_};
@@ -207,8 +213,9 @@ class ShardService::Implementation {
   TaskScope requests_;
 };
 
-ShardService::ShardService(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options)
-    : implementation_(std::make_unique<Implementation>(leadership, rpc, router, options)) {}
+ShardService::ShardService(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options,
+                           RequestStatistics& statistics)
+    : implementation_(std::make_unique<Implementation>(leadership, rpc, router, options, statistics)) {}
 
 ShardService::~ShardService() = default;
 

@@ -6,6 +6,7 @@
 #include "replication/leadership.h"
 #include "routing/router.h"
 #include "rpc/rpc.h"
+#include "server/request_statistics.h"
 #include "shard/options.h"
 
 namespace hlfs {
@@ -15,7 +16,8 @@ namespace hlfs {
 // table. All constructor arguments must outlive the service.
 class ShardService : public LeaderService {
  public:
-  ShardService(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options);
+  ShardService(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options,
+               RequestStatistics& statistics);
   ~ShardService() override;
 
   // Handles one call of kShardMethod for this shard.
