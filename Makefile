@@ -1,25 +1,34 @@
 BUILD_DIRECTORY := build/release
 
-.PHONY: build build-all configure demo lint test format clean
+.PHONY: build build-all configure demo installed-files package lint test format clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --target hlfs
 
-build-all: configure
+build-all:
+	scripts/install-packages scripts/packages.txt scripts/test-packages.txt packaging/packages.txt
+	cmake --preset release -DBUILD_TESTING=ON
 	cmake --build $(BUILD_DIRECTORY)
 
 configure:
 	scripts/install-packages scripts/packages.txt
-	test -f $(BUILD_DIRECTORY)/build.ninja || cmake --preset release
+	test -f $(BUILD_DIRECTORY)/build.ninja || cmake --preset release -DBUILD_TESTING=OFF
 
 demo: build
 	benchmarks/demo.py
+
+# What `cmake --install build/release` installs.
+installed-files: configure
+	cmake --build $(BUILD_DIRECTORY) --target installed_files
+
+package: installed-files
+	scripts/install-packages packaging/packages.txt
+	cd $(BUILD_DIRECTORY) && cpack
 
 lint: build-all
 	scripts/lint
 
 test: lint
-	scripts/install-packages scripts/test-packages.txt
 	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $$((($$(nproc) + 1) / 2))
 
 format:

@@ -21,7 +21,9 @@ set(metadata_directory ${package_root}/hlfs-${PROJECT_VERSION}.dist-info)
 file(WRITE ${metadata_directory}/METADATA "Metadata-Version: 2.1\nName: hlfs\nVersion: ${PROJECT_VERSION}\n")
 file(WRITE ${metadata_directory}/entry_points.txt "[fsspec.specs]\nhlfs = hlfs.filesystem:HlfsFileSystem\n")
 
-set(HLFS_PYTHON_DIRECTORY lib/python3/dist-packages CACHE STRING "Where the Python package is installed")
+# Debian searches this directory under both /usr and /usr/local.
+set(HLFS_PYTHON_DIRECTORY lib/python${Python_VERSION_MAJOR}.${Python_VERSION_MINOR}/dist-packages
+  CACHE STRING "Where the Python package is installed")
 install(TARGETS hlfs_python LIBRARY DESTINATION ${HLFS_PYTHON_DIRECTORY}/hlfs)
 install(FILES ${package_files} DESTINATION ${HLFS_PYTHON_DIRECTORY}/hlfs)
 install(DIRECTORY ${metadata_directory} DESTINATION ${HLFS_PYTHON_DIRECTORY})
