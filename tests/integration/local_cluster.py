@@ -1,5 +1,6 @@
 """Drives the hlfs program and its local clusters. $HLFS_BINARY overrides the program's path."""
 import contextlib
+import importlib
 import json
 import os
 import pathlib
@@ -7,12 +8,19 @@ import select
 import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 from typing import Any, Callable, Iterator
 
 REPOSITORY = pathlib.Path(__file__).resolve().parents[2]
 HLFS_BINARY = os.environ.get("HLFS_BINARY", str(REPOSITORY / "build/release/bin/hlfs"))
+
+
+def import_hlfs() -> Any:
+    """Returns the Python package of the build that has HLFS_BINARY."""
+    sys.path.insert(0, str(pathlib.Path(HLFS_BINARY).parents[1] / "python"))
+    return importlib.import_module("hlfs")
 
 
 def run_hlfs(*arguments: Any, check: bool = True, **options: Any) -> subprocess.CompletedProcess:

@@ -5,7 +5,7 @@ import socket
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from local_cluster import REPOSITORY, create_local_cluster, wait_until
+from local_cluster import REPOSITORY, create_local_cluster, import_hlfs, wait_until
 from monitoring_support import reserve_port, run_http_process, send_request
 
 FILE_COUNT = 60
@@ -59,9 +59,11 @@ def test_metrics_follow_requests_and_a_rebalance(start_cluster, source_directory
     assert sum_samples(samples, "hlfs_shard_files") == FILE_COUNT
     assert 0 < sum_samples(samples, "hlfs_disk_available_bytes") < sum_samples(samples, "hlfs_disk_capacity_bytes")
 
-    cluster.add_servers(1)
-    cluster.wait_for_rebalance()
-    cluster.run("ls", "-l", "/data")
+    with import_hlfs().Client(cluster.client_config) as outdated_client:
+        file_ids = {name: outdated_client.stat(f"/data/{name}").st_ino for name in outdated_client.listdir("/data")}
+        cluster.add_servers(1)
+        cluster.wait_for_rebalance()
+        assert all(outdated_client.stat(f"/data/{name}").st_ino == file_id for name, file_id in file_ids.items())
     samples = read_all_samples(cluster)
     rebalance = cluster.run_json("rebalance", "status")
     assert sum_samples(samples, "hlfs_rebalance_moved_files") == rebalance["moved_file_count"] > 0
