@@ -57,8 +57,8 @@ def test_verification_finds_changes_by_another_client(shared_cluster, tmp_path):
 
 @pytest.mark.parametrize("options, expected_message", [
     (["--workload", "other"], "unknown workload"), (["--file-size", "4M-1M"], "invalid size"),
-    (["--workers", "0"], "worker count"), (["--burst-factor", "2"], "open loop"), (["--prefix", "/"], "cannot create /"),
-    (["--merge", "/dev/null"], "not a report")])
+    (["--workers", "0"], "worker count"), (["--burst-factor", "2"], "open loop"),
+    (["--prefix", "/"], "cannot create /"), (["--merge", "/dev/null"], "not a report")])
 def test_refuses_invalid_options(shared_cluster, options, expected_message):
     result = shared_cluster.run("bench", *options, check=False)
     assert result.returncode == 1
