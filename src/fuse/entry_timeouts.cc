@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/event_counter.h"
+#include "runtime/synchronization.h"
 
 namespace hlfs {
 namespace {
@@ -30,6 +31,16 @@ bool is_searchable_by_all(const Attributes& directory) {
 
 EntryTimeouts::EntryTimeouts(Client& client, NodeTable& nodes)
     : client_(client), runtime_(client.get_runtime()), nodes_(nodes), tick_timer_(runtime_) {}
+
+std::function<Task<>(DirectoryLease)> EntryTimeouts::make_recall_hook(EntryTimeouts* const& timeouts) {
+  return [&timeouts](DirectoryLease lease) -> Task<> {
+    while (timeouts != nullptr) {
+      const Duration delay = timeouts->get_recall_delay(get_file_id(lease.attributes));
+      if (delay == 0ns) break;
+      co_await sleep_for(timeouts->runtime_, delay);
+    }
+  };
+}
 
 Duration EntryTimeouts::grant_timeout(uint32_t thread_id, Node& directory) {
   const Instant now = runtime_.get_time();

@@ -7,6 +7,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
+#include <functional>
 
 #include "client/client.h"
 #include "fuse/node_table.h"
@@ -19,15 +20,15 @@ class EntryTimeouts {
 
   EntryTimeouts(Client& client, NodeTable& nodes);
 
-  Runtime& get_runtime() const { return runtime_; }
+  // Returns a ClientOptions::on_lease_recall that waits until no cached entry relies on the lease. The client exists
+  // before and after this object, so the hook reads `timeouts`, which is null at those times.
+  static std::function<Task<>(DirectoryLease)> make_recall_hook(EntryTimeouts* const& timeouts);
 
   // Returns the timeout for the reply, about to be sent, to a lookup by `thread_id` that found `directory`.
   Duration grant_timeout(uint32_t thread_id, Node& directory);
   // Call for every request. The kernel starts a timeout when the caller wakes up, which is certain to have happened
   // only once the same thread sends another request.
   void observe_request(uint32_t thread_id);
-  // Returns 0 if no cached entry relies on the lease of `directory_id`, and otherwise the time until the next check.
-  Duration get_recall_delay(FileId directory_id) const;
 
   // True for a moment after this process or the machine was paused between a grant and the start of its timeout,
   // which may then outlast the leases. Requests must pass verify_path meanwhile.
@@ -46,6 +47,8 @@ class EntryTimeouts {
     uint64_t tick = 0;
   };
 
+  // Returns 0 if no cached entry relies on the lease of `directory_id`, and otherwise the time until the next check.
+  Duration get_recall_delay(FileId directory_id) const;
   void confirm_grant(const PendingGrant& grant, Instant now);
   void find_late_grants(Instant now);
   bool has_pending_grant(FileId directory_id) const;

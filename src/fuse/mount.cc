@@ -142,15 +142,8 @@ Status run_mount(const MountOptions& options, const Callback& on_mounted) {
   if (error) return make_system_error(error.value(), fmt::format("mount point {}", options.mount_point));
 
   EntryTimeouts* timeouts = nullptr;
-  ClientOptions client_options;
-  client_options.on_lease_recall = [&timeouts](DirectoryLease lease) -> Task<> {
-    while (timeouts != nullptr) {
-      const Duration delay = timeouts->get_recall_delay(get_file_id(lease.attributes));
-      if (delay == 0ns) break;
-      co_await sleep_for(timeouts->get_runtime(), delay);
-    }
-  };
-  HLFS_TRY_ASSIGN(const auto thread, ClientThread::connect(options.config_path, std::move(client_options)));
+  const ClientOptions client_options{.on_lease_recall = EntryTimeouts::make_recall_hook(timeouts)};
+  HLFS_TRY_ASSIGN(const auto thread, ClientThread::connect(options.config_path, client_options));
   return thread->run([&] { return serve_mount(*thread, resolved_options, on_mounted, timeouts); });
 }
 

@@ -1,0 +1,1 @@
+hlfs_add_test(fuse_simulation hlfs_fuse hlfs_simulated_cluster)

@@ -1,0 +1,151 @@
+// Forces the timing of races that a kernel produces too rarely. The tests play the kernel's part.
+#include "fuse/file_system.h"
+
+#include <fcntl.h>
+
+#include "simulation/simulated_cluster.h"
+#include "support/assertions.h"
+
+namespace hlfs {
+namespace {
+
+class EmptyKernelCache final : public KernelCache {
+ public:
+  Task<> invalidate_pages(NodeId, uint64_t, uint64_t) override { co_return; }
+  Task<> invalidate_entries(std::vector<std::pair<NodeId, std::string>>) override { co_return; }
+};
+
+Caller make_caller(uint32_t user_id = 0) {
+  return {.user_id = user_id, .thread_id = 100, .has_supplementary_group = [](uint32_t) { return false; }};
+}
+
+class FileSystemTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    timeouts_ = &file_system_.get_entry_timeouts();
+    ASSERT_OK(cluster_.run_task(other_.set_attributes(kRootId, {.mode = 0777})));
+    ASSERT_OK(cluster_.run_task(other_.create({kRootId, "directory"}, {proto::FILE_TYPE_DIRECTORY, 0755})));
+    ASSERT_OK(cluster_.run_task(other_.create({kRootId, "file"}, {}, Buffer("content"))));
+  }
+
+  SimulatedClusterOptions make_options() {
+    SimulatedClusterOptions options;
+    options.server.shard.directory_lease_duration = ShardOptions().directory_lease_duration;
+    options.client.on_lease_recall = EntryTimeouts::make_recall_hook(timeouts_);
+    return options;
+  }
+
+  NodeEntry lookup(const std::string& name) {
+    timeouts_->observe_request(make_caller().thread_id);
+    return cluster_.run_task(file_system_.lookup(make_caller(), kRootNodeId, name)).value();
+  }
+
+  NodeEntry lookup_directory_repeatedly() {
+    for (int count = 0; count < 300; ++count) {
+      lookup("directory");
+      cluster_.get_simulator().run_for(10ms);
+    }
+    return lookup("directory");
+  }
+
+  Task<Result<Attributes>> rename_directory() { return other_.rename({kRootId, "directory"}, {kRootId, "renamed"}); }
+  Instant get_time() { return cluster_.get_simulator().get_time(); }
+
+  EntryTimeouts* timeouts_ = nullptr;
+  SimulatedCluster cluster_{make_options()};
+  SimulatedClient& mount_ = cluster_.add_client();
+  Client& other_ = cluster_.add_client().get_client();
+  EmptyKernelCache kernel_cache_;
+  MountedFileSystem file_system_{mount_.get_client(), kernel_cache_, {}};
+};
+
+TEST_F(FileSystemTest, RenameWaitsUntilTheKernelTimeoutHasStartedAndElapsed) {
+  EXPECT_EQ(lookup("directory").timeout, 0ns);
+  const Duration timeout = lookup_directory_repeatedly().timeout;
+  ASSERT_GT(timeout, 0ns);
+
+  std::optional<Result<Attributes>> renamed;
+  TaskScope scope;
+  scope.spawn(store_result(rename_directory(), renamed));
+  cluster_.get_simulator().run_for(300ms);
+  EXPECT_FALSE(renamed);
+  const Instant wake_up_time = get_time();
+  timeouts_->observe_request(make_caller().thread_id);
+  cluster_.run_task(scope.wait_until_empty());
+  EXPECT_OK(*renamed);
+  EXPECT_GT(get_time(), wake_up_time + timeout);
+  EXPECT_FALSE(timeouts_->has_late_entries());
+}
+
+TEST_F(FileSystemTest, EntryIsNotCachedIfItsParentDeniesSearchToAnyone) {
+  ASSERT_OK(cluster_.run_task(other_.set_attributes(kRootId, {.mode = 0750})));
+  EXPECT_EQ(lookup_directory_repeatedly().timeout, 0ns);
+}
+
+TEST_F(FileSystemTest, EntryWhoseTimeoutStartsAfterAPauseIsRefused) {
+  const NodeEntry entry = lookup_directory_repeatedly();
+  ASSERT_GT(entry.timeout, 0ns);
+  mount_.get_process().pause();
+  ASSERT_OK(cluster_.run_task(rename_directory()));
+  mount_.get_process().resume();
+
+  timeouts_->observe_request(make_caller().thread_id);
+  cluster_.get_simulator().run_for(entry.timeout);
+  ASSERT_TRUE(timeouts_->has_late_entries());
+  EXPECT_ERROR(cluster_.run_task(timeouts_->verify_path(entry.node_id)), ErrorCode::kFileDeleted);
+  EXPECT_OK(cluster_.run_task(timeouts_->verify_path(lookup("renamed").node_id)));
+  cluster_.get_simulator().run_for(1s);
+  EXPECT_FALSE(timeouts_->has_late_entries());
+}
+
+TEST_F(FileSystemTest, CreateThatLosesARaceChecksAndTruncatesTheExistingFile) {
+  const auto create_file = [this](uint32_t user_id, int flags) {
+    return cluster_.run_task(file_system_.create_file(make_caller(user_id), kRootNodeId, "file", {}, O_WRONLY | flags));
+  };
+  EXPECT_ERROR(create_file(0, O_EXCL), ErrorCode::kExists);
+  EXPECT_ERROR(create_file(1000, O_TRUNC), ErrorCode::kAccessDenied);
+  EXPECT_EQ(lookup("file").attributes.size(), 7);
+  ASSERT_OK_AND_ASSIGN(const CreatedFile file, create_file(0, O_TRUNC));
+  EXPECT_EQ(file.entry.node_id, lookup("file").node_id);
+  EXPECT_EQ(file.entry.attributes.size(), 0);
+}
+
+TEST_F(FileSystemTest, LinkResolvesAReplacedSourceAgain) {
+  const NodeEntry source = lookup("file");
+  ASSERT_OK_AND_ASSIGN(const Attributes successor, cluster_.run_task(other_.create({kRootId, "new"}, {})));
+  ASSERT_OK(cluster_.run_task(other_.rename({kRootId, "new"}, {kRootId, "file"})));
+  ASSERT_OK_AND_ASSIGN(const NodeEntry link,
+                       cluster_.run_task(file_system_.link(make_caller(), source.node_id, kRootNodeId, "link")));
+  EXPECT_EQ(link.attributes.file_id(), successor.file_id());
+}
+
+TEST_F(FileSystemTest, PageCacheIsKeptOnlyAfterAnOpenIsKnownToHaveDroppedIt) {
+  const NodeId node_id = lookup("file").node_id;
+  const auto open_file = [&] {
+    return cluster_.run_task(file_system_.open_file(make_caller(), node_id, O_RDONLY)).value();
+  };
+  FileHandle* first_handle = open_file();
+  EXPECT_FALSE(open_file()->keeps_page_cache);
+  ASSERT_OK(cluster_.run_task(file_system_.read(*first_handle, 0, 1)));
+  EXPECT_TRUE(open_file()->keeps_page_cache);
+  ASSERT_OK(cluster_.run_task(other_.set_attributes(first_handle->node.file_id, {.size = 1})));
+  EXPECT_FALSE(open_file()->keeps_page_cache);
+}
+
+TEST_F(FileSystemTest, LookupIsReusedOnlyOnceAndOnlyIfEnabled) {
+  MountedFileSystem reusing_file_system(mount_.get_client(), kernel_cache_, {.reuses_lookups = true});
+  for (MountedFileSystem* file_system : {&file_system_, &reusing_file_system}) {
+    ASSERT_OK_AND_ASSIGN(const NodeEntry entry,
+                         cluster_.run_task(file_system->lookup(make_caller(), kRootNodeId, "file")));
+    const auto sends_request = [&] {
+      const Instant start_time = get_time();
+      EXPECT_OK(cluster_.run_task(file_system->get_attributes(make_caller(), entry.node_id)));
+      return get_time() != start_time;
+    };
+    EXPECT_EQ(sends_request(), file_system == &file_system_);
+    EXPECT_TRUE(sends_request());
+  }
+}
+
+}  // namespace
+}  // namespace hlfs
