@@ -189,18 +189,17 @@ proto::ReplicaStatus RaftNode::get_status(Instant now) const {
     follower.set_needs_snapshot(needs_snapshot(progress));
     follower.set_is_full(progress.is_full);
   }
-  if (is_recovering()) {
-    status.set_role(proto::REPLICA_RECOVERING);
-    for (const ServerId voter : list_unanswered_voters()) status.add_unanswered_voters(voter);
-    status.set_blocked_reason(
-        status.unanswered_voters().empty()
-            ? "no member has reported a log"
-            : fmt::format("recovery waits for an answer from server {}", fmt::join(status.unanswered_voters(), ", ")));
-  } else if (is_leader()) {
+  if (is_leader()) {
     status.set_role(proto::REPLICA_LEADER);
-  } else {
+  } else if (!is_recovering()) {
     status.set_role(role_ == Role::kFollower ? proto::REPLICA_FOLLOWER : proto::REPLICA_CANDIDATE);
-    if (!leader_) status.set_blocked_reason("no leader is known");
+  }
+  for (const ServerId voter : list_awaited_voters(now)) status.add_unanswered_voters(voter);
+  if (!status.unanswered_voters().empty()) {
+    status.set_blocked_reason(
+        fmt::format("recovery waits for an answer from server {}", fmt::join(status.unanswered_voters(), ", ")));
+  } else if (!leader_) {
+    status.set_blocked_reason(is_recovering() ? "no member has reported a log" : "no leader is known");
   }
   return status;
 }

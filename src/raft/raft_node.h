@@ -37,7 +37,7 @@ class RaftNode {
   void bootstrap(const std::vector<ServerId>& voters, Instant now);
   // Sets the members that a leader moves the group to. The first one is the preferred leader.
   void set_placement(const std::vector<ServerId>& members, uint64_t version);
-  // Ends the recovery without the missing answers.
+  // Stops waiting for the status's unanswered voters, and for the entries that only they reported.
   void force_recovery(Instant now);
   void set_full(bool is_full) { is_full_ = is_full; }
 
@@ -140,6 +140,8 @@ class RaftNode {
   proto::ProbeReply describe_log() const;
   proto::ProbeReply get_best_report() const;
   std::vector<ServerId> list_unanswered_voters() const;
+  // Also covers, after the recovery, the silent voters that reported entries which this replica may have lost.
+  std::vector<ServerId> list_awaited_voters(Instant now) const;
   void finish_recovery_if_answered(Instant now);
   void finish_recovery(Instant now);
   LogPosition get_required_position() const;
@@ -208,7 +210,8 @@ class RaftNode {
 
   const uint64_t probe_nonce_;
   std::map<ServerId, proto::ProbeReply> reports_;  // Kept until this log is as complete as all of them.
-  std::set<ServerId> contacts_;                    // Servers that sent a message during the recovery.
+  std::map<ServerId, Instant> report_times_;
+  std::set<ServerId> contacts_;  // Servers that sent a message during the recovery.
   std::optional<proto::RaftMessage> postponed_vote_request_;
   bool may_have_granted_lease_ = false;
   Instant next_probe_time_;

@@ -36,11 +36,16 @@ void RaftNode::bootstrap(const std::vector<ServerId>& voters, Instant now) {
 }
 
 void RaftNode::force_recovery(Instant now) {
-  if (!is_recovering()) return;
+  if (!is_recovering() && list_awaited_voters(now).empty()) return;
   count_event<"raft.recovery_forced">();
-  term_ += kForcedTermIncrement;
-  may_have_granted_lease_ = true;
-  finish_recovery(now);
+  if (is_recovering()) {
+    term_ += kForcedTermIncrement;
+    may_have_granted_lease_ = true;
+    finish_recovery(now);
+  } else {
+    for (const ServerId voter : list_awaited_voters(now)) reports_.erase(voter);
+    become_follower(term_ + kForcedTermIncrement, now);
+  }
 }
 
 // Probes continue after the recovery while there is no leader: a reported entry that was never committed can
@@ -69,6 +74,13 @@ void RaftNode::answer_probe(ServerId sender, const proto::Probe& probe, Instant 
   proto::ProbeReply& reply = *add_message(sender).mutable_probe_reply();
   reply = describe_log();
   reply.set_nonce(probe.nonce());
+  // A learner cannot become a candidate, and no entry commits by its acknowledgment alone. A leader knows what its term
+  // has committed, and commits nothing more by the sender's earlier acknowledgments.
+  if (is_leader() && commit_index_ >= term_start_index_) {
+    *reply.mutable_required() = encode_position(log_.get_position(commit_index_));
+  } else if (is_voter(self_)) {
+    *reply.mutable_required() = reply.last();
+  }
   reply.set_has_recent_leader(is_leader() || (leader_ && now < granted_lease_expiry_));
   if (const auto follower = followers_.find(sender); follower != followers_.end()) {
     // The sender has restarted and may have lost entries that it acknowledged.
@@ -87,6 +99,7 @@ void RaftNode::handle_probe_reply(const proto::RaftMessage& message, Instant now
   const proto::ProbeReply& reply = message.probe_reply();
   const ServerId sender{message.sender()};
   if (reply.nonce() != probe_nonce_) return;
+  report_times_[sender] = now;
   if (!is_recovering()) {
     if (reports_.contains(sender)) reports_[sender] = reply;
     return;
@@ -117,6 +130,16 @@ std::vector<ServerId> RaftNode::list_unanswered_voters() const {
   if (voters.empty()) voters.insert(placement_.begin(), placement_.end());
   std::erase_if(voters, [&](ServerId voter) { return voter == self_ || reports_.contains(voter); });
   return {voters.begin(), voters.end()};
+}
+
+std::vector<ServerId> RaftNode::list_awaited_voters(Instant now) const {
+  if (is_recovering()) return list_unanswered_voters();
+  std::vector<ServerId> voters;
+  for (const auto& [server, report] : reports_) {
+    const bool is_silent = now - report_times_.at(server) > 3 * options_.lease_duration;
+    if (!leader_ && is_silent && decode_position(report.required()) > log_.get_last()) voters.push_back(server);
+  }
+  return voters;
 }
 
 void RaftNode::finish_recovery_if_answered(Instant now) {
@@ -160,11 +183,7 @@ void RaftNode::finish_recovery(Instant now) {
 
 LogPosition RaftNode::get_required_position() const {
   LogPosition position;
-  for (const auto& [server, report] : reports_) {
-    // A learner cannot become a candidate, and no entry commits by its acknowledgment alone.
-    if (contains_server(report.configuration().voters(), server))
-      position = std::max(position, decode_position(report.last()));
-  }
+  for (const auto& [server, report] : reports_) position = std::max(position, decode_position(report.required()));
   return position;
 }
 

@@ -67,7 +67,7 @@ void Replica::set_placement(const GroupPlacement& placement, StartMode mode) {
 }
 
 void Replica::force_recovery() {
-  if (node_.is_recovering()) spdlog::warn("shard {}: an operator has ended the recovery", shard_);
+  if (!get_status().unanswered_voters().empty()) spdlog::warn("shard {}: an operator has ended the recovery", shard_);
   node_.force_recovery(context_.runtime.get_time());
   schedule_output();
 }

@@ -145,6 +145,29 @@ TEST(RaftRecoveryTest, EntryThatOnlyLearnerStoredDoesNotBlockElection) {
   EXPECT_EQ(group.wait_for_leader(), 0);
 }
 
+TEST(RaftRecoveryTest, LeaderThatDiesAfterAnsweringBlocksOnlyForCommittedEntries) {
+  for (const bool is_committed : {false, true}) {
+    ScriptedGroup group(3);
+    const RaftNode::DurableState old_disk = group.members[1].disk;
+    group.should_hold = [=](const auto& message) {
+      return message.has_append() && (message.receiver() == 2 || !is_committed);
+    };
+    group.propose(0, "command");
+    group.settle();
+    group.should_hold = [](const auto& message) { return message.has_append(); };
+    group.members[1].disk = old_disk;
+    group.restart_node(1);
+    group.settle();
+    group.members[0].is_isolated = true;
+    group.should_hold = {};
+    group.run_for(5s);
+    EXPECT_EQ(group.get_node(1).get_leader().has_value(), !is_committed);
+    EXPECT_EQ(group.get_node(1).get_status(group.now).unanswered_voters_size(), is_committed ? 1 : 0);
+    group.get_node(1).force_recovery(group.now);
+    EXPECT_NE(group.wait_for_leader(), 0);
+  }
+}
+
 TEST(RaftRecoveryTest, ForcedRecoveryServesAndReturningVoterDetectsDivergence) {
   ScriptedGroup group(3);
   const RaftNode::DurableState old_disk = group.members[1].disk;
