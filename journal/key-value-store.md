@@ -25,6 +25,16 @@ A miss searches two buffers before RocksDB. Storing the first 16 key bytes in th
 The buffer is a copy-on-write B+ tree, so a snapshot, which every listing takes, copies two pointers. The same tree is
 the simulator's database. The buffer is above the `Database` interface, so the simulator runs it too.
 
+## Memory
+
+`storage_benchmark DIR stores 4 7500000`, one run with mimalloc at a load average of 60-180: four empty stores take 27 MB
+resident and 6 threads. With 7.5 million files of six rows in each, the peak was 1.27 GB and each store had 1.7 GB on
+disk. Throughput was 374,000-428,000 row writes per second; p50 was 5.3-5.5 us per apply, 10 us per miss and 18-19 us
+per hit. The worst single read took 394 ms; CPU contention and disk reads were not separated.
+
+Filters and indexes stay outside the block cache (512 MiB), so a miss never reads the disk, and their memory grows with
+the row count. A hit outside the block cache and the page cache blocks the protocol thread for a disk read.
+
 ## Tombstones
 
 Deletion-triggered compaction alone left the queue scan at 22 ms, because it does not see the memtable. Three mechanisms
