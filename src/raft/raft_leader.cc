@@ -79,6 +79,7 @@ void RaftNode::tick_leader(Instant now) {
     catch_up_index_ = std::exchange(heartbeat_commit_index_, std::max(commit_index_, term_start_index_));
     for (auto& [follower, progress] : followers_) progress.needs_heartbeat = true;
   }
+  transfer_if_disk_is_stalled(now);
   approach_placement(now);
 }
 

@@ -84,6 +84,14 @@ std::optional<ServerId> RaftNode::choose_successor(Instant now) const {
   return std::nullopt;
 }
 
+// The followers commit without the leader's disk, so its unwritten entries would grow without bound.
+void RaftNode::transfer_if_disk_is_stalled(Instant now) {
+  if (transfer_ || commit_index_ <= durable_index_ || now - disk_progress_time_ < 5 * options_.lease_duration) return;
+  for (const auto& [follower, progress] : followers_) {
+    if (is_voter(follower) && is_caught_up(follower, now)) return transfer_leadership(follower, now);
+  }
+}
+
 void RaftNode::transfer_leadership(ServerId target, Instant now) {
   HLFS_CHECK(is_leading() && target != self_ && is_voter(target), "target={}", target);
   count_event<"raft.transfer_started">();

@@ -60,6 +60,7 @@ void RaftNode::tick(Instant now) {
     election_deadline_ = std::max(election_deadline_, now + options_.heartbeat_interval);
     quorum_deadline_ = std::max(quorum_deadline_, now + 2 * options_.heartbeat_interval);
   }
+  if (pending_writes_.empty()) disk_progress_time_ = now;
   if (is_leader()) {
     tick_leader(now);
   } else if (!is_recovering()) {
@@ -133,6 +134,7 @@ void RaftNode::confirm_write(Instant now) {
   durable_index_ = std::max(durable_index_, pending_writes_.front().last_index);
   durable_commit_index_ = std::max(durable_commit_index_, pending_writes_.front().commit_index);
   pending_writes_.pop_front();
+  disk_progress_time_ = now;
   if (!is_recovering() && log_.get_position(durable_index_) >= get_required_position()) reports_.clear();
   if (is_leader()) update_quorum_state(now);
   if (role_ == Role::kCandidate) count_votes(now);

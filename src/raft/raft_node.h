@@ -182,6 +182,7 @@ class RaftNode {
   std::optional<proto::Configuration> plan_configuration(Instant now) const;
   bool needs_confirmation() const;
   std::optional<ServerId> choose_successor(Instant now) const;
+  void transfer_if_disk_is_stalled(Instant now);
   void complete_transfer_if_ready(Instant now);
 
   const ServerId self_;
@@ -205,6 +206,7 @@ class RaftNode {
   LogIndex written_index_;
   LogIndex durable_index_;
   LogIndex durable_commit_index_;
+  Instant disk_progress_time_;  // When a write was last confirmed, or none was pending.
   bool is_commit_write_requested_ = false;
   std::deque<PendingWrite> pending_writes_;
 

@@ -5,12 +5,16 @@
 #include <utility>
 
 #include "common/check.h"
+#include "common/checksum.h"
 #include "common/event_counter.h"
 
 namespace hlfs {
 namespace {
 
 constexpr std::string_view kFirstServiceKey = "\x20";
+
+// Up to this size, a checksum costs less than the handoff to another thread.
+constexpr size_t kMaximumInlineChecksumBytes = 64 << 10;
 
 // The outcome of one upload on each replica that it was sent to; absent while the replica is storing it.
 struct UploadProgress {
@@ -129,7 +133,11 @@ Task<Result<Upload>> LeaderTerm::upload_blob(Buffer content) {
   Upload upload{.registration = ScopeGuard([uploads = registered_uploads_, sequence] { uploads->erase(sequence); })};
   *upload.blob.mutable_id() = BlobKey(term_, sequence).to_id();
   upload.blob.set_size(content.size());
-  upload.blob.set_checksum(co_await compute_blob_checksum(context_.disk, content));
+  if (content.size() <= kMaximumInlineChecksumBytes) {
+    upload.blob.set_checksum(compute_crc32c(content.get_view()));
+  } else {
+    upload.blob.set_checksum(co_await compute_blob_checksum(context_.disk, content));
+  }
   HLFS_CO_TRY(co_await replicate_blob(upload.blob, std::move(content)));
   co_return upload;
 }

@@ -106,6 +106,15 @@ TEST(RaftElectionTest, FailedTransferContinuesInNewTerm) {
   EXPECT_EQ(group.get_node(0).get_term(), term + 1);
 }
 
+TEST(RaftElectionTest, LeaderWithStalledDiskTransfersLeadership) {
+  ScriptedGroup group(3);
+  group.set_placement({0, 1, 2}, 0);
+  group.members[0].is_disk_stalled = true;
+  group.propose(0, "command");
+  group.run_for(20s);
+  EXPECT_TRUE(group.get_node(1).is_leading());
+}
+
 TEST(RaftMembershipTest, GroupMovesToDisjointPlacement) {
   ScriptedGroup group(3);
   for (const uint32_t id : {3, 4, 5}) group.restart_node(id);
