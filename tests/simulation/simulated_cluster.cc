@@ -87,14 +87,14 @@ void SimulatedCluster::destroy_server(size_t index) {
   destroyed_indexes_.push_back(index);
 }
 
-SimulatedClient& SimulatedCluster::start_client() {
+SimulatedClient& SimulatedCluster::start_client(ClientOptions options) {
   SimulatedProcess& process = simulator_.add_process(fmt::format("client{}", clients_.size()),
                                                      simulator_.generate_process_options(Role::kClient));
-  return clients_.emplace_back(process, get_addresses(), options_.client, recorder_);
+  return clients_.emplace_back(process, get_addresses(), std::move(options), recorder_);
 }
 
-SimulatedClient& SimulatedCluster::add_client() {
-  SimulatedClient& client = start_client();
+SimulatedClient& SimulatedCluster::add_client(ClientOptions options) {
+  SimulatedClient& client = start_client(std::move(options));
   require_success(run_task(client.get_client().connect()), "connect");
   return client;
 }
@@ -185,8 +185,9 @@ std::string SimulatedCluster::describe_state() {
 Status SimulatedCluster::check_final_state() {
   Status status = check_convergence();
   if (status) {
-    status = add_context(run_task(history::read_tree(add_client().get_recording_client(), kRootId, options_.workload)),
-                         "reading the tree");
+    status =
+        add_context(run_task(history::read_tree(add_client({}).get_recording_client(), kRootId, options_.workload)),
+                    "reading the tree");
   }
   HLFS_TRY(check_history());
   return status;

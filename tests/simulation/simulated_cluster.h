@@ -64,9 +64,11 @@ class SimulatedCluster {
   void destroy_server(size_t index);
 
   // Returns a connected client.
-  SimulatedClient& add_client();
+  SimulatedClient& add_client() { return add_client(options_.client); }
+  SimulatedClient& add_client(ClientOptions options);
   // Returns a client that has yet to connect, without running the simulator.
-  SimulatedClient& start_client();
+  SimulatedClient& start_client() { return start_client(options_.client); }
+  SimulatedClient& start_client(ClientOptions options);
   std::deque<SimulatedClient>& get_clients() { return clients_; }
 
   // The server that reaches a step awaits the hook. Its task ends when that server's leadership does.

@@ -44,6 +44,7 @@ struct RunConfiguration {
   size_t archive_file_count = 0;  // Files that the workload leaves alone, so that many moves run at once.
   size_t added_server_count = 0;
   Duration duration{};
+  bool has_locked_counter = false;
 
   std::vector<Fault> faults;  // Each injection draws one of these.
   Duration maximum_fault_gap{};

@@ -1,0 +1,86 @@
+// Races that need a task or a message to be delayed far longer than the campaign delays one.
+#include "simulation/scenarios/scenario.h"
+
+namespace hlfs::history {
+namespace {
+
+class LongDelayScenario : public Scenario {
+ protected:
+  // Suspends the next task that reaches `step` for `file_id` until the returned future is set.
+  Future<bool> suspend_step(std::string_view step, FileId file_id) {
+    const Future<bool> resumption;
+    is_suspended_ = false;
+    cluster_.set_step_hook([this, step, file_id, resumption](ProtocolStep reached) -> Task<> {
+      if (reached.name != step || reached.file_id != file_id || std::exchange(is_suspended_, true)) co_return;
+      co_await resumption.get_value();
+    });
+    return resumption;
+  }
+  void wait_until_suspended() {
+    ASSERT_TRUE(simulator_.run_until([this] { return is_suspended_; }, 1min));
+  }
+
+ private:
+  bool is_suspended_ = false;
+};
+
+INSTANTIATE_TEST_SUITE_P(, LongDelayScenario, testing::Values(Timing{.step = "forced"}), get_timing_name);
+
+TEST_P(LongDelayScenario, LinkPreparedBeforeFileLeftAndReturnedStoresNewGeneration) {
+  const EntryName original = find_name_on(ShardId{1}, "original");
+  const EntryName elsewhere = find_name_on(ShardId{2}, "elsewhere");
+  const EntryName link = find_name_on(ShardId{3}, "link");
+  const FileId file_id = create_file(original);
+  const Future<bool> resumption = suspend_step("operation.prepared", file_id);
+  const PendingOutcome outcome = start_operation(other_client_, make_link(file_id, link));
+  wait_until_suspended();
+  for (const auto& [source, target] : {std::pair(original, elsewhere), std::pair(elsewhere, original)}) {
+    expect_success(make_rename(source, target));
+    simulator_.run_for(3s);
+    ASSERT_EQ(locate_file(target).home, get_old_shard(target));
+  }
+  const uint64_t race_count = get_event_count("race.inode_returned_during_name_change");
+
+  resumption.set_value(true);
+  EXPECT_OK(wait_for_outcome(outcome));
+  EXPECT_OK(cluster_.check_convergence());
+  EXPECT_EQ(get_event_count("race.inode_returned_during_name_change"), race_count + 1);
+}
+
+TEST_P(LongDelayScenario, MoveWhoseStagedRowsExpiredStartsAgain) {
+  const EntryName target = find_name_on(ShardId{2}, "target");
+  const EntryName source = find_name_on(ShardId{1}, "source");
+  const FileId file_id = create_file(source);
+  const Future<bool> resumption = suspend_step("move.locked", file_id);
+  expect_success(make_rename(source, target));
+  wait_until_suspended();
+  simulator_.run_for(5 * cluster_.get_options().server.shard.handle_timeout);
+  const uint64_t loss_count = get_event_count("move.staged_rows_lost");
+
+  resumption.set_value(true);
+  finish_rebalance();
+  EXPECT_EQ(expect_success(make_read(file_id, 0, 2000)).length(), 1000);
+  EXPECT_EQ(get_event_count("move.staged_rows_lost"), loss_count + 1);
+}
+
+TEST_P(LongDelayScenario, AppendOfClientPausedPastItsRecordIsNotRepeated) {
+  const FileId file_id = create_file(find_name_on(ShardId{1}, "log"), 0);
+  simulator_.run_for(1s);
+  const PendingOutcome outcome = start_operation(other_client_, make_append(file_id, 10, 1));
+  const uint64_t sync_count = get_event_count("log.synced");
+  ASSERT_TRUE(simulator_.run_until([&] { return get_event_count("log.synced") > sync_count; }, 1s));
+  other_client_.get_process().pause();
+  cluster_.get_network().reset_connections(other_client_.get_process());
+  const uint64_t expiry_count = get_event_count("client_record.expired");
+  simulator_.run_for(2 * kClientRecordLifetime + 1min);
+  ASSERT_GT(get_event_count("client_record.expired"), expiry_count);
+  ASSERT_EQ(expect_success(make_get_attributes(file_id)).file().size(), 10);
+
+  other_client_.get_process().resume();
+  EXPECT_ERROR(wait_for_outcome(outcome), ErrorCode::kOutcomeUnknown);
+  EXPECT_OK(execute_other(make_append(file_id, 5, 2)));
+  EXPECT_EQ(expect_success(make_get_attributes(file_id)).file().size(), 15);
+}
+
+}  // namespace
+}  // namespace hlfs::history
