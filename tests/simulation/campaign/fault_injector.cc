@@ -30,16 +30,20 @@ void FaultInjector::schedule_fault(size_t server_index) { fault_tasks_.spawn(inj
 Status FaultInjector::heal_faults() {
   fault_tasks_.cancel_all();
   cluster_.heal_faults();
-  AdminClient& admin = cluster_.get_admin();
-  // A replica that restarted while the lost server was a voter waits for it, until the operator lifts that.
-  if (lost_server_) simulator_.run_for(5s);
-  if (lost_server_ && !cluster_.run_task(admin.wait_until_serving(10s))) {
-    count_event<"campaign.recovery_forced">();
-    HLFS_TRY(cluster_.run_task(admin.recover_without({ServerId(*lost_server_)}, kAdministratorTimeout)));
-    HLFS_TRY(cluster_.run_task(admin.wait_until_serving(kAdministratorTimeout)));
-  }
+  if (lost_server_) HLFS_TRY(unblock_groups());
   cluster_.run_task(administrator_tasks_.wait_until_empty());
   return membership_status_;
+}
+
+// A replica that restarted while the lost server was a voter waits for it, until the operator lifts that.
+Status FaultInjector::unblock_groups() {
+  AdminClient& admin = cluster_.get_admin();
+  simulator_.run_for(5s);
+  HLFS_TRY_ASSIGN(const ClusterStatus status, cluster_.run_task(admin.get_status()));
+  if (std::ranges::count(status.problems, "SHARD_BLOCKED", &Problem::code) == 0) return {};
+  count_event<"campaign.recovery_forced">();
+  HLFS_TRY(cluster_.run_task(admin.recover_without({ServerId(*lost_server_)}, kAdministratorTimeout)));
+  return {};
 }
 
 Task<> FaultInjector::inject_faults_periodically() {
@@ -250,7 +254,9 @@ Task<Status> FaultInjector::send_membership_change(Fault fault, size_t server_in
     count_event<"campaign.server_removed">();
     spdlog::info("simulation: server{} is removed", server_index);
     removed_servers_.push_back(server_index);
-    co_return co_await admin.remove_servers({ServerId(server_index)}, kAdministratorTimeout);
+    const Status status = co_await admin.remove_servers({ServerId(server_index)}, kAdministratorTimeout);
+    // The cluster refuses a removal that leaves too few servers, and does not count those that have failed.
+    co_return has_error(status, ErrorCode::kInvalidArgument) ? Status() : status;
   }
   proto::ChangeClusterRequest request;
   request.set_is_paused(true);

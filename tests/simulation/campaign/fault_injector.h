@@ -24,6 +24,7 @@ class FaultInjector {
   bool has_injected_disk_faults() const { return has_injected_disk_faults_; }
 
  private:
+  Status unblock_groups();
   Task<> inject_faults_periodically();
   Task<> inject_random_fault(size_t server_index);
   Task<> inject_fault(Fault fault, size_t server_index);
