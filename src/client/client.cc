@@ -25,13 +25,18 @@ Status validate_new_file(const NewFile& file, const Buffer& content) {
   return {};
 }
 
-void encode_new_file(NewFile file, Attributes& attributes) {
+void encode_new_file(NewFile file, proto::Create& request) {
+  Attributes& attributes = *request.mutable_attributes();
   attributes.set_type(file.type);
   attributes.set_mode(file.mode & 07777);
   attributes.set_user_id(file.user_id);
   attributes.set_group_id(file.group_id);
   attributes.set_device(file.device);
   attributes.set_symlink_target(std::move(file.symlink_target));
+  if (!file.times) return;
+  request.set_sets_times(true);
+  attributes.set_access_time(file.times->access_time);
+  attributes.set_modify_time(file.times->modify_time);
 }
 
 void encode_changes(const AttributeChanges& changes, proto::SetAttributes& request) {
@@ -114,7 +119,7 @@ Task<Result<Attributes>> Client::create(EntryName name, NewFile file, Buffer con
   proto::Create& request = *call.request.mutable_create();
   *request.mutable_name() = state_->session.make_reference(name);
   request.set_wants_lease(file.type == proto::FILE_TYPE_DIRECTORY && state_->leases.wants_lease());
-  encode_new_file(std::move(file), *request.mutable_attributes());
+  encode_new_file(std::move(file), request);
   const Instant request_time = get_runtime().get_time();
   HLFS_CO_TRY_ASSIGN(proto::ShardReply reply, co_await state_->router.call_holder(request.name(), call));
   state_->leases.accept_lease(name, reply, request_time);

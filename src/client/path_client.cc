@@ -31,17 +31,22 @@ Task<Status> check_new_leaf(Client& client, const PathLeaf& leaf) {
   co_return make_error(ErrorCode::kExists);
 }
 
-Task<Result<Attributes>> create_leaf(PathClient& paths, PathLeaf leaf, proto::FileType type, uint32_t mode,
-                                     Buffer content = {}, std::string symlink_target = {}, uint64_t device = 0) {
+Task<Result<Attributes>> create_leaf(PathClient& paths, PathLeaf leaf, NewFile file, Buffer content) {
+  Client& client = paths.get_client();
+  const bool creates_directory = file.type == proto::FILE_TYPE_DIRECTORY;
   if (!leaf.has_ordinary_name()) co_return make_error(ErrorCode::kExists);
-  if (leaf.has_trailing_slash && type == proto::FILE_TYPE_REGULAR) co_return make_error(ErrorCode::kIsDirectory);
-  const Result<Attributes> parent = co_await paths.get_client().get_directory_attributes(leaf.entry.directory_id);
+  if (leaf.has_trailing_slash && !creates_directory) {
+    if (file.type == proto::FILE_TYPE_REGULAR) co_return make_error(ErrorCode::kIsDirectory);
+    HLFS_CO_TRY(co_await check_new_leaf(client, leaf));
+  }
+  const Result<Attributes> parent = co_await client.get_directory_attributes(leaf.entry.directory_id);
   if (has_error(parent, ErrorCode::kFileDeleted)) co_return make_error(ErrorCode::kNotFound);
   if (!parent) co_return parent;
-  NewFile file = paths.describe_new_file(*parent, type, mode);
-  file.symlink_target = std::move(symlink_target);
-  file.device = device;
-  co_return co_await paths.get_client().create(std::move(leaf.entry), std::move(file), std::move(content));
+  const bool inherits_group = (parent->mode() & kSetGroupId) != 0;
+  file.user_id = paths.get_owner().user_id;
+  file.group_id = inherits_group ? parent->group_id() : paths.get_owner().group_id;
+  if (inherits_group && creates_directory) file.mode |= kSetGroupId;
+  co_return co_await client.create(std::move(leaf.entry), std::move(file), std::move(content));
 }
 
 struct CreatedOrFound {
@@ -56,7 +61,7 @@ Task<Result<CreatedOrFound>> create_or_find_file(PathClient& paths, std::string_
   HLFS_CO_TRY_ASSIGN(PathLeaf leaf, co_await walker.walk_to_leaf(path));
   while (true) {
     if (!leaf.has_ordinary_name()) co_return make_error(ErrorCode::kIsDirectory);
-    Result<Attributes> created = co_await create_leaf(paths, leaf, proto::FILE_TYPE_REGULAR, mode, content);
+    Result<Attributes> created = co_await create_leaf(paths, leaf, {.mode = mode}, content);
     if (created) co_return CreatedOrFound{std::move(*created), true};
     if (created.error().code != ErrorCode::kExists) co_return Failure(std::move(created.error()));
     HLFS_CO_TRY_ASSIGN(ResolvedPath resolved, co_await walker.resolve_leaf(leaf, FinalSymlink::kNoFollow, {}));
@@ -78,14 +83,6 @@ Task<Result<Attributes>> complete_content(Client& client, CreatedOrFound file, B
 }
 
 }  // namespace
-
-NewFile PathClient::describe_new_file(const Attributes& parent, proto::FileType type, uint32_t mode) const {
-  NewFile file{.type = type, .mode = mode, .user_id = owner_.user_id, .group_id = owner_.group_id};
-  if ((parent.mode() & kSetGroupId) == 0) return file;
-  file.group_id = parent.group_id();
-  if (type == proto::FILE_TYPE_DIRECTORY) file.mode |= kSetGroupId;
-  return file;
-}
 
 Task<Result<Attributes>> PathClient::get_attributes(std::string path, FinalSymlink symlink) {
   co_return co_await resolve_attributes(client_, path, symlink, {.needs_directory_times = true});
@@ -118,10 +115,14 @@ Task<Result<FileId>> PathClient::resolve_directory(std::string path) {
   co_return get_file_id(attributes);
 }
 
-Task<Result<Attributes>> PathClient::create_file(std::string path, Buffer content, uint32_t mode) {
+Task<Result<Attributes>> PathClient::create(std::string path, NewFile file, Buffer content) {
   HLFS_CO_TRY_ASSIGN(PathLeaf leaf, co_await resolve_parent(client_, path));
-  HLFS_CO_TRY_ASSIGN(Attributes attributes, co_await create_leaf(*this, std::move(leaf), proto::FILE_TYPE_REGULAR, mode,
-                                                                 content.get_slice(0, kTransferBlockBytes)));
+  co_return co_await create_leaf(*this, std::move(leaf), std::move(file), std::move(content));
+}
+
+Task<Result<Attributes>> PathClient::create_file(std::string path, Buffer content, uint32_t mode) {
+  HLFS_CO_TRY_ASSIGN(Attributes attributes,
+                     co_await create(std::move(path), {.mode = mode}, content.get_slice(0, kTransferBlockBytes)));
   co_return co_await complete_content(client_, {std::move(attributes), true}, std::move(content));
 }
 
@@ -160,8 +161,7 @@ Task<Result<std::unique_ptr<OpenFile>>> PathClient::open_file(std::string path, 
 }
 
 Task<Result<Attributes>> PathClient::create_directory(std::string path, uint32_t mode) {
-  HLFS_CO_TRY_ASSIGN(PathLeaf leaf, co_await resolve_parent(client_, path));
-  co_return co_await create_leaf(*this, std::move(leaf), proto::FILE_TYPE_DIRECTORY, mode);
+  return create(std::move(path), {.type = proto::FILE_TYPE_DIRECTORY, .mode = mode});
 }
 
 Task<Result<FileId>> PathClient::create_directories(std::string path, uint32_t mode) {
@@ -210,17 +210,8 @@ Task<Status> PathClient::remove_directory(std::string path) {
   co_return co_await client_.remove_directory(std::move(leaf.entry));
 }
 
-Task<Result<Attributes>> PathClient::create_special_file(std::string path, proto::FileType type, uint32_t mode,
-                                                         uint64_t device) {
-  HLFS_CO_TRY_ASSIGN(PathLeaf leaf, co_await resolve_parent(client_, path));
-  HLFS_CO_TRY(co_await check_new_leaf(client_, leaf));
-  co_return co_await create_leaf(*this, std::move(leaf), type, mode, {}, {}, device);
-}
-
 Task<Result<Attributes>> PathClient::create_symlink(std::string target, std::string path) {
-  HLFS_CO_TRY_ASSIGN(PathLeaf leaf, co_await resolve_parent(client_, path));
-  HLFS_CO_TRY(co_await check_new_leaf(client_, leaf));
-  co_return co_await create_leaf(*this, std::move(leaf), proto::FILE_TYPE_SYMLINK, 0777, {}, std::move(target));
+  return create(std::move(path), {.type = proto::FILE_TYPE_SYMLINK, .mode = 0777, .symlink_target = std::move(target)});
 }
 
 Task<Result<std::string>> PathClient::read_symlink(std::string path) {

@@ -59,8 +59,8 @@ class PathClient {
   Task<Result<std::vector<NamedAttributes>>> list_with_attributes(std::string path);
   Task<Status> remove_directory(std::string path);
 
-  // mknod: a FIFO, a socket or a device.
-  Task<Result<Attributes>> create_special_file(std::string path, proto::FileType type, uint32_t mode, uint64_t device);
+  // Client::create by path, for any type of file. The client's owner replaces that of `file`.
+  Task<Result<Attributes>> create(std::string path, NewFile file, Buffer content = {});
   Task<Result<Attributes>> create_symlink(std::string target, std::string path);
   Task<Result<std::string>> read_symlink(std::string path);
   // Does not follow a symlink at the end of `source`.
@@ -69,8 +69,7 @@ class PathClient {
   Task<Result<Attributes>> rename(std::string source, std::string target, RenameMode mode = RenameMode::kReplace);
 
   Client& get_client() { return client_; }
-  // Returns a file of the owner, with the group that a setgid `parent` passes on.
-  NewFile describe_new_file(const Attributes& parent, proto::FileType type, uint32_t mode) const;
+  FileOwner get_owner() const { return owner_; }
 
  private:
   Client& client_;

@@ -48,6 +48,11 @@ struct DirectoryLease {
   Instant expiry;
 };
 
+struct FileTimes {
+  Timestamp access_time = 0;
+  Timestamp modify_time = 0;
+};
+
 struct NewFile {
   proto::FileType type = proto::FILE_TYPE_REGULAR;
   uint32_t mode = 0644;  // Permission bits only.
@@ -55,6 +60,7 @@ struct NewFile {
   uint32_t group_id = 0;
   uint64_t device = 0;
   std::string symlink_target;
+  std::optional<FileTimes> times;  // By default, the time of the creation.
 };
 
 struct AttributeChanges {

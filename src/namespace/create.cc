@@ -74,6 +74,10 @@ Task<Status> handle_create(Shard& shard, Request& request) {
   const FileId file_id = make_file_id(shard.id, request.rows.get_next_index());
   Inode inode = make_inode(shard, file_id, message.attributes(), request.get_time());
   if (data) insert_data(request.rows, inode, 0, *data);
+  if (message.sets_times()) {
+    inode.get_attributes().set_access_time(message.attributes().access_time());
+    inode.get_attributes().set_modify_time(message.attributes().modify_time());
+  }
   add_name(request.rows, inode, message.name());
   inode.save(request.rows);
   const proto::Entry entry = inode.make_entry(shard.id);

@@ -8,13 +8,6 @@ Status discard_value(const Result<T>& result) {
   return result.map([](const T& /*value*/) {});
 }
 
-Task<Result<Attributes>> start_create(PathClient& paths, const std::string& path, const Attributes& attributes,
-                                      Buffer content) {
-  if (is_regular_file(attributes)) return paths.create_file(path, std::move(content), attributes.mode());
-  if (is_symlink(attributes)) return paths.create_symlink(attributes.symlink_target(), path);
-  return paths.create_special_file(path, attributes.type(), attributes.mode(), attributes.device());
-}
-
 class ClusterFile final : public TreeFile {
  public:
   explicit ClusterFile(BlockingFile file) : file_(std::move(file)) {}
@@ -57,13 +50,13 @@ class ClusterTree final : public FileTree {
   }
 
   Status create_file(const std::string& path, const Attributes& attributes, Buffer content) override {
+    const NewFile file{.type = attributes.type(),
+                       .mode = attributes.mode(),
+                       .device = attributes.device(),
+                       .symlink_target = attributes.symlink_target(),
+                       .times = FileTimes{attributes.access_time(), attributes.modify_time()}};
     ClientThread& thread = client_.get_thread();
-    return discard_value(thread.run([&]() -> Task<Result<Attributes>> {
-      HLFS_CO_TRY_ASSIGN(const Attributes file,
-                         co_await start_create(thread.get_paths(), path, attributes, std::move(content)));
-      co_return co_await thread.get_client().set_attributes(
-          get_file_id(file), {.access_time = attributes.access_time(), .modify_time = attributes.modify_time()});
-    }));
+    return discard_value(thread.run([&] { return thread.get_paths().create(path, file, std::move(content)); }));
   }
 
   Status set_metadata(const std::string& path, const Attributes& attributes) override {

@@ -144,6 +144,15 @@ def test_names_attributes_and_xattrs(client, directory):
     assert 0 < usage.available_bytes <= usage.total_bytes
 
 
+def test_setgid_directory_passes_on_its_group(client, directory):
+    client.chown(directory, -1, 4321)
+    client.chmod(directory, 0o2775)
+    client.mkdir(f"{directory}/child")
+    client.write_bytes(f"{directory}/child/file", b"")
+    assert client.stat(f"{directory}/child").st_mode == 0o42755
+    assert client.stat(f"{directory}/child/file").st_gid == 4321
+
+
 def test_file_objects(client, directory):
     path, data = f"{directory}/file", random.randbytes(41 << 20)
     with client.open(path, "w+b") as file:
