@@ -131,9 +131,10 @@ Result<FsckReport> SimulatedCluster::run_fsck() {
 Result<std::string> SimulatedCluster::describe_remaining_work() {
   HLFS_TRY_ASSIGN(const ClusterMapHandle map, fetch_map());
   HLFS_TRY(add_context(run_task(admin_->wait_for_rebalance(kConvergenceTimeout)), "the rebalance did not finish"));
-  HLFS_TRY_ASSIGN(const FsckReport report, run_fsck());
+  const Result<FsckReport> result = run_fsck();
   HLFS_TRY_ASSIGN(const ClusterMapHandle later_map, fetch_map());
   if (later_map->version() != map->version()) return "the map keeps changing";
+  HLFS_TRY_ASSIGN(const FsckReport report, result);
   const bool has_abandoned_operation = std::ranges::any_of(get_history(), [](const history::Operation& operation) {
     return history::get_effect(operation) == history::Effect::kMayWrite;
   });

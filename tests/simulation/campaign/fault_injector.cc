@@ -191,17 +191,25 @@ Task<> FaultInjector::degrade_drive(Fault fault, SimulatedDrive& drive) {
   options = configuration_.cluster.drive;
 }
 
+bool FaultInjector::may_damage_drive(Fault fault, size_t server_index) {
+  const ClusterMapHandle map = cluster_.get_admin().get_maps().get_map();
+  if (lost_server_ || std::cmp_greater_equal(server_index, map->servers_size())) return false;
+  if (fault == Fault::kOldDisk) return old_images_.contains(server_index);
+  return fault != Fault::kLostServer || count_usable_servers() > kReplicaCount;
+}
+
+// A disk that is damaged already takes all further damage.
 Task<> FaultInjector::damage_drive(Fault fault, size_t server_index) {
+  server_index = damaged_server_.value_or(server_index);
+  if (!may_damage_drive(fault, server_index)) co_return;
   SimulatedServer& server = cluster_.get_server(server_index);
   SimulatedDrive& drive = server.get_drive();
-  const ClusterMapHandle map = cluster_.get_admin().get_maps().get_map();
-  const bool is_member = std::cmp_less(server_index, map->servers_size()) &&
-                         map->servers(server_index).membership() != proto::MEMBERSHIP_JOINING;
-  if (has_damaged_drive_ || !is_member || (fault == Fault::kOldDisk && !old_images_.contains(server_index))) co_return;
-  if (fault == Fault::kLostServer && count_usable_servers() <= kReplicaCount) co_return;
-  has_damaged_drive_ = has_injected_disk_faults_ = true;
+  damaged_server_ = server_index;
+  has_injected_disk_faults_ = true;
+  const size_t damage_count = ++damage_count_;
+  if (fault == Fault::kCorruptBlob || fault == Fault::kCorruptFile) has_latent_damage_ = true;
   if (fault == Fault::kCorruptBlob) {
-    for (int count = 0; count < 3; ++count) drive.corrupt_random_file("blob");
+    for (int64_t count = simulator_.generate_integer(1, 30); count > 0; --count) drive.corrupt_random_file("blob");
     co_return;
   }
   if (fault == Fault::kLostServer) {
@@ -214,10 +222,11 @@ Task<> FaultInjector::damage_drive(Fault fault, size_t server_index) {
   if (fault == Fault::kEmptyDisk) drive.wipe();
   if (fault == Fault::kOldDisk) drive.restore_image(*old_images_[server_index]);
   co_await wait_for_fault_duration();
+  if (server_index == lost_server_) co_return;
   server.start();
-  // Status does not show a corrupt block that nothing has read yet.
-  if (fault == Fault::kCorruptFile) co_return;
-  if (co_await cluster_.get_admin().wait_until_healthy(kAdministratorTimeout)) has_damaged_drive_ = false;
+  if (has_latent_damage_) co_return;
+  const Status status = co_await cluster_.get_admin().wait_until_healthy(kAdministratorTimeout);
+  if (status && damage_count == damage_count_) damaged_server_.reset();
 }
 
 void FaultInjector::crash_client() {

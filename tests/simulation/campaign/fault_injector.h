@@ -39,6 +39,7 @@ class FaultInjector {
   Task<> partition_process(SimulatedProcess& process, bool is_one_way);
   Task<> delay_messages();
   Task<> degrade_drive(Fault fault, SimulatedDrive& drive);
+  bool may_damage_drive(Fault fault, size_t server_index);
   Task<> damage_drive(Fault fault, size_t server_index);
   void crash_client();
   Task<> change_membership(Fault fault, size_t server_index);
@@ -53,7 +54,9 @@ class FaultInjector {
   std::optional<size_t> lost_server_;
   std::vector<size_t> removed_servers_;
   size_t crashed_client_count_ = 0;
-  bool has_damaged_drive_ = false;
+  std::optional<size_t> damaged_server_;
+  size_t damage_count_ = 0;
+  bool has_latent_damage_ = false;  // The status does not show a corrupt block that nothing has read yet.
   bool has_injected_disk_faults_ = false;
   Status membership_status_;
   Semaphore membership_mutex_{1};
