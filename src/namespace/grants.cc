@@ -12,6 +12,19 @@ Failure refuse_stale_layout(ShardId holder, LayoutEpoch epoch) {
   return make_redirect(ErrorCode::kStaleLayout, {holder, epoch});
 }
 
+// A directory that has spread to a second shard of a small cluster probably reaches all of them.
+void grant_to_all_shards(Shard& shard, Batch& rows, const Inode& directory, const proto::LayoutTable& table) {
+  if (directory.row.grant_version() != 1 || directory.row.settled_epoch() != table.epoch()) return;
+  std::set<uint32_t> owners;
+  for (const uint32_t owner : table.run_shards()) {
+    if (owners.insert(owner).second && owners.size() > shard.options.grant_all_shard_count) return;
+  }
+  count_event<"range.granted_to_all_shards">();
+  for (const uint32_t owner : owners) {
+    save_grant(rows, directory.get_id(), ShardId{owner}, get_owned_buckets(table, ShardId{owner}));
+  }
+}
+
 Status grant_buckets(Shard& shard, Request& request, Inode& directory) {
   const proto::AcquireRange& message = request.message.acquire_range();
   const ShardId caller{message.shard()};
@@ -32,6 +45,7 @@ Status grant_buckets(Shard& shard, Request& request, Inode& directory) {
     count_event<"range.granted">();
     buckets = buckets | free_buckets;
     save_grant(request.rows, directory.get_id(), caller, buckets);
+    grant_to_all_shards(shard, request.rows, directory, *table);
     directory.row.set_grant_version(directory.row.grant_version() + 1);
     directory.save(request.rows);
     request.commit();

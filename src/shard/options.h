@@ -19,6 +19,8 @@ struct ShardOptions {
   // A file that a rename or an unlink misplaced waits this long, so that short-lived files never move.
   Duration move_delay = 10s;
   size_t inline_write_bytes = 16 << 10;  // A larger write goes to a blob.
+  // With at most this many shards, a directory's second grant goes to all of them, which saves each a log write.
+  size_t grant_all_shard_count = 32;
   size_t listing_page_size = 1024;
   size_t batch_row_count = 256;  // For one handoff, one staging request and one deletion step.
 
