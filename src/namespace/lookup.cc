@@ -1,5 +1,6 @@
 #include "namespace/lookup.h"
 
+#include "common/event_counter.h"
 #include "namespace/content.h"
 #include "namespace/entries.h"
 #include "namespace/inode.h"
@@ -16,6 +17,21 @@ proto::MigrationState get_migration_state(Shard& shard, Batch& rows, const Inode
   }
   const bool is_repairing = rows.contains(make_queue_key(Queue::kRepair, {inode.row.arrival_index(), inode.get_id()}));
   return is_repairing ? proto::MIGRATION_STATE_REPAIRING : proto::MIGRATION_STATE_PLACED;
+}
+
+// Spares the stat of a heavily linked file the wait for its latest link. A directory is always read as proposed,
+// because its leases are revoked only until a change is proposed.
+std::optional<Inode> find_inode_to_read(Request& request, FileId file_id) {
+  if (!request.message.has_request_id() &&
+      request.rows.may_ignore_pending_writes(make_file_key(file_id, FileRow::kInode))) {
+    request.rows.set_ignores_pending_writes(true);
+    if (std::optional<Inode> inode = Inode::find(request.rows, file_id); inode && !inode->is_directory()) {
+      count_event<"inode.read_before_pending_change">();
+      return inode;
+    }
+    request.rows.set_ignores_pending_writes(false);
+  }
+  return Inode::find(request.rows, file_id);
 }
 
 void reply_with_inode(Shard& shard, Request& request, Inode& inode, const proto::ReadOptions& options) {
@@ -49,8 +65,9 @@ Task<Status> handle_lookup(Shard& shard, Request& request) {
   if (!entry) co_return make_error(ErrorCode::kNotFound);
   const FileId file_id{entry->file_id()};
   if (entry->home() == shard.id && shard.locks.is_readable(make_inode_lock(file_id))) {
-    if (std::optional<Inode> inode = Inode::find(request.rows, file_id))
+    if (std::optional<Inode> inode = find_inode_to_read(request, file_id)) {
       reply_with_inode(shard, request, *inode, message.options());
+    }
   }
   *request.reply.mutable_entry() = std::move(*entry);
   co_return Status{};
@@ -58,9 +75,12 @@ Task<Status> handle_lookup(Shard& shard, Request& request) {
 
 Task<Status> handle_get_attributes(Shard& shard, Request& request) {
   const proto::GetAttributes& message = request.message.get_attributes();
-  HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_readable_inode(shard, request.rows, FileId{message.file_id()}));
-  if (message.has_name()) HLFS_CO_TRY(check_name(request.rows, inode.get_id(), message.name()));
-  reply_with_inode(shard, request, inode, message.options());
+  const FileId file_id{message.file_id()};
+  HLFS_CO_TRY(co_await shard.locks.wait_until_readable(make_inode_lock(file_id)));
+  std::optional<Inode> inode = find_inode_to_read(request, file_id);
+  if (!inode) co_return explain_missing_inode(shard, request.rows, file_id);
+  if (message.has_name()) HLFS_CO_TRY(check_name(request.rows, file_id, message.name()));
+  reply_with_inode(shard, request, *inode, message.options());
   co_return Status{};
 }
 

@@ -41,7 +41,10 @@ void ShardStore::add_pending_row(std::string key, PendingRow row) {
     }
   }
   const LogIndex index = row.index;
-  pending_order_.emplace_back(index, pending_rows_.insert_or_assign(std::move(key), std::move(row)).first);
+  const auto pending = pending_rows_.try_emplace(std::move(key)).first;
+  row.determined_index = std::max(row.determined_index, pending->second.determined_index);
+  pending->second = std::move(row);
+  pending_order_.emplace_back(index, pending);
 }
 
 void ShardStore::drop_applied_rows() {
@@ -52,7 +55,15 @@ void ShardStore::drop_applied_rows() {
   }
 }
 
+bool Batch::may_ignore_pending_writes(std::string_view key) const {
+  const LogIndex applied_index = store_.leadership_.get_applied_index();
+  const auto pending = store_.pending_rows_.find(key);
+  return dependency_ <= applied_index && pending != store_.pending_rows_.end() &&
+         pending->second.index > applied_index && pending->second.determined_index <= applied_index;
+}
+
 std::optional<std::string> Batch::read_row(std::string_view key, LogIndex& dependency) {
+  if (reads_applied_rows_) return store_.leadership_.get_rows().get(key);
   if (const auto written = writes_.find(key); written != writes_.end()) return written->second;
   const auto pending = store_.pending_rows_.find(key);
   if (pending == store_.pending_rows_.end()) return store_.leadership_.get_rows().get(key);
@@ -61,6 +72,7 @@ std::optional<std::string> Batch::read_row(std::string_view key, LogIndex& depen
 }
 
 void Batch::scan(std::string_view begin, std::string_view end, const RowVisitor& visitor) {
+  HLFS_CHECK(!reads_applied_rows_);
   ShardStore::scan_merged(store_.pending_rows_, store_.leadership_.get_rows(), begin, end, visitor, dependency_);
 }
 
@@ -80,6 +92,7 @@ void Batch::enqueue(Queue queue, QueueItem item) {
 
 void Batch::propose_writes(Urgency urgency, bool is_determined) {
   if (writes_.empty()) return;
+  HLFS_CHECK(!reads_applied_rows_);
   store_.drop_applied_rows();
   command_.mutable_writes()->Reserve(static_cast<int>(writes_.size()));
   while (!writes_.empty()) {
@@ -91,6 +104,7 @@ void Batch::propose_writes(Urgency urgency, bool is_determined) {
   const LogIndex index = store_.leadership_.propose(command_, urgency);
   for (proto::RowWrite& write : *command_.mutable_writes()) {
     ShardStore::PendingRow row{.index = index, .dependency = is_determined ? dependency_ : index};
+    if (is_determined) row.determined_index = index;
     if (write.has_value()) row.value = std::move(*write.mutable_value());
     store_.add_pending_row(std::move(*write.mutable_key()), std::move(row));
   }

@@ -44,7 +44,8 @@ class ShardStore {
   struct PendingRow {
     std::optional<std::string> value;
     LogIndex index = 0;
-    LogIndex dependency = 0;  // What a reader of the row waits for.
+    LogIndex dependency = 0;        // What a reader of the row waits for.
+    LogIndex determined_index = 0;  // Of the latest determined write of the row.
   };
   using PendingRows = std::map<std::string, PendingRow, std::less<>>;
 
@@ -82,6 +83,12 @@ class Batch {
     LogIndex ignored_dependency = 0;
     return parse_optional_row<Message>(read_row(key, ignored_dependency));
   }
+  // Whether only uncommitted decisions have changed the row `key`, and nothing that the batch has read is uncommitted.
+  // A read of rows that change only together with `key` may then linearize before those decisions, of which nobody has
+  // been told, instead of waiting for them.
+  bool may_ignore_pending_writes(std::string_view key) const;
+  // While set, get() and contains() see only the applied rows, and the batch must neither scan nor write.
+  void set_ignores_pending_writes(bool ignores) { reads_applied_rows_ = ignores; }
   // Does not see this batch's own writes. `visitor` may write to the batch, but not commit it.
   void scan(std::string_view begin, std::string_view end, const RowVisitor& visitor);
   void scan_prefix(std::string_view prefix, const RowVisitor& visitor) {
@@ -130,6 +137,7 @@ class Batch {
 
   ShardStore& store_;
   LogIndex dependency_ = 0;
+  bool reads_applied_rows_ = false;
   std::map<std::string, std::optional<std::string>, std::less<>> writes_;
   proto::Command command_;
 };
