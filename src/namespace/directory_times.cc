@@ -4,46 +4,83 @@
 #include "namespace/inode.h"
 
 namespace hlfs {
+namespace {
 
-TimePublisher::TimePublisher(Shard& shard)
-    : shard_(shard),
-      worker_(shard, {.queue = Queue::kUnpublishedTime,
-                      .concurrency = concurrency_,
-                      .process = [this](QueueItem item) { return publish_time(item.file_id); },
-                      .pass_interval = 80ms}) {}
+constexpr Duration kPassInterval = 80ms;
+constexpr int kMaximumTimesPerRequest = 4096;
 
-Task<Status> TimePublisher::publish_time(FileId directory_id) {
-  Batch rows(shard_.store);
-  const auto sent_range = rows.get_or_default<proto::Range>(make_range_key(directory_id));
-  co_await rows.wait_until_committed(Urgency::kDeferred);
-  ShardCall call = shard_.router.make_call(kPeerTimeout);
-  call.request.mutable_publish_time()->set_directory_id(directory_id);
-  call.request.mutable_publish_time()->set_modified_time(sent_range.modified_time());
-  shard_.router.remember_home(directory_id, ShardId{sent_range.directory_home()});
-  const ShardResult reply = co_await shard_.router.call_home(directory_id, call);
-  if (!reply && reply.error().code != ErrorCode::kFileDeleted) co_return Failure(reply.error());
+}  // namespace
 
-  auto range = rows.get<proto::Range>(make_range_key(directory_id));
-  if (!range || range->modified_time() != sent_range.modified_time()) co_return Status{};
-  range->set_is_time_unpublished(false);
-  if (reply) range->set_directory_home(reply->shard());
-  save_range(rows, directory_id, *range);
-  rows.dequeue(Queue::kUnpublishedTime, {0, directory_id});
-  rows.commit_determined();
-  co_return Status{};
+TimePublisher::TimePublisher(Shard& shard) : shard_(shard) { tasks_.spawn(run_passes()); }
+
+Task<> TimePublisher::run_passes() {
+  while (true) {
+    co_await sleep_for(shard_.runtime, kPassInterval);
+    if (!start_requests()) co_await shard_.store.get_queue_notifier(Queue::kUnpublishedTime).wait();
+  }
 }
 
-Task<Status> handle_publish_time(Shard& shard, Request& request) {
-  const proto::PublishTime& message = request.message.publish_time();
-  request.urgency = Urgency::kDeferred;
-  HLFS_CO_TRY_ASSIGN(Inode directory,
-                     co_await wait_for_writable_inode(shard, request.rows, FileId{message.directory_id()}));
-  if (directory.record_entry_change(message.modified_time())) {
-    directory.save(request.rows);
-    request.rows.commit_determined();
+bool TimePublisher::start_requests() {
+  Batch rows(shard_.store);
+  std::map<ShardId, proto::PublishTimes> requests;
+  rows.scan_prefix(make_queue_prefix(Queue::kUnpublishedTime), [&](std::string_view key, std::string_view /*value*/) {
+    const FileId directory_id = parse_queue_key(key).file_id;
+    const auto range = rows.get_or_default<proto::Range>(make_range_key(directory_id));
+    proto::PublishTimes& request = requests[ShardId{range.directory_home()}];
+    if (request.times_size() == kMaximumTimesPerRequest) return true;
+    proto::DirectoryTime& time = *request.add_times();
+    time.set_directory_id(directory_id);
+    time.set_modified_time(range.modified_time());
+    return true;
+  });
+  for (auto& [home, request] : requests) {
+    if (busy_homes_.insert(home).second) tasks_.spawn(publish_times(home, std::move(request)));
   }
+  return !requests.empty();
+}
+
+Task<> TimePublisher::publish_times(ShardId home, proto::PublishTimes times) {
+  Batch rows(shard_.store);
+  rows.depend_on_all_entries();
+  co_await rows.wait_until_committed(Urgency::kDeferred);
+  ShardCall call = shard_.router.make_call(kPeerTimeout);
+  *call.request.mutable_publish_times() = std::move(times);
+  const ShardResult reply = co_await shard_.router.call_shard(home, call);
+  busy_homes_.erase(home);
+  if (!reply) co_return;
+  for (const proto::DirectoryTime& time : reply->times()) {
+    const FileId directory_id{time.directory_id()};
+    auto range = rows.get<proto::Range>(make_range_key(directory_id));
+    if (!range) continue;
+    if (time.has_next_shard()) {
+      range->set_directory_home(time.next_shard());
+    } else if (range->modified_time() == time.modified_time()) {
+      range->set_is_time_unpublished(false);
+      rows.dequeue(Queue::kUnpublishedTime, {0, directory_id});
+    } else {
+      continue;
+    }
+    save_range(rows, directory_id, *range);
+  }
+  rows.commit_determined();
+}
+
+Status handle_publish_times(Shard& shard, Request& request) {
+  request.reply.mutable_times()->Swap(request.message.mutable_publish_times()->mutable_times());
+  for (proto::DirectoryTime& time : *request.reply.mutable_times()) {
+    const FileId directory_id{time.directory_id()};
+    if (!shard.locks.is_writable(make_inode_lock(directory_id))) {
+      time.set_next_shard(shard.id);
+      continue;
+    }
+    Result<Inode> directory = locate_inode(shard, request.rows, directory_id);
+    if (has_error(directory, ErrorCode::kMoved)) time.set_next_shard(directory.error().redirect->target);
+    if (directory && directory->record_entry_change(time.modified_time())) directory->save(request.rows);
+  }
+  request.rows.commit_determined();
   request.rows.depend_on_all_entries();
-  co_return Status{};
+  request.urgency = Urgency::kDeferred;
+  return {};
 }
 
 }  // namespace hlfs

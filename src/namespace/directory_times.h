@@ -1,23 +1,29 @@
 #pragma once
 
-#include "shard/queue_worker.h"
+#include <set>
+#include <vector>
+
 #include "shard/request.h"
 
 namespace hlfs {
 
-// Sends the time of each directory's latest entry change on this shard to the directory's home.
+// Sends the time of each directory's latest entry change on this shard to the directory's home, with one request for
+// all directories of a home.
 class TimePublisher {
  public:
   explicit TimePublisher(Shard& shard);
 
  private:
-  Task<Status> publish_time(FileId directory_id);
+  Task<> run_passes();
+  // Returns false if the queue is empty.
+  bool start_requests();
+  Task<> publish_times(ShardId home, proto::PublishTimes times);
 
   Shard& shard_;
-  Semaphore concurrency_{256};
-  QueueWorker worker_;
+  std::set<ShardId> busy_homes_;
+  TaskScope tasks_;
 };
 
-Task<Status> handle_publish_time(Shard& shard, Request& request);
+Status handle_publish_times(Shard& shard, Request& request);
 
 }  // namespace hlfs

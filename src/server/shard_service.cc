@@ -189,8 +189,8 @@ class ShardService::Implementation {
         return handle_repair_entry(shard_, request);
       case Operation::kDropForward:
         return reclaimer_.handle_drop_forward(request);
-      case Operation::kPublishTime:
-        return handle_publish_time(shard_, request);
+      case Operation::kPublishTimes:
+        return make_ready_task(handle_publish_times(shard_, request));
       case Operation::OPERATION_NOT_SET:
         break;
     }

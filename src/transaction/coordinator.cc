@@ -6,6 +6,7 @@ namespace hlfs {
 namespace {
 
 constexpr int kMaximumRedirectCount = 6;
+constexpr Duration kRecordDeletionDelay = 100ms;  // So that one log entry deletes many commit records.
 
 }  // namespace
 
@@ -53,8 +54,13 @@ Task<> Coordinator::finish_commit(proto::CommitRecord record, LogIndex index) {
     if (std::ranges::count(results, false) == 0) break;
     co_await sleep_for(shard_.runtime, 100ms);
   }
+  finished_keys_.push_back(make_commit_key(record.transaction_id()));
+  if (!deletion_timer_.is_running()) deletion_timer_.start(kRecordDeletionDelay, [this] { delete_finished_records(); });
+}
+
+void Coordinator::delete_finished_records() {
   Batch rows(shard_.store);
-  rows.erase(make_commit_key(record.transaction_id()));
+  for (std::string& key : std::exchange(finished_keys_, {})) rows.erase(std::move(key));
   rows.commit(Urgency::kDeferred);
 }
 

@@ -25,6 +25,7 @@ class Coordinator {
   friend class Transaction;
 
   Task<> finish_commit(proto::CommitRecord record, LogIndex index);
+  void delete_finished_records();
   Task<bool> send_resolve(proto::TransactionId transaction_id, ShardId participant, bool is_committed);
   Task<> send_abort(proto::TransactionId transaction_id, ShardId participant);
 
@@ -32,6 +33,8 @@ class Coordinator {
   ActionHandler& actions_;
   uint64_t next_sequence_ = 1;
   boost::unordered_flat_set<uint64_t> running_sequences_;
+  std::vector<std::string> finished_keys_;
+  Timer deletion_timer_{shard_.runtime};
   TaskScope tasks_;
 };
 
