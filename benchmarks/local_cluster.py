@@ -44,11 +44,9 @@ def get_peak_memory_bytes(process_id: int) -> int:
     return 1024 * int(Path(f"/proc/{process_id}/status").read_text().partition("VmHWM:")[2].split()[0])
 
 
-class LocalCluster:
-    def __init__(self, program: Path, work_directory: Path) -> None:
-        self.work_directory = work_directory
-        self.directory = work_directory / "cluster"
-        self.command = [str(program), "--config", str(self.directory / "admin.conf")]
+class Cluster:
+    def __init__(self, program: Path, config_path: Path) -> None:
+        self.command = [str(program), "--config", str(config_path)]
 
     def run_command(self, *arguments: object) -> str:
         """Returns the standard output of `hlfs ARGUMENTS`."""
@@ -61,6 +59,18 @@ class LocalCluster:
 
     def query_json(self, *arguments: object) -> Json:
         return json.loads(self.run_command(*arguments, "--json"))
+
+    def check_file_system(self, *options: str) -> Json:
+        """Waits for the rebalance, and raises unless fsck is clean."""
+        self.run_command("rebalance", "wait", "--timeout", 1800)
+        return self.query_json("fsck", "--timeout", 60, *options)
+
+
+class LocalCluster(Cluster):
+    def __init__(self, program: Path, work_directory: Path) -> None:
+        self.work_directory = work_directory
+        self.directory = work_directory / "cluster"
+        super().__init__(program, self.directory / "admin.conf")
 
     def get_process_id(self, kind: str, index: int) -> int:
         """`kind` is "server" or "mount"."""
@@ -80,11 +90,6 @@ class LocalCluster:
 
     def restart_servers(self) -> None:
         self.run_command("cluster", "start", self.directory)
-
-    def check_file_system(self, *options: str) -> Json:
-        """Waits for the rebalance, and raises unless fsck is clean."""
-        self.run_command("rebalance", "wait", "--timeout", 1800)
-        return self.query_json("fsck", "--timeout", 60, *options)
 
 
 @contextlib.contextmanager

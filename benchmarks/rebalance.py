@@ -3,13 +3,13 @@
 import time
 from collections.abc import Callable
 
-from local_cluster import ExperimentError, Json, LocalCluster
+from local_cluster import Cluster, ExperimentError, Json
 
 SAMPLE_SECONDS = 0.1
 STALL_TIMEOUT_SECONDS = 300
 
 
-def sample_rebalance(cluster: LocalCluster, on_sample: Callable[[Json], None] = lambda sample: None) -> list[Json]:
+def sample_rebalance(cluster: Cluster, on_sample: Callable[[Json], None] = lambda sample: None) -> list[Json]:
     """Returns samples of `rebalance status`, each with its `unix_time`, until no work is left."""
     samples: list[Json] = []
     last_progress_time = time.time()

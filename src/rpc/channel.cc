@@ -191,6 +191,7 @@ void Channel::handle_established() {
 }
 
 void Channel::handle_message(Message message) {
+  count_event<"rpc.message_received">();
   ++received_count_;
   has_recent_traffic_ = true;
   timer_.cancel();
@@ -220,6 +221,7 @@ void Channel::handle_request(const RpcHeader& header, Message message) {
     if (header.call_id != 0) send_error(header.call_id, status.error());
     return;
   }
+  if (peer_role_ == Role::kClient) count_event<"rpc.client_request_received">();
   ++held_request_count_;
   held_request_bytes_ += request_bytes;
   handler->function(std::string_view(message.body).substr(kRpcHeaderBytes),
