@@ -13,7 +13,7 @@ Path semantics are tested by running the same random operations on hlfs and on L
 
 ## Timings
 
-`scripts/time-interfaces`, 12 local servers, three runs. Other work kept all 32 cores busy (load average 60), so these
+`benchmarks/time_interfaces.py`, 12 local servers, three runs. Other work kept all 32 cores busy (load average 60), so these
 are lower bounds and show only gaps between interfaces.
 
 | Operation | Runs |

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Times the command line, the Python package and fsspec on small and large inputs, and checks what they return.
 
-Usage: scripts/time-interfaces CLIENT_CONFIG    (after `make build-all`; local files go to $TMPDIR)
+Usage: benchmarks/time_interfaces.py CLIENT_CONFIG    (after `make build-all`; local files go to $TMPDIR)
 """
 import concurrent.futures
 import filecmp
@@ -33,8 +33,8 @@ def print_rate(label: str, amount: float, unit: str, function: Callable[[], Any]
     return result
 
 
-def run_hlfs(*arguments: Any) -> None:
-    subprocess.run([BUILD_DIRECTORY / "bin/hlfs", *arguments], check=True, stdout=subprocess.DEVNULL)
+def run_hlfs(*arguments: Any) -> Any:
+    return subprocess.run([BUILD_DIRECTORY / "bin/hlfs", *arguments], check=True, stdout=subprocess.DEVNULL)
 
 
 def time_command_line(root: str, local: pathlib.Path) -> None:
