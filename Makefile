@@ -1,6 +1,6 @@
 BUILD_DIRECTORY := build/release
 
-.PHONY: build build-all configure demo installed-files package lint test format clean
+.PHONY: build build-all configure demo fixture installed-files package lint test format clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --target hlfs
@@ -24,6 +24,10 @@ installed-files: configure
 package: installed-files
 	scripts/install-packages packaging/packages.txt
 	cd $(BUILD_DIRECTORY) && cpack
+
+# Regenerates the data directories that the tests of the disk format read.
+fixture: installed-files
+	tests/integration/format_fixture.py
 
 lint: build-all
 	scripts/lint

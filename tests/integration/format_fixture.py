@@ -1,0 +1,134 @@
+#!/usr/bin/python3
+"""Generates or verifies tests/fixtures/format-1.tar.xz: a killed cluster of four servers, with keys of its own.
+
+Regenerate it with `make fixture`, but only before a release: afterwards it stands for the disks of the users.
+"""
+import argparse
+import os
+import pathlib
+import signal
+import tarfile
+import time
+
+from local_cluster import REPOSITORY, LocalCluster, create_local_cluster, import_hlfs, kill_process
+
+hlfs = import_hlfs()
+
+ARCHIVE = REPOSITORY / "tests/fixtures/format-1.tar.xz"
+SERVER_COUNT = 4
+# The rows of the first tree are in RocksDB, and those of the second only in the log.
+FLUSHED_ROOT, LOGGED_ROOT = b"/flushed", b"/logged"
+FLUSH_INTERVAL_SECONDS = 60  # ReplicationOptions::flush_interval
+HOLE_END = 9 << 20
+MODIFY_TIME_NS = 1_700_000_000_123_456_789
+CONTENTS = {
+    b"empty": b"",
+    b"inline": b"inline data",
+    b"blob": bytes(range(251)) * 200,
+    b"not-utf-8-\xff\xfe": b"binary name",
+    **{b"file%d" % index: b"content %d" % index for index in range(24)},
+}
+LINKS = {b"link%d" % index: b"file%d" % index for index in range(8)}
+
+
+def write_tree(client, root):
+    client.makedirs(root + b"/links")
+    for name, content in CONTENTS.items():
+        client.write_bytes(root + b"/" + name, content)
+    for link_name, name in LINKS.items():
+        client.link(root + b"/" + name, root + b"/links/" + link_name)
+    with client.open(root + b"/sparse", "wb") as file:
+        file.write(b"head")
+        file.seek(HOLE_END)
+        file.write(b"tail")
+    client.symlink(b"inline", root + b"/symlink")
+    client.setxattr(root + b"/inline", "user.checksum", b"\x00\xff")
+    client.chmod(root + b"/inline", 0o640)
+    client.utime(root + b"/inline", ns=(MODIFY_TIME_NS, MODIFY_TIME_NS))
+    client.write_bytes(root + b"/deleted", b"deleted")
+    client.unlink(root + b"/deleted")
+
+
+def verify_tree(client, root):
+    assert set(client.listdir(root)) == {*CONTENTS, b"links", b"sparse", b"symlink"}
+    assert set(client.listdir(root + b"/links")) == set(LINKS)
+    for name, content in CONTENTS.items():
+        assert client.read_bytes(root + b"/" + name) == content, name
+    for link_name, name in LINKS.items():
+        link, original = client.stat(root + b"/links/" + link_name), client.stat(root + b"/" + name)
+        assert (link.st_ino, link.st_nlink) == (original.st_ino, 2), link_name
+    assert client.read_bytes(root + b"/sparse") == b"head".ljust(HOLE_END, b"\0") + b"tail"
+    assert client.stat(root + b"/sparse").st_blocks * 512 < HOLE_END // 2
+    assert client.readlink(root + b"/symlink") == b"inline"
+    assert client.getxattr(root + b"/inline", "user.checksum") == b"\x00\xff"
+    attributes = client.stat(root + b"/inline")
+    assert (attributes.st_mode, attributes.st_mtime_ns) == (0o100640, MODIFY_TIME_NS)
+
+
+def list_table_files(cluster):
+    return set(cluster.directory.glob("server/*/replicas/*/rows/*/*.sst"))
+
+
+def remove_owner(member):
+    member.uid = member.gid = 0
+    member.uname = member.gname = ""
+    return member
+
+
+def generate_fixture():
+    with create_local_cluster(SERVER_COUNT - 1) as cluster, hlfs.Client(cluster.client_config) as client:
+        write_tree(client, FLUSHED_ROOT)
+        cluster.add_servers(1)
+        cluster.wait_for_rebalance()
+        earlier_table_files = list_table_files(cluster)
+        time.sleep(FLUSH_INTERVAL_SECONDS + 10)
+        table_files = list_table_files(cluster)
+        assert table_files - earlier_table_files, f"the rows of {FLUSHED_ROOT} were not flushed"
+        write_tree(client, LOGGED_ROOT)
+        cluster.wait_for_rebalance()
+        cluster.wait_until_healthy()
+        client.close()
+        pids = [cluster.get_server_pid(server_id) for server_id in range(SERVER_COUNT)]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        for pid in pids:
+            kill_process(pid)
+        assert list_table_files(cluster) == table_files, f"the rows of {LOGGED_ROOT} were flushed"
+        paths = [*cluster.directory.glob("*.conf"), cluster.directory / "created",
+                 *map(cluster.get_data_directory, range(SERVER_COUNT))]
+        for info_log in cluster.directory.glob("server/*/replicas/*/rows/*/LOG*"):
+            info_log.unlink()
+        with tarfile.open(ARCHIVE, "w:xz") as archive:
+            for path in paths:
+                archive.add(path, path.relative_to(cluster.directory), filter=remove_owner)
+
+
+def verify_fixture(directory):
+    with tarfile.open(ARCHIVE) as archive:
+        archive.extractall(directory)
+    cluster = LocalCluster(directory)
+    try:
+        cluster.start()
+        with hlfs.Client(cluster.client_config) as client:
+            verify_tree(client, FLUSHED_ROOT)
+            verify_tree(client, LOGGED_ROOT)
+            # A server that rebuilds unreadable state from its peers would hide an incompatibility.
+            events = cluster.run_json("events")["events"]
+            assert not [name for name, count in events.items() if count and "corrupt" in name], events
+            homes = {cluster.run_json("info", FLUSHED_ROOT + b"/" + name)["data_server"] for name in CONTENTS}
+            assert SERVER_COUNT - 1 in homes, "no file has moved to the server that joined later"
+            write_tree(client, b"/new")
+            verify_tree(client, b"/new")
+        cluster.wait_for_rebalance()
+        assert cluster.run_json("fsck")["file_count"] == 3 * (len(CONTENTS) + 2)
+    finally:
+        cluster.stop()
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--verify", metavar="EMPTY_DIRECTORY", type=pathlib.Path, help="verify instead of generating")
+    if directory := parser.parse_args().verify:
+        verify_fixture(directory)
+    else:
+        generate_fixture()
