@@ -81,7 +81,11 @@ def generate_fixture():
         cluster.add_servers(1)
         cluster.wait_for_rebalance()
         earlier_table_files = list_table_files(cluster)
-        time.sleep(FLUSH_INTERVAL_SECONDS + 10)
+        # A replica without changes would skip its periodic flush, and do it at the first write to LOGGED_ROOT.
+        time.sleep(10)
+        write_tree(client, b"/removed")
+        client.rmtree(b"/removed")
+        time.sleep(FLUSH_INTERVAL_SECONDS)
         table_files = list_table_files(cluster)
         assert table_files - earlier_table_files, f"the rows of {FLUSHED_ROOT} were not flushed"
         write_tree(client, LOGGED_ROOT)
