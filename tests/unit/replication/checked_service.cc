@@ -133,8 +133,8 @@ Task<> CheckedService::run_random_operation() {
 }
 
 Task<> CheckedService::run_random_operations(const bool& is_enabled) {
-  while (is_enabled) {
-    co_await run_random_operation();
+  while (true) {
+    if (is_enabled) co_await run_random_operation();
     co_await sleep_for(runtime_, Duration(runtime_.generate_random() % Duration(100ms).count()));
   }
 }

@@ -39,12 +39,16 @@ class FaultSimulation {
     if (simulator_.generate_boolean(0.5)) network.long_delay_probability = 0.001;
     if (simulator_.generate_boolean(0.5)) network.reset_probability = 0.002;
     const Duration maximum_gap = simulator_.generate_duration(300ms, 3s);
+    // In an idle group every log is complete, so only the lease keeps a partitioned follower from being elected.
+    const double idle_probability = simulator_.generate_boolean(0.3) ? 0.7 : 0;
     for (int step = 0; step < 40 && !testing::Test::HasFailure(); ++step) {
+      cluster_.set_random_operations(!simulator_.generate_boolean(idle_probability));
       simulator_.run_for(simulator_.generate_duration(0s, simulator_.generate_boolean(0.3) ? 20ms : maximum_gap));
       update_damage();
       inject_fault();
     }
     network = {};
+    cluster_.set_random_operations(true);
     heal_faults();
     for (uint32_t shard = 0; shard < options_.group_count; ++shard) {
       const uint64_t count = cluster_.get_history(shard).get_applied_count();
@@ -54,7 +58,7 @@ class FaultSimulation {
       };
       EXPECT_TRUE(simulator_.run_until(has_progressed, 30s)) << cluster_.describe_group(shard);
     }
-    cluster_.stop_random_operations();
+    cluster_.set_random_operations(false);
     EXPECT_EQ(cluster_.wait_for_convergence(), "");
     return simulator_.get_trace_hash();
   }

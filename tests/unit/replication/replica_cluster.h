@@ -59,7 +59,7 @@ class ReplicaCluster {
   void start_server(uint32_t id);
   void crash_server(uint32_t id, CrashMode mode = CrashMode::kProcessExit);
   void move_group(uint32_t shard, const std::vector<uint32_t>& members);
-  void stop_random_operations() { options_.runs_random_operations = false; }
+  void set_random_operations(bool is_enabled) { options_.runs_random_operations = is_enabled; }
 
   // Waits until every group is on its placement under its preferred leader, with equal rows on all replicas, and with
   // a good file for each blob row and no other file. Returns what is still wrong after `timeout`, or nothing.

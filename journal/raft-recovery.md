@@ -1,0 +1,39 @@
+# The restart rule and membership
+
+**Problem.** A server can return with an empty or old disk and cannot tell. Plain Raft then loses acknowledged entries:
+the replica votes for a candidate that lacks them, or the leader counts an acknowledgment that no disk backs.
+
+## Decisions
+
+- **No incarnation numbers.** An empty disk cannot produce a larger number than before. Instead each append carries an
+  epoch that the leader changes on a probe or a rejection, and replies to older epochs are ignored. The old process
+  cannot answer a message sent after the new one's probe. The same field discards stale rejections in the pipeline.
+- **Votes are not persisted, only the term.** A replica never votes in the term in which its recovery ends, so a stored
+  vote would never be read.
+- **The lease wait is conditional.** Every other voter answers, and a leader with a lease says so. If none does, no
+  lease exists, so a new group and a whole-cluster restart elect a leader without any timeout. A forced recovery and a
+  non-voter, which hear from fewer servers, always wait.
+- **Bootstrap is just the first entry.** Rejected: making the first server leader of term 1 by decree. After a wiped
+  disk and a repeated call, delayed appends of the first attempt could collide with the second. A log with only the
+  configuration entry is indistinguishable from an old disk, which recovery already handles.
+- **A server without a replica does not answer.** An answer of "empty" from servers that were removed long ago would let
+  an ancient disk finish its recovery against an ancient configuration.
+- **A non-voter needs only a majority.** Otherwise the replacement of a dead voter waits for that voter.
+
+## What failed
+
+| First version | Failure | Fix |
+|---|---|---|
+| Wait for the voters of the latest and of the committed configuration | The commit index was lost in a restart, so all members waited forever for a removed voter that had deleted its replica (whole-cluster simulation) | A removal names the removed voter, and a second entry without that name follows its commitment. The log alone then proves it |
+| Require the most complete log of any answer | The leader sends before it syncs. An entry that only a learner stored could be matched by no candidate (1 of 4,000 seeds) | Only voters' logs count. To keep that safe, nothing commits by a new voter's acknowledgment before it stores its promotion |
+| The leader reports its whole durable log | A leader that died right after answering blocked the election because of entries that were never committed, and the status did not name it | The leader reports its commit index. In the remaining case the status names it and the override applies |
+| A stale leader may act on an older placement | It could re-add a member whose replica was being deleted (found by reasoning) | The placement's version is logged in the configuration |
+
+## Do the tests notice?
+
+Deliberate bugs, one at a time, against the scripted tests of the core and 400 seeds of the host simulation:
+
+MUTATIONS
+
+The missing lease promise first survived all 400 seeds: under constant load a partitioned follower's log is behind, so
+it loses the election anyway. The simulation now has idle periods.
