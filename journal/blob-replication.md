@@ -19,6 +19,10 @@ It costs one extra sync per 50 ms at most, and only in a group that is otherwise
 A second seed lost a blob: a new member with an empty log knew only the leader, whose copy was corrupt, and gave up while
 the departing voter still had a good one. The responder now repairs its own copy from its peers first.
 
+The whole-cluster simulation found a third: an upload was on the leader and one follower, that follower was removed before
+the entry was proposed, and the leader's copy was corrupted. The leader now postpones a removal that would leave a
+registered upload without a majority.
+
 ## Abandoned uploads
 
 Each replica keeps the files without a row in memory and deletes those that the logged watermark passes. After a restart

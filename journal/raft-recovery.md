@@ -27,13 +27,24 @@ the replica votes for a candidate that lacks them, or the leader counts an ackno
 | Wait for the voters of the latest and of the committed configuration | The commit index was lost in a restart, so all members waited forever for a removed voter that had deleted its replica (whole-cluster simulation) | A removal names the removed voter, and a second entry without that name follows its commitment. The log alone then proves it |
 | Require the most complete log of any answer | The leader sends before it syncs. An entry that only a learner stored could be matched by no candidate (1 of 4,000 seeds) | Only voters' logs count. To keep that safe, nothing commits by a new voter's acknowledgment before it stores its promotion |
 | The leader reports its whole durable log | A leader that died right after answering blocked the election because of entries that were never committed, and the status did not name it | The leader reports its commit index. In the remaining case the status names it and the override applies |
+| An empty log is a valid answer from any voter | An old disk with the configuration {A, B} met a B that had since been removed, deleted and added again. The two formed a second group and lost acknowledged writes (3 of 10,000 seeds, all with two voters) | Probe replies carry the map's settled placement version, and an older configuration ends no recovery |
 | A stale leader may act on an older placement | It could re-add a member whose replica was being deleted (found by reasoning) | The placement's version is logged in the configuration |
 
 ## Do the tests notice?
 
 Deliberate bugs, one at a time, against the scripted tests of the core and 400 seeds of the host simulation:
 
-MUTATIONS
+| Bug | Failed scripted tests | Failed seeds |
+|---|---|---|
+| Recovery ends with the first answer | 2 | 12 |
+| A recovered replica supports any candidate that matches its own log | 2 | 32 |
+| A follower votes during the lease that it granted | 1 | 14 |
+| A follower acknowledges before its sync | 5 | 1 |
+| A follower appends without the entry's blobs | not in the core | 156 |
+| The watermark passes registered uploads | not in the core | 345 |
+
+One of the 400 seeds failed without any deliberate bug at that time (the recreated replica above), so the simulation's
+count for the early acknowledgment proves nothing: only the scripted tests are known to catch it.
 
 The missing lease promise first survived all 400 seeds: under constant load a partitioned follower's log is behind, so
 it loses the election anyway. The simulation now has idle periods.

@@ -110,6 +110,7 @@ void record_finished_moves(proto::ClusterMap& map, const Observations& observati
     count_event<"cluster.replica_move_finished">();
     group->set_is_moving(false);
     group->clear_leaving_members();
+    group->set_settled_version(group->placement_version());
     group->set_settled_index(std::max(group->settled_index(), leader.replica->last_index()));
   }
 }

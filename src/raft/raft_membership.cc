@@ -15,7 +15,9 @@ void remove_server(google::protobuf::RepeatedField<uint32_t>& servers, uint32_t 
 
 }  // namespace
 
-void RaftNode::set_placement(const std::vector<ServerId>& members, uint64_t version) {
+void RaftNode::set_placement(const std::vector<ServerId>& members, uint64_t version, uint64_t settled_version) {
+  has_placement_ = true;
+  settled_version_ = std::max(settled_version_, settled_version);
   if (version < placement_version_) return;
   placement_version_ = version;
   if (std::exchange(placement_, members) != members) next_probe_time_ = Instant::min();
@@ -67,9 +69,10 @@ std::optional<proto::Configuration> RaftNode::plan_configuration(Instant now) co
   for (const uint32_t voter : get_configuration().voters()) {
     if (voter == self_ || contains_server(placement_, voter)) continue;
     if (2 * (current_count - (is_current(voter) ? 1 : 0)) <= next.voters_size() - 1) continue;
-    remove_server(*next.mutable_voters(), voter);
-    next.set_removed_voter(voter);
-    return next;
+    proto::Configuration reduced = next;
+    remove_server(*reduced.mutable_voters(), voter);
+    reduced.set_removed_voter(voter);
+    if (!removal_guard_ || removal_guard_(reduced)) return reduced;
   }
   return std::nullopt;
 }

@@ -167,6 +167,7 @@ std::vector<ServerId> RaftNode::list_peers() const {
   if (leader_) add_peer(*leader_);
   std::ranges::for_each(get_configuration().voters(), add_peer);
   std::ranges::for_each(get_configuration().learners(), add_peer);
+  if (get_configuration().has_removed_voter()) add_peer(get_configuration().removed_voter());
   std::ranges::for_each(placement_, add_peer);
   return peers;
 }
@@ -201,7 +202,7 @@ proto::ReplicaStatus RaftNode::get_status(Instant now) const {
     status.set_blocked_reason(
         fmt::format("recovery waits for an answer from server {}", fmt::join(status.unanswered_voters(), ", ")));
   } else if (!leader_) {
-    status.set_blocked_reason(is_recovering() ? "no member has reported a log" : "no leader is known");
+    status.set_blocked_reason(is_recovering() ? "no member has reported a current log" : "no leader is known");
   }
   return status;
 }

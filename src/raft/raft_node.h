@@ -35,8 +35,11 @@ class RaftNode {
 
   // Gives an empty log the group's first entry. Every caller must pass the same `voters`.
   void bootstrap(const std::vector<ServerId>& voters, Instant now);
-  // Sets the members that a leader moves the group to. The first one is the preferred leader.
-  void set_placement(const std::vector<ServerId>& members, uint64_t version);
+  // Sets the members that a leader moves the group to. The first one is the preferred leader. The group is known to
+  // have committed the placement of `settled_version`. A recovering node answers no probe before the first call.
+  void set_placement(const std::vector<ServerId>& members, uint64_t version, uint64_t settled_version = 0);
+  // A leader removes a voter only if `guard`, when set, accepts the resulting configuration.
+  void set_removal_guard(std::function<bool(const proto::Configuration&)> guard) { removal_guard_ = std::move(guard); }
   // Stops waiting for the status's unanswered voters, and for the entries that only they reported.
   void force_recovery(Instant now);
   void set_full(bool is_full) { is_full_ = is_full; }
@@ -90,7 +93,7 @@ class RaftNode {
   bool is_majority_full() const;
   // On a leader: whether `follower` is a member that has answered recently and is not waiting for a snapshot.
   bool is_replicating_to(ServerId follower, Instant now) const;
-  // Returns the other servers of the configuration and of the placement, the leader first.
+  // Returns the other servers of the configuration, a voter under removal and the placement, the leader first.
   std::vector<ServerId> list_peers() const;
   proto::ReplicaStatus get_status(Instant now) const;
 
@@ -191,6 +194,9 @@ class RaftNode {
   std::vector<proto::RaftMessage> messages_;
   std::vector<ServerId> placement_;
   uint64_t placement_version_ = 0;
+  uint64_t settled_version_ = 0;
+  bool has_placement_ = false;
+  std::function<bool(const proto::Configuration&)> removal_guard_;
   bool is_full_ = false;
   Instant last_tick_time_;
 

@@ -71,9 +71,12 @@ proto::ProbeReply RaftNode::describe_log() const {
 }
 
 void RaftNode::answer_probe(ServerId sender, const proto::Probe& probe, Instant now) {
+  // This replica may have been deleted and created again, which only the settled version reveals.
+  if (is_recovering() && !has_placement_) return;
   proto::ProbeReply& reply = *add_message(sender).mutable_probe_reply();
   reply = describe_log();
   reply.set_nonce(probe.nonce());
+  reply.set_settled_version(settled_version_);
   // A learner cannot become a candidate, and no entry commits by its acknowledgment alone. A leader knows what its term
   // has committed, and commits nothing more by the sender's earlier acknowledgments.
   if (is_leader() && commit_index_ >= term_start_index_) {
@@ -108,6 +111,7 @@ void RaftNode::handle_probe_reply(const proto::RaftMessage& message, Instant now
   reports_[sender] = reply;
   term_ = std::max(term_, message.term());
   may_have_granted_lease_ |= reply.has_recent_leader();
+  settled_version_ = std::max(settled_version_, reply.settled_version());
   if (!std::ranges::includes(known_voters, list_reported_voters(get_best_report()))) next_probe_time_ = now;
   finish_recovery_if_answered(now);
 }
@@ -126,8 +130,10 @@ proto::ProbeReply RaftNode::get_best_report() const {
 }
 
 std::vector<ServerId> RaftNode::list_unanswered_voters() const {
-  std::set<ServerId> voters = list_reported_voters(get_best_report());
-  if (voters.empty()) voters.insert(placement_.begin(), placement_.end());
+  const proto::ProbeReply best = get_best_report();
+  std::set<ServerId> voters = list_reported_voters(best);
+  if (voters.empty() || best.configuration().placement_version() < settled_version_)
+    voters = {placement_.begin(), placement_.end()};
   std::erase_if(voters, [&](ServerId voter) { return voter == self_ || reports_.contains(voter); });
   return {voters.begin(), voters.end()};
 }
@@ -146,7 +152,8 @@ void RaftNode::finish_recovery_if_answered(Instant now) {
   if (!is_recovering()) return;
   const proto::ProbeReply best = get_best_report();
   const auto& voters = best.configuration().voters();
-  if (voters.empty()) return;
+  // The voters of an obsolete configuration may have deleted the logs that would have led to the current one.
+  if (voters.empty() || best.configuration().placement_version() < settled_version_) return;
   if (!list_unanswered_voters().empty()) {
     // A server that joins to replace a dead voter cannot wait for that voter. A majority proves that its promotion
     // has not committed.

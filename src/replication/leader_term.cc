@@ -9,17 +9,12 @@
 #include "common/event_counter.h"
 
 namespace hlfs {
-namespace {
-
-constexpr std::string_view kFirstServiceKey = "\x20";
-
-// Up to this size, a checksum costs less than the handoff to another thread.
-constexpr size_t kMaximumInlineChecksumBytes = 64 << 10;
 
 // The outcome of one upload on each replica that it was sent to; absent while the replica is storing it.
 struct UploadProgress {
   std::map<ServerId, std::optional<Status>> outcomes;
   Notifier changed;
+  bool has_reached_quorum = false;
 
   bool is_stored(ServerId server) const {
     return outcomes.contains(server) && outcomes.at(server).value_or(make_error(ErrorCode::kTimeout)).has_value();
@@ -39,6 +34,13 @@ struct UploadProgress {
     return make_error(ErrorCode::kUnreachable, "the leader or a majority of the replicas could not store the blob");
   }
 };
+
+namespace {
+
+constexpr std::string_view kFirstServiceKey = "\x20";
+
+// Up to this size, a checksum costs less than the handoff to another thread.
+constexpr size_t kMaximumInlineChecksumBytes = 64 << 10;
 
 Task<Status> send_blob(const ReplicaContext& context, ShardId shard, ServerId receiver, proto::BlobReference blob,
                        Buffer content) {
@@ -65,9 +67,23 @@ LeaderTerm::LeaderTerm(const ReplicaContext& context, ShardId shard, RaftNode& n
       background_tasks_(background_tasks),
       release_entries_(std::move(release_entries)),
       term_(node.get_term()),
-      notified_index_(state.get_applied().index) {}
+      notified_index_(state.get_applied().index) {
+  node_.set_removal_guard(
+      [this](const proto::Configuration& configuration) { return are_uploads_durable_in(configuration); });
+}
 
-LeaderTerm::~LeaderTerm() { service_.reset(); }
+LeaderTerm::~LeaderTerm() {
+  service_.reset();
+  node_.set_removal_guard({});
+}
+
+bool LeaderTerm::are_uploads_durable_in(const proto::Configuration& configuration) const {
+  return std::ranges::all_of(*registered_uploads_, [&](const auto& upload) {
+    const auto is_stored = [&](uint32_t voter) { return upload.second->is_stored(ServerId{voter}); };
+    return !upload.second->has_reached_quorum ||
+           2 * std::ranges::count_if(configuration.voters(), is_stored) > configuration.voters_size();
+  });
+}
 
 LogIndex LeaderTerm::propose(const proto::Command& command, Urgency urgency) {
   // The destructors of a service can propose after the term has ended.
@@ -114,7 +130,7 @@ bool LeaderTerm::is_overloaded() const {
 }
 
 void LeaderTerm::log_watermark_if_due(Instant now) {
-  const uint64_t watermark = registered_uploads_->empty() ? next_upload_sequence_ : *registered_uploads_->begin();
+  const uint64_t watermark = registered_uploads_->empty() ? next_upload_sequence_ : registered_uploads_->begin()->first;
   if (now < next_watermark_time_ || watermark == logged_watermark_) return;
   next_watermark_time_ = now + context_.options.upload_sweep_interval;
   logged_watermark_ = watermark;
@@ -129,7 +145,7 @@ Task<Result<Upload>> LeaderTerm::upload_blob(Buffer content) {
                          kMaximumBlobBytes);
   }
   const uint64_t sequence = next_upload_sequence_++;
-  registered_uploads_->insert(sequence);
+  registered_uploads_->emplace(sequence, std::make_shared<UploadProgress>());
   Upload upload{.registration = ScopeGuard([uploads = registered_uploads_, sequence] { uploads->erase(sequence); })};
   *upload.blob.mutable_id() = BlobKey(term_, sequence).to_id();
   upload.blob.set_size(content.size());
@@ -144,7 +160,7 @@ Task<Result<Upload>> LeaderTerm::upload_blob(Buffer content) {
 
 Task<Status> LeaderTerm::replicate_blob(proto::BlobReference blob, Buffer content) {
   // The transfers outlive a canceled upload, so that each replica tracks the file that it stores.
-  const auto progress = std::make_shared<UploadProgress>();
+  const std::shared_ptr<UploadProgress> progress = registered_uploads_->at(blob.id().sequence());
   const Instant now = context_.runtime.get_time();
   for (const ServerId peer : node_.list_peers()) {
     if (!node_.is_replicating_to(peer, now)) continue;
@@ -160,6 +176,7 @@ Task<Status> LeaderTerm::replicate_blob(proto::BlobReference blob, Buffer conten
     if (!has_quorum(&UploadProgress::may_be_stored)) co_return progress->describe_failure();
     co_await progress->changed.wait();
   }
+  progress->has_reached_quorum = true;
   // A follower without the blob would have to fetch it while later entries wait.
   const Instant deadline = context_.runtime.get_time() + context_.options.upload_straggler_timeout;
   while (!progress->is_finished()) {

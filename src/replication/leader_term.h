@@ -4,13 +4,15 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
-#include <set>
 
 #include "replication/leadership.h"
 #include "replication/replica_blobs.h"
 
 namespace hlfs {
+
+struct UploadProgress;
 
 class LeaderTerm final : public Leadership {
  public:
@@ -44,7 +46,11 @@ class LeaderTerm final : public Leadership {
   }
 
  private:
+  using Uploads = std::map<uint64_t, std::shared_ptr<UploadProgress>>;  // By sequence.
+
   Task<Status> replicate_blob(proto::BlobReference blob, Buffer content);
+  // Whether each completed upload is also on a majority of the voters of `configuration`.
+  bool are_uploads_durable_in(const proto::Configuration& configuration) const;
 
   const ReplicaContext& context_;
   const ShardId shard_;
@@ -63,7 +69,7 @@ class LeaderTerm final : public Leadership {
   uint64_t logged_watermark_ = 1;
   Instant next_watermark_time_;
   // Shared with the registrations, which may outlive the term.
-  std::shared_ptr<std::set<uint64_t>> registered_uploads_ = std::make_shared<std::set<uint64_t>>();
+  std::shared_ptr<Uploads> registered_uploads_ = std::make_shared<Uploads>();
 
   std::unique_ptr<LeaderService> service_;
 };

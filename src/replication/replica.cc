@@ -61,7 +61,7 @@ Replica::Replica(const ReplicaContext& context, SharedLog& log, ShardId shard, S
 Replica::~Replica() { leader_term_.reset(); }
 
 void Replica::set_placement(const GroupPlacement& placement, StartMode mode) {
-  node_.set_placement(placement.members, placement.version);
+  node_.set_placement(placement.members, placement.version, placement.settled_version);
   if (mode == StartMode::kBootstrap) node_.bootstrap(placement.members, context_.runtime.get_time());
   schedule_output();
 }

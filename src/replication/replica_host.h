@@ -26,6 +26,8 @@ struct GroupPlacement {
   std::vector<ServerId> members;
   // Grows with every change of `members` (the map's version will do). A group never returns to an older placement.
   uint64_t version = 0;
+  // The newest version that the group is known to have reached. Record it before any former member deletes its replica.
+  uint64_t settled_version = 0;
 };
 
 enum class StartMode : uint8_t {

@@ -11,7 +11,8 @@ namespace hlfs {
 namespace {
 
 GroupPlacement get_placement(const proto::ShardRecord& group) {
-  return {std::vector<ServerId>(group.members().begin(), group.members().end()), group.placement_version()};
+  return {std::vector<ServerId>(group.members().begin(), group.members().end()), group.placement_version(),
+          group.settled_version()};
 }
 
 }  // namespace

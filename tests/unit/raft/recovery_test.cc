@@ -130,6 +130,25 @@ TEST(RaftRecoveryTest, RemovedVoterIsNotAwaitedAfterRestartOfAll) {
   for (const uint32_t id : {0, 1, 2}) EXPECT_FALSE(group.get_node(id).is_recovering());
 }
 
+TEST(RaftRecoveryTest, OldDiskAndRecreatedReplicaDoNotReviveObsoleteConfiguration) {
+  ScriptedGroup group(2);
+  const RaftNode::DurableState old_disk = group.members[0].disk;
+  group.restart_node(2);
+  group.set_placement({0, 2}, 1);
+  group.run_for(2s);
+  const LogIndex index = group.propose(0, "acknowledged");
+  group.settle();
+  group.members[2].is_isolated = true;
+  group.members[1].disk = {};
+  group.restart_node(1).set_placement({ServerId{0}, ServerId{1}}, 2, /*settled_version=*/1);
+  group.members[0].disk = old_disk;
+  group.restart_node(0);
+  group.run_for(5s);
+  EXPECT_TRUE(group.get_node(0).is_recovering());
+  group.members[2].is_isolated = false;
+  EXPECT_EQ(group.get_node(group.wait_for_leader()).get_log().get_entry(index).command(), "acknowledged");
+}
+
 TEST(RaftRecoveryTest, EntryThatOnlyLearnerStoredDoesNotBlockElection) {
   ScriptedGroup group(1);
   group.restart_node(1);

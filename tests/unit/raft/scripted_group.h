@@ -45,7 +45,8 @@ class ScriptedGroup {
   RaftNode& restart_node(uint32_t id) {
     Member& member = members[id];
     member.pending_writes.clear();
-    return member.node.emplace(ServerId{id}, options, member.disk, ++seed_, now);
+    member.node.emplace(ServerId{id}, options, member.disk, ++seed_, now).set_placement({}, 0);
+    return *member.node;
   }
 
   void set_placement(const std::vector<uint32_t>& servers, uint64_t version) {

@@ -132,12 +132,13 @@ void ReplicaCluster::record_completed_move(uint32_t shard) {
   const proto::ReplicaStatus status = *get_status(*leader, shard);
   if (get_server(*leader).map_version >= group.placement.version && has_members(status, group.placement.members)) {
     group.members = {group.placement.members.begin(), group.placement.members.end()};
+    group.placement.settled_version = group.placement.version;
   }
 }
 
 void ReplicaCluster::move_group(uint32_t shard, const std::vector<uint32_t>& members) {
   Group& group = groups_.at(shard);
-  group.placement = {.version = ++map_version_};
+  group.placement = {.version = ++map_version_, .settled_version = group.placement.settled_version};
   for (const uint32_t member : members) group.members.insert(group.placement.members.emplace_back(member));
 }
 

@@ -208,6 +208,25 @@ TEST_F(ReplicaHostTest, NewMemberGetsBlobThatIsCorruptOnLeader) {
   EXPECT_EQ(cluster_->wait_for_convergence(), "");
 }
 
+TEST_F(ReplicaHostTest, VoterIsNotRemovedWhileRegisteredUploadNeedsIt) {
+  start_cluster({.server_count = 4});
+  cluster_->crash_server(2);
+  get_simulator().run_for(2s);
+  CheckedService& service = wait_for_service();
+  ASSERT_OK_AND_ASSIGN(Upload upload,
+                       get_simulator().run_task(service.get_leadership().upload_blob(Buffer("content"))));
+  cluster_->start_server(2);
+  cluster_->move_group(0, {0, 2, 3});
+  get_simulator().run_for(5s);
+  EXPECT_THAT(cluster_->get_status(0)->voters(), ElementsAre(0, 1, 2, 3));
+  get_drive(0).corrupt_file(get_drive(0).list_paths("replicas/0/blobs/").at(0), kDiskBlockBytes);
+  proto::Command command;
+  *command.add_added_blobs() = upload.blob;
+  service.propose_command(command);
+  upload.registration = {};
+  EXPECT_EQ(cluster_->wait_for_convergence(), "");
+}
+
 TEST_F(ReplicaHostTest, FullFollowerDoesNotStopGroupAndFullGroupStillDeletes) {
   start_cluster();
   ASSERT_OK_AND_ASSIGN(const proto::BlobReference large_blob, add_blob(kMaximumBlobBytes));
