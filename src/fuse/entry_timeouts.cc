@@ -10,9 +10,10 @@
 namespace hlfs {
 namespace {
 
-// A timeout delays the next rename, rmdir or chmod of the directory. These two limits exclude short-lived
-// directories and keep the delay to a small part of the time for which the directory has been in use.
-constexpr uint64_t kMinimumLookupCount = 256;
+// A timeout delays the next rename, rmdir or chmod of the directory. These limits exclude short-lived directories,
+// which are mostly leaves, and keep the delay below an eighth of the time for which the directory has been in use.
+constexpr uint64_t kMinimumLookupCount = 16;
+constexpr uint64_t kMinimumLeafLookupCount = 256;
 constexpr int kUsageTimePerTimeout = 16;
 
 // The kernel rounds a timeout up to a jiffy (at most 10 ms), and the entry is valid during its last jiffy.
@@ -45,14 +46,16 @@ std::function<Task<>(DirectoryLease)> EntryTimeouts::make_recall_hook(EntryTimeo
 Duration EntryTimeouts::grant_timeout(uint32_t thread_id, Node& directory) {
   const Instant now = runtime_.get_time();
   if (directory.first_lookup_time == Instant()) directory.first_lookup_time = now;
-  if (thread_id == 0 || directory.lookup_count < kMinimumLookupCount) return {};
+  nodes_.get_node(directory.parent_id).has_subdirectory = true;
+  const uint64_t minimum_lookup_count = directory.has_subdirectory ? kMinimumLookupCount : kMinimumLeafLookupCount;
+  const Duration timeout = std::min(kMaximumTimeout, (now - directory.first_lookup_time) / kUsageTimePerTimeout);
+  if (thread_id == 0 || directory.lookup_count < minimum_lookup_count || timeout < kRoundingMargin) return {};
   // A cached entry also skips the check of the search permission in its parent.
   const std::optional<DirectoryLease> lease = client_.find_lease(directory.name, now);
   const std::optional<DirectoryLease> parent_lease = client_.find_lease(directory.name.directory_id, now);
   if (!lease || lease->attributes.file_id() != directory.file_id) return {};
   if (!parent_lease || !is_searchable_by_all(parent_lease->attributes)) return {};
 
-  const Duration timeout = std::min(kMaximumTimeout, (now - directory.first_lookup_time) / kUsageTimePerTimeout);
   const Instant latest_start = std::min(lease->expiry, parent_lease->expiry) - timeout - kRoundingMargin;
   if (latest_start < now + (kWakeUpTickCount + 1) * kTickInterval) return {};
   pending_grants_[thread_id] = {directory.id, directory.file_id, directory.name.directory_id,
