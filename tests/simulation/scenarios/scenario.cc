@@ -9,9 +9,10 @@
 namespace hlfs::history {
 namespace {
 
-SimulatedClusterOptions set_seed(SimulatedClusterOptions options, uint64_t seed) {
+SimulatedClusterOptions apply_timing(SimulatedClusterOptions options, const Timing& timing) {
   spdlog::set_level(spdlog::level::err);
-  options.seed = seed;
+  options.seed = timing.seed;
+  if (timing.has_lazy_grants) options.server.shard.grant_all_shard_count = 0;
   return options;
 }
 
@@ -28,6 +29,7 @@ Task<> restart_server_later(Runtime& runtime, SimulatedServer& server) {
 
 void PrintTo(const Timing& timing, std::ostream* output) {
   *output << (timing.step.empty() ? fmt::format("random.{}", timing.seed) : timing.step);
+  if (timing.has_lazy_grants) *output << ".lazy";
 }
 
 std::string get_timing_name(const testing::TestParamInfo<Timing>& info) {
@@ -39,7 +41,7 @@ std::string get_timing_name(const testing::TestParamInfo<Timing>& info) {
 uint64_t get_event_count(const std::string& name) { return get_event_counts().at(name); }
 
 Scenario::Scenario(SimulatedClusterOptions options)
-    : cluster_(set_seed(std::move(options), GetParam().seed)),
+    : cluster_(apply_timing(std::move(options), GetParam())),
       simulator_(cluster_.get_simulator()),
       client_(cluster_.add_client()),
       other_client_(cluster_.add_client()),

@@ -20,6 +20,7 @@ namespace hlfs::history {
 struct Timing {
   std::string step;  // Empty: a random instant, under load.
   uint64_t seed = 1;
+  bool has_lazy_grants = false;  // As on a cluster with more than grant_all_shard_count shards.
 };
 
 void PrintTo(const Timing& timing, std::ostream* output);

@@ -5,8 +5,11 @@ namespace hlfs::history {
 namespace {
 
 std::vector<Timing> list_timings(const std::vector<std::string>& steps) {
-  std::vector<Timing> timings{{.seed = 1}, {.seed = 2}, {.seed = 3}};
-  for (const std::string& step : steps) timings.push_back({.step = step});
+  std::vector<Timing> timings;
+  for (const bool has_lazy_grants : {false, true}) {
+    for (const uint64_t seed : {1, 2, 3}) timings.push_back({.seed = seed, .has_lazy_grants = has_lazy_grants});
+    for (const std::string& step : steps) timings.push_back({.step = step, .has_lazy_grants = has_lazy_grants});
+  }
   return timings;
 }
 
