@@ -36,7 +36,7 @@ struct Node : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost
   uint32_t page_cache_handle_count = 0;
   std::optional<PageCacheState> page_cache;
   std::optional<uint64_t> locked_data_version;  // The version at which taking a lock last dropped the pages.
-  bool has_subdirectory = false;  // A lookup in this directory has found one.
+  bool has_subdirectory = false;                // A lookup in this directory has found one.
   bool expects_create = false;                  // This mount has created the directory or an entry in it.
 };
 
