@@ -1,0 +1,144 @@
+// Grows a simulated cluster with the production options under the pipeline mix. The simulator models network and disk
+// delays but no CPU time, so the latencies show the protocol's round trips and waits alone.
+#include <CLI/CLI.hpp>
+
+#include "bench/bench.h"
+#include "common/event_counter.h"
+#include "simulation/simulated_cluster.h"
+#include "simulation/simulation_log.h"
+
+namespace hlfs {
+namespace {
+
+constexpr Duration kWarmupDuration = 2s;
+constexpr Duration kSteadyDuration = 3s;
+
+struct GrowthOptions {
+  uint64_t seed = 1;
+  size_t server_count = 750;
+  size_t added_server_count = 250;
+  size_t client_count = 100;
+  bench::BenchOptions bench{.worker_count = 10'000,
+                            .duration = 1h,
+                            .rate = 200'000,
+                            .file_size = {64, 64},
+                            .reference_size = {64, 64},
+                            .preload_size = {64, 64},
+                            .preload_count = 160'000};
+};
+
+struct Checkpoint {
+  int64_t unix_second = 0;
+  std::map<std::string, uint64_t> event_counts;
+};
+
+class GrowthRun {
+ public:
+  explicit GrowthRun(const GrowthOptions& options)
+      : options_(options),
+        cluster_({.seed = options.seed, .server_count = options.server_count, .server = {.cluster_id = 1}}),
+        coordinator_(cluster_.get_simulator().add_process("coordinator", {.role = Role::kClient})) {}
+
+  Status execute() {
+    HLFS_TRY_ASSIGN(bench_, bench::Bench::create(options_.bench, options_.client_count));
+    for (size_t index = 0; index < options_.client_count; ++index) start_generator(index);
+    bench::BenchHooks hooks;
+    hooks.on_ready = [this] {
+      tasks_.spawn(store_result(grow_cluster(), growth_status_));
+      return Status();
+    };
+    hooks.may_start = [this] { return may_start_; };
+    hooks.should_stop = [this] { return growth_status_.has_value(); };
+    HLFS_TRY_ASSIGN(const bench::BenchReport report, cluster_.run_task(bench_->run_coordinator(coordinator_, hooks)));
+    HLFS_TRY(growth_status_.value_or(make_error(ErrorCode::kTimeout, "the rebalance outlasted the load")));
+    print_window("before", report, steady_start_, join_start_);
+    print_window("during", report, join_start_, rebalance_end_);
+    fmt::print("whole run:\n{}", describe_report(report));
+    for (const auto& [name, count] : rebalance_end_.event_counts) {
+      if (name.starts_with("race.")) fmt::print("{} {}\n", name, count - join_start_.event_counts[name]);
+    }
+    if (!report.examples.empty()) return make_error(ErrorCode::kIoError, "{}", report.examples.front());
+    return cluster_.check_convergence();
+  }
+
+ private:
+  // Unlike those of SimulatedCluster::add_client, these processes have exact clocks, which the bench requires.
+  void start_generator(size_t index) {
+    SimulatedProcess& process =
+        cluster_.get_simulator().add_process(fmt::format("generator{}", index), {.role = Role::kClient});
+    const Address seed_address = cluster_.get_server(index % options_.server_count).get_process().get_address();
+    Client& client = clients_.emplace_back(process, process.get_network(), std::vector{seed_address}, ClientOptions{});
+    tasks_.spawn(bench_->run_generator(index, {&client}));
+  }
+
+  Task<Checkpoint> wait_for_next_second() {
+    const int64_t second = coordinator_.get_wall_time() / bench::kNanosecondsPerSecond + 1;
+    co_await sleep_for(coordinator_, Duration(second * bench::kNanosecondsPerSecond - coordinator_.get_wall_time()));
+    co_return Checkpoint{second, get_event_counts()};
+  }
+
+  Task<Status> grow_cluster() {
+    const Status setup_status = co_await cluster_.get_admin().wait_for_rebalance(5min);
+    may_start_ = true;
+    HLFS_CO_TRY(setup_status);
+    co_await sleep_for(coordinator_, kWarmupDuration);
+    steady_start_ = co_await wait_for_next_second();
+    co_await sleep_for(coordinator_, kSteadyDuration - 500ms);
+    join_start_ = co_await wait_for_next_second();
+    HLFS_CO_TRY(co_await cluster_.add_servers(options_.added_server_count));
+    for (bool is_idle = false; !is_idle;) {
+      HLFS_CO_TRY_ASSIGN(const RebalanceStatus status, co_await cluster_.get_admin().get_rebalance_status());
+      is_idle = status.state == "idle";
+    }
+    rebalance_end_ = co_await wait_for_next_second();
+    co_return Status();
+  }
+
+  static void print_window(std::string_view name, bench::BenchReport report, const Checkpoint& begin,
+                           const Checkpoint& end) {
+    report.restrict_to_window(begin.unix_second, end.unix_second);
+    const auto count_per_operation = [&](const std::string& event) {
+      return static_cast<double>(end.event_counts.at(event) - begin.event_counts.at(event)) /
+             static_cast<double>(report.get_totals().success_count);
+    };
+    fmt::print("{}: {:.2f} messages and {:.2f} log writes per operation\n{}\n", name,
+               count_per_operation("rpc.message_received"), count_per_operation("log.synced"), describe_report(report));
+  }
+
+  GrowthOptions options_;
+  SimulatedCluster cluster_;
+  SimulatedProcess& coordinator_;
+  std::deque<Client> clients_;
+  std::unique_ptr<bench::Bench> bench_;
+  bool may_start_ = false;
+  std::optional<Status> growth_status_;
+  Checkpoint steady_start_;
+  Checkpoint join_start_;
+  Checkpoint rebalance_end_;
+  TaskScope tasks_;
+};
+
+int run_command(int argument_count, char** arguments) {
+  CLI::App application("Adds servers to a simulated cluster under an open loop, and checks every answer.");
+  application.option_defaults()->always_capture_default();
+  GrowthOptions options;
+  application.add_option("--seed", options.seed);
+  application.add_option("--servers", options.server_count)->check(CLI::PositiveNumber);
+  application.add_option("--added-servers", options.added_server_count)->check(CLI::PositiveNumber);
+  application.add_option("--clients", options.client_count)->check(CLI::PositiveNumber);
+  application.add_option("--workers", options.bench.worker_count);
+  application.add_option("--rate", options.bench.rate, "Operations per simulated second");
+  application.add_option("--preload", options.bench.preload_count, "Archived files");
+  CLI11_PARSE(application, argument_count, arguments);
+
+  enable_simulation_log(spdlog::level::warn);
+  const Status status = GrowthRun(options).execute();
+  fmt::print("{}\n", status ? "fsck is clean" : describe_error(status.error()));
+  return status ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace hlfs
+
+// NOLINTNEXTLINE(bugprone-exception-escape): CLI11 throws only for a wrong option definition.
+int main(int argument_count, char** arguments) { return hlfs::run_command(argument_count, arguments); }
