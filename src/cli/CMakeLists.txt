@@ -14,6 +14,5 @@ target_link_libraries(hlfs PRIVATE
 
 # A sanitizer replaces the allocator itself.
 if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
-  find_package(mimalloc REQUIRED)
-  target_link_libraries(hlfs PRIVATE -Wl,--no-as-needed mimalloc)
+  target_link_libraries(hlfs PRIVATE -Wl,--no-as-needed jemalloc)
 endif()
