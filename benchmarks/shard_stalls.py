@@ -1,5 +1,6 @@
 #!/usr/bin/python3
-"""Updates and reads one file on each shard through a mount, and prints the latencies by shard. Kill a server meanwhile."""
+"""Updates and reads one file on each shard through a mount, and prints the latencies by shard. Kill a server
+meanwhile."""
 
 import argparse
 import itertools
