@@ -48,3 +48,12 @@ count for the early acknowledgment proves nothing: only the scripted tests are k
 
 The missing lease promise first survived all 400 seeds: under constant load a partitioned follower's log is behind, so
 it loses the election anyway. The simulation now has idle periods.
+
+After the last fix, seeds 1 to 20,000 of the host simulation pass.
+
+## Failover
+
+On a local cluster of three servers, with a load average near 50 from other work, a `hlfs mkdir` started right after
+`kill -9` of the root shard's leader returned after 1,051, 1,114 and 1,002 ms. One of its servers, idle with four
+replicas, used 0.6% of a core over 10 s. A shorter lease would fail over sooner, but a leader that is stalled for longer
+than the lease loses its term; shorter values were not measured.
