@@ -24,4 +24,5 @@ answer in the namespace, transaction or rebalance code.
 | 584 | The final check began before the restarted servers listened |
 | 3465, 17667 | The simulated operator asked whether shards serve, too early and without the map group, instead of reading the status |
 | 10054 | The cluster rightly refused a removal that would have left two usable servers |
+| 20767, 22071, 24166 | A hole punch succeeded, and the `close` after it reported the error of another worker's write to the same file |
 | 12939 | fsck ran with a map whose members then changed |

@@ -67,7 +67,7 @@ Task<Result<Outcome>> RecordingClient::execute(Operation operation) {
   const Kind kind = operation.kind();
   const bool is_write = kind == WRITE || kind == APPEND;
   ScopeGuard content_guard;
-  if (is_write || kind == READ) content_guard = co_await content_mutex_.acquire();
+  if (is_write || kind == READ || kind == PUNCH_HOLE) content_guard = co_await content_mutex_.acquire();
   operation.set_client_id(client_id_);
   const size_t index = recorder_.record_invocation(operation);
 

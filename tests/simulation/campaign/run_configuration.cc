@@ -90,6 +90,10 @@ RunConfiguration generate_configuration(uint64_t seed) {
   configuration.maximum_step_delay = generator.select_value<Duration>({5ms, 50ms, 500ms});
   configuration.has_locked_counter = generator.generate_one_in(5);
   cluster.server.shard.grant_all_shard_count = generator.select_value<size_t>({0, 0, 4, 32});
+  ReplicationOptions& replication = cluster.server.replication;
+  if (generator.generate_one_in(10)) replication.maximum_uncommitted_bytes = 1 << 10;
+  if (generator.generate_one_in(10)) replication.raft.maximum_inflight_bytes = 1 << 10;
+  if (generator.generate_one_in(10)) cluster.client.write_buffer_bytes = cluster.client.content_cache_bytes = 1;
   return configuration;
 }
 

@@ -103,6 +103,7 @@ TEST_P(MigrationScenario, ManyWritersReplaceOneName) {
                        cluster_.run_task(client_.get_client().create(latest, {}, make_version(0))));
   size_t writer_count = 50;
   std::vector<Task<Status>> tasks;
+  tasks.reserve(writer_count + 4);
   for (uint8_t index = 0; index < 50; ++index) {
     tasks.push_back(replace_repeatedly(cluster_.add_client().get_client(), path, index, writer_count));
   }
