@@ -61,7 +61,12 @@ def measure_disk(directory: Path) -> Json:
         os.fsync(file.fileno())
         rate = DISK_BLOCK_COUNT * BLOCK_BYTES / (time.monotonic() - start_time) / 1e6
         file.seek(0)
-        sync = sample_latency(lambda: (file.write(block[:4096]), os.fdatasync(file.fileno())))
+
+        def write_and_sync() -> None:
+            file.write(block[:4096])
+            os.fdatasync(file.fileno())
+
+        sync = sample_latency(write_and_sync)
         return {"sync": sync, "disk_mb_per_second": rate}
 
 
