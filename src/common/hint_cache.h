@@ -13,21 +13,20 @@ class HintCache {
   explicit HintCache(size_t generation_size) : generation_size_(generation_size) {}
 
   // The pointer is valid until the next call.
-  Value* find(const Key& key) {
+  template <class LookupKey>
+  Value* find(const LookupKey& key) {
     if (const auto found = recent_.find(key); found != recent_.end()) return &found->second;
     const auto found = older_.find(key);
-    if (found == older_.end()) return nullptr;
-    Value value = std::move(found->second);
-    return &insert(key, std::move(value));
+    return found == older_.end() ? nullptr : &insert(found->first, std::move(found->second));
   }
 
-  Value& insert(const Key& key, Value value) {
+  Value& insert(Key key, Value value) {
     older_.erase(key);
     if (recent_.size() >= generation_size_) {
       older_.swap(recent_);
       recent_.clear();
     }
-    return recent_.insert_or_assign(key, std::move(value)).first->second;
+    return recent_.insert_or_assign(std::move(key), std::move(value)).first->second;
   }
 
   void erase(const Key& key) {
@@ -36,8 +35,8 @@ class HintCache {
 
  private:
   size_t generation_size_;
-  boost::unordered_flat_map<Key, Value, Hash> recent_;
-  boost::unordered_flat_map<Key, Value, Hash> older_;
+  boost::unordered_flat_map<Key, Value, Hash, std::equal_to<>> recent_;
+  boost::unordered_flat_map<Key, Value, Hash, std::equal_to<>> older_;
 };
 
 }  // namespace hlfs

@@ -1,6 +1,11 @@
 #include "shard/shard_store.h"
 
 namespace hlfs {
+namespace {
+
+bool is_cacheable(const std::optional<std::string>& value) { return !value || value->size() <= (5 << 10); }
+
+}  // namespace
 
 ScopeGuard ShardStore::track_file_writes(FileId file_id, std::set<std::string>& changed_keys) {
   HLFS_CHECK(tracked_files_.emplace(file_id, &changed_keys).second, "file_id={} is already tracked", file_id);
@@ -51,8 +56,20 @@ void ShardStore::drop_applied_rows() {
   const LogIndex applied_index = leadership_.get_applied_index();
   for (; !pending_order_.empty() && pending_order_.front().first <= applied_index; pending_order_.pop_front()) {
     const auto& [index, row] = pending_order_.front();
-    if (row->second.index == index) pending_rows_.erase(row);
+    if (row->second.index != index) continue;
+    auto node = pending_rows_.extract(row);
+    if (node.mapped().value && is_cacheable(node.mapped().value)) {
+      cached_rows_.insert(std::move(node.key()), std::move(node.mapped().value));
+    } else {
+      cached_rows_.erase(node.key());
+    }
   }
+}
+
+const std::optional<std::string>& ShardStore::read_applied_row(std::string_view key) {
+  if (const auto* cached_row = cached_rows_.find(key)) return *cached_row;
+  uncached_row_ = leadership_.get_rows().get(key);
+  return is_cacheable(uncached_row_) ? cached_rows_.insert(std::string(key), std::move(uncached_row_)) : uncached_row_;
 }
 
 bool Batch::may_ignore_pending_writes(std::string_view key) const {
@@ -62,11 +79,11 @@ bool Batch::may_ignore_pending_writes(std::string_view key) const {
          pending->second.index > applied_index && pending->second.determined_index <= applied_index;
 }
 
-std::optional<std::string> Batch::read_row(std::string_view key, LogIndex& dependency) {
-  if (reads_applied_rows_) return store_.leadership_.get_rows().get(key);
+const std::optional<std::string>& Batch::read_row(std::string_view key, LogIndex& dependency) {
+  if (reads_applied_rows_) return store_.uncached_row_ = store_.leadership_.get_rows().get(key);
   if (const auto written = writes_.find(key); written != writes_.end()) return written->second;
   const auto pending = store_.pending_rows_.find(key);
-  if (pending == store_.pending_rows_.end()) return store_.leadership_.get_rows().get(key);
+  if (pending == store_.pending_rows_.end()) return store_.read_applied_row(key);
   dependency = std::max(dependency, pending->second.dependency);
   return pending->second.value;
 }

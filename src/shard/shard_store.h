@@ -15,16 +15,21 @@
 #include <string_view>
 
 #include "common/check.h"
+#include "common/hint_cache.h"
 #include "replication/leadership.h"
 #include "shard/keys.h"
 
 namespace hlfs {
 
+inline void parse_row(std::string_view value, google::protobuf::MessageLite& message) {
+  HLFS_CHECK(message.ParseFromArray(value.data(), static_cast<int>(value.size())), "row of type {} does not parse",
+             message.GetTypeName());
+}
+
 template <class Message>
 Message parse_row(std::string_view value) {
   Message message;
-  HLFS_CHECK(message.ParseFromArray(value.data(), static_cast<int>(value.size())), "row of type {} does not parse",
-             message.GetTypeName());
+  parse_row(value, message);
   return message;
 }
 
@@ -47,15 +52,23 @@ class ShardStore {
     LogIndex dependency = 0;        // What a reader of the row waits for.
     LogIndex determined_index = 0;  // Of the latest determined write of the row.
   };
+  struct KeyHash : std::hash<std::string_view> {
+    using is_transparent = void;
+  };
   using PendingRows = std::map<std::string, PendingRow, std::less<>>;
 
   static void scan_merged(const PendingRows& pending_rows, const KeyValueReader& applied_rows, std::string_view begin,
                           std::string_view end, const RowVisitor& visitor, LogIndex& dependency);
   void add_pending_row(std::string key, PendingRow row);
   void drop_applied_rows();
+  // For a key without a pending row.
+  const std::optional<std::string>& read_applied_row(std::string_view key);
 
   Leadership& leadership_;
   PendingRows pending_rows_;
+  // Recently used rows and absences. An entry is current unless its key has a pending row.
+  HintCache<std::string, std::optional<std::string>, KeyHash> cached_rows_{4096};
+  std::optional<std::string> uncached_row_;
   std::deque<std::pair<LogIndex, PendingRows::iterator>> pending_order_;
   boost::unordered_flat_map<FileId, std::set<std::string>*> tracked_files_;
   std::array<Notifier, 16> queue_notifiers_;
@@ -68,10 +81,10 @@ class Batch {
 
   // Sees this batch's own writes.
   std::optional<std::string> get_bytes(std::string_view key) { return read_row(key, dependency_); }
-  bool contains(std::string_view key) { return get_bytes(key).has_value(); }
+  bool contains(std::string_view key) { return read_row(key, dependency_).has_value(); }
   template <class Message>
   std::optional<Message> get(std::string_view key) {
-    return parse_optional_row<Message>(get_bytes(key));
+    return parse_optional_row<Message>(read_row(key, dependency_));
   }
   template <class Message>
   Message get_or_default(std::string_view key) {
@@ -129,10 +142,12 @@ class Batch {
 
   template <class Message>
   static std::optional<Message> parse_optional_row(const std::optional<std::string>& value) {
-    if (!value) return std::nullopt;
-    return parse_row<Message>(*value);
+    std::optional<Message> message;
+    if (value) parse_row(*value, message.emplace());
+    return message;
   }
-  std::optional<std::string> read_row(std::string_view key, LogIndex& dependency);
+  // The result is valid until the next read or write.
+  const std::optional<std::string>& read_row(std::string_view key, LogIndex& dependency);
   void propose_writes(Urgency urgency, bool is_determined);
 
   ShardStore& store_;
