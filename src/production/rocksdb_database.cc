@@ -4,11 +4,14 @@
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
+#include <rocksdb/rate_limiter.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <rocksdb/write_buffer_manager.h>
 #include <spdlog/spdlog.h>
 
+#include <chrono>
+#include <cmath>
 #include <cstdio>
 #include <cstdlib>
 #include <fstream>
@@ -105,6 +108,38 @@ rocksdb::Options make_shared_options() {
   return options;
 }
 
+// Spreads one database's flushes and compactions over time, because a log sync waits for every write that the device
+// has queued. The limit follows the rate of new rows, and is lifted when the database falls behind.
+class WritePacer {
+ public:
+  const std::shared_ptr<rocksdb::RateLimiter>& get_limiter() const { return limiter_; }
+
+  void record_write(rocksdb::DB& database, size_t byte_count) {
+    const auto now = std::chrono::steady_clock::now();
+    const std::chrono::duration<double> age = now - std::exchange(last_write_time_, now);
+    recent_bytes_ = recent_bytes_ * std::exp(-age.count() / kAveragingSeconds) + static_cast<double>(byte_count);
+    uint64_t unflushed_count = 0;
+    database.GetIntProperty(rocksdb::DB::Properties::kNumImmutableMemTable, &unflushed_count);
+    std::string level0_count = "0";
+    database.GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &level0_count);
+    const bool is_behind = unflushed_count > 1 || std::stoi(level0_count) >= kLevel0Limit;
+    const auto paced_rate = static_cast<int64_t>(kRateFactor * recent_bytes_ / kAveragingSeconds);
+    limiter_->SetBytesPerSecond(is_behind ? kUnlimitedRate : std::max(paced_rate, kMinimumRate));
+  }
+
+ private:
+  static constexpr int64_t kMinimumRate = 16 << 20;
+  static constexpr int64_t kUnlimitedRate = int64_t{4} << 30;
+  static constexpr int64_t kRefillMicroseconds = 4000;
+  static constexpr double kAveragingSeconds = 4;
+  static constexpr double kRateFactor = 8;
+  static constexpr int kLevel0Limit = 8;
+
+  std::shared_ptr<rocksdb::RateLimiter> limiter_{rocksdb::NewGenericRateLimiter(kMinimumRate, kRefillMicroseconds)};
+  std::chrono::steady_clock::time_point last_write_time_;
+  double recent_bytes_ = 0;
+};
+
 struct Instance {
   std::filesystem::path directory;
   std::unique_ptr<rocksdb::DB> database;
@@ -165,7 +200,8 @@ class RocksDbReader : public Interface {
 
 class RocksDbDatabase final : public RocksDbReader<Database> {
  public:
-  explicit RocksDbDatabase(std::shared_ptr<Instance> instance) : RocksDbReader(std::move(instance), nullptr) {}
+  RocksDbDatabase(std::shared_ptr<Instance> instance, WritePacer pacer)
+      : RocksDbReader(std::move(instance), nullptr), pacer_(std::move(pacer)) {}
 
   Status write(std::span<const RowChange> changes) override {
     rocksdb::WriteBatch batch;
@@ -173,6 +209,7 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
       HLFS_TRY(convert_status(change.value ? batch.Put(change.key, *change.value) : batch.Delete(change.key)));
     }
     HLFS_TRY(check_space_for_flush(batch.GetDataSize()));
+    pacer_.record_write(*instance_->database, batch.GetDataSize());
     rocksdb::WriteOptions options;
     options.disableWAL = true;
     return convert_status(instance_->database->Write(options, &batch));
@@ -201,6 +238,8 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
   Status convert_status(const rocksdb::Status& status) const {
     return status.ok() ? Status() : make_database_error(instance_->directory, status);
   }
+
+  WritePacer pacer_;
 };
 
 }  // namespace
@@ -213,11 +252,13 @@ Result<std::unique_ptr<Database>> open_rocksdb_database(const std::filesystem::p
   static const rocksdb::Options kSharedOptions = make_shared_options();
   rocksdb::Options options = kSharedOptions;
   options.listeners.push_back(std::make_shared<ErrorListener>(directory));
+  WritePacer pacer;
+  options.rate_limiter = pacer.get_limiter();
   rocksdb::DB* database = nullptr;
   const rocksdb::Status status = rocksdb::DB::Open(options, directory, &database);
   if (!status.ok()) return make_database_error(directory, status);
   return std::make_unique<RocksDbDatabase>(
-      std::make_shared<Instance>(Instance{directory, std::unique_ptr<rocksdb::DB>(database)}));
+      std::make_shared<Instance>(Instance{directory, std::unique_ptr<rocksdb::DB>(database)}), std::move(pacer));
 }
 
 }  // namespace hlfs

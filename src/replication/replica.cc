@@ -189,7 +189,10 @@ void Replica::compact_log() {
 bool Replica::is_checkpoint_due(Instant now) const {
   const Duration age = now - last_checkpoint_time_;
   if (age < kMinimumCheckpointInterval) return false;
-  return has_unflushed_configuration_ || unflushed_bytes_ >= context_.options.flush_threshold_bytes ||
+  // The replicas of a group apply the same entries. Different thresholds keep them from flushing at the same time.
+  const size_t threshold_bytes =
+      context_.options.flush_threshold_bytes / 64 * (64 - (29 * context_.self + 11 * shard_) % 32);
+  return has_unflushed_configuration_ || unflushed_bytes_ >= threshold_bytes ||
          (unflushed_bytes_ > 0 && age >= context_.options.flush_interval) || log_.is_blocked_by(shard_);
 }
 

@@ -22,7 +22,7 @@ inline constexpr size_t kMaximumLogRecordBytes = 64 << 20;
 struct LogOptions {
   // Segments start small and grow with the log. Sizes are multiples of kDiskBlockBytes.
   size_t minimum_segment_bytes = 256 << 10;
-  size_t maximum_segment_bytes = 16 << 20;
+  size_t maximum_segment_bytes = 4 << 20;
   // Released segments are recycled up to this total size, and deleted beyond it.
   size_t maximum_spare_bytes = 256 << 20;
 };
