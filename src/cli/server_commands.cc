@@ -57,11 +57,18 @@ Task<HttpResponse> serve_metrics(Server& server) {
   co_return HttpResponse{.content_type = kMetricsContentType, .body = format_metrics(server.get_metrics())};
 }
 
+Task<> stop_on_request(Future<bool> request, Server& server, EventLoop& loop) {
+  co_await request.get_value();
+  if (ReplicaHost* host = server.find_replica_host()) co_await host->transfer_leaderships();
+  loop.stop();
+}
+
 Status run_server(const std::string& config_path, const RunOptions& options) {
   HLFS_TRY_ASSIGN(const Config config, read_server_config(config_path, options));
   spdlog::set_default_logger(spdlog::stderr_logger_mt("server"));
   EventLoop loop;
-  loop.handle_termination_signals([&loop] { loop.stop(); });
+  Future<bool> termination_request;
+  loop.handle_termination_signals([&] { termination_request.set_value(true); });
   TlsNetwork network(loop, config.credentials);
   HLFS_TRY_ASSIGN(const std::unique_ptr<Disk> disk, open_posix_disk(config.data_directory, [&loop](Callback callback) {
                     loop.post(std::move(callback));
@@ -81,6 +88,8 @@ Status run_server(const std::string& config_path, const RunOptions& options) {
     const HttpRoutes routes{{"/metrics", [&server] { return serve_metrics(server); }}};
     HLFS_TRY_ASSIGN(metrics_server, HttpServer::listen(loop, config.metrics_address, routes));
   }
+  TaskScope tasks;
+  tasks.spawn(stop_on_request(termination_request, server, loop));
   loop.run();
   return status;
 }

@@ -79,7 +79,7 @@ void RaftNode::tick_leader(Instant now) {
     catch_up_index_ = std::exchange(heartbeat_commit_index_, std::max(commit_index_, term_start_index_));
     for (auto& [follower, progress] : followers_) progress.needs_heartbeat = true;
   }
-  transfer_if_disk_is_stalled(now);
+  transfer_if_unable_to_lead(now);
   approach_placement(now);
 }
 
@@ -116,6 +116,7 @@ void RaftNode::handle_append_reply(ServerId sender, const proto::AppendReply& re
   Progress& progress = follower->second;
   progress.acknowledged_send_time = std::max(progress.acknowledged_send_time, Instant(Duration(reply.sent_at_ns())));
   progress.is_full = reply.is_full();
+  progress.is_stopping = reply.is_stopping();
   if (reply.has_rejection_hint()) {
     count_event<"raft.append_rejected">();
     const LogIndex next_index = log_.find_match_candidate(decode_position(reply.rejection_hint())) + 1;

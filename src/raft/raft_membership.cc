@@ -81,17 +81,23 @@ std::optional<ServerId> RaftNode::choose_successor(Instant now) const {
   const bool must_leave = !contains_server(placement_, self_);
   for (const ServerId member : placement_) {
     if (member == self_) break;
-    if (is_voter(member) && is_caught_up(member, now) && (must_leave || !followers_.at(member).is_full)) return member;
+    if (can_take_over(member, now) && (must_leave || !followers_.at(member).is_full)) return member;
     if (!must_leave) break;
   }
   return std::nullopt;
 }
 
-// The followers commit without the leader's disk, so its unwritten entries would grow without bound.
-void RaftNode::transfer_if_disk_is_stalled(Instant now) {
-  if (transfer_ || commit_index_ <= durable_index_ || now - disk_progress_time_ < 5 * options_.lease_duration) return;
+bool RaftNode::can_take_over(ServerId follower, Instant now) const {
+  return is_voter(follower) && is_caught_up(follower, now) && !followers_.at(follower).is_stopping;
+}
+
+void RaftNode::transfer_if_unable_to_lead(Instant now) {
+  // The followers commit without the leader's disk, so its unwritten entries would grow without bound.
+  const bool is_disk_stalled =
+      commit_index_ > durable_index_ && now - disk_progress_time_ >= 5 * options_.lease_duration;
+  if (transfer_ || !(is_disk_stalled || is_stopping_)) return;
   for (const auto& [follower, progress] : followers_) {
-    if (is_voter(follower) && is_caught_up(follower, now)) return transfer_leadership(follower, now);
+    if (can_take_over(follower, now)) return transfer_leadership(follower, now);
   }
 }
 

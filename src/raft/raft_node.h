@@ -43,6 +43,12 @@ class RaftNode {
   // Stops waiting for the status's unanswered voters, and for the entries that only they reported.
   void force_recovery(Instant now);
   void set_full(bool is_full) { is_full_ = is_full; }
+  // From the next tick on, a leader transfers its leadership, and no leader transfers it to this replica.
+  void prepare_stop() { is_stopping_ = true; }
+  // Whether the group can lose this replica without an election timeout, or has no other voter.
+  bool is_dispensable() const {
+    return get_configuration().voters_size() <= 1 || is_recovering() || (leader_ && !is_leader());
+  }
 
   void receive(proto::RaftMessage message, Instant now);
   void tick(Instant now);
@@ -109,6 +115,7 @@ class RaftNode {
     Instant acknowledged_send_time = Instant::min();
     bool needs_heartbeat = true;
     bool is_full = false;
+    bool is_stopping = false;
   };
   struct PendingWrite {
     Term term = 0;
@@ -185,7 +192,8 @@ class RaftNode {
   std::optional<proto::Configuration> plan_configuration(Instant now) const;
   bool needs_confirmation() const;
   std::optional<ServerId> choose_successor(Instant now) const;
-  void transfer_if_disk_is_stalled(Instant now);
+  bool can_take_over(ServerId follower, Instant now) const;
+  void transfer_if_unable_to_lead(Instant now);
   void complete_transfer_if_ready(Instant now);
 
   const ServerId self_;
@@ -198,6 +206,7 @@ class RaftNode {
   bool has_placement_ = false;
   std::function<bool(const proto::Configuration&)> removal_guard_;
   bool is_full_ = false;
+  bool is_stopping_ = false;
   Instant last_tick_time_;
 
   Role role_ = Role::kRecovering;

@@ -24,6 +24,7 @@ class Replica {
   // These run no handler of the host.
   void set_placement(const GroupPlacement& placement, StartMode mode);
   void force_recovery();
+  void prepare_stop() { node_.prepare_stop(); }
   void start_sweep() { scrubber_.start_sweep(); }
 
   // Events. They may create or destroy the leader's service.
@@ -39,6 +40,7 @@ class Replica {
   proto::ReplicaStatus get_status() const;
   const StateMachine& get_state() const { return state_; }
   BlobStore& get_blob_store() { return blobs_.get_store(); }
+  bool is_dispensable() const { return node_.is_dispensable(); }
   bool has_diverged() const { return node_.has_diverged(); }
   // The task may outlive the replica.
   Task<Result<Buffer>> read_blob(proto::BlobReference blob, uint32_t offset, uint32_t length);

@@ -3,6 +3,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <charconv>
 #include <map>
 #include <set>
@@ -36,6 +37,7 @@ class LocalReplicaHost final : public ReplicaHost {
   void set_placement(ShardId shard, const GroupPlacement& placement) override;
   Status remove_replica(ShardId shard) override;
   Status force_recovery(ShardId shard) override;
+  Task<> transfer_leaderships() override;
   Result<LeaderService*> find_service(ShardId shard) override;
   std::vector<ShardId> list_replicas() const override;
   std::optional<proto::ReplicaStatus> get_status(ShardId shard) const override;
@@ -306,6 +308,23 @@ Status LocalReplicaHost::force_recovery(ShardId shard) {
   if (replica == nullptr) return make_missing_replica_error(shard);
   replica->force_recovery();
   return {};
+}
+
+Task<> LocalReplicaHost::transfer_leaderships() {
+  const RaftOptions& options = context_.options.raft;
+  const Instant start_time = context_.runtime.get_time();
+  for (auto& [shard, slot] : slots_) {
+    if (slot.replica) slot.replica->prepare_stop();
+  }
+  // The other leaders learn of the stop from the reply to a heartbeat, and may have begun a transfer before it.
+  co_await sleep_for(context_.runtime, options.heartbeat_interval + options.tick_interval);
+  const auto is_dispensable = [](const auto& item) {
+    return !item.second.replica || item.second.replica->is_dispensable();
+  };
+  while (!std::ranges::all_of(slots_, is_dispensable) &&
+         context_.runtime.get_time() - start_time < options.lease_duration) {
+    co_await sleep_for(context_.runtime, options.tick_interval);
+  }
 }
 
 Result<LeaderService*> LocalReplicaHost::find_service(ShardId shard) {

@@ -74,6 +74,8 @@ class ReplicaHost {
   // Operator override: ends the wait for unanswered voters. Acknowledged writes are lost if this server's disk is old
   // and only those voters have them. Fails with kNotFound without a local replica.
   virtual Status force_recovery(ShardId shard) = 0;
+  // Prepares the server's exit. Returns once other servers lead all of its groups, or after one lease duration.
+  virtual Task<> transfer_leaderships() = 0;
 
   // Returns the service, or kNotLeader with the leader's server as redirect.target, if that is another known server.
   // The pointer is valid until the return to the event loop.

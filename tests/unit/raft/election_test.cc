@@ -115,6 +115,20 @@ TEST(RaftElectionTest, LeaderWithStalledDiskTransfersLeadership) {
   EXPECT_TRUE(group.get_node(1).is_leading());
 }
 
+TEST(RaftElectionTest, StoppingLeaderTransfersLeadershipAndDoesNotGetItBack) {
+  ScriptedGroup group(3);
+  group.set_placement({0, 1, 2}, 0);
+  group.run_for(1s);
+  group.get_node(0).prepare_stop();
+  EXPECT_FALSE(group.get_node(0).is_dispensable());
+  group.run_for(group.options.heartbeat_interval);
+  EXPECT_TRUE(group.get_node(0).is_dispensable());
+  const Term term = group.get_node(1).get_term();
+  group.run_for(20s);
+  EXPECT_TRUE(group.get_node(1).is_leading());
+  EXPECT_EQ(group.get_node(1).get_term(), term);
+}
+
 TEST(RaftMembershipTest, GroupMovesToDisjointPlacement) {
   ScriptedGroup group(3);
   for (const uint32_t id : {3, 4, 5}) group.restart_node(id);
