@@ -9,6 +9,8 @@ namespace hlfs {
 namespace {
 
 constexpr size_t kMaximumSourceCount = 16;
+constexpr double kHandoffCost =
+    3;  // Relative to a move: a handoff has intents on up to 16 holders and their successors.
 
 using AddressedActions = std::vector<std::pair<ShardId, proto::Action>>;
 
@@ -106,7 +108,7 @@ Task<Status> update_layout(Coordinator& coordinator, Throttle& throttle, FileId 
   HLFS_CO_TRY_ASSIGN(const proto::LayoutTable* table, get_table(shard, epoch));
   const ClusterMapHandle map = shard.router.get_maps().get_map();  // Owns the table.
   while (!throttle.is_paused()) {
-    co_await throttle.wait_for_turn();
+    co_await throttle.wait_for_turn(kHandoffCost);
     const Instant start_time = shard.runtime.get_time();
     const auto run_attempt = [&](Timestamp priority) {
       return hand_off_batch(coordinator, directory_id, *table, priority);

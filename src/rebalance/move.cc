@@ -11,6 +11,7 @@ namespace {
 constexpr uint64_t kRequestRowBytes = 128 << 10;
 constexpr uint64_t kRequestBlobBytes = 16 << 20;
 constexpr Duration kBlobStagingTimeout = 60s;
+constexpr double kStagingRequestCost = 0.25;
 // After this many rounds without a lock, the rest is copied under it, so that a busy file still moves.
 constexpr int kCatchUpRoundCount = 4;
 
@@ -79,7 +80,7 @@ Task<Status> Move::send_staged_rows(bool is_locked) {
   ScopeGuard transfer;
   co_await throttle_.charge_bytes(row_bytes + blob_bytes, is_locked ? 0s : shard_.options.handle_timeout);
   if (!is_locked) {
-    if (next_sequence_ > 0) co_await throttle_.wait_for_turn();
+    if (next_sequence_ > 0) co_await throttle_.wait_for_turn(kStagingRequestCost);
     if (blob_bytes > 0) transfer = co_await throttle_.get_transfer_bytes().acquire(blob_bytes);
     HLFS_CO_TRY(check_misplaced());
   }

@@ -1,45 +1,71 @@
 #include "rebalance/throttle.h"
 
+#include <cmath>
+
 namespace hlfs {
 namespace {
 
-constexpr Duration kAdjustmentInterval = 50ms;
-constexpr size_t kMaximumConcurrency = 64;
-constexpr Duration kMinimumStepGap = 1ms;
-constexpr Duration kMaximumStepGap = 16ms;
+constexpr double kMaximumStepsPerSecond = 20000;
+constexpr Duration kMinimumWindow = 50ms;
+constexpr Duration kMaximumWindow = 500ms;
+constexpr size_t kWindowRequestCount = 64;
+// Added to every latency, so that a change of a very short one is no reason to slow down.
 constexpr Duration kLatencyAllowance = 500us;
-constexpr size_t kRequestsPerSlowRequest = 100;
+constexpr double kToleratedLatencyRatio = 1.2;
+constexpr double kRateIncrease = 1.1;
+constexpr double kRateDecrease = 0.8;
+constexpr double kIdleRateIncrease = 4;
+// The shares of a window in the usual latency: of one without steps, and of one at the minimum rate. The latter lets
+// the estimate follow a foreground load that grows during a long rebalance.
+constexpr double kUndisturbedWeight = 0.05;
+constexpr double kMinimumRateWeight = 0.01;
 
 }  // namespace
 
 void Throttle::record_latency(Duration latency) {
-  if (adjustment_timer_.is_running()) {
-    ++request_count_;
-    slow_request_count_ += size_t{latency > usual_latency_ + usual_latency_ / 4 + kLatencyAllowance};
-    return;
-  }
-  // Steps up are 99 times as large as steps down, so the estimate settles where 1% of the latencies exceed it.
-  usual_latency_ = std::max<Duration>(usual_latency_, 100us);
-  usual_latency_ += latency > usual_latency_ ? usual_latency_ * 99 / 2000 : -usual_latency_ / 2000;
+  ++window_.request_count;
+  window_.log_latency_sum += std::log(to_seconds(latency + kLatencyAllowance));
+  if (window_.request_count % kWindowRequestCount == 0) adjust_rate(shard_.runtime.get_time());
 }
 
-void Throttle::adjust_rate() {
-  const size_t capacity = concurrency_.get_capacity();
-  if (slow_request_count_ * kRequestsPerSlowRequest > request_count_ && slow_request_count_ > 1) {
-    concurrency_.set_capacity(std::max<size_t>(capacity / 2, 1));
-    if (capacity == 1) step_gap_ = std::clamp(2 * step_gap_, kMinimumStepGap, kMaximumStepGap);
-  } else if (step_gap_ > 0s) {
-    step_gap_ = step_gap_ > kMinimumStepGap ? step_gap_ / 2 : 0s;
-  } else if (concurrency_.get_used_count() >= capacity) {
-    concurrency_.set_capacity(std::min(request_count_ == 0 ? 2 * capacity : capacity + 1, kMaximumConcurrency));
+void Throttle::adjust_rate(Instant now) {
+  const bool is_conclusive = window_.request_count == 0 || window_.request_count >= kWindowRequestCount;
+  if (now - window_.start_time < (is_conclusive ? kMinimumWindow : kMaximumWindow)) return;
+  const Window window = std::exchange(window_, {now});
+  if (window.request_count == 0) {
+    steps_per_second_ *= window.has_delayed_steps ? kIdleRateIncrease : 1;
+  } else {
+    const double log_latency = window.log_latency_sum / static_cast<double>(window.request_count);
+    const double excess = log_latency - usual_log_latency_.value_or(log_latency);
+    const double tolerance = std::log(kToleratedLatencyRatio);
+    double weight = steps_per_second_ <= kMinimumStepsPerSecond ? kMinimumRateWeight : 0;
+    if (!window.has_steps || excess < -tolerance) weight = kUndisturbedWeight;
+    usual_log_latency_ = log_latency - (1 - weight) * excess;
+    if (excess > tolerance || !window.has_steps) {
+      steps_per_second_ *= kRateDecrease;
+    } else if (window.has_delayed_steps) {
+      steps_per_second_ *=
+          std::pow(kRateIncrease, std::min(to_seconds(now - window.start_time) / to_seconds(kMinimumWindow), 4.0));
+    }
   }
-  request_count_ = slow_request_count_ = 0;
-  if (concurrency_.get_used_count() > 0) adjustment_timer_.start(kAdjustmentInterval, [this] { adjust_rate(); });
+  steps_per_second_ = std::clamp(steps_per_second_, kMinimumStepsPerSecond, kMaximumStepsPerSecond);
 }
 
-Task<> Throttle::wait_for_turn() {
-  if (!adjustment_timer_.is_running()) adjustment_timer_.start(kAdjustmentInterval, [this] { adjust_rate(); });
-  if (step_gap_ > 0s) co_await sleep_for(shard_.runtime, shard_.runtime.add_jitter(step_gap_));
+Task<> Throttle::wait_for_turn(double cost) {
+  const ScopeGuard turn = co_await turn_.acquire();
+  while (true) {
+    const Instant now = shard_.runtime.get_time();
+    adjust_rate(now);
+    window_.has_steps = true;
+    const double rate = steps_per_second_;
+    // A timer expires late, so a millisecond's worth of steps may be saved up.
+    owed_steps_ = std::max(owed_steps_ - rate * to_seconds(now - std::exchange(owed_steps_time_, now)), -rate / 1000);
+    if (owed_steps_ <= 0) break;
+    window_.has_delayed_steps = true;
+    const auto delay = std::chrono::ceil<Duration>(std::chrono::duration<double>(owed_steps_ / rate));
+    co_await sleep_for(shard_.runtime, std::clamp<Duration>(delay, 100us, kMinimumWindow));
+  }
+  owed_steps_ += cost;
 }
 
 Task<> Throttle::charge_bytes(uint64_t byte_count, Duration timeout) {

@@ -4,19 +4,19 @@
 
 namespace hlfs {
 
-// Paces the rebalance work of one shard. Concurrency grows while foreground latency stays near its level without that
-// work, and is halved when it does not. At one step at a time, pauses between steps reduce the rate further, down to a
-// minimum, so a rebalance always finishes.
+// Paces the rebalance work of one shard. The rate of steps rises while the geometric mean of the foreground latency
+// stays near its level without that work, and falls when it does not, down to a minimum, so a rebalance always
+// finishes.
 class Throttle {
  public:
-  explicit Throttle(Shard& shard) : shard_(shard), adjustment_timer_(shard.runtime) {}
+  explicit Throttle(Shard& shard) : shard_(shard) {}
 
   // Records how long a client's metadata request took on this shard.
   void record_latency(Duration latency);
 
   Semaphore& get_concurrency() { return concurrency_; }
-  // Call it before each step, while holding a unit of get_concurrency().
-  Task<> wait_for_turn();
+  // Call it before each step. The move of a small file costs 1.
+  Task<> wait_for_turn(double cost = 1);
   // Waits while the operator's bandwidth limit is exceeded, at most `timeout`, and then charges `byte_count`.
   Task<> charge_bytes(uint64_t byte_count, Duration timeout);
   // Bounds the blob bytes in transit.
@@ -25,18 +25,30 @@ class Throttle {
 
  private:
   const proto::RebalanceSettings& get_settings() const { return shard_.router.get_maps().get_map()->rebalance(); }
-  void adjust_rate();
+  void adjust_rate(Instant now);
+
+  static constexpr double kMinimumStepsPerSecond = 16;
+
+  // The observations since the last adjustment.
+  struct Window {
+    Instant start_time;
+    size_t request_count = 0;
+    double log_latency_sum = 0;
+    bool has_steps = false;
+    bool has_delayed_steps = false;
+  };
 
   Shard& shard_;
-  Semaphore concurrency_{1};
+  Semaphore concurrency_{64};
   Semaphore transfer_bytes_{32 << 20};
-  Duration step_gap_ = 0s;
-  Duration usual_latency_ = 0s;  // An estimate of the 99th percentile without rebalance work.
-  size_t request_count_ = 0;
-  size_t slow_request_count_ = 0;
+  Semaphore turn_{1};
+  Window window_{shard_.runtime.get_time()};
+  std::optional<double> usual_log_latency_;
+  double steps_per_second_ = kMinimumStepsPerSecond;
+  double owed_steps_ = 0;
+  Instant owed_steps_time_;
   double owed_bytes_ = 0;
   Instant owed_bytes_time_;
-  Timer adjustment_timer_;
 };
 
 }  // namespace hlfs
