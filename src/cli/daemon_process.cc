@@ -71,7 +71,7 @@ Result<DaemonProcess> DaemonProcess::launch(const Identity& identity, std::vecto
   arguments.push_back(identity.last_argument);
   HLFS_TRY_ASSIGN(const pid_t pid, spawn_detached(std::move(arguments), identity.log_file));
   DaemonProcess process(identity, pid);
-  if (!process.descriptor_.is_open() || !(std::ofstream(identity.pid_file) << pid << std::endl)) {
+  if (!process.descriptor_.is_open() || !(std::ofstream(identity.pid_file) << pid << '\n' << std::flush)) {
     const Failure failure = make_system_error(errno, "cannot record the process in " + identity.pid_file.string());
     kill(pid, SIGKILL);
     return failure;

@@ -12,7 +12,7 @@ constexpr Duration kLockTimeout = 2s;
 LockGuard& LockGuard::operator=(LockGuard&& other) noexcept {
   std::swap(table_, other.table_);
   std::swap(ticket_, other.ticket_);
-  locks_.swap(other.locks_);
+  std::swap(locks_, other.locks_);
   return *this;
 }
 
