@@ -87,6 +87,10 @@ void SimulatedCluster::destroy_server(size_t index) {
   destroyed_indexes_.push_back(index);
 }
 
+void SimulatedCluster::corrupt_files(size_t index, std::string_view substring, size_t count) {
+  for (; count > 0; --count) has_corrupted_files_ |= servers_.at(index).get_drive().corrupt_random_file(substring);
+}
+
 SimulatedClient& SimulatedCluster::start_client(ClientOptions options) {
   SimulatedProcess& process = simulator_.add_process(fmt::format("client{}", clients_.size()),
                                                      simulator_.generate_process_options(Role::kClient));
@@ -138,7 +142,10 @@ Result<std::string> SimulatedCluster::describe_remaining_work() {
   const bool has_abandoned_operation = std::ranges::any_of(get_history(), [](const history::Operation& operation) {
     return history::get_effect(operation) == history::Effect::kMayWrite;
   });
-  if (report.get_violation_count() > 0 || (report.misplaced_count > 0 && !has_abandoned_operation)) {
+  // A blob with one corrupt copy has no majority until a lagging replica has fetched it or the scrub has run.
+  std::map<std::string, uint64_t> violation_counts = report.violation_counts;
+  if (has_corrupted_files_) violation_counts.erase("blob_without_majority");
+  if (!violation_counts.empty() || (report.misplaced_count > 0 && !has_abandoned_operation)) {
     return make_error(ErrorCode::kCorruption, "fsck: {}", describe_report(report));
   }
   if (report.is_clean() && report.get_pending_count() == 0 && report.uncompared_replica_count == 0) return "";

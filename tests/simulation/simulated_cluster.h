@@ -62,6 +62,8 @@ class SimulatedCluster {
   Task<Status> add_servers(size_t count);
   // Stops a server for good: heal_faults() does not start it.
   void destroy_server(size_t index);
+  // Damages `count` random files of one server whose paths contain `substring`.
+  void corrupt_files(size_t index, std::string_view substring, size_t count);
 
   // Returns a connected client.
   SimulatedClient& add_client() { return add_client(options_.client); }
@@ -110,6 +112,7 @@ class SimulatedCluster {
   StepHook step_hook_;
   std::deque<SimulatedServer> servers_;
   std::vector<size_t> destroyed_indexes_;
+  bool has_corrupted_files_ = false;
   std::deque<SimulatedClient> clients_;
   SimulatedProcess& admin_process_;
   std::unique_ptr<AdminClient> admin_;

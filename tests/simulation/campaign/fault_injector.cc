@@ -208,17 +208,16 @@ Task<> FaultInjector::damage_drive(Fault fault, size_t server_index) {
   has_injected_disk_faults_ = true;
   const size_t damage_count = ++damage_count_;
   if (fault == Fault::kCorruptBlob || fault == Fault::kCorruptFile) has_latent_damage_ = true;
-  if (fault == Fault::kCorruptBlob) {
-    for (int64_t count = simulator_.generate_integer(1, 30); count > 0; --count) drive.corrupt_random_file("blob");
-    co_return;
-  }
+  if (fault == Fault::kCorruptBlob)
+    co_return cluster_.corrupt_files(server_index, "blob", simulator_.generate_integer(1, 30));
   if (fault == Fault::kLostServer) {
     count_event<"campaign.server_lost">();
     lost_server_ = server_index;
     co_return cluster_.destroy_server(server_index);
   }
   server.crash(CrashMode::kPowerLoss);
-  if (fault == Fault::kCorruptFile) drive.corrupt_random_file(simulator_.generate_boolean(0.5) ? "log" : "");
+  if (fault == Fault::kCorruptFile)
+    cluster_.corrupt_files(server_index, simulator_.generate_boolean(0.5) ? "log" : "", 1);
   if (fault == Fault::kEmptyDisk) drive.wipe();
   if (fault == Fault::kOldDisk) drive.restore_image(*old_images_[server_index]);
   co_await wait_for_fault_duration();
