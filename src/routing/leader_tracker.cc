@@ -8,6 +8,7 @@ namespace {
 
 // The other members are probed at this interval while a request has been unanswered for at least as long.
 constexpr Duration kProbeInterval = 200ms;
+constexpr Duration kMapRefreshDelay = 1s;
 
 bool has_server(const proto::ClusterMap& map, uint32_t server) {
   return server < static_cast<uint32_t>(map.servers_size());
@@ -68,6 +69,8 @@ Task<> LeaderTracker::watch_attempts(ShardId shard) {
   while (!state.attempts.empty()) {
     co_await sleep_for(runtime_, kProbeInterval);
     if (state.attempts.empty() || runtime_.get_time() - state.attempts.front().start_time < kProbeInterval) continue;
+    // The new leader may be a member that only a newer map names.
+    if (runtime_.get_time() - state.attempts.front().start_time >= kMapRefreshDelay) maps_.start_refresh(std::nullopt);
     const ServerId silent_server = state.attempts.front().server;
     const ClusterMapHandle map = maps_.get_map();
     for (const uint32_t member : map->shards(shard).members()) {

@@ -101,12 +101,13 @@ Task<ShardResult> Router::run_attempt(ShardId shard, ShardCall& call) {
   const Instant start_time = runtime_.get_time();
   const Instant repeat_deadline = start_time + kClientRecordLifetime / 2;
   bool may_have_executed = false;
+  Duration copy_timeout = kCopyTimeout;
   Backoff backoff(runtime_, 5 * kInitialRetryDelay, kMaximumRetryDelay);
   for (int copy_count = 1;; ++copy_count) {
     call.request.set_time(clock_.generate_timestamp());
     call.request.set_map_version(maps_.get_map()->version());
     Duration timeout = std::max<Duration>(call.deadline - (copy_count == 1 ? start_time : runtime_.get_time()), 1ms);
-    if (call.delivery != Delivery::kAtMostOnce) timeout = std::min(timeout, kCopyTimeout * copy_count);
+    if (call.delivery != Delivery::kAtMostOnce) timeout = std::min(timeout, copy_timeout);
     ShardResult reply = co_await leaders_.send_request(
         call.request,
         {.timeout = timeout, .lane = call.lane, .payload = call.payload, .reply_payload = &call.reply_payload});
@@ -123,6 +124,7 @@ Task<ShardResult> Router::run_attempt(ShardId shard, ShardCall& call) {
     const Error& error = reply.error();
     if (is_permanent(error.code) && !may_have_executed) co_return reply;
     may_have_executed |= is_outcome_unknown(error.code);
+    if (error.code == ErrorCode::kTimeout) copy_timeout += kCopyTimeout;
     const Instant now = runtime_.get_time();
     if (may_have_executed &&
         (call.delivery == Delivery::kAtMostOnce || now >= std::min(call.deadline, repeat_deadline))) {

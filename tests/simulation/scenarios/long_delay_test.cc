@@ -82,5 +82,26 @@ TEST_P(LongDelayScenario, AppendOfClientPausedPastItsRecordIsNotRepeated) {
   EXPECT_EQ(expect_success(make_get_attributes(file_id)).file().size(), 15);
 }
 
+TEST_P(LongDelayScenario, ClientWithOutdatedMapFindsLeaderThatReplacedSilentOne) {
+  const EntryName name = find_name_on(ShardId{1}, "f");
+  create_file(name);
+  EXPECT_OK(execute_other(make_lookup(name)));
+  const ClusterMapHandle old_map = other_client_.get_client().get_router().get_maps().get_map();
+  other_client_.get_process().pause();
+  start_rebalance(3);
+  finish_rebalance();
+  cluster_.destroy_server(1);
+  std::vector<ServerId> old_members;
+  for (const uint32_t member : old_map->shards(1).members()) old_members.emplace_back(member);
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin().remove_servers(old_members)));
+  finish_rebalance();
+
+  // Its connection to the lost leader is still open, and none of the members that it knows has a replica.
+  other_client_.get_process().resume();
+  const PendingOutcome lookup = start_operation(other_client_, make_lookup(name));
+  EXPECT_TRUE(simulator_.run_until([&] { return lookup.is_ready(); }, 5s));
+  EXPECT_OK(wait_for_outcome(lookup));
+}
+
 }  // namespace
 }  // namespace hlfs::history
