@@ -1,0 +1,58 @@
+# The mount's nodes and permissions
+
+## Problem
+
+The kernel does part of every operation itself, from the inodes that lookups gave it. Three of its shortcuts give wrong
+answers when another mount changes names at the same time:
+
+1. `rename` returns success without a request if both names resolve to one inode. That also happens when another mount
+   renames the source to the target between the two lookups.
+2. `link` fails with `ENOENT` if the inode's cached link count is 0, and `unlink` decrements that count locally, on top
+   of whatever a concurrent `stat` has stored.
+3. Size, pages and dentries stay cached unless a reply says otherwise.
+
+## Options
+
+| Node identity | For | Against |
+|---|---|---|
+| One per file | One page cache per file | Shortcuts 1 and 2. Links and unlinks of a popular reference file serialize on its inode lock |
+| One per file, with a second node if a thread's consecutive lookups find one file twice | Avoids shortcut 1 | Shortcut 2 remains |
+| One per name | Avoids both | A reference file is cached once per run directory |
+| **One per name, and a shared node that only `open` reaches** | Avoids both, one page cache | A second path resolution per open; `/proc/PID/fd` may say `(deleted)` |
+
+These were compared by reading `fs/fuse/dir.c`; only the last was built. A read-only `OPEN` of a hard-linked file of
+1 MiB or more is answered with `ESTALE`. The kernel resolves the path again, and that thread's lookup then returns the
+file's shared node. Every other lookup returns the node of the name, so `rename`, `link` and `unlink` never see the
+shared one. Executables are excluded, because programs locate themselves through `/proc/self/exe` and Conda hard-links
+them. Smaller files are served from the client library's content cache.
+
+Directories have one node per name as well: shortcut 1 applies to them, and the node tree then mirrors the dentry tree.
+
+## Page cache
+
+A node's pages are kept across opens if the file's `data_version` is unchanged and no descriptor of the mount can
+write. The kernel drops pages only after it has received the reply to `OPEN`, so a second `OPEN` may keep them only
+once a request on the first handle has proved that the drop is over. Write-only descriptors bypass the page cache, which
+saves a copy. `O_APPEND` descriptors do too, because the kernel's offset may differ from the server's.
+
+## Permissions
+
+`default_permissions` doubles the number of requests, so the mount process checks modes itself: directories from their
+leases, files from the attributes that `OPEN` fetches anyway. It reads supplementary groups from `/proc` only if the
+group's bits and the others' bits give different answers. The cost is that the kernel opens FIFOs without a request,
+and so without a check.
+
+## Interrupts
+
+Answering `EINTR` to any signal would make programs repeat a `mkdir` or `rename` that has taken effect. A request is
+therefore canceled only if its thread has `SIGKILL` pending, which is how the kernel marks every fatal signal. Waits for
+file locks end on any signal, without the lock.
+
+## Conformance runs
+
+- pjdfstest, as root, on 4 servers: 8,779 of 8,798 checks passed at the first run. The 19 others are listed in
+  `docs/posix.md`.
+- fsx: four processes with 250,000 operations each (files of up to 256 KiB and 9 MB) ran clean for 20 minutes. During
+  the last 17, one server was added and one drained about once a minute, which moved the four files more than 30 times.
+- The integration tests were first run on ext4. There, `link` of a name that is being replaced fails with `ENOENT`, and
+  Snakemake reruns a workflow whose output is a hard link of an input unless that input is `ancient`.
