@@ -65,12 +65,21 @@ Task<Result<PreparedAction>> RebalanceActions::prepare_release(proto::Action& ac
   shard_.range_watchers.report_change(directory_id);
   *prepared.result.mutable_buckets() = release.buckets();
   prepared.result.set_modified_time(rows.get_or_default<proto::Range>(make_range_key(directory_id)).modified_time());
+  size_t byte_count = 0;
   scan_buckets(rows, directory_id, buckets, [&](std::string_view key, std::string_view value) {
     proto::NamedEntry& entry = *prepared.result.add_entries();
     entry.set_name(std::string(parse_entry_name(key)));
     *entry.mutable_entry() = parse_row<proto::Entry>(value);
-    return true;
+    byte_count += estimate_handoff_bytes(entry);
+    return byte_count <= kMaximumHandoffBytes;
   });
+  if (byte_count > kMaximumHandoffBytes) {
+    count_event<"handoff.bucket_too_large">();
+    co_return make_error(ErrorCode::kTooLarge,
+                         "directory_id={} has too many names that share a hash bucket, such as rsync's temporary "
+                         "names of one file; delete or rename some",
+                         directory_id);
+  }
   co_return prepared;
 }
 

@@ -5,6 +5,11 @@
 
 namespace hlfs {
 
+// A handoff must fit one log entry on each of its shards, and never splits a bucket.
+inline constexpr size_t kMaximumHandoffBytes = kMaximumCommandBytes - (1 << 20);
+// An upper bound of the rows that the release or the adoption of `entry` writes.
+inline size_t estimate_handoff_bytes(const proto::NamedEntry& entry) { return entry.name().size() + 128; }
+
 // Adds the actions of handoffs and inode moves.
 class RebalanceActions : public NamespaceActions {
  public:

@@ -4,6 +4,7 @@
 #include "layout/layout_table.h"
 #include "namespace/grants.h"
 #include "namespace/inode.h"
+#include "rebalance/actions.h"
 
 namespace hlfs {
 namespace {
@@ -53,9 +54,17 @@ AddressedActions plan_adoptions(ShardId home, FileId directory_id, std::vector<P
   return adoptions;
 }
 
+bool fits_log_entry(const std::vector<PrepareResult>& releases) {
+  size_t byte_count = 0;
+  for (const PrepareResult& release : releases) {
+    for (const proto::NamedEntry& entry : release.result.entries()) byte_count += estimate_handoff_bytes(entry);
+  }
+  return byte_count <= kMaximumHandoffBytes;
+}
+
 // Runs one transaction. Returns true if the directory then needs no other.
 Task<Result<bool>> hand_off_batch(Coordinator& coordinator, FileId directory_id, const proto::LayoutTable& table,
-                                  Timestamp priority) {
+                                  size_t source_count, Timestamp priority) {
   Shard& shard = coordinator.get_shard();
   Batch rows(shard.store);
   Transaction transaction(coordinator, rows, priority, 0);
@@ -72,8 +81,9 @@ Task<Result<bool>> hand_off_batch(Coordinator& coordinator, FileId directory_id,
 
   // 2. The old holders lock a batch of buckets and return their entries, which therefore need no validation.
   AddressedActions releases = plan_releases(directory_id, old_grants, table);
-  releases.resize(std::min(releases.size(), kMaximumSourceCount));
+  releases.resize(std::min(releases.size(), source_count));
   HLFS_CO_TRY_ASSIGN(std::vector<PrepareResult> released, co_await transaction.prepare_all(std::move(releases)));
+  if (!fits_log_entry(released)) co_return make_error(ErrorCode::kTooLarge);
   co_await shard.reach_step("handoff.released", directory_id);
 
   // 3. The new holders store them in their intents.
@@ -107,14 +117,17 @@ Task<Status> update_layout(Coordinator& coordinator, Throttle& throttle, FileId 
   Shard& shard = coordinator.get_shard();
   HLFS_CO_TRY_ASSIGN(const proto::LayoutTable* table, get_table(shard, epoch));
   const ClusterMapHandle map = shard.router.get_maps().get_map();  // Owns the table.
+  size_t source_count = kMaximumSourceCount;
   while (!throttle.is_paused()) {
     co_await throttle.wait_for_turn(kHandoffCost);
     const Instant start_time = shard.runtime.get_time();
     const auto run_attempt = [&](Timestamp priority) {
-      return hand_off_batch(coordinator, directory_id, *table, priority);
+      return hand_off_batch(coordinator, directory_id, *table, source_count, priority);
     };
-    HLFS_CO_TRY_ASSIGN(const bool is_finished, co_await retry_conflicts(shard, run_attempt));
-    if (is_finished) break;
+    const Result<bool> is_finished = co_await retry_conflicts(shard, run_attempt);
+    if (has_error(is_finished, ErrorCode::kTooLarge) && std::exchange(source_count, 1) > 1) continue;
+    HLFS_CO_TRY(is_finished);
+    if (*is_finished) break;
     // Grants and listings of this directory get at least half of the time.
     co_await sleep_for(shard.runtime, shard.runtime.get_time() - start_time);
   }
