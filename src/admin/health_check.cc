@@ -82,7 +82,7 @@ class HealthCheck {
     } else if (!status) {
       add_cause("SERVER_DOWN", "server {}: {}", server.id(), describe_error(status.error()));
     } else if (status->is_full()) {
-      add_cause("DISK_FULL", "server {} has only its reserved space left", server.id());
+      add_cause("DISK_FULL", "server {} has no space for a blob beyond its reserve", server.id());
     } else if (status->available_bytes() < status->capacity_bytes() / 10) {
       add_cause("DISK_NEARLY_FULL", "server {} has less than 10% of its space left", server.id());
     }

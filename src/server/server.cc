@@ -74,7 +74,7 @@ class Server::Implementation {
     status.set_advertised_address(options_.advertised_address);
     status.set_capacity_bytes(capacity_bytes_);
     status.set_available_bytes(space.free_bytes - std::min(space.free_bytes, space.get_reserved_bytes()));
-    status.set_is_full(!space.has_space_for(1));
+    status.set_is_full(!space.has_space_for(kMaximumBlobBytes));
     status.set_map_version(maps_.get_map()->version());
     if (id_) status.set_server_id(*id_);
     if (!host_) return status;
