@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "fuse/abort_watchdog.h"
 #include "fuse/kernel_notifier.h"
 #include "fuse/request_dispatcher.h"
 #include "library/client_thread.h"
@@ -117,6 +118,7 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
   const ScopeGuard reset_timeouts([&timeouts] { timeouts = nullptr; });
   Session session(client, file_system);
   HLFS_CO_TRY(session.mount(options));
+  HLFS_CO_TRY_ASSIGN(const ScopeGuard watchdog, start_abort_watchdog(options.mount_point));
   notifier.start(session.get_session());
   std::unique_ptr<DescriptorWatch> watch;
   watch = loop.watch_descriptor(fuse_session_fd(session.get_session()), [&] {

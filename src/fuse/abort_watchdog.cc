@@ -1,0 +1,60 @@
+#include "fuse/abort_watchdog.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/mount.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+namespace hlfs {
+namespace {
+
+constexpr int kExitTimeoutMs = 100;
+
+// Sends no request to the file system.
+dev_t get_device(const char* path) {
+  struct statx status{};
+  statx(AT_FDCWD, path, AT_STATX_DONT_SYNC, 0, &status);
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
+// Uses only system calls, because the parent has other threads.
+[[noreturn]] void run_watchdog(pid_t parent_id, const char* mount_point, dev_t device) {
+  sigset_t signals;
+  sigfillset(&signals);
+  sigprocmask(SIG_SETMASK, &signals, nullptr);
+  close_range(0, ~0U, 0);
+  pollfd parent{.fd = static_cast<int>(syscall(SYS_pidfd_open, parent_id, 0)), .events = POLLIN};
+  // The pidfd reports the end of the whole process, and this signal that of the thread that has called fork.
+  prctl(PR_SET_PDEATHSIG, SIGUSR1);
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGUSR1);
+  int signal_number = 0;
+  if (getppid() == parent_id) sigwait(&signals, &signal_number);
+  if (poll(&parent, 1, kExitTimeoutMs) == 0 && get_device(mount_point) == device && open(mount_point, O_PATH) >= 0) {
+    umount2(mount_point, MNT_FORCE);  // Aborts, and then fails with EBUSY because of the descriptor.
+  }
+  _exit(0);
+}
+
+}  // namespace
+
+Result<ScopeGuard> start_abort_watchdog(const std::string& mount_point) {
+  const pid_t parent_id = getpid();
+  const dev_t device = get_device(mount_point.c_str());
+  const pid_t child_id = fork();
+  if (child_id < 0) return make_system_error(errno, "fork");
+  if (child_id == 0) run_watchdog(parent_id, mount_point.c_str(), device);
+  return ScopeGuard([child_id] {
+    kill(child_id, SIGKILL);
+    waitpid(child_id, nullptr, 0);
+  });
+}
+
+}  // namespace hlfs
