@@ -4,6 +4,7 @@ import importlib
 import json
 import os
 import pathlib
+import re
 import select
 import shutil
 import signal
@@ -91,6 +92,20 @@ class LocalCluster:
 
     def kill_server(self, server_id: int) -> None:
         kill_process(self.get_server_pid(server_id))
+
+    def start_server(self, server_id: int, *wrapper_command: str) -> subprocess.Popen:
+        """Starts one server as `cluster start` does, without starting the others or waiting for them."""
+        address = re.findall(r"^address = (.*)$", self.admin_config.read_text(), re.MULTILINE)[server_id]
+        command = [*wrapper_command, HLFS_BINARY, "--config", str(self.directory / "server.conf"), "server", "run",
+                   "--listen", address, "--data-directory", str(self.get_data_directory(server_id))]
+        with open(self.directory / "log" / f"server-{server_id}.log", "a") as log_file:
+            process = subprocess.Popen(command, stdout=log_file, stderr=log_file)
+        (self.directory / "server" / f"{server_id}.pid").write_text(f"{process.pid}\n")
+        return process
+
+    def get_problem_codes(self) -> list[str]:
+        result = self.run("status", "--json", check=False)
+        return [problem["code"] for problem in json.loads(result.stdout)["problems"]] if result.returncode == 0 else []
 
 
 @contextlib.contextmanager

@@ -26,11 +26,6 @@ def check_files(cluster, tmp_path):
     assert cluster.run_json("fsck")["file_count"] == FILE_COUNT
 
 
-def get_problem_codes(cluster):
-    result = cluster.run("status", "--json", check=False)
-    return [problem["code"] for problem in json.loads(result.stdout)["problems"]] if result.returncode == 0 else []
-
-
 def test_every_help_has_an_example():
     pending_commands = [[]]
     for command in pending_commands:
@@ -94,9 +89,9 @@ def test_server_that_stays_down_is_replaced(start_cluster, tmp_path):
     cluster = start_cluster(5)
     load_files(cluster, tmp_path)
     cluster.kill_server(0)
-    assert "SERVER_DOWN" in get_problem_codes(cluster)
+    assert "SERVER_DOWN" in cluster.get_problem_codes()
     cluster.run("cluster", "set", "--replacement-timeout", 1)
-    wait_until(lambda: "SERVER_FAILED" in get_problem_codes(cluster))
+    wait_until(lambda: "SERVER_FAILED" in cluster.get_problem_codes())
     cluster.wait_for_rebalance()
     assert cluster.run_json("status")["servers"][0]["file_count"] == 0
     check_files(cluster, tmp_path)
@@ -123,7 +118,7 @@ def test_recover_unblocks_the_shards_after_a_total_power_loss(start_cluster, tmp
         for server in servers[1:]:
             data_directory = cluster.get_data_directory(server["id"])
             stack.enter_context(run_server(cluster.directory / "server.conf", data_directory, server["address"]))
-        wait_until(lambda: "SHARD_BLOCKED" in get_problem_codes(cluster))
+        wait_until(lambda: "SHARD_BLOCKED" in cluster.get_problem_codes())
         assert "are lost" in cluster.run("cluster", "recover", 0, check=False).stderr
         cluster.run("cluster", "recover", 0, "--accept-data-loss")
         cluster.run("server", "remove", 0)

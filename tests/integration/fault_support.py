@@ -1,0 +1,136 @@
+"""Checked load for the fault tests. $HLFS_FAULT_ROUNDS (default 1) repeats each fault, at random instants."""
+import collections
+import contextlib
+import json
+import os
+import pathlib
+import random
+import re
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+
+from local_cluster import HLFS_BINARY, wait_until
+
+HISTORY_TOOL = pathlib.Path(HLFS_BINARY).with_name("history_tool")
+MOUNT_RECORDER = pathlib.Path(__file__).with_name("mount_recorder.py")
+ROUND_COUNT = int(os.environ.get("HLFS_FAULT_ROUNDS", "1"))
+PROGRESS_BYTES = 50_000  # About 200 operations.
+# The errors that a state of the file system explains. The checker verifies that it does.
+STATE_ERRORS = {"NotFound", "Exists", "NotDirectory", "IsDirectory", "NotEmpty", "InvalidArgument", "NotPermitted",
+                "NoAttribute", "FileDeleted"}
+
+requires_fuse = pytest.mark.skipif(not os.access("/dev/fuse", os.R_OK | os.W_OK), reason="/dev/fuse is not accessible")
+
+
+def skip_unless_command_succeeds(*command):
+    result = subprocess.run(command, capture_output=True, text=True)
+    if result.returncode != 0:
+        pytest.skip(f"{command} has failed: {result.stderr}")
+
+
+@contextlib.contextmanager
+def pause_processes(*pids):
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
+
+
+def iterate_rounds():
+    for index in range(ROUND_COUNT):
+        yield index
+        time.sleep(random.random() if ROUND_COUNT > 1 else 0)
+
+
+class CheckedLoad:
+    """Two library recorders, one recorder on all mounts, and the pipeline mix of `hlfs bench` with preloaded files."""
+
+    def __init__(self, cluster, directory, mount_count):
+        self.cluster = cluster
+        self.directory = directory
+        self.histories = [directory / f"{name}.history" for name in ("library-0", "library-1", "mount")]
+        mounts = [cluster.get_mount(index) for index in range(mount_count)]
+        self.library_recorders = [subprocess.Popen([*self.get_record_command(path), "--seconds", "86400", "--delay-us",
+                                                    "20000"]) for path in self.histories[:2]]
+        self.mount_recorder = subprocess.Popen([sys.executable, "-B", MOUNT_RECORDER, self.histories[2], *mounts])
+        self.bench = subprocess.Popen([
+            HLFS_BINARY, "bench", "--config", cluster.client_config, "--workers", "4", "--threads", "1",
+            "--seconds", "86400", "--rate", "100", "--timeout", "300", "--preload", "400", "--preload-size", "32K",
+            "--large-share", "0.02", "--reference-size", "32K", "--json",
+            *(f"--{name}-file={directory / name}" for name in ("ready", "stop", "verify"))], stdout=subprocess.PIPE)
+        self.processes = [*self.library_recorders, self.mount_recorder, self.bench]
+
+    def get_record_command(self, path):
+        return [HISTORY_TOOL, "record", path, "--config", self.cluster.client_config, "--timeout", "300"]
+
+    def wait_until(self, predicate):
+        def check_processes_and_predicate():
+            assert all(process.poll() is None for process in self.processes), "a load process has failed"
+            return predicate()
+        wait_until(check_processes_and_predicate, timeout=240)
+
+    def wait_for_progress(self):
+        """Returns once every recorder has completed further operations."""
+        sizes = {path: path.stat().st_size + PROGRESS_BYTES for path in self.histories}
+        self.wait_until(lambda: all(path.stat().st_size >= size for path, size in sizes.items()))
+
+    def start_rebalance(self, change_cluster):
+        """Calls `change_cluster`, and returns at the instant at which 5% of all files are being moved."""
+        def count_moving_files():
+            outputs = (self.cluster.run("metrics", server["id"]).stdout for server in servers)
+            return sum(int(count) for output in outputs for count in re.findall(r'"copying"} (\d+)', output))
+
+        # Without foreground load the movers reach their full concurrency, and the limit holds them in mid-copy.
+        with pause_processes(*(process.pid for process in self.processes)):
+            servers = self.cluster.run_json("status")["servers"]
+            self.cluster.run("rebalance", "limit", 0.03)
+            change_cluster()
+            wait_until(lambda: 20 * count_moving_files() >= sum(server["file_count"] for server in servers))
+        self.cluster.run("rebalance", "limit", 0)
+
+    def stop_and_check(self, expected_errors):
+        self.wait_for_progress()
+        (self.directory / "stop").touch()
+        self.mount_recorder.terminate()
+        for recorder in self.library_recorders:
+            recorder.kill()
+        assert self.mount_recorder.wait(300) == 0
+        self.cluster.wait_for_rebalance()
+        (self.directory / "verify").touch()
+        report = json.loads(self.bench.communicate(timeout=300)[0])
+        assert report["wrong_answer_count"] == 0 and report["verified_name_count"] > 0, report["examples"]
+        assert report["error_count"] == 0 or "NoSpace" in expected_errors, report["examples"]
+        for prefix in ("history", "mount"):
+            command = self.get_record_command(self.directory / f"final-{prefix}.history")
+            subprocess.run([*command, "--read-tree", "--prefix", prefix], check=True, timeout=300)
+        histories = list(self.directory.glob("*.history"))
+        subprocess.run([HISTORY_TOOL, "check", *histories], check=True, timeout=300)
+        errors = collections.Counter(
+            error for path in histories for error in re.findall(r'error: "(\w+)"', path.read_text()))
+        assert errors.keys() <= STATE_ERRORS | set(expected_errors), errors
+        self.cluster.wait_for_rebalance()
+        self.cluster.run("fsck", "--verify-content", "--compare-replicas", "--timeout", 120)
+
+
+@contextlib.contextmanager
+def run_checked_load(cluster, directory, mount_count=2, expected_errors=()):
+    """Yields a CheckedLoad. Afterwards no client may have seen a wrong answer or an error, and fsck must be clean."""
+    load = CheckedLoad(cluster, directory, mount_count)
+    try:
+        load.wait_until(lambda: all(path.exists() for path in [*load.histories, directory / "ready"]))
+        load.wait_for_progress()
+        yield load
+        load.stop_and_check(expected_errors)
+    finally:
+        for process in load.processes:
+            process.kill()
+        for process in load.processes:
+            process.wait(60)
