@@ -10,14 +10,17 @@ from pathlib import Path
 from local_cluster import Json
 
 FILE_BYTES = 5 << 19
+HUGE_PAGE_BYTES = 2 << 20
 THREAD_COUNT = 32
 REPLICA_COUNT = 3
 
 
-def measure_write_rate(parent_directory: Path, seconds: float, open_flags: int) -> float:
+def measure_write_rate(parent_directory: Path, seconds: float, open_flags: int, page_advice: int) -> float:
     """Returns MB/s."""
-    content = mmap.mmap(-1, FILE_BYTES)  # Page-aligned, as O_DIRECT requires.
-    content.write(os.urandom(FILE_BYTES))
+    pages = mmap.mmap(-1, 2 * HUGE_PAGE_BYTES, mmap.MAP_PRIVATE)  # Page-aligned, as O_DIRECT requires.
+    pages.madvise(page_advice)
+    pages.write(os.urandom(FILE_BYTES))
+    content = memoryview(pages)[:FILE_BYTES]
     with tempfile.TemporaryDirectory(prefix="hlfs-disk-", dir=parent_directory) as directory:
         start_time = time.monotonic()
 
@@ -35,7 +38,9 @@ def measure_write_rate(parent_directory: Path, seconds: float, open_flags: int) 
 
 
 def measure_disk_limit(parent_directory: Path, seconds: float = 3) -> Json:
-    buffered_rate = measure_write_rate(parent_directory, seconds, 0)
-    direct_rate = measure_write_rate(parent_directory, seconds, os.O_DIRECT)
-    return {"buffered_mb_per_second": buffered_rate, "direct_mb_per_second": direct_rate,
-            "three_copies_mb_per_second": max(buffered_rate, direct_rate) / REPLICA_COUNT}
+    """The limit is that of the fastest method."""
+    methods = {"buffered": (0, mmap.MADV_NOHUGEPAGE), "direct": (os.O_DIRECT, mmap.MADV_NOHUGEPAGE),
+               "direct_huge_page": (os.O_DIRECT, mmap.MADV_HUGEPAGE)}
+    rates = {f"{name}_mb_per_second": measure_write_rate(parent_directory, seconds, *method)
+             for name, method in methods.items()}
+    return rates | {"three_copies_mb_per_second": max(rates.values()) / REPLICA_COUNT}

@@ -69,7 +69,8 @@ class WorkerPool {
 
 class PosixDisk final : public Disk {
  public:
-  PosixDisk(std::unique_ptr<FileSystem> files, PostFunction post) : files_(std::move(files)), post_(std::move(post)) {}
+  PosixDisk(std::unique_ptr<FileSystem> files, std::shared_ptr<ChunkScheduler> scheduler, PostFunction post)
+      : files_(std::move(files)), scheduler_(std::move(scheduler)), post_(std::move(post)) {}
   ~PosixDisk() override {
     // The waiting jobs own open databases, which must be closed before the directory is unlocked.
     pools_.reset();
@@ -77,12 +78,13 @@ class PosixDisk final : public Disk {
   }
 
   DiskSpace get_space() override { return files_->get_space(); }
+  void count_metadata_mutation() override { scheduler_->count_metadata_mutation(); }
 
  private:
   // In the order of DiskQueue.
   struct Pools {
     std::array<WorkerPool, kDiskQueueCount> by_queue{
-        {{"hlfs-log", 1}, {"hlfs-metadata", 6}, {"hlfs-blob-read", 8}, {"hlfs-blob-write", 4}}};
+        {{"hlfs-log", 1}, {"hlfs-metadata", 6}, {"hlfs-blob-read", 8}, {"hlfs-blob-write", 8}}};
   };
 
   void start_job(DiskQueue queue, Job job, Callback on_finished) override {
@@ -97,6 +99,7 @@ class PosixDisk final : public Disk {
   }
 
   const std::unique_ptr<FileSystem> files_;
+  const std::shared_ptr<ChunkScheduler> scheduler_;
   const PostFunction post_;
   const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Expires for completions that are still posted.
   std::unique_ptr<Pools> pools_ = std::make_unique<Pools>();
@@ -105,8 +108,9 @@ class PosixDisk final : public Disk {
 }  // namespace
 
 Result<std::unique_ptr<Disk>> open_posix_disk(const std::filesystem::path& directory, PostFunction post) {
-  HLFS_TRY_ASSIGN(auto files, open_posix_file_system(directory));
-  return std::make_unique<PosixDisk>(std::move(files), std::move(post));
+  const auto scheduler = std::make_shared<ChunkScheduler>();
+  HLFS_TRY_ASSIGN(auto files, open_posix_file_system(directory, scheduler));
+  return std::make_unique<PosixDisk>(std::move(files), scheduler, std::move(post));
 }
 
 }  // namespace hlfs

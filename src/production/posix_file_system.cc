@@ -7,43 +7,32 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <atomic>
 #include <cerrno>
 #include <chrono>
 #include <cstdlib>
 #include <cstring>
-#include <mutex>
 
 #include "production/rocksdb_database.h"
 
 namespace hlfs {
 namespace {
 
-// The largest single read or write.
+// The largest single read, and the largest single write that is not paced.
 constexpr size_t kChunkBytes = 256 << 10;
+constexpr size_t kMinimumPacedBytes = 128 << 10;
 
-// A log sync waits for every write that the device has queued. So while the log is active, only one large write of
-// another file is in progress at a time; journal/blob-store.md has the measurements.
-class WriteScheduler {
- public:
-  // The result must live until the write has finished.
-  std::unique_lock<std::mutex> begin_write(OpenMode mode, size_t size) {
-    const auto now = std::chrono::steady_clock::now();
-    if (mode == OpenMode::kWriteLog) {
-      last_log_write_time_ = now;
-    } else if (size >= kLargeWriteBytes && now - last_log_write_time_.load() < kLogActivityWindow) {
-      return std::unique_lock(large_write_mutex_);
-    }
-    return {};
+// Fills `chunk` with the bytes from `position` on of the concatenation of `parts`. Returns the used whole blocks,
+// padded with zeros.
+std::string_view fill_chunk(std::span<char> chunk, std::span<const std::string_view> parts, size_t position) {
+  size_t size = 0;
+  for (const std::string_view part : parts) {
+    const size_t skipped_bytes = std::min(position, part.size());
+    position -= skipped_bytes;
+    size += part.copy(chunk.data() + size, chunk.size() - size, skipped_bytes);
   }
-
- private:
-  static constexpr size_t kLargeWriteBytes = 128 << 10;
-  static constexpr std::chrono::milliseconds kLogActivityWindow{5};
-
-  std::atomic<std::chrono::steady_clock::time_point> last_log_write_time_;
-  std::mutex large_write_mutex_;
-};
+  std::memset(chunk.data() + size, 0, round_up_to_block(size) - size);
+  return {chunk.data(), round_up_to_block(size)};
+}
 
 std::shared_ptr<char> allocate_blocks(size_t size) {
   return {new (std::align_val_t{kDiskBlockBytes}) char[size],
@@ -82,7 +71,7 @@ Result<Descriptor> open_descriptor(std::filesystem::path path, int flags) {
 
 class PosixFile final : public File {
  public:
-  PosixFile(Descriptor descriptor, OpenMode mode, std::shared_ptr<WriteScheduler> scheduler)
+  PosixFile(Descriptor descriptor, OpenMode mode, std::shared_ptr<ChunkScheduler> scheduler)
       : descriptor_(std::move(descriptor)), mode_(mode), scheduler_(std::move(scheduler)) {}
 
   Result<uint64_t> get_size() override {
@@ -107,20 +96,14 @@ class PosixFile final : public File {
   }
 
   Status write(uint64_t offset, std::span<const std::string_view> parts) override {
-    thread_local const std::shared_ptr<char> kChunk = allocate_blocks(kChunkBytes);
     size_t size = 0;
-    for (std::string_view part : parts) {
-      while (!part.empty()) {
-        const size_t count = part.copy(kChunk.get() + size, kChunkBytes - size);
-        part.remove_prefix(count);
-        size += count;
-        if (size < kChunkBytes) continue;
-        HLFS_TRY(write_blocks(offset, {kChunk.get(), size}));
-        offset += std::exchange(size, 0);
-      }
+    for (const std::string_view part : parts) size += part.size();
+    if (mode_ == OpenMode::kCreateOrTruncate && size >= kMinimumPacedBytes) return write_paced(offset, parts, size);
+    thread_local const std::shared_ptr<char> kChunk = allocate_blocks(kChunkBytes);
+    for (size_t position = 0; position < size; position += kChunkBytes) {
+      HLFS_TRY(write_blocks(offset + position, fill_chunk({kChunk.get(), kChunkBytes}, parts, position)));
     }
-    std::memset(kChunk.get() + size, 0, round_up_to_block(size) - size);
-    return write_blocks(offset, {kChunk.get(), round_up_to_block(size)});
+    return {};
   }
 
   Status sync() override {
@@ -131,8 +114,22 @@ class PosixFile final : public File {
   }
 
  private:
+  Status write_paced(uint64_t offset, std::span<const std::string_view> parts, size_t size) {
+    // One allocation instead of one for each chunk. The writes report a lack of space, so the result is ignored.
+    fallocate(descriptor_.number, 0, offset, round_up_to_block(size));
+    for (size_t position = 0; position < size;) {
+      ChunkScheduler::Slot slot(*scheduler_);
+      const std::string_view blocks = fill_chunk(slot.get_buffer(), parts, position);
+      const auto start_time = std::chrono::steady_clock::now();
+      HLFS_TRY(write_blocks(offset + position, blocks));
+      if (blocks.size() == ChunkScheduler::kChunkBytes)
+        slot.record_latency(std::chrono::steady_clock::now() - start_time);
+      position += blocks.size();
+    }
+    return {};
+  }
+
   Status write_blocks(uint64_t offset, std::string_view blocks) {
-    const auto permit = scheduler_->begin_write(mode_, blocks.size());
     while (!blocks.empty()) {
       const ssize_t count = pwrite(descriptor_.number, blocks.data(), blocks.size(), offset);
       HLFS_TRY(check_call(count, "write", descriptor_.path));
@@ -144,7 +141,7 @@ class PosixFile final : public File {
 
   const Descriptor descriptor_;
   const OpenMode mode_;
-  const std::shared_ptr<WriteScheduler> scheduler_;
+  const std::shared_ptr<ChunkScheduler> scheduler_;
   Status sync_status_;
 };
 
@@ -160,8 +157,8 @@ int get_open_flags(OpenMode mode) {
 
 class PosixFileSystem final : public FileSystem {
  public:
-  PosixFileSystem(std::filesystem::path root, Descriptor locked_root)
-      : root_(std::move(root)), locked_root_(std::move(locked_root)) {}
+  PosixFileSystem(std::filesystem::path root, Descriptor locked_root, std::shared_ptr<ChunkScheduler> scheduler)
+      : root_(std::move(root)), locked_root_(std::move(locked_root)), scheduler_(std::move(scheduler)) {}
 
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override {
     HLFS_TRY_ASSIGN(auto file, open_descriptor(root_ / path, get_open_flags(mode)));
@@ -216,7 +213,7 @@ class PosixFileSystem final : public FileSystem {
  private:
   const std::filesystem::path root_;
   const Descriptor locked_root_;
-  const std::shared_ptr<WriteScheduler> scheduler_ = std::make_shared<WriteScheduler>();
+  const std::shared_ptr<ChunkScheduler> scheduler_;
 };
 
 // Creates the missing directories of the absolute `path` durably, accessible to their owner only.
@@ -231,7 +228,8 @@ Status create_private_directories(const std::filesystem::path& path) {
 
 }  // namespace
 
-Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::filesystem::path& directory) {
+Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::filesystem::path& directory,
+                                                           std::shared_ptr<ChunkScheduler> scheduler) {
   std::error_code code;
   std::filesystem::path root = std::filesystem::absolute(directory, code);
   HLFS_TRY(check_code(code, "resolve", directory));
@@ -242,7 +240,7 @@ Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::filesystem
     return make_error(ErrorCode::kBusy, "data directory {} is in use by another server", root.string());
   }
   HLFS_TRY(check_call(result, "lock", root));
-  return std::make_unique<PosixFileSystem>(std::move(root), std::move(locked_root));
+  return std::make_unique<PosixFileSystem>(std::move(root), std::move(locked_root), std::move(scheduler));
 }
 
 }  // namespace hlfs

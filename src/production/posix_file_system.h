@@ -4,11 +4,14 @@
 #include <memory>
 
 #include "common/result.h"
+#include "production/chunk_scheduler.h"
 #include "storage/file_system.h"
 
 namespace hlfs {
 
 // Creates `directory` if necessary and locks it until the result is destroyed. Fails with kBusy if it is locked.
-Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::filesystem::path& directory);
+// Large writes to new files go through `scheduler`.
+Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::filesystem::path& directory,
+                                                           std::shared_ptr<ChunkScheduler> scheduler);
 
 }  // namespace hlfs

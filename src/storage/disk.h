@@ -32,6 +32,8 @@ class Disk {
   virtual ~Disk() = default;
 
   virtual DiskSpace get_space() = 0;
+  // Reports a client request that waits only for the log. The more there are, the more large writes yield to it.
+  virtual void count_metadata_mutation() {}
 
   // Runs `job`, then calls `on_finished` (if any) from the event loop. Jobs with the same `order_key`, usually a path,
   // run one at a time in the order of submission. Destroying the disk drops unfinished jobs and their callbacks.

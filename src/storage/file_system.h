@@ -67,7 +67,7 @@ enum class OpenMode : uint8_t {
   kRead,
   kReadUncached,
   kWriteLog,          // An existing file, whose writes are latency-critical.
-  kCreateOrTruncate,  // Its large writes yield to those of kWriteLog files.
+  kCreateOrTruncate,  // Its large writes are paced, to keep the device's queue short.
 };
 
 // Paths are relative to the data directory, which is ".". A missing path is kNotFound unless stated otherwise.

@@ -14,7 +14,7 @@ namespace {
 
 constexpr uint64_t kLogFormatVersion = 1;
 constexpr const char* kIdentityPath = "log/identity";
-constexpr size_t kZeroFillBytes = 256 << 10;
+constexpr size_t kZeroFillBytes = 512 << 10;
 
 struct LogIdentity {
   uint64_t version;
