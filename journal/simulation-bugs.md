@@ -12,9 +12,10 @@ also has a directed test, and `tests/simulation/campaign/regression_seeds.txt` k
 | 4607, 7835, 10940 | A shard never served again, even after `cluster recover` | A restarted replica refused every candidate behind the longest reported log, and the server that had reported it, with an uncommitted tail, was lost |
 | 9746 | Data lost with one corrupt blob | A learner had no configuration yet, so it asked only the leader and the new members for a blob. The leader's copy was corrupt. The learner went on without the blob, and the voters with good copies were removed |
 | 10592 | An acknowledged write lost with one corrupt blob | An upload reached a majority; one of these replicas was removed; the leader's copy became corrupt; the followers skipped the blob and the entry committed |
+| 41291 | A client stalled for minutes | Its map named only former members, so it probed no server that could lead, and waited for its request to the lost leader to time out. Every quick refusal had added 10 s to that timeout |
 
-Every one needs a membership change or a lost server together with a second fault. The first 20,000 seeds found no wrong
-answer in the namespace, transaction or rebalance code.
+Every one needs a membership change or a lost server together with a second fault. 120,000 seeds, spread over several
+commits, found no wrong answer in the namespace, transaction or rebalance code. The last 40,000 of them all passed.
 
 ## In the tests
 
@@ -25,4 +26,31 @@ answer in the namespace, transaction or rebalance code.
 | 3465, 17667 | The simulated operator asked whether shards serve, too early and without the map group, instead of reading the status |
 | 10054 | The cluster rightly refused a removal that would have left two usable servers |
 | 20767, 22071, 24166 | A hole punch succeeded, and the `close` after it reported the error of another worker's write to the same file |
+| 53516, 54491, 59597, 72242 | A full replica lacked a blob and another copy was corrupt. fsck ran before either was repaired; the blob must now regain its majority by the deadline |
 | 12939 | fsck ran with a map whose members then changed |
+
+## Deliberate bugs
+
+The first run of the 23 mutations caught all of them: 12 by a scenario, and 11 by the campaign, at these seeds.
+
+| Mutation | A seed that failed |
+|---|---|
+| skip-log-fsync | 4 |
+| commit-without-majority | 13 |
+| read-ignores-intent | 14 |
+| drop-commit-record-early | 18 |
+| vote-before-recovery | 100 |
+| read-without-leader-lease | 108 |
+| append-without-blobs | 228 |
+| ignore-reported-logs | 300 |
+| keep-outdated-grant | 429 |
+| ignore-inherited-leases | 609 |
+| repair-ignores-generation | 1529 |
+
+So the 1,000 seeds of CI would miss the last one, and real bugs were rarer still: one in 10,000 to 40,000 seeds for the
+lost blobs and the stalled client. Run the full campaign after a change of the protocol.
+
+## Cost
+
+A profile of 100 seeds is flat: no function has more than 4%, and the allocator has about 15% in total. Nothing was
+optimized, since 0.14 CPU seconds per seed fits 100,000 seeds in 8 minutes on 32 cores.
