@@ -5,6 +5,7 @@
 #pragma once
 
 #include <boost/intrusive/list.hpp>
+#include <concepts>
 #include <coroutine>
 #include <exception>
 #include <optional>
@@ -27,7 +28,10 @@ void run_ready_coroutines();
 template <class T>
 struct TaskResult {
   std::optional<T> value;
-  void return_value(T result) { value.emplace(std::move(result)); }
+  template <std::convertible_to<T> Value = T>
+  void return_value(Value&& result) {
+    value.emplace(std::forward<Value>(result));
+  }
 };
 template <>
 struct TaskResult<void> {
