@@ -12,6 +12,8 @@ constexpr size_t kWindowRequestCount = 64;
 // Added to every latency, so that a change of a very short one is no reason to slow down.
 constexpr Duration kLatencyAllowance = 500us;
 constexpr double kToleratedLatencyRatio = 1.2;
+// The rate falls only after several slow windows, because single ones occur without any rebalance work too.
+constexpr double kSmoothingWeight = 0.25;
 constexpr double kRateIncrease = 1.1;
 constexpr double kRateDecrease = 0.8;
 constexpr double kIdleRateIncrease = 4;
@@ -41,9 +43,10 @@ void Throttle::adjust_rate(Instant now) {
     double weight = steps_per_second_ <= kMinimumStepsPerSecond ? kMinimumRateWeight : 0;
     if (!window.has_steps || excess < -tolerance) weight = kUndisturbedWeight;
     usual_log_latency_ = log_latency - (1 - weight) * excess;
-    if (excess > tolerance || !window.has_steps) {
+    smoothed_excess_ += kSmoothingWeight * (std::clamp(excess, -3 * tolerance, 3 * tolerance) - smoothed_excess_);
+    if (std::min(excess, smoothed_excess_) > tolerance || !window.has_steps) {
       steps_per_second_ *= kRateDecrease;
-    } else if (window.has_delayed_steps) {
+    } else if (window.has_delayed_steps && excess < tolerance) {
       steps_per_second_ *=
           std::pow(kRateIncrease, std::min(to_seconds(now - window.start_time) / to_seconds(kMinimumWindow), 4.0));
     }

@@ -44,6 +44,7 @@ class Throttle {
   Semaphore turn_{1};
   Window window_{shard_.runtime.get_time()};
   std::optional<double> usual_log_latency_;
+  double smoothed_excess_ = 0;
   double steps_per_second_ = kMinimumStepsPerSecond;
   double owed_steps_ = 0;
   Instant owed_steps_time_;
