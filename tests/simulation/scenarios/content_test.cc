@@ -38,6 +38,26 @@ TEST_P(MigrationScenario, OpenFileIsModifiedDuringMove) {
   EXPECT_EQ(cluster_.run_task(other_paths.read_file(path)).value_or(Buffer()).get_view(), expected);
 }
 
+TEST_P(MigrationScenario, TruncationThatTakesSeveralLogEntriesRacesMove) {
+  has_complete_history_ = false;
+  const EntryName name = find_name_on(kNewShard, "sparse");
+  const FileId file_id = create_file(name, 0);
+  const std::string data = generate_content(1, 60);
+  ASSERT_OK_AND_ASSIGN(const auto file, cluster_.run_task(client_.get_client().open_file(file_id)));
+  for (uint64_t index = 0; index < 2000; ++index) {
+    ASSERT_OK(cluster_.run_task(file->write(index * kTransferBlockBytes, Buffer(data))));
+  }
+  ASSERT_OK(cluster_.run_task(file->flush()));
+  reach_step(file_id);
+  const uint64_t split_count = get_event_count("content.removal_split");
+
+  ASSERT_OK(cluster_.run_task(file->truncate(40)));
+  EXPECT_GT(get_event_count("content.removal_split"), split_count);
+  finish_rebalance();
+  EXPECT_EQ(locate_file(name).attributes.allocated_bytes(), 40);
+  EXPECT_EQ(cluster_.run_task(file->read(0, 100)).value_or(Buffer()).get_view(), data.substr(0, 40));
+}
+
 Task<> write_continuously(RecordingClient& client, FileId file_id, const bool& is_stopping) {
   uint64_t seed = 0;
   while (!is_stopping) {
