@@ -22,12 +22,12 @@ find_package(Threads REQUIRED)
 
 include(cmake/targets.cmake)
 
-option(BUILD_TESTING "Build the tests" ON)
+option(BUILD_TESTING "Build the tests and the benchmark programs" ON)
 set(component_patterns src/*/CMakeLists.txt)
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)
   enable_testing()
-  list(APPEND component_patterns tests/*/CMakeLists.txt tests/unit/*/CMakeLists.txt)
+  list(APPEND component_patterns tests/*/CMakeLists.txt tests/unit/*/CMakeLists.txt benchmarks/*/CMakeLists.txt)
 endif()
 
 add_subdirectory(proto)

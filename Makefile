@@ -36,7 +36,7 @@ test: lint
 	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $$((($$(nproc) + 1) / 2))
 
 format:
-	find src tests -name '*.cc' -o -name '*.h' | xargs clang-format-19 -i
+	find benchmarks src tests -name '*.cc' -o -name '*.h' | xargs clang-format-19 -i
 
 clean:
 	rm -rf build

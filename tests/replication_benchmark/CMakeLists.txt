@@ -1,2 +1,0 @@
-add_executable(replication_benchmark replication_benchmark.cc)
-target_link_libraries(replication_benchmark PRIVATE hlfs_replication hlfs_production)

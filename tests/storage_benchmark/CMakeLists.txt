@@ -1,2 +1,0 @@
-add_executable(storage_benchmark storage_benchmark.cc)
-target_link_libraries(storage_benchmark PRIVATE hlfs_production)
