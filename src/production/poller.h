@@ -1,4 +1,4 @@
-// Level-triggered epoll. Internal to EventLoop; journal/event_loop.md compares it with Boost.Asio.
+// Level-triggered epoll. Internal to EventLoop; journal/event-loop.md compares it with Boost.Asio.
 #pragma once
 
 #include <sys/epoll.h>
