@@ -18,6 +18,7 @@ struct GrowthOptions {
   size_t server_count = 750;
   size_t added_server_count = 250;
   size_t client_count = 100;
+  ShardOptions shard;
   bench::BenchOptions bench{.worker_count = 10'000,
                             .duration = 1h,
                             .rate = 200'000,
@@ -36,7 +37,9 @@ class GrowthRun {
  public:
   explicit GrowthRun(const GrowthOptions& options)
       : options_(options),
-        cluster_({.seed = options.seed, .server_count = options.server_count, .server = {.cluster_id = 1}}),
+        cluster_({.seed = options.seed,
+                  .server_count = options.server_count,
+                  .server = {.cluster_id = 1, .shard = options.shard}}),
         coordinator_(cluster_.get_simulator().add_process("coordinator", {.role = Role::kClient})) {}
 
   Status execute() {
@@ -129,6 +132,7 @@ int run_command(int argument_count, char** arguments) {
   application.add_option("--workers", options.bench.worker_count);
   application.add_option("--rate", options.bench.rate, "Operations per simulated second");
   application.add_option("--preload", options.bench.preload_count, "Archived files");
+  application.add_option("--grant-all-shards", options.shard.grant_all_shard_count);
   CLI11_PARSE(application, argument_count, arguments);
 
   enable_simulation_log(spdlog::level::warn);
