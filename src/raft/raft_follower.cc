@@ -64,7 +64,7 @@ proto::AppendReply& RaftNode::add_append_reply() {
   reply.set_epoch(acknowledgment_.epoch);
   reply.set_sent_at_ns(acknowledgment_.sent_at_ns);
   reply.set_is_full(is_full_);
-  reply.set_is_stopping(is_stopping_);
+  reply.set_declines_leadership(declines_leadership_);
   return reply;
 }
 

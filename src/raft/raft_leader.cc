@@ -116,7 +116,7 @@ void RaftNode::handle_append_reply(ServerId sender, const proto::AppendReply& re
   Progress& progress = follower->second;
   progress.acknowledged_send_time = std::max(progress.acknowledged_send_time, Instant(Duration(reply.sent_at_ns())));
   progress.is_full = reply.is_full();
-  progress.is_stopping = reply.is_stopping();
+  progress.declines_leadership = reply.declines_leadership();
   if (reply.has_rejection_hint()) {
     count_event<"raft.append_rejected">();
     const LogIndex next_index = log_.find_match_candidate(decode_position(reply.rejection_hint())) + 1;

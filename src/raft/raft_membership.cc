@@ -88,14 +88,14 @@ std::optional<ServerId> RaftNode::choose_successor(Instant now) const {
 }
 
 bool RaftNode::can_take_over(ServerId follower, Instant now) const {
-  return is_voter(follower) && is_caught_up(follower, now) && !followers_.at(follower).is_stopping;
+  return is_voter(follower) && is_caught_up(follower, now) && !followers_.at(follower).declines_leadership;
 }
 
 void RaftNode::transfer_if_unable_to_lead(Instant now) {
   // The followers commit without the leader's disk, so its unwritten entries would grow without bound.
   const bool is_disk_stalled =
       commit_index_ > durable_index_ && now - disk_progress_time_ >= 5 * options_.lease_duration;
-  if (transfer_ || !(is_disk_stalled || is_stopping_)) return;
+  if (transfer_ || !(is_disk_stalled || declines_leadership_)) return;
   for (const auto& [follower, progress] : followers_) {
     if (can_take_over(follower, now)) return transfer_leadership(follower, now);
   }

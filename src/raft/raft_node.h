@@ -43,8 +43,8 @@ class RaftNode {
   // Stops waiting for the status's unanswered voters, and for the entries that only they reported.
   void force_recovery(Instant now);
   void set_full(bool is_full) { is_full_ = is_full; }
-  // From the next tick on, a leader transfers its leadership, and no leader transfers it to this replica.
-  void prepare_stop() { is_stopping_ = true; }
+  // While this is set, a leader transfers its leadership at a tick, and no leader transfers it to this replica.
+  void set_declines_leadership(bool declines) { declines_leadership_ = declines; }
   // Whether the group can lose this replica without an election timeout, or has no other voter.
   bool is_dispensable() const {
     return get_configuration().voters_size() <= 1 || is_recovering() || (leader_ && !is_leader());
@@ -115,7 +115,7 @@ class RaftNode {
     Instant acknowledged_send_time = Instant::min();
     bool needs_heartbeat = true;
     bool is_full = false;
-    bool is_stopping = false;
+    bool declines_leadership = false;
   };
   struct PendingWrite {
     Term term = 0;
@@ -206,7 +206,7 @@ class RaftNode {
   bool has_placement_ = false;
   std::function<bool(const proto::Configuration&)> removal_guard_;
   bool is_full_ = false;
-  bool is_stopping_ = false;
+  bool declines_leadership_ = false;
   Instant last_tick_time_;
 
   Role role_ = Role::kRecovering;

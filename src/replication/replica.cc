@@ -13,6 +13,7 @@ namespace {
 // Bounds the time for which applying a backlog occupies the event loop.
 constexpr uint64_t kMaximumApplyBytes = 512 << 10;
 constexpr Duration kMinimumCheckpointInterval = 250ms;
+constexpr Duration kUploadFailureLifetime = 2s;
 
 RaftNode::DurableState recover_durable_state(SharedLog& log, ShardId shard, const StateMachine& state) {
   RaftNode::DurableState durable = log.take_replayed_state(shard);
@@ -95,6 +96,8 @@ void Replica::handle_durable_log() {
 void Replica::tick(bool is_disk_full) {
   const Instant now = context_.runtime.get_time();
   node_.set_full(is_disk_full || (gate_.get_error() && gate_.get_error()->code == ErrorCode::kNoSpace));
+  // An upload needs the leader's own copy, so another leader could still accept it.
+  node_.set_declines_leadership(is_stopping_ || now < blobs_.get_upload_failure_time() + kUploadFailureLifetime);
   node_.tick(now);
   handle_node_change();
   if (leader_term_) leader_term_->log_watermark_if_due(now);

@@ -24,7 +24,7 @@ class Replica {
   // These run no handler of the host.
   void set_placement(const GroupPlacement& placement, StartMode mode);
   void force_recovery();
-  void prepare_stop() { node_.prepare_stop(); }
+  void prepare_stop() { is_stopping_ = true; }
   void start_sweep() { scrubber_.start_sweep(); }
 
   // Events. They may create or destroy the leader's service.
@@ -70,6 +70,7 @@ class Replica {
 
   std::deque<LogSequence> unconfirmed_writes_;
   bool should_release_entries_ = false;
+  bool is_stopping_ = false;
   Timer output_timer_;
   Timer deferral_timer_;
   Timer apply_timer_;

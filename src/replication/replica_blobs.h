@@ -31,6 +31,8 @@ class ReplicaBlobs {
 
   // Stores an upload durably, and tracks it until it is added or abandoned.
   Task<Status> store_upload(proto::BlobReference blob, Buffer content);
+  // When store_upload last failed, other than for lack of space.
+  Instant get_upload_failure_time() const { return upload_failure_time_; }
   bool has_durable_upload(const proto::BlobId& id) const;
   // Records that the file of `id` may exist. Deletes it if no entry can add it any more.
   void track_file(const proto::BlobId& id, bool is_durable = false);
@@ -71,6 +73,7 @@ class ReplicaBlobs {
   std::map<BlobKey, bool> pending_;  // Whether the file is known to be durable.
   std::deque<ReleasedFile> released_files_;
   Semaphore transfer_slots_;
+  Instant upload_failure_time_ = Instant::min();
   TaskScope removal_tasks_;
 };
 

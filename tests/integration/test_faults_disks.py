@@ -84,6 +84,15 @@ def test_damaged_directory_causes_no_error(start_cluster, tmp_path, damage_direc
             cluster.wait_until_healthy()
 
 
+def test_leader_that_cannot_store_blobs_blocks_no_write(start_cluster):
+    cluster = start_cluster(3)
+    shutil.rmtree(cluster.get_data_directory(1) / "replicas/1/blobs")
+    report = cluster.run_json("bench", "--workload", "create", "--file-size", "64K", "--operations", 100,
+                              "--workers", 4, "--seconds", 200)
+    assert report["error_count"] == 0
+    assert "REPLICA_BLOCKED" in cluster.get_problem_codes()
+
+
 class LoopDisk:
     """An ext4 file system in an image file."""
 

@@ -119,7 +119,7 @@ TEST(RaftElectionTest, StoppingLeaderTransfersLeadershipAndDoesNotGetItBack) {
   ScriptedGroup group(3);
   group.set_placement({0, 1, 2}, 0);
   group.run_for(1s);
-  group.get_node(0).prepare_stop();
+  group.get_node(0).set_declines_leadership(true);
   EXPECT_FALSE(group.get_node(0).is_dispensable());
   group.run_for(group.options.heartbeat_interval);
   EXPECT_TRUE(group.get_node(0).is_dispensable());
