@@ -6,10 +6,11 @@ import os
 import statistics
 import time
 from argparse import Namespace
+from collections.abc import Callable
 
 from disk_limit import measure_disk_limit
 from load import (UNLIMITED_SECONDS, Load, run_bench, sleep_until_next_second, start_bench, start_posix_load,
-                  summarize_report, summarize_window)
+                  start_together, summarize_report, summarize_window)
 from local_cluster import ExperimentError, Json, LocalCluster, get_cpu_seconds, get_peak_memory_bytes, start_cluster
 from rebalance import sample_rebalance, summarize_migration
 
@@ -100,10 +101,22 @@ def run_data(arguments: Namespace) -> Json:
                "--content-cache-mib", 0, *arguments.load_options]
     with start_fresh_cluster(arguments) as cluster:
         write = run_bench(cluster, "--workload", "create", *options)
-    with start_fresh_cluster(arguments) as cluster:
         read = run_bench(cluster, "--workload", "read", "--preload", arguments.preload, *options)
     return {"disk": disk, "write": write, "read": read,
             "write_share_of_limit": write["write_mb_per_second"] / disk["three_copies_mb_per_second"]}
+
+
+def run_interference(arguments: Namespace) -> Json:
+    """An open loop of 4 KiB creates, alone and beside a closed loop that writes files of 1-4 MiB."""
+    options = ["--workload", "create", "--seconds", arguments.seconds, "--threads", 4, *arguments.load_options]
+    small_options = [*options, "--workers", 512, "--rate", arguments.rate]
+    with start_fresh_cluster(arguments) as cluster:
+        alone = run_bench(cluster, *small_options)
+        with (start_bench(cluster, *small_options) as small,
+              start_bench(cluster, *options, "--workers", arguments.workers, "--file-size", "1M-4M") as large):
+            start_together(small, large)
+            return {"alone": alone, "beside_writes": summarize_report(small.collect_report()),
+                    "write": summarize_report(large.collect_report())}
 
 
 def run_stream(arguments: Namespace) -> Json:
@@ -133,28 +146,77 @@ def run_stream(arguments: Namespace) -> Json:
 
 
 def run_skew(arguments: Namespace) -> Json:
-    """A file with many links, a directory with many entries, and lookups of missing names, each with its control."""
+    """Closed loops: creates in one large directory and in many, lookups of missing names, and small directories."""
     options = ["--seconds", arguments.seconds, "--workers", arguments.workers, "--file-size", 0,
                *arguments.load_options]
-    runs = {"one_link": ("hard-links", 0), "many_links": ("hard-links", arguments.count),
-            "many_directories": ("create", arguments.count), "one_directory": ("large-directory", arguments.count),
+    runs = {"many_directories": ("create", arguments.count), "one_directory": ("large-directory", arguments.count),
             "lookups": ("lookup", arguments.count // 10), "small_directories": ("small-directories", 0)}
     result: Json = {}
     for name, (workload, preload_count) in runs.items():
         with start_fresh_cluster(arguments) as cluster:
             result[name] = run_bench(cluster, "--workload", workload, "--preload", preload_count, *options)
             result[name]["fsck"] = cluster.check_file_system()
-
-    def get_median_ms(name: str, operation: str) -> float:
-        return result[name]["latency"][operation]["p50_ms"]
-
+    lookups = result["lookups"]
     result["ratios"] = {
-        "link_p50": get_median_ms("many_links", "link") / get_median_ms("one_link", "link"),
-        "stat_p50": get_median_ms("many_links", "stat") / get_median_ms("one_link", "stat"),
         "create_rate": (result["one_directory"]["operations_per_second"] /
                         result["many_directories"]["operations_per_second"]),
-        "missing_lookup_p50": get_median_ms("lookups", "stat_missing") / get_median_ms("lookups", "stat")}
+        "missing_lookup_p50": get_median_ms(lookups, "stat_missing") / get_median_ms(lookups, "stat")}
     return result
+
+
+def get_median_ms(report: Json, operation: str) -> float:
+    return report["latency"][operation]["p50_ms"]
+
+
+def start_skewed_load(cluster: LocalCluster, arguments: Namespace, workload: str, preload_count: int, prefix: str,
+                      seconds: int) -> contextlib.AbstractContextManager[Load]:
+    return start_bench(cluster, "--workload", workload, "--preload", preload_count, "--prefix", prefix,
+                       "--file-size", 0, "--seconds", seconds, "--workers", arguments.workers, "--rate", arguments.rate,
+                       "--threads", 4, *arguments.load_options)
+
+
+def measure_change(cluster: LocalCluster, load: Load, seconds: int, change: Callable[[], object]) -> Json:
+    """Calls `change` after `seconds` of the prepared `load`, and waits for the rebalance that it starts."""
+    load.start_measurement()
+    steady_time = sleep_until_next_second() + WARMUP_SECONDS
+    time.sleep(WARMUP_SECONDS + seconds - 0.5)
+    change_time = sleep_until_next_second()
+    change()
+    migration = summarize_migration(sample_rebalance(cluster), change_time)
+    load.stop_measurement()
+    load.collect_report()
+    return {"migration": migration, "before": summarize_window(cluster, load, steady_time, change_time),
+            "during": summarize_window(cluster, load, change_time, change_time + migration["seconds"]),
+            "fsck": cluster.check_file_system()}
+
+
+def run_links(arguments: Namespace) -> Json:
+    """Open loops of link, stat and unlink on a file with many links and on a file with one, at the same time."""
+    with (start_fresh_cluster(arguments) as cluster,
+          start_skewed_load(cluster, arguments, "hard-links", arguments.count, "/many", arguments.seconds) as many,
+          start_skewed_load(cluster, arguments, "hard-links", 0, "/one", arguments.seconds) as one):
+        start_together(many, one)
+        many_links, one_link = (summarize_report(load.collect_report()) for load in (many, one))
+    ratios = {f"{operation}_p50": get_median_ms(many_links, operation) / get_median_ms(one_link, operation)
+              for operation in ("link", "stat")}
+    return {"many_links": many_links, "one_link": one_link, "ratios": ratios}
+
+
+def run_link_move(arguments: Namespace) -> Json:
+    """Drains the server of a file with many links, under an open loop of link, stat and unlink on that file."""
+    with (start_fresh_cluster(arguments) as cluster,
+          start_skewed_load(cluster, arguments, "hard-links", arguments.count, "/many", UNLIMITED_SECONDS) as load):
+        load.wait_until_ready()
+        home = cluster.query_json("info", "/many/shared/reference0.fa")["data_server"]
+        return measure_change(cluster, load, arguments.seconds, lambda: cluster.run_command("server", "remove", home))
+
+
+def run_directory_handoff(arguments: Namespace) -> Json:
+    """Adds 4 servers under an open loop of creates and listings in one large directory."""
+    with (start_fresh_cluster(arguments) as cluster,
+          start_skewed_load(cluster, arguments, "large-directory", arguments.count, "/one", UNLIMITED_SECONDS) as load):
+        load.wait_until_ready()
+        return measure_change(cluster, load, arguments.seconds, lambda: cluster.add_servers(4))
 
 
 def run_failover(arguments: Namespace) -> Json:

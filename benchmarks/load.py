@@ -76,6 +76,13 @@ def start_posix_load(program: Path, mounts: Sequence[Path],
                        "--keep-runs", 1, *options])
 
 
+def start_together(*loads: Load) -> None:
+    for load in loads:
+        load.wait_until_ready()
+    for load in loads:
+        load.start_measurement()
+
+
 def run_bench(cluster: LocalCluster, *options: object) -> Json:
     with start_bench(cluster, *options) as load:
         load.start_measurement()

@@ -25,6 +25,21 @@ def sample_rebalance(cluster: Cluster, on_sample: Callable[[Json], None] = lambd
     return samples
 
 
+def compute_middle_rate(samples: list[Json], start_time: float) -> float | None:
+    """Returns the MB/s between 10% and 90% of the moved bytes, interpolated between the samples."""
+    points = [(0, start_time)] + [(sample["moved_bytes"], sample["unix_time"]) for sample in samples]
+    total_bytes = points[-1][0]
+    if total_bytes == 0:
+        return None
+
+    def find_time(byte_count: float) -> float:
+        (low_bytes, low_time), (high_bytes, high_time) = next(
+            pair for pair in zip(points, points[1:]) if pair[1][0] >= byte_count)
+        return low_time + (high_time - low_time) * (byte_count - low_bytes) / (high_bytes - low_bytes)
+
+    return 0.8 * total_bytes / (find_time(0.9 * total_bytes) - find_time(0.1 * total_bytes)) / 1e6
+
+
 def summarize_migration(samples: list[Json], start_time: float) -> Json:
     """The rates cover the time from `start_time`, which precedes the start of the new servers, to the last sample."""
     last_sample = samples[-1]
@@ -32,5 +47,6 @@ def summarize_migration(samples: list[Json], start_time: float) -> Json:
     return {"start_time": start_time, "seconds": seconds, "moved_file_count": last_sample["moved_file_count"],
             "moved_bytes": last_sample["moved_bytes"], "files_per_second": last_sample["moved_file_count"] / seconds,
             "mb_per_second": last_sample["moved_bytes"] / seconds / 1e6,
+            "middle_mb_per_second": compute_middle_rate(samples, start_time),
             "samples": [{key: sample[key] for key in ("unix_time", "moved_file_count", "moved_bytes")}
                         for sample in samples]}

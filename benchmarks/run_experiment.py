@@ -20,7 +20,8 @@ def build_parser() -> argparse.ArgumentParser:
     subparsers = parser.add_subparsers(dest="experiment", required=True)
 
     def add_experiment(function: Callable[[argparse.Namespace], Json], worker_count: int) -> argparse.ArgumentParser:
-        subparser = subparsers.add_parser(function.__name__.removeprefix("run_"), help=function.__doc__,
+        subparser = subparsers.add_parser(function.__name__.removeprefix("run_").replace("_", "-"),
+                                          help=function.__doc__,
                                           formatter_class=argparse.ArgumentDefaultsHelpFormatter)
         subparser.set_defaults(function=function)
         subparser.add_argument("--program", type=Path, default=DEFAULT_PROGRAM, help="the hlfs binary")
@@ -46,9 +47,15 @@ def build_parser() -> argparse.ArgumentParser:
     growth.add_argument("--posix-load", type=Path, help="also run this load generator on 4 mounts")
     data = add_experiment(experiments.run_data, 64)
     data.add_argument("--preload", type=int, default=1024, help="files of the read-only run")
+    interference = add_experiment(experiments.run_interference, 64)
+    interference.add_argument("--rate", type=float, default=2000, help="4 KiB creates per second")
     add_experiment(experiments.run_stream, 0).add_argument("--gib", type=float, default=10, help="file size")
     skew = add_experiment(experiments.run_skew, 128)
-    skew.add_argument("--count", type=int, default=1000000, help="links of the file, and entries of the directory")
+    skew.add_argument("--count", type=int, default=1000000, help="entries of the directory")
+    for function in (experiments.run_links, experiments.run_link_move, experiments.run_directory_handoff):
+        skewed = add_experiment(function, 512)
+        skewed.add_argument("--count", type=int, default=1000000, help="links of the file, or entries of the directory")
+        skewed.add_argument("--rate", type=float, default=1500, help="operations per second")
     failover = add_experiment(experiments.run_failover, 512)
     failover.add_argument("--killed-server", type=int, default=5, help="the server that gets SIGKILL")
     return parser

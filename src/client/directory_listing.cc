@@ -135,6 +135,7 @@ Task<ShardResult> fetch_layout(Session& session, FileId directory_id, Timestamp 
 
 struct DirectoryListing::State {
   Task<Status> take_snapshot(bool delays_writers);
+  DirectoryEntry take_entry(ShardCursor& cursor);
 
   Session& session;
   NameResolver& names;
@@ -174,6 +175,14 @@ Task<Status> DirectoryListing::State::take_snapshot(bool delays_writers) {
   co_return Status();
 }
 
+DirectoryEntry DirectoryListing::State::take_entry(ShardCursor& cursor) {
+  proto::NamedEntry named = cursor.take_next_entry();
+  const FileId file_id{named.entry().file_id()};
+  names.remember_entry({directory_id, named.name()}, file_id);
+  session.get_router().remember_home(file_id, ShardId{named.entry().home()});
+  return {std::move(*named.mutable_name()), file_id, named.entry().type()};
+}
+
 DirectoryListing::DirectoryListing(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
 DirectoryListing::~DirectoryListing() = default;
@@ -207,16 +216,27 @@ Task<Result<std::vector<DirectoryEntry>>> DirectoryListing::read_page() {
   while (page.size() < kPageEntryCount && !state.heap.empty() && state.empty_cursors.empty()) {
     std::ranges::pop_heap(state.heap, has_later_entry);
     ShardCursor* cursor = state.heap.back();
-    proto::NamedEntry named = cursor->take_next_entry();
-    const FileId file_id{named.entry().file_id()};
-    state.names.remember_entry({state.directory_id, named.name()}, file_id);
-    state.session.get_router().remember_home(file_id, ShardId{named.entry().home()});
-    page.push_back({std::move(*named.mutable_name()), file_id, named.entry().type()});
+    page.push_back(state.take_entry(*cursor));
     if (cursor->empty()) {
       state.heap.pop_back();
       if (cursor->has_more()) state.empty_cursors.push_back(cursor);
     } else {
       std::ranges::push_heap(state.heap, has_later_entry);
+    }
+  }
+  co_return page;
+}
+
+Task<Result<std::vector<DirectoryEntry>>> DirectoryListing::read_interleaved_page() {
+  State& state = *state_;
+  for (ShardCursor& cursor : state.cursors) HLFS_CO_TRY(co_await cursor.wait_for_entry());
+  std::vector<DirectoryEntry> page;
+  for (bool has_entries = true; has_entries && page.size() < kPageEntryCount;) {
+    has_entries = false;
+    for (ShardCursor& cursor : state.cursors) {
+      if (cursor.empty()) continue;
+      page.push_back(state.take_entry(cursor));
+      has_entries = true;
     }
   }
   co_return page;

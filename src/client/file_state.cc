@@ -10,7 +10,7 @@ namespace {
 constexpr uint64_t kMaximumFileBytes = std::numeric_limits<int64_t>::max();
 // The window of one file: its writers wait beyond either limit.
 constexpr size_t kWindowWriteCount = 64;
-constexpr size_t kWindowBytes = 8 * kTransferBlockBytes;
+constexpr size_t kWindowBytes = 16 * kTransferBlockBytes;
 
 }  // namespace
 

@@ -34,7 +34,7 @@ class TreeRemover {
     HLFS_CO_TRY_ASSIGN(const std::unique_ptr<DirectoryListing> listing, co_await client_.open_listing(directory_id));
     TaskScope children;
     Result<std::vector<DirectoryEntry>> page;
-    while (status_ && (page = co_await listing->read_page()) && !page->empty()) {
+    while (status_ && (page = co_await listing->read_interleaved_page()) && !page->empty()) {
       for (DirectoryEntry& entry : *page) {
         if (!status_) break;
         // Without a free task the caller does the work, so that nested directories cannot deadlock.
