@@ -8,9 +8,11 @@
 #include <cstdlib>
 #include <filesystem>
 #include <memory>
+#include <optional>
 
 #include "fuse/abort_watchdog.h"
 #include "fuse/kernel_notifier.h"
+#include "fuse/reply_writer.h"
 #include "fuse/request_dispatcher.h"
 #include "library/client_thread.h"
 
@@ -30,7 +32,7 @@ class Session : public RequestContext {
   Session& operator=(const Session&) = delete;
   ~Session();
 
-  Status mount(const MountOptions& options);
+  Status mount(EventLoop& loop, const MountOptions& options);
   fuse_session* get_session() const { return session_; }
   // Starts the handlers of the pending requests. Returns false once the file system is unmounted.
   bool receive_requests();
@@ -40,18 +42,20 @@ class Session : public RequestContext {
 
   fuse_session* session_ = nullptr;
   fuse_buf buffer_{};
+  std::optional<ReplyWriter> reply_writer_;
   bool is_initialized_ = false;
 };
 
 Session::~Session() {
   requests.cancel_all();
+  reply_writer_.reset();
   std::free(buffer_.mem);
   if (session_ == nullptr) return;
   fuse_session_unmount(session_);
   fuse_session_destroy(session_);
 }
 
-Status Session::mount(const MountOptions& options) {
+Status Session::mount(EventLoop& loop, const MountOptions& options) {
   // Reads do not change access times; without noatime the kernel would invalidate them.
   std::string option_list = "-ofsname=hlfs,subtype=hlfs,noatime";
   if (geteuid() == 0) option_list += ",allow_other";
@@ -68,6 +72,7 @@ Status Session::mount(const MountOptions& options) {
                       options.mount_point);
   }
   const int descriptor = fuse_session_fd(session_);
+  reply_writer_.emplace(loop, descriptor);
   const fuse_custom_io io{.writev = write_reply, .read = [](int descriptor, void* buffer, size_t size, void*) {
                             return read(descriptor, buffer, size);
                           }};
@@ -93,6 +98,9 @@ bool Session::receive_requests() {
 // Adds the capabilities that libfuse 3.14 cannot request to the reply to INIT, which is the first request.
 ssize_t Session::write_reply(int descriptor, iovec* parts, int part_count, void* context) {
   auto& session = static_cast<Session&>(*static_cast<RequestContext*>(context));
+  const auto& header = *static_cast<const fuse_out_header*>(parts[0].iov_base);
+  const bool is_notification = header.unique == 0;  // From a thread of the KernelNotifier.
+  if (is_notification) return writev(descriptor, parts, part_count);
   if (!session.is_initialized_ && part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
     const auto& request = *reinterpret_cast<fuse_init_in*>(static_cast<fuse_in_header*>(session.buffer_.mem) + 1);
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
@@ -102,7 +110,8 @@ ssize_t Session::write_reply(int descriptor, iovec* parts, int part_count, void*
       session.file_system.enable_uncached_reads();
     }
   }
-  return writev(descriptor, parts, part_count);
+  session.reply_writer_->write_reply({parts, static_cast<size_t>(part_count)});
+  return header.len;
 }
 
 // `timeouts` is set while the kernel may have cached entries.
@@ -117,7 +126,7 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
   timeouts = &file_system.get_entry_timeouts();
   const ScopeGuard reset_timeouts([&timeouts] { timeouts = nullptr; });
   Session session(client, file_system);
-  HLFS_CO_TRY(session.mount(options));
+  HLFS_CO_TRY(session.mount(loop, options));
   HLFS_CO_TRY_ASSIGN(const ScopeGuard watchdog, start_abort_watchdog(options.mount_point));
   notifier.start(session.get_session());
   std::unique_ptr<DescriptorWatch> watch;

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <span>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "production/event_loop.h"
+
+namespace hlfs {
+
+// Writes replies to /dev/fuse. Each write wakes a caller, which is a third of a busy loop's work, so under load a
+// second thread writes them. Waking that thread would cost as much as the write, so it and the loop poll for a moment
+// before they sleep. Without concurrent requests the loop writes and nothing polls. See journal/fuse-threads.md.
+class ReplyWriter {
+ public:
+  ReplyWriter(EventLoop& loop, int descriptor);
+  // Writes the remaining replies.
+  ~ReplyWriter();
+
+  // For the loop's thread. A write fails only if the connection has ended, which the next read reports.
+  void write_reply(std::span<const iovec> parts);
+
+ private:
+  void write_replies(std::vector<std::string>& replies) const;
+  void submit_batch();
+  void keep_loop_polling();
+  void run_thread();
+
+  EventLoop& loop_;
+  int descriptor_;
+  std::vector<std::string> batch_;  // The replies of this loop iteration.
+  FlushHook flush_hook_;
+  Timer poll_timer_;
+
+  std::mutex mutex_;
+  std::condition_variable has_work_;
+  std::vector<std::string> queue_;
+  bool is_stopping_ = false;
+  std::atomic<bool> has_queued_replies_ = false;
+  std::atomic<bool> is_thread_awake_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace hlfs
