@@ -34,20 +34,19 @@ bool TimePublisher::start_requests() {
     return true;
   });
   for (auto& [home, request] : requests) {
-    if (busy_homes_.insert(home).second) tasks_.spawn(publish_times(home, std::move(request)));
+    if (busy_homes_.insert(home).second) tasks_.spawn(publish_times(home, std::move(request), rows.get_dependency()));
   }
   return !requests.empty();
 }
 
-Task<> TimePublisher::publish_times(ShardId home, proto::PublishTimes times) {
-  Batch rows(shard_.store);
-  rows.depend_on_all_entries();
-  co_await rows.wait_until_committed(Urgency::kDeferred);
+Task<> TimePublisher::publish_times(ShardId home, proto::PublishTimes times, LogIndex dependency) {
+  co_await shard_.leadership.wait_until_applied(dependency);
   ShardCall call = shard_.router.make_call(kPeerTimeout);
   *call.request.mutable_publish_times() = std::move(times);
   const ShardResult reply = co_await shard_.router.call_shard(home, call);
   busy_homes_.erase(home);
   if (!reply) co_return;
+  Batch rows(shard_.store);
   for (const proto::DirectoryTime& time : reply->times()) {
     const FileId directory_id{time.directory_id()};
     auto range = rows.get<proto::Range>(make_range_key(directory_id));

@@ -17,7 +17,7 @@ class TimePublisher {
   Task<> run_passes();
   // Returns false if the queue is empty.
   bool start_requests();
-  Task<> publish_times(ShardId home, proto::PublishTimes times);
+  Task<> publish_times(ShardId home, proto::PublishTimes times, LogIndex dependency);
 
   Shard& shard_;
   std::set<ShardId> busy_homes_;

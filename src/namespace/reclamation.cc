@@ -105,8 +105,8 @@ Task<Status> Reclaimer::delete_residue(FileId file_id) {
     }
     forget_staged_rows(file_id);
     erase_file_rows(shard_, rows, file_id) ? erase_residue(rows, file_id) : put_residue(rows, file_id, 0);
-    rows.commit(Urgency::kDeferred);
-    co_await rows.wait_until_committed(Urgency::kDeferred);
+    rows.commit();
+    co_await rows.wait_until_committed();
   }
   co_return Status{};
 }

@@ -40,9 +40,9 @@ class Reclaimer {
 
   Shard& shard_;
   boost::unordered_flat_map<FileId, Staging> stagings_;
-  Semaphore orphan_concurrency_{64};
+  Semaphore orphan_concurrency_{256};
   Semaphore residue_concurrency_{4};
-  Semaphore tombstone_concurrency_{64};
+  Semaphore tombstone_concurrency_{512};
   QueueWorker orphans_;
   QueueWorker residues_;
   QueueWorker tombstones_;

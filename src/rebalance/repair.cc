@@ -45,7 +45,6 @@ Task<Status> repair_entries(Shard& shard, QueueItem item) {
 Task<Status> handle_repair_entry(Shard& shard, Request& request) {
   const proto::RepairEntry& message = request.message.repair_entry();
   Batch& rows = request.rows;
-  request.urgency = Urgency::kDeferred;
   HLFS_CO_TRY_ASSIGN(const EntryAddress address, EntryAddress::create(message.name()));
   const Status status = co_await wait_for_entry(shard, rows, address, EntryAccess::kUpdate);
   if (has_error(status, ErrorCode::kNotFound)) co_return Status{};

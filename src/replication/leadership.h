@@ -19,7 +19,7 @@ inline constexpr size_t kMaximumCommandBytes = 8 << 20;
 
 enum class Urgency : uint8_t {
   kImmediate,
-  // Nothing waits for the entry: it is written and sent with the next immediate entry, or after a few milliseconds.
+  // Nothing waits for the entry: it is written and sent with the next immediate entry, or after a short delay.
   kDeferred,
 };
 

@@ -16,7 +16,7 @@ struct ReplicationOptions {
   KeyValueOptions store;
 
   // The longest time that a deferred entry waits for an immediate one.
-  Duration deferral_delay = 5ms;
+  Duration deferral_delay = 40ms;
   // The longest time that a follower holds committed entries before it applies them as one batch.
   Duration follower_apply_delay = 20ms;
   // Leadership::is_overloaded() holds above this many uncommitted bytes.
