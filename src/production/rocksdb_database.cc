@@ -5,6 +5,7 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
 #include <rocksdb/rate_limiter.h>
+#include <rocksdb/sst_file_manager.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <rocksdb/write_buffer_manager.h>
@@ -25,6 +26,8 @@ constexpr size_t kBlockCacheBytes = 512 << 20;
 constexpr size_t kMemtableBytes = 32 << 20;
 constexpr size_t kTotalMemtableBytes = 256 << 20;
 constexpr size_t kFlushMarginBytes = 1 << 20;
+constexpr int64_t kDeletionBytesPerSecond = 64 << 20;
+constexpr uint64_t kDeletionChunkBytes = 2 << 20;
 constexpr const char* kCorruptionMarker = "CORRUPT";
 
 [[noreturn]] void exit_process(const std::filesystem::path& directory, const rocksdb::Status& status, bool is_corrupt) {
@@ -97,6 +100,8 @@ rocksdb::Options make_shared_options() {
       rocksdb::NewCompactOnDeletionCollectorFactory(/*sliding_window_size=*/4096, /*deletion_trigger=*/2048));
   // Spreads the writeback of a new file, which would otherwise delay log syncs.
   options.bytes_per_sync = 256 << 10;
+  // Otherwise the protocol thread deletes the files that its iterator was the last to use.
+  options.avoid_unnecessary_blocking_io = true;
   options.allow_fallocate = false;
   options.avoid_flush_during_shutdown = true;
   options.max_file_opening_threads = 1;
@@ -252,6 +257,10 @@ Result<std::unique_ptr<Database>> open_rocksdb_database(const std::filesystem::p
   static const rocksdb::Options kSharedOptions = make_shared_options();
   rocksdb::Options options = kSharedOptions;
   options.listeners.push_back(std::make_shared<ErrorListener>(directory));
+  // On a file system that is mounted with `discard`, freeing a large file at once stalls the log's syncs.
+  options.sst_file_manager.reset(rocksdb::NewSstFileManager(
+      options.env, options.info_log, /*trash_dir=*/"", kDeletionBytesPerSecond, /*delete_existing_trash=*/true,
+      /*status=*/nullptr, /*max_trash_db_ratio=*/2, kDeletionChunkBytes));
   WritePacer pacer;
   options.rate_limiter = pacer.get_limiter();
   rocksdb::DB* database = nullptr;
