@@ -92,6 +92,8 @@ Task<Status> Move::send_staged_rows(bool is_locked) {
   request.set_move_id(move_id_);
   request.set_sequence(next_sequence_++);
   request.set_source_shard(shard_.id);
+  request.set_is_throttled(blob_bytes > 0 && !is_locked);
+  request.set_usual_latency_us(throttle_.get_arrivals().get_usual_latency() / 1us);
   HLFS_CO_TRY(co_await shard_.router.call_shard(destination_, call));
   co_return Status{};
 }

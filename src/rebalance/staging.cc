@@ -61,7 +61,7 @@ Task<Status> wait_for_staging(Shard& shard, Batch& rows, FileId file_id, uint64_
 
 }  // namespace
 
-Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, Request& request) {
+Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, ArrivalThrottle& throttle, Request& request) {
   proto::StageRows& message = *request.message.mutable_stage_rows();
   const FileId file_id{message.file_id()};
   Batch& rows = request.rows;
@@ -73,6 +73,10 @@ Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, Request& requ
   }
   HLFS_CO_TRY(check_free_space(shard));
   const ScopeGuard protection = reclaimer.protect_staged_rows(file_id);
+  ScopeGuard admission;
+  if (message.is_throttled()) {
+    HLFS_CO_TRY_ASSIGN(admission, co_await throttle.admit_transfer(message));
+  }
   if (message.sequence() == 0) HLFS_CO_TRY(co_await begin_staging(shard, rows, file_id, message.move_id()));
 
   std::vector<Task<Result<std::vector<Upload>>>> copies;

@@ -3,10 +3,11 @@
 #pragma once
 
 #include "namespace/reclamation.h"
+#include "rebalance/arrival_throttle.h"
 
 namespace hlfs {
 
-Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, Request& request);
+Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, ArrivalThrottle& throttle, Request& request);
 Task<Status> handle_fetch_blob(Shard& shard, Request& request);
 
 }  // namespace hlfs

@@ -25,6 +25,7 @@ constexpr double kMinimumRateWeight = 0.01;
 }  // namespace
 
 void Throttle::record_latency(Duration latency) {
+  arrivals_.record_latency(latency);
   ++window_.request_count;
   window_.log_latency_sum += std::log(to_seconds(latency + kLatencyAllowance));
   if (window_.request_count % kWindowRequestCount == 0) adjust_rate(shard_.runtime.get_time());

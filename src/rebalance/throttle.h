@@ -1,5 +1,6 @@
 #pragma once
 
+#include "rebalance/arrival_throttle.h"
 #include "shard/shard.h"
 
 namespace hlfs {
@@ -21,6 +22,7 @@ class Throttle {
   Task<> charge_bytes(uint64_t byte_count, Duration timeout);
   // Bounds the blob bytes in transit.
   Semaphore& get_transfer_bytes() { return transfer_bytes_; }
+  ArrivalThrottle& get_arrivals() { return arrivals_; }
   bool is_paused() const { return get_settings().is_paused(); }
 
  private:
@@ -39,6 +41,7 @@ class Throttle {
   };
 
   Shard& shard_;
+  ArrivalThrottle arrivals_{shard_};
   Semaphore concurrency_{64};
   Semaphore transfer_bytes_{32 << 20};
   Semaphore turn_{1};

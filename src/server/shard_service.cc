@@ -182,7 +182,7 @@ class ShardService::Implementation {
       case Operation::kQueryOutcome:
         return make_ready_task(coordinator_.handle_query(request));
       case Operation::kStageRows:
-        return handle_stage_rows(shard_, reclaimer_, request);
+        return handle_stage_rows(shard_, reclaimer_, rebalancer_.get_throttle().get_arrivals(), request);
       case Operation::kFetchBlob:
         return handle_fetch_blob(shard_, request);
       case Operation::kRepairEntry:
