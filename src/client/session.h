@@ -15,7 +15,10 @@ class Session {
         options_(std::move(options)),
         rpc_(runtime, network),
         maps_(runtime, rpc_, std::move(seed_addresses)),
-        router_(runtime, rpc_, maps_) {}
+        router_(runtime, rpc_, maps_),
+        map_refresh_timer_(runtime) {
+    schedule_map_refresh();
+  }
 
   Instant compute_deadline() { return runtime_.get_time() + options_.operation_timeout; }
   ShardCall make_call(Delivery delivery = Delivery::kIdempotent) {
@@ -35,11 +38,20 @@ class Session {
   TaskScope& get_background_tasks() { return background_tasks_; }
 
  private:
+  // Replies announce a new map, but an idle client gets none, and every server that it knows may be replaced meanwhile.
+  void schedule_map_refresh() {
+    map_refresh_timer_.start(1min, [this] {
+      maps_.start_refresh(std::nullopt);
+      schedule_map_refresh();
+    });
+  }
+
   Runtime& runtime_;
   ClientOptions options_;
   RpcEndpoint rpc_;
   MapCache maps_;
   Router router_;
+  Timer map_refresh_timer_;
   TaskScope background_tasks_;
 };
 

@@ -47,6 +47,13 @@ TEST_P(LongDelayScenario, LinkPreparedBeforeFileLeftAndReturnedStoresNewGenerati
   EXPECT_EQ(get_event_count("race.inode_returned_during_name_change"), race_count + 1);
 }
 
+TEST_P(LongDelayScenario, IdleClientLearnsOfNewServers) {
+  start_rebalance();
+  finish_rebalance();
+  simulator_.run_for(2min);
+  EXPECT_EQ(other_client_.get_client().get_router().get_maps().get_map()->servers_size(), 5);
+}
+
 TEST_P(LongDelayScenario, MoveWhoseStagedRowsExpiredStartsAgain) {
   const EntryName target = find_name_on(ShardId{2}, "target");
   const EntryName source = find_name_on(ShardId{1}, "source");
