@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "bench/latency_histogram.h"
+#include "client/file_time.h"
 #include "common/time.h"
 
 namespace hlfs::bench {
@@ -20,8 +21,6 @@ constexpr bool is_mutation(Operation operation) { return operation < kStat; }
 enum LatencyClass : uint8_t { kOverall, kMutations, kMetadata, kMetadataMutations };
 inline constexpr std::array kLatencyClassNames = {"overall", "mutations", "metadata", "metadata_mutations"};
 inline constexpr size_t kDataTransferBytes = 64 << 10;
-
-inline constexpr Timestamp kNanosecondsPerSecond = 1'000'000'000;
 
 // An operation's latency belongs to the interval of its scheduled start; the counts belong to that of its completion.
 struct IntervalStatistics {

@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/file_command.h"
 #include "cli/name_escaping.h"
+#include "client/file_time.h"
 #include "layout/layout_table.h"
 
 namespace hlfs {
@@ -57,7 +58,7 @@ std::string format_mode(const Attributes& attributes) {
 
 void print_long_line(const NamedAttributes& file) {
   const Attributes& attributes = file.attributes;
-  const std::time_t seconds = std::chrono::floor<std::chrono::seconds>(Duration(attributes.modify_time())).count();
+  const std::time_t seconds = to_timespec(attributes.modify_time()).tv_sec;
   fmt::print("{} {:3} {:5} {:5} {:12} {:%F %T} {}{}{}\n", format_mode(attributes), attributes.link_count(),
              attributes.user_id(), attributes.group_id(), attributes.size(), fmt::localtime(seconds),
              escape_name(file.name), is_symlink(attributes) ? " -> " : "", escape_name(attributes.symlink_target()));

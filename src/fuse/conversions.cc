@@ -11,16 +11,10 @@
 namespace hlfs {
 namespace {
 
-constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
 constexpr uint64_t kStatBlockBytes = 512;
 constexpr uint64_t kSpaceBlockBytes = 4096;
 // st_blksize. stdio and cp size their buffers by it, and every write(2) is one FUSE request.
 constexpr blksize_t kPreferredTransferBytes = 128 << 10;
-
-timespec to_timespec(Timestamp timestamp) {
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(timestamp));
-  return {.tv_sec = seconds.count(), .tv_nsec = (Duration(timestamp) - seconds).count()};
-}
 
 }  // namespace
 
@@ -55,11 +49,6 @@ struct statvfs to_statvfs(const SpaceUsage& usage) {
   status.f_files = usage.file_count + status.f_ffree;
   status.f_namemax = NAME_MAX;
   return status;
-}
-
-Timestamp to_timestamp(const timespec& time) {
-  constexpr int64_t kMaximumSeconds = std::numeric_limits<Timestamp>::max() / kNanosecondsPerSecond - 1;
-  return std::clamp<int64_t>(time.tv_sec, -kMaximumSeconds, kMaximumSeconds) * kNanosecondsPerSecond + time.tv_nsec;
 }
 
 FileLock to_file_lock(const struct flock& lock, uint64_t owner) {

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
+#include "client/file_time.h"
 #include "client/open_file.h"
 #include "client/types.h"
 
@@ -14,8 +15,6 @@ namespace hlfs {
 NewFile to_new_file(mode_t mode, dev_t device = 0);
 struct stat to_stat(const Attributes& attributes);
 struct statvfs to_statvfs(const SpaceUsage& usage);
-// Clamps `time` to the range of a Timestamp, the years 1678 to 2262.
-Timestamp to_timestamp(const timespec& time);
 FileLock to_file_lock(const struct flock& lock, uint64_t owner);
 // `operation` is the argument of flock(2).
 FileLock to_file_lock(int operation, uint64_t owner);

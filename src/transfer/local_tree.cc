@@ -5,27 +5,16 @@
 #include <filesystem>
 
 #include "client/file_mode.h"
+#include "client/file_time.h"
 #include "production/file_descriptor.h"
 #include "transfer/file_tree.h"
 
 namespace hlfs {
 namespace {
 
-constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
-
 Status check_call(int64_t result, std::string_view call_name) {
   if (result < 0) return make_system_error(errno, call_name);
   return {};
-}
-
-Timestamp to_timestamp(const timespec& time) {
-  constexpr int64_t kLimit = std::numeric_limits<Timestamp>::max() / kNanosecondsPerSecond - 1;
-  return std::clamp<int64_t>(time.tv_sec, -kLimit, kLimit) * kNanosecondsPerSecond + time.tv_nsec;
-}
-
-timespec to_timespec(Timestamp timestamp) {
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(timestamp));
-  return {seconds.count(), (Duration(timestamp) - seconds).count()};
 }
 
 class LocalFile final : public TreeFile {

@@ -75,8 +75,8 @@ class GrowthRun {
   }
 
   Task<Checkpoint> wait_for_next_second() {
-    const int64_t second = coordinator_.get_wall_time() / bench::kNanosecondsPerSecond + 1;
-    co_await sleep_for(coordinator_, Duration(second * bench::kNanosecondsPerSecond - coordinator_.get_wall_time()));
+    const int64_t second = coordinator_.get_wall_time() / kNanosecondsPerSecond + 1;
+    co_await sleep_for(coordinator_, Duration(second * kNanosecondsPerSecond - coordinator_.get_wall_time()));
     co_return Checkpoint{second, get_event_counts()};
   }
 

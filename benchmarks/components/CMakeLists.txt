@@ -1,0 +1,6 @@
+foreach(component replication rpc storage)
+  add_executable(${component}_benchmark ${component}_benchmark.cc)
+  target_link_libraries(${component}_benchmark PRIVATE hlfs_production hlfs_${component})
+endforeach()
+target_include_directories(rpc_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(rpc_benchmark PRIVATE hlfs_simulation)
