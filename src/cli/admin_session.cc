@@ -10,11 +10,4 @@ void set_admin_action(Command command, std::function<Status(AdminSession&)> acti
   });
 }
 
-Result<Duration> convert_seconds(double seconds, const std::string& option) {
-  if (seconds >= 0 && seconds <= to_seconds(std::chrono::years(10))) {
-    return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
-  }
-  return make_error(ErrorCode::kInvalidArgument, "{} {} is not between 0 seconds and ten years", option, seconds);
-}
-
 }  // namespace hlfs

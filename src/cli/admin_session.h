@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <string>
 
 #include "admin/admin_client.h"
 #include "cli/command.h"
@@ -23,8 +22,5 @@ struct AdminSession {
 
 // Sets an action that runs with the cluster that --config names.
 void set_admin_action(Command command, std::function<Status(AdminSession&)> action);
-
-// Converts the value of `option`. Fails unless it is between 0 and ten years.
-Result<Duration> convert_seconds(double seconds, const std::string& option);
 
 }  // namespace hlfs

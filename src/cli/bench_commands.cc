@@ -19,8 +19,6 @@ namespace {
 
 using bench::BenchReport;
 
-constexpr double kMaximumSeconds = 1e8;
-
 struct BenchArguments {
   bench::BenchOptions options{.prefix = ""};
   double seconds = 20;
@@ -45,17 +43,12 @@ struct BenchArguments {
   bool prints_json = false;
 };
 
-Result<Duration> convert_seconds(std::string_view option_name, double seconds) {
-  if (seconds >= 0 && seconds <= kMaximumSeconds) return Duration(std::llround(seconds * 1e9));
-  return make_error(ErrorCode::kInvalidArgument, "{} is {}, expected 0 to {}", option_name, seconds, kMaximumSeconds);
-}
-
 Result<bench::BenchOptions> build_options(const BenchArguments& arguments) {
   bench::BenchOptions options = arguments.options;
   if (options.prefix.empty()) options.prefix = fmt::format("/bench-{:08x}", std::random_device()());
   options.verifies = !arguments.skips_verification;
-  HLFS_TRY_ASSIGN(options.duration, convert_seconds("--seconds", arguments.seconds));
-  HLFS_TRY_ASSIGN(options.burst_period, convert_seconds("--burst-period", arguments.burst_period_seconds));
+  HLFS_TRY_ASSIGN(options.duration, convert_seconds(arguments.seconds, "--seconds"));
+  HLFS_TRY_ASSIGN(options.burst_period, convert_seconds(arguments.burst_period_seconds, "--burst-period"));
   HLFS_TRY_ASSIGN(options.file_size, bench::parse_size_range(arguments.file_size));
   HLFS_TRY_ASSIGN(options.large_size, bench::parse_size_range(arguments.large_size));
   HLFS_TRY_ASSIGN(options.reference_size,
@@ -110,7 +103,7 @@ Result<BenchReport> generate_load(const std::string& config_path, const BenchArg
   HLFS_TRY_ASSIGN(const std::unique_ptr<bench::Bench> run, bench::Bench::create(options, thread_count));
   HLFS_TRY_ASSIGN(const Config config, read_client_config(config_path));
   ClientOptions client_options{.content_cache_bytes = size_t{arguments.content_cache_mib} << 20};
-  HLFS_TRY_ASSIGN(client_options.operation_timeout, convert_seconds("--timeout", arguments.timeout_seconds));
+  HLFS_TRY_ASSIGN(client_options.operation_timeout, convert_seconds(arguments.timeout_seconds, "--timeout"));
   std::vector<std::jthread> threads(thread_count);
   for (size_t index = 0; index < thread_count; ++index) {
     threads[index] = std::jthread(
@@ -181,7 +174,7 @@ void add_process_options(Command command, BenchArguments& arguments) {
   command.add_option("--window-begin", arguments.window_begin, "Report rates and latencies from this Unix second on");
   command.add_option("--window-end", arguments.window_end, "Report rates and latencies before this Unix second");
   command.add_flag("--progress", arguments.prints_progress, "Print one line per second on stderr");
-  command.add_flag("--json", arguments.prints_json, "Print JSON");
+  command.add_json_flag(arguments.prints_json);
 }
 
 }  // namespace

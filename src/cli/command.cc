@@ -117,8 +117,6 @@ Command Command::add_subcommand(const std::string& name, const std::string& desc
   return {*program_, *subcommand};
 }
 
-Command Command::get_subcommand(const std::string& name) const { return {*program_, *app_->get_subcommand(name)}; }
-
 template <class T>
 void Command::add_option(const std::string& names, T& value, const std::string& description) const {
   bind_option(*app_, names, value, description);
@@ -133,6 +131,8 @@ void Command::add_flag(const std::string& names, bool& value, const std::string&
   app_->add_flag(names, value, description);
 }
 
+void Command::add_json_flag(bool& prints_json) const { add_flag("--json", prints_json, "Print JSON"); }
+
 void Command::set_action(std::function<Status()> action) const {
   // A subcommand's callback runs before its parent's.
   app_->callback([program = program_, action = std::move(action)] {
@@ -143,6 +143,13 @@ void Command::set_action(std::function<Status()> action) const {
 const std::string& Command::get_config_path() const { return program_->config_path; }
 
 void Command::retain_state(std::shared_ptr<void> state) const { program_->states.push_back(std::move(state)); }
+
+Result<Duration> convert_seconds(double seconds, const std::string& option) {
+  if (seconds >= 0 && seconds <= to_seconds(std::chrono::years(10))) {
+    return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+  }
+  return make_error(ErrorCode::kInvalidArgument, "{} {} is not between 0 seconds and ten years", option, seconds);
+}
 
 // NOLINTBEGIN(bugprone-macro-parentheses): the parameter is a type.
 #define HLFS_INSTANTIATE_OPTION(T)                                                     \

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "common/result.h"
+#include "common/time.h"
 
 namespace CLI {
 class App;
@@ -30,8 +31,6 @@ class Command {
 
   // `example` is one or more command lines for --help. A command without an action requires a subcommand.
   Command add_subcommand(const std::string& name, const std::string& description, const std::string& example) const;
-  // Returns the subcommand that another file has added.
-  Command get_subcommand(const std::string& name) const;
 
   // `names` is "-n,--name" for an option, or "NAME" for a positional argument. The initial `value` is the default.
   // T is std::string, int, uint32_t, int64_t, uint64_t or double, an optional of those, or a vector of std::string or
@@ -41,6 +40,8 @@ class Command {
   template <class T>
   void add_required(const std::string& names, T& value, const std::string& description) const;
   void add_flag(const std::string& names, bool& value, const std::string& description) const;
+  // Adds --json.
+  void add_json_flag(bool& prints_json) const;
 
   void set_action(std::function<Status()> action) const;
 
@@ -64,5 +65,8 @@ class Command {
   Program* program_;
   CLI::App* app_;
 };
+
+// Converts the value of `option`. Fails unless it is between 0 and ten years.
+Result<Duration> convert_seconds(double seconds, const std::string& option);
 
 }  // namespace hlfs

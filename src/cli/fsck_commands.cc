@@ -68,7 +68,7 @@ void register_fsck_commands(Command root) {
   command.add_option("--timeout", arguments.timeout_seconds, "Seconds to wait for the cluster to become quiet");
   command.add_option("--sort-memory-mib", arguments.sort_memory_mib, "Memory of each of the three sorts");
   command.add_option("--temporary-directory", options.temporary_directory, "Directory for larger sorts");
-  command.add_flag("--json", arguments.prints_json, "Print JSON");
+  command.add_json_flag(arguments.prints_json);
   command.set_action([command, &arguments] { return run_fsck_command(command.get_config_path(), arguments); });
 }
 

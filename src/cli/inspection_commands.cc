@@ -18,7 +18,7 @@ using Json = nlohmann::ordered_json;
 
 struct InspectionArguments {
   std::string path = "/";
-  bool is_json = false;
+  bool prints_json = false;
   bool is_long = false;
   bool is_unsorted = false;
 };
@@ -66,9 +66,9 @@ void print_long_line(const NamedAttributes& file) {
 
 void print_files(std::vector<NamedAttributes> files, const InspectionArguments& arguments) {
   std::ranges::sort(files, {}, &NamedAttributes::name);
-  if (arguments.is_json) fmt::print("[");
+  if (arguments.prints_json) fmt::print("[");
   for (const NamedAttributes& file : files) {
-    if (arguments.is_json) {
+    if (arguments.prints_json) {
       Json json = {{"name", escape_name(file.name)}};
       json.update(describe_attributes(file.attributes));
       fmt::print("{}\n{}", &file == files.data() ? "" : ",", json.dump());
@@ -78,7 +78,7 @@ void print_files(std::vector<NamedAttributes> files, const InspectionArguments& 
       fmt::print("{}\n", escape_name(file.name));
     }
   }
-  if (arguments.is_json) fmt::print("\n]\n");
+  if (arguments.prints_json) fmt::print("\n]\n");
 }
 
 Task<Status> print_names(Client& client, FileId directory_id, bool is_unsorted) {
@@ -97,7 +97,7 @@ Task<Status> print_names(Client& client, FileId directory_id, bool is_unsorted) 
 }
 
 Task<Status> list_path(PathClient& paths, const InspectionArguments& arguments) {
-  const bool has_attributes = arguments.is_long || arguments.is_json;
+  const bool has_attributes = arguments.is_long || arguments.prints_json;
   Result<Attributes> attributes = co_await paths.get_attributes(arguments.path);
   if (attributes && is_directory(*attributes)) {
     if (!has_attributes)
@@ -125,7 +125,7 @@ Task<Status> print_info(PathClient& paths, const InspectionArguments& arguments)
   json["hop_count"] = location.holder == location.home ? 0 : 1;
   json["layout_epoch"] = parent.layout_epoch();
   json["migration_state"] = format_enumerator(proto::MigrationState_Name(location.migration_state), "MIGRATION_STATE_");
-  if (arguments.is_json) {
+  if (arguments.prints_json) {
     fmt::print("{}\n", json.dump(2));
     co_return Status();
   }
@@ -164,7 +164,7 @@ std::vector<LayoutRange> list_ranges(const DirectoryLayout& layout) {
 Task<Status> print_layout(PathClient& paths, const InspectionArguments& arguments) {
   HLFS_CO_TRY_ASSIGN(const FileId directory_id, co_await paths.resolve_directory(arguments.path));
   HLFS_CO_TRY_ASSIGN(const DirectoryLayout layout, co_await paths.get_client().get_layout(directory_id));
-  if (!arguments.is_json) {
+  if (!arguments.prints_json) {
     fmt::print("epoch {}\nFIRST   LAST  SERVER  GRANTED\n", layout.epoch);
     for (const LayoutRange& range : list_ranges(layout)) {
       fmt::print("{:5}  {:5}  {:6}  {}\n", range.run.begin, range.run.end - 1, range.server,
@@ -188,7 +188,7 @@ InspectionArguments& add_inspection_arguments(Command command,
                                               Task<Status> (*action)(PathClient&, const InspectionArguments&)) {
   auto& arguments = command.create_state<InspectionArguments>();
   command.add_option("PATH", arguments.path, "A path inside the file system");
-  command.add_flag("--json", arguments.is_json, "Print JSON");
+  command.add_json_flag(arguments.prints_json);
   set_client_action(command, [&arguments, action](const BlockingClient& client) {
     ClientThread& thread = client.get_thread();
     return add_path(arguments.path, thread.run([&] { return action(thread.get_paths(), arguments); }));

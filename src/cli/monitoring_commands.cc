@@ -61,7 +61,7 @@ void register_events_command(Command root) {
                                         "hlfs events race. --json");
   auto& options = command.create_state<Options>();
   command.add_option("PREFIX", options.prefix, "Only the events whose name starts with this");
-  command.add_flag("--json", options.prints_json, "Print JSON");
+  command.add_json_flag(options.prints_json);
   set_admin_action(command, [&options](AdminSession& session) -> Status {
     HLFS_TRY_ASSIGN(const EventTotals totals, session.loop.run_task(fetch_event_totals(session.admin, options.prefix)));
     if (options.prints_json) {

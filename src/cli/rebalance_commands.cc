@@ -18,16 +18,16 @@ Status print_report(const Result<Report>& report, bool prints_json) {
   return {};
 }
 
-bool& add_json_flag(Command command) {
+bool& create_json_flag(Command command) {
   bool& prints_json = command.create_state<bool>();
-  command.add_flag("--json", prints_json, "Print JSON");
+  command.add_json_flag(prints_json);
   return prints_json;
 }
 
 void register_progress_command(Command rebalance) {
   Command command = rebalance.add_subcommand("status", "Show the progress of the current or last rebalance",
                                              "hlfs rebalance status --json");
-  set_admin_action(command, [&prints_json = add_json_flag(command)](AdminSession& session) {
+  set_admin_action(command, [&prints_json = create_json_flag(command)](AdminSession& session) {
     return print_report(session.loop.run_task(session.admin.get_rebalance_status()), prints_json);
   });
 }
@@ -72,7 +72,7 @@ void register_plan_command(Command rebalance) {
   command.add_option("--add", change.added_server_count, "The number of servers to add");
   command.add_option("--weight", change.added_weight, "The weight of each, in GiB [default: the present mean]");
   command.add_option("--remove", change.removed_servers, "The ids of the servers to remove");
-  set_admin_action(command, [&change, &prints_json = add_json_flag(command)](AdminSession& session) -> Status {
+  set_admin_action(command, [&change, &prints_json = create_json_flag(command)](AdminSession& session) -> Status {
     HLFS_TRY_ASSIGN(const ClusterSnapshot snapshot, session.loop.run_task(session.admin.collect_snapshot()));
     return print_report(plan_rebalance(snapshot, change), prints_json);
   });

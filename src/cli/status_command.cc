@@ -13,7 +13,7 @@ void register_status_command(Command root) {
   Command command = root.add_subcommand("status", "Show the health of the cluster, and each problem with its remedy",
                                         "hlfs status\nhlfs status --wait 300 --json");
   auto& options = command.create_state<Options>();
-  command.add_flag("--json", options.prints_json, "Print JSON");
+  command.add_json_flag(options.prints_json);
   command.add_flag("--servers", options.lists_servers, "List every server, also in a large cluster");
   command.add_option("--wait", options.wait_seconds, "Fail unless the cluster is healthy within this many seconds");
   set_admin_action(command, [&options](AdminSession& session) -> Status {
