@@ -18,7 +18,7 @@ std::optional<uint64_t> parse_size(std::string_view text) {
   return uint64_t{value} << (suffix == "M" ? 20 : suffix == "K" ? 10 : 0);
 }
 
-Status require(bool condition, std::string_view message) {
+Status check_option(bool condition, std::string_view message) {
   if (!condition) return make_error(ErrorCode::kInvalidArgument, "{}", message);
   return {};
 }
@@ -37,16 +37,16 @@ Result<SizeRange> parse_size_range(std::string_view text) {
 }
 
 Status validate_options(const BenchOptions& options) {
-  HLFS_TRY(require(options.worker_count >= 1 && options.worker_count <= kMaximumWorkerCount,
-                   "the worker count must be between 1 and 100000"));
-  HLFS_TRY(require(options.duration >= 0s, "the duration must not be negative"));
-  HLFS_TRY(require(options.rate == 0 || (options.rate >= 0.01 && options.rate <= 1e8),
-                   "the rate must be 0, or between 0.01 and 1e8"));
-  HLFS_TRY(require(options.burst_factor >= 1 && options.burst_factor <= 1000,
-                   "the burst factor must be between 1 and 1000"));
-  HLFS_TRY(require(options.burst_factor == 1 || options.rate > 0, "bursts need an open loop: set a rate"));
-  HLFS_TRY(require(options.burst_period >= 1s, "the burst period must be at least 1 second"));
-  return require(options.large_share >= 0 && options.large_share <= 1, "the large share must be between 0 and 1");
+  HLFS_TRY(check_option(options.worker_count >= 1 && options.worker_count <= kMaximumWorkerCount,
+                        "the worker count must be between 1 and 100000"));
+  HLFS_TRY(check_option(options.duration >= 0s, "the duration must not be negative"));
+  HLFS_TRY(check_option(options.rate == 0 || (options.rate >= 0.01 && options.rate <= 1e8),
+                        "the rate must be 0, or between 0.01 and 1e8"));
+  HLFS_TRY(check_option(options.burst_factor >= 1 && options.burst_factor <= 1000,
+                        "the burst factor must be between 1 and 1000"));
+  HLFS_TRY(check_option(options.burst_factor == 1 || options.rate > 0, "bursts need an open loop: set a rate"));
+  HLFS_TRY(check_option(options.burst_period >= 1s, "the burst period must be at least 1 second"));
+  return check_option(options.large_share >= 0 && options.large_share <= 1, "the large share must be between 0 and 1");
 }
 
 Duration get_scheduled_offset(const BenchOptions& options, uint64_t operation_index) {
