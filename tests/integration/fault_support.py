@@ -6,16 +6,14 @@ import os
 import pathlib
 import random
 import re
-import signal
 import subprocess
 import sys
 import time
 
 import pytest
 
-from local_cluster import HLFS_BINARY, wait_until
+from local_cluster import HISTORY_TOOL, HLFS_BINARY, pause_processes, wait_until
 
-HISTORY_TOOL = pathlib.Path(HLFS_BINARY).with_name("history_tool")
 MOUNT_RECORDER = pathlib.Path(__file__).with_name("mount_recorder.py")
 ROUND_COUNT = int(os.environ.get("HLFS_FAULT_ROUNDS", "1"))
 PROGRESS_BYTES = 50_000  # About 200 operations.
@@ -23,25 +21,11 @@ PROGRESS_BYTES = 50_000  # About 200 operations.
 STATE_ERRORS = {"NotFound", "Exists", "NotDirectory", "IsDirectory", "NotEmpty", "InvalidArgument", "NotPermitted",
                 "NoAttribute", "FileDeleted"}
 
-requires_fuse = pytest.mark.skipif(not os.access("/dev/fuse", os.R_OK | os.W_OK), reason="/dev/fuse is not accessible")
-
 
 def skip_unless_command_succeeds(*command):
     result = subprocess.run(command, capture_output=True, text=True)
     if result.returncode != 0:
         pytest.skip(f"{command} has failed: {result.stderr}")
-
-
-@contextlib.contextmanager
-def pause_processes(*pids):
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        for pid in pids:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGCONT)
 
 
 def iterate_rounds():

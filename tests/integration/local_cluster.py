@@ -16,6 +16,7 @@ from typing import Any, Callable, Iterator
 
 REPOSITORY = pathlib.Path(__file__).resolve().parents[2]
 HLFS_BINARY = os.environ.get("HLFS_BINARY", str(REPOSITORY / "build/release/bin/hlfs"))
+HISTORY_TOOL = pathlib.Path(HLFS_BINARY).with_name("history_tool")
 
 
 def import_hlfs() -> Any:
@@ -48,6 +49,18 @@ def kill_process(pid: int, signal_number: int = signal.SIGKILL) -> None:
         assert select.select([descriptor], [], [], 60)[0], f"process {pid} has not exited"
     finally:
         os.close(descriptor)
+
+
+@contextlib.contextmanager
+def pause_processes(*pids: int) -> Iterator[None]:
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
 
 
 class LocalCluster:

@@ -11,9 +11,9 @@ import threading
 
 import pytest
 
-from fault_support import (ROUND_COUNT, iterate_rounds, pause_processes, requires_fuse, run_checked_load,
-                           skip_unless_command_succeeds)
-from local_cluster import kill_process, wait_until
+from fault_support import ROUND_COUNT, iterate_rounds, run_checked_load, skip_unless_command_succeeds
+from local_cluster import kill_process, pause_processes, wait_until
+from mount_support import requires_fuse
 
 pytestmark = requires_fuse
 

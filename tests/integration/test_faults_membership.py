@@ -1,8 +1,9 @@
 """Servers leave, restart and are lost for good, under fault_support's load."""
 import signal
 
-from fault_support import iterate_rounds, requires_fuse, run_checked_load
+from fault_support import iterate_rounds, run_checked_load
 from local_cluster import kill_process, wait_until
+from mount_support import requires_fuse
 
 pytestmark = requires_fuse
 

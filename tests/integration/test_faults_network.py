@@ -7,7 +7,8 @@ import time
 
 import pytest
 
-from fault_support import iterate_rounds, requires_fuse, run_checked_load, skip_unless_command_succeeds
+from fault_support import iterate_rounds, run_checked_load, skip_unless_command_succeeds
+from mount_support import requires_fuse
 
 pytestmark = requires_fuse
 

@@ -7,8 +7,9 @@ import time
 
 import pytest
 
-from fault_support import iterate_rounds, pause_processes, requires_fuse, run_checked_load
-from local_cluster import kill_process, wait_until
+from fault_support import iterate_rounds, run_checked_load
+from local_cluster import kill_process, pause_processes, wait_until
+from mount_support import requires_fuse
 
 pytestmark = requires_fuse
 

@@ -1,17 +1,12 @@
 """Records the operations of several client processes while real servers fail, and checks them for linearizability."""
-import contextlib
-import os
-import pathlib
 import shutil
-import signal
 import subprocess
 import time
 
 import pytest
 
-from local_cluster import HLFS_BINARY, wait_until
+from local_cluster import HISTORY_TOOL, pause_processes, wait_until
 
-HISTORY_TOOL = pathlib.Path(HLFS_BINARY).with_name("history_tool")
 LINES_PER_PHASE = 1000
 
 
@@ -43,15 +38,6 @@ class Load:
         wait_until(lambda: self.count_lines() >= line_count)
 
 
-@contextlib.contextmanager
-def pause_process(pid):
-    os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        os.kill(pid, signal.SIGCONT)
-
-
 def kill_one_server(cluster, load):
     cluster.kill_server(0)
     load.wait_for_progress()
@@ -63,7 +49,7 @@ def kill_all_servers(cluster, load):
 
 
 def pause_server_and_client(cluster, load):
-    with pause_process(cluster.get_server_pid(1)), pause_process(load.processes[0].pid):
+    with pause_processes(cluster.get_server_pid(1), load.processes[0].pid):
         time.sleep(3)  # Longer than the leases of a leader and of a directory.
         load.wait_for_progress()
 

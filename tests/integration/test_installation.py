@@ -8,6 +8,7 @@ import sys
 import pytest
 
 from local_cluster import HLFS_BINARY
+from mount_support import requires_fuse
 
 BUILD_DIRECTORY = pathlib.Path(HLFS_BINARY).parents[1]
 
@@ -45,7 +46,7 @@ def test_python_package_registers_its_url_scheme(prefix, shared_cluster):
     assert not any(path.is_symlink() for path in package_root.rglob("*"))
 
 
-@pytest.mark.skipif(not os.access("/dev/fuse", os.R_OK | os.W_OK), reason="needs /dev/fuse")
+@requires_fuse
 def test_mount_helper_mounts(prefix, shared_cluster, tmp_path):
     shared_cluster.run("mkdir", "/mounted")
     run_command(prefix / "sbin/mount.hlfs", shared_cluster.client_config, tmp_path, "-o", "_netdev,nofail",

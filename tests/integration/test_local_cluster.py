@@ -9,6 +9,7 @@ import subprocess
 import pytest
 
 from local_cluster import kill_process, run_hlfs
+from mount_support import requires_fuse
 
 
 def create_directories(cluster, count):
@@ -116,7 +117,7 @@ def test_start_names_a_port_in_use_and_a_foreign_directory(start_cluster, shared
     cluster.start()
 
 
-@pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="FUSE is not available")
+@requires_fuse
 def test_start_replaces_a_killed_mount_and_stop_unmounts(start_cluster):
     cluster = start_cluster(3, mount_count=2)
     (cluster.get_mount(0) / "file").write_text("content")

@@ -1,5 +1,4 @@
 """Mounting, unmounting, and the mount's behavior under faults."""
-import contextlib
 import errno
 import fcntl
 import os
@@ -10,7 +9,7 @@ import time
 
 import pytest
 
-from local_cluster import HLFS_BINARY, REPOSITORY, kill_process, run_hlfs, wait_until
+from local_cluster import HLFS_BINARY, REPOSITORY, kill_process, pause_processes, run_hlfs, wait_until
 from mount_support import expect_errno
 
 MOUNT_TABLE = pathlib.Path("/proc/self/mounts")
@@ -25,17 +24,6 @@ def mount_point(tmp_path):
     yield tmp_path
     if is_mounted(tmp_path):
         subprocess.run(["fusermount3", "-u", "-z", tmp_path], check=True)
-
-
-@contextlib.contextmanager
-def pause_processes(pids):
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
 
 
 def test_bad_arguments_are_reported(mounted_cluster, mount_point):
@@ -81,7 +69,7 @@ def test_write_fails_after_a_paused_mount_has_lost_its_lock(mounted_cluster, dir
     descriptor = os.open(directories[0] / "file", os.O_CREAT | os.O_WRONLY | os.O_SYNC)
     fcntl.flock(descriptor, fcntl.LOCK_EX)
     with open(directories[1] / "file", "rb") as file:
-        with pause_processes([mounted_cluster.get_mount_pid(0)]):
+        with pause_processes(mounted_cluster.get_mount_pid(0)):
             fcntl.flock(file, fcntl.LOCK_EX)
         expect_errno(errno.EIO, os.write, descriptor, b"unprotected")
         assert file.read() == b""
@@ -93,7 +81,7 @@ def test_paused_mount_does_not_resolve_a_renamed_directory(mounted_cluster, dire
     (other / "old/run").mkdir(parents=True)
     for _ in range(10_000):
         os.stat(paused / "old/run")
-    with pause_processes([mounted_cluster.get_mount_pid(0)]):
+    with pause_processes(mounted_cluster.get_mount_pid(0)):
         os.rename(other / "old", other / "new")
     assert not (paused / "old/run").exists()
 
@@ -115,7 +103,7 @@ def test_open_files_and_locks_survive_the_failure_of_each_server(mounted_cluster
 
 
 def test_process_that_waits_for_the_cluster_can_be_terminated(mounted_cluster, directories):
-    with pause_processes([mounted_cluster.get_server_pid(server_id) for server_id in range(4)]):
+    with pause_processes(*map(mounted_cluster.get_server_pid, range(4))):
         process = subprocess.Popen(["stat", directories[0] / "missing"])
         time.sleep(1)
         process.terminate()
