@@ -6,7 +6,8 @@ from collections.abc import Callable
 from local_cluster import Cluster, ExperimentError, Json
 
 SAMPLE_SECONDS = 0.1
-STALL_TIMEOUT_SECONDS = 300
+# Handoffs and pointer repair move no file, and take minutes for a million names.
+STALL_TIMEOUT_SECONDS = 900
 
 
 def sample_rebalance(cluster: Cluster, on_sample: Callable[[Json], None] = lambda sample: None) -> list[Json]:

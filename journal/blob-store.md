@@ -20,7 +20,7 @@ Three alternating runs each:
 
 The first row's p99 is above the last one's, and the cause was not isolated; other processes used the same disk.
 
-The last row is the choice: it gives up 30% of the bandwidth for a third of the p99, and three replicas of a rebalance at
+The last row was the first choice ([data-path.md](data-path.md) replaced it): it gives up 30% of the bandwidth for a third of the p99, and three replicas of a rebalance at
 145 MB/s need 435 MB/s. The limit applies only within 5 ms of a log write. The threads still overlap their checksums,
 renames and syncs. Servers that share a disk do not share the limit.
 
