@@ -31,7 +31,8 @@ docs/guarantees.md lists the faults.
   one direction of IP stops TCP both ways, so "one-way" selects connections by who opened them.
 - **`stat` is two operations** in the history, a lookup and a read of attributes, as it is in the kernel.
 
-All 23 tests passed with one round, and seven also with two, on a shared 32-core machine at load averages of 60 to 150. The
+All 23 tests passed with one round, and seven also with two, on a shared 32-core machine at load averages of 60 to 150.
+Four, the shrink among them, also passed when confined to two cores. The
 campaign passed 1,500 seeds after the changes to Raft. The protocol code was also read for wrong answers and for checks
 that a request can fail, and about 35 bad command lines were tried; each got a clear message or a sensible result.
 

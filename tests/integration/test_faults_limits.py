@@ -3,8 +3,7 @@ import errno
 import fcntl
 import os
 
-from fault_support import requires_fuse
-from mount_support import expect_errno
+from mount_support import expect_errno, requires_fuse
 
 pytestmark = requires_fuse
 
