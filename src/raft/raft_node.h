@@ -90,7 +90,6 @@ class RaftNode {
   // The last entry that take_write() has returned.
   LogIndex get_written_index() const { return written_index_; }
   LogIndex get_released_index() const { return released_index_; }
-  LogIndex get_replicated_index() const { return replicated_index_; }
   // On a leader: the index of the first entry of its term.
   LogIndex get_term_start_index() const { return term_start_index_; }
   bool has_lease(Instant now) const { return is_leading() && now < lease_expiry_; }

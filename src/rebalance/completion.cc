@@ -60,11 +60,6 @@ auto start_for_each_shard(Router& router, StartTask start_task) {
 
 }  // namespace
 
-Task<std::vector<Result<proto::ShardReport>>> collect_reports(Router& router, Instant deadline, bool expedites_moves) {
-  return wait_for_all(start_for_each_shard(
-      router, [&](ShardId shard) { return fetch_report(router, shard, deadline, expedites_moves); }));
-}
-
 Task<Status> wait_for_rebalance(Router& router, Instant deadline) {
   const LayoutEpoch epoch = router.get_maps().get_newest_epoch();
   for (const Stage stage : kStages) {

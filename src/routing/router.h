@@ -58,7 +58,6 @@ class Router {
     return {.deadline = runtime_.get_time() + timeout, .delivery = delivery};
   }
 
-  uint64_t get_client_id() const { return client_id_; }
   HybridClock& get_clock() { return clock_; }
   MapCache& get_maps() { return maps_; }
   Runtime& get_runtime() { return runtime_; }

@@ -30,9 +30,4 @@ Task<ScopeGuard> Semaphore::acquire(size_t count) {
   });
 }
 
-void Semaphore::set_capacity(size_t capacity) {
-  capacity_ = capacity;
-  released_.notify_all();
-}
-
 }  // namespace hlfs

@@ -75,8 +75,6 @@ class Semaphore {
 
   // Waits until `count` units are free, or all of them if `count` exceeds the capacity.
   Task<ScopeGuard> acquire(size_t count = 1);
-  void set_capacity(size_t capacity);
-  size_t get_capacity() const { return capacity_; }
   size_t get_used_count() const { return used_count_; }
 
  private:

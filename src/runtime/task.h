@@ -106,9 +106,6 @@ class Notifier {
   WaiterList waiters_;
 };
 
-// Suspends until the coroutines that are ready now have run.
-inline Notifier::Awaiter yield_to_ready_coroutines() { return Notifier::Awaiter(get_ready_queue()); }
-
 // Owns concurrent tasks, and cancels the unfinished ones when it is destroyed. Declare it after the members that
 // its tasks use. None of its own tasks may destroy it.
 class TaskScope {

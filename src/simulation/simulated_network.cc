@@ -265,7 +265,6 @@ void SimulatedNetwork::dispatch_packet(Socket& socket, Packet packet) {
       return;
     case Packet::Kind::kMessage:
       ++message_count_;
-      message_bytes_ += packet.message.get_size();
       simulator_.add_to_trace(compute_crc32c(packet.message.body) | packet.message.get_size() << 32);
       return handlers->on_message(std::move(packet.message));
     case Packet::Kind::kClose:

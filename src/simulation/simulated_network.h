@@ -55,9 +55,8 @@ class SimulatedNetwork {
   // Breaks the connections of `process`, or only those to `peer`. Messages in flight are lost.
   void reset_connections(const SimulatedProcess& process, const SimulatedProcess* peer = nullptr);
 
-  // Totals over the delivered messages.
+  // Counts the delivered messages.
   uint64_t get_message_count() const { return message_count_; }
-  uint64_t get_message_bytes() const { return message_bytes_; }
   size_t get_connection_count() const { return links_.size(); }
 
  private:
@@ -100,7 +99,6 @@ class SimulatedNetwork {
   uint64_t next_link_id_ = 0;
   uint32_t next_port_ = 32768;
   uint64_t message_count_ = 0;
-  uint64_t message_bytes_ = 0;
 };
 
 }  // namespace hlfs

@@ -133,7 +133,6 @@ class Simulator final : public Runtime {
     if constexpr (!std::is_void_v<T>) return std::move(*result);
   }
 
-  uint64_t get_seed() const { return seed_; }
   uint64_t get_event_count() const { return event_count_; }
   // A hash of the time and process of every event, of every delivered message, and of the values added.
   uint64_t get_trace_hash() const { return trace_hash_; }
