@@ -1,1 +1,1 @@
-hlfs_add_library(admin hlfs_cluster hlfs_rebalance)
+hlfs_add_library(admin hlfs_cluster hlfs_routing)

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <map>
 
+#include "admin/rebalance_completion.h"
 #include "cluster/map_changes.h"
 #include "cluster/map_queries.h"
 #include "cluster/methods.h"
-#include "rebalance/completion.h"
 
 namespace hlfs {
 namespace {

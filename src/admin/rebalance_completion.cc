@@ -1,4 +1,4 @@
-#include "rebalance/completion.h"
+#include "admin/rebalance_completion.h"
 
 namespace hlfs {
 namespace {
