@@ -14,11 +14,6 @@ namespace hlfs {
 
 inline constexpr size_t kReplicaCount = 3;
 
-template <class Range>
-bool contains_id(const Range& ids, uint32_t id) {
-  return std::find(ids.begin(), ids.end(), id) != ids.end();
-}
-
 // Returns the map group, then every shard; nothing for version 0.
 std::vector<const proto::ShardRecord*> list_groups(const proto::ClusterMap& map);
 std::vector<proto::ShardRecord*> list_mutable_groups(proto::ClusterMap& map);

@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -40,6 +41,11 @@ constexpr FileId make_file_id(ShardId birth_shard, LogIndex index) {
 }
 constexpr ShardId get_birth_shard(FileId file_id) {
   return ShardId{static_cast<uint32_t>(file_id >> kFileCounterBits)};
+}
+
+template <class Range>
+bool contains_id(const Range& ids, uint32_t id) {
+  return std::find(ids.begin(), ids.end(), id) != ids.end();
 }
 
 }  // namespace hlfs

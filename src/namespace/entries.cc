@@ -110,6 +110,13 @@ void change_entry(Shard& shard, Batch& rows, const EntryAddress& address, const 
   shard.entry_watchers.report_change(address.directory_id);
 }
 
+proto::NamedEntry parse_entry_row(std::string_view key, std::string_view value) {
+  proto::NamedEntry entry;
+  entry.set_name(std::string(parse_entry_name(key)));
+  parse_row(value, *entry.mutable_entry());
+  return entry;
+}
+
 void save_range(Batch& rows, FileId directory_id, const proto::Range& range) {
   if (!range.buckets().bounds().empty()) return rows.put(make_range_key(directory_id), range);
   HLFS_CHECK(range.entry_count() == 0, "directory_id={}: entry_count={}", directory_id, range.entry_count());

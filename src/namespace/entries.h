@@ -39,6 +39,8 @@ Task<Result<LockGuard>> lock_entry(Shard& shard, Batch& rows, const EntryAddress
 void change_entry(Shard& shard, Batch& rows, const EntryAddress& address, const proto::Entry* new_entry,
                   Timestamp time);
 
+proto::NamedEntry parse_entry_row(std::string_view key, std::string_view value);
+
 // Stores a range row, or erases it if it has no buckets.
 void save_range(Batch& rows, FileId directory_id, const proto::Range& range);
 

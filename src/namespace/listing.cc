@@ -53,9 +53,7 @@ RowVisitor ListingService::make_page_builder(proto::ShardReply& reply) const {
   return [&reply, page_size = shard_.options.listing_page_size](std::string_view key, std::string_view value) {
     reply.set_has_more(static_cast<size_t>(reply.entries_size()) == page_size);
     if (reply.has_more()) return false;
-    proto::NamedEntry& entry = *reply.add_entries();
-    entry.set_name(std::string(parse_entry_name(key)));
-    *entry.mutable_entry() = parse_row<proto::Entry>(value);
+    *reply.add_entries() = parse_entry_row(key, value);
     return true;
   };
 }

@@ -7,8 +7,6 @@
 namespace hlfs {
 namespace {
 
-using AddressedAction = std::pair<ShardId, proto::Action>;
-
 AddressedAction make_put_entry(const proto::NameReference& name, proto::Entry entry, bool may_replace) {
   AddressedAction addressed{ShardId{name.holder_hint()}, {}};
   proto::Action::PutEntry& action = *addressed.second.mutable_put_entry();

@@ -23,11 +23,6 @@ struct LogPosition {
 inline LogPosition decode_position(const proto::LogPosition& position) { return {position.term(), position.index()}; }
 proto::LogPosition encode_position(LogPosition position);
 
-template <class Servers>
-bool contains_server(const Servers& servers, uint32_t server) {
-  return std::find(servers.begin(), servers.end(), server) != servers.end();
-}
-
 // Holds the entries after a base position. Everything up to the base is committed and applied.
 class RaftLog {
  public:

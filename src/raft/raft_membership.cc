@@ -51,14 +51,14 @@ std::optional<proto::Configuration> RaftNode::plan_configuration(Instant now) co
   proto::Configuration next = get_configuration();
   next.clear_removed_voter();
   for (const uint32_t learner : get_configuration().learners()) {
-    const bool is_placed = contains_server(placement_, learner);
+    const bool is_placed = contains_id(placement_, learner);
     if (is_placed && !is_caught_up(ServerId{learner}, now)) continue;
     remove_server(*next.mutable_learners(), learner);
     if (is_placed) next.add_voters(learner);
     return next;
   }
   for (const ServerId member : placement_) {
-    if (is_voter(member) || contains_server(next.learners(), member)) continue;
+    if (is_voter(member) || contains_id(next.learners(), member)) continue;
     next.add_learners(member);
     return next;
   }
@@ -67,7 +67,7 @@ std::optional<proto::Configuration> RaftNode::plan_configuration(Instant now) co
   const auto is_current = [&](uint32_t voter) { return voter == self_ || is_caught_up(ServerId{voter}, now); };
   const auto current_count = std::ranges::count_if(next.voters(), is_current);
   for (const uint32_t voter : get_configuration().voters()) {
-    if (voter == self_ || contains_server(placement_, voter)) continue;
+    if (voter == self_ || contains_id(placement_, voter)) continue;
     if (2 * (current_count - (is_current(voter) ? 1 : 0)) <= next.voters_size() - 1) continue;
     proto::Configuration reduced = next;
     remove_server(*reduced.mutable_voters(), voter);
@@ -78,7 +78,7 @@ std::optional<proto::Configuration> RaftNode::plan_configuration(Instant now) co
 }
 
 std::optional<ServerId> RaftNode::choose_successor(Instant now) const {
-  const bool must_leave = !contains_server(placement_, self_);
+  const bool must_leave = !contains_id(placement_, self_);
   for (const ServerId member : placement_) {
     if (member == self_) break;
     if (can_take_over(member, now) && (must_leave || !followers_.at(member).is_full)) return member;

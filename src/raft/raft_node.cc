@@ -162,7 +162,7 @@ void RaftNode::restore_snapshot(LogPosition position, const proto::Configuration
 std::vector<ServerId> RaftNode::list_peers() const {
   std::vector<ServerId> peers;
   const auto add_peer = [&](uint32_t server) {
-    if (server != self_ && !contains_server(peers, server)) peers.emplace_back(server);
+    if (server != self_ && !contains_id(peers, server)) peers.emplace_back(server);
   };
   if (leader_) add_peer(*leader_);
   std::ranges::for_each(get_configuration().voters(), add_peer);

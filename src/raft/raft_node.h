@@ -93,7 +93,7 @@ class RaftNode {
   // On a leader: the index of the first entry of its term.
   LogIndex get_term_start_index() const { return term_start_index_; }
   bool has_lease(Instant now) const { return is_leading() && now < lease_expiry_; }
-  bool is_voter(ServerId server) const { return contains_server(get_configuration().voters(), server); }
+  bool is_voter(ServerId server) const { return contains_id(get_configuration().voters(), server); }
   bool has_majority(const std::function<bool(ServerId)>& predicate) const;
   bool is_majority_full() const;
   // On a leader: whether `follower` is a member that has answered recently and is not waiting for a snapshot.

@@ -159,7 +159,7 @@ void RaftNode::finish_recovery_if_answered(Instant now) {
     // has not committed.
     const auto answer_count =
         std::ranges::count_if(voters, [&](uint32_t voter) { return reports_.contains(ServerId{voter}); });
-    const bool was_voter = contains_server(voters, self_) ||
+    const bool was_voter = contains_id(voters, self_) ||
                            (best.configuration().has_removed_voter() && best.configuration().removed_voter() == self_);
     if (was_voter || 2 * answer_count <= voters.size()) return;
     may_have_granted_lease_ = true;

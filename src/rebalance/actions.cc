@@ -67,9 +67,7 @@ Task<Result<PreparedAction>> RebalanceActions::prepare_release(proto::Action& ac
   prepared.result.set_modified_time(rows.get_or_default<proto::Range>(make_range_key(directory_id)).modified_time());
   size_t byte_count = 0;
   scan_buckets(rows, directory_id, buckets, [&](std::string_view key, std::string_view value) {
-    proto::NamedEntry& entry = *prepared.result.add_entries();
-    entry.set_name(std::string(parse_entry_name(key)));
-    *entry.mutable_entry() = parse_row<proto::Entry>(value);
+    const proto::NamedEntry& entry = *prepared.result.add_entries() = parse_entry_row(key, value);
     byte_count += estimate_handoff_bytes(entry);
     return byte_count <= kMaximumHandoffBytes;
   });

@@ -13,10 +13,8 @@ constexpr size_t kMaximumSourceCount = 16;
 constexpr double kHandoffCost =
     3;  // Relative to a move: a handoff has intents on up to 16 holders and their successors.
 
-using AddressedActions = std::vector<std::pair<ShardId, proto::Action>>;
-
-AddressedActions plan_releases(FileId directory_id, const Grants& grants, const proto::LayoutTable& table) {
-  AddressedActions releases;
+std::vector<AddressedAction> plan_releases(FileId directory_id, const Grants& grants, const proto::LayoutTable& table) {
+  std::vector<AddressedAction> releases;
   for (const auto& [holder, buckets] : grants) {
     const BucketSet lost_buckets = buckets - get_owned_buckets(table, holder);
     if (lost_buckets.empty()) continue;
@@ -29,8 +27,8 @@ AddressedActions plan_releases(FileId directory_id, const Grants& grants, const 
 }
 
 // Moves the released buckets within `grants`. A shard that would receive no entry gets no grant.
-AddressedActions plan_adoptions(ShardId home, FileId directory_id, std::vector<PrepareResult>& releases,
-                                const proto::LayoutTable& table, Grants& grants) {
+std::vector<AddressedAction> plan_adoptions(ShardId home, FileId directory_id, std::vector<PrepareResult>& releases,
+                                            const proto::LayoutTable& table, Grants& grants) {
   BucketSet released_buckets;
   std::map<ShardId, proto::Action> actions;
   for (PrepareResult& release : releases) {
@@ -42,7 +40,7 @@ AddressedActions plan_adoptions(ShardId home, FileId directory_id, std::vector<P
       *actions[owner].mutable_adopt_buckets()->add_entries() = std::move(entry);
     }
   }
-  AddressedActions adoptions;
+  std::vector<AddressedAction> adoptions;
   for (auto& [owner, action] : actions) {
     const BucketSet buckets = released_buckets & get_owned_buckets(table, owner);
     grants[owner] = grants[owner] | buckets;
@@ -80,7 +78,7 @@ Task<Result<bool>> hand_off_batch(Coordinator& coordinator, FileId directory_id,
   co_await shard.reach_step("handoff.switched", directory_id);
 
   // 2. The old holders lock a batch of buckets and return their entries, which therefore need no validation.
-  AddressedActions releases = plan_releases(directory_id, old_grants, table);
+  std::vector<AddressedAction> releases = plan_releases(directory_id, old_grants, table);
   releases.resize(std::min(releases.size(), source_count));
   HLFS_CO_TRY_ASSIGN(std::vector<PrepareResult> released, co_await transaction.prepare_all(std::move(releases)));
   if (!fits_log_entry(released)) co_return make_error(ErrorCode::kTooLarge);

@@ -37,6 +37,8 @@ struct UploadProgress {
 
 namespace {
 
+static_assert(kMaximumBlobBytes == BlobStore::kMaximumBytes);
+
 constexpr std::string_view kFirstServiceKey = "\x20";
 
 // Up to this size, a checksum costs less than the handoff to another thread.

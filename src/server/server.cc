@@ -188,9 +188,7 @@ class Server::Implementation {
   }
 
   void handle_shard_request(proto::ShardRequest request, IncomingCall call) {
-    if (request.has_request_id() && call.get_payload().size() <= options_.shard.inline_write_bytes) {
-      disk_.count_metadata_mutation();
-    }
+    if (is_metadata_mutation(request, call, options_.shard)) disk_.count_metadata_mutation();
     const Result<ShardService*> service = find_shard(ShardId{request.shard()});
     if (service) return (*service)->handle_request(std::move(request), std::move(call));
     statistics_.record_error(service.error().code);

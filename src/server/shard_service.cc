@@ -79,8 +79,7 @@ class ShardService::Implementation {
  private:
   Task<> serve_request(proto::ShardRequest message, IncomingCall call) {
     Request request(shard_, std::move(message), std::move(call));
-    const bool is_measured =
-        request.message.has_request_id() && request.call.get_payload().size() <= shard_.options.inline_write_bytes;
+    const bool is_measured = is_metadata_mutation(request.message, request.call, shard_.options);
     const Instant start_time = shard_.runtime.get_time();
     {
       ScopeGuard slot;

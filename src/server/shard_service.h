@@ -29,4 +29,10 @@ class ShardService : public LeaderService {
   std::unique_ptr<Implementation> implementation_;
 };
 
+// Whether the request is a client's change that waits for the log and for no blob.
+inline bool is_metadata_mutation(const proto::ShardRequest& request, const IncomingCall& call,
+                                 const ShardOptions& options) {
+  return request.has_request_id() && call.get_payload().size() <= options.inline_write_bytes;
+}
+
 }  // namespace hlfs

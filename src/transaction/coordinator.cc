@@ -127,8 +127,7 @@ Task<Result<PrepareResult>> Transaction::prepare(ShardId shard, proto::Action ac
   co_return make_error(ErrorCode::kConflict, "the subject of an action keeps moving");
 }
 
-Task<Result<std::vector<PrepareResult>>> Transaction::prepare_all(
-    std::vector<std::pair<ShardId, proto::Action>> actions) {
+Task<Result<std::vector<PrepareResult>>> Transaction::prepare_all(std::vector<AddressedAction> actions) {
   std::vector<Task<Result<PrepareResult>>> prepares;
   prepares.reserve(actions.size());
   for (auto& [shard, action] : actions) prepares.push_back(prepare(shard, std::move(action)));

@@ -38,6 +38,9 @@ class Coordinator {
   TaskScope tasks_;
 };
 
+// An action, and the shard that is asked first to prepare it.
+using AddressedAction = std::pair<ShardId, proto::Action>;
+
 struct PrepareResult {
   ShardId shard;  // Where the action is prepared.
   proto::ActionResult result;
@@ -58,7 +61,7 @@ class Transaction {
   // the transaction must not commit.
   Task<Result<PrepareResult>> prepare(ShardId shard, proto::Action action);
   // Prepares all actions concurrently, and fails with the error of the first one in order that failed.
-  Task<Result<std::vector<PrepareResult>>> prepare_all(std::vector<std::pair<ShardId, proto::Action>> actions);
+  Task<Result<std::vector<PrepareResult>>> prepare_all(std::vector<AddressedAction> actions);
   // Takes locks on this shard until the decision.
   Task<Status> acquire_locks(LockSet locks);
 
