@@ -18,21 +18,21 @@ const proto::ServerStatus* find_current_status(const proto::ClusterMap& map, con
   return status != nullptr && status->map_version() + 1 == map.version() ? status : nullptr;
 }
 
-// All new shards enter one table together, so that no file moves twice. Only a shard with a silent member is left out,
-// and none is left out of the first table.
+// All new shards enter one table together, so that no file moves twice. Only a shard with an unresponsive member is
+// left out, and none is left out of the first table.
 bool record_created_shards(proto::ClusterMap& map, const Observations& observations, const ClusterOptions& options) {
-  const auto is_silent = [&](uint32_t id) { return observations.silences[id] >= options.removal_timeout; };
+  const auto is_unresponsive = [&](uint32_t id) { return observations.downtimes[id] >= options.removal_timeout; };
   std::vector<proto::ShardRecord*> created_shards;
   for (proto::ShardRecord& shard : *map.mutable_shards()) {
     if (!shard.needs_bootstrap()) continue;
     const LeaderView leader = find_leader(shard, observations.statuses);
     // A follower that still recovers would wait for the leader forever if that were lost now.
     const auto is_ready = [&](const proto::FollowerStatus& follower) {
-      return follower.is_caught_up() || is_silent(follower.server());
+      return follower.is_caught_up() || is_unresponsive(follower.server());
     };
     if (has_reached_placement(shard, leader) && std::ranges::all_of(leader.replica->followers(), is_ready)) {
       created_shards.push_back(&shard);
-    } else if (map.tables().empty() || std::ranges::none_of(shard.members(), is_silent)) {
+    } else if (map.tables().empty() || std::ranges::none_of(shard.members(), is_unresponsive)) {
       return false;
     }
   }
@@ -62,13 +62,14 @@ bool record_failed_servers(proto::ClusterMap& map, const Observations& observati
                                            ? options.replacement_timeout
                                            : std::chrono::milliseconds(map.replacement_timeout_ms());
   const bool may_replace = allows_replacement(map, std::ranges::count_if(map.servers(), [&](const auto& server) {
-                                                return is_usable(server) && observations.silences[server.id()] > 0s;
+                                                return is_usable(server) && observations.downtimes[server.id()] > 0s;
                                               }));
   bool has_changed = false;
   for (proto::ServerRecord& server : *map.mutable_servers()) {
     if (is_removed(server) || server.is_failed()) continue;
-    const Duration silence = observations.silences[server.id()];
-    if (is_usable(server) ? !may_replace || silence < replacement_timeout : silence < options.removal_timeout) continue;
+    const Duration downtime = observations.downtimes[server.id()];
+    if (is_usable(server) ? !may_replace || downtime < replacement_timeout : downtime < options.removal_timeout)
+      continue;
     count_event<"cluster.server_failed">();
     server.set_is_failed(true);
     has_changed = true;

@@ -12,7 +12,7 @@ namespace hlfs {
 // Both vectors are indexed by server id. A status may be old.
 struct Observations {
   StatusIndex statuses;
-  std::vector<Duration> silences;  // How long each server has not answered; 0 if it answers.
+  std::vector<Duration> downtimes;  // How long each server has not answered; 0 if it answers.
 };
 
 // Records created groups, finished drains and replica moves, failed and returned servers and changed capacities, and

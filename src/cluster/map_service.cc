@@ -135,7 +135,7 @@ Observations MapService::get_observations() {
   Observations observations;
   for (const ServerState& server : servers_) {
     observations.statuses.push_back(server.status ? &*server.status : nullptr);
-    observations.silences.push_back(now - server.first_failure_time.value_or(now));
+    observations.downtimes.push_back(now - server.first_failure_time.value_or(now));
   }
   return observations;
 }

@@ -6,7 +6,7 @@
 
 namespace hlfs {
 
-// A map of up to 2 * generation_size entries that forgets the ones that were not used recently.
+// A map of up to 2 * generation_size entries that evicts the ones that were not used recently.
 template <class Key, class Value, class Hash = boost::hash<Key>>
 class HintCache {
  public:

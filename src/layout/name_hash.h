@@ -17,7 +17,7 @@ inline constexpr Bucket kBucketCount = 1 << 16;
 inline constexpr int kBucketShift = 48;
 inline constexpr size_t kMaximumNameBytes = 255;
 
-// Returns `name` without one temporary affix (NAME.tmp, NAME.part, .NAME.XXXXXX and others), so that a rename to the
+// Returns `name` without its temporary affixes (NAME.tmp, NAME.part, .NAME.XXXXXX and others), so that a rename to the
 // final name stays on one shard.
 std::string_view get_hash_key(std::string_view name);
 

@@ -13,7 +13,7 @@ bool has_same_owner(const proto::FileLock& left, const proto::FileLock& right) {
   return left.client_id() == right.client_id() && left.owner() == right.owner() && left.is_flock() == right.is_flock();
 }
 
-bool overlaps(const proto::FileLock& left, const proto::FileLock& right) {
+bool has_overlap(const proto::FileLock& left, const proto::FileLock& right) {
   return left.first_offset() <= right.last_offset() && right.first_offset() <= left.last_offset();
 }
 
@@ -21,9 +21,9 @@ bool is_followed_by(const proto::FileLock& left, const proto::FileLock& right) {
   return right.first_offset() > 0 && left.last_offset() == right.first_offset() - 1;
 }
 
-bool conflicts(const proto::FileLock& held, const proto::FileLock& requested) {
+bool has_conflict(const proto::FileLock& held, const proto::FileLock& requested) {
   return requested.mode() != proto::LOCK_MODE_UNLOCKED && held.is_flock() == requested.is_flock() &&
-         !has_same_owner(held, requested) && overlaps(held, requested) &&
+         !has_same_owner(held, requested) && has_overlap(held, requested) &&
          (held.mode() == proto::LOCK_MODE_EXCLUSIVE || requested.mode() == proto::LOCK_MODE_EXCLUSIVE);
 }
 
@@ -36,9 +36,9 @@ proto::FileLocks apply_lock(const proto::FileLocks& locks, const proto::FileLock
   proto::FileLocks result;
   proto::FileLock merged = requested;
   for (const proto::FileLock& held : locks.locks()) {
-    const bool touches =
-        overlaps(held, requested) || is_followed_by(held, requested) || is_followed_by(requested, held);
-    if (!has_same_owner(held, requested) || !touches) {
+    const bool is_overlapping_or_adjacent =
+        has_overlap(held, requested) || is_followed_by(held, requested) || is_followed_by(requested, held);
+    if (!has_same_owner(held, requested) || !is_overlapping_or_adjacent) {
       *result.add_locks() = held;
     } else if (held.mode() == requested.mode()) {
       merged.set_first_offset(std::min(merged.first_offset(), held.first_offset()));
@@ -67,7 +67,7 @@ std::optional<proto::FileLock> FileLockService::find_conflict(FileId file_id, pr
   auto& held_locks = *locks.mutable_locks();
   while (true) {
     const auto conflict =
-        std::ranges::find_if(held_locks, [&](const auto& held) { return conflicts(held, requested); });
+        std::ranges::find_if(held_locks, [&](const auto& held) { return has_conflict(held, requested); });
     if (conflict == held_locks.end()) return std::nullopt;
     const uint64_t client_id = conflict->client_id();
     if (shard_.handles.is_alive(file_id, client_id)) return *conflict;

@@ -88,7 +88,7 @@ void Inode::erase(Batch& rows) {
   store_usage(rows, {});
 }
 
-Failure explain_missing_inode(const Shard& shard, Batch& rows, FileId file_id) {
+Failure make_missing_inode_error(const Shard& shard, Batch& rows, FileId file_id) {
   const ShardId birth_shard = get_birth_shard(file_id);
   if (birth_shard == shard.id) {
     if (const auto forward = rows.get<proto::Forward>(make_forward_key(file_id))) {
@@ -104,7 +104,7 @@ Failure explain_missing_inode(const Shard& shard, Batch& rows, FileId file_id) {
 
 Result<Inode> locate_inode(const Shard& shard, Batch& rows, FileId file_id) {
   if (std::optional<Inode> inode = Inode::find(rows, file_id)) return std::move(*inode);
-  return explain_missing_inode(shard, rows, file_id);
+  return make_missing_inode_error(shard, rows, file_id);
 }
 
 Task<Result<Inode>> wait_for_readable_inode(Shard& shard, Batch& rows, FileId file_id) {

@@ -47,8 +47,8 @@ class Inode {
 };
 
 // Returns kMoved with the next shard to ask, or kFileDeleted if this shard knows that the inode is gone.
-Failure explain_missing_inode(const Shard& shard, Batch& rows, FileId file_id);
-// Returns the inode if this shard is its home, else explain_missing_inode(). The caller has waited for its lock.
+Failure make_missing_inode_error(const Shard& shard, Batch& rows, FileId file_id);
+// Returns the inode if this shard is its home, else make_missing_inode_error(). The caller has waited for its lock.
 Result<Inode> locate_inode(const Shard& shard, Batch& rows, FileId file_id);
 // Wait for the inode's lock, then call locate_inode.
 Task<Result<Inode>> wait_for_readable_inode(Shard& shard, Batch& rows, FileId file_id);

@@ -19,7 +19,7 @@ proto::MigrationState get_migration_state(Shard& shard, Batch& rows, const Inode
   return is_repairing ? proto::MIGRATION_STATE_REPAIRING : proto::MIGRATION_STATE_PLACED;
 }
 
-// Spares the stat of a heavily linked file the wait for its latest link. A directory is always read as proposed,
+// The stat of a heavily linked file does not wait for its latest link. A directory is always read as proposed,
 // because its leases are revoked only until a change is proposed.
 std::optional<Inode> find_inode_to_read(Request& request, FileId file_id) {
   if (!request.message.has_request_id() &&
@@ -78,7 +78,7 @@ Task<Status> handle_get_attributes(Shard& shard, Request& request) {
   const FileId file_id{message.file_id()};
   HLFS_CO_TRY(co_await shard.locks.wait_until_readable(make_inode_lock(file_id)));
   std::optional<Inode> inode = find_inode_to_read(request, file_id);
-  if (!inode) co_return explain_missing_inode(shard, request.rows, file_id);
+  if (!inode) co_return make_missing_inode_error(shard, request.rows, file_id);
   if (message.has_name()) HLFS_CO_TRY(check_name(request.rows, file_id, message.name()));
   reply_with_inode(shard, request, *inode, message.options());
   co_return Status{};

@@ -81,7 +81,7 @@ Task<Status> finish_decision(Shard& shard, Transaction& transaction, Request& re
 }
 
 // Fails with kInvalidArgument if `directory_id` is `ancestor_id` or lies below it. The caller has locked the ancestry.
-Task<Status> check_not_below(Shard& shard, FileId directory_id, FileId ancestor_id) {
+Task<Status> check_not_descendant(Shard& shard, FileId directory_id, FileId ancestor_id) {
   while (directory_id != kRootId) {
     if (directory_id == ancestor_id) {
       count_event<"rename.cycle_refused">();
@@ -104,7 +104,7 @@ Task<Status> prepare_parent_change(Shard& shard, Transaction& transaction, const
   proto::Action action;
   action.mutable_lock_ancestry();
   HLFS_CO_TRY(co_await transaction.prepare(get_birth_shard(kRootId), std::move(action)));
-  co_return co_await check_not_below(shard, FileId{message.target().directory_id()}, FileId{message.file_id()});
+  co_return co_await check_not_descendant(shard, FileId{message.target().directory_id()}, FileId{message.file_id()});
 }
 
 Task<Status> prepare_replacement(Transaction& transaction, const proto::Entry& renamed, const proto::Entry& replaced,

@@ -31,7 +31,7 @@ void erase_file(Shard& shard, Batch& rows, Inode& inode) {
   inode.erase(rows);
   if (!erase_file_rows(shard, rows, inode.get_id())) put_residue(rows, inode.get_id(), 0);
   if (inode.row.arrival_index() != 0) rows.dequeue(Queue::kRepair, {inode.row.arrival_index(), inode.get_id()});
-  shard.handles.forget_file(inode.get_id());
+  shard.handles.erase_handles(inode.get_id());
 }
 
 void put_residue(Batch& rows, FileId file_id, uint64_t move_id) {
@@ -84,11 +84,11 @@ ScopeGuard Reclaimer::protect_staged_rows(FileId file_id) {
     Staging& staging = stagings_[file_id];
     --staging.request_count;
     staging.expiry = shard_.runtime.get_time() + kStagingTimeoutFactor * shard_.options.handle_timeout;
-    if (!Batch(shard_.store).contains(make_residue_key(file_id))) forget_staged_rows(file_id);
+    if (!Batch(shard_.store).contains(make_residue_key(file_id))) erase_staging(file_id);
   });
 }
 
-void Reclaimer::forget_staged_rows(FileId file_id) {
+void Reclaimer::erase_staging(FileId file_id) {
   const auto found = stagings_.find(file_id);
   if (found != stagings_.end() && found->second.request_count == 0) stagings_.erase(found);
 }
@@ -103,7 +103,7 @@ Task<Status> Reclaimer::delete_residue(FileId file_id) {
       if (staging.request_count > 0 || staging.expiry > shard_.runtime.get_time()) break;
       count_event<"move.abandoned_staging_deleted">();
     }
-    forget_staged_rows(file_id);
+    erase_staging(file_id);
     erase_file_rows(shard_, rows, file_id) ? erase_residue(rows, file_id) : put_residue(rows, file_id, 0);
     rows.commit();
     co_await rows.wait_until_committed();

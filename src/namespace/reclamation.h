@@ -24,7 +24,7 @@ class Reclaimer {
 
   // Keeps the rows that a move has staged until the guard is destroyed, and for a timeout afterwards.
   ScopeGuard protect_staged_rows(FileId file_id);
-  void forget_staged_rows(FileId file_id);
+  void erase_staging(FileId file_id);
 
   Task<Status> handle_drop_forward(Request& request);
 

@@ -115,7 +115,7 @@ rocksdb::Options make_shared_options() {
 
 // Spreads one database's flushes and compactions over time, because a log sync waits for every write that the device
 // has queued. The limit follows the rate of new rows, and is lifted when the database falls behind.
-class WritePacer {
+class CompactionPacer {
  public:
   const std::shared_ptr<rocksdb::RateLimiter>& get_limiter() const { return limiter_; }
 
@@ -205,7 +205,7 @@ class RocksDbReader : public Interface {
 
 class RocksDbDatabase final : public RocksDbReader<Database> {
  public:
-  RocksDbDatabase(std::shared_ptr<Instance> instance, WritePacer pacer)
+  RocksDbDatabase(std::shared_ptr<Instance> instance, CompactionPacer pacer)
       : RocksDbReader(std::move(instance), nullptr), pacer_(std::move(pacer)) {}
 
   Status write(std::span<const RowChange> changes) override {
@@ -244,7 +244,7 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
     return status.ok() ? Status() : make_database_error(instance_->directory, status);
   }
 
-  WritePacer pacer_;
+  CompactionPacer pacer_;
 };
 
 }  // namespace
@@ -261,7 +261,7 @@ Result<std::unique_ptr<Database>> open_rocksdb_database(const std::filesystem::p
   options.sst_file_manager.reset(rocksdb::NewSstFileManager(
       options.env, options.info_log, /*trash_dir=*/"", kDeletionBytesPerSecond, /*delete_existing_trash=*/true,
       /*status=*/nullptr, /*max_trash_db_ratio=*/2, kDeletionChunkBytes));
-  WritePacer pacer;
+  CompactionPacer pacer;
   options.rate_limiter = pacer.get_limiter();
   rocksdb::DB* database = nullptr;
   const rocksdb::Status status = rocksdb::DB::Open(options, directory, &database);

@@ -47,7 +47,7 @@ bool is_port(std::string_view text) {
   return error == std::errc() && end == text.end();
 }
 
-Result<SocketAddress> look_up_address(const Address& address, int flags) {
+Result<SocketAddress> query_address(const Address& address, int flags) {
   const size_t separator = address.rfind(':');
   if (separator == Address::npos || separator == 0 || !is_port(address.substr(separator + 1))) {
     return make_error(ErrorCode::kInvalidArgument, "invalid address '{}': expected HOST:PORT", address);
@@ -74,9 +74,9 @@ const sockaddr* get_generic_address(const SocketAddress& address) {
 
 }  // namespace
 
-Result<SocketAddress> parse_numeric_address(const Address& address) { return look_up_address(address, AI_NUMERICHOST); }
+Result<SocketAddress> parse_numeric_address(const Address& address) { return query_address(address, AI_NUMERICHOST); }
 
-Result<SocketAddress> resolve_address(const Address& address) { return look_up_address(address, 0); }
+Result<SocketAddress> resolve_address(const Address& address) { return query_address(address, 0); }
 
 Address format_address(const SocketAddress& address) {
   std::array<char, NI_MAXHOST> host{};

@@ -7,7 +7,7 @@
 namespace hlfs {
 
 void RaftNode::reset_election_deadline(Instant now) {
-  election_deadline_ = now + options_.lease_duration + draw_duration(options_.election_jitter);
+  election_deadline_ = now + options_.lease_duration + generate_duration(options_.election_jitter);
   election_round_count_ = 0;
 }
 
@@ -25,7 +25,7 @@ void RaftNode::start_pre_vote(Instant now) {
   ++election_round_count_;
   election_deadline_ = now +
                        std::min(election_round_count_ * options_.heartbeat_interval, 2 * options_.lease_duration) +
-                       draw_duration(options_.election_jitter);
+                       generate_duration(options_.election_jitter);
   // Entries that wait for their blobs were never acknowledged, and a leader must have the blobs of its log.
   if (log_.get_last_index() > 1) truncate_log_after(std::max<LogIndex>(written_index_, 1));
   if (!is_voter(self_) || log_.get_last() < get_required_position()) return;

@@ -80,7 +80,7 @@ void RaftNode::tick_leader(Instant now) {
     for (auto& [follower, progress] : followers_) progress.needs_heartbeat = true;
   }
   transfer_if_unable_to_lead(now);
-  approach_placement(now);
+  advance_membership(now);
 }
 
 proto::Append& RaftNode::add_append(ServerId follower, Progress& progress, Instant now) {

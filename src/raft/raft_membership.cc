@@ -23,7 +23,7 @@ void RaftNode::set_placement(const std::vector<ServerId>& members, uint64_t vers
   if (std::exchange(placement_, members) != members) next_probe_time_ = Instant::min();
 }
 
-void RaftNode::approach_placement(Instant now) {
+void RaftNode::advance_membership(Instant now) {
   // A change needs a committed entry of this term, or it could compete with an uncommitted change of an earlier one.
   if (transfer_ || commit_index_ < std::max(term_start_index_, log_.get_latest_configuration_index())) return;
   if (placement_.empty() || placement_version_ < get_configuration().placement_version()) return;
@@ -81,13 +81,13 @@ std::optional<ServerId> RaftNode::choose_successor(Instant now) const {
   const bool must_leave = !contains_id(placement_, self_);
   for (const ServerId member : placement_) {
     if (member == self_) break;
-    if (can_take_over(member, now) && (must_leave || !followers_.at(member).is_full)) return member;
+    if (can_become_leader(member, now) && (must_leave || !followers_.at(member).is_full)) return member;
     if (!must_leave) break;
   }
   return std::nullopt;
 }
 
-bool RaftNode::can_take_over(ServerId follower, Instant now) const {
+bool RaftNode::can_become_leader(ServerId follower, Instant now) const {
   return is_voter(follower) && is_caught_up(follower, now) && !followers_.at(follower).declines_leadership;
 }
 
@@ -97,7 +97,7 @@ void RaftNode::transfer_if_unable_to_lead(Instant now) {
       commit_index_ > durable_index_ && now - disk_progress_time_ >= 5 * options_.lease_duration;
   if (transfer_ || !(is_disk_stalled || declines_leadership_)) return;
   for (const auto& [follower, progress] : followers_) {
-    if (can_take_over(follower, now)) return transfer_leadership(follower, now);
+    if (can_become_leader(follower, now)) return transfer_leadership(follower, now);
   }
 }
 

@@ -46,7 +46,7 @@ class RaftNode {
   // While this is set, a leader transfers its leadership at a tick, and no leader transfers it to this replica.
   void set_declines_leadership(bool declines) { declines_leadership_ = declines; }
   // Whether the group can lose this replica without an election timeout, or has no other voter.
-  bool is_dispensable() const {
+  bool can_stop_safely() const {
     return get_configuration().voters_size() <= 1 || is_recovering() || (leader_ && !is_leader());
   }
 
@@ -139,7 +139,7 @@ class RaftNode {
   void become_follower(Term term, Instant now);
   void truncate_log_after(LogIndex index);
   const proto::Configuration& get_configuration() const { return log_.get_latest_configuration(); }
-  Duration draw_duration(Duration maximum) { return Duration(random_() % (maximum.count() + 1)); }
+  Duration generate_duration(Duration maximum) { return Duration(random_() % (maximum.count() + 1)); }
 
   // raft_recovery.cc
   void send_probes(Instant now);
@@ -187,11 +187,11 @@ class RaftNode {
   bool is_caught_up(ServerId follower, Instant now) const;
 
   // raft_membership.cc
-  void approach_placement(Instant now);
+  void advance_membership(Instant now);
   std::optional<proto::Configuration> plan_configuration(Instant now) const;
   bool needs_confirmation() const;
   std::optional<ServerId> choose_successor(Instant now) const;
-  bool can_take_over(ServerId follower, Instant now) const;
+  bool can_become_leader(ServerId follower, Instant now) const;
   void transfer_if_unable_to_lead(Instant now);
   void complete_transfer_if_ready(Instant now);
 

@@ -142,8 +142,8 @@ std::vector<ServerId> RaftNode::list_awaited_voters(Instant now) const {
   if (is_recovering()) return list_unanswered_voters();
   std::vector<ServerId> voters;
   for (const auto& [server, report] : reports_) {
-    const bool is_silent = now - report_times_.at(server) > 3 * options_.lease_duration;
-    if (!leader_ && is_silent && decode_position(report.required()) > log_.get_last()) voters.push_back(server);
+    const bool is_unresponsive = now - report_times_.at(server) > 3 * options_.lease_duration;
+    if (!leader_ && is_unresponsive && decode_position(report.required()) > log_.get_last()) voters.push_back(server);
   }
   return voters;
 }
@@ -179,7 +179,7 @@ void RaftNode::finish_recovery(Instant now) {
   // A leader that holds a lease has said so in its answer.
   if (!may_have_granted_lease_) granted_lease_expiry_ = now;
   election_deadline_ =
-      std::max(now, granted_lease_expiry_) + options_.heartbeat_interval + draw_duration(options_.election_jitter);
+      std::max(now, granted_lease_expiry_) + options_.heartbeat_interval + generate_duration(options_.election_jitter);
   if (may_have_granted_lease_) election_deadline_ = std::max(election_deadline_, now + options_.lease_duration);
   if (std::optional<proto::RaftMessage> request = std::exchange(postponed_vote_request_, {})) {
     handle_vote_request(*request, now);

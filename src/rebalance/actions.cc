@@ -147,7 +147,7 @@ void RebalanceActions::apply_install(const proto::Action::InstallInode& action, 
                        [&](proto::ShardState& state) { state.set_layout_arrival_index(inode.row.arrival_index()); });
   }
   erase_residue(rows, file_id);
-  reclaimer_.forget_staged_rows(file_id);
+  reclaimer_.erase_staging(file_id);
   if (get_birth_shard(file_id) == shard_.id) rows.erase(make_forward_key(file_id));
   update_placement(shard_, rows, file_id, 0,
                    action.is_layout_move() ? Queue::kLayoutMisplaced : Queue::kRenameMisplaced);

@@ -29,7 +29,7 @@ class AppendGate {
   ReplicaBlobs& blobs_;
   Callback on_progress_;
   std::optional<Error> error_;
-  LogPosition cleared_;  // The blobs of the entries up to here are durable or waived.
+  LogPosition cleared_;  // The blobs of the entries up to here are durable or skipped.
   bool may_use_reserve_ = false;
   LogIndex reclaimed_index_ = 0;
   TaskScope tasks_;

@@ -40,7 +40,7 @@ class Replica {
   proto::ReplicaStatus get_status() const;
   const StateMachine& get_state() const { return state_; }
   BlobStore& get_blob_store() { return blobs_.get_store(); }
-  bool is_dispensable() const { return node_.is_dispensable(); }
+  bool can_stop_safely() const { return node_.can_stop_safely(); }
   bool has_diverged() const { return node_.has_diverged(); }
   // The task may outlive the replica.
   Task<Result<Buffer>> read_blob(proto::BlobReference blob, uint32_t offset, uint32_t length);

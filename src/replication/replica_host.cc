@@ -73,7 +73,7 @@ class LocalReplicaHost final : public ReplicaHost {
   Task<Result<StateMachine>> open_state(ShardId shard);
   Task<Status> open_log();
   Task<Status> open_replica(ShardId shard);
-  Task<Status> clean_up(ShardId shard);
+  Task<Status> remove_replica_files(ShardId shard);
   void start_reconciling(ShardId shard);
   Task<> reconcile_slot(ShardId shard);
   void register_methods();
@@ -187,7 +187,7 @@ Task<Status> LocalReplicaHost::open_replica(ShardId shard) {
 }
 
 // After a crash at any step, what remains is a consistent older state of the replica.
-Task<Status> LocalReplicaHost::clean_up(ShardId shard) {
+Task<Status> LocalReplicaHost::remove_replica_files(ShardId shard) {
   Slot& slot = slots_.at(shard);
   const Cleanup cleanup = slot.cleanup;
   slot.replica.reset();
@@ -208,7 +208,7 @@ Task<> LocalReplicaHost::reconcile_slot(ShardId shard) {
   co_await sleep_for(context_.runtime, 0s);
   Slot& slot = slots_.at(shard);
   while (slot.cleanup != Cleanup::kNone || (slot.should_exist && !slot.replica)) {
-    Task<Status> step = slot.cleanup != Cleanup::kNone ? clean_up(shard) : open_replica(shard);
+    Task<Status> step = slot.cleanup != Cleanup::kNone ? remove_replica_files(shard) : open_replica(shard);
     const Status status = co_await step;
     if (status) continue;
     if (!slot.error) spdlog::error("shard {}: {}", shard, describe_error(status.error()));
@@ -318,10 +318,10 @@ Task<> LocalReplicaHost::transfer_leaderships() {
   }
   // The other leaders learn of the stop from the reply to a heartbeat, and may have begun a transfer before it.
   co_await sleep_for(context_.runtime, options.heartbeat_interval + options.tick_interval);
-  const auto is_dispensable = [](const auto& item) {
-    return !item.second.replica || item.second.replica->is_dispensable();
+  const auto can_stop_safely = [](const auto& item) {
+    return !item.second.replica || item.second.replica->can_stop_safely();
   };
-  while (!std::ranges::all_of(slots_, is_dispensable) &&
+  while (!std::ranges::all_of(slots_, can_stop_safely) &&
          context_.runtime.get_time() - start_time < options.lease_duration) {
     co_await sleep_for(context_.runtime, options.tick_interval);
   }

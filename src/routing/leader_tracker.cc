@@ -71,10 +71,10 @@ Task<> LeaderTracker::watch_attempts(ShardId shard) {
     if (state.attempts.empty() || runtime_.get_time() - state.attempts.front().start_time < kProbeInterval) continue;
     // The new leader may be a member that only a newer map names.
     if (runtime_.get_time() - state.attempts.front().start_time >= kMapRefreshDelay) maps_.start_refresh(std::nullopt);
-    const ServerId silent_server = state.attempts.front().server;
+    const ServerId unresponsive_server = state.attempts.front().server;
     const ClusterMapHandle map = maps_.get_map();
     for (const uint32_t member : map->shards(shard).members()) {
-      if (member != silent_server) tasks_.spawn(probe_member(shard, ServerId{member}));
+      if (member != unresponsive_server) tasks_.spawn(probe_member(shard, ServerId{member}));
     }
   }
   state.is_watched = false;

@@ -76,7 +76,7 @@ proto::NameReference Router::make_name_reference(FileId directory_id, std::strin
   return reference;
 }
 
-void Router::learn_from_reply(const proto::ShardReply& reply) {
+void Router::record_reply_hints(const proto::ShardReply& reply) {
   clock_.observe_timestamp(reply.time());
   LogIndex& known_index = known_indexes_[ShardId{reply.shard()}];
   known_index = std::max(known_index, reply.log_index());
@@ -112,7 +112,7 @@ Task<ShardResult> Router::run_attempt(ShardId shard, ShardCall& call) {
         call.request,
         {.timeout = timeout, .lane = call.lane, .payload = call.payload, .reply_payload = &call.reply_payload});
     if (reply) {
-      learn_from_reply(*reply);
+      record_reply_hints(*reply);
       if (!reply->has_error()) co_return reply;
       Error error = decode_error(reply->error());
       // The record of an earlier copy may be among the expired ones only if that much time has passed.

@@ -66,7 +66,7 @@ class Router {
   Task<ShardResult> run_attempt(ShardId shard, ShardCall& call);
   Task<ShardResult> follow_redirects(ShardId shard, FileId file_id, ErrorCode refusal, ShardCall& call);
   ScopeGuard acquire_slot(proto::RequestId& request_id);
-  void learn_from_reply(const proto::ShardReply& reply);
+  void record_reply_hints(const proto::ShardReply& reply);
 
   Runtime& runtime_;
   MapCache& maps_;

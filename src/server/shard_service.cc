@@ -26,7 +26,7 @@ using Operation = proto::ShardRequest::OperationCase;
 bool is_from_server(const proto::ShardRequest& message) { return message.operation_case() >= Operation::kAcquireRange; }
 
 // A request that has failed inside this shard has had no effect, whatever became of the shard's own requests.
-Error make_definite(Error error) {
+Error make_definite_error(Error error) {
   if (is_outcome_unknown(error.code) || error.code == ErrorCode::kUnreachable || error.code == ErrorCode::kNotLeader) {
     return {ErrorCode::kConflict, describe_error(error)};
   }
@@ -109,7 +109,7 @@ class ShardService::Implementation {
       const Timestamp time = request.get_time();
       request.reply.Clear();
       request.reply.set_time(time);
-      *request.reply.mutable_error() = encode_error(make_definite(status.error()));
+      *request.reply.mutable_error() = encode_error(make_definite_error(status.error()));
     }
     // An earlier copy may still arrive, and must then get this answer instead of executing.
     if (request.message.request_id().is_repeat() && !request.is_recorded) {

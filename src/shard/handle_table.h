@@ -34,7 +34,7 @@ class HandleTable {
     return std::any_of(first, last, [this](const auto& item) { return item.second > runtime_.get_time(); });
   }
 
-  void forget_file(FileId file_id) {
+  void erase_handles(FileId file_id) {
     const auto [first, last] = find_clients(file_id);
     expiries_.erase(first, last);
   }

@@ -72,6 +72,7 @@ class LockTable {
 
   // Queues for `locks` at once, so that later requests cannot starve this one, and waits for the earlier holders.
   Task<Result<LockGuard>> acquire(LockSet locks, LockOwner owner);
+  // Takes `locks` without a check for conflicts.
   LockGuard restore(LockSet locks, LockOwner owner);
 
   bool is_readable(const Lock& lock) { return find_blocker(lock, {.is_read = true}) == nullptr; }

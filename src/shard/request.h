@@ -40,7 +40,7 @@ struct Request {
   proto::ShardReply reply;
   Buffer reply_payload;
   bool is_recorded = false;
-  Urgency urgency = Urgency::kImmediate;  // kDeferred if the caller is in no hurry for the reply.
+  Urgency urgency = Urgency::kImmediate;  // kDeferred if the reply's latency does not matter.
 };
 
 }  // namespace hlfs

@@ -32,7 +32,7 @@ class Disk {
   virtual ~Disk() = default;
 
   virtual DiskSpace get_space() = 0;
-  // Reports a client request that waits only for the log. The more there are, the more large writes yield to it.
+  // Reports a client request that waits only for the log. A higher rate of these lowers the rate of large writes.
   virtual void count_metadata_mutation() {}
 
   // Runs `job`, then calls `on_finished` (if any) from the event loop. Jobs with the same `order_key`, usually a path,

@@ -89,7 +89,7 @@ class Transaction {
 };
 
 // Awaits `run_attempt(priority)` again while it fails with kConflict and `may_retry()`, for up to kPeerTimeout. The
-// attempts share one priority, so that they become the oldest and stop losing.
+// attempts share one priority, so that they become the oldest, which wait-die never aborts.
 template <class Attempt>
 std::invoke_result_t<Attempt, Timestamp> retry_conflicts(
     Shard& shard, Attempt run_attempt, std::function<bool()> may_retry = [] { return true; }) {

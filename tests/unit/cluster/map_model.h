@@ -49,7 +49,7 @@ class MapModel {
       status.set_capacity_bytes(capacity_bytes);
     }
     for (const proto::ShardRecord* group : list_groups(map)) {
-      const auto is_up = [this](uint32_t id) { return !silences.contains(id); };
+      const auto is_up = [this](uint32_t id) { return !downtimes.contains(id); };
       if (!std::ranges::all_of(group->members(), is_up)) continue;
       proto::ServerStatus& leader = statuses[group->members(0)];
       proto::ReplicaStatus& replica = *leader.add_replicas();
@@ -67,8 +67,8 @@ class MapModel {
   void advance(const std::vector<proto::ServerStatus>& statuses) {
     Observations observations;
     for (uint32_t id = 0; id < statuses.size(); ++id) {
-      observations.statuses.push_back(silences.contains(id) ? nullptr : &statuses[id]);
-      observations.silences.push_back(silences.contains(id) ? silences.at(id) : 0s);
+      observations.statuses.push_back(downtimes.contains(id) ? nullptr : &statuses[id]);
+      observations.downtimes.push_back(downtimes.contains(id) ? downtimes.at(id) : 0s);
     }
     map.set_version(map.version() + 1);
     advance_map(map, observations, {});
@@ -94,7 +94,7 @@ class MapModel {
   }
 
   proto::ClusterMap map;
-  std::map<uint32_t, Duration> silences;
+  std::map<uint32_t, Duration> downtimes;
   uint64_t capacity_bytes = kWeight << 30;
 
  private:

@@ -29,7 +29,7 @@ TEST(MapProgressTest, ShardKeepsItsMembersUntilItIsCreated) {
   MapModel model(9);
   ASSERT_OK(model.add_servers(3));
   const proto::ShardRecord shard = model.map.shards(9);
-  model.silences[10] = 1h;
+  model.downtimes[10] = 1h;
   model.settle();
   EXPECT_TRUE(model.map.servers(10).is_failed());
   EXPECT_EQ(model.map.shards(9).SerializeAsString(), shard.SerializeAsString());
@@ -37,16 +37,16 @@ TEST(MapProgressTest, ShardKeepsItsMembersUntilItIsCreated) {
 
 TEST(MapProgressTest, ServerIsReplacedAfterTheTimeoutAndUsedAgainWhenItReturns) {
   MapModel model(6);
-  model.silences[0] = ClusterOptions().replacement_timeout - 1s;
+  model.downtimes[0] = ClusterOptions().replacement_timeout - 1s;
   model.settle();
   EXPECT_FALSE(model.map.servers(0).is_failed());
 
-  model.silences[0] += 1s;
+  model.downtimes[0] += 1s;
   model.settle();
   EXPECT_EQ(model.map.shards(0).table_weight(), 0);
   for (const proto::ShardRecord* group : list_groups(model.map)) EXPECT_THAT(list_hosts(*group), Not(Contains(0)));
 
-  model.silences.clear();
+  model.downtimes.clear();
   model.settle();
   EXPECT_EQ(model.map.shards(0).members(0), 0);
   EXPECT_THAT(model.count_replicas(), Each(3));
@@ -55,7 +55,7 @@ TEST(MapProgressTest, ServerIsReplacedAfterTheTimeoutAndUsedAgainWhenItReturns) 
 TEST(MapProgressTest, NothingIsReplacedWhileAThirdOfTheServersIsDown) {
   for (const auto& [server_count, down_count] : {std::pair(3, 1), {9, 3}, {120, 40}}) {
     MapModel model(server_count);
-    for (int id = 0; id < down_count; ++id) model.silences[id] = id == 0 ? Duration(1h) : 1s;
+    for (int id = 0; id < down_count; ++id) model.downtimes[id] = id == 0 ? Duration(1h) : 1s;
     model.settle();
     EXPECT_EQ(count_usable_servers(model.map), server_count);
   }

@@ -120,9 +120,9 @@ TEST(RaftElectionTest, StoppingLeaderTransfersLeadershipAndDoesNotGetItBack) {
   group.set_placement({0, 1, 2}, 0);
   group.run_for(1s);
   group.get_node(0).set_declines_leadership(true);
-  EXPECT_FALSE(group.get_node(0).is_dispensable());
+  EXPECT_FALSE(group.get_node(0).can_stop_safely());
   group.run_for(group.options.heartbeat_interval);
-  EXPECT_TRUE(group.get_node(0).is_dispensable());
+  EXPECT_TRUE(group.get_node(0).can_stop_safely());
   const Term term = group.get_node(1).get_term();
   group.run_for(20s);
   EXPECT_TRUE(group.get_node(1).is_leading());
