@@ -29,11 +29,10 @@ std::string_view find_remaining_work(const proto::ShardReport& report, Stage sta
   return {};
 }
 
-// Returns whether the shard had work of `stage`.
-Task<Result<bool>> wait_for_stage(Router& router, ShardId shard, Stage stage, LayoutEpoch epoch, Instant deadline) {
+Task<Status> wait_for_stage(Router& router, ShardId shard, Stage stage, LayoutEpoch epoch, Instant deadline) {
   Backoff backoff(router.get_runtime(), 2ms, 100ms);
   std::optional<LogIndex> start_index;
-  for (bool had_work = false;; had_work = true) {
+  while (true) {
     const auto report = co_await fetch_report(router, shard, deadline, stage == Stage::kMoves);
     if (!report) {
       co_return make_error(is_permanent(report.error().code) ? report.error().code : ErrorCode::kTimeout, "{}",
@@ -41,7 +40,7 @@ Task<Result<bool>> wait_for_stage(Router& router, ShardId shard, Stage stage, La
     }
     if (!start_index) start_index = report->next_index();
     const std::string_view remaining_work = find_remaining_work(*report, stage, epoch, *start_index);
-    if (remaining_work.empty()) co_return had_work;
+    if (remaining_work.empty()) co_return Status{};
     if (router.get_runtime().get_time() + 200ms >= deadline) {
       co_return make_error(ErrorCode::kTimeout, "shard {} still has {}{}{}", shard, remaining_work,
                            report->blocked_reason().empty() ? "" : ": ", report->blocked_reason());
@@ -50,22 +49,16 @@ Task<Result<bool>> wait_for_stage(Router& router, ShardId shard, Stage stage, La
   }
 }
 
-template <class StartTask>
-auto start_for_each_shard(Router& router, StartTask start_task) {
-  std::vector<decltype(start_task(ShardId{}))> tasks;
-  for (const proto::ShardRecord& shard : router.get_maps().get_map()->shards())
-    tasks.push_back(start_task(ShardId{shard.id()}));
-  return tasks;
-}
-
 }  // namespace
 
 Task<Status> wait_for_rebalance(Router& router, Instant deadline) {
   const LayoutEpoch epoch = router.get_maps().get_newest_epoch();
   for (const Stage stage : kStages) {
-    auto waits = start_for_each_shard(
-        router, [&](ShardId shard) { return wait_for_stage(router, shard, stage, epoch, deadline); });
-    HLFS_CO_TRY(co_await wait_for_all_values(std::move(waits)));
+    std::vector<Task<Status>> waits;
+    for (const proto::ShardRecord& shard : router.get_maps().get_map()->shards()) {
+      waits.push_back(wait_for_stage(router, ShardId{shard.id()}, stage, epoch, deadline));
+    }
+    for (const Status& status : co_await wait_for_all(std::move(waits))) HLFS_CO_TRY(status);
   }
   co_return Status{};
 }
