@@ -14,6 +14,7 @@ namespace hlfs {
 struct UploadProgress {
   std::map<ServerId, std::optional<Status>> outcomes;
   Notifier changed;
+  Buffer content;
   bool has_reached_quorum = false;
 
   bool is_stored(ServerId server) const {
@@ -96,6 +97,8 @@ LogIndex LeaderTerm::propose(const proto::Command& command, Urgency urgency) {
   for (const proto::BlobReference& blob : command.added_blobs()) {
     HLFS_CHECK(blob.id().term() == term_ && registered_uploads_->contains(blob.id().sequence()),
                "blob {}-{} is not a registered upload of term={}", blob.id().term(), blob.id().sequence(), term_);
+    // A follower skips a blob without a good copy, which must not let this entry commit without its content.
+    blobs_.retain_content(blob.id(), registered_uploads_->at(blob.id().sequence())->content);
   }
   proto::LogEntry entry;
   command.SerializeToString(entry.mutable_command());
@@ -163,6 +166,7 @@ Task<Result<Upload>> LeaderTerm::upload_blob(Buffer content) {
 Task<Status> LeaderTerm::replicate_blob(proto::BlobReference blob, Buffer content) {
   // The transfers outlive a canceled upload, so that each replica tracks the file that it stores.
   const std::shared_ptr<UploadProgress> progress = registered_uploads_->at(blob.id().sequence());
+  progress->content = content;
   const Instant now = context_.runtime.get_time();
   for (const ServerId peer : node_.list_peers()) {
     if (!node_.is_replicating_to(peer, now)) continue;

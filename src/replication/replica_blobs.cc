@@ -30,13 +30,13 @@ Task<Status> ReplicaBlobs::store_upload(proto::BlobReference blob, Buffer conten
 
 bool ReplicaBlobs::has_durable_upload(const proto::BlobId& id) const {
   const auto found = pending_.find(BlobKey(id));
-  return found != pending_.end() && found->second;
+  return found != pending_.end() && found->second.is_durable;
 }
 
 void ReplicaBlobs::track_file(const proto::BlobId& id, bool is_durable) {
   if (state_.has_blob_row(id)) return;
   if (BlobKey(id) >= state_.get_watermark()) {
-    pending_[BlobKey(id)] |= is_durable;
+    pending_[BlobKey(id)].is_durable |= is_durable;
   } else {
     release_file(BlobKey(id));
   }
@@ -149,7 +149,11 @@ Task<Result<Buffer>> ReplicaBlobs::read_blob(proto::BlobReference blob, uint32_t
 }
 
 Task<> ReplicaBlobs::serve_fetch(proto::FetchBlobRequest request, IncomingCall call) {
+  // Copied first, because the entry may be applied during the read.
+  const auto pending = pending_.find(BlobKey(request.id()));
+  const std::optional<Buffer> retained_content = pending == pending_.end() ? std::nullopt : pending->second.content;
   Result<Buffer> content = co_await store_->read_blob(request.id(), 0, kMaximumBlobBytes);
+  if (!content && retained_content) content = *retained_content;
   const bool is_local_error_transient = has_error(content, ErrorCode::kIoError);
   if (!content && request.may_repair()) {
     const std::optional<std::string> row = state_.get_store().get(encode_blob_key(request.id()));

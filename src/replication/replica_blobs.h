@@ -7,6 +7,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "raft/raft_node.h"
@@ -34,6 +35,8 @@ class ReplicaBlobs {
   // When store_upload last failed, other than for lack of space.
   Instant get_upload_failure_time() const { return upload_failure_time_; }
   bool has_durable_upload(const proto::BlobId& id) const;
+  // Keeps the content of a stored upload in memory until it is added or abandoned, and serves it if the file is bad.
+  void retain_content(const proto::BlobId& id, Buffer content) { pending_[BlobKey(id)].content = std::move(content); }
   // Records that the file of `id` may exist. Deletes it if no entry can add it any more.
   void track_file(const proto::BlobId& id, bool is_durable = false);
   // Deletes the file of a blob that a committed entry deletes, before that entry is applied. For a full disk.
@@ -53,6 +56,10 @@ class ReplicaBlobs {
   Task<> serve_fetch(proto::FetchBlobRequest request, IncomingCall call);
 
  private:
+  struct PendingFile {
+    bool is_durable = false;
+    std::optional<Buffer> content;
+  };
   struct ReleasedFile {
     LogIndex applied_index = 0;
     BlobKey id;
@@ -70,7 +77,7 @@ class ReplicaBlobs {
   const RaftNode& node_;
   const StateMachine& state_;
   std::unique_ptr<BlobStore> store_;
-  std::map<BlobKey, bool> pending_;  // Whether the file is known to be durable.
+  std::map<BlobKey, PendingFile> pending_;
   std::deque<ReleasedFile> released_files_;
   Semaphore transfer_slots_;
   Instant upload_failure_time_ = Instant::min();

@@ -24,7 +24,7 @@ ReplicaClusterOptions generate_options(uint64_t seed) {
   options.replication.maximum_retained_log_bytes = 4000 << random() % 8;
   options.replication.snapshot_chunk_bytes = 200 << random() % 8;
   // Without a scrub, nothing hides a blob that replication has left out.
-  if (random() % 2 == 0) options.replication.scrub_interval = 24h;
+  if (random() % 2 == 0) options.replication.scrub_start_delay = 24h;
   return options;
 }
 
@@ -119,7 +119,7 @@ class FaultSimulation {
       server.drive.wipe();
     } else if (kind < 7 && images_.contains(server.id)) {
       server.drive.restore_image(*images_.at(server.id));
-    } else if (kind == 9 && options_.replication.scrub_interval < 1min) {
+    } else if (kind == 9 && options_.replication.scrub_start_delay < 1min) {
       damage_->may_include_blobs |= server.drive.corrupt_random_file("/blobs/");
     } else {
       server.drive.corrupt_random_file(simulator_.generate_boolean(0.5) ? "log/" : "/rows/");

@@ -208,6 +208,30 @@ TEST_F(ReplicaHostTest, NewMemberGetsBlobThatIsCorruptOnLeader) {
   EXPECT_EQ(cluster_->wait_for_convergence(), "");
 }
 
+TEST_F(ReplicaHostTest, CommittedEntryHasItsBlobAlthoughEveryUploadedFileWasLost) {
+  start_cluster();
+  CheckedService& service = wait_for_service();
+  ASSERT_OK_AND_ASSIGN(Upload upload,
+                       get_simulator().run_task(service.get_leadership().upload_blob(Buffer("content"))));
+  for (const uint32_t id : {1, 2}) {
+    ASSERT_OK(
+        get_simulator().run_task(cluster_->get_server(id).host->find_blobs(ShardId{0})->remove_blob(upload.blob.id())));
+    cluster_->crash_server(id);
+    cluster_->start_server(id);
+    get_simulator().run_for(2s);
+  }
+  get_drive(0).corrupt_file(get_drive(0).list_paths("replicas/0/blobs/").at(0), kDiskBlockBytes);
+  proto::Command command;
+  *command.add_added_blobs() = upload.blob;
+  const LogIndex index = service.propose_command(command);
+  upload.registration = {};
+  get_simulator().run_task(service.get_leadership().wait_until_applied(index));
+  ASSERT_OK_AND_ASSIGN(const Buffer content,
+                       get_simulator().run_task(service.get_leadership().read_blob(upload.blob, 0, 7)));
+  EXPECT_EQ(content.get_view(), "content");
+  EXPECT_EQ(cluster_->wait_for_convergence(), "");
+}
+
 TEST_F(ReplicaHostTest, VoterIsNotRemovedWhileRegisteredUploadNeedsIt) {
   start_cluster({.server_count = 4});
   cluster_->crash_server(2);
