@@ -15,11 +15,12 @@ constexpr size_t kRowsPerStep = 64;
 constexpr Duration kSweepStepDelay = 5ms;
 // What a small blob counts against the scrub's rate.
 constexpr uint32_t kMinimumScrubBytes = 64 << 10;
+constexpr const char* kCursorFile = "/scrub_cursor";
 
 }  // namespace
 
-BlobScrubber::BlobScrubber(const ReplicaContext& context, const StateMachine& state, ReplicaBlobs& blobs)
-    : context_(context), state_(state), blobs_(blobs) {
+BlobScrubber::BlobScrubber(const ReplicaContext& context, ShardId shard, const StateMachine& state, ReplicaBlobs& blobs)
+    : context_(context), directory_(get_replica_directory(shard)), state_(state), blobs_(blobs) {
   scrub_task_.spawn(scrub_periodically());
 }
 
@@ -69,22 +70,49 @@ Task<bool> BlobScrubber::scrub_blob(proto::BlobReference blob) {
   co_return false;
 }
 
-Task<> BlobScrubber::scrub_periodically() {
+Task<std::string> BlobScrubber::load_cursor() {
+  if (context_.options.scrub_cursor_interval == 0s) co_return std::string(kBlobRowsBegin);
+  const Result<std::string> key = co_await context_.disk.read_state_file(directory_ + kCursorFile);
+  co_return key && key->starts_with(kBlobRowsBegin) ? *key : std::string(kBlobRowsBegin);
+}
+
+Task<> BlobScrubber::store_cursor(std::string key) {
+  const auto write_cursor = [path = directory_ + kCursorFile, key](FileSystem& files) {
+    return write_state_file(files, path, key);
+  };
+  // The order key keeps the job from recreating a removed directory. A lost cursor only repeats part of a pass.
+  std::ignore = co_await context_.disk.run_job(DiskQueue::kMetadata, directory_, write_cursor);
+}
+
+Task<> BlobScrubber::run_pass(std::string start_key) {
   const ReplicationOptions& options = context_.options;
-  while (true) {
-    co_await sleep_for(context_.runtime, context_.runtime.add_jitter(options.scrub_interval));
-    uint64_t damaged_count = 0;
-    for (auto batch = list_blobs(std::string(kBlobRowsBegin)); !batch.empty();
-         batch = list_blobs(encode_blob_key(batch.back().id()) + '\0')) {
-      for (const proto::BlobReference& blob : batch) {
-        if (!co_await scrub_blob(blob)) damaged_count_ = std::max(damaged_count_, ++damaged_count);
-        const auto bytes = static_cast<int64_t>(std::max(blob.size(), kMinimumScrubBytes));
-        co_await sleep_for(context_.runtime,
-                           Duration(1s) * bytes / static_cast<int64_t>(options.scrub_bytes_per_second));
-      }
+  bool has_stored_cursor = start_key != kBlobRowsBegin;
+  Instant cursor_time = context_.runtime.get_time();
+  uint64_t damaged_count = 0;
+  for (auto batch = list_blobs(start_key); !batch.empty(); batch = list_blobs(start_key)) {
+    for (const proto::BlobReference& blob : batch) {
+      if (!co_await scrub_blob(blob)) damaged_count_ = std::max(damaged_count_, ++damaged_count);
+      start_key = encode_blob_key(blob.id()) + '\0';
+      const auto bytes = static_cast<int64_t>(std::max(blob.size(), kMinimumScrubBytes));
+      co_await sleep_for(context_.runtime, Duration(1s) * bytes / static_cast<int64_t>(options.scrub_bytes_per_second));
+      const Instant now = context_.runtime.get_time();
+      if (options.scrub_cursor_interval == 0s || now - cursor_time < options.scrub_cursor_interval) continue;
+      cursor_time = now;
+      has_stored_cursor = true;
+      co_await store_cursor(start_key);
     }
-    damaged_count_ = damaged_count;
+  }
+  damaged_count_ = damaged_count;
+  if (has_stored_cursor) co_await store_cursor(std::string(kBlobRowsBegin));
+}
+
+Task<> BlobScrubber::scrub_periodically() {
+  co_await sleep_for(context_.runtime, context_.runtime.add_jitter(context_.options.scrub_start_delay));
+  std::string start_key = co_await load_cursor();
+  while (true) {
+    co_await run_pass(std::exchange(start_key, kBlobRowsBegin));
     if (!are_sweeps_suspended_ && sweep_task_.empty()) start_sweep();
+    co_await sleep_for(context_.runtime, context_.runtime.add_jitter(context_.options.scrub_interval));
   }
 }
 

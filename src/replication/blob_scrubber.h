@@ -12,7 +12,7 @@ namespace hlfs {
 class BlobScrubber {
  public:
   // Starts the periodic scrub, which verifies every blob that has a row, repairs it if necessary, and then sweeps.
-  BlobScrubber(const ReplicaContext& context, const StateMachine& state, ReplicaBlobs& blobs);
+  BlobScrubber(const ReplicaContext& context, ShardId shard, const StateMachine& state, ReplicaBlobs& blobs);
 
   // Lists the file names once, to find the files without a row. They remain after a crash or a snapshot.
   void start_sweep();
@@ -23,11 +23,17 @@ class BlobScrubber {
  private:
   Task<> sweep_files();
   Task<> scrub_periodically();
+  // Scrubs the blobs whose keys are at least `start_key`.
+  Task<> run_pass(std::string start_key);
+  // Returns the start key of the pass that a restart has interrupted, or else kBlobRowsBegin.
+  Task<std::string> load_cursor();
+  Task<> store_cursor(std::string key);
   // Returns false if the blob is damaged and cannot be repaired.
   Task<bool> scrub_blob(proto::BlobReference blob);
   std::vector<proto::BlobReference> list_blobs(const std::string& start_key) const;
 
   const ReplicaContext& context_;
+  const std::string directory_;
   const StateMachine& state_;
   ReplicaBlobs& blobs_;
   uint64_t damaged_count_ = 0;

@@ -46,7 +46,7 @@ Replica::Replica(const ReplicaContext& context, SharedLog& log, ShardId shard, S
             context.runtime.generate_random(), context.runtime.get_time()),
       blobs_(context, shard, node_, state_, std::move(blob_store)),
       gate_(context, node_, blobs_, [this] { schedule_output(); }),
-      scrubber_(context, state_, blobs_),
+      scrubber_(context, shard, state_, blobs_),
       snapshot_source_(context, state_),
       output_timer_(context.runtime),
       deferral_timer_(context.runtime),

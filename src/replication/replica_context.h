@@ -17,6 +17,10 @@ inline constexpr Method<proto::StoreBlobRequest, proto::ReplicationAcknowledgmen
 inline constexpr Method<proto::FetchBlobRequest, proto::FetchBlobResponse> kFetchBlobMethod{3, Role::kServer};
 inline constexpr Method<proto::ReadSnapshotRequest, proto::ReadSnapshotResponse> kReadSnapshotMethod{4, Role::kServer};
 
+inline constexpr const char* kReplicasDirectory = "replicas";
+
+inline std::string get_replica_directory(ShardId shard) { return fmt::format("{}/{}", kReplicasDirectory, shard); }
+
 struct ReplicaContext {
   Runtime& runtime;
   RpcEndpoint& rpc;

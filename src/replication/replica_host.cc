@@ -16,10 +16,8 @@
 namespace hlfs {
 namespace {
 
-constexpr const char* kReplicasDirectory = "replicas";
 constexpr Duration kRetryDelay = 500ms;
 
-std::string get_replica_directory(ShardId shard) { return fmt::format("{}/{}", kReplicasDirectory, shard); }
 std::string get_rows_directory(ShardId shard) { return get_replica_directory(shard) + "/rows"; }
 
 Failure make_missing_replica_error(ShardId shard) {

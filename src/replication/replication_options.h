@@ -38,7 +38,10 @@ struct ReplicationOptions {
   // The interval at which a leader logs a watermark, if it has advanced.
   Duration upload_sweep_interval = 5s;
 
-  Duration scrub_interval = 24h;  // Between the end of one pass over a replica's blobs and the start of the next.
+  Duration scrub_interval = 24h;       // Between the end of one pass over a replica's blobs and the start of the next.
+  Duration scrub_start_delay = 30min;  // Between the start of a replica and its first pass.
+  // The interval at which a pass stores its cursor, from which the next start continues. 0: there is no cursor file.
+  Duration scrub_cursor_interval = 10min;
   uint64_t scrub_bytes_per_second = 8 << 20;
 };
 
@@ -54,7 +57,9 @@ inline ReplicationOptions make_simulation_replication_options() {
       .snapshot_chunk_bytes = 4 << 10,
       .bulk_timeout = 3s,
       .upload_sweep_interval = 1s,
-      .scrub_interval = 10s};
+      .scrub_interval = 10s,
+      .scrub_start_delay = 10s,
+      .scrub_cursor_interval = 0s};
 }
 
 }  // namespace hlfs

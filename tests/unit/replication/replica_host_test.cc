@@ -198,9 +198,33 @@ TEST_F(ReplicaHostTest, ScrubRepairsCorruptAndMissingBlobs) {
   EXPECT_EQ(cluster_->wait_for_convergence(), "");
 }
 
+TEST_F(ReplicaHostTest, ScrubContinuesAcrossRestartsAndThenStartsAgain) {
+  constexpr int kBlobCount = 40;
+  ReplicaClusterOptions options;
+  options.replication.scrub_interval = 24h;
+  options.replication.scrub_cursor_interval = 2s;
+  options.replication.scrub_bytes_per_second = 64 << 10;  // One small blob per second.
+  start_cluster(options);
+  for (int index = 0; index < kBlobCount; ++index) ASSERT_OK(add_blob());
+  ASSERT_EQ(cluster_->wait_for_convergence(), "");
+  const std::vector<std::string> paths = get_drive(1).list_paths("replicas/0/blobs/");
+  for (const std::string& path : {paths.back(), paths.front()}) {
+    cluster_->crash_server(1);
+    get_drive(1).corrupt_file(path, kDiskBlockBytes);
+    const uint64_t repair_count = get_event_count("blob_repaired");
+    for (int start_count = 0; start_count < 10 && get_event_count("blob_repaired") == repair_count; ++start_count) {
+      cluster_->start_server(1);
+      get_simulator().run_for(kBlobCount * 1s / 2);
+      cluster_->crash_server(1);
+    }
+    EXPECT_EQ(get_event_count("blob_repaired"), repair_count + 1) << path;
+    cluster_->start_server(1);
+  }
+}
+
 TEST_F(ReplicaHostTest, NewMemberGetsBlobThatIsCorruptOnLeader) {
   ReplicaClusterOptions options{.group_size = 2};
-  options.replication.scrub_interval = 24h;
+  options.replication.scrub_start_delay = 24h;
   start_cluster(options);
   ASSERT_OK(add_blob());
   get_drive(0).corrupt_file(get_drive(0).list_paths("replicas/0/blobs/").at(0), kDiskBlockBytes);
