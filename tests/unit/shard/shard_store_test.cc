@@ -1,0 +1,162 @@
+#include "shard/shard_store.h"
+
+#include <gmock/gmock.h>
+
+#include "simulation/simulator.h"
+#include "support/memory_leadership.h"
+
+namespace hlfs {
+namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
+using Rows = std::vector<std::pair<std::string, std::string>>;
+
+RowVisitor make_collector(Rows& rows, size_t row_limit = SIZE_MAX) {
+  return [&rows, row_limit](std::string_view key, std::string_view value) {
+    rows.emplace_back(key, value);
+    return rows.size() < row_limit;
+  };
+}
+
+class ShardStoreTest : public testing::Test {
+ protected:
+  // Erases the row if `value` is nullopt.
+  LogIndex propose_row(const std::string& key, const std::optional<std::string>& value) {
+    Batch rows(store_);
+    value ? rows.put_bytes(key, *value) : rows.erase(key);
+    rows.commit();
+    return rows.get_dependency();
+  }
+  std::optional<std::string> read_row(std::string_view key) { return Batch(store_).get_bytes(key); }
+  LogIndex get_read_dependency(std::string_view key) {
+    Batch rows(store_);
+    rows.get_bytes(key);
+    return rows.get_dependency();
+  }
+
+  MemoryLeadership leadership_;
+  ShardStore store_{leadership_};
+};
+
+TEST_F(ShardStoreTest, ReadDependsOnLatestPendingWriteOfItsRow) {
+  propose_row("a", "1");
+  const LogIndex put_index = propose_row("a", "2");
+  const LogIndex erase_index = propose_row("b", std::nullopt);
+  EXPECT_EQ(read_row("a"), "2");
+  EXPECT_EQ(get_read_dependency("a"), put_index);
+  EXPECT_EQ(get_read_dependency("b"), erase_index);
+  EXPECT_EQ(get_read_dependency("c"), 0);
+}
+
+TEST_F(ShardStoreTest, WritesAreVisibleOnlyToTheirBatchBeforeCommit) {
+  Batch rows(store_);
+  rows.put_bytes("a", "1");
+  EXPECT_EQ(rows.get_bytes("a"), "1");
+  EXPECT_EQ(read_row("a"), std::nullopt);
+}
+
+TEST_F(ShardStoreTest, ReaderOfDeterminedWriteDependsOnlyOnItsInputs) {
+  const LogIndex input_index = propose_row("input", "1");
+  Batch rows(store_);
+  rows.put_bytes("output", rows.get_bytes("input").value_or(""));
+  rows.commit_determined();
+  EXPECT_EQ(get_read_dependency("output"), input_index);
+  EXPECT_EQ(rows.get_dependency(), input_index + 1);
+}
+
+TEST_F(ShardStoreTest, PendingWritesMayBeIgnoredUnlessOneIsDetermined) {
+  leadership_.rows.values = {{"a", "applied"}};
+  propose_row("a", "pending");
+  Batch reader(store_);
+  ASSERT_TRUE(reader.may_ignore_pending_writes("a"));
+  reader.set_ignores_pending_writes(true);
+  EXPECT_EQ(reader.get_bytes("a"), "applied");
+  EXPECT_EQ(reader.get_dependency(), 0);
+
+  Batch rows(store_);
+  rows.put_bytes("a", "determined");
+  rows.commit_determined();
+  propose_row("a", "later");
+  EXPECT_FALSE(Batch(store_).may_ignore_pending_writes("a"));
+}
+
+TEST_F(ShardStoreTest, ScanDependsOnlyOnRowsThatItReaches) {
+  leadership_.rows.values = {{"a", "1"}, {"c", "3"}};
+  const LogIndex erase_index = propose_row("a", std::nullopt);
+  propose_row("d", "4");
+  Batch batch(store_);
+  Rows rows;
+  batch.scan("a", "z", make_collector(rows, 1));
+  EXPECT_THAT(rows, ElementsAre(Pair("c", "3")));
+  EXPECT_EQ(batch.get_dependency(), erase_index);
+}
+
+TEST_F(ShardStoreTest, RangeSnapshotIgnoresLaterWrites) {
+  leadership_.rows.values = {{"a", "1"}, {"b", "2"}};
+  const LogIndex index = propose_row("c", "3");
+  Batch batch(store_);
+  const RangeSnapshot snapshot(batch, "a", "z");
+  EXPECT_EQ(batch.get_dependency(), index);
+  propose_row("b", std::nullopt);
+  leadership_.apply_all_entries();
+  propose_row("c", "4");
+  Rows rows;
+  snapshot.scan_from("b", make_collector(rows));
+  EXPECT_THAT(rows, ElementsAre(Pair("b", "2"), Pair("c", "3")));
+}
+
+TEST_F(ShardStoreTest, CacheHoldsSmallRowsAndAbsences) {
+  leadership_.rows.values = {{"small", "1"}, {"large", std::string(1 << 20, 'v')}};
+  for (const char* key : {"small", "missing", "large"}) read_row(key);
+  leadership_.rows.get_count = 0;
+  EXPECT_EQ(read_row("small"), "1");
+  EXPECT_EQ(read_row("missing"), std::nullopt);
+  EXPECT_EQ(leadership_.rows.get_count, 0);
+  read_row("large");
+  EXPECT_EQ(leadership_.rows.get_count, 1);
+}
+
+TEST_F(ShardStoreTest, TrackerCollectsOnlyWritesOfItsFile) {
+  std::set<std::string> changed_keys;
+  {
+    const ScopeGuard tracking = store_.track_file_writes(FileId{7}, changed_keys);
+    propose_row(make_block_key(FileId{7}, 0), "1");
+    propose_row(make_block_key(FileId{8}, 0), "1");
+    propose_row(make_placement_key(FileId{7}), "1");
+  }
+  propose_row(make_block_key(FileId{7}, 1), "1");
+  EXPECT_THAT(changed_keys, ElementsAre(make_block_key(FileId{7}, 0)));
+}
+
+TEST_F(ShardStoreTest, RandomReadsAndScansMatchModel) {
+  Simulator random(1);
+  const auto generate_key = [&] { return std::string(1, static_cast<char>(random.generate_integer('a', 'p'))); };
+  MemoryRows model;
+  for (int step = 0; step < 5000; ++step) {
+    const std::string key = generate_key();
+    if (random.generate_boolean(0.3)) {
+      model.values.erase(key);
+      propose_row(key, std::nullopt);
+    } else {
+      // Some values are too large for the cache.
+      model.values[key] = std::to_string(step) + std::string(random.generate_boolean(0.2) ? 6000 : 0, 'v');
+      propose_row(key, model.values[key]);
+    }
+    if (random.generate_boolean(0.3))
+      leadership_.apply_entries(leadership_.get_next_index() - random.generate_integer(1, 2));
+
+    const std::string begin = generate_key();
+    const std::string end = generate_key();
+    ASSERT_EQ(read_row(begin), model.get(begin)) << "step " << step;
+    const size_t row_limit = random.generate_integer(1, 10);
+    Rows actual;
+    Rows expected;
+    Batch(store_).scan(begin, end, make_collector(actual, row_limit));
+    model.scan(begin, end, make_collector(expected, row_limit));
+    ASSERT_EQ(actual, expected) << "step " << step;
+  }
+}
+
+}  // namespace
+}  // namespace hlfs
