@@ -22,7 +22,7 @@ Rebalancer::Rebalancer(Coordinator& coordinator)
       adopted_epoch_(shard_.read_state().adopted_epoch()),
       throttle_(shard_),
       directories_(shard_, {.queue = Queue::kDirectory,
-                            .concurrency = throttle_.get_concurrency(),
+                            .concurrency = handoff_concurrency_,
                             .process =
                                 [this](QueueItem item) {
                                   return update_layout(coordinator_, throttle_, item.file_id, adopted_epoch_);

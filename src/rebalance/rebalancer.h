@@ -35,6 +35,8 @@ class Rebalancer {
   LayoutEpoch adopted_epoch_;
   Throttle throttle_;
   std::map<ShardId, DestinationFailure> destination_failures_;
+  // A handoff has intents on about 20 shards. A low limit slows handoffs as soon as those shards slow down.
+  Semaphore handoff_concurrency_{4};
   Semaphore repair_concurrency_{64};
   QueueWorker directories_;
   QueueWorker layout_moves_;

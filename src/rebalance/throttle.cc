@@ -6,6 +6,10 @@ namespace hlfs {
 namespace {
 
 constexpr double kMaximumStepsPerSecond = 20000;
+// The minimum rate while the latency exceeds its usual level by this ratio. On a nearly saturated cluster, the normal
+// minimum alone is an overload.
+constexpr double kOverloadStepsPerSecond = 4;
+constexpr double kOverloadLatencyRatio = 1.6;
 constexpr Duration kMinimumWindow = 50ms;
 constexpr Duration kMaximumWindow = 500ms;
 constexpr size_t kWindowRequestCount = 64;
@@ -52,7 +56,9 @@ void Throttle::adjust_rate(Instant now) {
           std::pow(kRateIncrease, std::min(to_seconds(now - window.start_time) / to_seconds(kMinimumWindow), 4.0));
     }
   }
-  steps_per_second_ = std::clamp(steps_per_second_, kMinimumStepsPerSecond, kMaximumStepsPerSecond);
+  const bool is_overloaded = window.request_count > 0 && smoothed_excess_ > std::log(kOverloadLatencyRatio);
+  steps_per_second_ = std::clamp(steps_per_second_, is_overloaded ? kOverloadStepsPerSecond : kMinimumStepsPerSecond,
+                                 kMaximumStepsPerSecond);
 }
 
 Task<> Throttle::wait_for_turn(double cost) {

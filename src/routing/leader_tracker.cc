@@ -81,12 +81,16 @@ Task<> LeaderTracker::watch_attempts(ShardId shard) {
 }
 
 Task<> LeaderTracker::probe_member(ShardId shard, ServerId server) {
+  ShardState& state = shards_[shard];
+  if (!state.probed_members.insert(server).second) co_return;
+  const ScopeGuard registration([&state, server] { state.probed_members.erase(server); });
+  const ScopeGuard slot = co_await probe_slots_.acquire();
+  if (state.attempts.empty()) co_return;
   proto::ShardRequest request;
   request.set_shard(shard);
   request.mutable_ping();
   const Address address = maps_.get_map()->servers(server).address();
   if (!co_await rpc_.call(address, kShardMethod, request, {.timeout = 5 * kProbeInterval})) co_return;
-  ShardState& state = shards_[shard];
   state.leader = server;
   for (Attempt& attempt : state.attempts) {
     if (attempt.server == server) continue;

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "proto/shard.pb.h"
 #include "routing/map_cache.h"
@@ -28,6 +29,7 @@ class LeaderTracker {
     size_t next_member_index = 0;
     Instant next_refresh_time;
     bool is_watched = false;
+    std::set<ServerId> probed_members;  // Their probes wait for a slot or for an answer.
     boost::intrusive::list<Attempt, boost::intrusive::constant_time_size<false>> attempts;
   };
 
@@ -39,6 +41,8 @@ class LeaderTracker {
   RpcEndpoint& rpc_;
   MapCache& maps_;
   std::map<ShardId, ShardState> shards_;
+  // In an overloaded cluster every shard is slow, and unlimited probes would keep it overloaded.
+  Semaphore probe_slots_{8};
   TaskScope tasks_;
 };
 

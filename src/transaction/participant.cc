@@ -6,6 +6,7 @@ namespace hlfs {
 namespace {
 
 constexpr Duration kQueryInterval = 200ms;
+constexpr Duration kMaximumQueryDelay = 2s;
 
 }  // namespace
 
@@ -85,6 +86,12 @@ Task<> Participant::query_outcome(proto::TransactionId transaction_id) {
   const auto found = transactions_.find(make_commit_key(transaction_id));
   if (found == transactions_.end()) co_return;
   found->second.is_querying = false;
+  if (has_error(reply, ErrorCode::kConflict)) {
+    // The coordinator is slow, not lost. At a fixed interval, the queries would add load in proportion to an overload.
+    Duration& delay = found->second.query_delay;
+    delay = std::clamp(2 * delay, 2 * kQueryInterval, kMaximumQueryDelay);
+    found->second.query_time = shard_.runtime.get_time() + delay;
+  }
   if (!reply) co_return;
   reply->is_committed() ? count_event<"transaction.query_found_commit">()
                         : count_event<"transaction.query_found_abort">();

@@ -30,6 +30,7 @@ class Participant {
     std::vector<HeldIntent> intents;
     LogIndex first_index = 0;
     Instant query_time;
+    Duration query_delay = 0s;
     bool is_querying = false;
   };
 
