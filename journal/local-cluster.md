@@ -6,8 +6,8 @@
   command takes consecutive ports outside that range from a random start. It binds each without `SO_REUSEADDR` and sets
   the option afterwards, so its server can listen while a concurrent command cannot reserve the port.
 - **Process ids.** A pid file counts only if that process runs hlfs on this directory, and signals go through a pidfd.
-  `kill -9` returns before the victim releases its lock and port, so a process with a pending SIGKILL is awaited.
-- **Creation.** A marker file ends it for good. Without one, a cluster whose directories were all emptied would come
+  `kill -9` returns before its target releases its lock and port, so a process with a pending SIGKILL is awaited.
+- **Creation.** A marker file ends it permanently. Without one, a cluster whose directories were all emptied would come
   back as a new, empty file system.
 - **Return.** A start waits up to 10 s beyond the first service for all replicas to recover. Under the restart rule, a
   server that is killed before its peers have probed it blocks their shards.

@@ -125,7 +125,7 @@ void register_set_command(Command cluster) {
 void register_recover_command(Command cluster) {
   static constexpr const char* kRisk =
       "If another member of a group has returned with an old or empty disk, acknowledged writes that only the lost "
-      "server has are lost for good.";
+      "server has are permanently lost.";
   struct Options {
     std::vector<uint32_t> ids;
     bool accepts_data_loss = false;

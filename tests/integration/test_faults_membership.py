@@ -1,4 +1,4 @@
-"""Servers leave, restart and are lost for good, under fault_support's load."""
+"""Servers leave, restart and are lost permanently, under fault_support's load."""
 import signal
 
 from fault_support import iterate_rounds, run_checked_load

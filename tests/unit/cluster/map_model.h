@@ -19,7 +19,7 @@ class MapModel {
   // Server N is in domain N % domain_count.
   explicit MapModel(size_t server_count, size_t domain_count = 1) : domain_count_(domain_count) {
     map = *create_initial_map(make_servers(server_count, kWeight));
-    settle();
+    advance_until_settled();
   }
 
   Status apply(const proto::ChangeClusterRequest& request) {
@@ -74,7 +74,7 @@ class MapModel {
     advance_map(map, observations, {});
   }
 
-  void settle() {
+  void advance_until_settled() {
     for (int round = 0; round < 4; ++round) advance(make_statuses());
   }
 

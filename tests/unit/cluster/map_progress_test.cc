@@ -20,7 +20,7 @@ TEST(MapProgressTest, BatchEntersOneTableOnlyOnceAllItsShardsServe) {
   statuses[11].mutable_replicas(0)->add_followers()->set_is_caught_up(false);
   model.advance(statuses);
   EXPECT_EQ(model.map.tables_size(), 1);
-  model.settle();
+  model.advance_until_settled();
   EXPECT_EQ(model.map.tables_size(), 2);
   for (const proto::ShardRecord& shard : model.map.shards()) EXPECT_EQ(shard.table_weight(), MapModel::kWeight);
 }
@@ -30,7 +30,7 @@ TEST(MapProgressTest, ShardKeepsItsMembersUntilItIsCreated) {
   ASSERT_OK(model.add_servers(3));
   const proto::ShardRecord shard = model.map.shards(9);
   model.downtimes[10] = 1h;
-  model.settle();
+  model.advance_until_settled();
   EXPECT_TRUE(model.map.servers(10).is_failed());
   EXPECT_EQ(model.map.shards(9).SerializeAsString(), shard.SerializeAsString());
 }
@@ -38,16 +38,16 @@ TEST(MapProgressTest, ShardKeepsItsMembersUntilItIsCreated) {
 TEST(MapProgressTest, ServerIsReplacedAfterTheTimeoutAndUsedAgainWhenItReturns) {
   MapModel model(6);
   model.downtimes[0] = ClusterOptions().replacement_timeout - 1s;
-  model.settle();
+  model.advance_until_settled();
   EXPECT_FALSE(model.map.servers(0).is_failed());
 
   model.downtimes[0] += 1s;
-  model.settle();
+  model.advance_until_settled();
   EXPECT_EQ(model.map.shards(0).table_weight(), 0);
   for (const proto::ShardRecord* group : list_groups(model.map)) EXPECT_THAT(list_hosts(*group), Not(Contains(0)));
 
   model.downtimes.clear();
-  model.settle();
+  model.advance_until_settled();
   EXPECT_EQ(model.map.shards(0).members(0), 0);
   EXPECT_THAT(model.count_replicas(), Each(3));
 }
@@ -56,7 +56,7 @@ TEST(MapProgressTest, NothingIsReplacedWhileAThirdOfTheServersIsDown) {
   for (const auto& [server_count, down_count] : {std::pair(3, 1), {9, 3}, {120, 40}}) {
     MapModel model(server_count);
     for (int id = 0; id < down_count; ++id) model.downtimes[id] = id == 0 ? Duration(1h) : 1s;
-    model.settle();
+    model.advance_until_settled();
     EXPECT_EQ(count_usable_servers(model.map), server_count);
   }
 }
@@ -71,7 +71,7 @@ TEST(MapProgressTest, RemovedServerKeepsItsShardUntilItIsDrained) {
   }
   EXPECT_EQ(model.map.shards(0).members(0), 0);
   EXPECT_EQ(model.map.servers(0).membership(), proto::MEMBERSHIP_REMOVING);
-  model.settle();
+  model.advance_until_settled();
   EXPECT_TRUE(is_removed(model.map.servers(0)));
   EXPECT_EQ(model.map.shards(0).members_size(), 3);
 }
@@ -91,10 +91,10 @@ TEST(MapProgressTest, FormerMemberWithLaterEntriesReopensTheMove) {
 TEST(MapProgressTest, WeightFollowsOnlyALargeChangeOfCapacity) {
   MapModel model(3);
   model.capacity_bytes = uint64_t{105} << 30;
-  model.settle();
+  model.advance_until_settled();
   EXPECT_EQ(model.map.tables_size(), 1);
   model.capacity_bytes = uint64_t{200} << 30;
-  model.settle();
+  model.advance_until_settled();
   EXPECT_EQ(model.map.shards(0).table_weight(), 200);
 }
 

@@ -32,7 +32,7 @@ TEST(PlacementTest, BatchReplicatesWithinItselfAndMovesNoReplica) {
     for (int id = old_count; id < old_count + added_count; ++id) {
       EXPECT_THAT(model.map.shards(id).members(), Each(Ge(old_count)));
     }
-    model.settle();
+    model.advance_until_settled();
     EXPECT_EQ(model.map.tables_size(), 2);
     EXPECT_THAT(model.count_replicas(), Each(3));
   }
@@ -43,7 +43,7 @@ TEST(PlacementTest, GrowthByOneServerStaysEvenAndMovesFewReplicas) {
   for (int count = 2; count <= 40; ++count) {
     ASSERT_OK(model.add_servers(1));
     EXPECT_LE(std::ranges::count_if(model.map.shards(), &proto::ShardRecord::is_moving), 2);
-    model.settle();
+    model.advance_until_settled();
     EXPECT_THAT(model.count_replicas(), Each(std::min(count, 3)));
     EXPECT_EQ(model.map.map_group().members_size(), std::min(count, 3));
   }
@@ -53,7 +53,7 @@ TEST(PlacementTest, GrowthByOneServerKeepsDomainsApart) {
   MapModel model(3, 5);
   for (int count = 4; count <= 40; ++count) {
     ASSERT_OK(model.add_servers(1));
-    model.settle();
+    model.advance_until_settled();
     for (const proto::ShardRecord* group : list_groups(model.map)) EXPECT_EQ(model.count_domains(*group), 3);
     EXPECT_THAT(model.count_replicas(), Each(AllOf(Ge(2), Le(4)))) << count;
   }
@@ -62,7 +62,7 @@ TEST(PlacementTest, GrowthByOneServerKeepsDomainsApart) {
 TEST(PlacementTest, ReplicatedDataFollowsWeights) {
   MapModel model(12);
   ASSERT_OK(model.add_servers(6, 3 * MapModel::kWeight));
-  model.settle();
+  model.advance_until_settled();
   std::vector<double> utilizations(model.map.servers_size());
   for (const proto::ShardRecord& shard : model.map.shards()) {
     for (const uint32_t id : shard.members()) {
@@ -83,9 +83,9 @@ TEST(PlacementTest, RandomHistoriesEndInAStablePlacementOnUsableServers) {
       } else {
         ASSERT_OK(model.add_servers(1 + random() % 4, 50 + random() % 200));
       }
-      if (random() % 2 == 0) model.settle();
+      if (random() % 2 == 0) model.advance_until_settled();
     }
-    model.settle();
+    model.advance_until_settled();
     std::set<std::string> domains;
     for (const proto::ServerRecord& server : model.map.servers()) {
       ASSERT_TRUE(is_usable(server) || is_removed(server));
