@@ -11,6 +11,8 @@
 #include <csignal>
 #include <fstream>
 
+#include "production/process_status.h"
+
 namespace hlfs {
 namespace {
 
@@ -29,15 +31,6 @@ std::string read_last_record(const std::filesystem::path& path, char delimiter) 
   std::string last_record;
   for (std::string record; std::getline(file, record, delimiter);) last_record = record;
   return last_record;
-}
-
-// kill() returns before its target has released its files and ports.
-bool is_being_killed(pid_t pid) {
-  std::ifstream status(fmt::format("/proc/{}/status", pid));
-  for (std::string word; status >> word;) {
-    if (uint64_t pending = 0; word == "ShdPnd:" && status >> std::hex >> pending) return pending >> (SIGKILL - 1) & 1;
-  }
-  return false;
 }
 
 Result<pid_t> spawn_detached(std::vector<std::string> arguments, const std::filesystem::path& log_file) {
@@ -83,6 +76,7 @@ std::optional<DaemonProcess> DaemonProcess::find(const Identity& identity) {
   pid_t pid = 0;
   if (!(std::ifstream(identity.pid_file) >> pid)) return std::nullopt;
   DaemonProcess process(identity, pid);
+  // kill() returns before its target has released its files and ports.
   if (!process.descriptor_.is_open() || process.wait_for_exit(is_being_killed(pid) ? kKillTimeout : 0s)) {
     return std::nullopt;
   }

@@ -4,13 +4,12 @@
 #include <sys/xattr.h>
 
 #include <algorithm>
-#include <csignal>
-#include <fstream>
 #include <vector>
 
 #include "client/file_mode.h"
 #include "common/event_counter.h"
 #include "fuse/conversions.h"
+#include "production/process_status.h"
 #include "runtime/synchronization.h"
 
 namespace hlfs {
@@ -43,16 +42,6 @@ Caller get_caller(fuse_req_t request) {
   const fuse_ctx& context = *fuse_req_ctx(request);
   return {context.uid, context.gid, static_cast<uint32_t>(context.pid),
           [request](uint32_t group_id) { return has_supplementary_group(request, group_id); }};
-}
-
-// The kernel marks every signal that terminates a process as a pending SIGKILL of each of its threads.
-bool is_being_killed(pid_t thread_id) {
-  std::ifstream status(fmt::format("/proc/{}/status", thread_id));
-  std::string word;
-  while (status >> word && word != "SigPnd:") continue;
-  uint64_t pending_signals = 0;
-  status >> std::hex >> pending_signals;
-  return (pending_signals >> (SIGKILL - 1) & 1) != 0;
 }
 
 // Runs `task` and passes its value to `send_reply`, or replies with its error. Cancels it only if the caller is being
