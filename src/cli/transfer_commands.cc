@@ -46,6 +46,14 @@ Result<FileDescriptor> open_stream(FileTree& local_tree, const std::string& path
   return descriptor;
 }
 
+// Checks the target first, because a stream cannot be read again after a failed rename.
+Status put_stream(const FileDescriptor& stream, FileTree& target, const std::string& path, TransferProgress& progress) {
+  if (const auto entry = target.get_entry(path, FinalSymlink::kNoFollow); entry && is_directory(entry->attributes)) {
+    return make_error(ErrorCode::kIsDirectory, "the target is a directory, but a stream needs a file name");
+  }
+  return copy_from_stream(stream.get_value(), target, path, progress);
+}
+
 Status put_files(const BlockingClient& client, const TransferArguments& arguments) {
   const std::unique_ptr<FileTree> source = make_local_tree();
   const std::unique_ptr<FileTree> target = make_cluster_tree(client);
@@ -53,7 +61,7 @@ Status put_files(const BlockingClient& client, const TransferArguments& argument
   const ProgressLine line(progress);
   if (const auto& paths = arguments.paths; paths.size() == 2) {
     HLFS_TRY_ASSIGN(const auto stream, add_path(paths[0], open_stream(*source, paths[0], O_RDONLY, STDIN_FILENO)));
-    if (stream.is_open()) return add_path(paths[1], copy_from_stream(stream.get_value(), *target, paths[1], progress));
+    if (stream.is_open()) return add_path(paths[1], put_stream(stream, *target, paths[1], progress));
   }
   return copy_paths(*source, *target, arguments, progress);
 }
@@ -90,9 +98,9 @@ void add_transfer_arguments(Command command, const std::string& paths_descriptio
 }  // namespace
 
 void register_transfer_commands(Command root) {
-  add_transfer_arguments(
-      root.add_subcommand("put", "Copy local files into the file system", "hlfs put -r results /runs/1"),
-      "Local sources, or - for standard input; then the target in the file system", put_files);
+  add_transfer_arguments(root.add_subcommand("put", "Copy local files into the file system",
+                                             "hlfs mkdir -p /runs && hlfs put -r results /runs/1"),
+                         "Local sources, or - for standard input; then the target in the file system", put_files);
   add_transfer_arguments(root.add_subcommand("get", "Copy files out of the file system", "hlfs get /runs/1/out.bam ."),
                          "Sources in the file system; then the local target, or - for standard output", get_files);
 }

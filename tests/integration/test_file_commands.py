@@ -102,6 +102,7 @@ def test_errors_name_the_cause_and_change_nothing(shared_cluster, directory, tmp
     local_file.write_text("local")
     shared_cluster.run("put", "-", file, input="remote")
     assert "missing" in get_error(shared_cluster, "get", f"{directory}/missing", local_file)
+    assert "needs a file name" in get_error(shared_cluster, "put", "/dev/null", f"{directory}/")
     assert "No such file" in get_error(shared_cluster, "put", tmp_path / "missing", file)
     assert "No such file" in get_error(shared_cluster, "put", local_file, f"{directory}/missing/file")
     assert "use -r" in get_error(shared_cluster, "put", tmp_path, directory)
