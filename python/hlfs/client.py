@@ -169,6 +169,8 @@ class Client:
         self._set_attributes(path, follow_symlinks, user_id=user_id, group_id=group_id)
 
     def truncate(self, path: StrOrBytesPath, size: int) -> None:
+        if size < 0:
+            raise OSError(errno.EINVAL, f"size={size} is negative", path)
         self._set_attributes(path, size=size, sets_modify_time_to_now=True)
 
     def utime(self, path: StrOrBytesPath, *, ns: tuple[int, int] | None = None, follow_symlinks: bool = True) -> None:

@@ -14,6 +14,7 @@ import fsspec
 import pytest
 
 from local_cluster import HLFS_BINARY
+from mount_support import expect_errno
 
 sys.path.insert(0, str(pathlib.Path(HLFS_BINARY).parents[1] / "python"))
 import hlfs  # noqa: E402
@@ -112,6 +113,11 @@ def test_errors_are_oserror_subclasses(client, directory):
         with pytest.raises(ValueError):
             client.open(f"{directory}/file", mode, **options)
     assert client.read_bytes(f"{directory}/file") == b"data"
+
+
+def test_negative_size_is_invalid(client, directory):
+    client.write_bytes(f"{directory}/file", b"data")
+    expect_errno(errno.EINVAL, client.truncate, f"{directory}/file", -1)
 
 
 def test_unreachable_cluster_is_named(start_cluster):
