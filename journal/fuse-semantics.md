@@ -50,8 +50,7 @@ file locks end on any signal, without the lock.
 
 ## Conformance runs
 
-- pjdfstest, as root, on 4 servers: 8,779 of 8,798 checks passed at the first run. The 19 others are listed in
-  `docs/posix.md`.
+- pjdfstest, as root, on 4 servers: the first run gave the result in [posix.md](../docs/posix.md#conformance).
 - fsx: four processes with 250,000 operations each (files of up to 256 KiB and 9 MB) ran clean for 20 minutes. During
   the last 17, one server was added and one drained about once a minute, which moved the four files more than 30 times.
 - The integration tests were first run on ext4. There, `link` of a name that is being replaced fails with `ENOENT`, and
