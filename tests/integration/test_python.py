@@ -2,23 +2,22 @@
 import concurrent.futures
 import errno
 import fcntl
+import importlib
 import io
 import multiprocessing
 import os
 import pathlib
 import pickle
 import random
-import sys
 
 import fsspec
 import pytest
 
-from local_cluster import HLFS_BINARY
+from local_cluster import import_hlfs
 from mount_support import expect_errno
 
-sys.path.insert(0, str(pathlib.Path(HLFS_BINARY).parents[1] / "python"))
-import hlfs  # noqa: E402
-import hlfs.filesystem  # noqa: E402
+hlfs = import_hlfs()
+importlib.import_module("hlfs.filesystem")
 
 
 @pytest.fixture(scope="module")
