@@ -45,6 +45,7 @@ class ShardCursor {
     call.request.mutable_begin_listing()->set_delays_writers(delays_writers);
     HLFS_CO_TRY_ASSIGN(proto::ShardReply reply, co_await session_.get_router().call_shard(shard_, call));
     listing_id_ = reply.listing_id();
+    entries_version_ = reply.entries_version();
     add_page(reply);
     co_return reply.modified_time();
   }
@@ -94,8 +95,11 @@ class ShardCursor {
 
   Task<> fetch_page() {
     ShardCall call = session_.make_call();
-    call.request.mutable_continue_listing()->set_listing_id(*listing_id_);
-    call.request.mutable_continue_listing()->set_after_name(last_name_);
+    proto::ContinueListing& request = *call.request.mutable_continue_listing();
+    request.set_listing_id(*listing_id_);
+    request.set_after_name(last_name_);
+    request.set_directory_id(directory_id_);
+    request.set_entries_version(entries_version_);
     ShardResult reply = co_await session_.get_router().call_shard(shard_, call);
     fetch_status_ = reply.map([this](proto::ShardReply& page) { add_page(page); });
   }
@@ -104,6 +108,7 @@ class ShardCursor {
   FileId directory_id_;
   ShardId shard_;
   std::optional<uint64_t> listing_id_;
+  uint64_t entries_version_ = 0;
   bool is_confirmed_ = false;
   bool has_more_ = false;
   size_t page_size_ = 0;

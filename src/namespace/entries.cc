@@ -106,8 +106,14 @@ void change_entry(Shard& shard, Batch& rows, const EntryAddress& address, const 
   range->set_modified_time(std::max(range->modified_time(), time));
   if (!range->is_time_unpublished()) rows.enqueue(Queue::kUnpublishedTime, {0, address.directory_id});
   range->set_is_time_unpublished(true);
+  record_changed_entries(shard, rows, address.directory_id, *range);
   save_range(rows, address.directory_id, *range);
-  shard.entry_watchers.report_change(address.directory_id);
+}
+
+void record_changed_entries(Shard& shard, Batch& rows, FileId directory_id, proto::Range& range) {
+  // A reader can see a resolution before it commits, and a later leader may then use its index for another entry.
+  range.set_entries_version(shard.leadership.get_term() << kFileCounterBits | rows.get_next_index());
+  shard.entry_watchers.report_change(directory_id);
 }
 
 proto::NamedEntry parse_entry_row(std::string_view key, std::string_view value) {

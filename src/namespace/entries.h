@@ -41,6 +41,9 @@ void change_entry(Shard& shard, Batch& rows, const EntryAddress& address, const 
 
 proto::NamedEntry parse_entry_row(std::string_view key, std::string_view value);
 
+// Gives `range` a new entries_version, and tells the listings in progress.
+void record_changed_entries(Shard& shard, Batch& rows, FileId directory_id, proto::Range& range);
+
 // Stores a range row, or erases it if it has no buckets.
 void save_range(Batch& rows, FileId directory_id, const proto::Range& range);
 

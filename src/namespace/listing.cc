@@ -91,6 +91,7 @@ Task<Status> ListingService::handle_begin(Request& request) {
   if (request.reply.has_more()) listing.snapshot = std::make_unique<RangeSnapshot>(request.rows, begin, std::move(end));
   request.reply.set_listing_id(listing_id);
   request.reply.set_modified_time(range.modified_time());
+  request.reply.set_entries_version(range.entries_version());
   co_return Status{};
 }
 
@@ -111,12 +112,25 @@ Status ListingService::handle_confirm(Request& request) {
   return make_expired_error(listing_id);
 }
 
+void ListingService::restore_snapshot(Request& request) {
+  const proto::ContinueListing& message = request.message.continue_listing();
+  const FileId directory_id{message.directory_id()};
+  const auto range = request.rows.get<proto::Range>(make_range_key(directory_id));
+  if (!range || range->entries_version() != message.entries_version() || listings_.size() >= kMaximumListingCount)
+    return;
+  count_event<"listing.snapshot_restored">();
+  listings_.try_emplace(message.listing_id(), shard_, directory_id).first->second.snapshot =
+      std::make_unique<RangeSnapshot>(request.rows, make_bucket_key(directory_id, 0),
+                                      make_bucket_key(directory_id, kBucketCount));
+}
+
 Status ListingService::handle_continue(Request& request) {
   const proto::ContinueListing& message = request.message.continue_listing();
   if (message.is_closing()) {
     listings_.erase(message.listing_id());
     return {};
   }
+  if (!listings_.contains(message.listing_id())) restore_snapshot(request);
   const auto found = listings_.find(message.listing_id());
   if (found == listings_.end() || !found->second.snapshot) return make_expired_error(message.listing_id());
   found->second.snapshot->scan_from(make_next_key(make_entry_key(found->second.directory_id, message.after_name())),

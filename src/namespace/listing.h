@@ -39,6 +39,7 @@ class ListingService {
   Task<ScopeGuard> join_barrier(FileId directory_id);
   Task<> run_barrier(FileId directory_id, std::shared_ptr<Barrier> barrier);
   RowVisitor make_page_builder(proto::ShardReply& reply) const;
+  void restore_snapshot(Request& request);
   void restart_expiry(uint64_t listing_id, Duration timeout);
 
   Shard& shard_;

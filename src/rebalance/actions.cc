@@ -118,8 +118,8 @@ void RebalanceActions::apply_release(const proto::Action::ReleaseBuckets& action
     return true;
   });
   *range->mutable_buckets() = (BucketSet(range->buckets()) - buckets).to_proto();
+  record_changed_entries(shard_, rows, directory_id, *range);
   save_range(rows, directory_id, *range);
-  shard_.entry_watchers.report_change(directory_id);
 }
 
 void RebalanceActions::apply_adopt(const proto::Action::AdoptBuckets& action, Batch& rows) {
@@ -128,12 +128,12 @@ void RebalanceActions::apply_adopt(const proto::Action::AdoptBuckets& action, Ba
   *range.mutable_buckets() = (BucketSet(range.buckets()) | BucketSet(action.buckets())).to_proto();
   range.set_entry_count(range.entry_count() + action.entries_size());
   range.set_directory_home(action.directory_home());
+  record_changed_entries(shard_, rows, directory_id, range);
   save_range(rows, directory_id, range);
   for (const proto::NamedEntry& entry : action.entries()) {
     rows.put(make_entry_key(directory_id, entry.name()), entry.entry());
     update_placement(shard_, rows, FileId{entry.entry().file_id()}, 1);
   }
-  shard_.entry_watchers.report_change(directory_id);
 }
 
 void RebalanceActions::apply_install(const proto::Action::InstallInode& action, Batch& rows) {

@@ -63,8 +63,19 @@ TEST_F(ListingTest, OpenListingIgnoresLaterRemovals) {
   EXPECT_ERROR(run_task(first_.get_client().open_listing(directory_id_)), ErrorCode::kNotFound);
 }
 
-TEST_F(ListingTest, LostSnapshotIsAnErrorThatPersists) {
+TEST_F(ListingTest, ListingOfUnchangedDirectorySurvivesLeaderChange) {
   ASSERT_OK_AND_ASSIGN(const auto listing, run_task(first_.get_client().open_listing(directory_id_)));
+  cluster_.get_server(1).crash();
+  ASSERT_OK_AND_ASSIGN(const size_t entry_count, count_remaining_entries(*listing));
+  EXPECT_EQ(entry_count, kFileCount);
+  EXPECT_GT(count_new_events("listing.snapshot_restored"), 0);
+}
+
+TEST_F(ListingTest, LostSnapshotOfChangedDirectoryIsAnErrorThatPersists) {
+  ASSERT_OK_AND_ASSIGN(const auto listing, run_task(first_.get_client().open_listing(directory_id_)));
+  for (size_t index = 0; index < kFileCount; ++index) {
+    ASSERT_OK(run_task(second_.rename(fmt::format("/run/{}-0", index), fmt::format("/run/{}-1", index))));
+  }
   cluster_.get_server(1).crash();
   EXPECT_ERROR(count_remaining_entries(*listing), ErrorCode::kSnapshotExpired);
   EXPECT_ERROR(run_task(listing->read_page()), ErrorCode::kSnapshotExpired);
