@@ -24,7 +24,8 @@ Task<Result<Attributes>> MountedFileSystem::get_attributes(Caller caller, NodeId
 
 Task<Result<Attributes>> MountedFileSystem::set_attributes(Caller caller, NodeId node_id, AttributeChanges changes,
                                                            bool is_open_for_writing) {
-  const Node& node = nodes_.get_node(node_id);
+  Node& node = nodes_.get_node(node_id);
+  node.lookup_series = {};  // tar changes the times, owner and mode in turn; only one of these waits for the kernel.
   if (is_empty(changes)) co_return co_await client_.get_attributes(node.file_id);
   // Only chown has a side effect that depends on the current attributes if the caller is root.
   if (!caller.is_root() || changes.user_id || changes.group_id) {

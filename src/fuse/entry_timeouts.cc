@@ -15,6 +15,8 @@ namespace {
 constexpr uint64_t kMinimumLookupCount = 16;
 constexpr uint64_t kMinimumLeafLookupCount = 256;
 constexpr int kUsageTimePerTimeout = 16;
+// Earlier use does not count after this long, or `rm -r` would wait at every directory that was once popular.
+constexpr Duration kMaximumLookupInterval = 3 * EntryTimeouts::kMaximumTimeout;
 
 // The kernel rounds a timeout up to a jiffy (at most 10 ms), and the entry is valid during its last jiffy.
 constexpr Duration kRoundingMargin = 20ms;
@@ -45,11 +47,14 @@ std::function<Task<>(DirectoryLease)> EntryTimeouts::make_recall_hook(EntryTimeo
 
 Duration EntryTimeouts::grant_timeout(uint32_t thread_id, Node& directory) {
   const Instant now = runtime_.get_time();
-  if (directory.first_lookup_time == Instant()) directory.first_lookup_time = now;
+  LookupSeries& series = directory.lookup_series;
+  if (series.count == 0 || now > series.last_time + kMaximumLookupInterval) series = {.first_time = now};
+  series.last_time = now;
+  ++series.count;
   nodes_.get_node(directory.parent_id).has_subdirectory = true;
   const uint64_t minimum_lookup_count = directory.has_subdirectory ? kMinimumLookupCount : kMinimumLeafLookupCount;
-  const Duration timeout = std::min(kMaximumTimeout, (now - directory.first_lookup_time) / kUsageTimePerTimeout);
-  if (thread_id == 0 || directory.lookup_count < minimum_lookup_count || timeout < kRoundingMargin) return {};
+  const Duration timeout = std::min(kMaximumTimeout, (now - series.first_time) / kUsageTimePerTimeout);
+  if (thread_id == 0 || series.count < minimum_lookup_count || timeout < kRoundingMargin) return {};
   // A cached entry also skips the check of the search permission in its parent.
   const std::optional<DirectoryLease> lease = client_.find_lease(directory.name, now);
   const std::optional<DirectoryLease> parent_lease = client_.find_lease(directory.name.directory_id, now);

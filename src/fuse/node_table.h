@@ -22,6 +22,13 @@ struct PageCacheState {
   bool is_older_content_dropped = false;
 };
 
+// The latest lookups of a node that followed each other closely.
+struct LookupSeries {
+  Instant first_time;
+  Instant last_time;
+  uint64_t count = 0;
+};
+
 // An inode of the kernel. A file has one node per name: the kernel completes a rename between two names of one inode
 // without a request, which is wrong if another mount renamed the source to the target between the two lookups.
 struct Node : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
@@ -31,7 +38,7 @@ struct Node : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost
   FileId file_id;
   proto::FileType type = proto::FILE_TYPE_REGULAR;
   uint64_t lookup_count = 0;
-  Instant first_lookup_time;  // Directories only.
+  LookupSeries lookup_series;  // Directories only.
   uint32_t handle_count = 0;
   uint32_t page_cache_handle_count = 0;
   std::optional<PageCacheState> page_cache;

@@ -77,6 +77,12 @@ TEST_F(FileSystemTest, RenameWaitsUntilTheKernelTimeoutHasStartedAndElapsed) {
   EXPECT_FALSE(timeouts_->has_late_entries());
 }
 
+TEST_F(FileSystemTest, EntryIsNotCachedBecauseOfEarlierUse) {
+  ASSERT_GT(lookup_directory_repeatedly().timeout, 0ns);
+  cluster_.get_simulator().run_for(500ms);
+  EXPECT_EQ(lookup("directory").timeout, 0ns);
+}
+
 TEST_F(FileSystemTest, EntryIsNotCachedIfItsParentDeniesSearchToAnyone) {
   ASSERT_OK(cluster_.run_task(other_.set_attributes(kRootId, {.mode = 0750})));
   EXPECT_EQ(lookup_directory_repeatedly().timeout, 0ns);
