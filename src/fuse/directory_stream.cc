@@ -15,12 +15,24 @@ Task<Status> DirectoryStream::read_entries(uint64_t offset, EntryConsumer consum
   co_return {};
 }
 
+// No entry has been returned yet, so a snapshot that is lost here can be replaced.
 Task<Status> DirectoryStream::take_snapshot() {
+  constexpr int kMaximumAttemptCount = 8;
+  Status status;
+  for (int attempt = 0; attempt < kMaximumAttemptCount; ++attempt) {
+    status = co_await prefetch_snapshot();
+    if (!has_error(status, ErrorCode::kSnapshotExpired)) break;
+  }
+  co_return status;
+}
+
+Task<Status> DirectoryStream::prefetch_snapshot() {
   HLFS_CO_TRY_ASSIGN(listing_, co_await client_.open_listing(directory_id_));
   first_offset_ = 0;
   entries_ = {{".", directory_id_, proto::FILE_TYPE_DIRECTORY},
               {"..", FileId{listing_->get_attributes().parent_id()}, proto::FILE_TYPE_DIRECTORY}};
-  co_return co_await read_page();
+  while (listing_ && entries_.size() < kPrefetchedEntryCount) HLFS_CO_TRY(co_await read_page());
+  co_return {};
 }
 
 Task<Status> DirectoryStream::read_page() {

@@ -17,6 +17,8 @@ class DirectoryStream {
 
   // The number of entries before the current offset to which seekdir can return within the same snapshot.
   static constexpr size_t kRetainedEntryCount = 1 << 17;
+  // The first read fetches this many entries, so that a smaller listing survives failovers and slow readers.
+  static constexpr size_t kPrefetchedEntryCount = 1 << 16;
 
   DirectoryStream(Client& client, FileId directory_id) : client_(client), directory_id_(directory_id) {}
 
@@ -26,6 +28,7 @@ class DirectoryStream {
 
  private:
   Task<Status> take_snapshot();
+  Task<Status> prefetch_snapshot();
   Task<Status> read_page();
   uint64_t get_end_offset() const { return first_offset_ + entries_.size(); }
 

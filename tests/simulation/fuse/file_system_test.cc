@@ -138,6 +138,19 @@ TEST_F(FileSystemTest, PageCacheIsKeptOnlyAfterAnOpenIsKnownToHaveDroppedIt) {
   EXPECT_FALSE(open_file()->keeps_page_cache);
 }
 
+TEST_F(FileSystemTest, ListingOutlivesTheSnapshotsOfTheServers) {
+  constexpr size_t kFileCount = 200;
+  for (size_t index = 0; index < kFileCount; ++index) {
+    ASSERT_OK(cluster_.run_task(other_.create({kRootId, std::to_string(index)}, {})));
+  }
+  DirectoryStream stream(mount_.get_client(), kRootId);
+  ASSERT_OK(cluster_.run_task(stream.read_entries(0, [](const DirectoryEntry&, uint64_t) { return false; })));
+  cluster_.get_simulator().run_for(2 * cluster_.get_options().server.shard.listing_timeout);
+  size_t entry_count = 0;
+  ASSERT_OK(cluster_.run_task(stream.read_entries(2, [&](const DirectoryEntry&, uint64_t) { return ++entry_count; })));
+  EXPECT_EQ(entry_count, kFileCount + 2);
+}
+
 TEST_F(FileSystemTest, LookupIsReusedOnlyOnceAndOnlyIfEnabled) {
   MountedFileSystem reusing_file_system(mount_.get_client(), kernel_cache_, {.reuses_lookups = true});
   for (MountedFileSystem* file_system : {&file_system_, &reusing_file_system}) {
