@@ -1,0 +1,26 @@
+# Skewed loads
+
+[performance-data.md](../docs/performance-data.md) has the figures. Other work shared the machine.
+
+## Controls
+
+Consecutive runs differed by more than the 20% that was to be measured: the median link took 2.3 ms in one run and 17 ms
+in another. The `links` experiment therefore runs the file with a million links and its control at the same time. The
+ratios are then stable, and the servers needed no change. An earlier pair of consecutive closed loops, with 100,000
+links and a saturated shard, gave 1.15 for link and 1.41 for stat.
+
+Creates in one directory were still compared in consecutive runs, which gave ratios of 0.72, 0.67 and 3.29. CPU time is
+less sensitive: a million creates cost the servers 217 s in one directory and 258 s in many, and one listing about 1 s.
+With 100,000 entries the rates were 26,037 and 26,314 per second.
+
+## Moving a file with a million links
+
+Growth does not move such a file, because its home almost always holds one of its names. The experiment drains the home.
+Pointer repair took about 400 of the 457 s: it sends one request per name, 64 at a time, and waits for each batch.
+Meanwhile lookups cost an additional hop. Batching the names by holder has not been tried.
+
+## Deleting a large directory
+
+A listing is in hash order, and a shard holds runs of buckets, so all 1,024 concurrent unlinks of `rm -r` went to one shard
+at a time. Taking entries from the shards in turn reduced the time for 40,000 names from 1.91, 1.90 and 2.14 s to 0.91,
+0.81 and 1.00 s (alternating runs; the newer binary also had `-DNDEBUG`).
