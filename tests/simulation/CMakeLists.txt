@@ -6,3 +6,5 @@ add_subdirectory(cluster)
 add_subdirectory(fuse)
 add_subdirectory(growth)
 add_subdirectory(scenarios)
+
+add_test(NAME mutation_patches COMMAND ${PROJECT_SOURCE_DIR}/scripts/test-mutations --check)

@@ -124,9 +124,9 @@ Result<ClusterMapHandle> SimulatedCluster::fetch_map() {
   return run_task(admin_->collect_snapshot()).map([](const ClusterSnapshot& snapshot) { return snapshot.map; });
 }
 
-Result<FsckReport> SimulatedCluster::run_fsck() {
+Result<FsckReport> SimulatedCluster::run_fsck(bool verify_content) {
   HLFS_TRY_ASSIGN(const ClusterMapHandle map, fetch_map());
-  const FsckOptions options{.verify_content = true, .compare_replicas = true, .quiet_timeout = 1min};
+  const FsckOptions options{.verify_content = verify_content, .compare_replicas = true, .quiet_timeout = 1min};
   return run_task(check_file_system(admin_process_, admin_->get_rpc(), *map, options));
 }
 
@@ -135,9 +135,15 @@ Result<FsckReport> SimulatedCluster::run_fsck() {
 Result<std::string> SimulatedCluster::describe_remaining_work() {
   HLFS_TRY_ASSIGN(const ClusterMapHandle map, fetch_map());
   HLFS_TRY(add_context(run_task(admin_->wait_for_rebalance(kConvergenceTimeout)), "the rebalance did not finish"));
+  // Without verify_content a corrupt copy counts as present, so injected corruption excuses no violation here.
+  const Result<FsckReport> presence_result = has_corrupted_files_ ? run_fsck(/*verify_content=*/false) : FsckReport();
   const Result<FsckReport> result = run_fsck();
   HLFS_TRY_ASSIGN(const ClusterMapHandle later_map, fetch_map());
   if (later_map->version() != map->version()) return "the map keeps changing";
+  HLFS_TRY_ASSIGN(const FsckReport presence_report, presence_result);
+  if (presence_report.get_violation_count() > 0) {
+    return make_error(ErrorCode::kCorruption, "fsck without verify_content: {}", describe_report(presence_report));
+  }
   HLFS_TRY_ASSIGN(const FsckReport report, result);
   const bool has_abandoned_operation = std::ranges::any_of(get_history(), [](const history::Operation& operation) {
     return history::get_effect(operation) == history::Effect::kMayWrite;

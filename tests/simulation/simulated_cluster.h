@@ -89,7 +89,7 @@ class SimulatedCluster {
   void heal_faults();
   // Returns the newest map that any server has.
   Result<ClusterMapHandle> fetch_map();
-  Result<FsckReport> run_fsck();
+  Result<FsckReport> run_fsck(bool verify_content = true);
   // Heals, and requires that the rebalance and all cleanup finish, that fsck finds nothing, that every name can be
   // read, and that the history is linearizable. No client may be active or hold a file open.
   Status check_final_state();

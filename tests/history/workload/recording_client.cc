@@ -67,7 +67,7 @@ Task<Result<Outcome>> RecordingClient::execute(Operation operation) {
   const Kind kind = operation.kind();
   const bool is_write = kind == WRITE || kind == APPEND;
   ScopeGuard content_guard;
-  if (is_write || kind == READ || kind == PUNCH_HOLE) content_guard = co_await content_mutex_.acquire();
+  if (is_write || kind == READ) content_guard = co_await content_mutex_.acquire();
   operation.set_client_id(client_id_);
   const size_t index = recorder_.record_invocation(operation);
 
@@ -147,7 +147,9 @@ Task<Result<Outcome>> RecordingClient::access_content(const Operation& operation
   if (kind == WRITE) HLFS_CO_TRY(co_await file->write(operation.offset(), generate_data(operation)));
   if (kind == APPEND) HLFS_CO_TRY(co_await file->append(generate_data(operation)));
   if (kind == PUNCH_HOLE) HLFS_CO_TRY(co_await file->punch_hole(operation.offset(), operation.length()));
-  HLFS_CO_TRY(co_await file->close());
+  const Status close_status = co_await file->close();
+  // A punch is durable when it returns. An error of the close belongs to a concurrent write, which records it too.
+  if (kind != PUNCH_HOLE) HLFS_CO_TRY(close_status);
   co_return outcome;
 }
 

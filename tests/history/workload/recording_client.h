@@ -50,9 +50,8 @@ class RecordingClient {
   Client& client_;
   Recorder& recorder_;
   uint64_t client_id_;
-  // A Client shows its buffered writes to its own reads before they are durable, and reports the error of a write
-  // through every handle of the file. A history can describe neither. So content operations run one at a time, and
-  // attributes that overlap a write are recorded without size and times.
+  // A Client shows its buffered writes to its own reads before they are durable, which a history cannot describe. So
+  // reads and writes run one at a time, and attributes that overlap a write are recorded without size and times.
   Semaphore content_mutex_{1};
   uint64_t write_transition_count_ = 0;  // Odd during a write.
 };

@@ -14,10 +14,16 @@ constexpr size_t kMaximumCrashedClientCount = 2;
 constexpr size_t kReplicaCount = 3;
 constexpr Duration kAdministratorTimeout = 5min;
 
+uint64_t get_server_failure_count() { return get_event_counts().at("cluster.server_failed"); }
+
 }  // namespace
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, BackgroundLoad& load, const RunConfiguration& configuration)
-    : cluster_(cluster), simulator_(cluster.get_simulator()), load_(load), configuration_(configuration) {
+    : cluster_(cluster),
+      simulator_(cluster.get_simulator()),
+      load_(load),
+      configuration_(configuration),
+      initial_server_failure_count_(get_server_failure_count()) {
   for (size_t index = 0; index < cluster.get_server_count(); ++index) {
     old_images_[index] = cluster.get_server(index).get_drive().save_image();
   }
@@ -240,6 +246,13 @@ size_t FaultInjector::count_usable_servers() {
   return member_count - removed_servers_.size() - (lost_server_ ? 1 : 0);
 }
 
+// The cluster refuses a removal that leaves too few servers. Unlike count_usable_servers(), it excludes failed ones.
+bool FaultInjector::is_expected_refusal(const Status& status) const {
+  return has_error(status, ErrorCode::kInvalidArgument) &&
+         status.error().message.find("would leave fewer than") != std::string::npos &&
+         get_server_failure_count() > initial_server_failure_count_;
+}
+
 // One change at a time keeps the index of each server equal to its id. The rebalances still overlap.
 Task<> FaultInjector::change_membership(Fault fault, size_t server_index) {
   if (membership_mutex_.get_used_count() > 0) co_return;
@@ -263,8 +276,7 @@ Task<Status> FaultInjector::send_membership_change(Fault fault, size_t server_in
     spdlog::info("simulation: server{} is removed", server_index);
     removed_servers_.push_back(server_index);
     const Status status = co_await admin.remove_servers({ServerId(server_index)}, kAdministratorTimeout);
-    // The cluster refuses a removal that leaves too few servers, and does not count those that have failed.
-    co_return has_error(status, ErrorCode::kInvalidArgument) ? Status() : status;
+    co_return is_expected_refusal(status) ? Status() : status;
   }
   proto::ChangeClusterRequest request;
   request.set_is_paused(true);

@@ -42,6 +42,7 @@ class FaultInjector {
   bool may_damage_drive(Fault fault, size_t server_index);
   Task<> damage_drive(Fault fault, size_t server_index);
   void crash_client();
+  bool is_expected_refusal(const Status& status) const;
   Task<> change_membership(Fault fault, size_t server_index);
   Task<Status> send_membership_change(Fault fault, size_t server_index);
   size_t count_usable_servers();
@@ -50,6 +51,7 @@ class FaultInjector {
   Simulator& simulator_;
   BackgroundLoad& load_;
   const RunConfiguration& configuration_;
+  const uint64_t initial_server_failure_count_;
   std::map<size_t, std::shared_ptr<const DriveImage>> old_images_;
   std::optional<size_t> lost_server_;
   std::vector<size_t> removed_servers_;

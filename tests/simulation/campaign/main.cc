@@ -24,6 +24,7 @@ struct CampaignOptions {
   uint64_t first_seed = 1;
   uint64_t seed_count = 100;
   std::string seed_file;
+  std::string directed_counter_file;
   size_t job_count = std::thread::hardware_concurrency();
   size_t maximum_failure_count = 20;
   rlim_t cpu_seconds_per_seed = 120;
@@ -68,6 +69,19 @@ Result<std::vector<uint64_t>> list_seeds(const CampaignOptions& options) {
     seeds.push_back(seed);
   }
   return seeds;
+}
+
+// Returns the counters that stayed at zero and that no line of the file `path` starts with.
+std::vector<std::string> list_uncovered_counters(const Totals& totals, const std::string& path) {
+  std::set<std::string> directed_names;
+  std::ifstream input(path);
+  for (std::string line; std::getline(input, line);) directed_names.insert(line.substr(0, line.find(' ')));
+  std::vector<std::string> names;
+  size_t index = 0;
+  for (const auto& [name, unused_count] : get_event_counts()) {
+    if (totals.event_counts.at(index++) == 0 && !directed_names.contains(name)) names.push_back(name);
+  }
+  return names;
 }
 
 void print_totals(const Totals& totals, size_t seed_count, bool prints_counters) {
@@ -116,7 +130,11 @@ int run_campaign(const std::vector<uint64_t>& seeds, const CampaignOptions& opti
   }
   print_totals(totals, std::max<size_t>(started_count, 1), options.prints_counters);
   fmt::print("{} of {} seeds failed: {}\n", failed_seeds.size(), started_count, fmt::join(failed_seeds, " "));
-  return failed_seeds.empty() ? 0 : 1;
+  if (options.directed_counter_file.empty()) return failed_seeds.empty() ? 0 : 1;
+  const std::vector<std::string> uncovered_names = list_uncovered_counters(totals, options.directed_counter_file);
+  fmt::print("{} event counters have neither a seed nor a directed test: {}\n", uncovered_names.size(),
+             fmt::join(uncovered_names, " "));
+  return failed_seeds.empty() && uncovered_names.empty() ? 0 : 1;
 }
 
 int replay_seed(uint64_t seed, const std::string& history_path) {
@@ -145,6 +163,10 @@ int run_command(int argument_count, char** arguments) {
   application.add_option("--jobs", options.job_count, "Parallel processes")->check(CLI::PositiveNumber);
   application.add_option("--max-failures", options.maximum_failure_count, "Start no seed after this many failures");
   application.add_flag("--counters", options.prints_counters, "Print the total of every event counter");
+  application
+      .add_option("--require-coverage", options.directed_counter_file,
+                  "Fail if an event counter stays at zero and this file names no test for it")
+      ->check(CLI::ExistingFile);
   application.add_option("--replay", replayed_seed, "Run one seed in this process, with its log");
   application.add_option("--log-level", log_level, "For --replay");
   application.add_option("--history", history_path, "For --replay: write the history to this file");

@@ -3,8 +3,11 @@
 
 #include <fcntl.h>
 
+#include <set>
+
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
+#include "support/expected_events.h"
 
 namespace hlfs {
 namespace {
@@ -12,7 +15,13 @@ namespace {
 class EmptyKernelCache final : public KernelCache {
  public:
   Task<> invalidate_pages(NodeId, uint64_t, uint64_t) override { co_return; }
-  Task<> invalidate_entries(std::vector<std::pair<NodeId, std::string>>) override { co_return; }
+  Task<> invalidate_entries(std::vector<std::pair<NodeId, std::string>> entries) override {
+    for (const auto& [parent_id, name] : entries) invalidated_names.insert(name);
+    Notifier completion;
+    co_await completion.wait();  // No node is forgotten, so returning would repeat the eviction forever.
+  }
+
+  std::set<std::string> invalidated_names;
 };
 
 Caller make_caller(uint32_t user_id = 0) {
@@ -89,6 +98,7 @@ TEST_F(FileSystemTest, EntryIsNotCachedIfItsParentDeniesSearchToAnyone) {
 }
 
 TEST_F(FileSystemTest, EntryWhoseTimeoutStartsAfterAPauseIsRefused) {
+  const ExpectedEvents events{"fuse.late_entry_refused"};
   const NodeEntry entry = lookup_directory_repeatedly();
   ASSERT_GT(entry.timeout, 0ns);
   mount_.get_process().pause();
@@ -105,6 +115,7 @@ TEST_F(FileSystemTest, EntryWhoseTimeoutStartsAfterAPauseIsRefused) {
 }
 
 TEST_F(FileSystemTest, CreateThatLosesARaceChecksAndTruncatesTheExistingFile) {
+  const ExpectedEvents events{"fuse.create_lost_race"};
   const auto create_file = [this](uint32_t user_id, int flags) {
     return cluster_.run_task(file_system_.create_file(make_caller(user_id), kRootNodeId, "file", {}, O_WRONLY | flags));
   };
@@ -149,6 +160,32 @@ TEST_F(FileSystemTest, ListingOutlivesTheSnapshotsOfTheServers) {
   size_t entry_count = 0;
   ASSERT_OK(cluster_.run_task(stream.read_entries(2, [&](const DirectoryEntry&, uint64_t) { return ++entry_count; })));
   EXPECT_EQ(entry_count, kFileCount + 2);
+}
+
+TEST_F(FileSystemTest, NamesOfALargeFileAreOpenedThroughOneNode) {
+  const ExpectedEvents events{"fuse.open_redirected_to_shared_node"};
+  const NodeEntry file = lookup("file");
+  ASSERT_OK(cluster_.run_task(other_.set_attributes(FileId{file.attributes.file_id()}, {.size = 1 << 20})));
+  ASSERT_OK(cluster_.run_task(file_system_.link(make_caller(), file.node_id, kRootNodeId, "link")));
+  std::set<NodeId> opened_node_ids;
+  for (const char* name : {"file", "link"}) {
+    EXPECT_ERROR(cluster_.run_task(file_system_.open_file(make_caller(), lookup(name).node_id, O_RDONLY)),
+                 ErrorCode::kFileDeleted);
+    const NodeId node_id = lookup(name).node_id;
+    EXPECT_OK(cluster_.run_task(file_system_.open_file(make_caller(), node_id, O_RDONLY)));
+    opened_node_ids.insert(node_id);
+  }
+  EXPECT_EQ(opened_node_ids.size(), 1);
+}
+
+TEST_F(FileSystemTest, EvictionSkipsAnExistingDirectory) {
+  const ExpectedEvents events{"fuse.node_evicted"};
+  MountedFileSystem file_system(mount_.get_client(), kernel_cache_, {.maximum_node_count = 2});
+  for (const char* name : {"directory", "file"}) {
+    ASSERT_OK(cluster_.run_task(file_system.lookup(make_caller(), kRootNodeId, name)));
+  }
+  cluster_.get_simulator().run_for(3s);
+  EXPECT_EQ(kernel_cache_.invalidated_names, std::set<std::string>{"file"});
 }
 
 TEST_F(FileSystemTest, LookupIsReusedOnlyOnceAndOnlyIfEnabled) {

@@ -2,6 +2,7 @@
 #include <set>
 
 #include "simulation/scenarios/scenario.h"
+#include "support/expected_events.h"
 
 namespace hlfs::history {
 namespace {
@@ -43,6 +44,33 @@ TEST_P(MigrationScenario, ClientThatMissedLayoutChangeIsRedirected) {
     EXPECT_GT(get_event_count("race.stale_layout_refused"), refusal_count) << index;
   }
   expect_name(make_name("x"), created_id, 1);
+}
+
+TEST_P(LargeScenario, OversizedBucketBlocksItsHandoffUntilNamesAreDeleted) {
+  const ExpectedEvents events{"handoff.bucket_too_large"};
+  has_complete_history_ = false;
+  // rsync's temporary names of one file share a hash.
+  const auto make_name = [](const std::string& stem, size_t index) { return fmt::format(".{}.a{:05}", stem, index); };
+  const std::string stem = find_name(directory_id_, std::string(236, 'x'), [&](const EntryName& name) {
+                             return get_new_shard({directory_id_, make_name(name.name, 0)}) == kNewShard;
+                           }).name;
+  const auto get_name = [&](size_t index) { return EntryName{directory_id_, make_name(stem, index)}; };
+  Client& client = client_.get_client();
+  const auto create_files = [&](size_t first_index) -> Task<Status> {
+    for (size_t index = first_index; index < first_index + 200; ++index)
+      HLFS_CO_TRY(co_await client.create(get_name(index), {}));
+    co_return Status();
+  };
+  std::vector<Task<Status>> tasks;
+  for (size_t first_index = 0; first_index < 20'000; first_index += 200) tasks.push_back(create_files(first_index));
+  run_tasks(std::move(tasks));
+
+  start_rebalance();
+  EXPECT_ERROR(cluster_.run_task(cluster_.get_admin().wait_for_rebalance(5s)), ErrorCode::kTimeout);
+  for (size_t index = 19'500; index < 20'000; ++index) ASSERT_OK(cluster_.run_task(client.unlink(get_name(index))));
+  finish_rebalance();
+  EXPECT_EQ(locate_file(get_name(0)).home, kNewShard);
+  EXPECT_EQ(cluster_.run_fsck().value().file_count, 19'500);
 }
 
 TEST_P(LargeScenario, OutdatedClientCreatesNamesOnNewHashedServers) {

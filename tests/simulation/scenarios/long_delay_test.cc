@@ -1,5 +1,6 @@
 // Races that need a task or a message to be delayed far longer than the campaign delays one.
 #include "simulation/scenarios/scenario.h"
+#include "support/expected_events.h"
 
 namespace hlfs::history {
 namespace {
@@ -87,6 +88,48 @@ TEST_P(LongDelayScenario, AppendOfClientPausedPastItsRecordIsNotRepeated) {
   EXPECT_ERROR(wait_for_outcome(outcome), ErrorCode::kOutcomeUnknown);
   EXPECT_OK(execute_other(make_append(file_id, 5, 2)));
   EXPECT_EQ(expect_success(make_get_attributes(file_id)).file().size(), 15);
+}
+
+TEST_P(LongDelayScenario, FirstMutationOfClientIsRetriedAfterRecordsExpired) {
+  const ExpectedEvents events{"client_record.old_request_refused"};
+  const FileId file_id = create_file(find_name_on(ShardId{1}, "file"));
+  simulator_.run_for(2 * kClientRecordLifetime + 1min);
+  EXPECT_OK(cluster_.execute(cluster_.add_client(), make_link(file_id, find_name_on(ShardId{1}, "link"))));
+  EXPECT_EQ(expect_success(make_get_attributes(file_id)).file().link_count(), 2);
+}
+
+TEST_P(LongDelayScenario, MoveThatWaitsTooLongForAdmissionIsRepeated) {
+  const ExpectedEvents events{"move.admission_timed_out"};
+  std::vector<FileId> file_ids;
+  file_ids.reserve(60);
+  for (int index = 0; index < 60; ++index)
+    file_ids.push_back(create_file(find_name_on(kNewShard, fmt::format("{}-", index))));
+  cluster_.set_step_hook([this](ProtocolStep step) -> Task<> {
+    if (step.name == "handoff.committed") cluster_.get_server(kNewShard).get_drive().get_options().job_latency = 30s;
+    co_return;
+  });
+  start_rebalance();
+  simulator_.run_for(2min);
+  cluster_.heal_faults();
+  finish_rebalance();
+  for (const FileId file_id : file_ids) EXPECT_EQ(expect_success(make_read(file_id, 0, 2000)).length(), 1000);
+}
+
+TEST_P(LongDelayScenario, RefusalsDoNotExtendTheTimeoutOfACopy) {
+  const FileId file_id = create_file(find_name_on(ShardId{1}, "original"));
+  const EntryName link = find_name_on(ShardId{3}, "link");
+  const Future<bool> resumption = suspend_step("operation.prepared", file_id);
+  for (size_t index = 0; index < cluster_.get_server_count(); ++index) cluster_.get_server(index).crash();
+  const PendingOutcome outcome = start_operation(client_, make_link(file_id, link));
+  simulator_.run_for(3s);
+  for (size_t index = 0; index < cluster_.get_server_count(); ++index) cluster_.get_server(index).start();
+  wait_until_suspended();
+  {
+    const ExpectedEvents events{"client_record.copy_waited_for_running_copy"};
+    simulator_.run_for(12s);  // The first timeout of a copy is 10 s.
+  }
+  resumption.set_value(true);
+  EXPECT_OK(wait_for_outcome(outcome));
 }
 
 TEST_P(LongDelayScenario, ClientWithOutdatedMapFindsLeaderThatReplacedSilentOne) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "support/assertions.h"
+#include "support/expected_events.h"
 #include "unit/cluster/map_model.h"
 
 namespace hlfs {
@@ -89,6 +90,7 @@ TEST(MapProgressTest, FormerMemberWithLaterEntriesReopensTheMove) {
 }
 
 TEST(MapProgressTest, WeightFollowsOnlyALargeChangeOfCapacity) {
+  const ExpectedEvents events{"cluster.capacity_changed"};
   MapModel model(3);
   model.capacity_bytes = uint64_t{105} << 30;
   model.advance_until_settled();

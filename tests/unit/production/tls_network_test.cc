@@ -11,6 +11,7 @@
 #include "production/tls_session.h"
 #include "support/assertions.h"
 #include "support/echo_method.h"
+#include "support/expected_events.h"
 #include "support/recorded_connection.h"
 
 namespace hlfs {
@@ -198,6 +199,7 @@ TEST_P(TlsNetworkTest, AcceptorWithClientKeyButWithoutSigningKeyIsRejected) {
 }
 
 TEST_P(TlsNetworkTest, OversizedAndCorruptFramesCloseOnlyTheirConnection) {
+  const ExpectedEvents events{"network.malformed_frame_received"};
   EXPECT_EQ(send_invalid_plaintext(std::string(kFrameHeaderBytes, '\xff')).code, ErrorCode::kTooLarge);
   FrameWriter writer;
   writer.append({"body"});
@@ -208,6 +210,7 @@ TEST_P(TlsNetworkTest, OversizedAndCorruptFramesCloseOnlyTheirConnection) {
 }
 
 TEST_P(TlsNetworkTest, PeerWithoutTlsIsDisconnected) {
+  const ExpectedEvents events{"network.handshake_failed"};
   RawSocket socket(address_);
   socket.output = "GET / HTTP/1.1\r\n\r\n";
   EXPECT_TRUE(wait_until([&] { return !socket.transfer_bytes(); }));
@@ -215,6 +218,7 @@ TEST_P(TlsNetworkTest, PeerWithoutTlsIsDisconnected) {
 }
 
 TEST_P(TlsNetworkTest, SilentPeerTimesOutAtBothEnds) {
+  const ExpectedEvents events{"network.handshake_timed_out"};
   ASSERT_OK_AND_ASSIGN(const ListeningSocket silent_server, open_listening_socket(kLoopback));
   const Error error = connect_and_fail(client_credentials_, silent_server.address, {.handshake_timeout = 20ms});
   EXPECT_EQ(error.code, ErrorCode::kUnreachable);
@@ -227,6 +231,7 @@ TEST_P(TlsNetworkTest, SilentPeerTimesOutAtBothEnds) {
 }
 
 TEST_P(TlsNetworkTest, SilentPeersDoNotExcludeValidOnes) {
+  const ExpectedEvents events{"network.handshake_evicted"};
   TlsNetwork network(loop_, server_credentials_, {.handshake_timeout = 1h, .maximum_handshake_count = 2});
   const RecordedListener listener(network, kLoopback);
   RawSocket first(listener.listener->get_address());

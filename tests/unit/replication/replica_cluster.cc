@@ -161,9 +161,7 @@ std::optional<uint32_t> ReplicaCluster::find_leader(uint32_t shard) {
 }
 
 size_t ReplicaCluster::count_blob_files(uint32_t server, uint32_t shard) {
-  const std::vector<std::string> paths = get_server(server).drive.list_paths(fmt::format("replicas/{}/blobs/", shard));
-  return std::ranges::count_if(paths,
-                               [](const std::string& path) { return path.find("/incoming/") == std::string::npos; });
+  return get_server(server).drive.list_paths(fmt::format("replicas/{}/blobs/", shard)).size();
 }
 
 std::string ReplicaCluster::find_blob_difference(uint32_t server, uint32_t shard) {

@@ -8,6 +8,7 @@
 #include "simulation/simulator.h"
 #include "support/assertions.h"
 #include "support/echo_method.h"
+#include "support/expected_events.h"
 
 namespace hlfs {
 namespace {
@@ -102,6 +103,7 @@ TEST_F(RpcTest, RequestsArriveInOrderAndRepliesMatchOutOfOrder) {
 }
 
 TEST_F(RpcTest, RefusesInsufficientRoleUnknownMethodAndOversizedRequest) {
+  const ExpectedEvents events{"rpc.role_refused"};
   const Result<std::string> result = call(kAdministratorEcho);
   EXPECT_ERROR(result, ErrorCode::kUnauthenticated);
   EXPECT_THAT(result.error().message, HasSubstr("requires administrator credentials"));
@@ -171,6 +173,7 @@ TEST_F(RpcTest, SilentConnectionIsReplaced) {
 }
 
 TEST_F(RpcTest, IdleConnectionClosesUnlessCallIsInProgress) {
+  const ExpectedEvents events{"rpc.idle_connection_closed"};
   start_call(kHold, "value", {.timeout = 1h});
   simulator_.run_for(20min);
   EXPECT_EQ(network_.get_connection_count(), 1);
@@ -190,6 +193,7 @@ TEST_F(RpcTest, CanceledCallIgnoresItsReply) {
 }
 
 TEST_F(RpcTest, CallerLimitsCallCountAndQueuedBytes) {
+  const ExpectedEvents events{"rpc.call_limit_reached", "rpc.send_queue_full"};
   start_client({.maximum_call_count = 2, .maximum_queued_bytes = 1000});
   start_call(kHold, std::string(1000, 'v'));
   EXPECT_ERROR(call(kEcho), ErrorCode::kOverloaded);
@@ -202,7 +206,20 @@ TEST_F(RpcTest, CallerLimitsCallCountAndQueuedBytes) {
   EXPECT_OK(call(kEcho));
 }
 
+TEST_F(RpcTest, OneWayMessageIsDroppedWhileSendQueueIsFull) {
+  const ExpectedEvents events{"rpc.one_way_message_dropped"};
+  start_client({.maximum_queued_bytes = 1000});
+  const std::string large_value(1000, 'v');
+  client_->send(address_, kHold, make_text(large_value));
+  client_->send(address_, kHold, make_text("dropped"));
+  simulator_.run_for(10ms);
+  client_->send(address_, kHold, make_text("sent"));
+  simulator_.run_for(10ms);
+  EXPECT_THAT(received_values_, ElementsAre(large_value, "sent"));
+}
+
 TEST_F(RpcTest, ReceiverLimitsHeldRequests) {
+  const ExpectedEvents events{"rpc.request_refused_overloaded"};
   start_server({.maximum_call_count = 2, .maximum_request_bytes = 1000});
   EXPECT_ERROR(call(kEcho, {.payload = Buffer(std::string(1000, 'p'))}), ErrorCode::kOverloaded);
   start_call(kHold, "1");
@@ -214,6 +231,7 @@ TEST_F(RpcTest, ReceiverLimitsHeldRequests) {
 }
 
 TEST_F(RpcTest, RepliesToPeerThatDoesNotReadAreBounded) {
+  const ExpectedEvents events{"rpc.reply_payload_dropped", "rpc.unread_connection_closed"};
   start_server({.maximum_queued_bytes = 1000});
   for (int index = 0; index < 4; ++index) start_call(kHold, "value");
   simulator_.run_for(10ms);
@@ -238,6 +256,7 @@ TEST_F(RpcTest, RepliesToPeerThatDoesNotReadAreBounded) {
 }
 
 TEST_F(RpcTest, UnknownVersionClosesConnection) {
+  const ExpectedEvents events{"rpc.malformed_header_received"};
   std::string body = encode_rpc_header({RpcKind::kRequest, kHold.id, 1});
   body[0] = 2;
   EXPECT_ERROR(decode_rpc_header(body), ErrorCode::kUnknownVersion);
