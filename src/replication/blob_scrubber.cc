@@ -113,6 +113,7 @@ Task<> BlobScrubber::scrub_periodically() {
     co_await run_pass(std::exchange(start_key, kBlobRowsBegin));
     if (!are_sweeps_suspended_ && sweep_task_.empty()) start_sweep();
     co_await sleep_for(context_.runtime, context_.runtime.add_jitter(context_.options.scrub_interval));
+    std::ignore = co_await blobs_.get_store().remove_abandoned_files();  // The next pass repeats a failed removal.
   }
 }
 

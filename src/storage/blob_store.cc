@@ -4,6 +4,7 @@
 #include <array>
 #include <atomic>
 #include <charconv>
+#include <mutex>
 #include <optional>
 
 #include "common/check.h"
@@ -92,6 +93,10 @@ Status write_file(FileSystem& files, const std::string& path, const BlobHeader& 
 struct BlobStore::Directory {
   std::string path;
   std::array<std::atomic<bool>, kPartitionCount> has_durable_partition{};
+  // Makes temporary paths unique, so that the removal of an abandoned file cannot hit a later put of the same blob.
+  std::atomic<uint64_t> next_temporary_index = 0;
+  std::mutex mutex;
+  std::vector<std::string> abandoned_paths;  // Of failed puts; guarded by `mutex`.
 
   std::string get_incoming_path() const { return path + "/incoming"; }
   std::string get_partition_path(size_t partition) const { return fmt::format("{}/{:02x}", path, partition); }
@@ -107,6 +112,18 @@ struct BlobStore::Directory {
     return {};
   }
 
+  Status remove_abandoned_files(FileSystem& files) {
+    const std::lock_guard lock(mutex);
+    for (; !abandoned_paths.empty(); abandoned_paths.pop_back()) HLFS_TRY(files.remove_path(abandoned_paths.back()));
+    return {};
+  }
+
+  void abandon_file(FileSystem& files, std::string file_path) {
+    if (files.remove_path(file_path)) return;
+    const std::lock_guard lock(mutex);
+    abandoned_paths.push_back(std::move(file_path));
+  }
+
   Status write_blob(FileSystem& files, BlobName name, std::string_view content, bool may_use_reserve) {
     const DiskSpace space = files.get_space();
     const uint64_t reserved_bytes = space.get_reserved_bytes() / (may_use_reserve ? 2 : 1);
@@ -116,12 +133,14 @@ struct BlobStore::Directory {
                         content.size(), space.free_bytes, reserved_bytes);
     }
     HLFS_TRY(create_partition(files, name.get_partition()));
-    const std::string temporary_path = fmt::format("{}/{}", get_incoming_path(), name.format_file_name());
-    if (Status status = write_file(files, temporary_path, make_header(name, content), content); !status) {
-      HLFS_TRY(files.remove_path(temporary_path));
+    const std::string temporary_path =
+        fmt::format("{}/{}.{}", get_incoming_path(), name.format_file_name(), next_temporary_index++);
+    Status status = write_file(files, temporary_path, make_header(name, content), content);
+    if (status) status = files.rename_file(temporary_path, get_blob_path(name));
+    if (!status) {
+      abandon_file(files, temporary_path);
       return status;
     }
-    HLFS_TRY(files.rename_file(temporary_path, get_blob_path(name)));
     return files.sync_directory(get_partition_path(name.get_partition()));
   }
 
@@ -232,6 +251,12 @@ Task<Result<std::vector<proto::BlobId>>> BlobStore::list_partition(size_t partit
   return disk_.run_job(
       DiskQueue::kBlobRead, directory_->get_partition_path(partition),
       [directory = directory_, partition](FileSystem& files) { return directory->list_partition(files, partition); });
+}
+
+Task<Status> BlobStore::remove_abandoned_files() {
+  return disk_.run_job(DiskQueue::kBlobWrite, {}, [directory = directory_](FileSystem& files) {
+    return directory->remove_abandoned_files(files);
+  });
 }
 
 Task<uint32_t> compute_blob_checksum(Disk& disk, Buffer content) {

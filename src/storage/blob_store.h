@@ -43,6 +43,8 @@ class BlobStore {
   Task<Status> remove_blob(const proto::BlobId& id);
   // Returns the blobs of one of the kPartitionCount partitions, ordered by term and sequence.
   Task<Result<std::vector<proto::BlobId>>> list_partition(size_t partition);
+  // Removes the temporary files that failed puts could not remove.
+  Task<Status> remove_abandoned_files();
 
  private:
   struct Directory;

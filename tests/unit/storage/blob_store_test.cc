@@ -109,6 +109,20 @@ TEST(SimulatedBlobStoreTest, LeavesReserveUnused) {
   EXPECT_OK(machine.run_task(store->put_blob(third.reference, third.content)));
 }
 
+TEST(SimulatedBlobStoreTest, TemporaryFilesOfFailedPutsAreRemoved) {
+  SimulatedMachine machine;
+  const auto store = open_store(machine);
+  machine.drive.get_options().error_probability = 0.2;
+  for (uint64_t sequence = 0; sequence < 200; ++sequence) {
+    const TestBlob blob(sequence, 100);
+    std::ignore = machine.run_task(store->put_blob(blob.reference, blob.content));
+  }
+  machine.drive.get_options().error_probability = 0;
+  ASSERT_FALSE(machine.drive.list_paths("replica/blobs/incoming/").empty());
+  EXPECT_OK(machine.run_task(store->remove_abandoned_files()));
+  EXPECT_TRUE(machine.drive.list_paths("replica/blobs/incoming/").empty());
+}
+
 TEST(SimulatedBlobStoreTest, BlobThatWasReportedAsPresentSurvivesPowerLoss) {
   int present_count = 0;
   for (uint64_t seed = 0; seed < 1000; ++seed) {
