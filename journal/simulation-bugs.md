@@ -29,6 +29,39 @@ commits, found no wrong answer in the namespace, transaction or rebalance code. 
 | 53516, 54491, 59597, 72242 | A full replica lacked a blob and another copy was corrupt. fsck ran before either was repaired; the blob must now regain its majority by the deadline |
 | 12939 | fsck ran with a map whose members then changed |
 
+## Review of the changed tests
+
+A reviewer (a model) who wrote none of these changes read each diff. The last two rows were not listed above. The
+history of `tests/integration/test_faults_*.py` and of the scenarios shows no relaxed check.
+
+| Change | Was the test wrong? | Was the replacement as strict? |
+|---|---|---|
+| 339: read every write back | Yes: the checker gave up, and found no violation | Yes: it removes no operation, and checks more content |
+| 584: wait until the cluster serves | Yes | Yes: the wait has a deadline, and the same checks follow |
+| 3465, 17667: recover when the status says so | Yes: the documented procedure reads the status | Yes: every shard must still serve, and the history must be linearizable |
+| 10054: a refused removal | Yes | No: it accepted any `kInvalidArgument`. It now requires that refusal's message, and that a server was marked as failed |
+| 20767 and others: serialized hole punches | Yes: the error belonged to the write | No: a punch no longer raced the same client's writes. It does again, and its outcome is the result of `punch_hole` |
+| 53516 and others: `blob_without_majority` | Yes: one lagging and one corrupt copy are within the fault model | No: any corrupt file, even a log, excused every blob of every shard until the deadline. Now an fsck without `verify_content` runs first and may find no violation: a corrupt copy counts as present there, a missing one does not |
+| 12939: fsck with a changing map | Yes | Yes: the check repeats, and must pass under a stable map |
+| Replica simulation: a move ends by the leader's map version | It models the map service, which uses that version | Yes |
+| Replica simulation: files in `blobs/incoming` were not counted | No | No. With the count restored, seed 203 failed: after a failed rename or removal, a put left its temporary file until the next restart. A put now removes it, and the scrub repeats a failed removal (`TemporaryFilesOfFailedPutsAreRemoved`) |
+
+Seeds 1 to 12,000 passed with the stricter campaign, before the fix of the temporary files.
+
+## Directed tests of the product bugs
+
+Each test failed with that part of its fix disabled. The last one was missing, and is new.
+
+| Seed | Disabled | Test |
+|---|---|---|
+| 4 | The entry that confirms a removal | `RemovedVoterIsNotAwaitedAfterRestartOfAll` |
+| 32 | The forced recovery during a bootstrap | `JoinCompletesWithoutAServerThatIsLostDuringIt` |
+| 4607 | A leader requires only committed entries; separately, the override after a recovery | `LeaderThatDiesAfterAnsweringBlocksOnlyForCommittedEntries` |
+| 9746 | `may_repair` | `NewMemberGetsBlobThatIsCorruptOnLeader` |
+| 10592 | The removal guard | `VoterIsNotRemovedWhileRegisteredUploadNeedsIt` |
+| 41291 | The map refresh | `ClientWithOutdatedMapFindsLeaderThatReplacedSilentOne` |
+| 41291 | Only a timeout extends the timeout of a copy | `RefusalsDoNotExtendTheTimeoutOfACopy` |
+
 ## Deliberate bugs
 
 The first run of the 23 mutations caught all of them: 12 by a scenario, and 11 by the campaign, at these seeds.
