@@ -28,6 +28,30 @@ them. Smaller files are served from the client library's content cache.
 
 Directories have one node per name as well: shortcut 1 applies to them, and the node tree then mirrors the dentry tree.
 
+## Names that change between the lookup and the request
+
+`RENAME` and `RMDIR` carry names, but after a successful reply the kernel updates the inodes that it resolved earlier.
+A fault test found the consequence: mount B moved directory D away while mount A renamed another directory onto its
+name. A's kernel marked D as deleted (`S_DEAD`), and descriptors of D gave `ENOENT`.
+
+| The kernel's operand is outdated | Effect | Decision |
+|---|---|---|
+| Replaced or removed directory | Marked as deleted for good | Its file id is a precondition |
+| Renamed directory | `getcwd` gives a path that it never had | Its file id is a precondition |
+| Replaced or unlinked file | The cached link count drops, which only `linkat` of a descriptor uses; `fstat` corrects it | No precondition: writers that replace one name must never get `ESTALE` |
+| Renamed file, or a target that was missing | The next lookup corrects the entry | No precondition |
+
+The client checks the source's id, which the request names anyway. The coordinator checks the target's id while both
+entries are locked. A mismatch is answered with `ESTALE`, and the kernel resolves the names again. It does so only once,
+so the mount avoids refusals where it can: if the expected directory has been deleted, the kernel's update is harmless,
+and the mount repeats the request without that precondition. Only two moves during one call reach the application.
+The history checker still rejects `ESTALE` from `rename` and `rmdir`, so the fault tests would report that case.
+
+The expected ids come from the calling thread's last two lookups, because another thread's lookup can change the node
+table before the request arrives. The node table is used when the thread has no such lookup: the kernel had cached the
+entry, the caller is in another PID namespace, or `default_permissions` put a `GETATTR` in between. In those cases a
+lookup by another thread within the same window can still hide the move.
+
 ## Page cache
 
 A node's pages are kept across opens if the file's `data_version` is unchanged and no descriptor of the mount can

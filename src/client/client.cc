@@ -66,7 +66,7 @@ struct Client::State {
   State(Runtime& runtime, Network& network, std::vector<Address> seed_addresses, ClientOptions options)
       : session(runtime, network, std::move(seed_addresses), std::move(options)) {}
 
-  Task<Status> remove_entry(EntryName name, bool is_directory);
+  Task<Status> remove_entry(EntryName name, bool is_directory, std::optional<FileId> expected_id);
   Task<Result<std::vector<std::string>>> read_xattr(FileId file_id, std::optional<std::string> name);
   Task<Status> change_xattr(FileId file_id, std::string name, std::optional<std::string> value, XattrMode mode);
 
@@ -152,30 +152,36 @@ Task<Result<Attributes>> Client::link(FileId file_id, EntryName target) {
   co_return std::move(*reply.mutable_attributes());
 }
 
-Task<Status> Client::State::remove_entry(EntryName name, bool is_directory) {
+Task<Status> Client::State::remove_entry(EntryName name, bool is_directory, std::optional<FileId> expected_id) {
   HLFS_CO_TRY(validate_name(name.name));
   proto::ShardRequest request;
   *request.mutable_remove()->mutable_name() = session.make_reference(name);
   request.mutable_remove()->set_is_directory(is_directory);
   const auto set_file_id = [](proto::ShardRequest& remove, FileId id) { remove.mutable_remove()->set_file_id(id); };
-  HLFS_CO_TRY_ASSIGN(const auto reply, co_await names.call_named_file(name, std::move(request), set_file_id));
+  HLFS_CO_TRY_ASSIGN(const auto reply,
+                     co_await names.call_named_file(name, std::move(request), set_file_id, expected_id));
   names.record_removed_entry(name, reply);
   co_return Status();
 }
 
-Task<Status> Client::unlink(EntryName name) { return state_->remove_entry(std::move(name), false); }
+Task<Status> Client::unlink(EntryName name) { return state_->remove_entry(std::move(name), false, {}); }
 
-Task<Status> Client::remove_directory(EntryName name) { return state_->remove_entry(std::move(name), true); }
+Task<Status> Client::remove_directory(EntryName name, std::optional<FileId> expected_id) {
+  return state_->remove_entry(std::move(name), true, expected_id);
+}
 
-Task<Result<Attributes>> Client::rename(EntryName source, EntryName target, RenameMode mode) {
+Task<Result<Attributes>> Client::rename(EntryName source, EntryName target, RenameMode mode,
+                                        RenamePreconditions preconditions) {
   HLFS_CO_TRY(validate_name(source.name));
   HLFS_CO_TRY(validate_name(target.name));
   proto::ShardRequest request;
   *request.mutable_rename()->mutable_source() = state_->session.make_reference(source);
   *request.mutable_rename()->mutable_target() = state_->session.make_reference(target);
   request.mutable_rename()->set_no_replace(mode == RenameMode::kNoReplace);
+  if (preconditions.target_id) request.mutable_rename()->set_expected_target_id(*preconditions.target_id);
   const auto set_file_id = [](proto::ShardRequest& rename, FileId id) { rename.mutable_rename()->set_file_id(id); };
-  HLFS_CO_TRY_ASSIGN(auto reply, co_await state_->names.call_named_file(source, std::move(request), set_file_id));
+  HLFS_CO_TRY_ASSIGN(auto reply, co_await state_->names.call_named_file(source, std::move(request), set_file_id,
+                                                                        preconditions.source_id));
   if (reply.entry().file_id() != reply.attributes().file_id()) {
     state_->names.record_removed_entry(source, reply);
     state_->names.record_new_entry(target, reply);

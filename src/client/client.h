@@ -70,9 +70,11 @@ class Client {
   // Fails with kNotFound if the file has no name left.
   Task<Result<Attributes>> link(FileId file_id, EntryName target);
   Task<Status> unlink(EntryName name);
-  Task<Status> remove_directory(EntryName name);
-  // Returns the attributes of the renamed file.
-  Task<Result<Attributes>> rename(EntryName source, EntryName target, RenameMode mode = RenameMode::kReplace);
+  // Fails with kUnexpectedFile if `name` refers to a file other than `expected_id`.
+  Task<Status> remove_directory(EntryName name, std::optional<FileId> expected_id = {});
+  // Returns the attributes of the renamed file. Fails with kUnexpectedFile if one of `preconditions` does not hold.
+  Task<Result<Attributes>> rename(EntryName source, EntryName target, RenameMode mode = RenameMode::kReplace,
+                                  RenamePreconditions preconditions = {});
   // Returns a snapshot of the directory's entries, without "." and "..". kNotFound if the directory is gone.
   Task<Result<std::unique_ptr<DirectoryListing>>> open_listing(FileId directory_id);
   // Returns all entries of one snapshot, in hash order.

@@ -133,17 +133,22 @@ Task<ShardResult> NameResolver::lookup_entry(const EntryName& name) {
 }
 
 Task<ShardResult> NameResolver::call_named_file(const EntryName& source, proto::ShardRequest request,
-                                                void (*set_file_id)(proto::ShardRequest&, FileId)) {
+                                                void (*set_file_id)(proto::ShardRequest&, FileId),
+                                                std::optional<FileId> expected_id) {
   ShardCall call = session_.make_call(Delivery::kExactlyOnce);
   call.request = std::move(request);
   RestartLimit restarts(session_);
-  std::optional<FileId> cached_id;
-  if (const FileId* found = file_ids_.find(source)) cached_id = *found;
+  std::optional<FileId> cached_id = expected_id;
+  if (const FileId* found = file_ids_.find(source); found != nullptr && !expected_id) cached_id = *found;
   while (true) {
     FileId file_id = cached_id.value_or(FileId());
     if (!cached_id) {
       HLFS_CO_TRY_ASSIGN(const proto::ShardReply entry_reply, co_await lookup_entry(source));
       file_id = FileId{entry_reply.entry().file_id()};
+      if (expected_id && file_id != *expected_id) {
+        co_return make_error(ErrorCode::kUnexpectedFile, "the name refers to file id {}, expected {}",
+                             uint64_t{file_id}, uint64_t{*expected_id});
+      }
     }
     if (!call.request.has_remove()) HLFS_CO_TRY(co_await files_.flush_file(file_id));
     set_file_id(call.request, file_id);

@@ -20,9 +20,11 @@ class NameResolver {
   proto::ReadOptions make_read_options(const LookupOptions& options) const;
 
   // Sends `request` exactly once to the home of the file that `source` names, after `set_file_id` has written that
-  // file's id into it. Repeats with a new id until the answer rests on the current one.
+  // file's id into it. Repeats with a new id until the answer rests on the current one. Fails with
+  // kUnexpectedFile if `source` refers to a file other than `expected_id`.
   Task<ShardResult> call_named_file(const EntryName& source, proto::ShardRequest request,
-                                    void (*set_file_id)(proto::ShardRequest&, FileId));
+                                    void (*set_file_id)(proto::ShardRequest&, FileId),
+                                    std::optional<FileId> expected_id = {});
   // Asks the holder of `name`.
   Task<ShardResult> lookup_entry(const EntryName& name);
 

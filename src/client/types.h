@@ -82,6 +82,12 @@ struct LookupOptions {
   bool needs_directory_times = false;  // Bypasses the lease cache, whose times may be outdated.
 };
 
+// The files that the names of a rename must refer to when it takes effect.
+struct RenamePreconditions {
+  std::optional<FileId> source_id;
+  std::optional<FileId> target_id;
+};
+
 enum class RenameMode : uint8_t { kReplace, kNoReplace };
 enum class XattrMode : uint8_t { kCreateOrReplace, kCreate, kReplace };
 enum class SeekTarget : uint8_t { kData, kHole };

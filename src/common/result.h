@@ -11,47 +11,48 @@
 #include <utility>
 
 // X(name, wire value, errno). The wire values are part of the protocol and of stored client records.
-#define HLFS_ERROR_CODES(X)                                                                       \
-  /* Permanent failures: the operation changed nothing. */                                        \
-  X(kNotFound, 1, ENOENT)                                                                         \
-  X(kExists, 2, EEXIST)                                                                           \
-  X(kNotDirectory, 3, ENOTDIR)                                                                    \
-  X(kIsDirectory, 4, EISDIR)                                                                      \
-  X(kNotEmpty, 5, ENOTEMPTY)                                                                      \
-  X(kInvalidArgument, 6, EINVAL)                                                                  \
-  X(kNameTooLong, 7, ENAMETOOLONG)                                                                \
-  X(kNoSpace, 8, ENOSPC)                                                                          \
-  X(kAccessDenied, 9, EACCES)                                                                     \
-  X(kNotPermitted, 10, EPERM)                                                                     \
-  X(kNoAttribute, 11, ENODATA)                                                                    \
-  X(kTooLarge, 12, E2BIG)                                                                         \
-  X(kFileTooLarge, 13, EFBIG)                                                                     \
-  X(kSymlinkLoop, 14, ELOOP)                                                                      \
-  X(kFileDeleted, 15, ESTALE) /* The file id no longer has an inode. */                           \
-  X(kNotSupported, 16, EOPNOTSUPP)                                                                \
-  X(kBusy, 17, EBUSY)                                                                             \
-  X(kWouldBlock, 18, EAGAIN) /* Another owner holds a conflicting file lock. */                   \
-  X(kLockLost, 19, EIO)                                                                           \
-  X(kBadHandle, 20, EBADF)                                                                        \
-  X(kPastEndOfFile, 21, ENXIO)                                                                    \
-  X(kCorruption, 22, EIO)                                                                         \
-  X(kIoError, 23, EIO)                                                                            \
-  X(kUnauthenticated, 24, EACCES)                                                                 \
-  X(kUnknownVersion, 25, EPROTO)                                                                  \
-  X(kSnapshotExpired, 26, ESTALE) /* The snapshot of a listing is gone. */                        \
-  X(kCanceled, 27, EINTR)                                                                         \
-  /* Retryable refusals: the request was not executed. */                                         \
-  X(kUnreachable, 64, EHOSTUNREACH) /* The request was never sent. */                             \
-  X(kNotLeader, 65, EAGAIN)         /* redirect.target: the leader's server, if known. */         \
-  X(kStaleLayout, 66, EAGAIN)       /* redirect: the bucket's shard and the directory's epoch. */ \
-  X(kMoved, 67, EAGAIN)             /* redirect.target: the next shard to ask for the inode. */   \
-  X(kStaleEntry, 68, EAGAIN)        /* The name no longer refers to the expected file. */         \
-  X(kConflict, 69, EAGAIN)                                                                        \
-  X(kOverloaded, 70, EAGAIN)                                                                      \
-  X(kRecordsExpired, 71, EAGAIN) /* The request predates the shard's oldest client record. */     \
-  /* Unknown outcome: the request may have been executed. */                                      \
-  X(kTimeout, 128, EIO)                                                                           \
-  X(kInterrupted, 129, EIO) /* The connection or the leadership ended before the reply. */        \
+#define HLFS_ERROR_CODES(X)                                                                          \
+  /* Permanent failures: the operation changed nothing. */                                           \
+  X(kNotFound, 1, ENOENT)                                                                            \
+  X(kExists, 2, EEXIST)                                                                              \
+  X(kNotDirectory, 3, ENOTDIR)                                                                       \
+  X(kIsDirectory, 4, EISDIR)                                                                         \
+  X(kNotEmpty, 5, ENOTEMPTY)                                                                         \
+  X(kInvalidArgument, 6, EINVAL)                                                                     \
+  X(kNameTooLong, 7, ENAMETOOLONG)                                                                   \
+  X(kNoSpace, 8, ENOSPC)                                                                             \
+  X(kAccessDenied, 9, EACCES)                                                                        \
+  X(kNotPermitted, 10, EPERM)                                                                        \
+  X(kNoAttribute, 11, ENODATA)                                                                       \
+  X(kTooLarge, 12, E2BIG)                                                                            \
+  X(kFileTooLarge, 13, EFBIG)                                                                        \
+  X(kSymlinkLoop, 14, ELOOP)                                                                         \
+  X(kFileDeleted, 15, ESTALE) /* The file id no longer has an inode. */                              \
+  X(kNotSupported, 16, EOPNOTSUPP)                                                                   \
+  X(kBusy, 17, EBUSY)                                                                                \
+  X(kWouldBlock, 18, EAGAIN) /* Another owner holds a conflicting file lock. */                      \
+  X(kLockLost, 19, EIO)                                                                              \
+  X(kBadHandle, 20, EBADF)                                                                           \
+  X(kPastEndOfFile, 21, ENXIO)                                                                       \
+  X(kCorruption, 22, EIO)                                                                            \
+  X(kIoError, 23, EIO)                                                                               \
+  X(kUnauthenticated, 24, EACCES)                                                                    \
+  X(kUnknownVersion, 25, EPROTO)                                                                     \
+  X(kSnapshotExpired, 26, ESTALE) /* The snapshot of a listing is gone. */                           \
+  X(kCanceled, 27, EINTR)                                                                            \
+  X(kUnexpectedFile, 28, ESTALE) /* A name does not refer to the file id that the caller expects. */ \
+  /* Retryable refusals: the request was not executed. */                                            \
+  X(kUnreachable, 64, EHOSTUNREACH) /* The request was never sent. */                                \
+  X(kNotLeader, 65, EAGAIN)         /* redirect.target: the leader's server, if known. */            \
+  X(kStaleLayout, 66, EAGAIN)       /* redirect: the bucket's shard and the directory's epoch. */    \
+  X(kMoved, 67, EAGAIN)             /* redirect.target: the next shard to ask for the inode. */      \
+  X(kStaleEntry, 68, EAGAIN)        /* The name no longer refers to the expected file. */            \
+  X(kConflict, 69, EAGAIN)                                                                           \
+  X(kOverloaded, 70, EAGAIN)                                                                         \
+  X(kRecordsExpired, 71, EAGAIN) /* The request predates the shard's oldest client record. */        \
+  /* Unknown outcome: the request may have been executed. */                                         \
+  X(kTimeout, 128, EIO)                                                                              \
+  X(kInterrupted, 129, EIO) /* The connection or the leadership ended before the reply. */           \
   X(kOutcomeUnknown, 130, EIO)
 
 namespace hlfs {

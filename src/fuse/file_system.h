@@ -99,6 +99,10 @@ class MountedFileSystem {
   // Returns the directory's attributes if the caller has `access_mask` to it.
   Task<Result<Attributes>> authorize_directory(const Caller& caller, const Node& directory, int access_mask);
   Task<Result<EntryName>> authorize_removal(const Caller& caller, NodeId parent_id, const std::string& name);
+  // Returns the directory that the kernel has resolved `name` to for the caller's current system call, if any.
+  std::optional<FileId> find_resolved_directory(const Caller& caller, NodeId parent_id, const std::string& name);
+  Task<Status> rename_entry(const Caller& caller, NodeId parent_id, const std::string& name, NodeId new_parent_id,
+                            const std::string& new_name, unsigned rename_flags, RenamePreconditions preconditions);
   Task<Status> authorize_xattr(const Caller& caller, NodeId node_id, const std::string& name, int access_mask);
   // Returns attributes whose mode and owner are current.
   Task<Result<Attributes>> get_permission_attributes(const Node& node);

@@ -18,6 +18,24 @@ Task<Result<bool>> check_entry_owner(Client& client, const Caller& caller, const
   co_return true;
 }
 
+// After a successful reply the kernel moves the directory that it resolved, or marks it as deleted, so the request must
+// apply to that directory. This does not matter for one that is deleted: resets `directory_id` then, and returns true.
+Task<Result<bool>> reset_if_deleted(Client& client, std::optional<FileId>& directory_id) {
+  if (!directory_id) co_return false;
+  const Result<Attributes> directory = co_await client.get_attributes(*directory_id);
+  if (!directory && !has_error(directory, ErrorCode::kFileDeleted)) co_return Failure(directory.error());
+  if (directory && directory->link_count() != 0) co_return false;
+  count_event<"fuse.resolved_directory_deleted">();
+  directory_id.reset();
+  co_return true;
+}
+
+// After ESTALE the kernel resolves the names again and repeats the request, once.
+Status refuse_outdated_lookup() {
+  count_event<"fuse.resolved_directory_moved">();
+  return make_error(ErrorCode::kUnexpectedFile);
+}
+
 }  // namespace
 
 MountedFileSystem::MountedFileSystem(Client& client, KernelCache& kernel_cache, FileSystemOptions options)
@@ -31,8 +49,14 @@ Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_i
   if (!caller.is_root() || parent_id == kRootNodeId) HLFS_CO_TRY(co_await authorize_directory(caller, parent, X_OK));
   const LookupOptions options{.expects_create = parent.expects_create, .expects_read = options_.reuses_lookups};
   Result<Attributes> file = co_await client_.lookup({parent.file_id, name}, options);
+  const bool has_found_directory = file && is_directory(*file);
+  thread.recent_lookups.record_lookup(parent_id, name,
+                                      has_found_directory ? std::optional(get_file_id(*file)) : std::nullopt);
   if (!file) {
-    threads_.get_state(caller.thread_id).resolved_node_id = thread.resolved_node_id;  // The source of a link.
+    ThreadState& state = threads_.get_state(caller.thread_id);
+    state.resolved_node_id = thread.resolved_node_id;  // The source of a link.
+    state.recent_lookups = thread.recent_lookups;      // The source of a rename.
+    if (Node* node = nodes_.find_child(parent_id, name)) node->is_name_missing = true;
     co_return Failure(std::move(file.error()));
   }
 
@@ -43,7 +67,7 @@ Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_i
     if (is_regular_file(*file)) thread.reopened_file_id = {};
     entry = add_entry(parent, name, std::move(*file));
   }
-  if (is_directory(entry.attributes)) {
+  if (has_found_directory) {
     entry.timeout = entry_timeouts_.grant_timeout(caller.thread_id, nodes_.get_node(entry.node_id));
   } else {
     thread.resolved_node_id = entry.node_id;
@@ -84,13 +108,44 @@ Task<Status> MountedFileSystem::unlink(Caller caller, NodeId parent_id, std::str
 }
 
 Task<Status> MountedFileSystem::remove_directory(Caller caller, NodeId parent_id, std::string name) {
-  HLFS_CO_TRY_ASSIGN(EntryName entry, co_await authorize_removal(caller, parent_id, name));
-  co_return co_await client_.remove_directory(std::move(entry));
+  std::optional<FileId> directory_id = find_resolved_directory(caller, parent_id, name);
+  while (true) {
+    HLFS_CO_TRY_ASSIGN(EntryName entry, co_await authorize_removal(caller, parent_id, name));
+    const Status status = co_await client_.remove_directory(std::move(entry), directory_id);
+    if (!has_error(status, ErrorCode::kUnexpectedFile)) co_return status;
+    HLFS_CO_TRY_ASSIGN(const bool is_deleted, co_await reset_if_deleted(client_, directory_id));
+    if (!is_deleted) co_return refuse_outdated_lookup();
+  }
 }
 
 Task<Status> MountedFileSystem::rename(Caller caller, NodeId parent_id, std::string name, NodeId new_parent_id,
                                        std::string new_name, unsigned rename_flags) {
   if ((rename_flags & ~RENAME_NOREPLACE) != 0) co_return make_error(ErrorCode::kInvalidArgument);
+  RenamePreconditions preconditions{.source_id = find_resolved_directory(caller, parent_id, name)};
+  if (rename_flags == 0) preconditions.target_id = find_resolved_directory(caller, new_parent_id, new_name);
+  while (true) {
+    const Status status =
+        co_await rename_entry(caller, parent_id, name, new_parent_id, new_name, rename_flags, preconditions);
+    if (!has_error(status, ErrorCode::kUnexpectedFile)) co_return status;
+    HLFS_CO_TRY_ASSIGN(const bool is_source_deleted, co_await reset_if_deleted(client_, preconditions.source_id));
+    HLFS_CO_TRY_ASSIGN(const bool is_target_deleted, co_await reset_if_deleted(client_, preconditions.target_id));
+    if (!is_source_deleted && !is_target_deleted) co_return refuse_outdated_lookup();
+  }
+}
+
+std::optional<FileId> MountedFileSystem::find_resolved_directory(const Caller& caller, NodeId parent_id,
+                                                                 const std::string& name) {
+  // The node table may already reflect a later lookup by another thread.
+  const RecentLookups& lookups = threads_.get_state(caller.thread_id).recent_lookups;
+  if (const RecentLookups::Lookup* lookup = lookups.find_lookup(parent_id, name)) return lookup->directory_id;
+  const Node* node = nodes_.find_child(parent_id, name);
+  if (node == nullptr || node->is_name_missing || node->type != proto::FILE_TYPE_DIRECTORY) return std::nullopt;
+  return node->file_id;
+}
+
+Task<Status> MountedFileSystem::rename_entry(const Caller& caller, NodeId parent_id, const std::string& name,
+                                             NodeId new_parent_id, const std::string& new_name, unsigned rename_flags,
+                                             RenamePreconditions preconditions) {
   HLFS_CO_TRY_ASSIGN(const EntryName source, co_await authorize_removal(caller, parent_id, name));
   const Node& new_parent = nodes_.get_node(new_parent_id);
   const EntryName target{new_parent.file_id, new_name};
@@ -103,14 +158,16 @@ Task<Status> MountedFileSystem::rename(Caller caller, NodeId parent_id, std::str
     }
     const Node* node = nodes_.find_child(parent_id, name);
     if (node != nullptr && node->type == proto::FILE_TYPE_DIRECTORY && source.directory_id != target.directory_id) {
-      HLFS_CO_TRY(co_await authorize_directory(caller, *node, W_OK));  // Its ".." entry changes.
+      // The ".." entry changes in the directory that has the name now, which may differ from `node`.
+      HLFS_CO_TRY_ASSIGN(const Attributes file, co_await client_.lookup(source));
+      if (is_directory(file)) HLFS_CO_TRY(hlfs::check_access(caller, file, W_OK));
     }
   }
   const RenameMode mode = may_replace ? RenameMode::kReplace : RenameMode::kNoReplace;
-  const Result<Attributes> renamed = co_await client_.rename(source, target, mode);
+  const Result<Attributes> renamed = co_await client_.rename(source, target, mode, preconditions);
   if (has_error(renamed, ErrorCode::kExists) && rename_flags == 0 && !may_replace) {
     // The target appeared after its owner was checked.
-    co_return co_await rename(caller, parent_id, name, new_parent_id, new_name, rename_flags);
+    co_return co_await rename_entry(caller, parent_id, name, new_parent_id, new_name, rename_flags, preconditions);
   }
   if (!renamed) co_return Failure(renamed.error());
   nodes_.move_child(parent_id, name, new_parent, new_name);

@@ -42,6 +42,7 @@ Node& NodeTable::add_lookup(NodeId parent_id, EntryName name, const Attributes& 
     node = &get_node(id);
   }
   ++node->lookup_count;
+  node->is_name_missing = false;
   mark_as_used(*node);
   return *node;
 }
@@ -63,6 +64,7 @@ void NodeTable::move_child(NodeId parent_id, const std::string& name, const Node
   if (node == nullptr) return;
   children_.erase({parent_id, name});
   node->parent_id = new_parent.id;
+  node->is_name_missing = false;
   node->name = {new_parent.file_id, new_name};
   children_[{new_parent.id, new_name}] = node;
 }

@@ -44,7 +44,8 @@ struct Node : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost
   std::optional<PageCacheState> page_cache;
   std::optional<uint64_t> locked_data_version;  // The version at which taking a lock last dropped the pages.
   bool has_subdirectory = false;                // A lookup in this directory has found one.
-  bool expects_create = false;                  // This mount has created the directory or an entry in it.
+  bool is_name_missing = false;  // The latest lookup of `name` found nothing, so the kernel has dropped its entry.
+  bool expects_create = false;   // This mount has created the directory or an entry in it.
 };
 
 // The nodes that the kernel knows. A reference stays valid until the kernel forgets the node, which it does not do

@@ -1,12 +1,43 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
+#include <string_view>
 #include <vector>
 
 #include "fuse/node_table.h"
 
 namespace hlfs {
+
+// The results of a thread's lookups of its last two names, which are the operands of a following RENAME or RMDIR.
+class RecentLookups {
+ public:
+  struct Lookup {
+    NodeId parent_id = 0;
+    size_t name_hash = 0;
+    std::optional<FileId> directory_id;  // Empty if the name was missing or not a directory.
+  };
+
+  void record_lookup(NodeId parent_id, std::string_view name, std::optional<FileId> directory_id) {
+    if (find_lookup(parent_id, name) != lookups_.data()) lookups_[1] = lookups_[0];
+    lookups_[0] = {parent_id, hash_name(name), directory_id};
+  }
+
+  const Lookup* find_lookup(NodeId parent_id, std::string_view name) const {
+    for (const Lookup& lookup : lookups_) {
+      if (lookup.parent_id == parent_id && lookup.name_hash == hash_name(name)) return &lookup;
+    }
+    return nullptr;
+  }
+
+ private:
+  static size_t hash_name(std::string_view name) { return std::hash<std::string_view>()(name); }
+
+  std::array<Lookup, 2> lookups_;  // The latest comes first.
+};
 
 // What the earlier requests of a thread's current system call have established.
 struct ThreadState {
@@ -16,6 +47,7 @@ struct ThreadState {
   // The result of that lookup, if FileSystemOptions::reuses_lookups is set.
   std::shared_ptr<const Attributes> resolved_attributes;
   Instant resolved_at;
+  RecentLookups recent_lookups;
 };
 
 // A direct-mapped table: a collision resets the state, so an empty state must always be safe.

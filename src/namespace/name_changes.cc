@@ -214,6 +214,10 @@ Task<Status> handle_rename(Coordinator& coordinator, Request& request) {
     }
     *request.reply.mutable_entry() = target.replaced_entry();
   }
+  if (message.has_expected_target_id() && message.expected_target_id() != request.reply.entry().file_id()) {
+    co_return make_error(ErrorCode::kUnexpectedFile, "the target does not refer to expected_target_id={}",
+                         message.expected_target_id());
+  }
 
   // 4. Decide.
   HLFS_CO_TRY_ASSIGN(Inode inode, co_await begin_decision(shard, transaction, request, entry, &message.source()));

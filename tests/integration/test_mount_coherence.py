@@ -57,6 +57,25 @@ def test_exactly_one_of_two_equal_renames_succeeds(directories, create_source):
         assert sum(run_concurrently(lambda: try_rename(directories[0]), lambda: try_rename(directories[1]))) == 1
 
 
+def test_directory_that_is_moved_during_a_rename_onto_it_stays_usable(directories):
+    def rename_onto_target():
+        try:
+            os.rename(first / "source", first / "target")
+        except OSError as error:
+            assert error.errno == errno.ENOTEMPTY
+
+    for index in range(200):
+        first, second = (directory / str(index) for directory in directories)
+        (second / "source").mkdir(parents=True)
+        (second / "target/child").mkdir(parents=True)
+        descriptor = os.open(first / "target", os.O_PATH)
+        try:
+            run_concurrently(rename_onto_target, lambda: os.rename(second / "target", second / "moved"))
+            os.rmdir("child", dir_fd=descriptor)
+        finally:
+            os.close(descriptor)
+
+
 def test_concurrent_creates_open_one_file(directories):
     def append_byte(directory):
         with open(directory / str(index), "ab") as file:
