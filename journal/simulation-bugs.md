@@ -46,7 +46,9 @@ history of `tests/integration/test_faults_*.py` and of the scenarios shows no re
 | Replica simulation: a move ends by the leader's map version | It models the map service, which uses that version | Yes |
 | Replica simulation: files in `blobs/incoming` were not counted | No | No. With the count restored, seed 203 failed: after a failed rename or removal, a put left its temporary file until the next restart. A put now removes it, and the scrub repeats a failed removal (`TemporaryFilesOfFailedPutsAreRemoved`) |
 
-Seeds 1 to 12,000 passed with the stricter campaign, before the fix of the temporary files.
+At commit afa24b3, seeds 53516, 54491, 59597 and 72242 fail with the original check and pass with the new one. The stricter
+campaign passed seeds 1 to 12,000 before the fix of the temporary files, and 20,001 to 30,000 after it. In the latter run
+17 of 146 counters stayed at zero, all of which have a directed test.
 
 ## Directed tests of the product bugs
 
