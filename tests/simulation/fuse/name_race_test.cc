@@ -4,6 +4,7 @@
 #include "fuse/file_system.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
+#include "support/expected_events.h"
 
 namespace hlfs {
 namespace {
@@ -53,6 +54,7 @@ class NameRaceTest : public testing::Test, private KernelCache {
 };
 
 TEST_F(NameRaceTest, RenameIsRefusedIfTheTargetDirectoryWasMoved) {
+  const ExpectedEvents events{"fuse.resolved_directory_moved"};
   // The kernel reports thread id 0 for a caller in another PID namespace.
   for (const uint32_t thread_id : {kThreadId, 0U}) {
     const uint64_t source_id = create_remotely("source");
@@ -114,6 +116,7 @@ TEST_F(NameRaceTest, MissingNameIsNotFound) {
 }
 
 TEST_F(NameRaceTest, DeletedDirectoriesCauseNoRefusal) {
+  const ExpectedEvents events{"fuse.resolved_directory_deleted"};
   const auto replace_directory = [this](const std::string& name) {
     const uint64_t directory_id = create_remotely("new");
     rename_remotely("new", name);
