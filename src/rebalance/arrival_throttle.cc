@@ -9,7 +9,7 @@ namespace hlfs {
 namespace {
 
 constexpr Duration kAdjustmentInterval = 100ms;
-constexpr double kMinimumWindow = 0.15;
+constexpr double kMinimumWindow = 0.25;
 constexpr double kInitialWindow = 0.25;
 constexpr double kMaximumWindow = 16;
 // The window is stable when this share of the mutations takes over kLatencyFactor times the sources' usual latency.
