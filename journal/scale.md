@@ -27,10 +27,11 @@ below 1 a duty cycle.
 | 36 → 48 | 1.25, 0.1 | 34 ms | 49 ms | 9.5 |
 | 36 → 48 | 1.5, 0.3 | 41 ms | 62 ms | 15.2 |
 | 120 → 160 | 1.25, 0.15 | 115 ms | 154 ms in the first 60 s | Unfinished after 157 s |
+| 120 → 160 | 1.25, 0.25 | 127 ms | 152 ms in the first 60 s | 9.9 in the middle, 3.8 over all 234 s |
 
-The second setting was 60% faster and just missed the limit of 1.5 times. In the last run most new machines had
+The second setting was 60% faster and just missed the limit of 1.5 times. In the run with 0.15 most new machines had
 finished after 90 s, and a few with much stolen time continued: a machine that is slower than the sources never reaches
-their latency, so it stays at the minimum. The code has 1.25 and 0.25. Not tried: a reference that a destination measures
+their latency, so it stays at the minimum. The code has 1.25 and 0.25, which did not remove that tail. Not tried: a reference that a destination measures
 itself, during pauses of the arrivals.
 
 Wrong guess: the join took 13 s in the first run, which looked like a cost that grows with the server count. It took
@@ -64,10 +65,13 @@ needs a CPU model in the simulator.
   second grant goes to all shards. Above that nearly every create needs a grant, and listings and `rmdir` contact up to 24
   holders. A connection also carries fewer messages per packet. A per-directory layout width would bound all three.
 - **A bulk upload can starve on the slowest server.** 3,000 workers wrote files of 1-4 MiB in a closed loop. In one of four
-  such loads, requests to one shard exceeded the bench's 60 s timeout on 6 of 30 clients. The client repeats an upload
+  such loads on 120 servers, requests to one shard exceeded the bench's 60 s timeout on 6 of 30 clients. The client repeats an upload
   after 10 s, which probably adds to the queue. The default timeout of the library is 5 minutes.
 - **Names go first.** With 7.5 million files on one shard and 64 concurrent handoffs, only about 50 files per second moved
   during the first two minutes, while 3.1 million names were handed off.
+- **1,000 processes on one machine** did not survive the join, even at 1,000 operations per second: the load average
+  reached 1,476 and 535 operations timed out. The cluster recovered without help. The cause was not measured; all servers
+  share one disk, and the data directories grew from 0.5 to 9.9 GB for 110 MB of files.
 - **Connections cost memory.** A server with 2,000 connections had 105-114 MB.
 
 ## Harness mistakes
@@ -76,3 +80,4 @@ needs a CPU model in the simulator.
   should. Stop all servers first.
 - A restart right after `kill -9` found the data directory still locked, by a process with 850 MB that was exiting.
 - The commands after the collapse had been queued without a check, and each ran into its timeout.
+- 22 of the 30 reports of the last headline run were deleted before they had been copied.
