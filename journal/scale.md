@@ -58,6 +58,10 @@ needs a CPU model in the simulator.
 
 ## Open
 
+- **`ArrivalThrottle` has too little feedback under a load of only large files.** At 1,500 operations per second on 160
+  servers the p99 rose from 236 to 1,589 ms while each new server took 27 MB/s. A shard then sees about three small
+  mutations per second, and the window doubles every 100 ms after `kIdleDuration` (500 ms) without one. Not tried: a
+  duration of several seconds, and counting every client request as activity.
 - **Handoffs cause the highest p99 of a growth**, in its first 2-12 s, together with the first connections to the new
   servers. A handoff contacts every holder of one directory. Batching several directories per holder would remove most
   of these messages.
