@@ -25,7 +25,7 @@ void RaftNode::set_placement(const std::vector<ServerId>& members, uint64_t vers
 
 void RaftNode::advance_membership(Instant now) {
   // A change needs a committed entry of this term, or it could compete with an uncommitted change of an earlier one.
-  if (transfer_ || commit_index_ < std::max(term_start_index_, log_.get_latest_configuration_index())) return;
+  if (!is_leading() || commit_index_ < std::max(term_start_index_, log_.get_latest_configuration_index())) return;
   if (placement_.empty() || placement_version_ < get_configuration().placement_version()) return;
   std::optional<proto::Configuration> configuration = plan_configuration(now);
   if (!configuration && needs_confirmation()) (configuration = get_configuration())->clear_removed_voter();

@@ -119,7 +119,7 @@ def test_recover_unblocks_the_shards_after_a_total_power_loss(start_cluster, tmp
             data_directory = cluster.get_data_directory(server["id"])
             stack.enter_context(run_server(cluster.directory / "server.conf", data_directory, server["address"]))
         wait_until(lambda: "SHARD_BLOCKED" in cluster.get_problem_codes())
-        assert "are lost" in cluster.run("cluster", "recover", 0, check=False).stderr
+        assert "are permanently lost" in cluster.run("cluster", "recover", 0, check=False).stderr
         cluster.run("cluster", "recover", 0, "--accept-data-loss")
         cluster.run("server", "remove", 0)
         cluster.wait_for_rebalance()
