@@ -13,6 +13,7 @@ also has a directed test, and `tests/simulation/campaign/regression_seeds.txt` k
 | 9746 | Data lost with one corrupt blob | A learner had no configuration yet, so it asked only the leader and the new members for a blob. The leader's copy was corrupt. The learner went on without the blob, and the voters with good copies were removed |
 | 10592 | An acknowledged write lost with one corrupt blob | An upload reached a majority; one of these replicas was removed; the leader's copy became corrupt; the followers skipped the blob and the entry committed |
 | 41291 | A client stalled for minutes | Its map named only former members, so it probed no server that could lead, and waited for its request to the lost leader to time out. Every quick refusal had added 10 s to that timeout |
+| 5678 and six more in 100,000 | A server stopped on a failed check | A leader that declined to lead handed its term to a follower that had caught up, which ends the term at once. The same tick then proposed a membership change |
 
 Every one needs a membership change or a lost server together with a second fault. 120,000 seeds, spread over several
 commits, found no wrong answer in the namespace, transaction or rebalance code. The last 40,000 of them all passed.

@@ -48,7 +48,7 @@ TEST(RaftElectionTest, ElectionWaitsForDurableTermAndEntries) {
     ScriptedGroup group(3);
     group.members[stalled].is_disk_stalled = true;
     const LogIndex index = group.propose(0, "committed without the stalled disk");
-    group.settle();
+    group.run_until_idle();
     group.members[0].is_isolated = true;
     group.run_for(5s);
     EXPECT_FALSE(group.get_node(1).is_leader() || group.get_node(2).is_leader());
@@ -86,13 +86,13 @@ TEST(RaftElectionTest, TransferEndsLeaseAndWaitsForDurableLog) {
   const Term term = group.get_node(0).get_term();
   group.members[1].is_disk_stalled = true;
   group.propose(0, "sent but not stored");
-  group.settle();
+  group.run_until_idle();
   group.get_node(0).transfer_leadership(ServerId{1}, group.now);
   EXPECT_FALSE(group.get_node(0).has_lease(group.now));
-  group.settle();
+  group.run_until_idle();
   EXPECT_EQ(group.get_node(1).get_term(), term);
   group.members[1].is_disk_stalled = false;
-  group.settle();
+  group.run_until_idle();
   EXPECT_TRUE(group.get_node(1).has_lease(group.now));
 }
 
@@ -113,6 +113,16 @@ TEST(RaftElectionTest, LeaderWithStalledDiskTransfersLeadership) {
   group.propose(0, "command");
   group.run_for(20s);
   EXPECT_TRUE(group.get_node(1).is_leading());
+}
+
+TEST(RaftElectionTest, LeaderThatHandsOverLeavesMembershipChangeToSuccessor) {
+  ScriptedGroup group(3);
+  group.run_for(1s);
+  group.set_placement({0, 1, 2}, 1);
+  group.get_node(0).set_declines_leadership(true);
+  group.run_for(1s);
+  EXPECT_TRUE(group.get_node(1).is_leading());
+  EXPECT_EQ(group.get_node(1).get_configuration().placement_version(), 1);
 }
 
 TEST(RaftElectionTest, StoppingLeaderTransfersLeadershipAndDoesNotGetItBack) {

@@ -11,7 +11,7 @@ using testing::ElementsAre;
 TEST(RaftRecoveryTest, EmptyFollowerCatchesUpInIdleGroup) {
   ScriptedGroup group(3);
   group.propose(0, "command");
-  group.settle();
+  group.run_until_idle();
   group.members[2].disk = {};
   group.restart_node(2);
   group.run_for(500ms);
@@ -23,7 +23,7 @@ TEST(RaftRecoveryTest, OldDiskCannotElectLeaderThatLacksCommittedEntry) {
   const RaftNode::DurableState old_disk = group.members[1].disk;
   group.members[2].is_isolated = true;
   const LogIndex index = group.propose(0, "acknowledged");
-  group.settle();
+  group.run_until_idle();
   ASSERT_EQ(group.get_node(0).get_commit_index(), index);
   group.members[0].is_isolated = true;
   group.members[2].is_isolated = false;
@@ -48,10 +48,10 @@ TEST(RaftRecoveryTest, AcknowledgmentFromBeforeRestartDoesNotCount) {
     group.members[0].is_disk_stalled = group.members[2].is_isolated = true;
     if (is_delayed) group.should_hold = [](const auto& message) { return message.has_append_reply(); };
     const LogIndex index = group.propose(0, "command");
-    group.settle();
+    group.run_until_idle();
     group.members[1].disk = {};
     group.restart_node(1).set_placement({ServerId{0}}, 0);
-    group.settle();
+    group.run_until_idle();
     group.members[0].is_disk_stalled = false;
     group.deliver_held_messages();
     EXPECT_LT(group.get_node(0).get_commit_index(), index);
@@ -62,7 +62,7 @@ TEST(RaftRecoveryTest, ReplyToProbeOfEarlierStartIsIgnored) {
   ScriptedGroup group(3);
   group.should_hold = [](const auto& message) { return message.has_probe_reply(); };
   group.restart_node(1);
-  group.settle();
+  group.run_until_idle();
   group.restart_node(1);
   for (const proto::RaftMessage& message : group.held_messages) group.deliver(message);
   EXPECT_TRUE(group.get_node(1).is_recovering());
@@ -86,7 +86,7 @@ TEST(RaftRecoveryTest, RestartedReplicaDoesNotVoteInReportedTerm) {
   group.members[1].disk = {};
   group.should_hold = [](const auto& message) { return message.has_append(); };
   group.restart_node(1).set_placement({ServerId{0}}, 0);
-  group.settle();
+  group.run_until_idle();
   ASSERT_FALSE(group.get_node(1).is_recovering());
   proto::RaftMessage request;
   request.set_sender(2);
@@ -112,7 +112,7 @@ TEST(RaftRecoveryTest, EmptyReplicasNeverFormGroup) {
 TEST(RaftRecoveryTest, RepeatedBootstrapOnEmptyDiskLosesNothing) {
   ScriptedGroup group(3);
   const LogIndex index = group.propose(0, "acknowledged");
-  group.settle();
+  group.run_until_idle();
   group.members[0].disk = {};
   group.restart_node(0).bootstrap({ServerId{0}, ServerId{1}, ServerId{2}}, group.now);
   group.run_for(3s);
@@ -126,7 +126,7 @@ TEST(RaftRecoveryTest, RemovedVoterIsNotAwaitedAfterRestartOfAll) {
   ASSERT_TRUE(group.get_node(0).get_status(group.now).is_configuration_committed());
   group.members.erase(3);
   for (const uint32_t id : {0, 1, 2}) group.restart_node(id);
-  group.settle();
+  group.run_until_idle();
   for (const uint32_t id : {0, 1, 2}) EXPECT_FALSE(group.get_node(id).is_recovering());
 }
 
@@ -137,7 +137,7 @@ TEST(RaftRecoveryTest, OldDiskAndRecreatedReplicaDoNotReviveObsoleteConfiguratio
   group.set_placement({0, 2}, 1);
   group.run_for(2s);
   const LogIndex index = group.propose(0, "acknowledged");
-  group.settle();
+  group.run_until_idle();
   group.members[2].is_isolated = true;
   group.members[1].disk = {};
   group.restart_node(1).set_placement({ServerId{0}, ServerId{1}}, 2, /*settled_version=*/1);
@@ -157,7 +157,7 @@ TEST(RaftRecoveryTest, EntryThatOnlyLearnerStoredDoesNotBlockElection) {
   group.run_for(500ms);
   group.members[0].is_disk_stalled = true;
   const LogIndex index = group.propose(0, "lost by the leader");
-  group.settle();
+  group.run_until_idle();
   ASSERT_EQ(group.members[1].disk.log.get_last_index(), index);
   group.members[0].is_disk_stalled = false;
   group.restart_node(0);
@@ -172,11 +172,11 @@ TEST(RaftRecoveryTest, LeaderThatDiesAfterAnsweringBlocksOnlyForCommittedEntries
       return message.has_append() && (message.receiver() == 2 || !is_committed);
     };
     group.propose(0, "command");
-    group.settle();
+    group.run_until_idle();
     group.should_hold = [](const auto& message) { return message.has_append(); };
     group.members[1].disk = old_disk;
     group.restart_node(1);
-    group.settle();
+    group.run_until_idle();
     group.members[0].is_isolated = true;
     group.should_hold = {};
     group.run_for(5s);
@@ -192,7 +192,7 @@ TEST(RaftRecoveryTest, ForcedRecoveryServesAndReturningVoterDetectsDivergence) {
   const RaftNode::DurableState old_disk = group.members[1].disk;
   group.members[2].is_isolated = true;
   group.propose(0, "lost by the override");
-  group.settle();
+  group.run_until_idle();
   group.members[0].is_isolated = true;
   group.members[2].is_isolated = false;
   group.members[1].disk = old_disk;

@@ -15,7 +15,7 @@ TEST(RaftReplicationTest, NewGroupElectsPreferredLeaderWithoutTimeout) {
     ScriptedGroup group(voter_count, {.heartbeat_interval = 0s});  // No time passes in the constructor.
     EXPECT_TRUE(group.get_node(0).has_lease(group.now));
     const LogIndex index = group.propose(0, "command");
-    group.settle();
+    group.run_until_idle();
     EXPECT_EQ(group.get_node(0).get_commit_index(), index);
   }
 }
@@ -24,7 +24,7 @@ TEST(RaftReplicationTest, BatchCostsOneAppendAndOneReplyPerFollower) {
   ScriptedGroup group(3);
   group.delivered_messages.clear();
   for (int count = 0; count < 100; ++count) group.propose(0, "command");
-  group.settle();
+  group.run_until_idle();
   EXPECT_EQ(group.get_node(0).get_commit_index(), group.get_last_index(0));
   EXPECT_EQ(group.delivered_messages.size(), 4);
 }
@@ -45,7 +45,7 @@ TEST(RaftReplicationTest, FlowControlBoundsUnacknowledgedBytes) {
   group.run_for(1s);
   EXPECT_EQ(group.get_last_index(2), start_index + 5);
   group.members[2].is_disk_stalled = false;
-  group.settle();
+  group.run_until_idle();
   EXPECT_EQ(group.get_last_index(2), group.get_last_index(0));
 }
 
@@ -54,7 +54,7 @@ TEST(RaftReplicationTest, EntryOfEarlierTermIsNotCommittedByCounting) {
   ScriptedGroup group(3, {.maximum_append_bytes = 1});
   group.should_hold = has_entries;
   const LogIndex index = group.propose(0, "old term");
-  group.settle();
+  group.run_until_idle();
   const Term old_term = group.get_node(0).get_term();
   group.restart_node(0);
   group.elect_leader(
@@ -71,10 +71,10 @@ TEST(RaftReplicationTest, CommitIndexIsTheIndexThatAMajorityStores) {
   ScriptedGroup group(5);
   group.members[3].is_isolated = group.members[4].is_isolated = true;
   const LogIndex index = group.propose(0, "on three");
-  group.settle();
+  group.run_until_idle();
   group.members[2].is_isolated = true;
   group.propose(0, "on two");
-  group.settle();
+  group.run_until_idle();
   EXPECT_EQ(group.get_node(0).get_commit_index(), index);
 }
 
@@ -87,7 +87,7 @@ TEST(RaftReplicationTest, OnlyDurableCopiesCount) {
   EXPECT_EQ(group.get_node(0).get_commit_index(), index - 1);
   EXPECT_TRUE(group.get_node(0).has_lease(group.now));
   group.members[1].is_disk_stalled = false;
-  group.settle();
+  group.run_until_idle();
   EXPECT_EQ(group.get_node(0).get_commit_index(), index);
   EXPECT_LT(group.get_node(0).get_durable_commit_index(), index);
 }
@@ -117,7 +117,7 @@ TEST(RaftReplicationTest, WriteThatEndsInLaterTermAcknowledgesNothing) {
   ScriptedGroup group(3);
   group.members[1].is_disk_stalled = true;
   group.propose(0, "command");
-  group.settle();
+  group.run_until_idle();
   proto::RaftMessage request;
   request.set_sender(2);
   request.set_receiver(1);
@@ -126,7 +126,7 @@ TEST(RaftReplicationTest, WriteThatEndsInLaterTermAcknowledgesNothing) {
   group.deliver(request);
   group.delivered_messages.clear();
   group.members[1].is_disk_stalled = false;
-  group.settle();
+  group.run_until_idle();
   EXPECT_TRUE(group.delivered_messages.empty());
 }
 
@@ -146,7 +146,7 @@ TEST(RaftReplicationTest, DuplicatedAndReorderedMessagesChangeNothing) {
   ScriptedGroup group(3);
   for (int count = 0; count < 5; ++count) {
     group.propose(0, "command");
-    group.settle();
+    group.run_until_idle();
   }
   const LogPosition last = group.get_node(0).get_log().get_last();
   group.held_messages.assign(group.delivered_messages.rbegin(), group.delivered_messages.rend());
@@ -164,7 +164,7 @@ TEST(RaftReplicationTest, CompactionKeepsEntriesForLaggingFollowerUpToLimit) {
   const LogIndex shared_index = group.get_last_index(0);
   group.members[2].is_isolated = true;
   const LogIndex index = group.propose(0, std::string(1000, 'c'));
-  group.settle();
+  group.run_until_idle();
   leader.compact_log(index, 2000);
   EXPECT_EQ(leader.get_log().get_base().index, shared_index);
   leader.compact_log(index, 500);

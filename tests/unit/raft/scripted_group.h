@@ -32,7 +32,7 @@ class ScriptedGroup {
     while (voters.size() < voter_count) voters.emplace_back(voters.size());
     for (const ServerId voter : voters) restart_node(voter).set_placement(voters, 0);
     get_node(0).bootstrap(voters, now);
-    settle();
+    run_until_idle();
     // Leadership moves only where a test moves it.
     for (const ServerId voter : voters) get_node(voter).set_placement({}, 0);
     run_for(options.heartbeat_interval);
@@ -62,7 +62,7 @@ class ScriptedGroup {
   }
 
   // Delivers messages and completes writes until nothing is left to do. No time passes.
-  void settle() {
+  void run_until_idle() {
     for (bool is_active = true; is_active;) {
       is_active = false;
       std::vector<proto::RaftMessage> messages;
@@ -86,15 +86,15 @@ class ScriptedGroup {
   void deliver_held_messages() {
     should_hold = {};
     for (const proto::RaftMessage& message : std::exchange(held_messages, {})) deliver(message);
-    settle();
+    run_until_idle();
   }
 
   void run_for(Duration duration) {
     for (const Instant end = now + duration; now < end;) {
-      settle();
+      run_until_idle();
       now += options.tick_interval;
       for (auto& [id, member] : members) member.node->tick(now);
-      settle();
+      run_until_idle();
     }
   }
 
