@@ -122,7 +122,7 @@ TEST(RaftElectionTest, LeaderThatHandsOverLeavesMembershipChangeToSuccessor) {
   group.get_node(0).set_declines_leadership(true);
   group.run_for(1s);
   EXPECT_TRUE(group.get_node(1).is_leading());
-  EXPECT_EQ(group.get_node(1).get_configuration().placement_version(), 1);
+  EXPECT_EQ(group.get_node(1).get_log().get_configuration(group.get_last_index(1)).placement_version(), 1);
 }
 
 TEST(RaftElectionTest, StoppingLeaderTransfersLeadershipAndDoesNotGetItBack) {
