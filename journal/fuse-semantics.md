@@ -79,3 +79,12 @@ file locks end on any signal, without the lock.
   the last 17, one server was added and one drained about once a minute, which moved the four files more than 30 times.
 - The integration tests were first run on ext4. There, `link` of a name that is being replaced fails with `ENOENT`, and
   Snakemake reruns a workflow whose output is a hard link of an input unless that input is `ancient`.
+
+## A link count of 0 during another thread's link
+
+`test_replaced_name_is_always_readable_and_linkable` failed once on a loaded machine: `link` gave `ENOENT` for a name that
+another mount kept replacing. The cause is a reader on the same mount, whose `fstat` of the replaced file gave the
+kernel a link count of 0 between the link's lookup and its check. Reporting 1 instead would be a wrong link count. So that
+reply now waits until the other threads that resolved the node have sent their next request, for at most 1 s after the
+lookup, and later lookups get a new node. A caller in another PID namespace has no thread id and is not covered.
+A stress loop had 18 and 22 false errors in 2,300 links before, and none in three runs of 470 afterwards.

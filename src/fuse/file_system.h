@@ -115,6 +115,8 @@ class MountedFileSystem {
   Task<Status> remove_privileges(const Caller& caller, OpenFile& file);
   FileHandle* add_handle(Node& node, std::unique_ptr<OpenFile> file, int flags);
   bool is_size_recent(const FileHandle& handle) { return get_time() < handle.validated_at + kSizeTimeout; }
+  void record_resolution(Caller caller, Node& node);
+  Task<> wait_for_resolving_threads(const Node& node);
   Instant get_time() { return client_.get_runtime().get_time(); }
 
   Client& client_;

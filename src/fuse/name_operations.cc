@@ -44,6 +44,7 @@ MountedFileSystem::MountedFileSystem(Client& client, KernelCache& kernel_cache, 
 Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_id, std::string name) {
   // A failed lookup ends the system call, so the state is restored only on success.
   ThreadState thread = threads_.take_state(caller.thread_id);
+  threads_.get_state(caller.thread_id).resolved_node_id = thread.resolved_node_id;  // The source of a link.
   const Node& parent = nodes_.get_node(parent_id);
   // For user 0 this only takes the root directory's lease, which the kernel's caching of its entries requires.
   if (!caller.is_root() || parent_id == kRootNodeId) HLFS_CO_TRY(co_await authorize_directory(caller, parent, X_OK));
@@ -54,8 +55,8 @@ Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_i
                                       has_found_directory ? std::optional(get_file_id(*file)) : std::nullopt);
   if (!file) {
     ThreadState& state = threads_.get_state(caller.thread_id);
-    state.resolved_node_id = thread.resolved_node_id;  // The source of a link.
-    state.recent_lookups = thread.recent_lookups;      // The source of a rename.
+    state.resolved_node_id = thread.resolved_node_id;
+    state.recent_lookups = thread.recent_lookups;  // The source of a rename.
     if (Node* node = nodes_.find_child(parent_id, name)) node->is_name_missing = true;
     co_return Failure(std::move(file.error()));
   }
@@ -71,6 +72,7 @@ Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_i
     entry.timeout = entry_timeouts_.grant_timeout(caller.thread_id, nodes_.get_node(entry.node_id));
   } else {
     thread.resolved_node_id = entry.node_id;
+    record_resolution(caller, nodes_.get_node(entry.node_id));
     if (options_.reuses_lookups) {
       thread.resolved_attributes = std::make_shared<Attributes>(entry.attributes);
       thread.resolved_at = get_time();
@@ -103,6 +105,7 @@ Task<Result<NodeEntry>> MountedFileSystem::link(Caller caller, NodeId node_id, N
 }
 
 Task<Status> MountedFileSystem::unlink(Caller caller, NodeId parent_id, std::string name) {
+  threads_.get_state(caller.thread_id).resolved_node_id = 0;
   HLFS_CO_TRY_ASSIGN(EntryName entry, co_await authorize_removal(caller, parent_id, name));
   co_return co_await client_.unlink(std::move(entry));
 }
@@ -120,6 +123,7 @@ Task<Status> MountedFileSystem::remove_directory(Caller caller, NodeId parent_id
 
 Task<Status> MountedFileSystem::rename(Caller caller, NodeId parent_id, std::string name, NodeId new_parent_id,
                                        std::string new_name, unsigned rename_flags) {
+  threads_.get_state(caller.thread_id).resolved_node_id = 0;
   if ((rename_flags & ~RENAME_NOREPLACE) != 0) co_return make_error(ErrorCode::kInvalidArgument);
   RenamePreconditions preconditions{.source_id = find_resolved_directory(caller, parent_id, name)};
   if (rename_flags == 0) preconditions.target_id = find_resolved_directory(caller, new_parent_id, new_name);

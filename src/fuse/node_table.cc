@@ -47,6 +47,10 @@ Node& NodeTable::add_lookup(NodeId parent_id, EntryName name, const Attributes& 
   return *node;
 }
 
+void NodeTable::detach_node(const Node& node) {
+  if (find_child(node.parent_id, node.name.name) == &node) children_.erase({node.parent_id, node.name.name});
+}
+
 void NodeTable::forget_lookups(NodeId id, uint64_t lookup_count) {
   if (id == kRootNodeId) return;
   Node& node = get_node(id);
@@ -54,7 +58,7 @@ void NodeTable::forget_lookups(NodeId id, uint64_t lookup_count) {
              node.lookup_count);
   node.lookup_count -= lookup_count;
   if (node.lookup_count != 0) return;
-  if (find_child(node.parent_id, node.name.name) == &node) children_.erase({node.parent_id, node.name.name});
+  detach_node(node);
   nodes_.erase(id);
 }
 

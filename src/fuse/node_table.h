@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "client/types.h"
 
@@ -39,6 +40,9 @@ struct Node : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost
   proto::FileType type = proto::FILE_TYPE_REGULAR;
   uint64_t lookup_count = 0;
   LookupSeries lookup_series;  // Directories only.
+  // Other than directories: the threads whose system call may have resolved this node, and when the latest one did.
+  std::vector<uint32_t> resolving_thread_ids;
+  Instant resolved_at;
   uint32_t handle_count = 0;
   uint32_t page_cache_handle_count = 0;
   std::optional<PageCacheState> page_cache;
@@ -63,6 +67,8 @@ class NodeTable {
   Node& add_lookup(const Node& parent, const std::string& name, const Attributes& file);
   // The same for the one node of `file` that belongs to no name.
   Node& add_shared_lookup(const Attributes& file);
+  // Makes later lookups of the node's name return another node.
+  void detach_node(const Node& node);
   void forget_lookups(NodeId id, uint64_t lookup_count);
   // Follows a rename through this mount, for which the kernel moves its own entry.
   void move_child(NodeId parent_id, const std::string& name, const Node& new_parent, const std::string& new_name);

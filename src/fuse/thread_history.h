@@ -60,6 +60,11 @@ class ThreadHistory {
     return state;
   }
 
+  bool is_resolving(uint32_t thread_id, NodeId node_id) const {
+    const ThreadState& state = states_[thread_id % states_.size()];
+    return state.thread_id == thread_id && state.resolved_node_id == node_id;
+  }
+
   // For a request that ends the path resolution of a system call.
   ThreadState take_state(uint32_t thread_id) { return std::exchange(get_state(thread_id), {}); }
 

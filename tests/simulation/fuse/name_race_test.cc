@@ -147,5 +147,26 @@ TEST_F(NameRaceTest, FilesCauseNoRefusal) {
   EXPECT_EQ(find_file_id("target"), source_id);
 }
 
+TEST_F(NameRaceTest, LinkCountOfZeroIsReportedAfterTheLinkThatResolvedTheFile) {
+  create_remotely("latest", proto::FILE_TYPE_REGULAR);
+  ASSERT_OK_AND_ASSIGN(const NodeEntry source,
+                       cluster_.run_task(file_system_.lookup(make_caller(), kRootNodeId, "latest")));
+  const uint64_t replacement_id = create_remotely("new", proto::FILE_TYPE_REGULAR);
+  rename_remotely("new", "latest");
+
+  std::optional<Result<Attributes>> attributes;
+  TaskScope reader;
+  reader.spawn(store_result(file_system_.get_attributes(make_caller(kThreadId + 1), source.node_id), attributes));
+  lookup_names({"link"});
+  cluster_.get_simulator().run_for(50ms);
+  EXPECT_FALSE(attributes.has_value());
+
+  ASSERT_OK(cluster_.run_task(file_system_.link(make_caller(), source.node_id, kRootNodeId, "link")));
+  EXPECT_EQ(find_file_id("link"), replacement_id);
+  cluster_.get_simulator().run_for(50ms);
+  ASSERT_TRUE(attributes.has_value());
+  EXPECT_EQ(attributes->value().link_count(), 0);
+}
+
 }  // namespace
 }  // namespace hlfs
