@@ -12,6 +12,7 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "production/file_descriptor.h"
 #include "production/rocksdb_database.h"
 
 namespace hlfs {
@@ -50,33 +51,21 @@ Status check_code(const std::error_code& code, std::string_view operation, const
   return check_call(code ? -1 : 0, operation, path);
 }
 
-// An open file or directory.
-struct Descriptor {
-  Descriptor(int initial_number, std::filesystem::path initial_path)
-      : number(initial_number), path(std::move(initial_path)) {}
-  Descriptor(Descriptor&& other) noexcept : number(std::exchange(other.number, -1)), path(std::move(other.path)) {}
-  ~Descriptor() {
-    if (number >= 0) close(number);
-  }
-
-  int number;
-  std::filesystem::path path;
-};
-
-Result<Descriptor> open_descriptor(std::filesystem::path path, int flags) {
-  const int number = open(path.c_str(), flags | O_CLOEXEC, 0600);
-  HLFS_TRY(check_call(number, "open", path));
-  return Descriptor(number, std::move(path));
+Result<FileDescriptor> open_descriptor(const std::filesystem::path& path, int flags) {
+  FileDescriptor descriptor(open(path.c_str(), flags | O_CLOEXEC, 0600));
+  HLFS_TRY(check_call(descriptor.get_value(), "open", path));
+  return descriptor;
 }
 
 class PosixFile final : public File {
  public:
-  PosixFile(Descriptor descriptor, OpenMode mode, std::shared_ptr<ChunkScheduler> scheduler)
-      : descriptor_(std::move(descriptor)), mode_(mode), scheduler_(std::move(scheduler)) {}
+  PosixFile(FileDescriptor descriptor, std::filesystem::path path, OpenMode mode,
+            std::shared_ptr<ChunkScheduler> scheduler)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)), mode_(mode), scheduler_(std::move(scheduler)) {}
 
   Result<uint64_t> get_size() override {
     struct stat attributes{};
-    HLFS_TRY(check_call(fstat(descriptor_.number, &attributes), "stat", descriptor_.path));
+    HLFS_TRY(check_call(fstat(descriptor_.get_value(), &attributes), "stat", path_));
     return attributes.st_size;
   }
 
@@ -87,8 +76,8 @@ class PosixFile final : public File {
     size_t size = 0;
     while (size < capacity && size % kDiskBlockBytes == 0) {
       const ssize_t count =
-          pread(descriptor_.number, bytes.get() + size, std::min(capacity - size, kChunkBytes), begin + size);
-      HLFS_TRY(check_call(count, "read", descriptor_.path));
+          pread(descriptor_.get_value(), bytes.get() + size, std::min(capacity - size, kChunkBytes), begin + size);
+      HLFS_TRY(check_call(count, "read", path_));
       if (count == 0) break;
       size += count;
     }
@@ -108,7 +97,7 @@ class PosixFile final : public File {
 
   Status sync() override {
     // The kernel reports a writeback error once and then considers the pages clean.
-    if (sync_status_) sync_status_ = check_call(fdatasync(descriptor_.number), "sync", descriptor_.path);
+    if (sync_status_) sync_status_ = check_call(fdatasync(descriptor_.get_value()), "sync", path_);
     if (!sync_status_) sync_status_.error().code = ErrorCode::kIoError;
     return sync_status_;
   }
@@ -116,7 +105,7 @@ class PosixFile final : public File {
  private:
   Status write_paced(uint64_t offset, std::span<const std::string_view> parts, size_t size) {
     // One allocation instead of one for each chunk. The writes report a lack of space, so the result is ignored.
-    fallocate(descriptor_.number, 0, offset, round_up_to_block(size));
+    fallocate(descriptor_.get_value(), 0, offset, round_up_to_block(size));
     for (size_t position = 0; position < size;) {
       ChunkScheduler::Slot slot(*scheduler_);
       const std::string_view blocks = fill_chunk(slot.get_buffer(), parts, position);
@@ -131,15 +120,16 @@ class PosixFile final : public File {
 
   Status write_blocks(uint64_t offset, std::string_view blocks) {
     while (!blocks.empty()) {
-      const ssize_t count = pwrite(descriptor_.number, blocks.data(), blocks.size(), offset);
-      HLFS_TRY(check_call(count, "write", descriptor_.path));
+      const ssize_t count = pwrite(descriptor_.get_value(), blocks.data(), blocks.size(), offset);
+      HLFS_TRY(check_call(count, "write", path_));
       blocks.remove_prefix(count);
       offset += count;
     }
     return {};
   }
 
-  const Descriptor descriptor_;
+  const FileDescriptor descriptor_;
+  const std::filesystem::path path_;
   const OpenMode mode_;
   const std::shared_ptr<ChunkScheduler> scheduler_;
   Status sync_status_;
@@ -147,7 +137,7 @@ class PosixFile final : public File {
 
 Status sync_directory_at(const std::filesystem::path& path) {
   HLFS_TRY_ASSIGN(const auto directory, open_descriptor(path, O_RDONLY | O_DIRECTORY));
-  return check_call(fsync(directory.number), "sync", path);
+  return check_call(fsync(directory.get_value()), "sync", path);
 }
 
 int get_open_flags(OpenMode mode) {
@@ -157,18 +147,19 @@ int get_open_flags(OpenMode mode) {
 
 class PosixFileSystem final : public FileSystem {
  public:
-  PosixFileSystem(std::filesystem::path root, Descriptor locked_root, std::shared_ptr<ChunkScheduler> scheduler)
+  PosixFileSystem(std::filesystem::path root, FileDescriptor locked_root, std::shared_ptr<ChunkScheduler> scheduler)
       : root_(std::move(root)), locked_root_(std::move(locked_root)), scheduler_(std::move(scheduler)) {}
 
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override {
-    HLFS_TRY_ASSIGN(auto file, open_descriptor(root_ / path, get_open_flags(mode)));
+    std::filesystem::path absolute_path = root_ / path;
+    HLFS_TRY_ASSIGN(auto file, open_descriptor(absolute_path, get_open_flags(mode)));
     // A file system that refuses O_DIRECT is only slower, so the result is ignored.
-    if (mode != OpenMode::kRead) fcntl(file.number, F_SETFL, O_DIRECT);
-    return std::make_unique<PosixFile>(std::move(file), mode, scheduler_);
+    if (mode != OpenMode::kRead) fcntl(file.get_value(), F_SETFL, O_DIRECT);
+    return std::make_unique<PosixFile>(std::move(file), std::move(absolute_path), mode, scheduler_);
   }
 
   Status rename_file(const std::string& source, const std::string& destination) override {
-    const int root = locked_root_.number;
+    const int root = locked_root_.get_value();
     return check_call(renameat(root, source.c_str(), root, destination.c_str()), "rename", source);
   }
 
@@ -206,13 +197,13 @@ class PosixFileSystem final : public FileSystem {
   // Reports no free space if the file system does not answer.
   DiskSpace get_space() override {
     struct statvfs usage{};
-    fstatvfs(locked_root_.number, &usage);
+    fstatvfs(locked_root_.get_value(), &usage);
     return {usage.f_blocks * usage.f_frsize, usage.f_bavail * usage.f_frsize};
   }
 
  private:
   const std::filesystem::path root_;
-  const Descriptor locked_root_;
+  const FileDescriptor locked_root_;
   const std::shared_ptr<ChunkScheduler> scheduler_;
 };
 
@@ -235,7 +226,7 @@ Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::filesystem
   HLFS_TRY(check_code(code, "resolve", directory));
   HLFS_TRY(create_private_directories(root));
   HLFS_TRY_ASSIGN(auto locked_root, open_descriptor(root, O_RDONLY | O_DIRECTORY));
-  const int result = flock(locked_root.number, LOCK_EX | LOCK_NB);
+  const int result = flock(locked_root.get_value(), LOCK_EX | LOCK_NB);
   if (result < 0 && errno == EWOULDBLOCK) {
     return make_error(ErrorCode::kBusy, "data directory {} is in use by another server", root.string());
   }
