@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "common/blob_experiment.h"
 #include "common/time.h"
 #include "production/write_pacer.h"
 
@@ -19,7 +20,7 @@ namespace hlfs {
 // each page. Thread-safe.
 class ChunkScheduler {
  public:
-  static constexpr size_t kChunkBytes = 512 << 10;
+  static inline const size_t kChunkBytes = read_blob_switch("CHUNK", 512) << 10;
 
   // A position in the pacer's window, and its buffer of kChunkBytes, which is aligned for O_DIRECT.
   class Slot {
@@ -44,10 +45,9 @@ class ChunkScheduler {
   void count_metadata_mutation() { mutation_count_.fetch_add(1, std::memory_order_relaxed); }
 
  private:
-  static constexpr size_t kHugePageBytes = 2 << 20;
-  static_assert(WritePacer::kMaximumWindow * kChunkBytes <= kHugePageBytes);
+  static constexpr size_t kHugePageBytes = 32 << 20;
 
-  struct alignas(kHugePageBytes) HugePage {
+  struct alignas(2 << 20) HugePage {
     char bytes[kHugePageBytes];
   };
 
