@@ -2,7 +2,6 @@
 
 #include <limits>
 
-#include "common/blob_experiment.h"
 #include "common/event_counter.h"
 
 namespace hlfs {
@@ -11,7 +10,7 @@ namespace {
 constexpr uint64_t kMaximumFileBytes = std::numeric_limits<int64_t>::max();
 // The window of one file: its writers wait beyond either limit.
 constexpr size_t kWindowWriteCount = 64;
-const size_t kWindowBytes = read_blob_switch("BLOCKS", 16) * kTransferBlockBytes;
+constexpr size_t kWindowBytes = 16 * kTransferBlockBytes;
 
 }  // namespace
 

@@ -10,7 +10,6 @@
 #include <span>
 #include <vector>
 
-#include "common/blob_experiment.h"
 #include "common/time.h"
 #include "production/write_pacer.h"
 
@@ -20,7 +19,7 @@ namespace hlfs {
 // each page. Thread-safe.
 class ChunkScheduler {
  public:
-  static inline const size_t kChunkBytes = read_blob_switch("CHUNK", 512) << 10;
+  static constexpr size_t kChunkBytes = 512 << 10;
 
   // A position in the pacer's window, and its buffer of kChunkBytes, which is aligned for O_DIRECT.
   class Slot {
@@ -45,9 +44,10 @@ class ChunkScheduler {
   void count_metadata_mutation() { mutation_count_.fetch_add(1, std::memory_order_relaxed); }
 
  private:
-  static constexpr size_t kHugePageBytes = 32 << 20;
+  static constexpr size_t kHugePageBytes = 2 << 20;
+  static_assert(WritePacer::kMaximumWindow * kChunkBytes <= kHugePageBytes);
 
-  struct alignas(2 << 20) HugePage {
+  struct alignas(kHugePageBytes) HugePage {
     char bytes[kHugePageBytes];
   };
 

@@ -95,13 +95,6 @@ class PosixFile final : public File {
     return {};
   }
 
-  Status punch_hole(uint64_t offset, uint64_t length) override {
-    return check_call(fallocate(descriptor_.get_value(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length),
-                      "punch", path_);
-  }
-
-  void allocate(uint64_t length) override { is_allocated_ = fallocate(descriptor_.get_value(), 0, 0, length) == 0; }
-
   Status sync() override {
     // The kernel reports a writeback error once and then considers the pages clean.
     if (sync_status_) sync_status_ = check_call(fdatasync(descriptor_.get_value()), "sync", path_);
@@ -112,13 +105,13 @@ class PosixFile final : public File {
  private:
   Status write_paced(uint64_t offset, std::span<const std::string_view> parts, size_t size) {
     // One allocation instead of one for each chunk. The writes report a lack of space, so the result is ignored.
-    if (!is_allocated_) fallocate(descriptor_.get_value(), 0, offset, round_up_to_block(size));
+    fallocate(descriptor_.get_value(), 0, offset, round_up_to_block(size));
     for (size_t position = 0; position < size;) {
       ChunkScheduler::Slot slot(*scheduler_);
       const std::string_view blocks = fill_chunk(slot.get_buffer(), parts, position);
       const auto start_time = std::chrono::steady_clock::now();
       HLFS_TRY(write_blocks(offset + position, blocks));
-      if (blocks.size() >= std::min<size_t>(ChunkScheduler::kChunkBytes, 1 << 20))
+      if (blocks.size() == ChunkScheduler::kChunkBytes)
         slot.record_latency(std::chrono::steady_clock::now() - start_time);
       position += blocks.size();
     }
@@ -140,7 +133,6 @@ class PosixFile final : public File {
   const OpenMode mode_;
   const std::shared_ptr<ChunkScheduler> scheduler_;
   Status sync_status_;
-  bool is_allocated_ = false;
 };
 
 Status sync_directory_at(const std::filesystem::path& path) {

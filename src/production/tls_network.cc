@@ -6,7 +6,6 @@
 #include <deque>
 #include <map>
 
-#include "common/blob_experiment.h"
 #include "common/check.h"
 #include "common/event_counter.h"
 #include "production/bulk_connection.h"
@@ -53,7 +52,7 @@ class Transport {
   // Returns the loop that runs the stream of a new connection.
   EventLoop& select_loop(Lane lane) {
     if (lane == Lane::kControl) return loop_;
-    if (bulk_threads_.size() < read_blob_switch("THREADS", options_.bulk_thread_count)) bulk_threads_.emplace_back();
+    if (bulk_threads_.size() < options_.bulk_thread_count) bulk_threads_.emplace_back();
     return bulk_threads_[bulk_connection_count_++ % bulk_threads_.size()].get_loop();
   }
 

@@ -2,15 +2,13 @@
 
 #include <algorithm>
 
-#include "common/blob_experiment.h"
-
 namespace hlfs {
 namespace {
 
 // The target latency without mutations, and with kMutationsAtMinimumTarget or more for each chunk. A long queue has
 // the higher bandwidth, because the kernel merges the cache flushes that wait together.
-const Duration kMaximumTarget = std::chrono::microseconds(read_blob_switch("MAXT", 8000));
-const Duration kMinimumTarget = std::chrono::microseconds(read_blob_switch("MINT", 2000));
+constexpr Duration kMaximumTarget = 8ms;
+constexpr Duration kMinimumTarget = 2ms;
 constexpr double kMutationsAtMinimumTarget = 0.6;
 constexpr int kDelayPerExcessLatency = 2;
 // A stall, a writer that is not paced, or the mutations of a long period without chunks have a bounded effect.

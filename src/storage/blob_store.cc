@@ -4,12 +4,9 @@
 #include <array>
 #include <atomic>
 #include <charconv>
-#include <condition_variable>
-#include <map>
 #include <mutex>
 #include <optional>
 
-#include "common/blob_experiment.h"
 #include "common/check.h"
 #include "common/event_counter.h"
 #include "storage/fixed_layout.h"
@@ -17,9 +14,6 @@
 namespace hlfs {
 namespace {
 
-// 0: a temporary file and a rename. 1: the final name at once, with shared directory syncs. 2: segment files.
-const size_t kLayout = read_blob_switch("LAYOUT", 0);
-constexpr uint64_t kSegmentBytes = 64 << 20;
 constexpr uint32_t kBlobFormatVersion = 1;
 constexpr size_t kChecksumBlockBytes = 16 << 10;
 // Consecutive uploads share a directory, so that concurrent puts share its block and its sync.
@@ -29,7 +23,7 @@ struct BlobName {
   uint64_t term = 0;
   uint64_t sequence = 0;
 
-  auto operator<=>(const BlobName&) const = default;
+  bool operator==(const BlobName&) const = default;
   size_t get_partition() const { return (term + sequence / kSequencesPerRun) % BlobStore::kPartitionCount; }
   // Fixed width, so that file names sort like ids.
   std::string format_file_name() const { return fmt::format("{:016x}-{:016x}", term, sequence); }
@@ -71,8 +65,8 @@ Failure make_corruption_error(const std::string& path, std::string_view problem)
   return make_error(ErrorCode::kCorruption, "blob {}: {}", path, problem);
 }
 
-Result<BlobHeader> read_header(File& file, const std::string& path, BlobName name, uint64_t base) {
-  HLFS_TRY_ASSIGN(const Buffer bytes, file.read(base, sizeof(BlobHeader)));
+Result<BlobHeader> read_header(File& file, const std::string& path, BlobName name) {
+  HLFS_TRY_ASSIGN(const Buffer bytes, file.read(0, sizeof(BlobHeader)));
   const auto header = parse_fixed<BlobHeader>(bytes.get_view());
   if (!header || header->header_checksum != compute_header_checksum(*header)) {
     return make_corruption_error(path, "header checksum mismatch");
@@ -103,123 +97,6 @@ struct BlobStore::Directory {
   std::atomic<uint64_t> next_temporary_index = 0;
   std::mutex mutex;
   std::vector<std::string> abandoned_paths;  // Of failed puts; guarded by `mutex`.
-
-  std::atomic<uint64_t> next_sync_number = 1;
-  std::array<std::atomic<uint64_t>, kPartitionCount> finished_sync_number{};
-
-  struct Segment {
-    std::string path;
-    std::mutex mutex;
-    std::condition_variable synced;
-    uint64_t written_count = 0;
-    uint64_t durable_count = 0;
-    bool is_syncing = false;
-    size_t blob_count = 0;  // Guarded by the directory's mutex.
-  };
-  struct Location {
-    std::shared_ptr<Segment> segment;
-    uint64_t offset = 0;
-    uint64_t size = 0;
-  };
-  std::map<BlobName, Location> locations;
-  std::shared_ptr<Segment> active_segment;
-  std::shared_ptr<File> active_file;
-  uint64_t active_bytes = 0;
-  uint64_t next_segment_number = 0;
-
-  // Concurrent puts share one sync.
-  static Status sync_segment(Segment& segment, File& file) {
-    std::unique_lock lock(segment.mutex);
-    const uint64_t number = ++segment.written_count;
-    segment.synced.wait(lock, [&] { return !segment.is_syncing || segment.durable_count >= number; });
-    if (segment.durable_count >= number) return {};
-    segment.is_syncing = true;
-    const uint64_t covered_count = segment.written_count;
-    lock.unlock();
-    const Status status = file.sync();
-    lock.lock();
-    segment.is_syncing = false;
-    if (status) segment.durable_count = covered_count;
-    segment.synced.notify_all();
-    return status;
-  }
-
-  Status append_blob(FileSystem& files, BlobName name, std::string_view content) {
-    const BlobHeader header = make_header(name, content);
-    const uint64_t size = sizeof(BlobHeader) + round_up_to_block(content.size());
-    std::unique_lock lock(mutex);
-    if (!active_segment || active_bytes + size > kSegmentBytes) {
-      const auto segment = std::make_shared<Segment>();
-      segment->path = fmt::format("{}/segment-{}", path, next_segment_number++);
-      HLFS_TRY_ASSIGN(active_file, files.open_file(segment->path, OpenMode::kCreateOrTruncate));
-      active_file->allocate(kSegmentBytes);
-      HLFS_TRY(files.sync_directory(path));
-      active_segment = segment;
-      active_bytes = 0;
-    }
-    const Location location{active_segment, std::exchange(active_bytes, active_bytes + size), size};
-    const std::shared_ptr<File> file = active_file;
-    ++location.segment->blob_count;
-    lock.unlock();
-    HLFS_TRY(file->write(location.offset, std::array{view_bytes(header), content}));
-    HLFS_TRY(sync_segment(*location.segment, *file));
-    lock.lock();
-    locations[name] = location;
-    return {};
-  }
-
-  // Frees the space at once: by a hole, or by removing the segment with its last blob.
-  Status remove_from_segment(FileSystem& files, BlobName name) {
-    std::unique_lock lock(mutex);
-    const auto node = locations.extract(name);
-    if (!node) return {};
-    const Location& location = node.mapped();
-    const bool is_empty = --location.segment->blob_count == 0 && location.segment != active_segment;
-    lock.unlock();
-    if (is_empty) return files.remove_path(location.segment->path);
-    const auto file = files.open_file(location.segment->path, OpenMode::kWriteLog);
-    return file ? (*file)->punch_hole(location.offset, location.size) : Status();
-  }
-
-  std::optional<Location> find_location(BlobName name) {
-    const std::lock_guard lock(mutex);
-    const auto found = locations.find(name);
-    return found == locations.end() ? std::nullopt : std::optional(found->second);
-  }
-
-  // Rebuilds the index from the headers.
-  Status scan_segments(FileSystem& files) {
-    HLFS_TRY_ASSIGN(const auto names, files.list_directory(path));
-    for (const std::string& name : names) {
-      if (!name.starts_with("segment-")) continue;
-      next_segment_number = std::max<uint64_t>(next_segment_number, std::stoull(name.substr(8)) + 1);
-      const auto segment = std::make_shared<Segment>();
-      segment->path = path + "/" + name;
-      HLFS_TRY_ASSIGN(const auto file, files.open_file(segment->path, OpenMode::kReadUncached));
-      for (uint64_t offset = 0; offset < kSegmentBytes; offset += sizeof(BlobHeader)) {
-        HLFS_TRY_ASSIGN(const Buffer bytes, file->read(offset, sizeof(BlobHeader)));
-        const auto header = parse_fixed<BlobHeader>(bytes.get_view());
-        if (!header || header->version == 0 || header->header_checksum != compute_header_checksum(*header)) continue;
-        locations[header->name] = {segment, offset, sizeof(BlobHeader) + round_up_to_block(header->content_bytes)};
-        ++segment->blob_count;
-        offset += round_up_to_block(header->content_bytes);
-      }
-    }
-    return {};
-  }
-
-  Status write_in_place(FileSystem& files, BlobName name, std::string_view content) {
-    HLFS_TRY_ASSIGN(const auto file, files.open_file(get_blob_path(name), OpenMode::kCreateOrTruncate));
-    const uint64_t required_number = next_sync_number;
-    const BlobHeader header = make_header(name, content);
-    HLFS_TRY(file->write(0, std::array{view_bytes(header), content}));
-    HLFS_TRY(file->sync());
-    if (finished_sync_number[name.get_partition()] >= required_number) return {};
-    const uint64_t number = next_sync_number++;
-    HLFS_TRY(files.sync_directory(get_partition_path(name.get_partition())));
-    finished_sync_number[name.get_partition()] = number;
-    return {};
-  }
 
   std::string get_incoming_path() const { return path + "/incoming"; }
   std::string get_partition_path(size_t partition) const { return fmt::format("{}/{:02x}", path, partition); }
@@ -255,9 +132,7 @@ struct BlobStore::Directory {
       return make_error(ErrorCode::kNoSpace, "no space for a blob of {} bytes: free_bytes={}, reserved_bytes={}",
                         content.size(), space.free_bytes, reserved_bytes);
     }
-    if (kLayout == 2) return append_blob(files, name, content);
     HLFS_TRY(create_partition(files, name.get_partition()));
-    if (kLayout == 1) return write_in_place(files, name, content);
     const std::string temporary_path =
         fmt::format("{}/{}.{}", get_incoming_path(), name.format_file_name(), next_temporary_index++);
     Status status = write_file(files, temporary_path, make_header(name, content), content);
@@ -269,17 +144,15 @@ struct BlobStore::Directory {
     return files.sync_directory(get_partition_path(name.get_partition()));
   }
 
-  Result<Buffer> read_range(FileSystem& files, BlobName name, size_t offset, size_t length, OpenMode mode) {
-    const std::optional<Location> location = find_location(name);
-    const uint64_t base = location ? location->offset : 0;
-    const std::string blob_path = location ? location->segment->path : get_blob_path(name);
+  Result<Buffer> read_range(FileSystem& files, BlobName name, size_t offset, size_t length, OpenMode mode) const {
+    const std::string blob_path = get_blob_path(name);
     HLFS_TRY_ASSIGN(const auto file, files.open_file(blob_path, mode));
-    HLFS_TRY_ASSIGN(const BlobHeader header, read_header(*file, blob_path, name, base));
+    HLFS_TRY_ASSIGN(const BlobHeader header, read_header(*file, blob_path, name));
     if (offset >= header.content_bytes) return Buffer();
     const size_t begin = offset - offset % kChecksumBlockBytes;
     const size_t block_count = (offset + length - begin + kChecksumBlockBytes - 1) / kChecksumBlockBytes;
     const size_t size = std::min(block_count * kChecksumBlockBytes, header.content_bytes - begin);
-    HLFS_TRY_ASSIGN(const Buffer bytes, file->read(base + sizeof(BlobHeader) + begin, size));
+    HLFS_TRY_ASSIGN(const Buffer bytes, file->read(sizeof(BlobHeader) + begin, size));
     if (bytes.size() != size) return make_corruption_error(blob_path, "the file is truncated");
     for (size_t position = 0; position < size; position += kChecksumBlockBytes) {
       const uint32_t checksum = compute_crc32c(bytes.get_view().substr(position, kChecksumBlockBytes));
@@ -290,8 +163,7 @@ struct BlobStore::Directory {
     return bytes.get_slice(offset - begin, length);
   }
 
-  Result<bool> contains_blob(FileSystem& files, BlobName name) {
-    if (kLayout == 2) return find_location(name).has_value();
+  Result<bool> contains_blob(FileSystem& files, BlobName name) const {
     const auto file = files.open_file(get_blob_path(name), OpenMode::kRead);
     if (has_error(file, ErrorCode::kNotFound)) return false;
     if (!file) return Failure(file.error());
@@ -326,10 +198,6 @@ Task<Result<std::unique_ptr<BlobStore>>> BlobStore::open(Disk& disk, std::string
     return create_directories(files, path);
   };
   HLFS_CO_TRY(co_await disk.run_job(DiskQueue::kMetadata, directory, reset_incoming_directory));
-  if (kLayout == 2) {
-    const auto scan = [state = store->directory_](FileSystem& files) { return state->scan_segments(files); };
-    HLFS_CO_TRY(co_await disk.run_job(DiskQueue::kMetadata, directory, scan));
-  }
   co_return store;
 }
 
@@ -375,10 +243,7 @@ Task<Result<bool>> BlobStore::contains_blob(const proto::BlobId& id) {
 
 Task<Status> BlobStore::remove_blob(const proto::BlobId& id) {
   const std::string path = directory_->get_blob_path(get_blob_name(id));
-  return disk_.run_job(DiskQueue::kBlobWrite, path,
-                       [path, directory = directory_, name = get_blob_name(id)](FileSystem& files) {
-                         return kLayout == 2 ? directory->remove_from_segment(files, name) : files.remove_path(path);
-                       });
+  return disk_.run_job(DiskQueue::kBlobWrite, path, [path](FileSystem& files) { return files.remove_path(path); });
 }
 
 Task<Result<std::vector<proto::BlobId>>> BlobStore::list_partition(size_t partition) {

@@ -44,8 +44,6 @@ class File {
   // Writes the concatenation of `parts`, padded with zeros to whole blocks. `offset` is a multiple of kDiskBlockBytes.
   // A failed write may have been executed in part.
   virtual Status write(uint64_t offset, std::span<const std::string_view> parts) = 0;
-  virtual Status punch_hole(uint64_t /*offset*/, uint64_t /*length*/) { return {}; }
-  virtual void allocate(uint64_t /*length*/) {}
   // Makes the content and the size durable, but not the name. Fails with kIoError, and then on every later call.
   virtual Status sync() = 0;
 };
