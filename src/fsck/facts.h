@@ -36,6 +36,7 @@ enum QueueNumber : uint8_t {
   kResidueQueue,
   kTombstoneQueue,
   kUnpublishedTimeQueue,
+  kTruncatedQueue,
 };
 
 // The key of a blob fact is shard:4 term:8 sequence:8 BlobSource:1 file_id:8, and its value is size:4 checksum:4.

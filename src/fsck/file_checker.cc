@@ -197,6 +197,7 @@ void FileChecker::check_queues(uint32_t shard, const ShardFacts& facts) {
   check_membership("orphan_queue", kOrphanQueue, is_home(shard) && !has_name());
   check_membership("residue_queue", kResidueQueue, facts.has_residue);
   check_membership("time_queue", kUnpublishedTimeQueue, facts.range && facts.range->is_time_unpublished());
+  check_membership("truncation_queue", kTruncatedQueue, is_home(shard) && inode_->has_truncated_blocks());
   check_membership("directory_queue", kDirectoryQueue, is_home(shard) && is_directory() && has_name());
   for (const QueueItem& item : facts.queue_items) {
     if (item.queue == kDirectoryQueue && inode_ && item.order != inode_->settled_epoch()) {
@@ -205,6 +206,7 @@ void FileChecker::check_queues(uint32_t shard, const ShardFacts& facts) {
     if (item.queue == kRepairQueue) ++report_.pending_counts["repair"];
     if (item.queue == kOrphanQueue) ++report_.pending_counts["orphan"];
     if (item.queue == kResidueQueue) ++report_.pending_counts["residue"];
+    if (item.queue == kTruncatedQueue) ++report_.pending_counts["truncation"];
     if (item.queue == kTombstoneQueue) ++report_.pending_counts["tombstone"];
     if (item.queue == kUnpublishedTimeQueue) ++report_.pending_counts["unpublished_time"];
   }

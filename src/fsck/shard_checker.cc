@@ -161,6 +161,11 @@ bool ShardChecker::add_file_row(std::string_view key, std::string_view value) {
 bool ShardChecker::add_inode(std::string_view value) {
   proto::Inode inode;
   if (!parse_message(value, inode) || inode.attributes().file_id() != file_->file_id) return false;
+  for (const BlockUsage& block : std::exchange(file_->blocks, {})) {
+    if (inode.has_truncated_blocks() && block.index * kBlockSize >= inode.attributes().size()) break;
+    file_->allocated_bytes += block.allocated_bytes;
+    file_->end_offset = block.index * kBlockSize + block.end_offset;
+  }
   file_->attributes = std::move(*inode.mutable_attributes());
   emit_fact(file_->file_id, FactKind::kInode, {}, shard_, value);
   for (const auto& [holder, runs] : file_->grants) emit_fact(file_->file_id, FactKind::kGrant, {}, holder, runs);
@@ -172,6 +177,7 @@ bool ShardChecker::add_block(uint64_t block_index, std::string_view value) {
   if (!parse_message(value, block)) return false;
   std::set<std::tuple<uint64_t, uint64_t, uint32_t, uint32_t>> blobs;
   uint64_t previous_end = 0;
+  BlockUsage& usage = file_->blocks.emplace_back(BlockUsage{.index = block_index});
   for (const proto::Extent& extent : block.extents()) {
     const uint64_t end = uint64_t{extent.offset()} + extent.length();
     if (extent.offset() < previous_end || extent.length() == 0 || end > kBlockSize || !has_content_for_length(extent)) {
@@ -179,8 +185,8 @@ bool ShardChecker::add_block(uint64_t block_index, std::string_view value) {
                             block_index, extent.offset(), extent.length());
     }
     previous_end = end;
-    file_->allocated_bytes += extent.length();
-    file_->end_offset = std::max(file_->end_offset, block_index * kBlockSize + end);
+    usage.allocated_bytes += extent.length();
+    usage.end_offset = std::max<uint32_t>(usage.end_offset, end);
     const proto::BlobReference& blob = extent.blob();
     if (extent.has_blob() &&
         blobs.emplace(blob.id().term(), blob.id().sequence(), blob.size(), blob.checksum()).second) {
@@ -216,7 +222,7 @@ void ShardChecker::finish_file() {
 }
 
 bool ShardChecker::add_queue_item(std::string_view key) {
-  if (key.size() != 18 || key[1] < kLayoutMisplacedQueue || key[1] > kUnpublishedTimeQueue) return false;
+  if (key.size() != 18 || key[1] < kLayoutMisplacedQueue || key[1] > kTruncatedQueue) return false;
   if (key[1] == kLayoutMisplacedQueue) {
     counted_state_.set_layout_misplaced_count(counted_state_.layout_misplaced_count() + 1);
   } else if (key[1] == kRenameMisplacedQueue) {

@@ -23,6 +23,11 @@ class ShardChecker {
   void finish();
 
  private:
+  struct BlockUsage {
+    uint64_t index = 0;
+    uint32_t allocated_bytes = 0;
+    uint32_t end_offset = 0;
+  };
   // A summary of the 'F' rows of one file.
   struct FileRows {
     uint64_t file_id = 0;
@@ -31,6 +36,7 @@ class ShardChecker {
     uint64_t xattr_count = 0;
     uint64_t allocated_bytes = 0;
     uint64_t end_offset = 0;
+    std::vector<BlockUsage> blocks;  // Until the inode row, which follows them.
     std::vector<std::pair<uint32_t, std::string>> grants;
   };
 

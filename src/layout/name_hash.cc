@@ -13,8 +13,10 @@ constexpr size_t kRandomSuffixBytes = 6;
 bool is_letter(char character) { return (character | 0x20) >= 'a' && (character | 0x20) <= 'z'; }
 bool is_alphanumeric(char character) { return is_letter(character) || (character >= '0' && character <= '9'); }
 
-// Matches rsync's ".NAME.XXXXXX". A suffix of digits only is a sequence number, and ".tmp.XXXXXX" is mktemp's pattern:
-// either could give thousands of names one key.
+}  // namespace
+
+// A suffix of digits only is a sequence number, and ".tmp.XXXXXX" is mktemp's pattern: either could give thousands of
+// names one key.
 bool has_random_suffix(std::string_view name) {
   if (name.size() < kRandomSuffixBytes + 3 || name.front() != '.') return false;
   const std::string_view suffix = name.substr(name.size() - kRandomSuffixBytes);
@@ -22,8 +24,6 @@ bool has_random_suffix(std::string_view name) {
   return stem.ends_with('.') && stem != "tmp." && stem != "temp." && std::ranges::all_of(suffix, is_alphanumeric) &&
          std::ranges::any_of(suffix, is_letter);
 }
-
-}  // namespace
 
 std::string_view get_hash_key(std::string_view name) {
   if (has_random_suffix(name)) name = name.substr(1, name.size() - kRandomSuffixBytes - 2);

@@ -17,6 +17,9 @@ inline constexpr Bucket kBucketCount = 1 << 16;
 inline constexpr int kBucketShift = 48;
 inline constexpr size_t kMaximumNameBytes = 255;
 
+// Whether `name` has rsync's form .NAME.XXXXXX. Only such names give one hash key an unbounded number of names.
+bool has_random_suffix(std::string_view name);
+
 // Returns `name` without its temporary affixes (NAME.tmp, NAME.part, .NAME.XXXXXX and others), so that a rename to the
 // final name stays on one shard.
 std::string_view get_hash_key(std::string_view name);

@@ -73,6 +73,8 @@ Task<Result<PreparedAction>> NamespaceActions::prepare_put_entry(proto::Action& 
   if (auto entry = rows.get<proto::Entry>(address.key)) {
     if (!action.put_entry().may_replace()) co_return make_error(ErrorCode::kExists);
     *prepared.result.mutable_replaced_entry() = std::move(*entry);
+  } else {
+    HLFS_CO_TRY(check_bucket_capacity(shard_, rows, address));
   }
   co_return prepared;
 }

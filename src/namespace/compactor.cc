@@ -88,7 +88,7 @@ Task<Status> Compactor::rewrite_block(FileId file_id, const std::string& key) {
   }
 
   HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_writable_inode(shard_, rows, file_id));
-  if (rows.get_bytes(key) != old_row) co_return Status{};
+  if (rows.get_bytes(key) != old_row || parse_block_key(key) >= get_end_block_index(inode)) co_return Status{};
   count_event<"content.block_compacted">();
   proto::Attributes& attributes = inode.get_attributes();
   attributes.set_allocated_bytes(attributes.allocated_bytes() + count_allocated_bytes(new_block) -

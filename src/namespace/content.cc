@@ -29,6 +29,26 @@ void replace_block(Batch& rows, Inode& inode, uint64_t block_index, uint32_t beg
   save_block(rows, std::move(key), old_block, new_block);
 }
 
+void scan_blocks_past_size(Batch& rows, const Inode& inode, const RowVisitor& visitor) {
+  rows.scan(make_block_key(inode.get_id(), get_end_block_index(inode)),
+            make_prefix_end(make_file_key(inode.get_id(), FileRow::kBlock)), visitor);
+}
+
+// Erases as many as fit into one log entry, and records in `inode` whether more remain.
+void erase_blocks_past_size(Shard& shard, Batch& rows, Inode& inode) {
+  size_t entry_bytes = 0;
+  inode.row.set_has_truncated_blocks(false);
+  scan_blocks_past_size(rows, inode, [&](std::string_view key, std::string_view value) {
+    if (entry_bytes >= shard.options.batch_row_count * kRemovalBytesPerBatchRow) {
+      inode.row.set_has_truncated_blocks(true);
+      return false;
+    }
+    entry_bytes += value.size() + kBlockRemovalBytes;
+    save_block(rows, std::string(key), parse_row<proto::Block>(value), {});
+    return true;
+  });
+}
+
 }  // namespace
 
 Status check_free_space(const Shard& shard) {
@@ -93,6 +113,32 @@ uint64_t remove_data(Shard& shard, Batch& rows, Inode& inode, uint64_t begin, ui
     replace_block(rows, inode, block_index, first, last, nullptr);
   }
   return hole_begin;
+}
+
+void resize_data(Shard& shard, Batch& rows, Inode& inode, uint64_t size) {
+  proto::Attributes& attributes = inode.get_attributes();
+  const bool removes_data = size < attributes.size() && attributes.allocated_bytes() > 0;
+  attributes.set_size(size);
+  if (!removes_data) return;
+  if (size % kBlockBytes != 0) replace_block(rows, inode, size / kBlockBytes, size % kBlockBytes, kBlockBytes, nullptr);
+  if (size == 0) {
+    attributes.set_allocated_bytes(0);
+  } else {
+    scan_blocks_past_size(rows, inode, [&](std::string_view /*key*/, std::string_view value) {
+      attributes.set_allocated_bytes(attributes.allocated_bytes() -
+                                     count_allocated_bytes(parse_row<proto::Block>(value)));
+      return true;
+    });
+  }
+  erase_blocks_past_size(shard, rows, inode);
+}
+
+Task<> delete_truncated_blocks(Shard& shard, Batch& rows, Inode& inode) {
+  count_event<"content.truncated_blocks_deleted">();
+  erase_blocks_past_size(shard, rows, inode);
+  inode.save(rows);
+  rows.commit();
+  co_await rows.wait_until_committed();
 }
 
 std::optional<Buffer> read_inline_content(Batch& rows, const Inode& inode) {
@@ -160,8 +206,7 @@ Task<Status> handle_seek(Shard& shard, Request& request) {
   }
   uint64_t offset = message.offset();
   bool is_found = false;
-  request.rows.scan(make_block_key(file_id, offset / kBlockBytes),
-                    make_prefix_end(make_file_key(file_id, FileRow::kBlock)),
+  request.rows.scan(make_block_key(file_id, offset / kBlockBytes), make_block_key(file_id, get_end_block_index(inode)),
                     [&](std::string_view key, std::string_view value) {
                       const uint64_t start = parse_block_key(key) * kBlockBytes;
                       const auto block = parse_row<proto::Block>(value);

@@ -32,6 +32,16 @@ void insert_data(Batch& rows, Inode& inode, uint64_t offset, const StoredData& d
 // Returns the offset from which the range is now a hole, which is `begin` if it has finished.
 uint64_t remove_data(Shard& shard, Batch& rows, Inode& inode, uint64_t begin, uint64_t end);
 
+// Sets the size in one log entry. The blocks past it that do not fit into that entry become truncated blocks.
+// This function, insert_data() and remove_data() require an inode without truncated blocks.
+void resize_data(Shard& shard, Batch& rows, Inode& inode, uint64_t size);
+// Deletes the truncated blocks that fit into one log entry, and waits for that entry. `inode` is then outdated.
+Task<> delete_truncated_blocks(Shard& shard, Batch& rows, Inode& inode);
+// Returns the index of the first block that lies entirely past the size.
+inline uint64_t get_end_block_index(const Inode& inode) {
+  return (inode.row.attributes().size() + kBlockBytes - 1) / kBlockBytes;
+}
+
 // Returns the whole content of a regular file that has no blob and at most one block.
 std::optional<Buffer> read_inline_content(Batch& rows, const Inode& inode);
 // Returns the bytes of `extent`. Fails with kConflict if a later command has deleted its blob.

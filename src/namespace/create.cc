@@ -54,6 +54,7 @@ Inode make_inode(Shard& shard, FileId file_id, const proto::Attributes& requeste
 Task<Status> wait_for_free_name(Shard& shard, Batch& rows, const EntryAddress& address) {
   HLFS_CO_TRY(co_await wait_for_entry(shard, rows, address, EntryAccess::kCreate));
   if (rows.contains(address.key)) co_return make_error(ErrorCode::kExists);
+  HLFS_CO_TRY(check_bucket_capacity(shard, rows, address));
   co_return check_free_space(shard);
 }
 

@@ -89,6 +89,23 @@ Task<Result<LockGuard>> lock_entry(Shard& shard, Batch& rows, const EntryAddress
   }
 }
 
+Status check_bucket_capacity(const Shard& shard, Batch& rows, const EntryAddress& address) {
+  const std::string_view name = parse_entry_name(address.key);
+  const size_t limit = shard.options.maximum_bucket_entry_count;
+  if (!has_random_suffix(name) || rows.peek<proto::Range>(make_range_key(address.directory_id))->entry_count() < limit)
+    return {};
+  const Bucket bucket = get_bucket(address.hash);
+  size_t entry_count = 0;
+  rows.scan(make_bucket_key(address.directory_id, bucket), make_bucket_key(address.directory_id, bucket + 1),
+            [&](std::string_view /*key*/, std::string_view /*value*/) { return ++entry_count < limit; });
+  if (entry_count < limit) return {};
+  count_event<"entry.bucket_full">();
+  return make_error(ErrorCode::kNoSpace,
+                    "directory_id={} has the maximum of {} names in the hash bucket of this name; all names "
+                    ".NAME.XXXXXX of one NAME share a bucket",
+                    address.directory_id, limit);
+}
+
 void change_entry(Shard& shard, Batch& rows, const EntryAddress& address, const proto::Entry* new_entry,
                   Timestamp time) {
   const auto old_entry = rows.get<proto::Entry>(address.key);

@@ -57,9 +57,11 @@ bool Inode::record_entry_change(Timestamp time) {
 }
 
 Inode::Usage Inode::compute_usage() const {
-  if (!has_name()) return {};
+  if (!has_name()) return {.has_truncated_blocks = row.has_truncated_blocks()};
   if (is_directory()) return {.settled_epoch = row.settled_epoch()};
-  return {.file_count = 1, .data_bytes = static_cast<int64_t>(row.attributes().allocated_bytes())};
+  return {.file_count = 1,
+          .data_bytes = static_cast<int64_t>(row.attributes().allocated_bytes()),
+          .has_truncated_blocks = row.has_truncated_blocks()};
 }
 
 void Inode::store_usage(Batch& rows, Usage usage) {
@@ -68,6 +70,8 @@ void Inode::store_usage(Batch& rows, Usage usage) {
     if (old_usage.settled_epoch != 0) rows.dequeue(Queue::kDirectory, {old_usage.settled_epoch, get_id()});
     if (usage.settled_epoch != 0) rows.enqueue(Queue::kDirectory, {usage.settled_epoch, get_id()});
   }
+  if (usage.has_truncated_blocks && !old_usage.has_truncated_blocks) rows.enqueue(Queue::kTruncated, {0, get_id()});
+  if (old_usage.has_truncated_blocks && !usage.has_truncated_blocks) rows.dequeue(Queue::kTruncated, {0, get_id()});
   const int directory_delta = int{usage.settled_epoch != 0} - int{old_usage.settled_epoch != 0};
   if (usage.file_count == old_usage.file_count && usage.data_bytes == old_usage.data_bytes && directory_delta == 0)
     return;

@@ -27,7 +27,7 @@ class Inode {
   // Includes an entry change at `time` in a directory's times. Returns whether they changed.
   bool record_entry_change(Timestamp time);
 
-  // These also update the ShardState counters and the directory queue.
+  // These also update the ShardState counters, the directory queue and the truncation queue.
   void save(Batch& rows);
   void erase(Batch& rows);
 
@@ -38,6 +38,7 @@ class Inode {
     int64_t file_count = 0;
     int64_t data_bytes = 0;
     uint32_t settled_epoch = 0;  // Not 0 for a directory with a name.
+    bool has_truncated_blocks = false;
   };
 
   Usage compute_usage() const;

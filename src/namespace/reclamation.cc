@@ -1,6 +1,7 @@
 #include "namespace/reclamation.h"
 
 #include "common/event_counter.h"
+#include "namespace/content.h"
 #include "namespace/extents.h"
 
 namespace hlfs {
@@ -59,7 +60,10 @@ Reclaimer::Reclaimer(Shard& shard)
       tombstones_(shard, {.queue = Queue::kTombstone,
                           .concurrency = tombstone_concurrency_,
                           .process = [this](QueueItem item) { return notify_birth_shard(item.file_id); },
-                          .pass_interval = 100ms}) {}
+                          .pass_interval = 100ms}),
+      truncations_(shard, {.queue = Queue::kTruncated,
+                           .concurrency = truncation_concurrency_,
+                           .process = [this](QueueItem item) { return finish_truncation(item.file_id); }}) {}
 
 Task<Status> Reclaimer::delete_orphan(QueueItem item) {
   Batch rows(shard_.store);
@@ -108,6 +112,13 @@ Task<Status> Reclaimer::delete_residue(FileId file_id) {
     rows.commit();
     co_await rows.wait_until_committed();
   }
+  co_return Status{};
+}
+
+Task<Status> Reclaimer::finish_truncation(FileId file_id) {
+  Batch rows(shard_.store);
+  HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_writable_inode(shard_, rows, file_id));
+  if (inode.row.has_truncated_blocks()) co_await delete_truncated_blocks(shard_, rows, inode);
   co_return Status{};
 }
 

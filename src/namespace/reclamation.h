@@ -1,4 +1,5 @@
-// Frees the rows and blobs of files that this shard no longer has: orphans, moved files and abandoned moves.
+// Frees the rows and blobs of files that this shard no longer has: orphans, moved files and abandoned moves. Also
+// frees the blocks that truncations have left.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -36,6 +37,7 @@ class Reclaimer {
 
   Task<Status> delete_orphan(QueueItem item);
   Task<Status> delete_residue(FileId file_id);
+  Task<Status> finish_truncation(FileId file_id);
   Task<Status> notify_birth_shard(FileId file_id);
 
   Shard& shard_;
@@ -43,9 +45,11 @@ class Reclaimer {
   Semaphore orphan_concurrency_{256};
   Semaphore residue_concurrency_{4};
   Semaphore tombstone_concurrency_{512};
+  Semaphore truncation_concurrency_{1};
   QueueWorker orphans_;
   QueueWorker residues_;
   QueueWorker tombstones_;
+  QueueWorker truncations_;
 };
 
 }  // namespace hlfs

@@ -9,10 +9,14 @@
 namespace hlfs {
 namespace {
 
+// Returns an inode without truncated blocks, which a larger size would make visible again.
 Task<Result<Inode>> wait_for_file(Shard& shard, Request& request, FileId file_id, bool requires_lock) {
-  HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_writable_inode(shard, request.rows, file_id));
-  if (requires_lock) HLFS_CO_TRY(check_holds_lock(request, file_id));
-  co_return inode;
+  while (true) {
+    HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_writable_inode(shard, request.rows, file_id));
+    if (requires_lock) HLFS_CO_TRY(check_holds_lock(request, file_id));
+    if (!inode.row.has_truncated_blocks()) co_return inode;
+    co_await delete_truncated_blocks(shard, request.rows, inode);
+  }
 }
 
 void record_content_change(Shard& shard, Inode& inode) {
@@ -31,7 +35,7 @@ void commit_inode(Shard& shard, Request& request, Inode& inode) {
   request.commit();
 }
 
-// Commits one step of a removal that is too large for one log entry.
+// Commits one step of a hole that is too large for one log entry.
 Task<> commit_partial_removal(Shard& shard, Batch& rows, Inode& inode) {
   count_event<"content.removal_split">();
   record_content_change(shard, inode);
@@ -144,11 +148,7 @@ Task<Status> handle_set_attributes(Shard& shard, Request& request) {
     }
     const uint64_t old_size = inode.get_attributes().size();
     const uint64_t new_size = std::max(message.has_size() ? message.size() : old_size, message.minimum_size());
-    inode.get_attributes().set_size(remove_data(shard, request.rows, inode, new_size, old_size));
-    if (inode.get_attributes().size() != new_size) {
-      co_await commit_partial_removal(shard, request.rows, inode);
-      continue;
-    }
+    resize_data(shard, request.rows, inode, new_size);
     if (message.has_size() || new_size != old_size) {
       record_content_change(shard, inode);
     } else {

@@ -66,7 +66,8 @@ class ShardService::Implementation {
     report.set_next_index(rows.get_next_index());
     participant_.add_to_report(report);
     rebalancer_.add_to_report(rows, report);
-    for (const Queue queue : {Queue::kOrphan, Queue::kResidue, Queue::kTombstone, Queue::kUnpublishedTime}) {
+    for (const Queue queue :
+         {Queue::kOrphan, Queue::kResidue, Queue::kTombstone, Queue::kUnpublishedTime, Queue::kTruncated}) {
       if (!report.has_cleanup_work() && rows.find_first_item(queue)) report.set_has_cleanup_work(true);
     }
     rows.scan_prefix(kCommitPrefix, [&](std::string_view /*key*/, std::string_view /*value*/) {

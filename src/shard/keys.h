@@ -45,6 +45,7 @@ enum class Queue : uint8_t {
   kResidue = 6,          // Files with a Residue row. The order is 0.
   kTombstone = 7,        // Deleted inodes whose birth shard may still have a forward row. The order is 0.
   kUnpublishedTime = 8,  // Ranges with is_time_unpublished. The order is 0.
+  kTruncated = 9,        // Inodes with has_truncated_blocks. The order is 0.
 };
 
 struct QueueItem {

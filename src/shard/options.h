@@ -21,6 +21,8 @@ struct ShardOptions {
   size_t inline_write_bytes = 16 << 10;  // A larger write goes to a blob.
   // With at most this many shards, a directory's second grant goes to all of them, which saves each a log write.
   size_t grant_all_shard_count = 32;
+  // A bucket with this many entries accepts no further .NAME.XXXXXX name. A handoff moves a bucket in one log entry.
+  size_t maximum_bucket_entry_count = 16384;
   size_t listing_page_size = 1024;
   size_t batch_row_count = 256;  // For one handoff, one staging request and one deletion step.
 

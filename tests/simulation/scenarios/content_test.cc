@@ -2,6 +2,7 @@
 #include "history/content.h"
 
 #include "simulation/scenarios/scenario.h"
+#include "support/expected_events.h"
 
 namespace hlfs::history {
 namespace {
@@ -10,6 +11,14 @@ constexpr uint64_t kGibibyte = uint64_t{1} << 30;
 
 Task<Status> write_and_flush(OpenFile& file, uint64_t offset, std::string data) {
   HLFS_CO_TRY(co_await file.write(offset, Buffer(std::move(data))));
+  co_return co_await file.flush();
+}
+
+// Writes 60 bytes at the start of each block.
+Task<Status> write_blocks(OpenFile& file, uint64_t block_count) {
+  for (uint64_t index = 0; index < block_count; ++index) {
+    HLFS_CO_TRY(co_await file.write(index * kTransferBlockBytes, Buffer(generate_content(1, 60))));
+  }
   co_return co_await file.flush();
 }
 
@@ -44,19 +53,72 @@ TEST_P(MigrationScenario, TruncationThatTakesSeveralLogEntriesRacesMove) {
   const FileId file_id = create_file(name, 0);
   const std::string data = generate_content(1, 60);
   ASSERT_OK_AND_ASSIGN(const auto file, cluster_.run_task(client_.get_client().open_file(file_id)));
-  for (uint64_t index = 0; index < 2000; ++index) {
-    ASSERT_OK(cluster_.run_task(file->write(index * kTransferBlockBytes, Buffer(data))));
-  }
-  ASSERT_OK(cluster_.run_task(file->flush()));
+  ASSERT_OK(cluster_.run_task(write_blocks(*file, 2000)));
   reach_step(file_id);
-  const uint64_t split_count = get_event_count("content.removal_split");
+  const ExpectedEvents events{"content.truncated_blocks_deleted"};
 
   ASSERT_OK(cluster_.run_task(file->truncate(40)));
-  EXPECT_GT(get_event_count("content.removal_split"), split_count);
   finish_rebalance();
   EXPECT_EQ(locate_file(name).attributes.allocated_bytes(), 40);
   EXPECT_EQ(cluster_.run_task(file->read(0, 100)).value_or(Buffer()).get_view(), data.substr(0, 40));
 }
+
+TEST_P(MigrationScenario, HoleThatTakesSeveralLogEntriesRacesMove) {
+  has_complete_history_ = false;
+  const EntryName name = find_name_on(kNewShard, "sparse");
+  const FileId file_id = create_file(name, 0);
+  ASSERT_OK_AND_ASSIGN(const auto file, cluster_.run_task(client_.get_client().open_file(file_id)));
+  ASSERT_OK(cluster_.run_task(write_blocks(*file, 2000)));
+  reach_step(file_id);
+  const ExpectedEvents events{"content.removal_split"};
+
+  ASSERT_OK(cluster_.run_task(file->punch_hole(40, 2000 * kTransferBlockBytes)));
+  finish_rebalance();
+  EXPECT_EQ(locate_file(name).attributes.allocated_bytes(), 40);
+  EXPECT_EQ(cluster_.run_task(file->read(0, 60)).value_or(Buffer()).get_view(),
+            generate_content(1, 60).substr(0, 40) + std::string(20, '\0'));
+}
+
+// A file whose blocks take about 6 log entries to delete.
+class TruncationScenario : public Scenario {
+ protected:
+  static constexpr uint64_t kBlockCount = 8000;
+  static constexpr uint64_t kOldSize = (kBlockCount - 1) * kTransferBlockBytes + 60;
+  static constexpr uint64_t kNewSize = kTransferBlockBytes + 1000;
+
+  void SetUp() override {
+    has_complete_history_ = false;
+    ASSERT_OK_AND_ASSIGN(const auto file, cluster_.run_task(client_.get_client().open_file(file_id_)));
+    ASSERT_OK(cluster_.run_task(write_blocks(*file, kBlockCount)));
+  }
+  Attributes get_attributes() { return cluster_.run_task(other_client_.get_client().get_attributes(file_id_)).value(); }
+
+  const FileId file_id_ = create_file(find_name_on(ShardId{1}, "sparse"), 0);
+};
+
+TEST_P(TruncationScenario, OtherClientAndNewLeaderSeeNoIntermediateSize) {
+  const PendingOutcome truncation = start_operation(client_, make_truncate(file_id_, kNewSize));
+  Attributes attributes = get_attributes();
+  while (attributes.size() == kOldSize) attributes = get_attributes();
+  EXPECT_EQ(attributes.size(), kNewSize);
+  EXPECT_EQ(attributes.allocated_bytes(), 120);
+  interrupt_server(cluster_.get_server(1));
+  EXPECT_EQ(get_attributes().size(), kNewSize);
+  EXPECT_OK(wait_for_outcome(truncation));
+}
+
+TEST_P(TruncationScenario, TruncatedBlocksAreNeverVisibleAgain) {
+  ASSERT_OK_AND_ASSIGN(const auto file, cluster_.run_task(client_.get_client().open_file(file_id_)));
+  ASSERT_OK(cluster_.run_task(file->truncate(kNewSize)));
+  EXPECT_ERROR(cluster_.run_task(file->seek(kNewSize - 1, SeekTarget::kData)), ErrorCode::kPastEndOfFile);
+  const uint64_t step_count = get_event_count("content.truncated_blocks_deleted");
+  ASSERT_OK(cluster_.run_task(write_and_flush(*file, kOldSize, "a")));
+  EXPECT_GT(get_event_count("content.truncated_blocks_deleted"), step_count);
+  EXPECT_EQ(cluster_.run_task(file->seek(kNewSize, SeekTarget::kData)).value_or(0), kOldSize);
+  EXPECT_EQ(get_attributes().allocated_bytes(), 121);
+}
+
+INSTANTIATE_TEST_SUITE_P(, TruncationScenario, testing::Values(Timing{.step = "move.staged"}), get_timing_name);
 
 Task<> write_continuously(RecordingClient& client, FileId file_id, const bool& is_stopping) {
   uint64_t seed = 0;

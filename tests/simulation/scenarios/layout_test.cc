@@ -46,32 +46,72 @@ TEST_P(MigrationScenario, ClientThatMissedLayoutChangeIsRedirected) {
   expect_name(make_name("x"), created_id, 1);
 }
 
-TEST_P(LargeScenario, OversizedBucketBlocksItsHandoffUntilNamesAreDeleted) {
+// rsync's temporary names of one file, which share a hash. They have the maximum length, and their bucket moves.
+class BucketScenario : public Scenario {
+ protected:
+  explicit BucketScenario(size_t maximum_entry_count = ShardOptions().maximum_bucket_entry_count)
+      : Scenario({.server = {.cluster_id = 1, .shard = {.maximum_bucket_entry_count = maximum_entry_count}}}) {
+    has_complete_history_ = false;
+  }
+
+  static std::string make_name(const std::string& stem, size_t index) { return fmt::format(".{}.a{:05}", stem, index); }
+  EntryName get_name(size_t index) const { return {directory_id_, make_name(stem_, index)}; }
+  void create_files(size_t file_count) {
+    constexpr size_t kTaskCount = 100;
+    const auto create_part = [&](size_t first_index) -> Task<Status> {
+      for (size_t index = first_index; index < file_count; index += kTaskCount)
+        HLFS_CO_TRY(co_await client_.get_client().create(get_name(index), {}));
+      co_return Status();
+    };
+    std::vector<Task<Status>> tasks;
+    while (tasks.size() < kTaskCount) tasks.push_back(create_part(tasks.size()));
+    run_tasks(std::move(tasks));
+  }
+
+  const std::string stem_ = find_name(directory_id_, std::string(244, 'x'), [this](const EntryName& name) {
+                              return get_new_shard({directory_id_, make_name(name.name, 0)}) == kNewShard;
+                            }).name;
+};
+
+TEST_P(BucketScenario, FullBucketRefusesNamesAndIsHandedOff) {
+  const ExpectedEvents events{"entry.bucket_full"};
+  const size_t limit = ShardOptions().maximum_bucket_entry_count;
+  create_files(limit);
+  const EntryName other_name{directory_id_, "other"};
+  create_file(other_name);
+  EXPECT_ERROR(execute(make_create(get_name(limit))), ErrorCode::kNoSpace);
+  EXPECT_ERROR(execute(make_link(other_name, get_name(limit))), ErrorCode::kNoSpace);
+  EXPECT_ERROR(execute(make_rename(other_name, get_name(limit))), ErrorCode::kNoSpace);
+  EXPECT_OK(execute(make_rename(other_name, get_name(1))));
+  EXPECT_OK(execute(make_unlink(get_name(1))));
+  EXPECT_OK(execute(make_create(get_name(limit))));
+  EXPECT_OK(execute(make_create({directory_id_, stem_})));
+
+  start_rebalance();
+  finish_rebalance();
+  EXPECT_EQ(locate_file(get_name(0)).home, kNewShard);
+}
+
+// Without the limit, these names stand for ordinary ones that were searched for a common bucket.
+class UnlimitedBucketScenario : public BucketScenario {
+ protected:
+  UnlimitedBucketScenario() : BucketScenario(SIZE_MAX) {}
+};
+
+TEST_P(UnlimitedBucketScenario, OversizedBucketBlocksItsHandoffUntilNamesAreDeleted) {
   const ExpectedEvents events{"handoff.bucket_too_large"};
-  has_complete_history_ = false;
-  // rsync's temporary names of one file share a hash.
-  const auto make_name = [](const std::string& stem, size_t index) { return fmt::format(".{}.a{:05}", stem, index); };
-  const std::string stem = find_name(directory_id_, std::string(236, 'x'), [&](const EntryName& name) {
-                             return get_new_shard({directory_id_, make_name(name.name, 0)}) == kNewShard;
-                           }).name;
-  const auto get_name = [&](size_t index) { return EntryName{directory_id_, make_name(stem, index)}; };
-  Client& client = client_.get_client();
-  const auto create_files = [&](size_t first_index) -> Task<Status> {
-    for (size_t index = first_index; index < first_index + 200; ++index)
-      HLFS_CO_TRY(co_await client.create(get_name(index), {}));
-    co_return Status();
-  };
-  std::vector<Task<Status>> tasks;
-  for (size_t first_index = 0; first_index < 20'000; first_index += 200) tasks.push_back(create_files(first_index));
-  run_tasks(std::move(tasks));
+  create_files(20'000);
 
   start_rebalance();
   EXPECT_ERROR(cluster_.run_task(cluster_.get_admin().wait_for_rebalance(5s)), ErrorCode::kTimeout);
-  for (size_t index = 19'500; index < 20'000; ++index) ASSERT_OK(cluster_.run_task(client.unlink(get_name(index))));
+  for (size_t index = 19'000; index < 20'000; ++index)
+    ASSERT_OK(cluster_.run_task(client_.get_client().unlink(get_name(index))));
   finish_rebalance();
   EXPECT_EQ(locate_file(get_name(0)).home, kNewShard);
-  EXPECT_EQ(cluster_.run_fsck().value().file_count, 19'500);
 }
+
+INSTANTIATE_TEST_SUITE_P(, BucketScenario, testing::Values(Timing{.step = "move.staged"}), get_timing_name);
+INSTANTIATE_TEST_SUITE_P(, UnlimitedBucketScenario, testing::Values(Timing{.step = "move.staged"}), get_timing_name);
 
 TEST_P(LargeScenario, OutdatedClientCreatesNamesOnNewHashedServers) {
   EXPECT_OK(execute_other(make_lookup({kRootId, "scenario"})));

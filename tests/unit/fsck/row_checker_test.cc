@@ -217,6 +217,20 @@ TEST(RowCheckerTest, QueuedRebalancingWorkIsMisplacedButNoViolation) {
   }
 }
 
+TEST(RowCheckerTest, TruncatedBlocksArePendingIfTheyAreQueued) {
+  TestRows rows;
+  rows.edit_row<proto::Block>(1, make_block_key(kFile, 1), [](auto& block) {
+    block.add_extents()->set_inline_data("a");
+    block.mutable_extents(0)->set_length(1);
+  });
+  EXPECT_THAT(rows.check_rows().violation_counts, ElementsAre(Pair("allocated_bytes", 1), Pair("extent_past_size", 1)));
+  rows.edit_inode(1, kFile, [](auto& inode, auto& /*attributes*/) { inode.set_has_truncated_blocks(true); });
+  EXPECT_THAT(rows.check_rows().violation_counts, ElementsAre(Pair("truncation_queue", 1)));
+  rows.shards[1][make_queue_key(kTruncatedQueue, 0, kFile)] = "";
+  EXPECT_THAT(rows.check_rows().violation_counts, IsEmpty());
+  EXPECT_THAT(rows.check_rows().pending_counts, ElementsAre(Pair("truncation", 1)));
+}
+
 TEST(RowCheckerTest, QueuedCleanupIsPending) {
   TestRows rows;
   rows.edit_inode(0, 10, [](auto& /*inode*/, auto& /*attributes*/) {});
