@@ -4,6 +4,7 @@
 #include "client/name_resolver.h"
 #include "client/space_usage.h"
 #include "layout/name_hash.h"
+#include "layout/narrow_layout.h"
 
 namespace hlfs {
 namespace {
@@ -305,7 +306,9 @@ Task<Result<DirectoryLayout>> Client::get_layout(FileId directory_id) {
     HLFS_CO_TRY(co_await restarts.wait_for_restart({ErrorCode::kStaleLayout}));
     std::ignore = co_await maps.refresh_map();
   }
-  co_return DirectoryLayout{epoch, *maps.find_table(epoch), {reply.grants().begin(), reply.grants().end()}};
+  co_return DirectoryLayout{epoch,
+                            make_directory_table(*maps.find_table(epoch), reply.attributes()),
+                            {reply.grants().begin(), reply.grants().end()}};
 }
 
 Runtime& Client::get_runtime() { return state_->session.get_runtime(); }

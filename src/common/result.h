@@ -71,6 +71,7 @@ constexpr bool is_permanent(ErrorCode code) { return code < ErrorCode::kUnreacha
 struct Redirect {
   uint32_t target = 0;
   uint32_t epoch = 0;
+  uint32_t narrow_bucket_count = 0;
 };
 
 struct Error {

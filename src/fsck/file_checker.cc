@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/ids.h"
+#include "layout/narrow_layout.h"
 
 namespace hlfs::fsck {
 namespace {
@@ -221,6 +222,8 @@ void FileChecker::check_range(uint32_t shard, const ShardFacts& facts) {
     add_violation("range_without_directory", "shard={}", shard);
   } else if (facts.range && !is_subset(range.buckets(), facts.grant.value_or(proto::BucketRuns{}))) {
     add_violation("range_outside_grant", "shard={}", shard);
+  } else if (facts.range && range.is_narrow() != is_narrow(inode_->attributes())) {
+    add_violation("range_width", "shard={} is_narrow={}", shard, range.is_narrow());
   }
   if (!is_subset(facts.entry_summary.buckets(), range.buckets()))
     add_violation("entry_outside_range", "shard={}", shard);
@@ -240,12 +243,13 @@ void FileChecker::check_grants() {
                          settled_epoch, newest_epoch);
   }
   is_misplaced_ |= settled_epoch < newest_epoch;
+  const proto::LayoutTable table = make_directory_table(map_.tables(layout_epoch - 1), inode_->attributes());
   std::vector<std::pair<uint32_t, uint32_t>> runs;
   for (const auto& [shard, facts] : shards_) {
     if (!facts.grant) continue;
     const auto& bounds = facts.grant->bounds();
     for (int index = 0; index < bounds.size(); index += 2) runs.emplace_back(bounds[index], bounds[index + 1]);
-    if (settled_epoch == layout_epoch && !is_owned_in_table(*facts.grant, shard, map_.tables(layout_epoch - 1))) {
+    if (settled_epoch == layout_epoch && !is_owned_in_table(*facts.grant, shard, table)) {
       add_violation("grant_outside_table", "shard={} epoch={}", shard, layout_epoch);
     }
   }

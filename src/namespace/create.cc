@@ -47,6 +47,10 @@ Inode make_inode(Shard& shard, FileId file_id, const proto::Attributes& requeste
     attributes.set_layout_epoch(shard.read_state().adopted_epoch());
     inode.row.set_settled_epoch(attributes.layout_epoch());
     inode.row.set_times_set_at(time);
+    if (file_id != kRootId &&
+        std::cmp_greater(shard.router.get_maps().get_map()->shards_size(), shard.options.wide_layout_shard_count)) {
+      *attributes.mutable_narrow_buckets() = BucketSet(0, kBucketCount).to_proto();
+    }
   }
   return inode;
 }

@@ -2,17 +2,19 @@
 
 #include "common/event_counter.h"
 #include "layout/layout_table.h"
+#include "layout/narrow_layout.h"
 #include "namespace/inode.h"
 
 namespace hlfs {
 namespace {
 
-Failure refuse_stale_layout(ShardId holder, LayoutEpoch epoch) {
+Failure refuse_stale_layout(ShardId holder, const proto::Attributes& directory) {
   count_event<"race.stale_layout_refused">();
-  return make_redirect(ErrorCode::kStaleLayout, {holder, epoch});
+  const auto narrow_bucket_count = static_cast<uint32_t>(BucketSet(directory.narrow_buckets()).get_bucket_count());
+  return make_redirect(ErrorCode::kStaleLayout, {holder, directory.layout_epoch(), narrow_bucket_count});
 }
 
-// A directory that has spread to a second shard of a small cluster probably reaches all of them.
+// A directory that has spread to a second shard of a layout with few shards probably reaches all of them.
 void grant_to_all_shards(Shard& shard, Batch& rows, const Inode& directory, const proto::LayoutTable& table) {
   if (directory.row.grant_version() != 1 || directory.row.settled_epoch() != table.epoch()) return;
   std::set<uint32_t> owners;
@@ -28,29 +30,32 @@ void grant_to_all_shards(Shard& shard, Batch& rows, const Inode& directory, cons
 Status grant_buckets(Shard& shard, Request& request, Inode& directory) {
   const proto::AcquireRange& message = request.message.acquire_range();
   const ShardId caller{message.shard()};
-  const LayoutEpoch epoch{directory.get_attributes().layout_epoch()};
+  const proto::Attributes& attributes = directory.get_attributes();
+  const LayoutEpoch epoch{attributes.layout_epoch()};
   BucketSet buckets(request.rows.get_or_default<proto::BucketRuns>(make_grant_key(directory.get_id(), caller)));
   if (!buckets.contains(message.bucket())) {
-    HLFS_TRY_ASSIGN(const proto::LayoutTable* table, get_table(shard, epoch));
-    BucketSet free_buckets = get_owned_buckets(*table, caller);
+    HLFS_TRY_ASSIGN(const proto::LayoutTable* cluster_table, get_table(shard, epoch));
+    const proto::LayoutTable table = make_directory_table(*cluster_table, attributes);
+    BucketSet free_buckets = get_owned_buckets(table, caller);
     if (directory.row.settled_epoch() != epoch) {
       for (const auto& [holder, held_buckets] : read_grants(request.rows, directory.get_id())) {
-        if (held_buckets.contains(message.bucket())) return refuse_stale_layout(holder, epoch);
+        if (held_buckets.contains(message.bucket())) return refuse_stale_layout(holder, attributes);
         free_buckets = free_buckets - held_buckets;
       }
     }
     if (!free_buckets.contains(message.bucket()))
-      return refuse_stale_layout(find_owner(*table, message.bucket()), epoch);
+      return refuse_stale_layout(find_owner(table, message.bucket()), attributes);
     if (!message.is_granting() && buckets.empty()) return make_error(ErrorCode::kNotFound);
     count_event<"range.granted">();
     buckets = buckets | free_buckets;
     save_grant(request.rows, directory.get_id(), caller, buckets);
-    grant_to_all_shards(shard, request.rows, directory, *table);
+    grant_to_all_shards(shard, request.rows, directory, table);
     directory.row.set_grant_version(directory.row.grant_version() + 1);
     directory.save(request.rows);
     request.commit();
   }
   *request.reply.mutable_buckets() = buckets.to_proto();
+  request.reply.set_is_narrow(is_narrow(attributes));
   return {};
 }
 

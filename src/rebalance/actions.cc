@@ -49,6 +49,7 @@ LockSet RebalanceActions::get_locks(const proto::Action& action) {
 }
 
 Task<Result<PreparedAction>> RebalanceActions::prepare_action(proto::Action& action, LockOwner owner, Batch& rows) {
+  if (action.release_buckets().keeps_entries()) return prepare_widening(action, owner, rows);
   if (action.has_release_buckets()) return prepare_release(action, owner, rows);
   if (action.has_adopt_buckets()) return prepare_adopt(action, owner);
   if (action.has_install_inode()) return prepare_install(action, owner, rows);
@@ -78,6 +79,22 @@ Task<Result<PreparedAction>> RebalanceActions::prepare_release(proto::Action& ac
                          "names of one file; delete or rename some",
                          directory_id);
   }
+  co_return prepared;
+}
+
+Task<Result<PreparedAction>> RebalanceActions::prepare_widening(proto::Action& action, LockOwner owner, Batch& rows) {
+  proto::Action::ReleaseBuckets& release = *action.mutable_release_buckets();
+  const FileId directory_id{release.directory_id()};
+  HLFS_CO_TRY_ASSIGN(PreparedAction prepared, co_await lock_action(action, owner));
+  shard_.range_watchers.report_change(directory_id);
+  BucketSet empty_buckets(release.buckets());
+  scan_buckets(rows, directory_id, BucketSet(release.buckets()), [&](std::string_view key, std::string_view /*value*/) {
+    const Bucket bucket = get_bucket(parse_entry_hash(key));
+    empty_buckets = empty_buckets - BucketSet(bucket, bucket + 1);
+    return true;
+  });
+  *prepared.result.mutable_buckets() = *release.mutable_buckets() = empty_buckets.to_proto();
+  prepared.result.set_modified_time(rows.get_or_default<proto::Range>(make_range_key(directory_id)).modified_time());
   co_return prepared;
 }
 
@@ -118,6 +135,7 @@ void RebalanceActions::apply_release(const proto::Action::ReleaseBuckets& action
     return true;
   });
   *range->mutable_buckets() = (BucketSet(range->buckets()) - buckets).to_proto();
+  if (action.keeps_entries()) range->set_is_narrow(false);
   record_changed_entries(shard_, rows, directory_id, *range);
   save_range(rows, directory_id, *range);
 }
@@ -128,6 +146,7 @@ void RebalanceActions::apply_adopt(const proto::Action::AdoptBuckets& action, Ba
   *range.mutable_buckets() = (BucketSet(range.buckets()) | BucketSet(action.buckets())).to_proto();
   range.set_entry_count(range.entry_count() + action.entries_size());
   range.set_directory_home(action.directory_home());
+  range.set_is_narrow(action.is_narrow());
   record_changed_entries(shard_, rows, directory_id, range);
   save_range(rows, directory_id, range);
   for (const proto::NamedEntry& entry : action.entries()) {

@@ -21,6 +21,7 @@ class RebalanceActions : public NamespaceActions {
 
  private:
   Task<Result<PreparedAction>> prepare_release(proto::Action& action, LockOwner owner, Batch& rows);
+  Task<Result<PreparedAction>> prepare_widening(proto::Action& action, LockOwner owner, Batch& rows);
   Task<Result<PreparedAction>> prepare_adopt(proto::Action& action, LockOwner owner);
   Task<Result<PreparedAction>> prepare_install(proto::Action& action, LockOwner owner, Batch& rows);
   void apply_release(const proto::Action::ReleaseBuckets& action, Batch& rows);

@@ -2,6 +2,7 @@
 
 #include "common/event_counter.h"
 #include "layout/layout_table.h"
+#include "layout/narrow_layout.h"
 #include "namespace/grants.h"
 #include "namespace/inode.h"
 #include "rebalance/actions.h"
@@ -27,8 +28,10 @@ std::vector<AddressedAction> plan_releases(FileId directory_id, const Grants& gr
 }
 
 // Moves the released buckets within `grants`. A shard that would receive no entry gets no grant.
-std::vector<AddressedAction> plan_adoptions(ShardId home, FileId directory_id, std::vector<PrepareResult>& releases,
-                                            const proto::LayoutTable& table, Grants& grants) {
+std::vector<AddressedAction> plan_adoptions(ShardId home, const proto::Attributes& directory,
+                                            std::vector<PrepareResult>& releases, const proto::LayoutTable& table,
+                                            Grants& grants) {
+  const FileId directory_id{directory.file_id()};
   BucketSet released_buckets;
   std::map<ShardId, proto::Action> actions;
   for (PrepareResult& release : releases) {
@@ -46,6 +49,7 @@ std::vector<AddressedAction> plan_adoptions(ShardId home, FileId directory_id, s
     grants[owner] = grants[owner] | buckets;
     action.mutable_adopt_buckets()->set_directory_id(directory_id);
     action.mutable_adopt_buckets()->set_directory_home(home);
+    action.mutable_adopt_buckets()->set_is_narrow(is_narrow(directory));
     *action.mutable_adopt_buckets()->mutable_buckets() = buckets.to_proto();
     adoptions.emplace_back(owner, std::move(action));
   }
@@ -61,8 +65,8 @@ bool fits_log_entry(const std::vector<PrepareResult>& releases) {
 }
 
 // Runs one transaction. Returns true if the directory then needs no other.
-Task<Result<bool>> hand_off_batch(Coordinator& coordinator, FileId directory_id, const proto::LayoutTable& table,
-                                  size_t source_count, Timestamp priority) {
+Task<Result<bool>> hand_off_batch(Coordinator& coordinator, FileId directory_id,
+                                  const proto::LayoutTable& cluster_table, size_t source_count, Timestamp priority) {
   Shard& shard = coordinator.get_shard();
   Batch rows(shard.store);
   Transaction transaction(coordinator, rows, priority, 0);
@@ -71,9 +75,11 @@ Task<Result<bool>> hand_off_batch(Coordinator& coordinator, FileId directory_id,
   HLFS_CO_TRY(co_await transaction.acquire_locks({make_grants_lock(directory_id)}));
   const std::optional<Inode> planned_directory = Inode::find(rows, directory_id);
   if (!planned_directory || !planned_directory->has_name() ||
-      planned_directory->row.attributes().layout_epoch() > table.epoch()) {
+      planned_directory->row.attributes().layout_epoch() > cluster_table.epoch()) {
     co_return true;
   }
+  const proto::Attributes& attributes = planned_directory->row.attributes();
+  const proto::LayoutTable table = make_directory_table(cluster_table, attributes);
   const Grants old_grants = read_grants(rows, directory_id);
   co_await shard.reach_step("handoff.switched", directory_id);
 
@@ -86,7 +92,7 @@ Task<Result<bool>> hand_off_batch(Coordinator& coordinator, FileId directory_id,
 
   // 3. The new holders store them in their intents.
   Grants grants = old_grants;
-  HLFS_CO_TRY(co_await transaction.prepare_all(plan_adoptions(shard.id, directory_id, released, table, grants)));
+  HLFS_CO_TRY(co_await transaction.prepare_all(plan_adoptions(shard.id, attributes, released, table, grants)));
   co_await shard.reach_step("handoff.prepared", directory_id);
 
   // 4. Decide. The first decision also switches the directory, so a small one is never between two tables.

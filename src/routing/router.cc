@@ -2,6 +2,7 @@
 
 #include "common/event_counter.h"
 #include "layout/layout_table.h"
+#include "layout/narrow_layout.h"
 
 namespace hlfs {
 namespace {
@@ -11,6 +12,7 @@ constexpr Duration kCopyTimeout = 10s;
 constexpr Duration kInitialRetryDelay = 200us;
 constexpr Duration kMaximumRetryDelay = 100ms;
 constexpr int kUndelayedRetryCount = 3;
+constexpr LayoutEpoch kNewestEpoch{std::numeric_limits<uint32_t>::max()};
 
 bool is_transient_refusal(ErrorCode code) {
   return code == ErrorCode::kConflict || code == ErrorCode::kOverloaded || code == ErrorCode::kRecordsExpired;
@@ -31,13 +33,16 @@ proto::ShardError encode_error(const Error& error) {
   if (error.redirect) {
     encoded.set_redirect_target(error.redirect->target);
     encoded.set_redirect_epoch(error.redirect->epoch);
+    encoded.set_redirect_narrow_bucket_count(error.redirect->narrow_bucket_count);
   }
   return encoded;
 }
 
 Error decode_error(const proto::ShardError& error) {
   Error decoded{static_cast<ErrorCode>(error.code()), error.message()};
-  if (error.has_redirect_target()) decoded.redirect = Redirect{error.redirect_target(), error.redirect_epoch()};
+  if (error.has_redirect_target()) {
+    decoded.redirect = Redirect{error.redirect_target(), error.redirect_epoch(), error.redirect_narrow_bucket_count()};
+  }
   return decoded;
 }
 
@@ -48,7 +53,7 @@ Router::Router(Runtime& runtime, RpcEndpoint& rpc, MapCache& maps)
       leaders_(runtime, rpc, maps),
       client_id_(runtime.generate_random()),
       homes_(kHintGenerationSize),
-      epochs_(kHintGenerationSize) {}
+      layouts_(kHintGenerationSize) {}
 
 ShardId Router::guess_home(FileId file_id) {
   const ShardId* home = homes_.find(file_id);
@@ -63,15 +68,35 @@ void Router::remember_home(FileId file_id, ShardId home) {
   }
 }
 
+Router::LayoutHint& Router::guess_layout(FileId directory_id) {
+  if (LayoutHint* layout = layouts_.find(directory_id)) return *layout;
+  // Most directories are small.
+  const bool is_narrow =
+      directory_id != kRootId && std::cmp_greater(maps_.get_map()->shards_size(), kWideLayoutShardCount);
+  return layouts_.insert(directory_id, {kNewestEpoch, BucketSet(0, is_narrow ? kBucketCount : 0).to_proto()});
+}
+
+Task<> Router::update_layout_hint(FileId directory_id, Redirect redirect, Instant deadline) {
+  LayoutHint& layout = guess_layout(directory_id);
+  layout.epoch = LayoutEpoch{redirect.epoch};
+  if (BucketSet(layout.narrow_buckets).get_bucket_count() == redirect.narrow_bucket_count) co_return;
+  count_event<"routing.narrow_buckets_fetched">();
+  ShardCall call{.deadline = deadline};
+  call.request.mutable_get_attributes()->set_file_id(directory_id);
+  std::ignore = co_await call_home(directory_id, call);
+}
+
 proto::NameReference Router::make_name_reference(FileId directory_id, std::string_view name) {
   proto::NameReference reference;
   reference.set_directory_id(directory_id);
   reference.set_name(name.data(), name.size());
   reference.set_directory_home_hint(guess_home(directory_id));
-  const LayoutEpoch* epoch = epochs_.find(directory_id);
-  const LayoutEpoch newest_epoch = maps_.get_newest_epoch();
-  if (const auto* table = maps_.find_table(epoch != nullptr ? std::min(*epoch, newest_epoch) : newest_epoch)) {
-    reference.set_holder_hint(find_owner(*table, get_bucket(hash_name(directory_id, name))));
+  const LayoutHint& layout = guess_layout(directory_id);
+  if (const auto* table = maps_.find_table(std::min(layout.epoch, maps_.get_newest_epoch()))) {
+    const Bucket bucket = get_bucket(hash_name(directory_id, name));
+    reference.set_holder_hint(contains_bucket(layout.narrow_buckets, bucket)
+                                  ? find_narrow_owner(*table, directory_id, bucket)
+                                  : find_owner(*table, bucket));
   }
   return reference;
 }
@@ -84,7 +109,8 @@ void Router::record_reply_hints(const proto::ShardReply& reply) {
   if (!reply.has_attributes()) return;
   const FileId file_id{reply.attributes().file_id()};
   remember_home(file_id, ShardId{reply.shard()});
-  if (reply.attributes().layout_epoch() != 0) epochs_.insert(file_id, LayoutEpoch{reply.attributes().layout_epoch()});
+  if (reply.attributes().layout_epoch() == 0) return;
+  layouts_.insert(file_id, {LayoutEpoch{reply.attributes().layout_epoch()}, reply.attributes().narrow_buckets()});
 }
 
 ScopeGuard Router::acquire_slot(proto::RequestId& request_id) {
@@ -173,7 +199,7 @@ Task<ShardResult> Router::follow_redirects(ShardId shard, FileId file_id, ErrorC
       remember_home(file_id, shard);
     } else {
       count_event<"routing.stale_layout_followed">();
-      epochs_.insert(file_id, LayoutEpoch{reply.error().redirect->epoch});
+      co_await update_layout_hint(file_id, *reply.error().redirect, call.deadline);
     }
     if (hop_count > kUndelayedRetryCount) co_await backoff.wait();
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/hint_cache.h"
+#include "layout/bucket_set.h"
 #include "proto/shard.pb.h"
 #include "routing/hybrid_clock.h"
 #include "routing/leader_tracker.h"
@@ -63,6 +64,14 @@ class Router {
   Runtime& get_runtime() { return runtime_; }
 
  private:
+  struct LayoutHint {
+    LayoutEpoch epoch;
+    proto::BucketRuns narrow_buckets;
+  };
+
+  // The result is valid until the next call.
+  LayoutHint& guess_layout(FileId directory_id);
+  Task<> update_layout_hint(FileId directory_id, Redirect redirect, Instant deadline);
   Task<ShardResult> run_attempt(ShardId shard, ShardCall& call);
   Task<ShardResult> follow_redirects(ShardId shard, FileId file_id, ErrorCode refusal, ShardCall& call);
   ScopeGuard acquire_slot(proto::RequestId& request_id);
@@ -78,7 +87,7 @@ class Router {
   std::vector<uint32_t> free_slots_;
   boost::unordered_flat_map<ShardId, LogIndex> known_indexes_;
   HintCache<FileId, ShardId> homes_;
-  HintCache<FileId, LayoutEpoch> epochs_;
+  HintCache<FileId, LayoutHint> layouts_;
 };
 
 proto::ShardError encode_error(const Error& error);

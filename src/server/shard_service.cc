@@ -15,6 +15,7 @@
 #include "rebalance/rebalancer.h"
 #include "rebalance/repair.h"
 #include "rebalance/staging.h"
+#include "rebalance/widening.h"
 #include "shard/client_records.h"
 #include "transaction/participant.h"
 
@@ -175,6 +176,8 @@ class ShardService::Implementation {
         return make_ready_task(handle_get_report(request));
       case Operation::kAcquireRange:
         return handle_acquire_range(shard_, request);
+      case Operation::kWidenLayout:
+        return handle_widen_layout(coordinator_, request);
       case Operation::kPrepare:
         return participant_.handle_prepare(request);
       case Operation::kResolve:

@@ -6,6 +6,7 @@
 
 #include "common/ids.h"
 #include "common/time.h"
+#include "layout/narrow_layout.h"
 #include "runtime/task.h"
 
 namespace hlfs {
@@ -19,7 +20,10 @@ struct ShardOptions {
   // A file that a rename or an unlink misplaced waits this long, so that short-lived files never move.
   Duration move_delay = 10s;
   size_t inline_write_bytes = 16 << 10;  // A larger write goes to a blob.
-  // With at most this many shards, a directory's second grant goes to all of them, which saves each a log write.
+  size_t wide_layout_shard_count = kWideLayoutShardCount;
+  // A holder with this many entries of a narrow directory starts its widening. With twice as many it takes no more.
+  size_t widening_entry_count = 16;
+  // If a directory's layout has at most this many shards, its second grant goes to all, which saves each a log write.
   size_t grant_all_shard_count = 32;
   // A bucket with this many entries accepts no further .NAME.XXXXXX name. A handoff moves a bucket in one log entry.
   size_t maximum_bucket_entry_count = 16384;
@@ -28,7 +32,8 @@ struct ShardOptions {
 
   // Awaited at each step of a protocol, so that a test can force a race or a crash there. The steps are
   // "move.selected", "move.staged", "move.locked", "move.prepared", "move.committed", "repair.started",
-  // "handoff.switched", "handoff.released", "handoff.prepared", "handoff.committed" (with the directory's id), and for
+  // "handoff.switched", "handoff.released", "handoff.prepared", "handoff.committed", "widening.prepared",
+  // "widening.committed" (with the directory's id), and for
   // client operations "operation.prepared" and "operation.committed". From "move.locked" and "handoff.switched" until
   // the commit, conflicting changes wait.
   std::function<Task<>(std::string_view step, ShardId shard, FileId file_id)> step_hook;

@@ -48,6 +48,8 @@ struct Shard {
   ChangeWatchers range_watchers;  // Told when a transaction examines a directory's range in order to shrink it.
   boost::unordered_map<FileId, ActiveMove> active_moves;
   HintCache<FileId, bool> ungranted_lookups{4096};  // Directories whose home had to answer a lookup.
+  std::set<FileId> requested_widenings;
+  TaskScope widening_requests;
 };
 
 // Changes the ShardState row through `update(proto::ShardState&)`.

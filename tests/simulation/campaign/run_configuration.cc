@@ -94,6 +94,8 @@ RunConfiguration generate_configuration(uint64_t seed) {
   if (generator.generate_one_in(10)) replication.maximum_uncommitted_bytes = 1 << 10;
   if (generator.generate_one_in(10)) replication.raft.maximum_inflight_bytes = 1 << 10;
   if (generator.generate_one_in(10)) cluster.client.write_buffer_bytes = cluster.client.content_cache_bytes = 1;
+  cluster.server.shard.wide_layout_shard_count = generator.select_value<size_t>({0, 4, 32, 32});
+  cluster.server.shard.widening_entry_count = generator.select_value<size_t>({1, 1, 2, 16});
   return configuration;
 }
 

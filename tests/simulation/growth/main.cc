@@ -133,6 +133,7 @@ int run_command(int argument_count, char** arguments) {
   application.add_option("--rate", options.bench.rate, "Operations per simulated second");
   application.add_option("--preload", options.bench.preload_count, "Archived files");
   application.add_option("--grant-all-shards", options.shard.grant_all_shard_count);
+  application.add_option("--wide-layout-shards", options.shard.wide_layout_shard_count);
   CLI11_PARSE(application, argument_count, arguments);
 
   enable_simulation_log(spdlog::level::warn);

@@ -297,6 +297,10 @@ std::vector<Corruption> list_layout_corruptions() {
          rows.shards[0][make_grant_key(kDirectory, 0)] = make_runs(0, kHalf + 1).SerializeAsString();
        }},
       {"grant_outside_table", [](TestRows& rows) { rows.map.mutable_tables(0)->set_run_starts(1, kHalf - 1); }},
+      {"range_width",
+       [](TestRows& rows) {
+         rows.edit_row<proto::Range>(1, make_key('R', kDirectory), [](auto& range) { range.set_is_narrow(true); });
+       }},
       {"layout_epoch", [](TestRows& rows) { rows.map.clear_tables(); }},
       {"range_without_directory", [](TestRows& rows) { rows.shards[0][make_key('R', kOtherId)] = ""; }},
       {"entry_outside_range",
