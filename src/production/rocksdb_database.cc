@@ -5,6 +5,7 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
 #include <rocksdb/rate_limiter.h>
+#include <rocksdb/slice_transform.h>
 #include <rocksdb/sst_file_manager.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
@@ -25,6 +26,7 @@ namespace {
 constexpr size_t kBlockCacheBytes = 512 << 20;
 constexpr size_t kMemtableBytes = 32 << 20;
 constexpr size_t kTotalMemtableBytes = 256 << 20;
+constexpr size_t kBatchOverheadBytes = 16;  // For each change.
 constexpr size_t kFlushMarginBytes = 1 << 20;
 constexpr int64_t kDeletionBytesPerSecond = 64 << 20;
 constexpr uint64_t kDeletionChunkBytes = 2 << 20;
@@ -94,6 +96,8 @@ rocksdb::Options make_shared_options() {
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.02;
   options.allow_concurrent_memtable_write = false;
+  // A batch is sorted, so the search for a key starts at the previous key of its table.
+  options.memtable_insert_with_hint_prefix_extractor.reset(rocksdb::NewCappedPrefixTransform(1));
   options.level_compaction_dynamic_level_bytes = true;
   options.compression = rocksdb::kLZ4Compression;
   options.table_properties_collector_factories.push_back(
@@ -209,7 +213,11 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
       : RocksDbReader(std::move(instance), nullptr), pacer_(std::move(pacer)) {}
 
   Status write(std::span<const RowChange> changes) override {
-    rocksdb::WriteBatch batch;
+    size_t batch_bytes = 0;
+    for (const RowChange& change : changes) {
+      batch_bytes += change.key.size() + change.value.value_or("").size() + kBatchOverheadBytes;
+    }
+    rocksdb::WriteBatch batch(batch_bytes);
     for (const RowChange& change : changes) {
       HLFS_TRY(convert_status(change.value ? batch.Put(change.key, *change.value) : batch.Delete(change.key)));
     }

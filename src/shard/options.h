@@ -28,7 +28,8 @@ struct ShardOptions {
   // A bucket with this many entries accepts no further .NAME.XXXXXX name. A handoff moves a bucket in one log entry.
   size_t maximum_bucket_entry_count = 16384;
   size_t listing_page_size = 1024;
-  size_t batch_row_count = 256;  // For one handoff, one staging request and one deletion step.
+  size_t batch_row_count = 256;       // For one handoff, one staging request and one deletion step.
+  size_t row_cache_bytes = 32 << 20;  // On the leader.
 
   // Awaited at each step of a protocol, so that a test can force a race or a crash there. The steps are
   // "move.selected", "move.staged", "move.locked", "move.prepared", "move.committed", "repair.started",

@@ -2,6 +2,7 @@
 
 #include <boost/unordered_map.hpp>
 
+#include "common/hint_cache.h"
 #include "routing/router.h"
 #include "shard/change_watch.h"
 #include "shard/handle_table.h"
@@ -40,7 +41,7 @@ struct Shard {
   const ShardOptions& options;
   Runtime& runtime = router.get_runtime();
   const ShardId id = leadership.get_shard();
-  ShardStore store{leadership};
+  ShardStore store{leadership, options.row_cache_bytes};
   LockTable locks{runtime};
   LeaseTable leases;
   HandleTable handles{runtime, options.handle_timeout};

@@ -7,17 +7,17 @@
 
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/check.h"
-#include "common/hint_cache.h"
 #include "replication/leadership.h"
 #include "shard/keys.h"
+#include "shard/row_cache.h"
 
 namespace hlfs {
 
@@ -35,7 +35,7 @@ Message parse_row(std::string_view value) {
 
 class ShardStore {
  public:
-  explicit ShardStore(Leadership& leadership) : leadership_(leadership) {}
+  ShardStore(Leadership& leadership, size_t cache_bytes) : leadership_(leadership), cache_(cache_bytes) {}
 
   // Until the guard is destroyed, adds the key of every written 'F' row of `file_id` to `changed_keys`.
   ScopeGuard track_file_writes(FileId file_id, std::set<std::string>& changed_keys);
@@ -46,30 +46,12 @@ class ShardStore {
   friend class Batch;
   friend class RangeSnapshot;
 
-  struct PendingRow {
-    std::optional<std::string> value;
-    LogIndex index = 0;
-    LogIndex dependency = 0;        // What a reader of the row waits for.
-    LogIndex determined_index = 0;  // Of the latest determined write of the row.
-  };
-  struct KeyHash : std::hash<std::string_view> {
-    using is_transparent = void;
-  };
-  using PendingRows = std::map<std::string, PendingRow, std::less<>>;
-
-  static void scan_merged(const PendingRows& pending_rows, const KeyValueReader& applied_rows, std::string_view begin,
-                          std::string_view end, const RowVisitor& visitor, LogIndex& dependency);
-  void add_pending_row(std::string key, PendingRow row);
-  void drop_applied_rows();
-  // For a key without a pending row.
-  const std::optional<std::string>& read_applied_row(std::string_view key);
+  void add_pending_write(std::string key, RowVersion version);
 
   Leadership& leadership_;
-  PendingRows pending_rows_;
-  // Recently used rows and absences. An entry is current unless its key has a pending row.
-  HintCache<std::string, std::optional<std::string>, KeyHash> cached_rows_{4096};
+  RowCache cache_;
   std::optional<std::string> uncached_row_;
-  std::deque<std::pair<LogIndex, PendingRows::iterator>> pending_order_;
+  google::protobuf::RepeatedPtrField<proto::RowWrite> spare_writes_;  // Cleared messages, which a batch reuses.
   boost::unordered_flat_map<FileId, std::set<std::string>*> tracked_files_;
   std::array<Notifier, 16> queue_notifiers_;
 };
@@ -88,7 +70,9 @@ class Batch {
   }
   template <class Message>
   Message get_or_default(std::string_view key) {
-    return get<Message>(key).value_or(Message());
+    Message message;
+    if (const std::optional<std::string>& value = read_row(key, dependency_)) parse_row(*value, message);
+    return message;
   }
   // Adds no dependency. Only for fields that no uncommitted entry can have changed in a way that might be undone.
   template <class Message>
@@ -166,8 +150,12 @@ class RangeSnapshot {
   void scan_from(std::string_view begin, const RowVisitor& visitor) const;
 
  private:
+  struct PendingRow : RowVersion {
+    std::string key;
+  };
+
   std::string end_;
-  ShardStore::PendingRows pending_rows_;
+  std::vector<PendingRow> pending_rows_;
   std::unique_ptr<KeyValueReader> applied_rows_;
 };
 

@@ -66,13 +66,17 @@ class BufferedStore final : public KeyValueStore {
     if (is_empty) queue_heads_.advance_head(begin, end);
   }
   std::unique_ptr<KeyValueReader> create_snapshot() const override {
+    layers_.active_buffer.index_all_tables();
+    layers_.frozen_buffer.index_all_tables();
     return std::make_unique<StoreSnapshot>(generation_, generation_->get_database(), layers_);
   }
 
   void apply(std::span<const RowChange> changes, LogIndex applied_index) override {
     HLFS_CHECK(applied_index >= applied_index_, "applied_index={}, previous {}", applied_index, applied_index_);
     for (const RowChange& change : changes) {
-      layers_.apply_change(change);
+      HLFS_CHECK(!change.key.empty() && change.key.front() != kFirstReservedKey.front(),
+                 "change.key is empty or starts with 0xff");
+      layers_.active_buffer.append_change(change);
       if (change.value) queue_heads_.record_put(change.key);
     }
     applied_index_ = applied_index;

@@ -23,7 +23,7 @@ struct KeyValueOptions {
   // The buffer is written out at this size.
   size_t buffer_bytes = 4 << 20;
   // The rows whose keys share their first byte form a table. A table up to this size is also held in memory, so that
-  // reads of it, and rows of it that are put and deleted within one buffer, never reach the database.
+  // reads of it never reach the database.
   size_t resident_table_bytes = 1 << 20;
 };
 

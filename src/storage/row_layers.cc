@@ -1,15 +1,13 @@
 #include "storage/row_layers.h"
 
-#include "common/check.h"
-
 namespace hlfs {
 namespace {
 
 // Iterates over the union of both buffers.
 class BufferCursor {
  public:
-  BufferCursor(const RowLayers& layers, std::string_view begin)
-      : active_(layers.active_buffer, begin), frozen_(layers.frozen_buffer, begin) {
+  BufferCursor(const RowLayers& layers, std::string_view begin, std::string_view end)
+      : active_(layers.active_buffer, begin, end), frozen_(layers.frozen_buffer, begin, end) {
     select_entry();
   }
 
@@ -17,7 +15,7 @@ class BufferCursor {
 
   void advance() {
     const std::string_view key = entry_->get_key();
-    for (RowMap::Cursor* cursor : {&active_, &frozen_}) {
+    for (WriteBuffer::Cursor* cursor : {&active_, &frozen_}) {
       if (cursor->get_entry() != nullptr && cursor->get_entry()->get_key() == key) cursor->advance();
     }
     select_entry();
@@ -30,24 +28,15 @@ class BufferCursor {
     if (entry_ == nullptr || (frozen != nullptr && frozen->get_key() < entry_->get_key())) entry_ = frozen;
   }
 
-  RowMap::Cursor active_;
-  RowMap::Cursor frozen_;
+  WriteBuffer::Cursor active_;
+  WriteBuffer::Cursor frozen_;
   const RowMap::Entry* entry_ = nullptr;
 };
 
 }  // namespace
 
-void RowLayers::apply_change(const RowChange& change) {
-  HLFS_CHECK(!change.key.empty() && change.key < kFirstReservedKey, "change.key is empty or starts with 0xff");
-  if (change.value || tables->may_contain_row(change.key) || frozen_buffer.find_entry(change.key) != nullptr) {
-    active_buffer.put_entry({change.key, change.value});
-  } else {
-    active_buffer.remove_entry(change.key);
-  }
-}
-
 std::optional<std::string> RowLayers::get_row(const KeyValueReader& database, std::string_view key) const {
-  for (const RowMap* buffer : {&active_buffer, &frozen_buffer}) {
+  for (const WriteBuffer* buffer : {&active_buffer, &frozen_buffer}) {
     if (const RowMap::Entry* entry = buffer->find_entry(key)) return std::optional<std::string>(entry->get_value());
   }
   return tables->get_row(database, key);
@@ -55,7 +44,7 @@ std::optional<std::string> RowLayers::get_row(const KeyValueReader& database, st
 
 void RowLayers::scan_rows(const KeyValueReader& database, std::string_view begin, std::string_view end,
                           const RowVisitor& visitor) const {
-  BufferCursor cursor(*this, begin);
+  BufferCursor cursor(*this, begin, end);
   const auto visit_buffered_row = [&] {
     const RowMap::Entry& entry = *cursor.get_entry();
     cursor.advance();

@@ -6,20 +6,19 @@
 #include <string>
 #include <string_view>
 
-#include "storage/row_map.h"
 #include "storage/table_cache.h"
+#include "storage/write_buffer.h"
 
 namespace hlfs {
 
 // Each layer overrides the following ones. A copy is a snapshot, if it is read with a snapshot of the database.
 struct RowLayers {
-  RowMap active_buffer;
+  WriteBuffer active_buffer;
   // Is being written to the database, which therefore has either none or all of its changes.
-  RowMap frozen_buffer;
+  WriteBuffer frozen_buffer;
   // Describes the database without `frozen_buffer`.
   std::shared_ptr<const TableCache> tables;
 
-  void apply_change(const RowChange& change);
   std::optional<std::string> get_row(const KeyValueReader& database, std::string_view key) const;
   void scan_rows(const KeyValueReader& database, std::string_view begin, std::string_view end,
                  const RowVisitor& visitor) const;

@@ -36,7 +36,8 @@ struct RowMap::SearchKey {
   std::strong_ordering compare_with(const Entry& entry) const {
     if (prefix[0] != entry.key_prefix_[0]) return prefix[0] <=> entry.key_prefix_[0];
     if (prefix[1] != entry.key_prefix_[1]) return prefix[1] <=> entry.key_prefix_[1];
-    return bytes <=> entry.get_key();
+    const bool are_prefixes_complete = bytes.size() <= sizeof(prefix) && entry.key_size_ <= sizeof(prefix);
+    return are_prefixes_complete ? bytes.size() <=> entry.key_size_ : bytes <=> entry.get_key();
   }
 
   KeyPrefix prefix{};
@@ -75,11 +76,14 @@ struct RowMap::Node {
 };
 
 RowMap::Entry::Entry(std::string_view key, std::optional<std::string_view> value)
+    : Entry(key, value, std::make_shared_for_overwrite<char[]>(key.size() + value.value_or("").size())) {}
+
+RowMap::Entry::Entry(std::string_view key, std::optional<std::string_view> value, std::shared_ptr<char[]> bytes)
     : key_prefix_(SearchKey(key).prefix),
+      bytes_(std::move(bytes)),
       key_size_(key.size()),
       value_size_(value ? value->size() : 0),
       is_tombstone_(!value) {
-  bytes_ = std::make_shared_for_overwrite<char[]>(key_size_ + value_size_);
   std::ranges::copy(key, bytes_.get());
   if (value) std::ranges::copy(*value, bytes_.get() + key_size_);
 }

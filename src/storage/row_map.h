@@ -27,6 +27,8 @@ class RowMap {
   class Entry {
    public:
     Entry(std::string_view key, std::optional<std::string_view> value);
+    // Copies `key` and `value` to `bytes`, which has room for both.
+    Entry(std::string_view key, std::optional<std::string_view> value, std::shared_ptr<char[]> bytes);
 
     std::string_view get_key() const { return {bytes_.get(), key_size_}; }
     // Returns nullopt for a tombstone.

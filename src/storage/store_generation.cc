@@ -116,7 +116,7 @@ Task<Status> StoreGeneration::write_rows(std::vector<Row> rows) {
 }
 
 Task<Result<std::shared_ptr<const TableCache>>> StoreGeneration::write_buffer(
-    RowMap buffer, LogIndex applied_index, std::shared_ptr<const TableCache> tables) {
+    WriteBuffer buffer, LogIndex applied_index, std::shared_ptr<const TableCache> tables) {
   return run_job([buffer = std::move(buffer), applied_index, tables = std::move(tables)](
                      State& state, FileSystem&) -> Result<std::shared_ptr<const TableCache>> {
     std::vector<RowChange> changes = tables->collect_changes(*state.database, buffer);

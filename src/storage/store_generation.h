@@ -40,7 +40,7 @@ class StoreGeneration {
   Task<Content> load_content(size_t resident_table_bytes);
   Task<Status> write_rows(std::vector<Row> rows);
   // Writes `buffer` and `applied_index` atomically, and returns the successor of `tables`.
-  Task<Result<std::shared_ptr<const TableCache>>> write_buffer(RowMap buffer, LogIndex applied_index,
+  Task<Result<std::shared_ptr<const TableCache>>> write_buffer(WriteBuffer buffer, LogIndex applied_index,
                                                                std::shared_ptr<const TableCache> tables);
   Task<Status> flush_database();
   // After a failure, either this generation or the previous one is current.

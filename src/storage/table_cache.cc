@@ -7,7 +7,6 @@
 namespace hlfs {
 namespace {
 
-uint8_t get_table_id(std::string_view key) { return key.empty() ? 0 : key.front(); }
 std::string get_table_begin(uint8_t table_id) { return {static_cast<char>(table_id)}; }
 std::string get_table_end(uint8_t table_id) { return {static_cast<char>(table_id + 1)}; }
 
@@ -79,14 +78,10 @@ bool TableCache::scan_rows(const KeyValueReader& database, std::string_view begi
   return should_continue;
 }
 
-bool TableCache::may_contain_row(std::string_view key) const {
-  const Table* table = find_table(key);
-  return table != nullptr && (!table->is_resident || table->rows.find_entry(key) != nullptr);
-}
-
-std::vector<RowChange> TableCache::collect_changes(const KeyValueReader& database, const RowMap& buffer) const {
+std::vector<RowChange> TableCache::collect_changes(const KeyValueReader& database, const WriteBuffer& buffer) const {
   std::vector<RowChange> changes;
-  for (RowMap::Cursor cursor(buffer, {}); const RowMap::Entry* entry = cursor.get_entry(); cursor.advance()) {
+  for (WriteBuffer::Cursor cursor(buffer, {}, kFirstReservedKey); const RowMap::Entry* entry = cursor.get_entry();
+       cursor.advance()) {
     // The Bloom filter check costs less than a tombstone that scans pass and compactions copy.
     if (entry->get_value() || get_row(database, entry->get_key())) {
       changes.push_back({entry->get_key(), entry->get_value()});

@@ -1,4 +1,4 @@
-// What a KeyValueStore knows in memory about the rows in its database. A table is the rows with one first key byte.
+// What a KeyValueStore knows in memory about the rows in its database.
 #pragma once
 
 #include <cstddef>
@@ -11,6 +11,7 @@
 
 #include "storage/file_system.h"
 #include "storage/row_map.h"
+#include "storage/write_buffer.h"
 
 namespace hlfs {
 
@@ -27,11 +28,9 @@ class TableCache {
   // Returns false if `visitor` did.
   bool scan_rows(const KeyValueReader& database, std::string_view begin, std::string_view end,
                  const RowVisitor& visitor) const;
-  // Returns false only if the database has no row `key`. Reads no database.
-  bool may_contain_row(std::string_view key) const;
 
   // Returns the changes of `buffer` without the deletions of absent rows. They point into `buffer`.
-  std::vector<RowChange> collect_changes(const KeyValueReader& database, const RowMap& buffer) const;
+  std::vector<RowChange> collect_changes(const KeyValueReader& database, const WriteBuffer& buffer) const;
   // Updates the cache after `changes` were written to `database`.
   void record_changes(const KeyValueReader& database, std::span<const RowChange> changes);
 

@@ -30,7 +30,8 @@ ServerOptions make_simulation_server_options() {
                     .move_delay = 200ms,
                     .inline_write_bytes = 64,
                     .listing_page_size = 16,
-                    .batch_row_count = 16},
+                    .batch_row_count = 16,
+                    .row_cache_bytes = 16 << 10},
           .replication = make_simulation_replication_options()};
 }
 

@@ -36,7 +36,7 @@ class ShardStoreTest : public testing::Test {
   }
 
   MemoryLeadership leadership_;
-  ShardStore store_{leadership_};
+  ShardStore store_{leadership_, /*cache_bytes=*/1000};
 };
 
 TEST_F(ShardStoreTest, ReadDependsOnLatestPendingWriteOfItsRow) {

@@ -1,0 +1,98 @@
+#include "shard/row_cache.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace hlfs {
+namespace {
+
+uint8_t get_first_byte(std::string_view key) { return key.empty() ? 0 : key.front(); }
+
+size_t get_memory_bytes(const RowCache::Row& row) {
+  return sizeof(row) + row.key.size() + (row.value ? row.value->size() : 0);
+}
+
+}  // namespace
+
+const RowVersion* RowCache::find_row(std::string_view key) {
+  const auto found = rows_.find(key);
+  if (found == rows_.end()) return nullptr;
+  (*found)->is_referenced = true;
+  return found->get();
+}
+
+const RowVersion& RowCache::insert_applied_row(std::string_view key, std::optional<std::string> value) {
+  Row& row = insert_row(std::string(key));
+  set_value(row, std::move(value));
+  eviction_order_.push_back(row);
+  return row;
+}
+
+void RowCache::add_pending_write(std::string key, RowVersion version) {
+  const auto found = rows_.find(key);
+  Row& row = found != rows_.end() ? **found : insert_row(std::move(key));
+  set_value(row, std::move(version.value));
+  row.index = version.index;
+  row.dependency = version.dependency;
+  row.determined_index = std::max(row.determined_index, version.determined_index);
+  if (row.pending_write_count++ == 0) unsorted_rows_.at(get_first_byte(row.key)).push_back(row);
+  pending_writes_.emplace_back(row.index, &row);
+}
+
+void RowCache::release_applied_writes(LogIndex applied_index) {
+  for (; !pending_writes_.empty() && pending_writes_.front().first <= applied_index; pending_writes_.pop_front()) {
+    Row& row = *pending_writes_.front().second;
+    if (--row.pending_write_count > 0) continue;
+    // A deleted row is rarely read again.
+    if (!row.value || !is_cacheable(row.value)) {
+      erase_row(row);
+      continue;
+    }
+    row.unsorted_hook.unlink();
+    row.sorted_hook.unlink();
+    if (!row.eviction_hook.is_linked()) eviction_order_.push_back(row);
+  }
+}
+
+const RowCache::SortedRows& RowCache::sort_pending_rows(std::string_view begin, std::string_view end) {
+  for (size_t first_byte = get_first_byte(begin); first_byte <= get_first_byte(end); ++first_byte) {
+    unsorted_rows_.at(first_byte).clear_and_dispose([this](Row* row) { sorted_rows_.insert(*row); });
+  }
+  return sorted_rows_;
+}
+
+RowCache::Row& RowCache::insert_row(std::string key) {
+  evict_rows();
+  auto row = std::make_unique<Row>();
+  row->key = std::move(key);
+  memory_bytes_ += get_memory_bytes(*row);
+  return **rows_.insert(std::move(row)).first;
+}
+
+void RowCache::set_value(Row& row, std::optional<std::string> value) {
+  memory_bytes_ -= get_memory_bytes(row);
+  row.value = std::move(value);
+  memory_bytes_ += get_memory_bytes(row);
+}
+
+void RowCache::erase_row(const Row& row) {
+  memory_bytes_ -= get_memory_bytes(row);
+  rows_.erase(rows_.find(row.key));
+}
+
+// The CLOCK policy. The step limit bounds the time of one insertion.
+void RowCache::evict_rows() {
+  constexpr int kMaximumStepCount = 64;
+  for (int step = 0; step < kMaximumStepCount && memory_bytes_ > capacity_bytes_ && !eviction_order_.empty(); ++step) {
+    Row& row = eviction_order_.front();
+    eviction_order_.pop_front();
+    if (row.pending_write_count > 0) continue;
+    if (std::exchange(row.is_referenced, false)) {
+      eviction_order_.push_back(row);
+    } else {
+      erase_row(row);
+    }
+  }
+}
+
+}  // namespace hlfs
