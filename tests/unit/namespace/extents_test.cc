@@ -33,7 +33,7 @@ TEST(ExtentsTest, HoleSplitsExtentIntoTwoReferencesOfOneBlob) {
 
 TEST(ExtentsTest, SaveDeletesBlobWithItsLastExtent) {
   MemoryLeadership leadership;
-  ShardStore store(leadership);
+  ShardStore store(leadership, /*cache_bytes=*/1000);
   Batch rows(store);
   const auto list_deleted_blobs = [&](const proto::Block& old_block, const proto::Block& new_block) {
     save_block(rows, "block", old_block, new_block);
