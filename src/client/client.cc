@@ -128,14 +128,15 @@ Task<Result<Attributes>> Client::create(EntryName name, NewFile file, Buffer con
   co_return std::move(*reply.mutable_attributes());
 }
 
-Task<Result<Attributes>> Client::link(EntryName source, EntryName target) {
+Task<Result<Attributes>> Client::link(EntryName source, EntryName target, std::optional<FileId> expected_id) {
   HLFS_CO_TRY(validate_name(source.name));
   HLFS_CO_TRY(validate_name(target.name));
   proto::ShardRequest request;
   *request.mutable_link()->mutable_source() = state_->session.make_reference(source);
   *request.mutable_link()->mutable_target() = state_->session.make_reference(target);
   const auto set_file_id = [](proto::ShardRequest& link, FileId id) { link.mutable_link()->set_file_id(id); };
-  HLFS_CO_TRY_ASSIGN(auto reply, co_await state_->names.call_named_file(source, std::move(request), set_file_id));
+  HLFS_CO_TRY_ASSIGN(auto reply,
+                     co_await state_->names.call_named_file(source, std::move(request), set_file_id, expected_id));
   state_->names.remember_entry(source, get_file_id(reply.attributes()));
   state_->names.record_new_entry(target, reply);
   co_return std::move(*reply.mutable_attributes());
@@ -165,7 +166,9 @@ Task<Status> Client::State::remove_entry(EntryName name, bool is_directory, std:
   co_return Status();
 }
 
-Task<Status> Client::unlink(EntryName name) { return state_->remove_entry(std::move(name), false, {}); }
+Task<Status> Client::unlink(EntryName name, std::optional<FileId> expected_id) {
+  return state_->remove_entry(std::move(name), false, expected_id);
+}
 
 Task<Status> Client::remove_directory(EntryName name, std::optional<FileId> expected_id) {
   return state_->remove_entry(std::move(name), true, expected_id);

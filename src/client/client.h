@@ -65,12 +65,12 @@ class Client {
 
   // Creates a file of any type. `content` has at most kTransferBlockBytes and appears atomically with the name.
   Task<Result<Attributes>> create(EntryName name, NewFile file, Buffer content = {});
-  // Links the file that `source` names at that instant.
-  Task<Result<Attributes>> link(EntryName source, EntryName target);
+  // Links the file that `source` names at that instant. Fails with kUnexpectedFile if it is not `expected_id`.
+  Task<Result<Attributes>> link(EntryName source, EntryName target, std::optional<FileId> expected_id = {});
   // Fails with kNotFound if the file has no name left.
   Task<Result<Attributes>> link(FileId file_id, EntryName target);
-  Task<Status> unlink(EntryName name);
-  // Fails with kUnexpectedFile if `name` refers to a file other than `expected_id`.
+  // Both fail with kUnexpectedFile if `name` refers to a file other than `expected_id`.
+  Task<Status> unlink(EntryName name, std::optional<FileId> expected_id = {});
   Task<Status> remove_directory(EntryName name, std::optional<FileId> expected_id = {});
   // Returns the attributes of the renamed file. Fails with kUnexpectedFile if one of `preconditions` does not hold.
   Task<Result<Attributes>> rename(EntryName source, EntryName target, RenameMode mode = RenameMode::kReplace,

@@ -1,12 +1,10 @@
 #include <unistd.h>
 
 #include "fuse/file_system.h"
-#include "runtime/synchronization.h"
 
 namespace hlfs {
 namespace {
 
-constexpr Duration kResolutionTimeout = 1s;
 constexpr std::string_view kUserPrefix = "user.";
 constexpr std::string_view kTrustedPrefix = "trusted.";
 
@@ -22,29 +20,9 @@ Task<Result<Attributes>> MountedFileSystem::get_attributes(Caller caller, NodeId
   const Node& node = nodes_.get_node(node_id);
   if (const Attributes* attributes = find_reusable_lookup(thread, node)) co_return *attributes;
   Result<Attributes> attributes = co_await client_.get_attributes(node.file_id);
-  if (attributes && attributes->link_count() == 0 && !is_directory(*attributes)) {
-    nodes_.detach_node(node);
-    co_await wait_for_resolving_threads(node);
-  }
+  // With a stored link count of 0 the kernel fails a link without a request, even if its source was only replaced.
+  if (attributes && attributes->link_count() == 0) kernel_cache_.invalidate_attributes(node_id);
   co_return attributes;
-}
-
-void MountedFileSystem::record_resolution(Caller caller, Node& node) {
-  std::erase_if(node.resolving_thread_ids, [&](uint32_t thread_id) {
-    return thread_id == caller.thread_id || !threads_.is_resolving(thread_id, node.id);
-  });
-  if (caller.thread_id != 0) node.resolving_thread_ids.push_back(caller.thread_id);
-  node.resolved_at = get_time();
-}
-
-// Once the kernel has seen a link count of 0, it fails a link with ENOENT without a request, even if the source name
-// has only been replaced since its lookup. A system call that sends no further request ends the wait by the timeout.
-Task<> MountedFileSystem::wait_for_resolving_threads(const Node& node) {
-  const auto is_resolving = [&](uint32_t thread_id) { return threads_.is_resolving(thread_id, node.id); };
-  while (get_time() < node.resolved_at + kResolutionTimeout &&
-         std::ranges::any_of(node.resolving_thread_ids, is_resolving)) {
-    co_await sleep_for(client_.get_runtime(), 1ms);
-  }
 }
 
 Task<Result<Attributes>> MountedFileSystem::set_attributes(Caller caller, NodeId node_id, AttributeChanges changes,

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "client/client.h"
+#include "fuse/ancestor_check.h"
 #include "fuse/directory_stream.h"
 #include "fuse/entry_timeouts.h"
 #include "fuse/file_handle.h"
@@ -14,6 +15,7 @@
 #include "fuse/kernel_cache.h"
 #include "fuse/node_table.h"
 #include "fuse/permissions.h"
+#include "fuse/refused_calls.h"
 #include "fuse/thread_history.h"
 
 namespace hlfs {
@@ -99,15 +101,21 @@ class MountedFileSystem {
   // Returns the directory's attributes if the caller has `access_mask` to it.
   Task<Result<Attributes>> authorize_directory(const Caller& caller, const Node& directory, int access_mask);
   Task<Result<EntryName>> authorize_removal(const Caller& caller, NodeId parent_id, const std::string& name);
-  // Returns the directory that the kernel has resolved `name` to for the caller's current system call, if any.
-  std::optional<FileId> find_resolved_directory(const Caller& caller, NodeId parent_id, const std::string& name);
+  Task<Result<Attributes>> find_entry(const Caller& caller, const Node& parent, const std::string& name);
+  Task<Result<NodeVisibility>> select_visibility(const Caller& caller, TargetLookup lookup,
+                                                 const Result<Attributes>& file);
+  // Returns the node that the kernel has resolved `name` to for the caller's current system call, if any.
+  Node* find_resolved_node(const Caller& caller, NodeId parent_id, const std::string& name);
+  Task<Status> remove_entry(Caller caller, NodeId parent_id, std::string name, bool is_directory);
+  Failure refuse_removal(const Caller& caller, const EntryName& name);
   Task<Status> rename_entry(const Caller& caller, NodeId parent_id, const std::string& name, NodeId new_parent_id,
                             const std::string& new_name, unsigned rename_flags, RenamePreconditions preconditions);
   Task<Status> authorize_xattr(const Caller& caller, NodeId node_id, const std::string& name, int access_mask);
   // Returns attributes whose mode and owner are current.
   Task<Result<Attributes>> get_permission_attributes(const Node& node);
   Task<Result<Attributes>> create_entry(const Caller& caller, Node& parent, const std::string& name, NewFile file);
-  NodeEntry add_entry(const Node& parent, const std::string& name, Attributes attributes);
+  NodeEntry add_entry(const Node& parent, const std::string& name, Attributes attributes,
+                      NodeVisibility visibility = NodeVisibility::kPublic);
   Task<> evict_nodes();
   const Attributes* find_reusable_lookup(const ThreadState& thread, const Node& node);
 
@@ -115,8 +123,6 @@ class MountedFileSystem {
   Task<Status> remove_privileges(const Caller& caller, OpenFile& file);
   FileHandle* add_handle(Node& node, std::unique_ptr<OpenFile> file, int flags);
   bool is_size_recent(const FileHandle& handle) { return get_time() < handle.validated_at + kSizeTimeout; }
-  void record_resolution(Caller caller, Node& node);
-  Task<> wait_for_resolving_threads(const Node& node);
   Instant get_time() { return client_.get_runtime().get_time(); }
 
   Client& client_;
@@ -126,6 +132,8 @@ class MountedFileSystem {
   NodeTable nodes_;
   EntryTimeouts entry_timeouts_{client_, nodes_};
   ThreadHistory threads_;
+  RefusedCalls refused_calls_{client_.get_runtime()};
+  AncestorCheck ancestor_check_{client_, nodes_, refused_calls_};
   boost::unordered_flat_map<FileId, FileUsage> usages_;
   boost::unordered_flat_map<FileHandle*, std::unique_ptr<FileHandle>> handles_;
   boost::unordered_flat_map<DirectoryStream*, std::unique_ptr<DirectoryStream>> streams_;

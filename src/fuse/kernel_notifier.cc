@@ -18,10 +18,15 @@ Task<> KernelNotifier::stop() {
   while (running_count_ != 0) co_await finished_.wait();
 }
 
-// Both notifications fail only if the kernel has nothing to invalidate.
+// Notifications fail only if the kernel has nothing to invalidate.
 Task<> KernelNotifier::invalidate_pages(NodeId node_id, uint64_t offset, uint64_t length) {
   return run_on_thread(
       [=](fuse_session* session) { fuse_lowlevel_notify_inval_inode(session, node_id, offset, length); });
+}
+
+// A negative offset selects no pages, so this does not block.
+void KernelNotifier::invalidate_attributes(NodeId node_id) {
+  if (session_ != nullptr) fuse_lowlevel_notify_inval_inode(session_, node_id, -1, 0);
 }
 
 Task<> KernelNotifier::invalidate_entries(std::vector<std::pair<NodeId, std::string>> entries) {

@@ -19,6 +19,7 @@ class KernelNotifier final : public KernelCache {
   Task<> stop();
 
   Task<> invalidate_pages(NodeId node_id, uint64_t offset, uint64_t length) override;
+  void invalidate_attributes(NodeId node_id) override;
   Task<> invalidate_entries(std::vector<std::pair<NodeId, std::string>> entries) override;
 
  private:

@@ -4,6 +4,7 @@
 
 #include "common/event_counter.h"
 #include "fuse/file_system.h"
+#include "fuse/special_files.h"
 #include "runtime/synchronization.h"
 
 namespace hlfs {
@@ -18,22 +19,22 @@ Task<Result<bool>> check_entry_owner(Client& client, const Caller& caller, const
   co_return true;
 }
 
-// After a successful reply the kernel moves the directory that it resolved, or marks it as deleted, so the request must
-// apply to that directory. This does not matter for one that is deleted: resets `directory_id` then, and returns true.
-Task<Result<bool>> reset_if_deleted(Client& client, std::optional<FileId>& directory_id) {
-  if (!directory_id) co_return false;
-  const Result<Attributes> directory = co_await client.get_attributes(*directory_id);
-  if (!directory && !has_error(directory, ErrorCode::kFileDeleted)) co_return Failure(directory.error());
-  if (directory && directory->link_count() != 0) co_return false;
-  count_event<"fuse.resolved_directory_deleted">();
-  directory_id.reset();
-  co_return true;
+// After a successful reply the kernel marks the directory that it resolved as deleted, or decrements the link count
+// of the file, which only linkat of a descriptor uses. Returns the id of `node` if the request must apply to it.
+std::optional<FileId> get_expected_id(const Node* node) {
+  if (node == nullptr || (node->type != proto::FILE_TYPE_DIRECTORY && node->handle_count == 0)) return std::nullopt;
+  return node->file_id;
 }
 
-// After ESTALE the kernel resolves the names again and repeats the request, once.
-Status refuse_outdated_lookup() {
-  count_event<"fuse.resolved_directory_moved">();
-  return make_error(ErrorCode::kUnexpectedFile);
+// What the kernel does to a deleted file does not matter. Resets `expected_id` in that case, and returns true.
+Task<Result<bool>> reset_if_deleted(Client& client, std::optional<FileId>& expected_id) {
+  if (!expected_id) co_return false;
+  const Result<Attributes> file = co_await client.get_attributes(*expected_id);
+  if (!file && !has_error(file, ErrorCode::kFileDeleted)) co_return Failure(file.error());
+  if (file && file->link_count() != 0) co_return false;
+  count_event<"fuse.resolved_file_deleted">();
+  expected_id.reset();
+  co_return true;
 }
 
 }  // namespace
@@ -42,23 +43,23 @@ MountedFileSystem::MountedFileSystem(Client& client, KernelCache& kernel_cache, 
     : client_(client), kernel_cache_(kernel_cache), options_(options) {}
 
 Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_id, std::string name) {
-  // A failed lookup ends the system call, so the state is restored only on success.
-  ThreadState thread = threads_.take_state(caller.thread_id);
-  threads_.get_state(caller.thread_id).resolved_node_id = thread.resolved_node_id;  // The source of a link.
   const Node& parent = nodes_.get_node(parent_id);
-  // For user 0 this only takes the root directory's lease, which the kernel's caching of its entries requires.
-  if (!caller.is_root() || parent_id == kRootNodeId) HLFS_CO_TRY(co_await authorize_directory(caller, parent, X_OK));
-  const LookupOptions options{.expects_create = parent.expects_create, .expects_read = options_.reuses_lookups};
-  Result<Attributes> file = co_await client_.lookup({parent.file_id, name}, options);
-  const bool has_found_directory = file && is_directory(*file);
-  thread.recent_lookups.record_lookup(parent_id, name,
-                                      has_found_directory ? std::optional(get_file_id(*file)) : std::nullopt);
-  if (!file) {
-    ThreadState& state = threads_.get_state(caller.thread_id);
-    state.resolved_node_id = thread.resolved_node_id;
-    state.recent_lookups = thread.recent_lookups;  // The source of a rename.
-    if (Node* node = nodes_.find_child(parent_id, name)) node->is_name_missing = true;
-    co_return Failure(std::move(file.error()));
+  TargetLookup target{.thread_id = caller.thread_id,
+                      .parent_id = parent_id,
+                      .name = {parent.file_id, name},
+                      .start_time = get_time(),
+                      .previous = threads_.get_recent_lookups(caller.thread_id).get_previous_lookup(parent_id, name)};
+  Result<Attributes> file = co_await find_entry(caller, parent, name);
+  const Result<NodeVisibility> visibility = co_await select_visibility(caller, std::move(target), file);
+  RecentLookups& recent_lookups = threads_.get_recent_lookups(caller.thread_id);
+  ThreadState& thread = threads_.get_state(caller.thread_id);
+  if (!visibility || !file) {
+    // The other state stays, because this may be the target of a link or rename.
+    thread.reopened_file_id = {};
+    thread.resolved_attributes.reset();
+    recent_lookups.record_lookup(parent_id, name, 0);
+    nodes_.mark_as_missing(parent_id, name);
+    co_return Failure(visibility ? file.error() : visibility.error());
   }
 
   NodeEntry entry;
@@ -66,20 +67,40 @@ Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_i
     entry = {nodes_.add_shared_lookup(*file).id, std::move(*file)};
   } else {
     if (is_regular_file(*file)) thread.reopened_file_id = {};
-    entry = add_entry(parent, name, std::move(*file));
+    entry = add_entry(parent, name, std::move(*file), *visibility);
   }
-  if (has_found_directory) {
-    entry.timeout = entry_timeouts_.grant_timeout(caller.thread_id, nodes_.get_node(entry.node_id));
+  recent_lookups.record_lookup(parent_id, name, entry.node_id);
+  if (is_directory(entry.attributes)) {
+    Node& directory = nodes_.get_node(entry.node_id);
+    entry.timeout =
+        ancestor_check_.limit_timeout(directory, entry_timeouts_.grant_timeout(caller.thread_id, directory));
   } else {
     thread.resolved_node_id = entry.node_id;
-    record_resolution(caller, nodes_.get_node(entry.node_id));
     if (options_.reuses_lookups) {
       thread.resolved_attributes = std::make_shared<Attributes>(entry.attributes);
       thread.resolved_at = get_time();
     }
   }
-  threads_.get_state(caller.thread_id) = thread;
   co_return entry;
+}
+
+Task<Result<Attributes>> MountedFileSystem::find_entry(const Caller& caller, const Node& parent,
+                                                       const std::string& name) {
+  // For user 0 this only takes the root directory's lease, which the kernel's caching of its entries requires.
+  if (!caller.is_root() || parent.id == kRootNodeId) HLFS_CO_TRY(co_await authorize_directory(caller, parent, X_OK));
+  const LookupOptions options{.expects_create = parent.expects_create, .expects_read = options_.reuses_lookups};
+  co_return co_await client_.lookup({parent.file_id, name}, options);
+}
+
+Task<Result<NodeVisibility>> MountedFileSystem::select_visibility(const Caller& caller, TargetLookup lookup,
+                                                                  const Result<Attributes>& file) {
+  if (file && is_special_file(*file)) co_return co_await authorize_special_file(client_.get_runtime(), caller, *file);
+  lookup.has_found_directory = file && is_directory(*file);
+  if (!lookup.has_found_directory && !has_error(file, ErrorCode::kNotFound)) co_return NodeVisibility::kPublic;
+  const Node* node = nodes_.find_public_child(lookup.parent_id, lookup.name.name);
+  if (file && refused_calls_.requires_private_node(caller.thread_id, lookup.name, node))
+    co_return NodeVisibility::kPrivate;
+  co_return co_await ancestor_check_.check_lookup(std::move(lookup));
 }
 
 Task<Result<NodeEntry>> MountedFileSystem::create_node(Caller caller, NodeId parent_id, std::string name,
@@ -91,60 +112,97 @@ Task<Result<NodeEntry>> MountedFileSystem::create_node(Caller caller, NodeId par
   co_return entry;
 }
 
+// The request does not tell link from linkat of a descriptor. They differ if the source's name has changed since its
+// lookup. The request is refused then, and only the repetition of link looks up that name again.
 Task<Result<NodeEntry>> MountedFileSystem::link(Caller caller, NodeId node_id, NodeId parent_id, std::string name) {
-  const bool is_source_a_name = threads_.take_state(caller.thread_id).resolved_node_id == node_id;
   const Node& source = nodes_.get_node(node_id);
   const Node& parent = nodes_.get_node(parent_id);
-  if (!caller.is_root()) HLFS_CO_TRY(co_await authorize_directory(caller, parent, W_OK | X_OK));
-  // Another mount may have replaced the source since its lookup. Only linkat of a descriptor has no source name.
   const EntryName target{parent.file_id, name};
+  const std::optional<Refusal> refusal = refused_calls_.take_refusal(caller.thread_id, Refusal::Kind::kLink, target);
+  bool may_be_name = threads_.take_state(caller.thread_id).resolved_node_id == node_id;
+  if (caller.thread_id == 0) may_be_name = source.parent_id != 0 && (!refusal || refusal->node_ids[0] != node_id);
+  if (!caller.is_root()) HLFS_CO_TRY(co_await authorize_directory(caller, parent, W_OK | X_OK));
+
+  const std::optional<FileId> expected_id = refusal ? std::nullopt : std::optional(source.file_id);
   Task<Result<Attributes>> task =
-      is_source_a_name ? client_.link(source.name, target) : client_.link(source.file_id, target);
-  HLFS_CO_TRY_ASSIGN(Attributes attributes, co_await task);
-  co_return add_entry(parent, name, std::move(attributes));
+      may_be_name ? client_.link(source.name, target, expected_id) : client_.link(source.file_id, target);
+  Result<Attributes> file = co_await task;
+  if (file) co_return add_entry(parent, name, std::move(*file));
+  const bool has_name_changed = has_error(file, ErrorCode::kUnexpectedFile) || has_error(file, ErrorCode::kNotFound);
+  if (!may_be_name || refusal || !has_name_changed) co_return Failure(std::move(file.error()));
+  count_event<"fuse.link_source_changed">();
+  co_return refused_calls_.add_refusal(caller.thread_id, {Refusal::Kind::kLink, target, {node_id}});
 }
 
 Task<Status> MountedFileSystem::unlink(Caller caller, NodeId parent_id, std::string name) {
-  threads_.get_state(caller.thread_id).resolved_node_id = 0;
-  HLFS_CO_TRY_ASSIGN(EntryName entry, co_await authorize_removal(caller, parent_id, name));
-  co_return co_await client_.unlink(std::move(entry));
+  return remove_entry(std::move(caller), parent_id, std::move(name), /*is_directory=*/false);
 }
 
 Task<Status> MountedFileSystem::remove_directory(Caller caller, NodeId parent_id, std::string name) {
-  std::optional<FileId> directory_id = find_resolved_directory(caller, parent_id, name);
+  return remove_entry(std::move(caller), parent_id, std::move(name), /*is_directory=*/true);
+}
+
+Task<Status> MountedFileSystem::remove_entry(Caller caller, NodeId parent_id, std::string name, bool is_directory) {
+  const EntryName entry{nodes_.get_node(parent_id).file_id, name};
+  std::optional<FileId> expected_id;
+  if (!refused_calls_.take_refusal(caller.thread_id, Refusal::Kind::kRemoval, entry)) {
+    expected_id = get_expected_id(find_resolved_node(caller, parent_id, name));
+  }
   while (true) {
-    HLFS_CO_TRY_ASSIGN(EntryName entry, co_await authorize_removal(caller, parent_id, name));
-    const Status status = co_await client_.remove_directory(std::move(entry), directory_id);
+    HLFS_CO_TRY(co_await authorize_removal(caller, parent_id, name));
+    Task<Status> task =
+        is_directory ? client_.remove_directory(entry, expected_id) : client_.unlink(entry, expected_id);
+    const Status status = co_await task;
+    if (status || has_error(status, ErrorCode::kNotFound)) nodes_.mark_as_missing(parent_id, name);
     if (!has_error(status, ErrorCode::kUnexpectedFile)) co_return status;
-    HLFS_CO_TRY_ASSIGN(const bool is_deleted, co_await reset_if_deleted(client_, directory_id));
-    if (!is_deleted) co_return refuse_outdated_lookup();
+    HLFS_CO_TRY_ASSIGN(const bool is_deleted, co_await reset_if_deleted(client_, expected_id));
+    if (!is_deleted) co_return refuse_removal(caller, entry);
   }
 }
 
 Task<Status> MountedFileSystem::rename(Caller caller, NodeId parent_id, std::string name, NodeId new_parent_id,
                                        std::string new_name, unsigned rename_flags) {
-  threads_.get_state(caller.thread_id).resolved_node_id = 0;
   if ((rename_flags & ~RENAME_NOREPLACE) != 0) co_return make_error(ErrorCode::kInvalidArgument);
-  RenamePreconditions preconditions{.source_id = find_resolved_directory(caller, parent_id, name)};
-  if (rename_flags == 0) preconditions.target_id = find_resolved_directory(caller, new_parent_id, new_name);
+  const Node& new_parent = nodes_.get_node(new_parent_id);
+  const EntryName target{new_parent.file_id, new_name};
+  const Node* source = find_resolved_node(caller, parent_id, name);
+  const NodeId source_node_id = source == nullptr ? 0 : source->id;
+  RenamePreconditions preconditions;
+  if (!refused_calls_.take_refusal(caller.thread_id, Refusal::Kind::kRemoval, target)) {
+    // The kernel would give a directory that another mount has moved a path that it never had.
+    if (source != nullptr && source->type == proto::FILE_TYPE_DIRECTORY) preconditions.source_id = source->file_id;
+    if (rename_flags == 0)
+      preconditions.target_id = get_expected_id(find_resolved_node(caller, new_parent_id, new_name));
+    // Through two nodes of one directory, the kernel takes the rename of an entry to itself for a replacement.
+    const bool is_same_entry = EntryName{nodes_.get_node(parent_id).file_id, name} == target;
+    if (is_same_entry && preconditions.target_id) co_return refuse_removal(caller, target);
+  }
   while (true) {
     const Status status =
         co_await rename_entry(caller, parent_id, name, new_parent_id, new_name, rename_flags, preconditions);
+    if (Node* node = nodes_.find_node(source_node_id); status && node != nullptr) {
+      nodes_.move_node(*node, new_parent, new_name);
+    }
     if (!has_error(status, ErrorCode::kUnexpectedFile)) co_return status;
     HLFS_CO_TRY_ASSIGN(const bool is_source_deleted, co_await reset_if_deleted(client_, preconditions.source_id));
     HLFS_CO_TRY_ASSIGN(const bool is_target_deleted, co_await reset_if_deleted(client_, preconditions.target_id));
-    if (!is_source_deleted && !is_target_deleted) co_return refuse_outdated_lookup();
+    if (!is_source_deleted && !is_target_deleted) co_return refuse_removal(caller, target);
   }
 }
 
-std::optional<FileId> MountedFileSystem::find_resolved_directory(const Caller& caller, NodeId parent_id,
-                                                                 const std::string& name) {
+// The repetition resolves a directory at `name` to a private node, and so needs no precondition.
+Failure MountedFileSystem::refuse_removal(const Caller& caller, const EntryName& name) {
+  count_event<"fuse.resolved_file_moved">();
+  return refused_calls_.add_refusal(caller.thread_id, {Refusal::Kind::kRemoval, name});
+}
+
+Node* MountedFileSystem::find_resolved_node(const Caller& caller, NodeId parent_id, const std::string& name) {
   // The node table may already reflect a later lookup by another thread.
   const RecentLookups& lookups = threads_.get_state(caller.thread_id).recent_lookups;
-  if (const RecentLookups::Lookup* lookup = lookups.find_lookup(parent_id, name)) return lookup->directory_id;
-  const Node* node = nodes_.find_child(parent_id, name);
-  if (node == nullptr || node->is_name_missing || node->type != proto::FILE_TYPE_DIRECTORY) return std::nullopt;
-  return node->file_id;
+  if (const RecentLookups::Lookup* lookup = lookups.find_lookup(parent_id, name))
+    return nodes_.find_node(lookup->node_id);
+  Node* node = nodes_.find_child(parent_id, name);
+  return node == nullptr || node->is_name_missing ? nullptr : node;
 }
 
 Task<Status> MountedFileSystem::rename_entry(const Caller& caller, NodeId parent_id, const std::string& name,
@@ -174,11 +232,11 @@ Task<Status> MountedFileSystem::rename_entry(const Caller& caller, NodeId parent
     co_return co_await rename_entry(caller, parent_id, name, new_parent_id, new_name, rename_flags, preconditions);
   }
   if (!renamed) co_return Failure(renamed.error());
-  nodes_.move_child(parent_id, name, new_parent, new_name);
   co_return {};
 }
 
 Task<Result<DirectoryStream*>> MountedFileSystem::open_directory(Caller caller, NodeId node_id) {
+  threads_.take_state(caller.thread_id);
   const Node& node = nodes_.get_node(node_id);
   if (!caller.is_root()) HLFS_CO_TRY(co_await authorize_directory(caller, node, R_OK));
   auto stream = std::make_unique<DirectoryStream>(client_, node.file_id);
@@ -198,6 +256,7 @@ Task<Result<Attributes>> MountedFileSystem::authorize_directory(const Caller& ca
 Task<Result<EntryName>> MountedFileSystem::authorize_removal(const Caller& caller, NodeId parent_id,
                                                              const std::string& name) {
   threads_.take_state(caller.thread_id);
+  refused_calls_.remove_refusals(caller.thread_id);
   const Node& parent = nodes_.get_node(parent_id);
   EntryName entry{parent.file_id, name};
   if (caller.is_root()) co_return entry;
@@ -212,14 +271,16 @@ Task<Result<EntryName>> MountedFileSystem::authorize_removal(const Caller& calle
 Task<Result<Attributes>> MountedFileSystem::create_entry(const Caller& caller, Node& parent, const std::string& name,
                                                          NewFile file) {
   threads_.take_state(caller.thread_id);
+  refused_calls_.remove_refusals(caller.thread_id);
   HLFS_CO_TRY_ASSIGN(const Attributes directory, co_await authorize_directory(caller, parent, W_OK | X_OK));
   assign_ownership(caller, directory, file);
   parent.expects_create = true;
   co_return co_await client_.create({parent.file_id, name}, std::move(file));
 }
 
-NodeEntry MountedFileSystem::add_entry(const Node& parent, const std::string& name, Attributes attributes) {
-  const NodeId node_id = nodes_.add_lookup(parent, name, attributes).id;
+NodeEntry MountedFileSystem::add_entry(const Node& parent, const std::string& name, Attributes attributes,
+                                       NodeVisibility visibility) {
+  const NodeId node_id = nodes_.add_lookup(parent, name, attributes, visibility).id;
   if (nodes_.get_node_count() > options_.maximum_node_count && eviction_.empty()) eviction_.spawn(evict_nodes());
   return {node_id, std::move(attributes)};
 }

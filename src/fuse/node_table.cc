@@ -1,5 +1,7 @@
 #include "fuse/node_table.h"
 
+#include <algorithm>
+
 #include "common/check.h"
 
 namespace hlfs {
@@ -25,22 +27,47 @@ Node* NodeTable::find_child(NodeId parent_id, const std::string& name) {
   return position == children_.end() ? nullptr : position->second;
 }
 
-Node& NodeTable::add_lookup(const Node& parent, const std::string& name, const Attributes& file) {
-  return add_lookup(parent.id, {parent.file_id, name}, file);
+Node* NodeTable::find_public_child(NodeId parent_id, const std::string& name) {
+  Node* node = find_child(parent_id, name);
+  if (node == nullptr || !node->is_private) return node;
+  node = find_node(node->public_node_id);
+  return node != nullptr && node->parent_id == parent_id && node->name.name == name ? node : nullptr;
+}
+
+std::vector<NodeId> NodeTable::get_ancestor_ids(NodeId id) {
+  std::vector<NodeId> ancestor_ids;
+  for (const Node* node = find_node(id); node != nullptr && node->id != kRootNodeId;
+       node = find_node(node->parent_id)) {
+    if (node->id != id) ancestor_ids.push_back(node->id);
+  }
+  return ancestor_ids;
+}
+
+Node& NodeTable::add_lookup(const Node& parent, const std::string& name, const Attributes& file,
+                            NodeVisibility visibility) {
+  return add_lookup(parent.id, {parent.file_id, name}, file, visibility);
 }
 
 Node& NodeTable::add_shared_lookup(const Attributes& file) {
-  return add_lookup(0, {FileId(), std::to_string(file.file_id())}, file);
+  return add_lookup(0, {FileId(), std::to_string(file.file_id())}, file, NodeVisibility::kPublic);
 }
 
-Node& NodeTable::add_lookup(NodeId parent_id, EntryName name, const Attributes& file) {
-  Node*& node = children_[{parent_id, name.name}];
-  if (node == nullptr || node->file_id != file.file_id()) {
+Node& NodeTable::add_lookup(NodeId parent_id, EntryName name, const Attributes& file, NodeVisibility visibility) {
+  Node* node = find_public_child(parent_id, name.name);
+  if (node != nullptr && node->file_id != file.file_id()) node = nullptr;
+  if (node == nullptr || visibility == NodeVisibility::kPrivate) {
+    if (node != nullptr) node->is_name_missing = true;
     const NodeId id = next_id_++;
-    nodes_[id] = std::make_unique<Node>(Node{
-        .id = id, .parent_id = parent_id, .name = std::move(name), .file_id = get_file_id(file), .type = file.type()});
+    nodes_[id] = std::make_unique<Node>(Node{.id = id,
+                                             .parent_id = parent_id,
+                                             .name = std::move(name),
+                                             .file_id = get_file_id(file),
+                                             .type = file.type(),
+                                             .public_node_id = node == nullptr ? 0 : node->id,
+                                             .is_private = visibility == NodeVisibility::kPrivate});
     node = &get_node(id);
   }
+  children_[{parent_id, node->name.name}] = node;
   ++node->lookup_count;
   node->is_name_missing = false;
   mark_as_used(*node);
@@ -48,7 +75,13 @@ Node& NodeTable::add_lookup(NodeId parent_id, EntryName name, const Attributes& 
 }
 
 void NodeTable::detach_node(const Node& node) {
-  if (find_child(node.parent_id, node.name.name) == &node) children_.erase({node.parent_id, node.name.name});
+  const auto position = children_.find({node.parent_id, node.name.name});
+  if (position == children_.end() || position->second != &node) return;
+  if (Node* public_node = node.is_private ? find_public_child(node.parent_id, node.name.name) : nullptr) {
+    position->second = public_node;
+  } else {
+    children_.erase(position);
+  }
 }
 
 void NodeTable::forget_lookups(NodeId id, uint64_t lookup_count) {
@@ -62,15 +95,19 @@ void NodeTable::forget_lookups(NodeId id, uint64_t lookup_count) {
   nodes_.erase(id);
 }
 
-void NodeTable::move_child(NodeId parent_id, const std::string& name, const Node& new_parent,
-                           const std::string& new_name) {
-  Node* node = find_child(parent_id, name);
-  if (node == nullptr) return;
-  children_.erase({parent_id, name});
-  node->parent_id = new_parent.id;
-  node->is_name_missing = false;
-  node->name = {new_parent.file_id, new_name};
-  children_[{new_parent.id, new_name}] = node;
+void NodeTable::move_node(Node& node, const Node& new_parent, const std::string& new_name) {
+  detach_node(node);
+  // The kernel never creates a cycle, so it has moved another node of that name.
+  if (node.id == new_parent.id || std::ranges::count(get_ancestor_ids(new_parent.id), node.id) != 0) return;
+  node.parent_id = new_parent.id;
+  node.name = {new_parent.file_id, new_name};
+  node.is_private = false;
+  node.is_name_missing = false;
+  children_[{new_parent.id, new_name}] = &node;
+}
+
+void NodeTable::mark_as_missing(NodeId parent_id, const std::string& name) {
+  if (Node* node = find_child(parent_id, name)) node->is_name_missing = true;
 }
 
 Node& NodeTable::rotate_oldest_node() {

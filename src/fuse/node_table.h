@@ -30,6 +30,10 @@ struct LookupSeries {
   uint64_t count = 0;
 };
 
+// A private node is returned by a single lookup, so what the kernel does to its inode affects no other process. The
+// name's public node, which the kernel then drops from its tree, returns with the next lookup.
+enum class NodeVisibility : uint8_t { kPublic, kPrivate };
+
 // An inode of the kernel. A file has one node per name: the kernel completes a rename between two names of one inode
 // without a request, which is wrong if another mount renamed the source to the target between the two lookups.
 struct Node : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
@@ -39,16 +43,17 @@ struct Node : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost
   FileId file_id;
   proto::FileType type = proto::FILE_TYPE_REGULAR;
   uint64_t lookup_count = 0;
-  LookupSeries lookup_series;  // Directories only.
-  // Other than directories: the threads whose system call may have resolved this node, and when the latest one did.
-  std::vector<uint32_t> resolving_thread_ids;
-  Instant resolved_at;
+  LookupSeries lookup_series;               // Directories only.
+  Instant cached_until = Instant::min();    // Until then the kernel may resolve the directory without a request.
+  Instant uncached_until = Instant::min();  // Until then its entry gets no timeout.
+  NodeId public_node_id = 0;                // Of the name of a private node, if it has one.
   uint32_t handle_count = 0;
   uint32_t page_cache_handle_count = 0;
   std::optional<PageCacheState> page_cache;
   std::optional<uint64_t> locked_data_version;  // The version at which taking a lock last dropped the pages.
   bool has_subdirectory = false;                // A lookup in this directory has found one.
-  bool is_name_missing = false;  // The latest lookup of `name` found nothing, so the kernel has dropped its entry.
+  bool is_private = false;
+  bool is_name_missing = false;  // The kernel has dropped the entry of `name`.
   bool expects_create = false;   // This mount has created the directory or an entry in it.
 };
 
@@ -61,24 +66,29 @@ class NodeTable {
   Node& get_node(NodeId id);
   Node* find_node(NodeId id);
   Node* find_child(NodeId parent_id, const std::string& name);
+  Node* find_public_child(NodeId parent_id, const std::string& name);
+  // Returns the nodes above `id` in the kernel's tree, without the root.
+  std::vector<NodeId> get_ancestor_ids(NodeId id);
   size_t get_node_count() const { return nodes_.size(); }
 
   // Returns the node of `file` under this name, and counts one lookup.
-  Node& add_lookup(const Node& parent, const std::string& name, const Attributes& file);
+  Node& add_lookup(const Node& parent, const std::string& name, const Attributes& file,
+                   NodeVisibility visibility = NodeVisibility::kPublic);
   // The same for the one node of `file` that belongs to no name.
   Node& add_shared_lookup(const Attributes& file);
-  // Makes later lookups of the node's name return another node.
-  void detach_node(const Node& node);
   void forget_lookups(NodeId id, uint64_t lookup_count);
   // Follows a rename through this mount, for which the kernel moves its own entry.
-  void move_child(NodeId parent_id, const std::string& name, const Node& new_parent, const std::string& new_name);
+  void move_node(Node& node, const Node& new_parent, const std::string& new_name);
+  // For a failed lookup or a removal, after which the kernel drops its entry.
+  void mark_as_missing(NodeId parent_id, const std::string& name);
   // Returns the least recently used node, and makes it the most recently used. Requires a node besides the root.
   Node& rotate_oldest_node();
 
  private:
   using ChildKey = std::pair<NodeId, std::string>;
 
-  Node& add_lookup(NodeId parent_id, EntryName name, const Attributes& file);
+  Node& add_lookup(NodeId parent_id, EntryName name, const Attributes& file, NodeVisibility visibility);
+  void detach_node(const Node& node);
   void mark_as_used(Node& node);
 
   NodeId next_id_ = kRootNodeId + 1;

@@ -118,6 +118,13 @@ void send_attributes(fuse_req_t request, const Attributes& attributes) {
   fuse_reply_attr(request, &status, 0);
 }
 
+// For replies that no program sees. The kernel would keep a link count of 0, and fail a concurrent link with it.
+void send_kernel_attributes(fuse_req_t request, const Attributes& attributes) {
+  struct stat status = to_stat(attributes);
+  status.st_nlink = std::max<nlink_t>(status.st_nlink, 1);
+  fuse_reply_attr(request, &status, 0);
+}
+
 // A `buffer_size` of 0 asks for the size of the value.
 auto make_xattr_sender(size_t buffer_size) {
   return [buffer_size](fuse_req_t request, const std::string& value) {
@@ -231,13 +238,13 @@ void add_attribute_handlers(fuse_lowlevel_ops& handlers) {
     start_request(request,
                   info != nullptr ? file_system.get_handle_attributes(get_handle(info))
                                   : file_system.get_attributes(get_caller(request), node),
-                  send_attributes);
+                  info != nullptr ? send_kernel_attributes : send_attributes);
   };
   handlers.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* status, int fields, fuse_file_info* info) {
     start_request(request,
                   get_file_system(request).set_attributes(get_caller(request), node,
                                                           to_attribute_changes(*status, fields), info != nullptr),
-                  send_attributes);
+                  send_kernel_attributes);
   };
   handlers.access = [](fuse_req_t request, fuse_ino_t node, int mask) {
     start_request(request, get_file_system(request).check_access(get_caller(request), node, mask), send_success);

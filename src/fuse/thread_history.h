@@ -18,12 +18,16 @@ class RecentLookups {
   struct Lookup {
     NodeId parent_id = 0;
     size_t name_hash = 0;
-    std::optional<FileId> directory_id;  // Empty if the name was missing or not a directory.
+    NodeId node_id = 0;  // 0 if the name was missing.
   };
 
-  void record_lookup(NodeId parent_id, std::string_view name, std::optional<FileId> directory_id) {
-    if (find_lookup(parent_id, name) != lookups_.data()) lookups_[1] = lookups_[0];
-    lookups_[0] = {parent_id, hash_name(name), directory_id};
+  void record_lookup(NodeId parent_id, std::string_view name, NodeId node_id) {
+    lookups_ = {{{parent_id, hash_name(name), node_id}, get_previous_lookup(parent_id, name)}};
+  }
+
+  // Returns the latest lookup of another name. A failed revalidation makes the kernel look up one name twice.
+  Lookup get_previous_lookup(NodeId parent_id, std::string_view name) const {
+    return lookups_[find_lookup(parent_id, name) == lookups_.data() ? 1 : 0];
   }
 
   const Lookup* find_lookup(NodeId parent_id, std::string_view name) const {
@@ -60,16 +64,20 @@ class ThreadHistory {
     return state;
   }
 
-  bool is_resolving(uint32_t thread_id, NodeId node_id) const {
-    const ThreadState& state = states_[thread_id % states_.size()];
-    return state.thread_id == thread_id && state.resolved_node_id == node_id;
+  // Unlike the state of thread id 0, which is always empty, these lookups are shared by all callers that have it.
+  RecentLookups& get_recent_lookups(uint32_t thread_id) {
+    return thread_id == 0 ? shared_lookups_ : get_state(thread_id).recent_lookups;
   }
 
   // For a request that ends the path resolution of a system call.
-  ThreadState take_state(uint32_t thread_id) { return std::exchange(get_state(thread_id), {}); }
+  ThreadState take_state(uint32_t thread_id) {
+    if (thread_id == 0) shared_lookups_ = {};
+    return std::exchange(get_state(thread_id), {});
+  }
 
  private:
   std::vector<ThreadState> states_{1 << 14};
+  RecentLookups shared_lookups_;
 };
 
 }  // namespace hlfs

@@ -5,6 +5,7 @@ import errno
 import mmap
 import os
 import resource
+import subprocess
 import threading
 
 import pytest
@@ -74,6 +75,20 @@ def test_directory_that_is_moved_during_a_rename_onto_it_stays_usable(directorie
             os.rmdir("child", dir_fd=descriptor)
         finally:
             os.close(descriptor)
+
+
+@pytest.mark.parametrize("flags", [os.O_PATH, os.O_RDONLY])
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_link_of_a_descriptor_follows_the_file(directories, flags, has_successor):
+    first, second = directories
+    (second / "file").write_bytes(b"opened")
+    with contextlib.ExitStack() as stack:
+        directory, descriptor = os.open(first, os.O_PATH), os.open(first / "file", flags)
+        stack.callback(os.close, directory)
+        stack.callback(os.close, descriptor)
+        subprocess.run("mv file moved" + " && echo successor >file" * has_successor, shell=True, cwd=second, check=True)
+        os.link(f"/proc/self/fd/{descriptor}", "link", dst_dir_fd=directory)
+    assert (second / "link").read_bytes() == b"opened"
 
 
 def test_concurrent_creates_open_one_file(directories):

@@ -2,6 +2,7 @@
 import contextlib
 import errno
 import os
+import socket
 import stat
 
 import pytest
@@ -119,6 +120,46 @@ def test_only_the_owner_changes_attributes():
         os.chmod("file", 0o2755)
         assert get_mode("file") == 0o755
         os.chown("file", -1, 3001)
+
+
+@pytest.mark.parametrize("mode, allowed_flags", [(0o600, []), (0o604, [os.O_RDONLY]), (0o602, [os.O_WRONLY]),
+                                                 (0o606, [os.O_RDONLY, os.O_WRONLY, os.O_RDWR])])
+def test_mode_of_a_fifo_is_checked(mode, allowed_flags):
+    os.mkfifo("fifo")
+    os.chmod("fifo", mode)
+    with open("fifo", "r+b", buffering=0), switch_user(OTHER):
+        assert get_mode("fifo") == mode
+        for flags in (os.O_RDONLY, os.O_WRONLY, os.O_RDWR):
+            if flags in allowed_flags:
+                os.close(os.open("fifo", flags | os.O_NONBLOCK))
+            else:
+                expect_errno(errno.EACCES, os.open, "fifo", flags | os.O_NONBLOCK)
+        os.unlink("fifo")
+
+
+def test_reopened_path_descriptor_does_not_reach_a_private_fifo():
+    os.mkfifo("fifo", 0o600)
+    with open("fifo", "r+b", buffering=0) as owner:
+        with switch_user(OTHER):
+            descriptor = os.open("fifo", os.O_PATH)
+        expect_errno(errno.ENXIO, os.open, f"/proc/self/fd/{descriptor}", os.O_WRONLY | os.O_NONBLOCK)
+        os.close(descriptor)
+        with open("fifo", "wb") as writer:
+            writer.write(b"x")
+        assert owner.read(1) == b"x"
+
+
+def test_connecting_to_a_socket_requires_write_permission():
+    with socket.socket(socket.AF_UNIX) as server, socket.socket(socket.AF_UNIX) as client:
+        server.bind("socket")
+        server.listen()
+        os.chmod("socket", 0o755)
+        with switch_user(OTHER):
+            assert stat.S_ISSOCK(os.stat("socket").st_mode)
+            expect_errno(errno.EACCES, client.connect, "socket")
+        os.chmod("socket", 0o722)
+        with switch_user(OTHER):
+            client.connect("socket")
 
 
 def write_byte(flags):

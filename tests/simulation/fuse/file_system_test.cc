@@ -15,6 +15,7 @@ namespace {
 class EmptyKernelCache final : public KernelCache {
  public:
   Task<> invalidate_pages(NodeId, uint64_t, uint64_t) override { co_return; }
+  void invalidate_attributes(NodeId) override {}
   Task<> invalidate_entries(std::vector<std::pair<NodeId, std::string>> entries) override {
     for (const auto& [parent_id, name] : entries) invalidated_names.insert(name);
     Notifier completion;
@@ -125,15 +126,6 @@ TEST_F(FileSystemTest, CreateThatLosesARaceChecksAndTruncatesTheExistingFile) {
   ASSERT_OK_AND_ASSIGN(const CreatedFile file, create_file(0, O_TRUNC));
   EXPECT_EQ(file.entry.node_id, lookup("file").node_id);
   EXPECT_EQ(file.entry.attributes.size(), 0);
-}
-
-TEST_F(FileSystemTest, LinkResolvesAReplacedSourceAgain) {
-  const NodeEntry source = lookup("file");
-  ASSERT_OK_AND_ASSIGN(const Attributes successor, cluster_.run_task(other_.create({kRootId, "new"}, {})));
-  ASSERT_OK(cluster_.run_task(other_.rename({kRootId, "new"}, {kRootId, "file"})));
-  ASSERT_OK_AND_ASSIGN(const NodeEntry link,
-                       cluster_.run_task(file_system_.link(make_caller(), source.node_id, kRootNodeId, "link")));
-  EXPECT_EQ(link.attributes.file_id(), successor.file_id());
 }
 
 TEST_F(FileSystemTest, PageCacheIsKeptOnlyAfterAnOpenIsKnownToHaveDroppedIt) {

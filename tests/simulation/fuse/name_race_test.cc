@@ -1,4 +1,6 @@
-// Another mount changes a name between the kernel's lookup and its RENAME or RMDIR request.
+// Another mount changes a name between the kernel's lookup and its request.
+#include <fcntl.h>
+
 #include <cerrno>
 
 #include "fuse/file_system.h"
@@ -14,9 +16,14 @@ constexpr uint32_t kThreadId = 100;
 class NameRaceTest : public testing::Test, private KernelCache {
  protected:
   static Caller make_caller(uint32_t thread_id = kThreadId) { return {.thread_id = thread_id}; }
-  static int get_error_number(const Status& status) { return status ? 0 : get_errno(status.error().code); }
+
+  template <class T>
+  static int get_error_number(const Result<T>& result) {
+    return result ? 0 : get_errno(result.error().code);
+  }
 
   Task<> invalidate_pages(NodeId, uint64_t, uint64_t) override { co_return; }
+  void invalidate_attributes(NodeId node_id) override { invalidated_node_ids_.push_back(node_id); }
   Task<> invalidate_entries(std::vector<std::pair<NodeId, std::string>>) override { co_return; }
 
   uint64_t create_remotely(const std::string& name, proto::FileType type = proto::FILE_TYPE_DIRECTORY) {
@@ -39,6 +46,21 @@ class NameRaceTest : public testing::Test, private KernelCache {
     }
   }
 
+  NodeId resolve_name(const std::string& name, uint32_t thread_id = kThreadId, NodeId parent_id = kRootNodeId) {
+    return cluster_.run_task(file_system_.lookup(make_caller(thread_id), parent_id, name)).value().node_id;
+  }
+
+  int link_node(NodeId node_id, const std::string& name, uint32_t thread_id) {
+    lookup_names({name}, thread_id);
+    return get_error_number(cluster_.run_task(file_system_.link(make_caller(thread_id), node_id, kRootNodeId, name)));
+  }
+
+  uint64_t replace_remotely(const std::string& name, proto::FileType type) {
+    const uint64_t file_id = create_remotely("new", type);
+    rename_remotely("new", name);
+    return file_id;
+  }
+
   int rename_source(uint32_t thread_id = kThreadId) {
     return get_error_number(cluster_.run_task(
         file_system_.rename(make_caller(thread_id), kRootNodeId, "source", kRootNodeId, "target", 0)));
@@ -48,13 +70,14 @@ class NameRaceTest : public testing::Test, private KernelCache {
     return get_error_number(cluster_.run_task(file_system_.remove_directory(make_caller(), kRootNodeId, "target")));
   }
 
+  std::vector<NodeId> invalidated_node_ids_;
   SimulatedCluster cluster_{SimulatedClusterOptions()};
   Client& other_ = cluster_.add_client().get_client();
   MountedFileSystem file_system_{cluster_.add_client().get_client(), *this, {}};
 };
 
 TEST_F(NameRaceTest, RenameIsRefusedIfTheTargetDirectoryWasMoved) {
-  const ExpectedEvents events{"fuse.resolved_directory_moved"};
+  const ExpectedEvents events{"fuse.resolved_file_moved"};
   // The kernel reports thread id 0 for a caller in another PID namespace.
   for (const uint32_t thread_id : {kThreadId, 0U}) {
     const uint64_t source_id = create_remotely("source");
@@ -116,22 +139,17 @@ TEST_F(NameRaceTest, MissingNameIsNotFound) {
 }
 
 TEST_F(NameRaceTest, DeletedDirectoriesCauseNoRefusal) {
-  const ExpectedEvents events{"fuse.resolved_directory_deleted"};
-  const auto replace_directory = [this](const std::string& name) {
-    const uint64_t directory_id = create_remotely("new");
-    rename_remotely("new", name);
-    return directory_id;
-  };
+  const ExpectedEvents events{"fuse.resolved_file_deleted"};
   create_remotely("source");
   create_remotely("target");
   lookup_names({"source", "target"});
-  const uint64_t source_id = replace_directory("source");
-  replace_directory("target");
+  const uint64_t source_id = replace_remotely("source", proto::FILE_TYPE_DIRECTORY);
+  replace_remotely("target", proto::FILE_TYPE_DIRECTORY);
   EXPECT_EQ(rename_source(), 0);
   EXPECT_EQ(find_file_id("target"), source_id);
 
   lookup_names({"target"});
-  replace_directory("target");
+  replace_remotely("target", proto::FILE_TYPE_DIRECTORY);
   EXPECT_EQ(remove_target(), 0);
   EXPECT_EQ(find_file_id("target"), 0);
 }
@@ -147,25 +165,106 @@ TEST_F(NameRaceTest, FilesCauseNoRefusal) {
   EXPECT_EQ(find_file_id("target"), source_id);
 }
 
-TEST_F(NameRaceTest, LinkCountOfZeroIsReportedAfterTheLinkThatResolvedTheFile) {
+TEST_F(NameRaceTest, RepetitionUsesAPrivateNodeAndSurvivesASecondMove) {
+  for (const uint32_t thread_id : {kThreadId, 0U}) {
+    const uint64_t source_id = create_remotely("source");
+    create_remotely("target");
+    lookup_names({"source", "target"}, thread_id);
+    rename_remotely("target", "moved");
+    ASSERT_EQ(rename_source(thread_id), ESTALE);
+
+    create_remotely("target");
+    const NodeId public_id = resolve_name("target", kThreadId + 1);
+    lookup_names({"source"}, thread_id);
+    EXPECT_NE(resolve_name("target", thread_id), public_id);
+    rename_remotely("target", "moved");
+    ASSERT_EQ(rename_source(thread_id), 0);
+    EXPECT_EQ(find_file_id("target"), source_id);
+    rename_remotely("target", "moved");
+  }
+}
+
+TEST_F(NameRaceTest, RepeatedRemovalSurvivesASecondMove) {
+  create_remotely("target");
+  for (const int expected_error : {ESTALE, 0}) {
+    lookup_names({"target"});
+    rename_remotely("target", "moved");
+    create_remotely("target");
+    EXPECT_EQ(remove_target(), expected_error);
+  }
+  EXPECT_EQ(find_file_id("target"), 0);
+}
+
+TEST_F(NameRaceTest, KernelDoesNotDecrementTheLinkCountOfAnOpenFileThatWasMoved) {
+  const auto unlink_target = [this] {
+    return get_error_number(cluster_.run_task(file_system_.unlink(make_caller(), kRootNodeId, "target")));
+  };
+  for (const bool is_rename : {false, true}) {
+    create_remotely("target", proto::FILE_TYPE_REGULAR);
+    replace_remotely("source", proto::FILE_TYPE_REGULAR);
+    for (const int expected_error : {ESTALE, 0}) {
+      ASSERT_OK(cluster_.run_task(file_system_.open_file(make_caller(), resolve_name("target"), O_RDONLY)));
+      lookup_names({"source", "target"});
+      rename_remotely("target", "moved");
+      create_remotely("target", proto::FILE_TYPE_REGULAR);
+      EXPECT_EQ(is_rename ? rename_source() : unlink_target(), expected_error);
+    }
+  }
+}
+
+TEST_F(NameRaceTest, RepetitionTellsTheLinkOfANameFromThatOfADescriptor) {
+  const ExpectedEvents events{"fuse.link_source_changed"};
+  for (const uint32_t thread_id : {kThreadId, 0U}) {
+    const std::string suffix = std::to_string(thread_id);
+    const uint64_t opened_id = replace_remotely("latest", proto::FILE_TYPE_REGULAR);
+    const NodeId opened_node_id = resolve_name("latest", thread_id);
+    rename_remotely("latest", "moved");
+    create_remotely("latest", proto::FILE_TYPE_REGULAR);
+    ASSERT_EQ(link_node(opened_node_id, "descriptor" + suffix, thread_id), ESTALE);
+    ASSERT_EQ(link_node(opened_node_id, "descriptor" + suffix, thread_id), 0);
+    EXPECT_EQ(find_file_id("descriptor" + suffix), opened_id);
+
+    for (const int expected_error : {ESTALE, 0}) {
+      const NodeId node_id = resolve_name("latest", thread_id);
+      replace_remotely("latest", proto::FILE_TYPE_REGULAR);
+      ASSERT_EQ(link_node(node_id, "name" + suffix, thread_id), expected_error);
+    }
+    EXPECT_EQ(find_file_id("name" + suffix), find_file_id("latest"));
+  }
+}
+
+TEST_F(NameRaceTest, KernelDoesNotStoreALinkCountOfZero) {
   create_remotely("latest", proto::FILE_TYPE_REGULAR);
-  ASSERT_OK_AND_ASSIGN(const NodeEntry source,
-                       cluster_.run_task(file_system_.lookup(make_caller(), kRootNodeId, "latest")));
-  const uint64_t replacement_id = create_remotely("new", proto::FILE_TYPE_REGULAR);
-  rename_remotely("new", "latest");
+  const NodeId node_id = resolve_name("latest");
+  ASSERT_OK(cluster_.run_task(file_system_.get_attributes(make_caller(), node_id)));
+  EXPECT_TRUE(invalidated_node_ids_.empty());
+  replace_remotely("latest", proto::FILE_TYPE_REGULAR);
+  ASSERT_OK_AND_ASSIGN(const Attributes file, cluster_.run_task(file_system_.get_attributes(make_caller(), node_id)));
+  EXPECT_EQ(file.link_count(), 0);
+  EXPECT_EQ(invalidated_node_ids_, std::vector{node_id});
+}
 
-  std::optional<Result<Attributes>> attributes;
-  TaskScope reader;
-  reader.spawn(store_result(file_system_.get_attributes(make_caller(kThreadId + 1), source.node_id), attributes));
-  lookup_names({"link"});
-  cluster_.get_simulator().run_for(50ms);
-  EXPECT_FALSE(attributes.has_value());
+TEST_F(NameRaceTest, FormerAncestorGetsAPrivateNode) {
+  const ExpectedEvents events{"fuse.source_is_former_ancestor", "fuse.target_is_former_ancestor"};
+  for (const uint32_t thread_id : {kThreadId, 0U}) {
+    const std::string name = std::to_string(thread_id);
+    const FileId ancestor_id{create_remotely(name)};
+    ASSERT_OK_AND_ASSIGN(const Attributes moved,
+                         cluster_.run_task(other_.create({ancestor_id, "y"}, {proto::FILE_TYPE_DIRECTORY})));
+    ASSERT_OK(cluster_.run_task(other_.create({get_file_id(moved), "child"}, {proto::FILE_TYPE_DIRECTORY})));
+    const NodeId public_id = resolve_name(name, thread_id);
+    const NodeId moved_id = resolve_name("y", thread_id, public_id);
+    ASSERT_OK(cluster_.run_task(other_.rename({ancestor_id, "y"}, {kRootId, name + ".moved"})));
 
-  ASSERT_OK(cluster_.run_task(file_system_.link(make_caller(), source.node_id, kRootNodeId, "link")));
-  EXPECT_EQ(find_file_id("link"), replacement_id);
-  cluster_.get_simulator().run_for(50ms);
-  ASSERT_TRUE(attributes.has_value());
-  EXPECT_EQ(attributes->value().link_count(), 0);
+    for (const int expected_error : {ESTALE, ENOENT}) {
+      EXPECT_EQ(resolve_name(name, thread_id) == public_id, expected_error == ESTALE);
+      EXPECT_EQ(get_error_number(cluster_.run_task(file_system_.lookup(make_caller(thread_id), moved_id, "target"))),
+                expected_error);
+    }
+    resolve_name("child", thread_id, moved_id);
+    EXPECT_NE(resolve_name(name, thread_id), public_id);
+    EXPECT_EQ(resolve_name(name, kThreadId + 1), public_id);
+  }
 }
 
 }  // namespace

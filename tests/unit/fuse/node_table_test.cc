@@ -7,10 +7,10 @@ namespace {
 
 class NodeTableTest : public testing::Test {
  protected:
-  NodeId add_lookup(const std::string& name, uint64_t file_id) {
+  NodeId add_lookup(const std::string& name, uint64_t file_id, NodeVisibility visibility = NodeVisibility::kPublic) {
     Attributes file;
     file.set_file_id(file_id);
-    return nodes_.add_lookup(nodes_.get_node(kRootNodeId), name, file).id;
+    return nodes_.add_lookup(nodes_.get_node(kRootNodeId), name, file, visibility).id;
   }
 
   NodeTable nodes_;
@@ -34,11 +34,27 @@ TEST_F(NodeTableTest, NodeLivesUntilEveryLookupIsForgotten) {
 TEST_F(NodeTableTest, ForgettingAReplacedFileKeepsItsSuccessor) {
   const NodeId replaced_id = add_lookup("latest", 7);
   const NodeId successor_id = add_lookup("tmp", 8);
-  nodes_.move_child(kRootNodeId, "tmp", nodes_.get_node(kRootNodeId), "latest");
+  nodes_.move_node(nodes_.get_node(successor_id), nodes_.get_node(kRootNodeId), "latest");
   EXPECT_EQ(nodes_.get_node(replaced_id).file_id, 7);
   nodes_.forget_lookups(replaced_id, 1);
   EXPECT_EQ(add_lookup("latest", 8), successor_id);
   EXPECT_EQ(nodes_.find_child(kRootNodeId, "tmp"), nullptr);
+}
+
+TEST_F(NodeTableTest, PublicNodeReturnsAfterPrivateNodes) {
+  const NodeId public_id = add_lookup("a", 7);
+  const NodeId forgotten_id = add_lookup("a", 7, NodeVisibility::kPrivate);
+  EXPECT_NE(forgotten_id, public_id);
+  nodes_.forget_lookups(forgotten_id, 1);
+  EXPECT_NE(add_lookup("a", 7, NodeVisibility::kPrivate), add_lookup("a", 7, NodeVisibility::kPrivate));
+  EXPECT_EQ(add_lookup("a", 7), public_id);
+}
+
+TEST_F(NodeTableTest, MoveCreatesNoCycle) {
+  Node& parent = nodes_.get_node(add_lookup("a", 7));
+  const Node& child = nodes_.add_lookup(parent, "b", {});
+  nodes_.move_node(parent, child, "c");
+  EXPECT_EQ(nodes_.get_ancestor_ids(child.id), std::vector{parent.id});
 }
 
 TEST_F(NodeTableTest, RotationFollowsTheOrderOfUse) {
