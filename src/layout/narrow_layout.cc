@@ -10,7 +10,7 @@
 namespace hlfs {
 namespace {
 
-constexpr Bucket kPartitionSize = kBucketCount / kNarrowWidth;
+const Bucket kPartitionSize = kBucketCount / kNarrowWidth;
 
 }  // namespace
 

@@ -2,8 +2,10 @@
 
 #include <sys/stat.h>
 
+#include "layout/layout_table.h"
 #include "namespace/content.h"
 #include "namespace/entries.h"
+#include "namespace/grants.h"
 #include "namespace/inode.h"
 #include "namespace/lookup.h"
 
@@ -62,6 +64,30 @@ Task<Status> wait_for_free_name(Shard& shard, Batch& rows, const EntryAddress& a
   co_return check_free_space(shard);
 }
 
+void grant_at_mkdir(Shard& shard, Batch& rows, Inode& directory) {
+  const proto::LayoutTable* cluster_table =
+      shard.router.get_maps().find_table(LayoutEpoch{directory.get_attributes().layout_epoch()});
+  if (cluster_table == nullptr) return;
+  const proto::LayoutTable table = make_directory_table(*cluster_table, directory.get_attributes());
+  for (const uint32_t owner : std::set<uint32_t>(table.run_shards().begin(), table.run_shards().end())) {
+    save_grant(rows, directory.get_id(), ShardId{owner}, get_owned_buckets(table, ShardId{owner}));
+  }
+}
+
+// Logs the request as an intent while the home logs the grant. The prototype has the messages and log writes of the
+// failure-free path; a new leader would still have to resolve the intent. Returns the intent's log index.
+Task<Result<LogIndex>> log_intent_beside_grant(Shard& shard, Request& request, const EntryAddress& address) {
+  Batch intent(shard.store);
+  intent.put_bytes("Z" + address.key,
+                   request.message.SerializeAsString() + std::string(request.call.get_payload().get_view()));
+  intent.commit();
+  const Status status = co_await wait_for_free_name(shard, request.rows, address);
+  if (status) co_return intent.get_dependency();
+  intent.erase("Z" + address.key);
+  intent.commit_determined();
+  co_return Failure(status.error());
+}
+
 }  // namespace
 
 Task<Status> handle_create(Shard& shard, Request& request) {
@@ -69,6 +95,13 @@ Task<Status> handle_create(Shard& shard, Request& request) {
   const Buffer& content = request.call.get_payload();
   HLFS_CO_TRY_ASSIGN(const EntryAddress address, EntryAddress::create(message.name()));
   HLFS_CO_TRY(validate_create(message.attributes(), content));
+  static const bool kGrantsInParallel = read_experiment_setting("HLFS_PARALLEL_GRANT") != 0;
+  static const bool kGrantsAtMkdir = read_experiment_setting("HLFS_GRANT_AT_MKDIR") != 0;
+  LogIndex intent_index = 0;
+  if (kGrantsInParallel && content.size() <= shard.options.inline_write_bytes &&
+      !request.rows.peek<proto::Range>(make_range_key(address.directory_id))) {
+    HLFS_CO_TRY_ASSIGN(intent_index, co_await log_intent_beside_grant(shard, request, address));
+  }
   HLFS_CO_TRY(co_await wait_for_free_name(shard, request.rows, address));
   std::optional<StoredData> data;
   if (!content.empty()) {
@@ -84,12 +117,19 @@ Task<Status> handle_create(Shard& shard, Request& request) {
     inode.get_attributes().set_modify_time(message.attributes().modify_time());
   }
   add_name(request.rows, inode, message.name());
+  if (kGrantsAtMkdir && inode.is_directory()) grant_at_mkdir(shard, request.rows, inode);
   inode.save(request.rows);
   const proto::Entry entry = inode.make_entry(shard.id);
   change_entry(shard, request.rows, address, &entry, request.get_time());
   const bool gets_lease = inode.is_directory() && message.wants_lease();
   request.reply.mutable_attributes()->Swap(&inode.get_attributes());
-  request.commit();
+  if (intent_index == 0) {
+    request.commit();
+  } else {
+    request.rows.erase("Z" + address.key);
+    request.record_reply();
+    request.rows.commit_determined_by(intent_index);
+  }
   // After the commit, because the recorded reply must not carry a lease.
   if (gets_lease) offer_lease(shard, request, file_id);
   co_return Status{};

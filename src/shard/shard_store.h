@@ -112,6 +112,12 @@ class Batch {
   // Proposes writes that any later leader would repeat, such as the resolution of an intent. Their readers wait only
   // for what this batch read.
   void commit_determined() { propose_writes(Urgency::kDeferred, true); }
+  // Like commit_determined(), and the batch itself then depends only on the intent at `index`.
+  void commit_determined_by(LogIndex index) {
+    dependency_ = index;
+    commit_determined();
+    dependency_ = index;
+  }
   // Makes the batch depend on everything that is proposed.
   void depend_on_all_entries() { dependency_ = get_next_index() - 1; }
 
