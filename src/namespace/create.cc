@@ -135,6 +135,38 @@ Task<Status> handle_create(Shard& shard, Request& request) {
   co_return Status{};
 }
 
+Task<Status> handle_hinted_create(Coordinator& coordinator, Request& request) {
+  Shard& shard = coordinator.get_shard();
+  const proto::Create& message = request.message.create();
+  const Buffer& content = request.call.get_payload();
+  HLFS_CO_TRY(validate_create(message.attributes(), content));
+  HLFS_CO_TRY(check_free_space(shard));
+  std::optional<StoredData> data;
+  if (!content.empty()) {
+    HLFS_CO_TRY_ASSIGN(data, co_await store_data(shard, content));
+  }
+  // The entry needs the file id before the decision, so a log entry without effect reserves its index.
+  Batch reservation(shard.store);
+  const FileId file_id = make_file_id(shard.id, reservation.get_next_index());
+  reservation.erase(make_placement_key(file_id));
+  reservation.commit(Urgency::kDeferred);
+
+  Inode inode = make_inode(shard, file_id, message.attributes(), request.get_time());
+  Transaction transaction(coordinator, request);
+  proto::Action action;
+  *action.mutable_put_entry()->mutable_name() = message.name();
+  *action.mutable_put_entry()->mutable_entry() = inode.make_entry(shard.id);
+  HLFS_CO_TRY(co_await transaction.prepare(ShardId{message.name().holder_hint()}, std::move(action)));
+  if (data) insert_data(request.rows, inode, 0, *data);
+  add_name(request.rows, inode, message.name());
+  inode.save(request.rows);
+  update_placement(shard, request.rows, file_id, 0);
+  request.reply.mutable_attributes()->Swap(&inode.get_attributes());
+  request.record_reply();
+  transaction.commit();
+  co_return Status{};
+}
+
 void create_root(Shard& shard) {
   if (shard.id != get_birth_shard(kRootId) || shard.read_state().has_root()) return;
   proto::Attributes attributes;
