@@ -120,6 +120,7 @@ Task<Status> handle_create(Shard& shard, Request& request) {
   if (kGrantsAtMkdir && inode.is_directory()) grant_at_mkdir(shard, request.rows, inode);
   inode.save(request.rows);
   const proto::Entry entry = inode.make_entry(shard.id);
+  if (kHasTimestampedListings) request.reply.set_time(shard.router.get_clock().generate_timestamp());
   change_entry(shard, request.rows, address, &entry, request.get_time());
   const bool gets_lease = inode.is_directory() && message.wants_lease();
   request.reply.mutable_attributes()->Swap(&inode.get_attributes());

@@ -153,6 +153,9 @@ class RangeSnapshot {
   // `rows` gets the dependency on the whole range.
   RangeSnapshot(Batch& rows, std::string_view begin, std::string end);
 
+  void replace_row(const std::string& key, std::optional<std::string> value) {
+    pending_rows_[key].value = std::move(value);
+  }
   void scan_from(std::string_view begin, const RowVisitor& visitor) const;
 
  private:
