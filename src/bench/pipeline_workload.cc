@@ -6,7 +6,6 @@
 #include <deque>
 
 #include "bench/workloads.h"
-#include "common/experiment.h"
 
 namespace hlfs::bench {
 namespace {
@@ -95,17 +94,12 @@ class PipelineWorker final : public Worker {
   // Every other temporary name is random, so its rename misplaces the file. The archive has none of those.
   Task<> publish_result(ExpectedDirectory& run, size_t file_index, bool is_archived) {
     std::string path = fmt::format("{}/result{}_{}.bam", run.path, random_.generate_below(1'000'000), file_index);
-    static const long kNameHint = read_experiment_setting("HLFS_NAME_HINT");
-    const std::string name = path.substr(run.path.size() + 1);
-    std::string temporary_path = file_index % 2 == 0 || is_archived
-                                     ? path + ".tmp"
-                                     : fmt::format("{}/tmp{:08x}", run.path, random_.generate_below(1ULL << 32));
-    if (kNameHint == 2 && !temporary_path.ends_with(".tmp")) {
-      temporary_path = fmt::format("{}/.{}.x{}", run.path, name, temporary_path.substr(temporary_path.size() - 5));
-    }
+    const std::string temporary_path = file_index % 2 == 0 || is_archived
+                                           ? path + ".tmp"
+                                           : fmt::format("{}/tmp{:08x}", run.path, random_.generate_below(1ULL << 32));
     ExpectedFile file =
         describe_file(temporary_path, is_archived ? options_.preload_size : select_new_file_sizes(random_), random_);
-    bool has_succeeded = co_await create_file(file, kNameHint == 1 ? name : "");
+    bool has_succeeded = co_await create_file(file);
     if (has_succeeded) has_succeeded = co_await rename_file(temporary_path, path);
     if (has_succeeded) {
       file.path = std::move(path);

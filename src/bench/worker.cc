@@ -124,10 +124,10 @@ Task<bool> Worker::create_directory(std::string path) {
   co_return finish_operation(path, co_await get_writer().create_directory(path));
 }
 
-Task<bool> Worker::create_file(ExpectedFile& file, std::string final_name) {
+Task<bool> Worker::create_file(ExpectedFile& file) {
   co_await begin_operation(kCreate, file.size);
-  const Result<Attributes> result = co_await get_writer().create(
-      file.path, {.final_name = std::move(final_name)}, shared_.content_pool.get_slice(file.content_offset, file.size));
+  const Result<Attributes> result =
+      co_await get_writer().create_file(file.path, shared_.content_pool.get_slice(file.content_offset, file.size));
   if (!finish_operation(file.path, result)) co_return false;
   file.file_id = get_file_id(*result);
   check_range("size", file.path, result->size(), file.size, file.size);

@@ -49,7 +49,7 @@ class Worker {
 
   // Each of these is one operation, and returns whether it has succeeded.
   Task<bool> create_directory(std::string path);
-  Task<bool> create_file(ExpectedFile& file, std::string final_name = {});
+  Task<bool> create_file(ExpectedFile& file);
   Task<bool> rename_file(const std::string& source, const std::string& target);
   Task<bool> unlink_file(const ExpectedFile& file);
   Task<bool> remove_directory(std::string path);

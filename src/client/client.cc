@@ -120,12 +120,9 @@ Task<Result<Attributes>> Client::create(EntryName name, NewFile file, Buffer con
   proto::Create& request = *call.request.mutable_create();
   *request.mutable_name() = state_->session.make_reference(name);
   request.set_wants_lease(file.type == proto::FILE_TYPE_DIRECTORY && state_->leases.wants_lease());
-  const proto::NameReference birth_name =
-      file.final_name.empty() ? request.name() : state_->session.make_reference({name.directory_id, file.final_name});
-  request.set_is_hinted(birth_name.holder_hint() != request.name().holder_hint());
   encode_new_file(std::move(file), request);
   const Instant request_time = get_runtime().get_time();
-  HLFS_CO_TRY_ASSIGN(proto::ShardReply reply, co_await state_->router.call_holder(birth_name, call));
+  HLFS_CO_TRY_ASSIGN(proto::ShardReply reply, co_await state_->router.call_holder(request.name(), call));
   state_->leases.accept_lease(name, reply, request_time);
   state_->names.record_new_entry(name, reply);
   co_return std::move(*reply.mutable_attributes());

@@ -7,7 +7,6 @@
 
 #include "client/name_resolver.h"
 #include "common/event_counter.h"
-#include "common/experiment.h"
 #include "layout/name_hash.h"
 
 namespace hlfs {
@@ -40,10 +39,8 @@ class ShardCursor {
   }
 
   // Returns the time of the shard's last entry change.
-  Task<Result<Timestamp>> begin_snapshot(bool delays_writers, Timestamp snapshot_time) {
+  Task<Result<Timestamp>> begin_snapshot(bool delays_writers) {
     ShardCall call = session_.make_call();
-    call.request.mutable_begin_listing()->set_snapshot_time(snapshot_time);
-    is_confirmed_ = snapshot_time != 0;
     call.request.mutable_begin_listing()->set_directory_id(directory_id_);
     call.request.mutable_begin_listing()->set_delays_writers(delays_writers);
     HLFS_CO_TRY_ASSIGN(proto::ShardReply reply, co_await session_.get_router().call_shard(shard_, call));
@@ -159,21 +156,15 @@ Task<Status> DirectoryListing::State::take_snapshot(bool delays_writers) {
   attributes = layout.attributes();
   if (layout.grants().empty()) co_return Status();
 
-  static const bool kIsTimestamped = read_experiment_setting("HLFS_TIMESTAMPED_LISTINGS") != 0;
   std::vector<Task<Result<Timestamp>>> begins;
   for (const proto::Grant& grant : layout.grants()) {
-    begins.push_back(cursors.emplace_back(session, directory_id, ShardId{grant.shard()})
-                         .begin_snapshot(delays_writers, kIsTimestamped ? layout.time() : 0));
+    begins.push_back(
+        cursors.emplace_back(session, directory_id, ShardId{grant.shard()}).begin_snapshot(delays_writers));
   }
   Timestamp modified_time = 0;
   for (const Result<Timestamp>& time : co_await wait_for_all(std::move(begins))) {
     HLFS_CO_TRY(time);
     modified_time = std::max(modified_time, *time);
-  }
-
-  if (kIsTimestamped) {
-    for (ShardCursor& cursor : cursors) empty_cursors.push_back(&cursor);
-    co_return Status();
   }
 
   std::vector<Task<ShardResult>> confirmations;

@@ -60,7 +60,6 @@ struct NewFile {
   uint32_t group_id = 0;
   uint64_t device = 0;
   std::string symlink_target;
-  std::string final_name;          // If not empty, the file is born on the holder of this name in the same directory.
   std::optional<FileTimes> times;  // By default, the time of the creation.
 };
 

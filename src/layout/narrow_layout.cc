@@ -10,7 +10,7 @@
 namespace hlfs {
 namespace {
 
-const Bucket kPartitionSize = kBucketCount / kNarrowWidth;
+constexpr Bucket kPartitionSize = kBucketCount / kNarrowWidth;
 
 }  // namespace
 

@@ -4,15 +4,14 @@
 // the table also owns the directory's `narrow_buckets` of that partition. Every other bucket follows the table.
 #pragma once
 
-#include "common/experiment.h"
 #include "layout/bucket_set.h"
 #include "proto/cluster_map.pb.h"
 
 namespace hlfs {
 
-inline const Bucket kNarrowWidth = read_experiment_setting("HLFS_WIDTH", 4);
+inline constexpr Bucket kNarrowWidth = 4;
 // In a cluster with more shards than this, a new directory is narrow: all its buckets are in `narrow_buckets`.
-inline const size_t kWideLayoutShardCount = read_experiment_setting("HLFS_WIDE_SHARDS", 32);
+inline constexpr size_t kWideLayoutShardCount = 32;
 
 inline bool is_narrow(const proto::Attributes& directory) {
   return BucketSet(directory.narrow_buckets()).get_bucket_count() == kBucketCount;

@@ -2,10 +2,8 @@
 
 #include <sys/stat.h>
 
-#include "layout/layout_table.h"
 #include "namespace/content.h"
 #include "namespace/entries.h"
-#include "namespace/grants.h"
 #include "namespace/inode.h"
 #include "namespace/lookup.h"
 
@@ -64,30 +62,6 @@ Task<Status> wait_for_free_name(Shard& shard, Batch& rows, const EntryAddress& a
   co_return check_free_space(shard);
 }
 
-void grant_at_mkdir(Shard& shard, Batch& rows, Inode& directory) {
-  const proto::LayoutTable* cluster_table =
-      shard.router.get_maps().find_table(LayoutEpoch{directory.get_attributes().layout_epoch()});
-  if (cluster_table == nullptr) return;
-  const proto::LayoutTable table = make_directory_table(*cluster_table, directory.get_attributes());
-  for (const uint32_t owner : std::set<uint32_t>(table.run_shards().begin(), table.run_shards().end())) {
-    save_grant(rows, directory.get_id(), ShardId{owner}, get_owned_buckets(table, ShardId{owner}));
-  }
-}
-
-// Logs the request as an intent while the home logs the grant. The prototype has the messages and log writes of the
-// failure-free path; a new leader would still have to resolve the intent. Returns the intent's log index.
-Task<Result<LogIndex>> log_intent_beside_grant(Shard& shard, Request& request, const EntryAddress& address) {
-  Batch intent(shard.store);
-  intent.put_bytes("Z" + address.key,
-                   request.message.SerializeAsString() + std::string(request.call.get_payload().get_view()));
-  intent.commit();
-  const Status status = co_await wait_for_free_name(shard, request.rows, address);
-  if (status) co_return intent.get_dependency();
-  intent.erase("Z" + address.key);
-  intent.commit_determined();
-  co_return Failure(status.error());
-}
-
 }  // namespace
 
 Task<Status> handle_create(Shard& shard, Request& request) {
@@ -95,13 +69,6 @@ Task<Status> handle_create(Shard& shard, Request& request) {
   const Buffer& content = request.call.get_payload();
   HLFS_CO_TRY_ASSIGN(const EntryAddress address, EntryAddress::create(message.name()));
   HLFS_CO_TRY(validate_create(message.attributes(), content));
-  static const bool kGrantsInParallel = read_experiment_setting("HLFS_PARALLEL_GRANT") != 0;
-  static const bool kGrantsAtMkdir = read_experiment_setting("HLFS_GRANT_AT_MKDIR") != 0;
-  LogIndex intent_index = 0;
-  if (kGrantsInParallel && content.size() <= shard.options.inline_write_bytes &&
-      !request.rows.peek<proto::Range>(make_range_key(address.directory_id))) {
-    HLFS_CO_TRY_ASSIGN(intent_index, co_await log_intent_beside_grant(shard, request, address));
-  }
   HLFS_CO_TRY(co_await wait_for_free_name(shard, request.rows, address));
   std::optional<StoredData> data;
   if (!content.empty()) {
@@ -117,54 +84,14 @@ Task<Status> handle_create(Shard& shard, Request& request) {
     inode.get_attributes().set_modify_time(message.attributes().modify_time());
   }
   add_name(request.rows, inode, message.name());
-  if (kGrantsAtMkdir && inode.is_directory()) grant_at_mkdir(shard, request.rows, inode);
   inode.save(request.rows);
   const proto::Entry entry = inode.make_entry(shard.id);
-  if (kHasTimestampedListings) request.reply.set_time(shard.router.get_clock().generate_timestamp());
   change_entry(shard, request.rows, address, &entry, request.get_time());
   const bool gets_lease = inode.is_directory() && message.wants_lease();
   request.reply.mutable_attributes()->Swap(&inode.get_attributes());
-  if (intent_index == 0) {
-    request.commit();
-  } else {
-    request.rows.erase("Z" + address.key);
-    request.record_reply();
-    request.rows.commit_determined_by(intent_index);
-  }
+  request.commit();
   // After the commit, because the recorded reply must not carry a lease.
   if (gets_lease) offer_lease(shard, request, file_id);
-  co_return Status{};
-}
-
-Task<Status> handle_hinted_create(Coordinator& coordinator, Request& request) {
-  Shard& shard = coordinator.get_shard();
-  const proto::Create& message = request.message.create();
-  const Buffer& content = request.call.get_payload();
-  HLFS_CO_TRY(validate_create(message.attributes(), content));
-  HLFS_CO_TRY(check_free_space(shard));
-  std::optional<StoredData> data;
-  if (!content.empty()) {
-    HLFS_CO_TRY_ASSIGN(data, co_await store_data(shard, content));
-  }
-  // The entry needs the file id before the decision, so a log entry without effect reserves its index.
-  Batch reservation(shard.store);
-  const FileId file_id = make_file_id(shard.id, reservation.get_next_index());
-  reservation.erase(make_placement_key(file_id));
-  reservation.commit(Urgency::kDeferred);
-
-  Inode inode = make_inode(shard, file_id, message.attributes(), request.get_time());
-  Transaction transaction(coordinator, request);
-  proto::Action action;
-  *action.mutable_put_entry()->mutable_name() = message.name();
-  *action.mutable_put_entry()->mutable_entry() = inode.make_entry(shard.id);
-  HLFS_CO_TRY(co_await transaction.prepare(ShardId{message.name().holder_hint()}, std::move(action)));
-  if (data) insert_data(request.rows, inode, 0, *data);
-  add_name(request.rows, inode, message.name());
-  inode.save(request.rows);
-  update_placement(shard, request.rows, file_id, 0);
-  request.reply.mutable_attributes()->Swap(&inode.get_attributes());
-  request.record_reply();
-  transaction.commit();
   co_return Status{};
 }
 

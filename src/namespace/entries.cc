@@ -131,24 +131,12 @@ Status check_bucket_capacity(const Shard& shard, Batch& rows, const EntryAddress
                     address.directory_id, limit);
 }
 
-EntryHistory& get_entry_history(Shard& shard, FileId directory_id) {
-  if (EntryHistory* history = shard.entry_histories.find(directory_id)) return *history;
-  return shard.entry_histories.insert(directory_id, {.oldest_time = shard.start_time});
-}
-
 void change_entry(Shard& shard, Batch& rows, const EntryAddress& address, const proto::Entry* new_entry,
                   Timestamp time) {
   const auto old_entry = rows.get<proto::Entry>(address.key);
   auto range = rows.get<proto::Range>(make_range_key(address.directory_id));
   HLFS_CHECK(range && contains_bucket(range->buckets(), get_bucket(address.hash)), "directory_id={}",
              address.directory_id);
-  if (kHasTimestampedListings) {
-    EntryHistory& history = get_entry_history(shard, address.directory_id);
-    history.changes.push_back({time, address.key, rows.get_bytes(address.key)});
-    for (; history.changes.front().time < time - Duration(2s).count(); history.changes.pop_front()) {
-      history.oldest_time = std::max(history.oldest_time, history.changes.front().time);
-    }
-  }
   if (new_entry != nullptr) {
     rows.put(address.key, *new_entry);
     update_placement(shard, rows, FileId{new_entry->file_id()}, 1);

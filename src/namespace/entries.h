@@ -42,8 +42,6 @@ Status check_bucket_capacity(const Shard& shard, Batch& rows, const EntryAddress
 void change_entry(Shard& shard, Batch& rows, const EntryAddress& address, const proto::Entry* new_entry,
                   Timestamp time);
 
-EntryHistory& get_entry_history(Shard& shard, FileId directory_id);
-
 proto::NamedEntry parse_entry_row(std::string_view key, std::string_view value);
 
 // Gives `range` a new entries_version, and tells the listings in progress.

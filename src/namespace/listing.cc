@@ -62,31 +62,7 @@ void ListingService::restart_expiry(uint64_t listing_id, Duration timeout) {
   listings_.at(listing_id).expiry_timer.start(timeout, [this, listing_id] { listings_.erase(listing_id); });
 }
 
-// The prototype keeps no history of handoffs.
-Task<Status> ListingService::begin_at_timestamp(Request& request) {
-  const FileId directory_id{request.message.begin_listing().directory_id()};
-  const Timestamp time = request.message.begin_listing().snapshot_time();
-  Timestamp& read_time = get_entry_history(shard_, directory_id).read_time;
-  read_time = std::max(read_time, time);
-  HLFS_CO_TRY(co_await shard_.locks.wait_until_readable(make_directory_lock(directory_id)));
-  const EntryHistory& history = get_entry_history(shard_, directory_id);
-  if (time < history.oldest_time) co_return make_expired_error(0);
-  const std::string begin = make_bucket_key(directory_id, 0);
-  auto snapshot = std::make_unique<RangeSnapshot>(request.rows, begin, make_bucket_key(directory_id, kBucketCount));
-  for (auto change = history.changes.rbegin(); change != history.changes.rend(); ++change) {
-    if (change->time > time) snapshot->replace_row(change->key, change->old_value);
-  }
-  snapshot->scan_from(begin, make_page_builder(request.reply));
-  if (!request.reply.has_more()) co_return Status{};
-  const uint64_t listing_id = shard_.runtime.generate_random();
-  listings_.try_emplace(listing_id, shard_, directory_id).first->second.snapshot = std::move(snapshot);
-  restart_expiry(listing_id, shard_.options.listing_timeout);
-  request.reply.set_listing_id(listing_id);
-  co_return Status{};
-}
-
 Task<Status> ListingService::handle_begin(Request& request) {
-  if (request.message.begin_listing().snapshot_time() != 0) co_return co_await begin_at_timestamp(request);
   const FileId directory_id{request.message.begin_listing().directory_id()};
   if (listings_.size() >= kMaximumListingCount) {
     co_return make_error(ErrorCode::kOverloaded, "shard {} has {} open listings", shard_.id, listings_.size());

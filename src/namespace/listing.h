@@ -36,7 +36,6 @@ class ListingService {
     Timer expiry_timer;
   };
 
-  Task<Status> begin_at_timestamp(Request& request);
   Task<ScopeGuard> join_barrier(FileId directory_id);
   Task<> run_barrier(FileId directory_id, std::shared_ptr<Barrier> barrier);
   RowVisitor make_page_builder(proto::ShardReply& reply) const;

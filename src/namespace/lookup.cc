@@ -59,9 +59,7 @@ void offer_lease(Shard& shard, Request& request, FileId directory_id) {
 Task<Status> handle_lookup(Shard& shard, Request& request) {
   const proto::Lookup& message = request.message.lookup();
   HLFS_CO_TRY_ASSIGN(const EntryAddress address, EntryAddress::create(message.name()));
-  static const bool kGrantsAtLookup = read_experiment_setting("HLFS_GRANT_AT_LOOKUP", 1) != 0;
-  const EntryAccess access =
-      message.expects_create() && kGrantsAtLookup ? EntryAccess::kReadBeforeCreate : EntryAccess::kRead;
+  const EntryAccess access = message.expects_create() ? EntryAccess::kReadBeforeCreate : EntryAccess::kRead;
   HLFS_CO_TRY(co_await wait_for_entry(shard, request.rows, address, access));
   auto entry = request.rows.get<proto::Entry>(address.key);
   if (!entry) co_return make_error(ErrorCode::kNotFound);

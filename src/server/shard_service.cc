@@ -134,7 +134,6 @@ class ShardService::Implementation {
       case Operation::kGetAttributes:
         return handle_get_attributes(shard_, request);
       case Operation::kCreate:
-        if (request.message.create().is_hinted()) return handle_hinted_create(coordinator_, request);
         return handle_create(shard_, request);
       case Operation::kLink:
         return handle_link(coordinator_, request);

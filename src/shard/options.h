@@ -22,9 +22,9 @@ struct ShardOptions {
   size_t inline_write_bytes = 16 << 10;  // A larger write goes to a blob.
   size_t wide_layout_shard_count = kWideLayoutShardCount;
   // A holder with this many entries of a narrow directory starts its widening. With twice as many it takes no more.
-  size_t widening_entry_count = 64 / kNarrowWidth;
+  size_t widening_entry_count = 16;
   // If a directory's layout has at most this many shards, its second grant goes to all, which saves each a log write.
-  size_t grant_all_shard_count = read_experiment_setting("HLFS_GRANT_ALL_SHARDS", 32);
+  size_t grant_all_shard_count = 32;
   // A bucket with this many entries accepts no further .NAME.XXXXXX name. A handoff moves a bucket in one log entry.
   size_t maximum_bucket_entry_count = 16384;
   size_t listing_page_size = 1024;

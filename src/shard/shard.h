@@ -13,26 +13,12 @@
 
 namespace hlfs {
 
-inline const bool kHasTimestampedListings = read_experiment_setting("HLFS_TIMESTAMPED_LISTINGS") != 0;
-
 // How long a shard waits for another one before it refuses its own request or postpones its own work.
 inline constexpr Duration kPeerTimeout = 3s;
 
 struct ActiveMove {
   proto::MigrationState state = proto::MIGRATION_STATE_MISPLACED;
   std::optional<ShardId> destination;
-};
-
-// The recent entry changes of one directory, with which a listing rolls its snapshot back to a timestamp.
-struct EntryHistory {
-  struct Change {
-    Timestamp time;
-    std::string key;
-    std::optional<std::string> old_value;
-  };
-  std::deque<Change> changes;
-  Timestamp oldest_time = 0;  // A snapshot before this is unavailable.
-  Timestamp read_time = 0;    // Of the latest snapshot; every later change needs a higher timestamp.
 };
 
 // What the operations of one shard's leader share during one term.
@@ -63,8 +49,6 @@ struct Shard {
   ChangeWatchers range_watchers;  // Told when a transaction examines a directory's range in order to shrink it.
   boost::unordered_map<FileId, ActiveMove> active_moves;
   HintCache<FileId, bool> ungranted_lookups{4096};  // Directories whose home had to answer a lookup.
-  HintCache<FileId, EntryHistory> entry_histories{16384};
-  const Timestamp start_time = router.get_clock().generate_timestamp();
   std::set<FileId> requested_widenings;
   TaskScope widening_requests;
 };

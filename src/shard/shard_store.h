@@ -112,12 +112,6 @@ class Batch {
   // Proposes writes that any later leader would repeat, such as the resolution of an intent. Their readers wait only
   // for what this batch read.
   void commit_determined() { propose_writes(Urgency::kDeferred, true); }
-  // Like commit_determined(), and the batch itself then depends only on the intent at `index`.
-  void commit_determined_by(LogIndex index) {
-    dependency_ = index;
-    commit_determined();
-    dependency_ = index;
-  }
   // Makes the batch depend on everything that is proposed.
   void depend_on_all_entries() { dependency_ = get_next_index() - 1; }
 
@@ -153,9 +147,6 @@ class RangeSnapshot {
   // `rows` gets the dependency on the whole range.
   RangeSnapshot(Batch& rows, std::string_view begin, std::string end);
 
-  void replace_row(const std::string& key, std::optional<std::string> value) {
-    pending_rows_[key].value = std::move(value);
-  }
   void scan_from(std::string_view begin, const RowVisitor& visitor) const;
 
  private:

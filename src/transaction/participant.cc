@@ -38,10 +38,6 @@ Task<Status> Participant::handle_prepare(Request& request) {
   HLFS_CO_TRY_ASSIGN(PreparedAction prepared,
                      co_await actions_.prepare_action(*intent.mutable_action(), owner, request.rows));
   for (const Lock& lock : actions_.get_locks(intent.action())) {
-    const EntryHistory* history = shard_.entry_histories.find(lock.file_id);
-    if (history != nullptr && intent.time() != 0 && intent.time() <= history->read_time) {
-      co_return make_error(ErrorCode::kConflict, "a listing has a later timestamp");
-    }
     if (lock.domain == LockDomain::kEntries) shard_.entry_watchers.report_change(lock.file_id);
   }
   request.rows.put(make_intent_key(intent.transaction_id(), intent.step()), intent);

@@ -22,7 +22,7 @@ TEST(NarrowLayoutTest, OnlyNarrowBucketsDepartFromTheTable) {
     directory.set_file_id(directory_id);
     *directory.mutable_narrow_buckets() = narrow_buckets.to_proto();
     const proto::LayoutTable directory_table = make_directory_table(table, directory);
-    EXPECT_EQ(directory_table.run_shards().size() <= static_cast<int>(kNarrowWidth), is_narrow(directory));
+    EXPECT_EQ(directory_table.run_shards().size() <= int{kNarrowWidth}, is_narrow(directory));
     for (Bucket bucket = 0; bucket < kBucketCount; ++bucket) {
       ASSERT_EQ(find_owner(directory_table, bucket), narrow_buckets.contains(bucket)
                                                          ? find_narrow_owner(table, directory_id, bucket)
