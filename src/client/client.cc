@@ -3,6 +3,7 @@
 #include "client/file_state.h"
 #include "client/name_resolver.h"
 #include "client/space_usage.h"
+#include "client/tree_prefetcher.h"
 #include "layout/name_hash.h"
 #include "layout/narrow_layout.h"
 
@@ -76,6 +77,7 @@ struct Client::State {
   LeaseCache leases{session};
   FileTable files{session};
   NameResolver names{session, leases, files};
+  TreePrefetcher listings{session, names};
   SpaceUsageCache space_usage{session};
 };
 
@@ -114,16 +116,21 @@ std::optional<FileId> Client::find_leased_id(const EntryName& name, Instant now)
 Task<Result<Attributes>> Client::create(EntryName name, NewFile file, Buffer content) {
   HLFS_CO_TRY(validate_name(name.name));
   HLFS_CO_TRY(validate_new_file(file, content));
-  ShardCall call = state_->session.make_call(Delivery::kExactlyOnce);
+  ShardCall call = state_->session.make_change_call({name.directory_id});
   call.lane = select_lane(content.size());
   call.payload = std::move(content);
   proto::Create& request = *call.request.mutable_create();
   *request.mutable_name() = state_->session.make_reference(name);
   request.set_wants_lease(file.type == proto::FILE_TYPE_DIRECTORY && state_->leases.wants_lease());
+  // A read lease on a new directory would have to be recalled for its first grant.
+  const bool wants_read_lease = file.type != proto::FILE_TYPE_DIRECTORY;
   encode_new_file(std::move(file), request);
-  const Instant request_time = get_runtime().get_time();
+  ReadCache& cache = state_->session.get_read_cache();
+  const ReadLeaseTicket ticket = cache.request_lease(
+      call.request, wants_read_lease ? state_->session.get_options().single_file_lease_duration : 0ns);
   HLFS_CO_TRY_ASSIGN(proto::ShardReply reply, co_await state_->router.call_holder(request.name(), call));
-  state_->leases.accept_lease(name, reply, request_time);
+  state_->leases.accept_lease(name, reply.attributes(), reply.lease_ms(), ticket.request_time);
+  cache.accept_file(ticket, reply.read_lease_ms(), name, reply.attributes());
   state_->names.record_new_entry(name, reply);
   co_return std::move(*reply.mutable_attributes());
 }
@@ -145,7 +152,7 @@ Task<Result<Attributes>> Client::link(EntryName source, EntryName target, std::o
 Task<Result<Attributes>> Client::link(FileId file_id, EntryName target) {
   HLFS_CO_TRY(validate_name(target.name));
   HLFS_CO_TRY(co_await state_->files.flush_file(file_id));
-  ShardCall call = state_->session.make_call(Delivery::kExactlyOnce);
+  ShardCall call = state_->session.make_change_call({file_id});
   call.request.mutable_link()->set_file_id(file_id);
   *call.request.mutable_link()->mutable_target() = state_->session.make_reference(target);
   HLFS_CO_TRY_ASSIGN(proto::ShardReply reply, co_await state_->router.call_home(file_id, call));
@@ -194,7 +201,7 @@ Task<Result<Attributes>> Client::rename(EntryName source, EntryName target, Rena
 }
 
 Task<Result<std::unique_ptr<DirectoryListing>>> Client::open_listing(FileId directory_id) {
-  return DirectoryListing::open(state_->session, state_->names, directory_id);
+  return state_->listings.open_listing(directory_id);
 }
 
 Task<Result<std::vector<DirectoryEntry>>> Client::list_directory(FileId directory_id) {
@@ -215,15 +222,19 @@ Task<Result<Attributes>> Client::get_directory_attributes(FileId directory_id) {
 }
 
 Task<Result<Attributes>> Client::set_attributes(FileId file_id, AttributeChanges changes) {
-  HLFS_CO_TRY(co_await state_->files.flush_file(file_id));
-  ShardCall call = state_->session.make_call(Delivery::kExactlyOnce);
-  proto::SetAttributes& request = *call.request.mutable_set_attributes();
-  request.set_file_id(file_id);
+  proto::SetAttributes request;
   encode_changes(changes, request);
-  if (const std::shared_ptr<FileState> file = state_->files.find_file(file_id)) {
-    request.set_requires_lock((changes.size || changes.minimum_size) && file->get_locks().holds_lock());
+  const bool changes_size = changes.size || changes.minimum_size;
+  const std::shared_ptr<FileState> file = state_->files.find_file(file_id);
+  if (file && !changes_size && file->has_single_unsent_write()) {
+    co_return co_await file->flush_with_changes(std::move(request));
   }
-  HLFS_CO_TRY_ASSIGN(proto::ShardReply reply, co_await state_->router.call_home(file_id, call));
+  HLFS_CO_TRY(co_await state_->files.flush_file(file_id));
+  request.set_file_id(file_id);
+  request.set_requires_lock(changes_size && file && file->get_locks().holds_lock());
+  ShardCall call = state_->session.make_change_call({file_id});
+  *call.request.mutable_set_attributes() = std::move(request);
+  HLFS_CO_TRY_ASSIGN(proto::ShardReply reply, co_await state_->session.call_home_for_lease(file_id, call));
   state_->files.observe_attributes(reply.attributes());
   co_return std::move(*reply.mutable_attributes());
 }
@@ -248,7 +259,7 @@ Task<Result<std::vector<std::string>>> Client::list_xattrs(FileId file_id) {
 
 Task<Status> Client::State::change_xattr(FileId file_id, std::string name, std::optional<std::string> value,
                                          XattrMode mode) {
-  ShardCall call = session.make_call(Delivery::kExactlyOnce);
+  ShardCall call = session.make_change_call({file_id});
   proto::SetXattr& request = *call.request.mutable_set_xattr();
   request.set_file_id(file_id);
   request.set_name(std::move(name));

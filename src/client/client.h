@@ -53,7 +53,7 @@ class Client {
 
   // ---- Names ----
 
-  // A directory may be answered from its lease.
+  // A directory may be answered from its lease, and any file from a read lease.
   Task<Result<Attributes>> lookup(EntryName name, LookupOptions options = {});
   // Returns the lease that answers a lookup of `name` at `now`, and marks it as in use, which keeps it renewed.
   // Thread-safe. `now` is a reading of the Runtime's clock.
@@ -82,7 +82,7 @@ class Client {
 
   // ---- Files ----
 
-  // Always asks the file's home.
+  // Asks the file's home, unless the client has a read lease.
   Task<Result<Attributes>> get_attributes(FileId file_id);
   // Like get_attributes, but may answer from the directory's lease.
   Task<Result<Attributes>> get_directory_attributes(FileId directory_id);

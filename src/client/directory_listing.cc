@@ -145,7 +145,9 @@ struct DirectoryListing::State {
   Session& session;
   NameResolver& names;
   FileId directory_id;
+  SubdirectoryObserver observe_subdirectory;
   Attributes attributes;
+  std::vector<DirectoryEntry> only_page;  // Of a listing without cursors.
   std::deque<ShardCursor> cursors;
   std::vector<ShardCursor*> heap;           // Cursors that have an entry.
   std::vector<ShardCursor*> empty_cursors;  // Cursors that may need a page before the merge can continue.
@@ -181,11 +183,9 @@ Task<Status> DirectoryListing::State::take_snapshot(bool delays_writers) {
 }
 
 DirectoryEntry DirectoryListing::State::take_entry(ShardCursor& cursor) {
-  proto::NamedEntry named = cursor.take_next_entry();
-  const FileId file_id{named.entry().file_id()};
-  names.remember_entry({directory_id, named.name()}, file_id);
-  session.get_router().remember_home(file_id, ShardId{named.entry().home()});
-  return {std::move(*named.mutable_name()), file_id, named.entry().type()};
+  DirectoryEntry entry = names.accept_listed_entry(directory_id, cursor.take_next_entry());
+  if (entry.type == proto::FILE_TYPE_DIRECTORY && observe_subdirectory) observe_subdirectory(entry.file_id);
+  return entry;
 }
 
 DirectoryListing::DirectoryListing(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -193,10 +193,11 @@ DirectoryListing::DirectoryListing(std::unique_ptr<State> state) : state_(std::m
 DirectoryListing::~DirectoryListing() = default;
 
 Task<Result<std::unique_ptr<DirectoryListing>>> DirectoryListing::open(Session& session, NameResolver& names,
-                                                                       FileId directory_id) {
+                                                                       FileId directory_id,
+                                                                       SubdirectoryObserver observer) {
   RestartLimit restarts(session);
   while (true) {
-    auto state = std::make_unique<State>(session, names, directory_id);
+    auto state = std::make_unique<State>(session, names, directory_id, observer);
     const Status status = co_await state->take_snapshot(restarts.get_restart_count() >= kAttemptsWithoutDelay);
     if (status) co_return std::unique_ptr<DirectoryListing>(new DirectoryListing(std::move(state)));
     if (status.error().code != ErrorCode::kSnapshotExpired) co_return Failure(status.error());
@@ -204,6 +205,15 @@ Task<Result<std::unique_ptr<DirectoryListing>>> DirectoryListing::open(Session& 
     state.reset();
     HLFS_CO_TRY(co_await restarts.wait_for_restart(status.error()));
   }
+}
+
+std::unique_ptr<DirectoryListing> DirectoryListing::create_from_entries(Session& session, NameResolver& names,
+                                                                        Attributes attributes,
+                                                                        std::vector<DirectoryEntry> entries) {
+  auto state = std::make_unique<State>(session, names, get_file_id(attributes));
+  state->attributes = std::move(attributes);
+  state->only_page = std::move(entries);
+  return std::unique_ptr<DirectoryListing>(new DirectoryListing(std::move(state)));
 }
 
 const Attributes& DirectoryListing::get_attributes() const { return state_->attributes; }
@@ -217,7 +227,7 @@ Task<Result<std::vector<DirectoryEntry>>> DirectoryListing::read_page() {
     state.heap.push_back(cursor);
     std::ranges::push_heap(state.heap, has_later_entry);
   }
-  std::vector<DirectoryEntry> page;
+  std::vector<DirectoryEntry> page = std::exchange(state.only_page, {});
   while (page.size() < kPageEntryCount && !state.heap.empty() && state.empty_cursors.empty()) {
     std::ranges::pop_heap(state.heap, has_later_entry);
     ShardCursor* cursor = state.heap.back();
@@ -235,7 +245,7 @@ Task<Result<std::vector<DirectoryEntry>>> DirectoryListing::read_page() {
 Task<Result<std::vector<DirectoryEntry>>> DirectoryListing::read_interleaved_page() {
   State& state = *state_;
   for (ShardCursor& cursor : state.cursors) HLFS_CO_TRY(co_await cursor.wait_for_entry());
-  std::vector<DirectoryEntry> page;
+  std::vector<DirectoryEntry> page = std::exchange(state.only_page, {});
   for (bool has_entries = true; has_entries && page.size() < kPageEntryCount;) {
     has_entries = false;
     for (ShardCursor& cursor : state.cursors) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -14,8 +15,14 @@ class Session;
 // One snapshot of a directory's entries, in hash order. Holds at most two pages for each shard of the directory.
 class DirectoryListing {
  public:
+  using SubdirectoryObserver = std::function<void(FileId)>;  // Called for each subdirectory that a page returns.
+
   static Task<Result<std::unique_ptr<DirectoryListing>>> open(Session& session, NameResolver& names,
-                                                              FileId directory_id);
+                                                              FileId directory_id, SubdirectoryObserver observer = {});
+  // `entries` are a whole snapshot, in hash order.
+  static std::unique_ptr<DirectoryListing> create_from_entries(Session& session, NameResolver& names,
+                                                               Attributes attributes,
+                                                               std::vector<DirectoryEntry> entries);
   ~DirectoryListing();
 
   // The directory's attributes at the snapshot.

@@ -7,6 +7,7 @@ namespace {
 
 ShardCall make_lock_call(Session& session, FileId file_id, const FileLock& lock, Delivery delivery) {
   ShardCall call = session.make_call(delivery);
+  if (delivery == Delivery::kExactlyOnce) session.get_read_cache().release_leases(call.request, {file_id});
   proto::ChangeLock& request = *call.request.mutable_change_lock();
   request.set_file_id(file_id);
   proto::FileLock& encoded = *request.mutable_lock();

@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "common/check.h"
 #include "common/event_counter.h"
 
 namespace hlfs {
@@ -145,7 +146,7 @@ void FileState::send_sealed_writes() {
 }
 
 Task<> FileState::send_write(std::shared_ptr<FileState> /*self*/, const PendingWrite& write) {
-  ShardCall call = session_.make_call(Delivery::kExactlyOnce);
+  ShardCall call = session_.make_change_call({file_id_});
   call.lane = select_lane(write.data.size());
   call.payload = write.data;
   proto::Write& request = *call.request.mutable_write();
@@ -153,9 +154,16 @@ Task<> FileState::send_write(std::shared_ptr<FileState> /*self*/, const PendingW
   request.set_offset(write.offset.value_or(0));
   request.set_is_append(!write.offset);
   request.set_requires_lock(write.requires_lock);
+  const std::optional<LaterChanges> later = std::exchange(later_changes_, {});
+  if (later) *request.mutable_later_changes() = later->changes;
+  // A lease on the result of any earlier write would have to be recalled for the next one.
+  const bool is_last_write = writes_.get_write_count() == 1 && write.get_size() < kTransferBlockBytes;
+  Task<ShardResult> task =
+      is_last_write ? session_.call_home_for_lease(file_id_, call) : session_.get_router().call_home(file_id_, call);
   ++sent_write_count_;
-  const ShardResult reply = co_await session_.get_router().call_home(file_id_, call);
+  const ShardResult reply = co_await task;
   --sent_write_count_;
+  if (later) later->result.set_value(reply.map([](const proto::ShardReply& value) { return value.attributes(); }));
   if (reply) {
     observe_attributes(reply->attributes());
     table_.written_versions_.insert(file_id_, attributes_.data_version());
@@ -176,6 +184,15 @@ Task<> FileState::wait_for_writes() {
   const uint64_t sequence = writes_.get_last_sequence();
   send_all_writes();
   while (writes_.has_write_up_to(sequence)) co_await write_finished_.wait();
+}
+
+Task<Result<Attributes>> FileState::flush_with_changes(proto::SetAttributes changes) {
+  count_event<"client.attributes_sent_with_write">();
+  const Future<Result<Attributes>> result;
+  later_changes_ = {std::move(changes), result};
+  send_all_writes();
+  HLFS_CHECK(!later_changes_, "file_id={}: the write was not sent", file_id_);
+  return result.take_value();
 }
 
 Status FileState::take_error_since(uint64_t& reported_count) const {

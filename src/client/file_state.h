@@ -35,6 +35,9 @@ class FileState : public std::enable_shared_from_this<FileState> {
   // Sends the writes that are buffered now, and waits until each has succeeded or failed.
   Task<> wait_for_writes();
   bool has_writes() const { return writes_.get_write_count() > 0; }
+  bool has_single_unsent_write() const { return writes_.get_write_count() == 1 && sent_write_count_ == 0; }
+  // Sends that write and `changes`, which must leave the size alone, in one request.
+  Task<Result<Attributes>> flush_with_changes(proto::SetAttributes changes);
   uint64_t get_error_count() const { return error_count_; }
   // Returns the latest write error if there are more than `reported_count`, which it updates.
   Status take_error_since(uint64_t& reported_count) const;
@@ -47,6 +50,12 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Task<Result<std::optional<FileLock>>> find_conflicting_lock(FileLock lock);
 
  private:
+  // Attribute changes that wait for the next write request.
+  struct LaterChanges {
+    proto::SetAttributes changes;
+    Future<Result<Attributes>> result;
+  };
+
   Task<Result<BufferList>> read_uncached(uint64_t offset, size_t length);
   Task<> wait_for_buffer_space();
   void send_all_writes();
@@ -63,6 +72,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
   FileId file_id_;
   Attributes attributes_;
   WriteQueue writes_;
+  std::optional<LaterChanges> later_changes_;
   size_t sent_write_count_ = 0;
   Notifier write_finished_;
   uint64_t error_count_ = 0;

@@ -59,16 +59,17 @@ bool LeaseCache::was_recalled_since(FileId directory_id, Instant time) const {
   return time <= (found == recall_times_.end() ? forgotten_recall_time_ : found->second);
 }
 
-void LeaseCache::accept_lease(const EntryName& name, const proto::ShardReply& reply, Instant request_time) {
-  if (reply.lease_ms() == 0 || is_releasing_) return;
-  const FileId directory_id = get_file_id(reply.attributes());
+void LeaseCache::accept_lease(const EntryName& name, const Attributes& attributes, uint32_t lease_ms,
+                              Instant request_time) {
+  if (lease_ms == 0 || is_releasing_) return;
+  const FileId directory_id = get_file_id(attributes);
   if (was_recalled_since(directory_id, request_time)) {
     count_event<"client.lease_overtaken_by_recall">();
     return;
   }
   Runtime& runtime = session_.get_runtime();
   const Instant now = runtime.get_time();
-  const Duration duration = get_usable_lease_duration(std::chrono::milliseconds(reply.lease_ms()));
+  const Duration duration = get_usable_lease_duration(std::chrono::milliseconds(lease_ms));
   const Instant expiry = request_time + duration;
   if (expiry <= now) return;
 
@@ -81,7 +82,7 @@ void LeaseCache::accept_lease(const EntryName& name, const proto::ShardReply& re
     if (record->is_recalled || loses_name || expiry < lease.expiry) return;
   }
   remove_name(lease);
-  lease = {name, reply.attributes(), expiry};
+  lease = {name, attributes, expiry};
   record->duration = duration;
   record->is_recalled = false;
   if (!name.name.empty()) directory_ids_[name] = directory_id;
@@ -121,7 +122,7 @@ Task<> LeaseCache::renew_lease(FileId directory_id, EntryName name, Instant dead
   const ShardResult reply = co_await session_.get_router().call_home(directory_id, call);
   if (!reply) co_return;
   count_event<"client.lease_renewed">();
-  accept_lease(name, *reply, request_time);
+  accept_lease(name, reply->attributes(), reply->lease_ms(), request_time);
 }
 
 Task<> LeaseCache::handle_recall(FileId directory_id, IncomingCall call) {

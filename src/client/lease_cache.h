@@ -20,9 +20,9 @@ class LeaseCache {
   std::optional<FileId> find_leased_id(const EntryName& name, Instant now);
 
   bool wants_lease() const;
-  // Stores the lease in `reply`, if it has one. `name` is the one that the request confirmed, or else empty.
+  // Stores a lease, unless `lease_ms` is 0. `name` is the one that the request confirmed, or else empty.
   // `request_time` is not later than the sending of the request.
-  void accept_lease(const EntryName& name, const proto::ShardReply& reply, Instant request_time);
+  void accept_lease(const EntryName& name, const Attributes& attributes, uint32_t lease_ms, Instant request_time);
   // Also stops taking leases.
   Task<> release_all();
 

@@ -6,6 +6,10 @@
 namespace hlfs {
 namespace {
 
+// Random lookups form a scan of this length with a probability of 1 in 24.
+constexpr uint32_t kMinimumScanLength = 4;
+constexpr uint32_t kMaximumReadaheadCount = 64;
+
 // Whether a request failed because the name no longer refers to the file that it was sent to.
 template <class T>
 bool is_file_id_outdated(const Result<T>& result) {
@@ -33,9 +37,39 @@ Task<Result<Attributes>> NameResolver::lookup(const EntryName& name, LookupOptio
   if (!options.needs_directory_times) {
     if (auto lease = leases_.find_lease(name, session_.get_runtime().get_time()))
       co_return std::move(lease->attributes);
-    if (options.expects_directory && leases_.wants_lease()) co_return co_await lookup_directory(name, options);
+  }
+  if (session_.get_options().uses_read_leases) {
+    advance_scan(name);
+    if (const FileId* file_id = file_ids_.find(name)) {
+      if (const Attributes* attributes = find_leased_file(*file_id, name)) co_return *attributes;
+    }
+  }
+  if (!options.needs_directory_times && options.expects_directory && leases_.wants_lease()) {
+    co_return co_await lookup_directory(name, options);
   }
   co_return co_await lookup_uncached(name, options);
+}
+
+const Attributes* NameResolver::find_leased_file(FileId file_id, const EntryName& name) {
+  const Attributes* attributes = session_.get_read_cache().find_file(file_id, name);
+  if (attributes == nullptr || files_.has_newer_write(*attributes)) return nullptr;
+  if (is_directory(*attributes) && get_change_time(file_id) > attributes->change_time()) return nullptr;
+  count_event<"client.attributes_from_read_lease">();
+  files_.observe_attributes(*attributes);
+  return attributes;
+}
+
+void NameResolver::advance_scan(const EntryName& name) {
+  Scan* scan = scans_.find(name.directory_id);
+  if (scan == nullptr) return;
+  const NameHash hash = hash_name(name.directory_id, name.name);
+  if (hash != scan->last_hash) *scan = {hash, hash > scan->last_hash ? scan->lookup_count + 1 : 1};
+}
+
+uint32_t NameResolver::get_readahead_count(FileId directory_id) {
+  const Scan* scan = scans_.find(directory_id);
+  if (scan == nullptr || scan->lookup_count < kMinimumScanLength) return 0;
+  return std::min(4 * scan->lookup_count, kMaximumReadaheadCount);
 }
 
 // Only a lease can be shared: any other answer to a request in progress may predate the call that waits for it.
@@ -82,7 +116,11 @@ Task<Result<Attributes>> NameResolver::ask_holder(const EntryName& name, LookupO
   *request.mutable_name() = session_.make_reference(name);
   *request.mutable_options() = make_read_options(options);
   request.set_expects_create(options.expects_create);
-  const Instant request_time = session_.get_runtime().get_time();
+  request.set_readahead_count(get_readahead_count(name.directory_id));
+  ReadCache& cache = session_.get_read_cache();
+  const ReadLeaseTicket ticket = cache.request_lease(
+      call.request,
+      request.readahead_count() > 0 ? ReadCache::kLongestDuration : session_.get_options().single_file_lease_duration);
   ShardResult reply = co_await session_.get_router().call_holder(request.name(), call);
   if (!reply) {
     file_ids_.erase(name);
@@ -90,8 +128,10 @@ Task<Result<Attributes>> NameResolver::ask_holder(const EntryName& name, LookupO
   }
   const FileId file_id{reply->entry().file_id()};
   file_ids_.insert(name, file_id);
+  accept_leased_files(name.directory_id, *reply, ticket);
   if (reply->has_attributes()) {
-    Attributes attributes = accept_attributes(name, *reply, std::move(call.reply_payload), request_time);
+    cache.accept_file(ticket, reply->read_lease_ms(), name, reply->attributes());
+    Attributes attributes = accept_attributes(name, *reply, std::move(call.reply_payload), ticket.request_time);
     const bool lacks_own_change = options.needs_directory_times && get_change_time(file_id) > attributes.change_time();
     if (!lacks_own_change && !files_.has_newer_write(attributes)) co_return attributes;
   }
@@ -101,6 +141,7 @@ Task<Result<Attributes>> NameResolver::ask_holder(const EntryName& name, LookupO
 Task<Result<Attributes>> NameResolver::ask_home(FileId file_id, const EntryName& name, proto::ReadOptions options) {
   // A write that failed is reported through its handle.
   std::ignore = co_await files_.flush_file(file_id);
+  if (const Attributes* attributes = find_leased_file(file_id, name)) co_return *attributes;
   ShardCall call = session_.make_call();
   proto::GetAttributes& request = *call.request.mutable_get_attributes();
   request.set_file_id(file_id);
@@ -108,7 +149,7 @@ Task<Result<Attributes>> NameResolver::ask_home(FileId file_id, const EntryName&
   options.set_own_change_time(get_change_time(file_id));
   *request.mutable_options() = std::move(options);
   const Instant request_time = session_.get_runtime().get_time();
-  HLFS_CO_TRY_ASSIGN(proto::ShardReply reply, co_await session_.get_router().call_home(file_id, call));
+  HLFS_CO_TRY_ASSIGN(proto::ShardReply reply, co_await session_.call_home_for_lease(file_id, call, name));
   co_return accept_attributes(name, reply, std::move(call.reply_payload), request_time);
 }
 
@@ -119,10 +160,27 @@ Task<Result<Attributes>> NameResolver::get_attributes(FileId file_id, proto::Rea
 
 Attributes NameResolver::accept_attributes(const EntryName& name, proto::ShardReply& reply, Buffer content,
                                            Instant request_time) {
-  leases_.accept_lease(name, reply, request_time);
+  leases_.accept_lease(name, reply.attributes(), reply.lease_ms(), request_time);
   files_.observe_attributes(reply.attributes());
   if (reply.has_content()) files_.get_contents().insert_whole_file(reply.attributes(), std::move(content));
   return std::move(*reply.mutable_attributes());
+}
+
+void NameResolver::accept_leased_files(FileId directory_id, const proto::ShardReply& reply,
+                                       const ReadLeaseTicket& ticket) {
+  for (const proto::LeasedFile& file : reply.leased_files()) {
+    const EntryName name{directory_id, file.name()};
+    file_ids_.insert(name, get_file_id(file.attributes()));
+    session_.get_read_cache().accept_file(ticket, file.read_lease_ms(), name, file.attributes());
+    leases_.accept_lease(name, file.attributes(), file.lease_ms(), ticket.request_time);
+  }
+}
+
+DirectoryEntry NameResolver::accept_listed_entry(FileId directory_id, proto::NamedEntry named) {
+  const FileId file_id{named.entry().file_id()};
+  file_ids_.insert({directory_id, named.name()}, file_id);
+  session_.get_router().remember_home(file_id, ShardId{named.entry().home()});
+  return {std::move(*named.mutable_name()), file_id, named.entry().type()};
 }
 
 Task<ShardResult> NameResolver::lookup_entry(const EntryName& name) {
@@ -152,6 +210,8 @@ Task<ShardResult> NameResolver::call_named_file(const EntryName& source, proto::
     }
     if (!call.request.has_remove()) HLFS_CO_TRY(co_await files_.flush_file(file_id));
     set_file_id(call.request, file_id);
+    call.request.clear_read_lease();
+    session_.get_read_cache().release_leases(call.request, {file_id, source.directory_id});
     ShardResult reply = co_await session_.get_router().call_home(file_id, call);
     if (reply) {
       files_.observe_attributes(reply->attributes());

@@ -73,7 +73,7 @@ Task<Status> OpenFile::close() {
 
 Task<Status> OpenFile::truncate(uint64_t size) {
   HLFS_CO_TRY(co_await flush());
-  ShardCall call = file_->get_session().make_call(Delivery::kExactlyOnce);
+  ShardCall call = file_->get_session().make_change_call({get_file_id()});
   proto::SetAttributes& request = *call.request.mutable_set_attributes();
   request.set_file_id(get_file_id());
   request.set_size(size);
@@ -86,7 +86,7 @@ Task<Status> OpenFile::truncate(uint64_t size) {
 
 Task<Status> OpenFile::punch_hole(uint64_t offset, uint64_t length) {
   HLFS_CO_TRY(co_await flush());
-  ShardCall call = file_->get_session().make_call(Delivery::kExactlyOnce);
+  ShardCall call = file_->get_session().make_change_call({get_file_id()});
   proto::PunchHole& request = *call.request.mutable_punch_hole();
   request.set_file_id(get_file_id());
   request.set_offset(offset);

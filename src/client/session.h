@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "client/read_cache.h"
 #include "client/types.h"
 #include "routing/router.h"
 
@@ -16,6 +17,7 @@ class Session {
         rpc_(runtime, network),
         maps_(runtime, rpc_, std::move(seed_addresses)),
         router_(runtime, rpc_, maps_),
+        read_cache_(runtime, rpc_, options_.uses_read_leases),
         map_refresh_timer_(runtime) {
     schedule_map_refresh();
   }
@@ -23,6 +25,19 @@ class Session {
   Instant compute_deadline() { return runtime_.get_time() + options_.operation_timeout; }
   ShardCall make_call(Delivery delivery = Delivery::kIdempotent) {
     return {.deadline = compute_deadline(), .delivery = delivery};
+  }
+  // For a change of these files, or of these directories' entries.
+  ShardCall make_change_call(std::initializer_list<FileId> file_ids) {
+    ShardCall call = make_call(Delivery::kExactlyOnce);
+    read_cache_.release_leases(call.request, file_ids);
+    return call;
+  }
+  // Sends `call` to the home of the file, and caches the attributes of the reply under a read lease if it has one.
+  Task<ShardResult> call_home_for_lease(FileId file_id, ShardCall& call, EntryName confirmed_name = {}) {
+    const ReadLeaseTicket ticket = read_cache_.request_lease(call.request, options_.single_file_lease_duration);
+    ShardResult reply = co_await router_.call_home(file_id, call);
+    if (reply) read_cache_.accept_file(ticket, reply->read_lease_ms(), confirmed_name, reply->attributes());
+    co_return reply;
   }
   // For a request that only releases what would otherwise expire.
   ShardCall make_release_call() { return {.deadline = runtime_.get_time() + 1s}; }
@@ -34,6 +49,7 @@ class Session {
   const ClientOptions& get_options() const { return options_; }
   RpcEndpoint& get_rpc() { return rpc_; }
   Router& get_router() { return router_; }
+  ReadCache& get_read_cache() { return read_cache_; }
   // For tasks that use nothing but the session.
   TaskScope& get_background_tasks() { return background_tasks_; }
 
@@ -51,6 +67,7 @@ class Session {
   RpcEndpoint rpc_;
   MapCache maps_;
   Router router_;
+  ReadCache read_cache_;
   Timer map_refresh_timer_;
   TaskScope background_tasks_;
 };

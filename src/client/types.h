@@ -107,6 +107,12 @@ struct ClientOptions {
   Duration handle_renewal_interval = 2s;
   // Without leases every path component costs a round trip, and no directory rename ever waits for this client.
   bool uses_leases = true;
+  // Caches attributes, names and the listings of a tree traversal under short read leases, which halves the round trips
+  // of stat and open through a mount (journal/read-leases.md). Off by default, because a library call needs only one
+  // round trip anyway, and other clients' writes pay for the recalls. Turn it on for traversals and repeated reads.
+  bool uses_read_leases = false;
+  // The read lease on a file that was looked up or changed. It must outlast the reply, and the rest of a system call.
+  Duration single_file_lease_duration = 20ms;
   size_t maximum_lease_count = 1 << 16;
   size_t entry_cache_size = 1 << 17;
   size_t write_buffer_bytes = 256 << 20;  // For all files together. Writers wait beyond it.

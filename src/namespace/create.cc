@@ -6,6 +6,7 @@
 #include "namespace/entries.h"
 #include "namespace/inode.h"
 #include "namespace/lookup.h"
+#include "namespace/read_leases.h"
 
 namespace hlfs {
 namespace {
@@ -91,7 +92,8 @@ Task<Status> handle_create(Shard& shard, Request& request) {
   request.reply.mutable_attributes()->Swap(&inode.get_attributes());
   request.commit();
   // After the commit, because the recorded reply must not carry a lease.
-  if (gets_lease) offer_lease(shard, request, file_id);
+  if (gets_lease) request.reply.set_lease_ms(grant_directory_lease(shard, request, file_id));
+  offer_read_lease(shard, request, request.reply.attributes());
   co_return Status{};
 }
 

@@ -72,6 +72,7 @@ Status handle_publish_times(Shard& shard, Request& request) {
       time.set_next_shard(shard.id);
       continue;
     }
+    shard.read_leases.start_recall(directory_id);  // The times may lag, so the update does not wait.
     Result<Inode> directory = locate_inode(shard, request.rows, directory_id);
     if (has_error(directory, ErrorCode::kMoved)) time.set_next_shard(directory.error().redirect->target);
     if (directory && directory->record_entry_change(time.modified_time())) directory->save(request.rows);

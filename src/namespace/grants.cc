@@ -4,6 +4,7 @@
 #include "layout/layout_table.h"
 #include "layout/narrow_layout.h"
 #include "namespace/inode.h"
+#include "namespace/read_leases.h"
 
 namespace hlfs {
 namespace {
@@ -116,6 +117,7 @@ Task<Status> handle_get_layout(Shard& shard, Request& request) {
     directory.save(rows);
     rows.commit(Urgency::kDeferred);
   }
+  offer_read_lease(shard, request, directory.get_attributes());
   request.reply.set_grant_version(directory.row.grant_version());
   *request.reply.mutable_attributes() = std::move(directory.get_attributes());
   co_return Status{};

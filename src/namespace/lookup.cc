@@ -4,6 +4,7 @@
 #include "namespace/content.h"
 #include "namespace/entries.h"
 #include "namespace/inode.h"
+#include "namespace/read_leases.h"
 
 namespace hlfs {
 namespace {
@@ -35,9 +36,12 @@ std::optional<Inode> find_inode_to_read(Request& request, FileId file_id) {
 }
 
 void reply_with_inode(Shard& shard, Request& request, Inode& inode, const proto::ReadOptions& options) {
+  if (!request.rows.ignores_pending_writes()) offer_read_lease(shard, request, inode.get_attributes());
   if (inode.is_directory()) {
     inode.record_entry_change(options.own_change_time());
-    if (options.wants_lease() && inode.has_name()) offer_lease(shard, request, inode.get_id());
+    if (options.wants_lease() && inode.has_name()) {
+      request.reply.set_lease_ms(grant_directory_lease(shard, request, inode.get_id()));
+    }
   } else if (options.content_limit() > 0 && inode.get_attributes().size() <= options.content_limit()) {
     if (std::optional<Buffer> content = read_inline_content(request.rows, inode)) {
       request.reply.set_has_content(true);
@@ -51,9 +55,9 @@ void reply_with_inode(Shard& shard, Request& request, Inode& inode, const proto:
 
 }  // namespace
 
-void offer_lease(Shard& shard, Request& request, FileId directory_id) {
-  if (!shard.leases.grant(directory_id, request.message.client_id(), request.call.get_channel())) return;
-  request.reply.set_lease_ms(static_cast<uint32_t>(shard.options.directory_lease_duration / 1ms));
+uint32_t grant_directory_lease(Shard& shard, const Request& request, FileId directory_id) {
+  if (!shard.leases.grant(directory_id, request.message.client_id(), request.call.get_channel())) return 0;
+  return static_cast<uint32_t>(shard.options.directory_lease_duration / 1ms);
 }
 
 Task<Status> handle_lookup(Shard& shard, Request& request) {
@@ -63,6 +67,9 @@ Task<Status> handle_lookup(Shard& shard, Request& request) {
   HLFS_CO_TRY(co_await wait_for_entry(shard, request.rows, address, access));
   auto entry = request.rows.get<proto::Entry>(address.key);
   if (!entry) co_return make_error(ErrorCode::kNotFound);
+  if (message.readahead_count() > 0) {
+    lease_next_files(shard, request, address.directory_id, address.key, message.readahead_count());
+  }
   const FileId file_id{entry->file_id()};
   if (entry->home() == shard.id && shard.locks.is_readable(make_inode_lock(file_id))) {
     if (std::optional<Inode> inode = find_inode_to_read(request, file_id)) {

@@ -7,7 +7,7 @@ namespace hlfs {
 Task<Status> handle_lookup(Shard& shard, Request& request);
 Task<Status> handle_get_attributes(Shard& shard, Request& request);
 
-// Adds a lease on the directory to the reply, unless its leases are revoked.
-void offer_lease(Shard& shard, Request& request, FileId directory_id);
+// Returns the duration in milliseconds, or 0 if the directory's leases are revoked.
+uint32_t grant_directory_lease(Shard& shard, const Request& request, FileId directory_id);
 
 }  // namespace hlfs

@@ -5,6 +5,7 @@
 #include "common/event_counter.h"
 #include "namespace/content.h"
 #include "namespace/file_locks.h"
+#include "namespace/read_leases.h"
 
 namespace hlfs {
 namespace {
@@ -33,6 +34,7 @@ void commit_inode(Shard& shard, Request& request, Inode& inode) {
   request.reply.set_time(inode.get_attributes().change_time());
   request.reply.mutable_attributes()->Swap(&inode.get_attributes());
   request.commit();
+  offer_read_lease(shard, request, request.reply.attributes());
 }
 
 // Commits one step of a hole that is too large for one log entry.
@@ -106,6 +108,7 @@ Task<Status> handle_write(Shard& shard, Compactor& compactor, Request& request) 
       offset += piece.extent.length();
     }
     record_content_change(shard, inode);
+    apply_attributes(message.later_changes(), inode);
     commit_inode(shard, request, inode);
     co_return Status{};
   }

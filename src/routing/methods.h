@@ -11,5 +11,7 @@ namespace hlfs {
 inline constexpr Method<proto::ShardRequest, proto::ShardReply> kShardMethod{20, Role::kClient};
 inline constexpr Method<proto::GetMapRequest, proto::GetMapReply> kGetMapMethod{21, Role::kClient};
 inline constexpr Method<proto::RecallLeaseRequest, proto::RecallLeaseReply> kRecallLeaseMethod{22, Role::kServer};
+inline constexpr Method<proto::RecallReadLeaseRequest, proto::RecallLeaseReply> kRecallReadLeaseMethod{29,
+                                                                                                       Role::kServer};
 
 }  // namespace hlfs

@@ -9,6 +9,7 @@
 #include "namespace/listing.h"
 #include "namespace/lookup.h"
 #include "namespace/name_changes.h"
+#include "namespace/read_leases.h"
 #include "namespace/writes.h"
 #include "namespace/xattrs.h"
 #include "rebalance/actions.h"
@@ -56,6 +57,7 @@ class ShardService::Implementation {
       return call.send_error(
           {ErrorCode::kOverloaded, fmt::format("shard {} has too many uncommitted entries", shard_.id)});
     }
+    shard_.read_leases.release(message);
     requests_.spawn(serve_request(std::move(message), std::move(call)));
   }
 
@@ -170,6 +172,8 @@ class ShardService::Implementation {
         return make_ready_task(listings_.handle_confirm(request));
       case Operation::kContinueListing:
         return make_ready_task(listings_.handle_continue(request));
+      case Operation::kLeaseEntries:
+        return make_ready_task(handle_lease_entries(shard_, request));
       case Operation::kPing:
         return make_ready_task({});
       case Operation::kGetReport:

@@ -1,6 +1,7 @@
 #include "shard/lock_table.h"
 
 #include "common/event_counter.h"
+#include "shard/read_lease_table.h"
 
 namespace hlfs {
 namespace {
@@ -50,7 +51,9 @@ Task<Result<LockGuard>> LockTable::acquire(LockSet locks, LockOwner owner) {
   LockGuard guard = restore(std::move(locks), owner);
   const Access access{.owner = owner, .ticket = guard.ticket_};
   for (const Lock& lock : guard.locks_) {
-    if (find_blocker(lock, access) != nullptr) HLFS_CO_TRY(co_await wait_for_blockers(lock, access));
+    if (find_blocker(lock, access) != nullptr || start_recall(lock, access)) {
+      HLFS_CO_TRY(co_await wait_for_blockers(lock, access));
+    }
   }
   co_return guard;
 }
@@ -69,9 +72,17 @@ const LockTable::Holder* LockTable::find_blocker(const Lock& lock, const Access&
   return blocker;
 }
 
+bool LockTable::start_recall(const Lock& lock, const Access& access) {
+  const bool may_be_leased = lock.domain == LockDomain::kEntries || lock.domain == LockDomain::kInode;
+  return may_be_leased && !access.is_read && read_leases_ != nullptr && read_leases_->start_recall(lock.file_id);
+}
+
 Task<Status> LockTable::wait_for_blockers(Lock lock, Access access) {
   std::optional<Instant> deadline;
-  while (const Holder* blocker = find_blocker(lock, access)) {
+  while (true) {
+    while (start_recall(lock, access)) co_await read_leases_->wait_for_recall(lock.file_id);
+    const Holder* blocker = find_blocker(lock, access);
+    if (blocker == nullptr) co_return Status{};
     if (access.owner.priority > kOldestPriority && blocker->owner < access.owner) {
       count_event<"lock.younger_owner_refused">();
       co_return make_error(ErrorCode::kConflict, "an older transaction holds a lock on file_id={}", lock.file_id);
@@ -86,7 +97,6 @@ Task<Status> LockTable::wait_for_blockers(Lock lock, Access access) {
     }
     co_await wait_with_timeout(runtime_, subjects_[{lock.domain, lock.file_id}].released, *deadline - now);
   }
-  co_return Status{};
 }
 
 }  // namespace hlfs

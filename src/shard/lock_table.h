@@ -44,6 +44,7 @@ struct LockOwner {
 inline constexpr Timestamp kOldestPriority = 1;
 
 class LockTable;
+class ReadLeaseTable;
 
 // Releases its locks when it is destroyed.
 class LockGuard {
@@ -66,9 +67,12 @@ class LockGuard {
 
 // Conflicts between owners use wait-die: the older one waits, and the younger one fails with kConflict. Every wait
 // also ends with kConflict after a timeout. A wait returns without a suspension after its last check.
+//
+// acquire and wait_until_writable also wait until no client has a read lease on the rows.
 class LockTable {
  public:
-  explicit LockTable(Runtime& runtime) : runtime_(runtime) {}
+  explicit LockTable(Runtime& runtime, ReadLeaseTable* read_leases = nullptr)
+      : runtime_(runtime), read_leases_(read_leases) {}
 
   // Queues for `locks` at once, so that later requests cannot starve this one, and waits for the earlier holders.
   Task<Result<LockGuard>> acquire(LockSet locks, LockOwner owner);
@@ -76,6 +80,7 @@ class LockTable {
   LockGuard restore(LockSet locks, LockOwner owner);
 
   bool is_readable(const Lock& lock) { return find_blocker(lock, {.is_read = true}) == nullptr; }
+  // Ignores read leases.
   bool is_writable(const Lock& lock) { return find_blocker(lock, {}) == nullptr; }
   Task<Status> wait_until_readable(Lock lock) { return wait_for_blockers(lock, {.is_read = true}); }
   // For a change that is evaluated and proposed at once. It fails if an owner older than `priority` holds the lock.
@@ -106,9 +111,12 @@ class LockTable {
 
   // Returns the oldest holder that conflicts with `access`.
   const Holder* find_blocker(const Lock& lock, const Access& access);
+  // Returns whether `access` must wait for read leases.
+  bool start_recall(const Lock& lock, const Access& access);
   Task<Status> wait_for_blockers(Lock lock, Access access);
 
   Runtime& runtime_;
+  ReadLeaseTable* read_leases_;
   uint64_t next_ticket_ = 1;
   boost::unordered_map<SubjectKey, Subject> subjects_;
 };

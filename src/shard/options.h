@@ -14,6 +14,8 @@ namespace hlfs {
 // Every server of a cluster must use the same values. Tests shrink them to reach rare paths.
 struct ShardOptions {
   Duration directory_lease_duration = 2s;
+  // The longest that a write waits for an unreachable reader, and the time for which a new leader delays all writes.
+  Duration read_lease_duration = 100ms;
   // A file without names, and a client's file locks, last this long after the last RenewHandle.
   Duration handle_timeout = 10s;
   Duration listing_timeout = 5min;

@@ -9,6 +9,7 @@
 #include "shard/lease_table.h"
 #include "shard/lock_table.h"
 #include "shard/options.h"
+#include "shard/read_lease_table.h"
 #include "shard/shard_store.h"
 
 namespace hlfs {
@@ -27,6 +28,7 @@ struct Shard {
       : leadership(shard_leadership),
         router(shard_router),
         options(shard_options),
+        read_leases(runtime, rpc, options.read_lease_duration, leadership.get_term() > 1),
         leases(runtime, rpc, options.directory_lease_duration, read_state().directory_count() > 0) {}
 
   proto::ShardState read_state() { return Batch(store).get_or_default<proto::ShardState>(kShardStateKey); }
@@ -42,7 +44,8 @@ struct Shard {
   Runtime& runtime = router.get_runtime();
   const ShardId id = leadership.get_shard();
   ShardStore store{leadership, options.row_cache_bytes};
-  LockTable locks{runtime};
+  ReadLeaseTable read_leases;
+  LockTable locks{runtime, &read_leases};
   LeaseTable leases;
   HandleTable handles{runtime, options.handle_timeout};
   ChangeWatchers entry_watchers;  // Told when a directory's entries change or get an intent.

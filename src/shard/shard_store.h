@@ -86,6 +86,7 @@ class Batch {
   bool may_ignore_pending_writes(std::string_view key) const;
   // While set, get() and contains() see only the applied rows, and the batch must neither scan nor write.
   void set_ignores_pending_writes(bool ignores) { reads_applied_rows_ = ignores; }
+  bool ignores_pending_writes() const { return reads_applied_rows_; }
   // Does not see this batch's own writes. `visitor` may write to the batch, but not commit it.
   void scan(std::string_view begin, std::string_view end, const RowVisitor& visitor);
   void scan_prefix(std::string_view prefix, const RowVisitor& visitor) {
