@@ -16,7 +16,8 @@ bool has_server(const proto::ClusterMap& map, uint32_t server) {
 
 }  // namespace
 
-Task<Result<proto::ShardReply>> LeaderTracker::send_request(const proto::ShardRequest& request, CallOptions options) {
+Task<Status> LeaderTracker::send_request(const proto::ShardRequest& request, proto::ShardReply& reply,
+                                         const CallOptions& options) {
   const ShardId shard{request.shard()};
   const ClusterMapHandle map = maps_.get_map();
   if (shard >= static_cast<uint32_t>(map->shards_size()) || map->shards(shard).members().empty()) {
@@ -31,15 +32,15 @@ Task<Result<proto::ShardReply>> LeaderTracker::send_request(const proto::ShardRe
   state.attempts.push_back(attempt);
   if (!std::exchange(state.is_watched, true)) tasks_.spawn(watch_attempts(shard));
 
-  std::optional<Result<proto::ShardReply>> result;
+  std::optional<Status> result;
   TaskScope scope;
   const Address& address = map->servers(attempt.server).address();
-  scope.spawn(store_result(rpc_.call(address, kShardMethod, request, std::move(options)), result, &attempt.finished));
+  scope.spawn(store_result(rpc_.call_into(address, kShardMethod, request, reply, options), result, &attempt.finished));
   if (!result) co_await attempt.finished.wait();
   if (!result) co_return make_error(ErrorCode::kInterrupted, "shard {} has a new leader", shard);
   if (*result) {
     state.leader = attempt.server;
-    if ((*result)->map_version() > maps_.get_map()->version()) maps_.start_refresh(address);
+    if (reply.map_version() > maps_.get_map()->version()) maps_.start_refresh(address);
   } else {
     record_failure(shard, attempt.server, result->error());
   }

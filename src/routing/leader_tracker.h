@@ -16,7 +16,7 @@ class LeaderTracker {
   LeaderTracker(Runtime& runtime, RpcEndpoint& rpc, MapCache& maps) : runtime_(runtime), rpc_(rpc), maps_(maps) {}
 
   // Sends `request` once, to a member of request.shard(). After a failure, the next request goes to a better guess.
-  Task<Result<proto::ShardReply>> send_request(const proto::ShardRequest& request, CallOptions options);
+  Task<Status> send_request(const proto::ShardRequest& request, proto::ShardReply& reply, const CallOptions& options);
 
  private:
   struct Attempt : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {

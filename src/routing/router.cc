@@ -123,7 +123,7 @@ ScopeGuard Router::acquire_slot(proto::RequestId& request_id) {
 
 // Sends copies of one attempt until the shard's leader answers one. Only that answer is definite: a server's refusal
 // (kNotLeader, say) tells nothing about an earlier copy.
-Task<ShardResult> Router::run_attempt(ShardId shard, ShardCall& call) {
+Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardReply& reply) {
   const Instant start_time = runtime_.get_time();
   const Instant repeat_deadline = start_time + kClientRecordLifetime / 2;
   bool may_have_executed = false;
@@ -134,21 +134,21 @@ Task<ShardResult> Router::run_attempt(ShardId shard, ShardCall& call) {
     call.request.set_map_version(maps_.get_map()->version());
     Duration timeout = std::max<Duration>(call.deadline - (copy_count == 1 ? start_time : runtime_.get_time()), 1ms);
     if (call.delivery != Delivery::kAtMostOnce) timeout = std::min(timeout, copy_timeout);
-    ShardResult reply = co_await leaders_.send_request(
-        call.request,
+    const Status status = co_await leaders_.send_request(
+        call.request, reply,
         {.timeout = timeout, .lane = call.lane, .payload = call.payload, .reply_payload = &call.reply_payload});
-    if (reply) {
-      record_reply_hints(*reply);
-      if (!reply->has_error()) co_return reply;
-      Error error = decode_error(reply->error());
+    if (status) {
+      record_reply_hints(reply);
+      if (!reply.has_error()) co_return status;
+      Error error = decode_error(reply.error());
       // The record of an earlier copy may be among the expired ones only if that much time has passed.
       if (error.code == ErrorCode::kRecordsExpired && may_have_executed && runtime_.get_time() >= repeat_deadline) {
         co_return make_deadline_error(ErrorCode::kOutcomeUnknown, shard, error);
       }
       co_return Failure(std::move(error));
     }
-    const Error& error = reply.error();
-    if (is_permanent(error.code) && !may_have_executed) co_return reply;
+    const Error& error = status.error();
+    if (is_permanent(error.code) && !may_have_executed) co_return status;
     may_have_executed |= is_outcome_unknown(error.code);
     if (error.code == ErrorCode::kTimeout) copy_timeout += kCopyTimeout;
     const Instant now = runtime_.get_time();
@@ -163,7 +163,7 @@ Task<ShardResult> Router::run_attempt(ShardId shard, ShardCall& call) {
   }
 }
 
-Task<ShardResult> Router::call_shard(ShardId shard, ShardCall& call) {
+Task<Status> Router::run_attempts(ShardId shard, ShardCall& call, proto::ShardReply& reply) {
   call.request.set_shard(shard);
   call.request.set_client_id(client_id_);
   if (call.request.priority() == 0) call.request.set_priority(clock_.generate_timestamp());
@@ -177,29 +177,38 @@ Task<ShardResult> Router::call_shard(ShardId shard, ShardCall& call) {
       request_id.set_is_repeat(false);
       request_id.set_known_index(known_indexes_[shard]);
     }
-    ShardResult reply = co_await run_attempt(shard, call);
-    if (reply || !is_transient_refusal(reply.error().code) || call.delivery == Delivery::kAtMostOnce) co_return reply;
+    Status status = co_await run_attempt(shard, call, reply);
+    if (status || !is_transient_refusal(status.error().code) || call.delivery == Delivery::kAtMostOnce)
+      co_return status;
     if (runtime_.get_time() >= call.deadline)
-      co_return make_deadline_error(ErrorCode::kUnreachable, shard, reply.error());
+      co_return make_deadline_error(ErrorCode::kUnreachable, shard, status.error());
     count_event<"routing.refusal_retried">();
     co_await backoff.wait();
   }
 }
 
+Task<ShardResult> Router::call_shard(ShardId shard, ShardCall& call) {
+  proto::ShardReply reply;
+  HLFS_CO_TRY(co_await run_attempts(shard, call, reply));
+  co_return reply;
+}
+
 Task<ShardResult> Router::follow_redirects(ShardId shard, FileId file_id, ErrorCode refusal, ShardCall& call) {
   Backoff backoff(runtime_, kInitialRetryDelay, kMaximumRetryDelay);
   for (int hop_count = 1;; ++hop_count) {
-    ShardResult reply = co_await call_shard(shard, call);
-    if (!has_error(reply, refusal) || !reply.error().redirect) co_return reply;
-    if (runtime_.get_time() >= call.deadline)
-      co_return make_deadline_error(ErrorCode::kUnreachable, shard, reply.error());
-    shard = ShardId{reply.error().redirect->target};
+    proto::ShardReply reply;
+    Status status = co_await run_attempts(shard, call, reply);
+    if (status) co_return reply;
+    Error& error = status.error();
+    if (error.code != refusal || !error.redirect) co_return Failure(std::move(error));
+    if (runtime_.get_time() >= call.deadline) co_return make_deadline_error(ErrorCode::kUnreachable, shard, error);
+    shard = ShardId{error.redirect->target};
     if (refusal == ErrorCode::kMoved) {
       count_event<"routing.moved_file_followed">();
       remember_home(file_id, shard);
     } else {
       count_event<"routing.stale_layout_followed">();
-      co_await update_layout_hint(file_id, *reply.error().redirect, call.deadline);
+      co_await update_layout_hint(file_id, *error.redirect, call.deadline);
     }
     if (hop_count > kUndelayedRetryCount) co_await backoff.wait();
   }

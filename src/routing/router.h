@@ -72,7 +72,9 @@ class Router {
   // The result is valid until the next call.
   LayoutHint& guess_layout(FileId directory_id);
   Task<> update_layout_hint(FileId directory_id, Redirect redirect, Instant deadline);
-  Task<ShardResult> run_attempt(ShardId shard, ShardCall& call);
+  // These fill in the caller's `reply`: each return through a coroutine would move it twice.
+  Task<Status> run_attempt(ShardId shard, ShardCall& call, proto::ShardReply& reply);
+  Task<Status> run_attempts(ShardId shard, ShardCall& call, proto::ShardReply& reply);
   Task<ShardResult> follow_redirects(ShardId shard, FileId file_id, ErrorCode refusal, ShardCall& call);
   ScopeGuard acquire_slot(proto::RequestId& request_id);
   void record_reply_hints(const proto::ShardReply& reply);

@@ -119,6 +119,13 @@ class RpcEndpoint {
     co_return response;
   }
 
+  // Like call(), without the moves of the response. The arguments must outlive the task.
+  template <class M>
+  Task<Status> call_into(const Address& address, const M& method, const typename M::Request& request,
+                         typename M::Response& response, const CallOptions& options) {
+    return call_raw(get_channel(address, options.lane), method.id, request, response, options);
+  }
+
   // Sends a message that has no reply. It is dropped if the connection fails or its queue is full.
   template <class Target, class M>
   void send(const Target& target, const M& method, const typename M::Request& request, Lane lane = Lane::kControl) {
