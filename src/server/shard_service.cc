@@ -45,6 +45,7 @@ class ShardService::Implementation {
                  RequestStatistics& statistics)
       : statistics_(statistics), shard_(leadership, rpc, router, options) {
     create_root(shard_);
+    requests_.spawn(shard_.store.shrink_idle_cache(shard_.runtime));
   }
 
   void handle_request(proto::ShardRequest message, IncomingCall call) {

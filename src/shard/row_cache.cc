@@ -15,6 +15,7 @@ size_t get_memory_bytes(const RowCache::Row& row) {
 }  // namespace
 
 const RowVersion* RowCache::find_row(std::string_view key) {
+  ++recent_read_count_;
   const auto found = rows_.find(key);
   if (found == rows_.end()) return nullptr;
   (*found)->is_referenced = true;
@@ -52,6 +53,15 @@ void RowCache::release_applied_writes(LogIndex applied_index) {
     row.sorted_hook.unlink();
     if (!row.eviction_hook.is_linked()) eviction_order_.push_back(row);
   }
+}
+
+void RowCache::shrink_if_idle() {
+  constexpr size_t kMinimumReadCount = 1000;
+  if (std::exchange(recent_read_count_, 0) >= kMinimumReadCount) return;
+  eviction_order_.clear_and_dispose([this](const Row* row) {
+    if (row->pending_write_count == 0) erase_row(*row);
+  });
+  rows_.rehash(0);
 }
 
 const RowCache::SortedRows& RowCache::sort_pending_rows(std::string_view begin, std::string_view end) {

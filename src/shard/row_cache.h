@@ -64,6 +64,8 @@ class RowCache {
   // Writes are added in the order of their indexes.
   void add_pending_write(std::string key, RowVersion version);
   void release_applied_writes(LogIndex applied_index);
+  // Evicts every row without a pending write if the cache was hardly used since the previous call.
+  void shrink_if_idle();
   // Returns at least the pending rows with begin <= key < end. Iterators stay valid until the next write is added or
   // released.
   const SortedRows& sort_pending_rows(std::string_view begin, std::string_view end);
@@ -88,6 +90,7 @@ class RowCache {
 
   size_t capacity_bytes_;
   size_t memory_bytes_ = 0;
+  size_t recent_read_count_ = 0;
   boost::unordered_flat_set<std::unique_ptr<Row>, KeyFunctions, KeyFunctions> rows_;
   RowList<&Row::eviction_hook> eviction_order_;  // Oldest first. May lack pending rows.
   std::deque<std::pair<LogIndex, Row*>> pending_writes_;

@@ -32,6 +32,14 @@ void scan_merged(Iterator pending, Iterator pending_end, const KeyValueReader& a
 
 }  // namespace
 
+Task<> ShardStore::shrink_idle_cache(Runtime& runtime) {
+  while (true) {
+    co_await sleep_for(runtime, 10s);
+    cache_.release_applied_writes(leadership_.get_applied_index());
+    cache_.shrink_if_idle();
+  }
+}
+
 ScopeGuard ShardStore::track_file_writes(FileId file_id, std::set<std::string>& changed_keys) {
   HLFS_CHECK(tracked_files_.emplace(file_id, &changed_keys).second, "file_id={} is already tracked", file_id);
   return ScopeGuard([this, file_id] { tracked_files_.erase(file_id); });

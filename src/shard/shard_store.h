@@ -37,6 +37,8 @@ class ShardStore {
  public:
   ShardStore(Leadership& leadership, size_t cache_bytes) : leadership_(leadership), cache_(cache_bytes) {}
 
+  // Returns the cache's memory whenever the shard is idle. Never ends.
+  Task<> shrink_idle_cache(Runtime& runtime);
   // Until the guard is destroyed, adds the key of every written 'F' row of `file_id` to `changed_keys`.
   ScopeGuard track_file_writes(FileId file_id, std::set<std::string>& changed_keys);
   // Is notified when an item is added to `queue`.

@@ -117,6 +117,20 @@ TEST_F(ShardStoreTest, CacheHoldsSmallRowsAndAbsences) {
   EXPECT_EQ(leadership_.rows.get_count, 1);
 }
 
+TEST_F(ShardStoreTest, IdleCacheKeepsOnlyPendingRows) {
+  leadership_.rows.values = {{"applied", "1"}, {"pending", "2"}};
+  for (const char* key : {"applied", "pending"}) read_row(key);
+  propose_row("pending", "3");
+  Simulator simulator(1);
+  TaskScope scope;
+  scope.spawn(store_.shrink_idle_cache(simulator));
+  simulator.run_for(11s);
+  leadership_.rows.get_count = 0;
+  EXPECT_EQ(read_row("pending"), "3");
+  EXPECT_EQ(read_row("applied"), "1");
+  EXPECT_EQ(leadership_.rows.get_count, 1);
+}
+
 TEST_F(ShardStoreTest, TrackerCollectsOnlyWritesOfItsFile) {
   std::set<std::string> changed_keys;
   {
