@@ -1,6 +1,7 @@
 #include <sys/resource.h>
 
 #include "cli/commands.h"
+#include "cli/huge_page_switch.h"
 
 namespace {
 
@@ -30,6 +31,7 @@ void register_commands(hlfs::Command root) {
 }  // namespace
 
 int main(int argument_count, char** arguments) {
+  hlfs::disable_huge_pages();
   raise_descriptor_limit();
   return hlfs::Command::run_program(argument_count, arguments, register_commands);
 }

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "cli/commands.h"
+#include "cli/huge_page_switch.h"
 #include "fuse/mount.h"
 
 namespace hlfs {
@@ -21,6 +22,11 @@ void detach_from_terminal() {
   close(null_descriptor);
 }
 
+Status serve_mount(const MountOptions& options, const Callback& on_mounted) {
+  const HugePageSwitch huge_pages;
+  return run_mount(options, on_mounted);
+}
+
 // Returns in the parent once the child has mounted. If the child fails, it prints the error and both exit with 1.
 Status run_mount_in_background(const MountOptions& options) {
   std::array<int, 2> ready_pipe{};
@@ -29,7 +35,7 @@ Status run_mount_in_background(const MountOptions& options) {
   if (child_id < 0) return make_system_error(errno, "fork");
   char byte = 0;
   if (child_id == 0) {
-    return run_mount(options, [&] {
+    return serve_mount(options, [&] {
       detach_from_terminal();
       std::ignore = write(ready_pipe[1], &byte, 1);
     });
@@ -56,7 +62,7 @@ void register_mount_command(Command root) {
                    "One round trip per stat or open; fstat directly after open(O_PATH) may be outdated");
   command.set_action([command, &options, &is_foreground] {
     options.config_path = command.get_config_path();
-    return is_foreground ? run_mount(options, [] {}) : run_mount_in_background(options);
+    return is_foreground ? serve_mount(options, [] {}) : run_mount_in_background(options);
   });
 }
 

@@ -3,6 +3,7 @@
 
 #include "cli/admin_session.h"
 #include "cli/commands.h"
+#include "cli/huge_page_switch.h"
 #include "config/address_list.h"
 #include "monitoring/http_server.h"
 #include "monitoring/metrics_format.h"
@@ -66,6 +67,7 @@ Task<> stop_on_request(Future<bool> request, Server& server, EventLoop& loop) {
 Status run_server(const std::string& config_path, const RunOptions& options) {
   HLFS_TRY_ASSIGN(const Config config, read_server_config(config_path, options));
   spdlog::set_default_logger(spdlog::stderr_logger_mt("server"));
+  const HugePageSwitch huge_pages;
   EventLoop loop;
   Future<bool> termination_request;
   loop.handle_termination_signals([&] { termination_request.set_value(true); });
