@@ -58,8 +58,6 @@ void register_mount_command(Command root) {
   command.add_option("-o,--options", options.kernel_options, "Comma-separated FUSE mount options, such as ro,noexec");
   command.add_option("--max-inodes", options.file_system.maximum_node_count,
                      "The number of names that the kernel may keep inodes and cached pages for");
-  command.add_flag("--reuse-lookups", options.file_system.reuses_lookups,
-                   "One round trip per stat or open; fstat directly after open(O_PATH) may be outdated");
   command.set_action([command, &options, &is_foreground] {
     options.config_path = command.get_config_path();
     return is_foreground ? serve_mount(options, [] {}) : run_mount_in_background(options);

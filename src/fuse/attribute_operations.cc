@@ -1,24 +1,36 @@
 #include <unistd.h>
 
+#include "common/event_counter.h"
 #include "fuse/file_system.h"
 
 namespace hlfs {
 namespace {
 
+// Like the clock tick of a local file system: a repeated change within this time may leave the same change_time.
+constexpr Duration kChangeTimeGranularity = 10ms;
 constexpr std::string_view kUserPrefix = "user.";
 constexpr std::string_view kTrustedPrefix = "trusted.";
 
+bool changes_size_or_times(const AttributeChanges& changes) {
+  return changes.size || changes.access_time || changes.modify_time || changes.sets_access_time_to_now ||
+         changes.sets_modify_time_to_now;
+}
+
 bool is_empty(const AttributeChanges& changes) {
-  return !changes.mode && !changes.user_id && !changes.group_id && !changes.size && !changes.access_time &&
-         !changes.modify_time && !changes.sets_access_time_to_now && !changes.sets_modify_time_to_now;
+  return !changes.mode && !changes.user_id && !changes.group_id && !changes_size_or_times(changes);
+}
+
+bool affects_only_change_time(const AttributeChanges& changes, const Attributes& file) {
+  return !changes_size_or_times(changes) && changes.mode.value_or(file.mode()) == file.mode() &&
+         changes.user_id.value_or(file.user_id()) == file.user_id() &&
+         changes.group_id.value_or(file.group_id()) == file.group_id();
 }
 
 }  // namespace
 
 Task<Result<Attributes>> MountedFileSystem::get_attributes(Caller caller, NodeId node_id) {
-  const ThreadState thread = threads_.take_state(caller.thread_id);
+  threads_.take_state(caller.thread_id);
   const Node& node = nodes_.get_node(node_id);
-  if (const Attributes* attributes = find_reusable_lookup(thread, node)) co_return *attributes;
   Result<Attributes> attributes = co_await client_.get_attributes(node.file_id);
   // With a stored link count of 0 the kernel fails a link without a request, even if its source was only replaced.
   if (attributes && attributes->link_count() == 0) kernel_cache_.invalidate_attributes(node_id);
@@ -29,13 +41,26 @@ Task<Result<Attributes>> MountedFileSystem::set_attributes(Caller caller, NodeId
                                                            bool is_open_for_writing) {
   Node& node = nodes_.get_node(node_id);
   node.lookup_series = {};  // tar changes the times, owner and mode in turn; only one of these waits for the kernel.
+  entry_timeouts_.observe_change(caller.thread_id);
   if (is_empty(changes)) co_return co_await client_.get_attributes(node.file_id);
+  const Instant start_time = get_time();
+  // tar, cp -p and rsync set the owner and the mode of a new file even if they are right.
+  const bool may_be_redundant =
+      start_time < node.changed_at + kChangeTimeGranularity && !changes_size_or_times(changes);
   // Only chown has a side effect that depends on the current attributes if the caller is root.
-  if (!caller.is_root() || changes.user_id || changes.group_id) {
-    HLFS_CO_TRY_ASSIGN(const Attributes file, co_await get_permission_attributes(node));
+  if (may_be_redundant || !caller.is_root() || changes.user_id || changes.group_id) {
+    Task<Result<Attributes>> task =
+        may_be_redundant ? client_.get_attributes(node.file_id) : get_permission_attributes(node);
+    HLFS_CO_TRY_ASSIGN(const Attributes file, co_await task);
     HLFS_CO_TRY(authorize_changes(caller, file, is_open_for_writing, changes));
+    if (may_be_redundant && affects_only_change_time(changes, file)) {
+      count_event<"fuse.redundant_change_skipped">();
+      co_return file;
+    }
   }
-  co_return co_await client_.set_attributes(node.file_id, changes);
+  Result<Attributes> file = co_await client_.set_attributes(node.file_id, changes);
+  if (file) node.changed_at = start_time;
+  co_return file;
 }
 
 Task<Status> MountedFileSystem::check_access(Caller caller, NodeId node_id, int access_mask) {

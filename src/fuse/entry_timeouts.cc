@@ -17,6 +17,10 @@ constexpr uint64_t kMinimumLeafLookupCount = 256;
 constexpr int kUsageTimePerTimeout = 16;
 // Earlier use does not count after this long, or `rm -r` would wait at every directory that was once popular.
 constexpr Duration kMaximumLookupInterval = 3 * EntryTimeouts::kMaximumTimeout;
+// A thread that has passed through this many directories without changing anything, like ls -lR, gets a short timeout
+// for every directory.
+constexpr uint64_t kMinimumTraversalCount = 32;
+constexpr Duration kMinimumTimeout = 20ms;
 
 // The kernel rounds a timeout up to a jiffy (at most 10 ms), and the entry is valid during its last jiffy.
 constexpr Duration kRoundingMargin = 20ms;
@@ -45,8 +49,12 @@ std::function<Task<>(DirectoryLease)> EntryTimeouts::make_recall_hook(EntryTimeo
   };
 }
 
-Duration EntryTimeouts::grant_timeout(uint32_t thread_id, Node& directory) {
-  const Instant now = runtime_.get_time();
+void EntryTimeouts::observe_traversal(uint32_t thread_id) {
+  uint64_t* count = traversal_counts_.find(thread_id);
+  ++(count != nullptr ? *count : traversal_counts_.insert(thread_id, 0));
+}
+
+Duration EntryTimeouts::select_timeout(uint32_t thread_id, Node& directory, Instant now) {
   LookupSeries& series = directory.lookup_series;
   if (series.count == 0 || now > series.last_time + kMaximumLookupInterval) series = {.first_time = now};
   series.last_time = now;
@@ -54,7 +62,15 @@ Duration EntryTimeouts::grant_timeout(uint32_t thread_id, Node& directory) {
   nodes_.get_node(directory.parent_id).has_subdirectory = true;
   const uint64_t minimum_lookup_count = directory.has_subdirectory ? kMinimumLookupCount : kMinimumLeafLookupCount;
   const Duration timeout = std::min(kMaximumTimeout, (now - series.first_time) / kUsageTimePerTimeout);
-  if (thread_id == 0 || series.count < minimum_lookup_count || timeout < kRoundingMargin) return {};
+  if (series.count >= minimum_lookup_count && timeout >= kMinimumTimeout) return timeout;
+  const uint64_t* traversal_count = traversal_counts_.find(thread_id);
+  return traversal_count != nullptr && *traversal_count >= kMinimumTraversalCount ? kMinimumTimeout : 0ns;
+}
+
+Duration EntryTimeouts::grant_timeout(uint32_t thread_id, Node& directory) {
+  const Instant now = runtime_.get_time();
+  const Duration timeout = select_timeout(thread_id, directory, now);
+  if (thread_id == 0 || timeout == 0ns) return {};
   // A cached entry also skips the check of the search permission in its parent.
   const std::optional<DirectoryLease> lease = client_.find_lease(directory.name, now);
   const std::optional<DirectoryLease> parent_lease = client_.find_lease(directory.name.directory_id, now);

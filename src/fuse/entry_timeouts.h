@@ -10,6 +10,7 @@
 #include <functional>
 
 #include "client/client.h"
+#include "common/hint_cache.h"
 #include "fuse/node_table.h"
 
 namespace hlfs {
@@ -29,6 +30,9 @@ class EntryTimeouts {
   // Call for every request. The kernel starts a timeout when the caller wakes up, which is certain to have happened
   // only once the same thread sends another request.
   void observe_request(uint32_t thread_id);
+  // Call when a thread looks up a name in the directory that its previous lookup found, and when it changes anything.
+  void observe_traversal(uint32_t thread_id);
+  void observe_change(uint32_t thread_id) { traversal_counts_.erase(thread_id); }
 
   // True for a moment after this process or the machine was paused between a grant and the start of its timeout,
   // which may then outlast the leases. Requests must pass verify_path meanwhile.
@@ -47,6 +51,7 @@ class EntryTimeouts {
     uint64_t tick = 0;
   };
 
+  Duration select_timeout(uint32_t thread_id, Node& directory, Instant now);
   // Returns 0 if no cached entry relies on the lease of `directory_id`, and otherwise the time until the next check.
   Duration get_recall_delay(FileId directory_id) const;
   void confirm_grant(const PendingGrant& grant, Instant now);
@@ -61,6 +66,7 @@ class EntryTimeouts {
   boost::unordered_flat_map<uint32_t, PendingGrant> pending_grants_;  // By thread id.
   boost::unordered_flat_map<FileId, Instant> expiries_;               // Of the entries that rely on each lease.
   boost::unordered_flat_map<NodeId, uint64_t> late_nodes_;            // With the tick at which each was found.
+  HintCache<uint32_t, uint64_t> traversal_counts_{4096};              // By thread id, since its latest change.
   Instant earliest_deadline_ = Instant::max();                        // Not later than any pending latest_start.
   uint64_t tick_ = 0;
   Timer tick_timer_;

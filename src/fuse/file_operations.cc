@@ -14,6 +14,8 @@ constexpr int kExecuteFlag = 040;
 constexpr uint64_t kMaximumUncachedFileBytes = 16 << 10;
 // From this size, the names of a file share one page cache, at the cost of a second path resolution per open.
 constexpr uint64_t kMinimumSharedFileBytes = 1 << 20;
+// A lookup does not tell whether an open follows. If it has fetched the content, the open needs no round trip.
+constexpr int kPrefetchingLookupsPerRead = 16;
 
 bool is_for_writing(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
@@ -44,12 +46,8 @@ Task<Result<FileHandle*>> MountedFileSystem::open_file(Caller caller, NodeId nod
   const ThreadState thread = threads_.take_state(caller.thread_id);
   Node& node = nodes_.get_node(node_id);
   const bool expects_read = (flags & O_ACCMODE) != O_WRONLY && (flags & O_TRUNC) == 0;
-  std::unique_ptr<OpenFile> file;
-  if (const Attributes* attributes = find_reusable_lookup(thread, node)) {
-    HLFS_CO_TRY_ASSIGN(file, client_.open_file(*attributes));
-  } else {
-    HLFS_CO_TRY_ASSIGN(file, co_await client_.open_file(node.file_id, expects_read));
-  }
+  if (expects_read) prefetching_lookup_count_ = kPrefetchingLookupsPerRead;
+  HLFS_CO_TRY_ASSIGN(std::unique_ptr<OpenFile> file, co_await client_.open_file(node.file_id, expects_read));
   HLFS_CO_TRY(co_await prepare_existing_file(caller, *file, flags));
   if (thread.resolved_node_id == node_id && thread.reopened_file_id == 0 &&
       should_share_page_cache(file->get_cached_attributes(), flags)) {

@@ -117,7 +117,6 @@ class MountedFileSystem {
   NodeEntry add_entry(const Node& parent, const std::string& name, Attributes attributes,
                       NodeVisibility visibility = NodeVisibility::kPublic);
   Task<> evict_nodes();
-  const Attributes* find_reusable_lookup(const ThreadState& thread, const Node& node);
 
   Task<Status> prepare_existing_file(const Caller& caller, OpenFile& file, int flags);
   Task<Status> remove_privileges(const Caller& caller, OpenFile& file);
@@ -129,6 +128,7 @@ class MountedFileSystem {
   KernelCache& kernel_cache_;
   FileSystemOptions options_;
   bool are_uncached_reads_enabled_ = false;
+  int prefetching_lookup_count_ = 0;  // This many more lookups of files also fetch their content, if it is small.
   NodeTable nodes_;
   EntryTimeouts entry_timeouts_{client_, nodes_};
   ThreadHistory threads_;

@@ -49,6 +49,7 @@ Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_i
                       .name = {parent.file_id, name},
                       .start_time = get_time(),
                       .previous = threads_.get_recent_lookups(caller.thread_id).get_previous_lookup(parent_id, name)};
+  if (target.previous.node_id == parent_id) entry_timeouts_.observe_traversal(caller.thread_id);
   Result<Attributes> file = co_await find_entry(caller, parent, name);
   const Result<NodeVisibility> visibility = co_await select_visibility(caller, std::move(target), file);
   RecentLookups& recent_lookups = threads_.get_recent_lookups(caller.thread_id);
@@ -56,7 +57,6 @@ Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_i
   if (!visibility || !file) {
     // The other state stays, because this may be the target of a link or rename.
     thread.reopened_file_id = {};
-    thread.resolved_attributes.reset();
     recent_lookups.record_lookup(parent_id, name, 0);
     nodes_.mark_as_missing(parent_id, name);
     co_return Failure(visibility ? file.error() : visibility.error());
@@ -76,10 +76,7 @@ Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_i
         ancestor_check_.limit_timeout(directory, entry_timeouts_.grant_timeout(caller.thread_id, directory));
   } else {
     thread.resolved_node_id = entry.node_id;
-    if (options_.reuses_lookups) {
-      thread.resolved_attributes = std::make_shared<Attributes>(entry.attributes);
-      thread.resolved_at = get_time();
-    }
+    if (prefetching_lookup_count_ > 0) --prefetching_lookup_count_;
   }
   co_return entry;
 }
@@ -88,7 +85,7 @@ Task<Result<Attributes>> MountedFileSystem::find_entry(const Caller& caller, con
                                                        const std::string& name) {
   // For user 0 this only takes the root directory's lease, which the kernel's caching of its entries requires.
   if (!caller.is_root() || parent.id == kRootNodeId) HLFS_CO_TRY(co_await authorize_directory(caller, parent, X_OK));
-  const LookupOptions options{.expects_create = parent.expects_create, .expects_read = options_.reuses_lookups};
+  const LookupOptions options{.expects_create = parent.expects_create, .expects_read = prefetching_lookup_count_ > 0};
   co_return co_await client_.lookup({parent.file_id, name}, options);
 }
 
@@ -257,6 +254,7 @@ Task<Result<EntryName>> MountedFileSystem::authorize_removal(const Caller& calle
                                                              const std::string& name) {
   threads_.take_state(caller.thread_id);
   refused_calls_.remove_refusals(caller.thread_id);
+  entry_timeouts_.observe_change(caller.thread_id);
   const Node& parent = nodes_.get_node(parent_id);
   EntryName entry{parent.file_id, name};
   if (caller.is_root()) co_return entry;
@@ -272,6 +270,7 @@ Task<Result<Attributes>> MountedFileSystem::create_entry(const Caller& caller, N
                                                          NewFile file) {
   threads_.take_state(caller.thread_id);
   refused_calls_.remove_refusals(caller.thread_id);
+  entry_timeouts_.observe_change(caller.thread_id);
   HLFS_CO_TRY_ASSIGN(const Attributes directory, co_await authorize_directory(caller, parent, W_OK | X_OK));
   assign_ownership(caller, directory, file);
   parent.expects_create = true;
@@ -283,13 +282,6 @@ NodeEntry MountedFileSystem::add_entry(const Node& parent, const std::string& na
   const NodeId node_id = nodes_.add_lookup(parent, name, attributes, visibility).id;
   if (nodes_.get_node_count() > options_.maximum_node_count && eviction_.empty()) eviction_.spawn(evict_nodes());
   return {node_id, std::move(attributes)};
-}
-
-const Attributes* MountedFileSystem::find_reusable_lookup(const ThreadState& thread, const Node& node) {
-  // With an open handle, the request may come from a descriptor and not from a path.
-  const bool is_reusable = thread.resolved_attributes && thread.resolved_node_id == node.id && node.handle_count == 0 &&
-                           get_time() < thread.resolved_at + 5ms;
-  return is_reusable ? thread.resolved_attributes.get() : nullptr;
 }
 
 // The kernel drops entries only under memory pressure, and never learns of names that other mounts have removed.

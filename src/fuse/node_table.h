@@ -47,6 +47,7 @@ struct Node : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost
   Instant cached_until = Instant::min();    // Until then the kernel may resolve the directory without a request.
   Instant uncached_until = Instant::min();  // Until then its entry gets no timeout.
   NodeId public_node_id = 0;                // Of the name of a private node, if it has one.
+  Instant changed_at = Instant::min();      // When the latest successful SETATTR began.
   uint32_t handle_count = 0;
   uint32_t page_cache_handle_count = 0;
   std::optional<PageCacheState> page_cache;

@@ -3,7 +3,6 @@
 #include <array>
 #include <cstdint>
 #include <functional>
-#include <memory>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -48,9 +47,6 @@ struct ThreadState {
   uint32_t thread_id = 0;
   NodeId resolved_node_id = 0;  // The latest lookup of a file other than a directory.
   FileId reopened_file_id;      // An open of this file was answered with ESTALE, to repeat it on the shared node.
-  // The result of that lookup, if FileSystemOptions::reuses_lookups is set.
-  std::shared_ptr<const Attributes> resolved_attributes;
-  Instant resolved_at;
   RecentLookups recent_lookups;
 };
 

@@ -180,19 +180,31 @@ TEST_F(FileSystemTest, EvictionSkipsAnExistingDirectory) {
   EXPECT_EQ(kernel_cache_.invalidated_names, std::set<std::string>{"file"});
 }
 
-TEST_F(FileSystemTest, LookupIsReusedOnlyOnceAndOnlyIfEnabled) {
-  MountedFileSystem reusing_file_system(mount_.get_client(), kernel_cache_, {.reuses_lookups = true});
-  for (MountedFileSystem* file_system : {&file_system_, &reusing_file_system}) {
-    ASSERT_OK_AND_ASSIGN(const NodeEntry entry,
-                         cluster_.run_task(file_system->lookup(make_caller(), kRootNodeId, "file")));
-    const auto sends_request = [&] {
-      const Instant start_time = get_time();
-      EXPECT_OK(cluster_.run_task(file_system->get_attributes(make_caller(), entry.node_id)));
-      return get_time() != start_time;
-    };
-    EXPECT_EQ(sends_request(), file_system == &file_system_);
-    EXPECT_TRUE(sends_request());
+TEST_F(FileSystemTest, RedundantChangeIsSkippedOnlyDirectlyAfterAnotherChange) {
+  const ExpectedEvents events{"fuse.redundant_change_skipped"};
+  const NodeId node_id = lookup("file").node_id;
+  const auto get_change_time_after = [&](const AttributeChanges& changes) {
+    return cluster_.run_task(file_system_.set_attributes(make_caller(), node_id, changes, false)).value().change_time();
+  };
+  cluster_.get_simulator().run_for(1s);
+  const Timestamp first_time = get_change_time_after({.modify_time = 1});
+  EXPECT_EQ(get_change_time_after({.user_id = 0}), first_time);
+  const Timestamp second_time = get_change_time_after({.user_id = 1});
+  EXPECT_GT(second_time, first_time);
+  cluster_.get_simulator().run_for(10ms);
+  EXPECT_GT(get_change_time_after({.user_id = 1}), second_time);
+}
+
+TEST_F(FileSystemTest, EntryIsCachedForAThreadThatOnlyReadsPaths) {
+  for (int count = 0; count < 32; ++count) {
+    const NodeEntry directory = lookup("directory");
+    ASSERT_EQ(directory.timeout, 0ns);
+    EXPECT_ERROR(cluster_.run_task(file_system_.lookup(make_caller(), directory.node_id, "name")),
+                 ErrorCode::kNotFound);
   }
+  EXPECT_GT(lookup("directory").timeout, 0ns);
+  ASSERT_OK(cluster_.run_task(file_system_.unlink(make_caller(), kRootNodeId, "file")));
+  EXPECT_EQ(lookup("directory").timeout, 0ns);
 }
 
 }  // namespace
