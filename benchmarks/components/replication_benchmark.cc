@@ -29,7 +29,7 @@ struct Server {
   Server(const Credentials& credentials, const std::filesystem::path& directory)
       : network(loop, credentials),
         rpc(loop, network),
-        disk(open_posix_disk(directory, [this](Callback callback) { loop.post(std::move(callback)); }).value()),
+        disk(open_posix_disk(directory, loop).value()),
         address(rpc.listen("127.0.0.1:0").value()) {}
 
   EventLoop loop;

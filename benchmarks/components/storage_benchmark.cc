@@ -58,8 +58,7 @@ std::string make_key(std::string_view prefix, uint64_t id, std::string_view suff
 class Benchmark {
  public:
   explicit Benchmark(const std::filesystem::path& directory)
-      : directory_(directory),
-        disk_(open_posix_disk(directory, [this](Callback callback) { loop_.post(std::move(callback)); }).value()) {
+      : directory_(directory), disk_(open_posix_disk(directory, loop_).value()) {
     std::ranges::generate(random_bytes_, std::ref(random_));
   }
 

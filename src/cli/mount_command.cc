@@ -56,6 +56,7 @@ void register_mount_command(Command root) {
   command.add_required("MOUNTPOINT", options.mount_point, "An existing directory");
   command.add_flag("-f,--foreground", is_foreground, "Serve in this process; SIGTERM unmounts");
   command.add_option("-o,--options", options.kernel_options, "Comma-separated FUSE mount options, such as ro,noexec");
+  command.add_flag("--no-busy-polling", options.disables_busy_polling, "Less CPU time and more latency under load");
   command.add_option("--max-inodes", options.file_system.maximum_node_count,
                      "The number of names that the kernel may keep inodes and cached pages for");
   command.set_action([command, &options, &is_foreground] {

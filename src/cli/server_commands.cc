@@ -19,6 +19,7 @@ struct RunOptions {
   std::string advertised_address;
   std::string metrics_address;
   std::optional<uint32_t> id;
+  bool disables_busy_polling = false;
 };
 
 bool is_wildcard(const Address& address) { return address.starts_with("0.0.0.0:") || address.starts_with("[::]:"); }
@@ -69,12 +70,11 @@ Status run_server(const std::string& config_path, const RunOptions& options) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("server"));
   const HugePageSwitch huge_pages;
   EventLoop loop;
+  if (!options.disables_busy_polling) loop.enable_busy_polling();
   Future<bool> termination_request;
   loop.handle_termination_signals([&] { termination_request.set_value(true); });
   TlsNetwork network(loop, config.credentials);
-  HLFS_TRY_ASSIGN(const std::unique_ptr<Disk> disk, open_posix_disk(config.data_directory, [&loop](Callback callback) {
-                    loop.post(std::move(callback));
-                  }));
+  HLFS_TRY_ASSIGN(const std::unique_ptr<Disk> disk, open_posix_disk(config.data_directory, loop));
   Status status;
   ServerOptions server_options{.cluster_id = config.credentials.cluster_id,
                                .listen_address = config.listen_address,
@@ -107,6 +107,7 @@ void register_run_command(Command server) {
   command.add_option("--metrics", options.metrics_address,
                      "Serve Prometheus metrics at [HOST:]PORT; HOST defaults to 127.0.0.1");
   command.add_option("--id", options.id, "Refuse to run as any other server than this one");
+  command.add_flag("--no-busy-polling", options.disables_busy_polling, "Less CPU time and more latency under load");
   command.set_action([command, &options] { return run_server(command.get_config_path(), options); });
 }
 

@@ -118,6 +118,7 @@ ssize_t Session::write_reply(int descriptor, iovec* parts, int part_count, void*
 Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, const Callback& on_mounted,
                          EntryTimeouts*& timeouts) {
   EventLoop& loop = thread.get_loop();
+  if (!options.disables_busy_polling) loop.enable_busy_polling();
   Client& client = thread.get_client();
   const Future<bool> is_stopping;
   loop.handle_termination_signals([is_stopping] { is_stopping.set_value(true); });

@@ -12,6 +12,7 @@ struct MountOptions {
   std::string config_path;  // Empty: $HLFS_CONFIG.
   std::string mount_point;
   std::string kernel_options;  // Comma-separated, as for mount.fuse3.
+  bool disables_busy_polling = false;
   FileSystemOptions file_system;
 };
 

@@ -19,7 +19,7 @@ constexpr unsigned kMinimumProcessorCount = 8;
 
 }  // namespace
 
-ReplyWriter::ReplyWriter(EventLoop& loop, int descriptor) : loop_(loop), descriptor_(descriptor), poll_timer_(loop) {
+ReplyWriter::ReplyWriter(EventLoop& loop, int descriptor) : loop_(loop), descriptor_(descriptor) {
   flush_hook_.callback = [this] { write_replies(batch_); };
   if (std::thread::hardware_concurrency() >= kMinimumProcessorCount) thread_ = std::jthread([this] { run_thread(); });
 }
@@ -62,11 +62,6 @@ void ReplyWriter::submit_batch() {
   }
   has_work_.notify_one();
   batch_.clear();
-  if (!poll_timer_.is_running()) keep_loop_polling();
-}
-
-void ReplyWriter::keep_loop_polling() {
-  if (is_thread_awake_) poll_timer_.start(0s, [this] { keep_loop_polling(); });
 }
 
 void ReplyWriter::run_thread() {

@@ -15,8 +15,8 @@
 namespace hlfs {
 
 // Writes replies to /dev/fuse. Each write wakes a caller, which is a third of a busy loop's work, so under load a
-// second thread writes them. Waking that thread would cost as much as the write, so it and the loop poll for a moment
-// before they sleep. Without concurrent requests the loop writes and nothing polls. See journal/fuse-threads.md.
+// second thread writes them. Waking that thread would cost as much as the write, so it polls for a moment before it
+// sleeps. Without concurrent requests the loop writes. See journal/fuse-threads.md.
 class ReplyWriter {
  public:
   ReplyWriter(EventLoop& loop, int descriptor);
@@ -29,14 +29,12 @@ class ReplyWriter {
  private:
   void write_replies(std::vector<std::string>& replies) const;
   void submit_batch();
-  void keep_loop_polling();
   void run_thread();
 
   EventLoop& loop_;
   int descriptor_;
   std::vector<std::string> batch_;  // The replies of this loop iteration.
   FlushHook flush_hook_;
-  Timer poll_timer_;
 
   std::mutex mutex_;
   std::condition_variable has_work_;

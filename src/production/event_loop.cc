@@ -1,5 +1,6 @@
 #include "production/event_loop.h"
 
+#include <sched.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
@@ -12,6 +13,7 @@
 #include <vector>
 
 #include "common/check.h"
+#include "production/busy_poll_policy.h"
 #include "production/file_descriptor.h"
 #include "production/poller.h"
 #include "runtime/timer_queue.h"
@@ -26,6 +28,8 @@ Duration read_clock(clockid_t clock_id) {
   clock_gettime(clock_id, &time);
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
+
+Instant read_time() { return Instant(read_clock(CLOCK_BOOTTIME)); }
 
 int create_event_descriptor() {
   const int descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
@@ -73,13 +77,31 @@ struct EventLoop::State {
   }
 
   void wait_for_events() {
-    Duration timeout = timers.get_first_deadline() - Instant(read_clock(CLOCK_BOOTTIME));
-    if (timeout > 0s) {
-      // Sequentially consistent, like wake(): either this thread sees the work, or the other one sees is_waiting.
-      is_waiting = true;
-      if (has_posted_callbacks) timeout = 0s;
+    const Instant start_time = read_time();
+    const Instant deadline = timers.get_first_deadline();
+    if (deadline <= start_time) return poller.wait_for_events(0s);
+    if (!poll_for_events(start_time, std::min(deadline, start_time + poll_policy.get_poll_duration(start_time)))) {
+      sleep_until_event(deadline);
     }
-    poller.wait_for_events(std::clamp(timeout, 0ns, kMaximumDelay));
+    poll_policy.record_wait(read_time() - start_time);
+  }
+
+  // Returns false if nothing has happened by `deadline`.
+  bool poll_for_events(Instant now, Instant deadline) {
+    while (now < deadline) {
+      poller.wait_for_events(0s);
+      if (poller.has_events() || has_posted_callbacks) return true;
+      sched_yield();
+      const Instant previous_time = std::exchange(now, read_time());
+      poll_policy.record_yield(previous_time, now);
+    }
+    return false;
+  }
+
+  void sleep_until_event(Instant deadline) {
+    // Sequentially consistent, like wake(): either this thread sees the work, or the other one sees is_waiting.
+    is_waiting = true;
+    poller.wait_for_events(has_posted_callbacks ? 0s : std::clamp(deadline - read_time(), 0ns, kMaximumDelay));
     is_waiting.store(false, std::memory_order_relaxed);
   }
 
@@ -102,7 +124,7 @@ struct EventLoop::State {
   }
 
   void run_expired_timers() {
-    const Instant now(read_clock(CLOCK_BOOTTIME));
+    const Instant now = read_time();
     while (timers.get_first_deadline() <= now) {
       timers.remove(timers.get_first_id())();
       run_ready_coroutines();
@@ -119,6 +141,7 @@ struct EventLoop::State {
   }
 
   Poller poller;
+  BusyPollPolicy poll_policy;
   std::mt19937_64 random_generator = create_random_generator();
   TimerQueue<Callback> timers;
   boost::intrusive::list<FlushHook, boost::intrusive::constant_time_size<false>> flush_hooks;
@@ -144,7 +167,7 @@ EventLoop::~EventLoop() {
   while (!state_->timers.empty()) state_->timers.remove(state_->timers.get_first_id());
 }
 
-Instant EventLoop::get_time() { return Instant(read_clock(CLOCK_BOOTTIME)); }
+Instant EventLoop::get_time() { return read_time(); }
 
 Timestamp EventLoop::get_wall_time() { return read_clock(CLOCK_REALTIME).count(); }
 
@@ -174,6 +197,8 @@ void EventLoop::post(Callback callback) {
   }
   state_->wake();
 }
+
+void EventLoop::enable_busy_polling() { state_->poll_policy = BusyPollPolicy(kBusyPollLimit); }
 
 void EventLoop::schedule_flush(FlushHook& hook) {
   if (!hook.is_linked()) state_->flush_hooks.push_back(hook);

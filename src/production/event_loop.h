@@ -46,6 +46,8 @@ class EventLoop final : public Runtime {
   // Calls `callback` from the loop, in the order of the calls. A batch of calls costs one wakeup.
   void post(Callback callback);
 
+  // While events are frequent, the loop polls for a moment before it sleeps (BusyPollPolicy).
+  void enable_busy_polling();
   // Calls hook.callback once before the loop waits again. Does nothing if `hook` is already scheduled.
   void schedule_flush(FlushHook& hook);
   // Calls `callback` from the loop on every SIGTERM and SIGINT. For one loop per process.

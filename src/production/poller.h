@@ -20,6 +20,7 @@ class Poller {
   std::unique_ptr<DescriptorWatch> watch_descriptor(int descriptor, Callback on_readable, Callback on_writable);
   // Waits for at most `timeout` until a descriptor is ready. dispatch_events() must follow at once.
   void wait_for_events(Duration timeout);
+  bool has_events() const { return event_count_ > 0; }
   void dispatch_events();
 
  private:

@@ -9,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "production/async_writer.h"
 #include "production/posix_file_system.h"
 
 namespace hlfs {
@@ -69,10 +70,12 @@ class WorkerPool {
 
 class PosixDisk final : public Disk {
  public:
-  PosixDisk(std::unique_ptr<FileSystem> files, std::shared_ptr<ChunkScheduler> scheduler, PostFunction post)
-      : files_(std::move(files)), scheduler_(std::move(scheduler)), post_(std::move(post)) {}
+  PosixDisk(std::unique_ptr<FileSystem> files, std::shared_ptr<ChunkScheduler> scheduler, EventLoop& loop,
+            std::unique_ptr<AsyncWriter> log_writer)
+      : files_(std::move(files)), scheduler_(std::move(scheduler)), loop_(loop), log_writer_(std::move(log_writer)) {}
   ~PosixDisk() override {
     // The waiting jobs own open databases, which must be closed before the directory is unlocked.
+    log_writer_.reset();
     pools_.reset();
     drop_jobs();
   }
@@ -92,25 +95,36 @@ class PosixDisk final : public Disk {
                                                               on_finished = std::move(on_finished),
                                                               lifetime = std::weak_ptr(lifetime_)]() mutable {
       std::exchange(job, {})(*files_);
-      post_([lifetime, on_finished = std::move(on_finished)] {
+      loop_.post([lifetime, on_finished = std::move(on_finished)] {
         if (!lifetime.expired()) on_finished();
       });
     });
   }
 
+  void start_durable_write(std::shared_ptr<DurableWrite> write, Callback on_finished) override {
+    const auto finish_write = [this, write, on_finished = std::move(on_finished)](std::optional<Status> status) {
+      if (!status) return Disk::start_durable_write(write, on_finished);
+      write->status = std::move(*status);
+      on_finished();
+    };
+    log_writer_->start_write(get_descriptor(*write->file), write->offset, write->bytes, finish_write);
+  }
+
   const std::unique_ptr<FileSystem> files_;
   const std::shared_ptr<ChunkScheduler> scheduler_;
-  const PostFunction post_;
+  EventLoop& loop_;
+  std::unique_ptr<AsyncWriter> log_writer_;
   const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Expires for completions that are still posted.
   std::unique_ptr<Pools> pools_ = std::make_unique<Pools>();
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Disk>> open_posix_disk(const std::filesystem::path& directory, PostFunction post) {
+Result<std::unique_ptr<Disk>> open_posix_disk(const std::filesystem::path& directory, EventLoop& loop) {
   const auto scheduler = std::make_shared<ChunkScheduler>();
   HLFS_TRY_ASSIGN(auto files, open_posix_file_system(directory, scheduler));
-  return std::make_unique<PosixDisk>(std::move(files), scheduler, std::move(post));
+  HLFS_TRY_ASSIGN(auto log_writer, AsyncWriter::create(loop));
+  return std::make_unique<PosixDisk>(std::move(files), scheduler, loop, std::move(log_writer));
 }
 
 }  // namespace hlfs

@@ -35,11 +35,6 @@ std::string_view fill_chunk(std::span<char> chunk, std::span<const std::string_v
   return {chunk.data(), round_up_to_block(size)};
 }
 
-std::shared_ptr<char> allocate_blocks(size_t size) {
-  return {new (std::align_val_t{kDiskBlockBytes}) char[size],
-          [](char* bytes) { operator delete[](bytes, std::align_val_t{kDiskBlockBytes}); }};
-}
-
 Status check_call(int64_t result, std::string_view operation, const std::filesystem::path& path) {
   if (result >= 0) return {};
   const int error_number = errno;
@@ -62,6 +57,8 @@ class PosixFile final : public File {
   PosixFile(FileDescriptor descriptor, std::filesystem::path path, OpenMode mode,
             std::shared_ptr<ChunkScheduler> scheduler)
       : descriptor_(std::move(descriptor)), path_(std::move(path)), mode_(mode), scheduler_(std::move(scheduler)) {}
+
+  int get_descriptor() const { return descriptor_.get_value(); }
 
   Result<uint64_t> get_size() override {
     struct stat attributes{};
@@ -232,6 +229,13 @@ Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::filesystem
   }
   HLFS_TRY(check_call(result, "lock", root));
   return std::make_unique<PosixFileSystem>(std::move(root), std::move(locked_root), std::move(scheduler));
+}
+
+int get_descriptor(const File& file) { return static_cast<const PosixFile&>(file).get_descriptor(); }
+
+std::shared_ptr<char> allocate_blocks(size_t size) {
+  return {new (std::align_val_t{kDiskBlockBytes}) char[size],
+          [](char* bytes) { operator delete[](bytes, std::align_val_t{kDiskBlockBytes}); }};
 }
 
 }  // namespace hlfs

@@ -14,4 +14,10 @@ namespace hlfs {
 Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::filesystem::path& directory,
                                                            std::shared_ptr<ChunkScheduler> scheduler);
 
+// `file` must belong to a file system of open_posix_file_system().
+int get_descriptor(const File& file);
+
+// Returns memory with the alignment that O_DIRECT requires.
+std::shared_ptr<char> allocate_blocks(size_t size);
+
 }  // namespace hlfs

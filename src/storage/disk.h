@@ -23,6 +23,14 @@ namespace hlfs {
 enum class DiskQueue : uint8_t { kLog, kMetadata, kBlobRead, kBlobWrite };
 inline constexpr size_t kDiskQueueCount = 4;
 
+// A write of whole blocks, followed by a sync.
+struct DurableWrite {
+  std::shared_ptr<File> file;
+  uint64_t offset = 0;
+  std::string bytes;
+  Status status;  // The result.
+};
+
 // Runs blocking jobs off the protocol thread. It must outlive every log and store that uses it. Not thread-safe.
 class Disk {
  public:
@@ -52,6 +60,10 @@ class Disk {
     return future.take_value();
   }
 
+  // A job of DiskQueue::kLog that overwrites allocated blocks and syncs them, with the lowest latency that the disk
+  // has. All calls must have the same `order_key`.
+  Task<Status> write_durably(std::string order_key, DurableWrite write);
+
   // The functions of file_system.h as jobs. Removal is durable; a crash during it may leave a part of the tree.
   Task<Status> write_state_file(const std::string& path, std::string content);
   Task<Result<std::string>> read_state_file(const std::string& path);
@@ -61,6 +73,8 @@ class Disk {
  protected:
   // Runs and destroys `job`, in any order with other jobs, then calls `on_finished` from the event loop.
   virtual void start_job(DiskQueue queue, Job job, Callback on_finished) = 0;
+  // Sets write->status, then calls `on_finished` from the event loop. By default this is a job like any other.
+  virtual void start_durable_write(std::shared_ptr<DurableWrite> write, Callback on_finished);
   // For the destructor of an implementation, once no job runs.
   void drop_jobs() { jobs_by_key_.clear(); }
 
@@ -69,9 +83,11 @@ class Disk {
     DiskQueue queue;
     Job job;
     Callback on_finished;
+    std::shared_ptr<DurableWrite> write;  // If set, it replaces `job`.
   };
   using JobsByKey = std::map<std::string, std::list<QueuedJob>>;
 
+  void enqueue_job(std::string order_key, QueuedJob job);
   void start_first_job(JobsByKey::iterator jobs);
 
   JobsByKey jobs_by_key_;  // The first job of each list is running.

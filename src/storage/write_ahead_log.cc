@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <array>
 #include <deque>
 
 #include "common/check.h"
@@ -135,12 +134,9 @@ class SegmentedLog final : public WriteAheadLog {
   Task<> write_batch(PendingBatch batch, std::shared_ptr<File> file, size_t offset) {
     const LogBatchHeader header = batch.header;
     const size_t payload_bytes = batch.payload.size();
-    auto write_and_sync = [batch = std::move(batch), file = std::move(file), offset](FileSystem&) -> Status {
-      const LogBatchHeader sealed = seal_log_batch(batch.header, batch.payload);
-      HLFS_TRY(file->write(offset, std::array{view_bytes(sealed), std::string_view(batch.payload)}));
-      return file->sync();
-    };
-    const Status status = co_await disk_.run_job(DiskQueue::kLog, kLogDirectory, std::move(write_and_sync));
+    batch.payload.insert(0, view_bytes(seal_log_batch(header, batch.payload)));
+    const Status status =
+        co_await disk_.write_durably(kLogDirectory, {std::move(file), offset, std::move(batch.payload)});
     if (!status) {
       // `is_writing_` stays set: after a failed sync, a successful one proves nothing.
       count_event<"log.write_failed">();

@@ -44,9 +44,35 @@ TYPED_TEST(DiskTest, DestroyedDiskCallsNoCallback) {
   EXPECT_FALSE(was_called);
 }
 
+template <class Machine>
+std::shared_ptr<File> open_file(Machine& machine, OpenMode mode) {
+  const auto open = [mode](FileSystem& files) { return files.open_file("file", mode); };
+  return machine.run_task(machine.get_disk().run_job(DiskQueue::kLog, "file", open)).value();
+}
+
+// The first write allocates blocks, which a non-blocking write cannot do. The second one overwrites them.
+TYPED_TEST(DiskTest, DurableWritesArePaddedAndPrecedeLaterJobs) {
+  const std::shared_ptr<File> file = open_file(*this, OpenMode::kCreateOrTruncate);
+  for (const size_t size : {3 * kDiskBlockBytes, 2 * kDiskBlockBytes + 1}) {
+    std::string bytes = generate_bytes(size, size);
+    Task<Status> write = this->get_disk().write_durably("file", {file, kDiskBlockBytes, bytes});
+    const auto read = [file](FileSystem&) { return file->read(kDiskBlockBytes, 3 * kDiskBlockBytes); };
+    bytes.resize(3 * kDiskBlockBytes);
+    EXPECT_EQ(this->run_task(this->get_disk().run_job(DiskQueue::kLog, "file", read)).value().get_view(), bytes);
+    EXPECT_OK(this->run_task(std::move(write)));
+  }
+}
+
+TEST(PosixDiskTest, DurableWriteReportsAnError) {
+  PosixMachine machine;
+  open_file(machine, OpenMode::kCreateOrTruncate);
+  const std::shared_ptr<File> file = open_file(machine, OpenMode::kReadUncached);
+  EXPECT_FALSE(machine.run_task(machine.get_disk().write_durably("file", {file, 0, "bytes"})));
+}
+
 TEST(PosixDiskTest, RefusesLockedDirectory) {
-  const PosixMachine machine;
-  EXPECT_ERROR(open_posix_disk(machine.directory, [](Callback) {}), ErrorCode::kBusy);
+  PosixMachine machine;
+  EXPECT_ERROR(open_posix_disk(machine.directory, machine.loop), ErrorCode::kBusy);
 }
 
 TEST(SimulatedDiskTest, StateFileIsAtomicInCrash) {

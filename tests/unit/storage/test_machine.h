@@ -68,7 +68,7 @@ class PosixMachine {
   void close_disk() { disk_.reset(); }
   void restart() {
     close_disk();
-    disk_ = open_posix_disk(directory, [this](Callback callback) { loop.post(std::move(callback)); }).value();
+    disk_ = open_posix_disk(directory, loop).value();
   }
 
   EventLoop loop;

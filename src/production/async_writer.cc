@@ -1,0 +1,65 @@
+#include "production/async_writer.h"
+
+#include <sys/eventfd.h>
+#include <sys/uio.h>
+
+#include <cerrno>
+#include <cstring>
+
+#include "common/check.h"
+#include "production/posix_file_system.h"
+
+namespace hlfs {
+
+Result<std::unique_ptr<AsyncWriter>> AsyncWriter::create(EventLoop& loop) {
+  FileDescriptor completion_descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!completion_descriptor.is_open()) return make_system_error(errno, "eventfd");
+  io_context_t context = nullptr;
+  if (const int result = io_setup(1, &context); result < 0) {
+    return make_system_error(-result, "io_setup (limited by the sysctl fs.aio-max-nr)");
+  }
+  return std::unique_ptr<AsyncWriter>(new AsyncWriter(loop, context, std::move(completion_descriptor)));
+}
+
+AsyncWriter::AsyncWriter(EventLoop& loop, io_context_t context, FileDescriptor completion_descriptor)
+    : context_(context),
+      completion_descriptor_(std::move(completion_descriptor)),
+      watch_(loop.watch_descriptor(completion_descriptor_.get_value(), [this] { read_completion(); })) {}
+
+AsyncWriter::~AsyncWriter() { io_destroy(context_); }
+
+void AsyncWriter::start_write(int descriptor, uint64_t offset, std::string_view bytes, Completion on_finished) {
+  HLFS_CHECK(!on_finished_, "a write is in progress");
+  on_finished_ = std::move(on_finished);
+  size_ = round_up_to_block(bytes.size());
+  blocks_ = allocate_blocks(size_);
+  std::memset(blocks_.get() + bytes.copy(blocks_.get(), size_), 0, size_ - bytes.size());
+  iocb request{};
+  io_prep_pwrite(&request, descriptor, blocks_.get(), size_, static_cast<int64_t>(offset));
+  request.aio_rw_flags = RWF_DSYNC | RWF_NOWAIT;
+  io_set_eventfd(&request, completion_descriptor_.get_value());
+  iocb* requests[] = {&request};
+  // A refused submission has written nothing. File systems without non-blocking writes, such as tmpfs, refuse each one.
+  if (io_submit(context_, 1, requests) != 1) finish_write(-EAGAIN);
+}
+
+void AsyncWriter::read_completion() {
+  eventfd_t count = 0;
+  if (eventfd_read(completion_descriptor_.get_value(), &count) != 0) return;
+  io_event event{};
+  const int event_count = io_getevents(context_, 1, 1, &event, nullptr);
+  HLFS_CHECK(event_count == 1, "io_getevents: {}", event_count);
+  finish_write(static_cast<int64_t>(event.res));
+}
+
+void AsyncWriter::finish_write(int64_t result) {
+  blocks_.reset();
+  const Completion on_finished = std::exchange(on_finished_, {});
+  if (result == static_cast<int64_t>(size_)) return on_finished(Status());
+  if (result >= 0 || result == -EAGAIN || result == -EOPNOTSUPP) return on_finished(std::nullopt);
+  // The error may be that of the sync, which a repetition could hide.
+  on_finished(make_error(ErrorCode::kIoError, "cannot write the log: {}",
+                         std::generic_category().message(static_cast<int>(-result))));
+}
+
+}  // namespace hlfs
