@@ -42,7 +42,7 @@ No history showed lost data or a non-linearizable answer of hlfs.
 
 | Finding | How found | Result |
 |---|---|---|
-| 32,000 names `.NAME.XXXXXX` share one hash. Their handoff needed a log entry of 8.5 MB, and a check ended one leader after the other | Reading, then a test | Fixed: the handoff is refused and status names the cause. It needs deletions to continue, which limits P5. A limit at create would keep P5, but cost a scan and fail applications |
+| 32,000 names `.NAME.XXXXXX` share one hash. Their handoff needed a log entry of 8.5 MB, and a check ended one leader after the other | Reading, then a test | Fixed: the handoff is refused and status names the cause. A limit at create now keeps P5; see [large-operations.md](large-operations.md) |
 | A mount that was killed while it invalidated a page never exited, and its users hung. The thread waits for the page's read, and keeps open the device whose close would fail that read | A cleanup after an interrupted test | Fixed for root by a watchdog process that aborts the connection. A cloned device for the notifier would not cover reads that are still queued |
 | A leader that could not store blobs kept its shard, so large writes waited | Deleting the directory of a running server | Fixed: it transfers the leadership |
 | SIGTERM cost an election timeout | Known | Fixed. The follower must also decline the leadership, or the successor returns it to the preferred server as that exits |
@@ -50,7 +50,7 @@ No history showed lost data or a non-linearizable answer of hlfs.
 | Writes of 1 MiB failed with `ENOSPC` while status showed only `DISK_NEARLY_FULL` | The full disk test | Fixed |
 | A listing of more than one page per shard fails with `ESTALE` when a leader changes, in a rolling restart too | Reading; reproduced with 12,000 entries | Fixed unless that shard's entries have changed meanwhile: a range has a version, and the new leader continues if it is the same |
 | Moving a directory into a former descendant, held open while another mount moved it out, fails with `EINVAL` | Reading; reproduced | Open, documented. The kernel decides from its own tree |
-| One full disk fails the large writes of the shard that it leads | The full disk test | Open, documented |
+| One full disk fails the large writes of the shard that it leads | The full disk test | Fixed: it transfers the leadership |
 
 ## Wrong guesses in the tests
 

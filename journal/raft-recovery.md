@@ -30,6 +30,39 @@ the replica votes for a candidate that lacks them, or the leader counts an ackno
 | An empty log is a valid answer from any voter | An old disk with the configuration {A, B} met a B that had since been removed, deleted and added again. The two formed a second group and lost acknowledged writes (3 of 10,000 seeds, all with two voters) | Probe replies carry the map's settled placement version, and an older configuration ends no recovery |
 | A stale leader may act on an older placement | It could re-add a member whose replica was being deleted (found by reasoning) | The placement's version is logged in the configuration |
 
+## An old disk from the time of one voter
+
+A cluster that starts with one server and grows can get that server's first disk back, which is inside the fault model. Its
+log names no peer, so it led at once and answered from old rows. No rule can close this completely: a server that nobody
+reaches, with a client that knows only that server, looks exactly like a cluster of one. Three rules cover the rest:
+
+| Rule | Covers | Cost |
+|---|---|---|
+| A sole voter waits one lease period after a restart | Any member that can reach it | 0.9 s per restart of a one-server cluster |
+| A sole server refuses a request with a newer map version | Clients that know the grown cluster, during a partition | One comparison per request |
+| A sole leader discards its rows at an append of its own or a later term, or at a map with a later settled placement | The end of the partition | None |
+
+The third rule cannot compare logs: both leaders may have used the same term, so equal positions prove nothing.
+
+The first version applied the map's evidence at the next tick, after the map was stored. In those milliseconds the obsolete
+leader saw the new layout table and handed off 16 names that had long been deleted, which fsck found on another shard. The
+placement now reaches the replicas before the map is stored, and ends the term at once. A transfer's vote request of the
+leader's own term also counted as evidence at first. It can be a delayed message of a removed voter, and would have
+discarded the only copy (found by reasoning).
+
+## A follower with a slow store
+
+A follower acknowledged whatever its log had synced, while its rows were not applied: with 3,000 writes and a stalled store,
+2,732 entries stayed in memory. It now stops writing its log at 64 MiB of committed entries that wait for the store, and the
+leader's window of 8 MiB bounds the rest. Uncommitted entries do not count, because they could then never commit.
+
+## "shard 0 has no leader" after many removals
+
+This was seen once, after 21 cycles of growth and removal. 25 cycles in the simulator showed nothing wrong in Raft. The
+message is fsck's, which used the map of whichever configured server answered first. A removed server that still runs keeps
+its last map, whose members may all have left since. Two removals and that server's address reproduce the message every time.
+fsck now finds the newest map as `hlfs status` does.
+
 ## Do the tests notice?
 
 Deliberate bugs, one at a time, against the scripted tests of the core and 400 seeds of the host simulation:

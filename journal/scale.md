@@ -53,8 +53,8 @@ one, and were changed together:
 | Queries of a transaction's outcome | 5 per second for every intent older than 200 ms | The interval doubles up to 2 s while the coordinator answers "running" |
 
 The repeat ran on smaller machines, which were already at 82% before the join. It elected 207 extra leaders and finished
-in 54 s without an error, with a p99 of 14 s. The first configuration was not repeated. No automated test covers this: it
-needs a CPU model in the simulator.
+in 54 s without an error, with a p99 of 14 s. The first configuration was not repeated. The simulator has no CPU model, so
+`OverloadTest` and `LeaderTrackerTest` stall the work instead, and bound each of the three counts.
 
 ## Open
 

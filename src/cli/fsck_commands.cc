@@ -1,10 +1,9 @@
 #include <nlohmann/json.hpp>
 
+#include "cli/admin_session.h"
 #include "cli/commands.h"
 #include "config/config.h"
 #include "fsck/fsck.h"
-#include "production/tls_network.h"
-#include "routing/map_cache.h"
 
 namespace hlfs {
 namespace {
@@ -39,13 +38,12 @@ Status run_fsck_command(const std::string& config_path, FsckArguments arguments)
   arguments.options.quiet_timeout = std::chrono::seconds(arguments.timeout_seconds);
   arguments.options.sort_memory_bytes = size_t{arguments.sort_memory_mib} << 20;
   HLFS_TRY_ASSIGN(const Config config, read_client_config(config_path));
-  EventLoop loop;
-  TlsNetwork network(loop, config.credentials);
-  RpcEndpoint rpc(loop, network);
-  MapCache maps(loop, rpc, config.addresses);
-  HLFS_TRY(loop.run_task(maps.wait_for_map(5s)));
+  AdminSession session(config);
+  // The first server that answers may have an outdated map: a removed server keeps its last one.
+  HLFS_TRY_ASSIGN(const ClusterSnapshot snapshot, session.loop.run_task(session.admin.collect_snapshot()));
   HLFS_TRY_ASSIGN(const FsckReport report,
-                  loop.run_task(check_file_system(loop, rpc, *maps.get_map(), arguments.options)));
+                  session.loop.run_task(
+                      check_file_system(session.loop, session.admin.get_rpc(), *snapshot.map, arguments.options)));
   fmt::print("{}", arguments.prints_json ? encode_report(report) : describe_report(report));
   if (report.is_clean()) return {};
   if (report.get_violation_count() > 0) {

@@ -56,8 +56,8 @@ void reply_with_inode(Shard& shard, Request& request, Inode& inode, const proto:
 }  // namespace
 
 uint32_t grant_directory_lease(Shard& shard, const Request& request, FileId directory_id) {
-  if (!shard.leases.grant(directory_id, request.message.client_id(), request.call.get_channel())) return 0;
-  return static_cast<uint32_t>(shard.options.directory_lease_duration / 1ms);
+  const Duration duration = shard.leases.grant(directory_id, request.message.client_id(), request.call.get_channel());
+  return static_cast<uint32_t>(duration / 1ms);
 }
 
 Task<Status> handle_lookup(Shard& shard, Request& request) {

@@ -48,6 +48,7 @@ void RaftNode::start_election(bool is_transfer, Instant now) {
   role_ = Role::kCandidate;
   is_transfer_election_ = is_transfer;
   voted_for_ = self_;
+  predecessor_contact_time_ = leader_contact_time_;
   votes_ = {self_};
   request_votes();
 }
@@ -75,13 +76,13 @@ void RaftNode::handle_vote_request(const proto::RaftMessage& message, Instant no
   const proto::VoteRequest& request = message.vote_request();
   const ServerId candidate{message.sender()};
   if (message.term() < term_) {
-    return send_vote_reply(candidate, request.is_pre_vote(), /*is_granted=*/false, message.term());
+    return send_vote_reply(candidate, request.is_pre_vote(), /*is_granted=*/false, message.term(), now);
   }
   if (!request.is_transfer() && (is_leader() || now < granted_lease_expiry_)) {
     return count_event<"raft.vote_refused_under_lease">();
   }
   const bool is_complete = decode_position(request.last()) >= std::max(log_.get_last(), get_required_position());
-  if (request.is_pre_vote()) return send_vote_reply(candidate, /*is_pre_vote=*/true, is_complete, message.term());
+  if (request.is_pre_vote()) return send_vote_reply(candidate, /*is_pre_vote=*/true, is_complete, message.term(), now);
   if (message.term() > term_) become_follower(message.term(), now);
   if (!is_complete || voted_for_.value_or(candidate) != candidate) return;
   become_follower(term_, now);
@@ -90,11 +91,12 @@ void RaftNode::handle_vote_request(const proto::RaftMessage& message, Instant no
   reset_election_deadline(now);
 }
 
-void RaftNode::send_vote_reply(ServerId candidate, bool is_pre_vote, bool is_granted, Term request_term) {
+void RaftNode::send_vote_reply(ServerId candidate, bool is_pre_vote, bool is_granted, Term request_term, Instant now) {
   proto::VoteReply& reply = *add_message(candidate).mutable_vote_reply();
   reply.set_is_pre_vote(is_pre_vote);
   reply.set_is_granted(is_granted);
   reply.set_request_term(request_term);
+  reply.set_leader_contact_age_ns((now - leader_contact_time_).count());
 }
 
 void RaftNode::handle_vote_reply(const proto::RaftMessage& message, Instant now) {
@@ -102,6 +104,8 @@ void RaftNode::handle_vote_reply(const proto::RaftMessage& message, Instant now)
   const Role expected_role = reply.is_pre_vote() ? Role::kPreCandidate : Role::kCandidate;
   if (role_ != expected_role || reply.request_term() != term_ || !reply.is_granted()) return;
   votes_.emplace(message.sender());
+  // Every majority that answered an earlier leader contains a voter of this election.
+  predecessor_contact_time_ = std::max(predecessor_contact_time_, now - Duration(reply.leader_contact_age_ns()));
   count_votes(now);
 }
 

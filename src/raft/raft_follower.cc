@@ -10,6 +10,7 @@ namespace hlfs {
 void RaftNode::handle_append(ServerId sender, proto::Append& append, Instant now) {
   role_ = Role::kFollower;
   leader_ = sender;
+  leader_contact_time_ = now;
   granted_lease_expiry_ = now + options_.lease_duration;
   reset_election_deadline(now);
   acknowledgment_.epoch = std::max(acknowledgment_.epoch, append.epoch());

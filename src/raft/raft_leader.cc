@@ -147,11 +147,10 @@ void RaftNode::update_quorum_state(Instant now) {
   for (const auto& [follower, progress] : followers_) {
     replicated_index_ = std::min(replicated_index_, progress.durable_index);
   }
-  const Instant contact_time = compute_majority_value(get_configuration(), [&](ServerId voter) {
+  contact_time_ = compute_majority_value(get_configuration(), [&](ServerId voter) {
     return voter == self_ ? now : followers_.at(voter).acknowledged_send_time;
   });
-  lease_expiry_ = contact_time + get_usable_lease_duration(options_.lease_duration);
-  quorum_deadline_ = std::max(quorum_deadline_, contact_time + options_.lease_duration + options_.election_jitter);
+  quorum_deadline_ = std::max(quorum_deadline_, contact_time_ + options_.lease_duration + options_.election_jitter);
 }
 
 bool RaftNode::is_responsive(const Progress& progress, Instant now) const {

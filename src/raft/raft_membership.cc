@@ -21,6 +21,9 @@ void RaftNode::set_placement(const std::vector<ServerId>& members, uint64_t vers
   if (version < placement_version_) return;
   placement_version_ = version;
   if (std::exchange(placement_, members) != members) next_probe_time_ = Instant::min();
+  if (is_sole_leader() && placement_.size() > 1 && get_configuration().placement_version() < settled_version_) {
+    abandon_obsolete_log(last_tick_time_);
+  }
 }
 
 void RaftNode::advance_membership(Instant now) {

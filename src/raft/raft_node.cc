@@ -27,6 +27,7 @@ RaftNode::RaftNode(ServerId self, const RaftOptions& options, DurableState state
       probe_nonce_(random_()),
       next_probe_time_(now),
       probe_delay_(options.tick_interval),
+      contact_deadline_(log_.get_last_index() > 0 ? now + options.lease_duration : now),
       granted_lease_expiry_(now + options.lease_duration),
       next_transfer_time_(now) {
   finish_recovery_if_answered(now);
@@ -37,6 +38,11 @@ void RaftNode::receive(proto::RaftMessage message, Instant now) {
   if (message.has_probe()) return answer_probe(sender, message.probe(), now);
   if (message.has_probe_reply()) return handle_probe_reply(message, now);
   if (is_recovering()) return handle_during_recovery(std::move(message));
+  // No other server can lead this or a later term of a sole voter, or be its successor by a transfer.
+  const bool proves_other_leader =
+      message.has_append() ? message.term() >= term_ : message.vote_request().is_transfer() && message.term() > term_;
+  if (proves_other_leader && is_sole_leader()) return abandon_obsolete_log(now);
+  if (has_diverged_ && !message.has_append()) return;
   if (message.has_vote_request()) return handle_vote_request(message, now);
   if (message.term() > term_) become_follower(message.term(), now);
   if (message.has_vote_reply()) return handle_vote_reply(message, now);
@@ -63,7 +69,9 @@ void RaftNode::tick(Instant now) {
   if (pending_writes_.empty()) disk_progress_time_ = now;
   if (is_leader()) {
     tick_leader(now);
-  } else if (!is_recovering()) {
+  } else if (is_recovering()) {
+    finish_recovery_if_answered(now);
+  } else if (!has_diverged_) {
     tick_election(now);
   }
 }
@@ -82,7 +90,7 @@ std::vector<proto::RaftMessage> RaftNode::take_messages(Instant now) {
   if (role_ == Role::kFollower && leader_) acknowledge_entries();
   if (is_vote_unsent_ && durable_term_ == term_) {
     is_vote_unsent_ = false;
-    send_vote_reply(*voted_for_, /*is_pre_vote=*/false, /*is_granted=*/true, term_);
+    send_vote_reply(*voted_for_, /*is_pre_vote=*/false, /*is_granted=*/true, term_, now);
   }
   return std::exchange(messages_, {});
 }
@@ -94,7 +102,10 @@ void RaftNode::become_follower(Term term, Instant now) {
     is_vote_unsent_ = false;
     acknowledgment_ = {};
   }
-  if (is_leader()) reset_election_deadline(now);
+  if (is_leader()) {
+    reset_election_deadline(now);
+    leader_contact_time_ = now;
+  }
   role_ = Role::kFollower;
   leader_.reset();
   followers_.clear();

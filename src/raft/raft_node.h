@@ -74,8 +74,8 @@ class RaftNode {
   std::optional<ServerId> get_snapshot_source() const { return needs_snapshot_ ? leader_ : std::nullopt; }
   // The state machine was durably replaced by the state at `position`. It came from a replica in `source_term`.
   void restore_snapshot(LogPosition position, const proto::Configuration& configuration, Term source_term, Instant now);
-  // Whether the leader's log contradicts a committed entry, which takes a forced recovery or several damaged disks.
-  // The owner must then discard the replica's state.
+  // Whether the leader's log contradicts a committed entry, which takes a forced recovery, several damaged disks, or an
+  // old disk from a time without other voters. The owner must then discard the replica's state.
   bool has_diverged() const { return has_diverged_; }
 
   bool is_recovering() const { return role_ == Role::kRecovering; }
@@ -92,7 +92,13 @@ class RaftNode {
   LogIndex get_released_index() const { return released_index_; }
   // On a leader: the index of the first entry of its term.
   LogIndex get_term_start_index() const { return term_start_index_; }
-  bool has_lease(Instant now) const { return is_leading() && now < lease_expiry_; }
+  bool has_lease(Instant now) const {
+    return is_leading() && now < contact_time_ + get_usable_lease_duration(options_.lease_duration);
+  }
+  // On a leader: the latest time at which it sent an append that a majority has answered.
+  Instant get_contact_time() const { return contact_time_; }
+  // On a leader: an upper bound of get_contact_time() of every earlier leader, on this clock.
+  Instant get_predecessor_contact_time() const { return predecessor_contact_time_; }
   bool is_voter(ServerId server) const { return contains_id(get_configuration().voters(), server); }
   bool has_majority(const std::function<bool(ServerId)>& predicate) const;
   bool is_majority_full() const;
@@ -154,6 +160,8 @@ class RaftNode {
   void finish_recovery_if_answered(Instant now);
   void finish_recovery(Instant now);
   LogPosition get_required_position() const;
+  bool is_sole_leader() const { return is_leader() && get_configuration().voters_size() == 1; }
+  void abandon_obsolete_log(Instant now);
 
   // raft_election.cc
   void reset_election_deadline(Instant now);
@@ -164,7 +172,7 @@ class RaftNode {
   void count_votes(Instant now);
   void handle_vote_request(const proto::RaftMessage& message, Instant now);
   void handle_vote_reply(const proto::RaftMessage& message, Instant now);
-  void send_vote_reply(ServerId candidate, bool is_pre_vote, bool is_granted, Term request_term);
+  void send_vote_reply(ServerId candidate, bool is_pre_vote, bool is_granted, Term request_term, Instant now);
 
   // raft_follower.cc
   void handle_append(ServerId sender, proto::Append& append, Instant now);
@@ -232,11 +240,14 @@ class RaftNode {
   bool may_have_granted_lease_ = false;
   Instant next_probe_time_;
   Duration probe_delay_;
+  Instant contact_deadline_;  // Until then, a sole voter waits for the members that an old disk does not name.
 
   // Not persisted: a replica never votes in the term in which its recovery ends.
   std::optional<ServerId> voted_for_;
   bool is_vote_unsent_ = false;
   Instant granted_lease_expiry_;
+  Instant leader_contact_time_;  // When this replica last led, accepted an append or was recovering.
+  Instant predecessor_contact_time_;
   Instant election_deadline_;
   int election_round_count_ = 0;
   bool is_transfer_election_ = false;
@@ -254,7 +265,7 @@ class RaftNode {
   LogIndex heartbeat_commit_index_ = 0;
   LogIndex catch_up_index_ = 0;
   Instant next_heartbeat_time_;
-  Instant lease_expiry_;
+  Instant contact_time_;
   Instant quorum_deadline_;
   Instant next_transfer_time_;
   std::optional<Transfer> transfer_;

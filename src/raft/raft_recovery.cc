@@ -154,6 +154,7 @@ void RaftNode::finish_recovery_if_answered(Instant now) {
   const auto& voters = best.configuration().voters();
   // The voters of an obsolete configuration may have deleted the logs that would have led to the current one.
   if (voters.empty() || best.configuration().placement_version() < settled_version_) return;
+  if (voters.size() == 1 && voters[0] == self_ && now < contact_deadline_) return;
   if (!list_unanswered_voters().empty()) {
     // A server that joins to replace a dead voter cannot wait for that voter. A majority proves that its promotion
     // has not committed.
@@ -171,6 +172,7 @@ void RaftNode::finish_recovery(Instant now) {
   role_ = Role::kFollower;
   voted_for_ = self_;
   contacts_.clear();
+  leader_contact_time_ = now;
   if (log_.get_position(durable_index_) >= get_required_position()) {
     reports_.clear();
   } else {
@@ -186,6 +188,14 @@ void RaftNode::finish_recovery(Instant now) {
   }
   const bool is_preferred = get_configuration().voters_size() == 1 || (!placement_.empty() && placement_[0] == self_);
   if (is_preferred && !may_have_granted_lease_ && voted_for_ == self_) start_pre_vote(now);
+}
+
+// This replica has led alone from an old disk, while the group had other voters. It may have used their terms, so even
+// entries with equal positions can differ.
+void RaftNode::abandon_obsolete_log(Instant now) {
+  count_event<"raft.obsolete_sole_voter_detected">();
+  has_diverged_ = true;
+  become_follower(term_, now);
 }
 
 LogPosition RaftNode::get_required_position() const {

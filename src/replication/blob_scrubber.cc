@@ -53,10 +53,11 @@ Task<> BlobScrubber::sweep_files() {
 
 std::vector<proto::BlobReference> BlobScrubber::list_blobs(const std::string& start_key) const {
   std::vector<proto::BlobReference> blobs;
-  state_.get_store().scan(start_key, kBlobRowsEnd, [&](std::string_view /*key*/, std::string_view value) {
-    blobs.push_back(decode_blob_row(value).value());
-    return blobs.size() < kRowsPerStep;
-  });
+  state_.get_store().scan(std::max<std::string_view>(start_key, kBlobRowsBegin), kBlobRowsEnd,
+                          [&](std::string_view /*key*/, std::string_view value) {
+                            blobs.push_back(decode_blob_row(value).value());
+                            return blobs.size() < kRowsPerStep;
+                          });
   return blobs;
 }
 
@@ -70,47 +71,48 @@ Task<bool> BlobScrubber::scrub_blob(proto::BlobReference blob) {
   co_return false;
 }
 
-Task<std::string> BlobScrubber::load_cursor() {
-  if (context_.options.scrub_cursor_interval == 0s) co_return std::string(kBlobRowsBegin);
-  const Result<std::string> key = co_await context_.disk.read_state_file(directory_ + kCursorFile);
-  co_return key && key->starts_with(kBlobRowsBegin) ? *key : std::string(kBlobRowsBegin);
+Task<> BlobScrubber::load_progress() {
+  if (context_.options.scrub_cursor_interval == 0s) co_return;
+  const Result<std::string> content = co_await context_.disk.read_state_file(directory_ + kCursorFile);
+  if (content && !progress_.ParseFromString(*content)) progress_.Clear();
 }
 
-Task<> BlobScrubber::store_cursor(std::string key) {
-  const auto write_cursor = [path = directory_ + kCursorFile, key](FileSystem& files) {
-    return write_state_file(files, path, key);
-  };
+Task<> BlobScrubber::store_progress() {
+  if (context_.options.scrub_cursor_interval == 0s) co_return;
+  const auto write_progress = [path = directory_ + kCursorFile, content = progress_.SerializeAsString()](
+                                  FileSystem& files) { return write_state_file(files, path, content); };
   // The order key keeps the job from recreating a removed directory. A lost cursor only repeats part of a pass.
-  std::ignore = co_await context_.disk.run_job(DiskQueue::kMetadata, directory_, write_cursor);
+  std::ignore = co_await context_.disk.run_job(DiskQueue::kMetadata, directory_, write_progress);
 }
 
-Task<> BlobScrubber::run_pass(std::string start_key) {
+Task<> BlobScrubber::run_pass() {
   const ReplicationOptions& options = context_.options;
-  bool has_stored_cursor = start_key != kBlobRowsBegin;
   Instant cursor_time = context_.runtime.get_time();
-  uint64_t damaged_count = 0;
-  for (auto batch = list_blobs(start_key); !batch.empty(); batch = list_blobs(start_key)) {
+  for (auto batch = list_blobs(progress_.start_key()); !batch.empty(); batch = list_blobs(progress_.start_key())) {
     for (const proto::BlobReference& blob : batch) {
-      if (!co_await scrub_blob(blob)) damaged_count_ = std::max(damaged_count_, ++damaged_count);
-      start_key = encode_blob_key(blob.id()) + '\0';
+      const bool is_intact = co_await scrub_blob(blob);
+      progress_.set_start_key(encode_blob_key(blob.id()) + '\0');
+      progress_.set_pass_damaged_count(progress_.pass_damaged_count() + (is_intact ? 0 : 1));
+      progress_.set_damaged_count(std::max(progress_.damaged_count(), progress_.pass_damaged_count()));
+      if (!is_intact || context_.runtime.get_time() - cursor_time >= options.scrub_cursor_interval) {
+        cursor_time = context_.runtime.get_time();
+        co_await store_progress();
+      }
       const auto bytes = static_cast<int64_t>(std::max(blob.size(), kMinimumScrubBytes));
       co_await sleep_for(context_.runtime, Duration(1s) * bytes / static_cast<int64_t>(options.scrub_bytes_per_second));
-      const Instant now = context_.runtime.get_time();
-      if (options.scrub_cursor_interval == 0s || now - cursor_time < options.scrub_cursor_interval) continue;
-      cursor_time = now;
-      has_stored_cursor = true;
-      co_await store_cursor(start_key);
     }
   }
-  damaged_count_ = damaged_count;
-  if (has_stored_cursor) co_await store_cursor(std::string(kBlobRowsBegin));
+  progress_.set_damaged_count(progress_.pass_damaged_count());
+  progress_.clear_pass_damaged_count();
+  progress_.clear_start_key();
+  co_await store_progress();
 }
 
 Task<> BlobScrubber::scrub_periodically() {
+  co_await load_progress();
   co_await sleep_for(context_.runtime, context_.runtime.add_jitter(context_.options.scrub_start_delay));
-  std::string start_key = co_await load_cursor();
   while (true) {
-    co_await run_pass(std::exchange(start_key, kBlobRowsBegin));
+    co_await run_pass();
     if (!are_sweeps_suspended_ && sweep_task_.empty()) start_sweep();
     co_await sleep_for(context_.runtime, context_.runtime.add_jitter(context_.options.scrub_interval));
     std::ignore = co_await blobs_.get_store().remove_abandoned_files();  // The next pass repeats a failed removal.

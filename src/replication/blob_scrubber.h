@@ -18,16 +18,15 @@ class BlobScrubber {
   void start_sweep();
   // Cancels the sweep, and suppresses it until start_sweep(). A snapshot's files have no rows until it is installed.
   void suspend_sweeps();
-  uint64_t get_damaged_count() const { return damaged_count_; }
+  uint64_t get_damaged_count() const { return progress_.damaged_count(); }
 
  private:
   Task<> sweep_files();
   Task<> scrub_periodically();
-  // Scrubs the blobs whose keys are at least `start_key`.
-  Task<> run_pass(std::string start_key);
-  // Returns the start key of the pass that a restart has interrupted, or else kBlobRowsBegin.
-  Task<std::string> load_cursor();
-  Task<> store_cursor(std::string key);
+  // Scrubs the blobs from progress_.start_key() on.
+  Task<> run_pass();
+  Task<> load_progress();
+  Task<> store_progress();
   // Returns false if the blob is damaged and cannot be repaired.
   Task<bool> scrub_blob(proto::BlobReference blob);
   std::vector<proto::BlobReference> list_blobs(const std::string& start_key) const;
@@ -36,7 +35,7 @@ class BlobScrubber {
   const std::string directory_;
   const StateMachine& state_;
   ReplicaBlobs& blobs_;
-  uint64_t damaged_count_ = 0;
+  proto::ScrubState progress_;
   bool are_sweeps_suspended_ = false;
   TaskScope sweep_task_;
   TaskScope scrub_task_;

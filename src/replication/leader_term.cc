@@ -32,7 +32,7 @@ struct UploadProgress {
         return make_error(ErrorCode::kNoSpace, "the disk of server {} is full", server);
       }
     }
-    return make_error(ErrorCode::kUnreachable, "the leader or a majority of the replicas could not store the blob");
+    return make_error(ErrorCode::kUnreachable, "a majority of the replicas could not store the blob");
   }
 };
 
@@ -175,13 +175,15 @@ Task<Status> LeaderTerm::replicate_blob(proto::BlobReference blob, Buffer conten
   background_tasks_.spawn(record_outcome(progress, context_.self, blobs_.store_upload(blob, std::move(content))));
 
   const auto has_quorum = [&](bool (UploadProgress::*predicate)(ServerId) const) {
-    return (*progress.*predicate)(context_.self) &&
-           node_.has_majority([&](ServerId voter) { return (*progress.*predicate)(voter); });
+    return node_.has_majority([&](ServerId voter) { return (*progress.*predicate)(voter); });
   };
-  while (!has_quorum(&UploadProgress::is_stored)) {
+  while (!has_quorum(&UploadProgress::is_stored) || !progress->outcomes.at(context_.self)) {
     if (!has_quorum(&UploadProgress::may_be_stored)) co_return progress->describe_failure();
     co_await progress->changed.wait();
   }
+  // The failure makes this replica transfer its leadership, so the request can be repeated.
+  if (!progress->is_stored(context_.self))
+    co_return make_error(ErrorCode::kUnreachable, "the leader could not store the blob");
   progress->has_reached_quorum = true;
   // A follower without the blob would have to fetch it while later entries wait.
   const Instant deadline = context_.runtime.get_time() + context_.options.upload_straggler_timeout;

@@ -38,6 +38,8 @@ class LeaderTerm final : public Leadership {
   Task<> wait_until_applied(LogIndex index, Urgency urgency) override;
   bool has_lease() const override { return is_current() && node_.has_lease(context_.runtime.get_time()); }
   Task<> wait_for_lease() override;
+  Instant get_contact_time() const override { return node_.get_contact_time(); }
+  Instant get_predecessor_contact_time() const override { return node_.get_predecessor_contact_time(); }
   bool is_overloaded() const override;
   bool is_full() const override { return node_.is_majority_full(); }
   Task<Result<Upload>> upload_blob(Buffer content) override;

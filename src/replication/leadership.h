@@ -7,6 +7,7 @@
 #include "common/buffer.h"
 #include "common/ids.h"
 #include "common/result.h"
+#include "common/time.h"
 #include "proto/command.pb.h"
 #include "runtime/synchronization.h"
 #include "runtime/task.h"
@@ -57,12 +58,18 @@ class Leadership {
   // Waits until has_lease().
   virtual Task<> wait_for_lease() = 0;
 
+  // The latest time at which this leader sent a message that a majority has answered. A promise that ends at most a
+  // duration after it also ends at most that duration after get_predecessor_contact_time() of every later leader.
+  virtual Instant get_contact_time() const = 0;
+  virtual Instant get_predecessor_contact_time() const = 0;
+
   // Whether so many entries are uncommitted that new operations should be refused with kOverloaded.
   virtual bool is_overloaded() const = 0;
   // Whether a majority of the replicas has only its reserved space left. Commands that free space still commit.
   virtual bool is_full() const = 0;
 
   // Stores `content` on a majority, and normally on every responsive replica. Fails with kNoSpace or kUnreachable.
+  // It is kUnreachable if only this replica is full, which then transfers its leadership.
   virtual Task<Result<Upload>> upload_blob(Buffer content) = 0;
   // Returns verified bytes. Reads another replica, and repairs the local copy, if that copy is corrupt. Fails with
   // kNotFound if a command has deleted the blob, and with kUnreachable or kCorruption if no good copy is available.

@@ -127,7 +127,7 @@ void Replica::flush_output() {
     deferral_timer_.cancel();
     node_.release_entries();
   }
-  const LogIndex writable_index = gate_.find_writable_index();
+  const LogIndex writable_index = is_backlogged() ? node_.get_written_index() : gate_.find_writable_index();
   while (std::optional<proto::LogWrite> write = node_.take_write(writable_index)) {
     unconfirmed_writes_.push_back(log_.append_write(shard_, std::move(*write)));
   }
@@ -186,6 +186,17 @@ void Replica::compact_log() {
   if (store_lock_.get_used_count() > 0) return;
   node_.compact_log(state_.get_applied().index,
                     context_.options.maximum_retained_log_bytes + snapshot_source_.get_sent_bytes());
+}
+
+bool Replica::is_backlogged() const {
+  if (node_.is_leader() || is_installing_) return is_installing_;
+  const RaftLog& log = node_.get_log();
+  const LogIndex applied_index = state_.get_applied().index;
+  const LogIndex limit = std::max(applied_index, std::min(node_.get_commit_index(), node_.get_written_index()));
+  // A running checkpoint keeps the applied entries in memory too.
+  const uint64_t pinned_bytes = store_lock_.get_used_count() > 0 ? unflushed_bytes_ : 0;
+  return log.get_end_offset(limit) - log.get_end_offset(applied_index) + pinned_bytes >
+         context_.options.maximum_backlog_bytes;
 }
 
 // If the log is corrupt, the flushed configuration tells whether there are peers to rebuild it from.

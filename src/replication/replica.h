@@ -52,6 +52,8 @@ class Replica {
   void handle_node_change();
   void apply_entries();
   void compact_log();
+  // Whether this follower must stop acknowledging entries, so that the leader's flow control bounds its memory.
+  bool is_backlogged() const;
 
   bool is_checkpoint_due(Instant now) const;
   Task<> write_checkpoint();

@@ -24,7 +24,7 @@ ReplicaBlobs::ReplicaBlobs(const ReplicaContext& context, ShardId shard, const R
 Task<Status> ReplicaBlobs::store_upload(proto::BlobReference blob, Buffer content) {
   const Status status = co_await store_->put_blob(blob, std::move(content));
   track_file(blob.id(), status.has_value());
-  if (!status && status.error().code != ErrorCode::kNoSpace) upload_failure_time_ = context_.runtime.get_time();
+  if (!status) upload_failure_time_ = context_.runtime.get_time();
   co_return status;
 }
 

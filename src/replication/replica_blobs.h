@@ -32,7 +32,7 @@ class ReplicaBlobs {
 
   // Stores an upload durably, and tracks it until it is added or abandoned.
   Task<Status> store_upload(proto::BlobReference blob, Buffer content);
-  // When store_upload last failed, other than for lack of space.
+  // When store_upload last failed.
   Instant get_upload_failure_time() const { return upload_failure_time_; }
   bool has_durable_upload(const proto::BlobId& id) const;
   // Keeps the content of a stored upload in memory until it is added or abandoned, and serves it if the file is bad.

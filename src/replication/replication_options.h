@@ -29,6 +29,8 @@ struct ReplicationOptions {
   size_t maximum_log_bytes = 128 << 20;
   // A replica keeps this many bytes of applied entries in memory for a member that lags, and more during a snapshot.
   size_t maximum_retained_log_bytes = 64 << 20;
+  // A follower stores no further entries while this many bytes of committed ones wait for its rows.
+  size_t maximum_backlog_bytes = 64 << 20;
 
   size_t snapshot_chunk_bytes = 256 << 10;
   // The timeout of one blob or snapshot request.
@@ -54,6 +56,7 @@ inline ReplicationOptions make_simulation_replication_options() {
       .flush_interval = 3s,
       .maximum_log_bytes = 512 << 10,
       .maximum_retained_log_bytes = 32 << 10,
+      .maximum_backlog_bytes = 64 << 10,
       .snapshot_chunk_bytes = 4 << 10,
       .bulk_timeout = 3s,
       .upload_sweep_interval = 1s,

@@ -56,14 +56,13 @@ Task<> ReplicaSupervisor::follow_map() {
 // Replicas are created and deleted only by a stored map, so that a restart never deletes one that a newer map created.
 Task<Status> ReplicaSupervisor::store_and_apply_map() {
   const ClusterMapHandle map = maps_.get_map();
+  // This does not wait for the disk, because a leader that the map proves obsolete must not act on that map.
+  for (const proto::ShardRecord* group : list_groups(*map))
+    host_.set_placement(ShardId{group->id()}, get_placement(*group));
   Status status;
   if (map->version() > stored_map_->version()) status = co_await write_stored_map(disk_, *map);
   if (status) stored_map_ = map;
   HLFS_CO_TRY(apply_stored_map());
-  if (status) co_return status;
-  for (const proto::ShardRecord* group : list_groups(*map)) {
-    if (host_.get_status(ShardId{group->id()})) host_.set_placement(ShardId{group->id()}, get_placement(*group));
-  }
   co_return status;
 }
 

@@ -189,6 +189,12 @@ class Server::Implementation {
 
   void handle_shard_request(proto::ShardRequest request, IncomingCall call) {
     if (is_metadata_mutation(request, call, options_.shard)) disk_.count_metadata_mutation();
+    // Only a sole server serves without confirmation by a peer, and a newer map may prove that its disk is old.
+    const proto::ClusterMap& map = *maps_.get_map();
+    if (request.map_version() > map.version() && std::ranges::count_if(map.servers(), std::not_fn(is_removed)) == 1) {
+      count_event<"server.outdated_sole_server_refused">();
+      return call.send_error({ErrorCode::kNotLeader, "the server's cluster map is outdated"});
+    }
     const Result<ShardService*> service = find_shard(ShardId{request.shard()});
     if (service) return (*service)->handle_request(std::move(request), std::move(call));
     statistics_.record_error(service.error().code);

@@ -5,19 +5,27 @@
 
 namespace hlfs {
 
-LeaseTable::LeaseTable(Runtime& runtime, RpcEndpoint& rpc, Duration lease_duration, bool may_have_inherited_leases)
+LeaseTable::LeaseTable(Runtime& runtime, RpcEndpoint& rpc, const Leadership& leadership, Duration lease_duration,
+                       bool may_have_inherited_leases)
     : runtime_(runtime),
       rpc_(rpc),
+      leadership_(leadership),
       lease_duration_(lease_duration),
-      inherited_expiry_(runtime.get_time() + (may_have_inherited_leases ? lease_duration : 0s)),
+      inherited_expiry_(leadership.get_predecessor_contact_time() + (may_have_inherited_leases ? lease_duration : 0s)),
       expiry_timer_(runtime) {}
 
-bool LeaseTable::grant(FileId directory_id, uint64_t client_id, const ChannelHandle& channel) {
+Duration LeaseTable::grant(FileId directory_id, uint64_t client_id, const ChannelHandle& channel) {
+  const Instant now = runtime_.get_time();
+  if (now >= leadership_.get_contact_time() + lease_duration_) return 0s;
+  // The client's margin for the clock rates covers only the granted part of `lease_duration_`.
+  const Duration contact_age = now - leadership_.get_contact_time();
+  const Duration duration = lease_duration_ - contact_age - 3 * contact_age / kClockRateTolerance;
+  if (duration < 1ms) return 0s;
   Directory& directory = directories_[directory_id];
-  if (directory.revocation_count > 0) return false;
-  directory.leases_by_client[client_id] = {channel, runtime_.get_time() + lease_duration_};
+  if (directory.revocation_count > 0) return 0s;
+  directory.leases_by_client[client_id] = {channel, now + lease_duration_};
   if (!expiry_timer_.is_running()) expiry_timer_.start(lease_duration_, [this] { drop_expired_leases(); });
-  return true;
+  return duration;
 }
 
 void LeaseTable::release(FileId directory_id, uint64_t client_id) {

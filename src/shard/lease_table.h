@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/ids.h"
+#include "replication/leadership.h"
 #include "rpc/rpc.h"
 #include "runtime/synchronization.h"
 
@@ -12,11 +13,13 @@ namespace hlfs {
 // The leases that let clients cache the name, mode and owner of the directories whose home is this shard.
 class LeaseTable {
  public:
-  // With `may_have_inherited_leases`, revoke() first waits out the longest lease of an earlier leader.
-  LeaseTable(Runtime& runtime, RpcEndpoint& rpc, Duration lease_duration, bool may_have_inherited_leases);
+  // With `may_have_inherited_leases`, revoke() first waits out the longest lease of an earlier leader. A lease ends
+  // `lease_duration` after the leader's last contact with a majority, so that wait overlaps the election timeout.
+  LeaseTable(Runtime& runtime, RpcEndpoint& rpc, const Leadership& leadership, Duration lease_duration,
+             bool may_have_inherited_leases);
 
-  // Returns false while the directory's leases are revoked.
-  bool grant(FileId directory_id, uint64_t client_id, const ChannelHandle& channel);
+  // Returns the duration of the lease, which is 0 while the directory's leases are revoked.
+  Duration grant(FileId directory_id, uint64_t client_id, const ChannelHandle& channel);
   void release(FileId directory_id, uint64_t client_id);
 
   // Recalls the directory's leases, or waits until they expire. None is granted until the guard is destroyed.
@@ -37,6 +40,7 @@ class LeaseTable {
 
   Runtime& runtime_;
   RpcEndpoint& rpc_;
+  const Leadership& leadership_;
   Duration lease_duration_;
   Instant inherited_expiry_;
   boost::unordered_map<FileId, Directory> directories_;

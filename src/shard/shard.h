@@ -29,7 +29,7 @@ struct Shard {
         router(shard_router),
         options(shard_options),
         read_leases(runtime, rpc, options.read_lease_duration, leadership.get_term() > 1),
-        leases(runtime, rpc, options.directory_lease_duration, read_state().directory_count() > 0) {}
+        leases(runtime, rpc, leadership, options.directory_lease_duration, read_state().directory_count() > 0) {}
 
   proto::ShardState read_state() { return Batch(store).get_or_default<proto::ShardState>(kShardStateKey); }
 

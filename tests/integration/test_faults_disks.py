@@ -205,7 +205,7 @@ def test_disk_that_another_program_fills_loses_nothing(start_cluster, move_to_lo
     cluster.stop()
     disk = move_to_loop_disk(cluster.get_data_directory(1), 1 << 30)
     cluster.start()
-    with run_checked_load(cluster, tmp_path, expected_errors=["NoSpace"]) as load:
+    with run_checked_load(cluster, tmp_path) as load:
         for _ in iterate_rounds():
             with open(disk.mount_point / "filler", "wb") as filler, pytest.raises(OSError):
                 os.posix_fallocate(filler.fileno(), 0, 1 << 30)

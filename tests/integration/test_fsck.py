@@ -80,6 +80,19 @@ def test_works_with_one_server_down_but_not_with_two(cluster):
     assert "has no leader" in result.stderr
 
 
+def test_finds_the_shards_through_a_removed_server_with_an_outdated_map(cluster):
+    for first_id in (0, 3):
+        cluster.add_servers(3)
+        cluster.run("server", "remove", *range(first_id, first_id + 3))
+        cluster.wait_for_rebalance()
+    lines = cluster.admin_config.read_text().splitlines()
+    addresses = [line for line in lines if line.startswith("address = ")]
+    config = cluster.directory / "removed.conf"
+    config.write_text("".join(f"{line}\n" for line in lines if line not in addresses[1:]))
+    report = json.loads(run_hlfs("--config", config, "fsck", "--json").stdout)
+    assert (report["file_count"], report["violation_count"]) == (1, 0)
+
+
 def test_refuses_client_credentials(cluster):
     result = run_hlfs("--config", cluster.client_config, "fsck", check=False)
     assert (result.returncode, result.stdout) == (1, "")

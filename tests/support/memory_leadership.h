@@ -55,6 +55,8 @@ class MemoryLeadership final : public Leadership {
   }
   bool has_lease() const override { return true; }
   Task<> wait_for_lease() override { co_return; }
+  Instant get_contact_time() const override { return {}; }
+  Instant get_predecessor_contact_time() const override { return {}; }
   bool is_overloaded() const override { return false; }
   bool is_full() const override { return false; }
   Task<Result<Upload>> upload_blob(Buffer /*content*/) override { co_return make_error(ErrorCode::kNotSupported); }

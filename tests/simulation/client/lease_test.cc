@@ -106,6 +106,34 @@ TEST_F(RecallHookTest, ChangeWaitsForTheHookOfEveryHolder) {
   EXPECT_EQ(directory.mode(), 0700);
 }
 
+class FailoverLeaseTest : public LeaseTest {
+ protected:
+  FailoverLeaseTest() : LeaseTest({.server = {.cluster_id = 1}}) {}
+};
+
+TEST_F(FailoverLeaseTest, WaitForLeasesOfIsolatedLeaderOverlapsTheElection) {
+  ASSERT_OK_AND_ASSIGN(const FileId directory_id, run_task(first_.resolve_directory("/run")));
+  // The holder renews its lease at the old leader for as long as that one answers.
+  const SimulatedProcess& old_leader = cluster_.get_server(get_birth_shard(directory_id)).get_process();
+  for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
+    const SimulatedProcess& server = cluster_.get_server(index).get_process();
+    if (&server == &old_leader) continue;
+    cluster_.get_network().partition(server, old_leader);
+    cluster_.get_network().partition(server, first_machine_.get_process());
+  }
+  cluster_.get_network().partition(second_machine_.get_process(), old_leader);
+  const Instant start_time = simulator_.get_time();
+  std::optional<Result<Attributes>> result;
+  TaskScope tasks;
+  tasks.spawn(store_result(second_.get_client().set_attributes(directory_id, {.mode = 0700}), result));
+  simulator_.run_for(700ms);
+  ASSERT_OK(run_task(first_.get_client().lookup({kRootId, "run"}, {.needs_directory_times = true})));
+  ASSERT_TRUE(simulator_.run_until([&] { return result.has_value(); }, 10s));
+  EXPECT_OK(*result);
+  EXPECT_FALSE(has_lease());
+  EXPECT_LT(simulator_.get_time() - start_time, lease_duration_ + 200ms);
+}
+
 class NoLeaseTest : public LeaseTest {
  protected:
   NoLeaseTest() : LeaseTest({.client = {.uses_leases = false}}) {}

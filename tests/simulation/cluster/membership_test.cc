@@ -5,6 +5,7 @@
 #include "history/workload/operations.h"
 #include "simulation/background_load.h"
 #include "support/assertions.h"
+#include "support/expected_events.h"
 
 namespace hlfs {
 namespace {
@@ -128,6 +129,19 @@ TEST(RemovalTest, RemovalAndGrowthOverlapUnderLoad) {
   }
 }
 
+TEST(RemovalTest, ClusterServesThroughManyCyclesOfGrowthAndRemoval) {
+  SimulatedCluster cluster(make_options(3));
+  create_files(cluster);
+  for (uint32_t cycle = 0; cycle < 25; ++cycle) {
+    SCOPED_TRACE(cycle);
+    ASSERT_OK(cluster.run_task(cluster.add_servers(1)));
+    ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({ServerId{cycle}})));
+    ASSERT_OK(cluster.run_task(cluster.get_admin().wait_for_rebalance(5min)));
+    ASSERT_OK(cluster.run_fsck());
+  }
+  EXPECT_OK(cluster.check_final_state());
+}
+
 TEST(RecoveryTest, OperatorUnblocksTheMapGroupAndTheShardsAfterATotalPowerLoss) {
   for (const size_t server_count : {3, 4, 7}) {
     SCOPED_TRACE(server_count);
@@ -141,6 +155,33 @@ TEST(RecoveryTest, OperatorUnblocksTheMapGroupAndTheShardsAfterATotalPowerLoss) 
     ASSERT_OK_AND_ASSIGN(const auto groups, cluster.run_task(cluster.get_admin().recover_without({ServerId{0}})));
     EXPECT_THAT(groups, testing::IsSupersetOf({kMapShard, ShardId{0}}));
     ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({ServerId{0}})));
+    EXPECT_OK(cluster.check_final_state());
+  }
+}
+
+TEST(RecoveryTest, DiskFromTheTimeOfOneServerGivesNoOutdatedAnswer) {
+  const ExpectedEvents events{"server.outdated_sole_server_refused", "raft.obsolete_sole_voter_detected"};
+  for (const bool is_partitioned : {false, true}) {
+    SCOPED_TRACE(is_partitioned);
+    SimulatedCluster cluster(make_options(1));
+    create_files(cluster);
+    SimulatedServer& server = cluster.get_server(0);
+    cluster.get_simulator().run_for(1s);
+    const auto old_image = server.get_drive().save_image();
+    ASSERT_OK(cluster.run_task(cluster.add_servers(2)));
+    ASSERT_OK(cluster.run_task(cluster.get_admin().wait_for_rebalance(1min)));
+    SimulatedClient& client = cluster.add_client();
+    const auto get_name = [](int index) { return EntryName{kRootId, std::to_string(index)}; };
+    for (int index = 0; index < 60; ++index) ASSERT_OK(cluster.execute(client, history::make_unlink(get_name(index))));
+
+    server.crash();
+    server.get_drive().restore_image(*old_image);
+    for (size_t peer = 1; is_partitioned && peer < 3; ++peer)
+      cluster.get_network().partition(server.get_process(), cluster.get_server(peer).get_process());
+    server.start();
+    cluster.get_simulator().run_for(is_partitioned ? 3s : 100ms);
+    for (int index = 0; index < 60; ++index)
+      EXPECT_ERROR(cluster.execute(client, history::make_lookup(get_name(index))), ErrorCode::kNotFound);
     EXPECT_OK(cluster.check_final_state());
   }
 }

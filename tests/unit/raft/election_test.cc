@@ -32,6 +32,17 @@ TEST(RaftElectionTest, LeaseEndsBeforeSuccessorIsElected) {
   EXPECT_FALSE(group.get_node(0).is_leader());
 }
 
+TEST(RaftElectionTest, SuccessorLearnsLastContactOfPredecessorFromItsVoter) {
+  ScriptedGroup group(3);
+  group.members[1].is_isolated = true;
+  group.run_for(3s);
+  group.members[0].is_isolated = true;
+  group.members[1].is_isolated = false;
+  const Instant contact_time = group.get_node(0).get_contact_time();
+  group.elect_leader(1);
+  EXPECT_EQ(group.get_node(1).get_predecessor_contact_time(), contact_time);
+}
+
 TEST(RaftElectionTest, StallOfAllProcessesCausesNoElection) {
   ScriptedGroup group(3);
   const Term term = group.get_node(0).get_term();

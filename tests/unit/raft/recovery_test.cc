@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "scripted_group.h"
+#include "support/expected_events.h"
 
 namespace hlfs {
 namespace {
@@ -147,6 +148,52 @@ TEST(RaftRecoveryTest, OldDiskAndRecreatedReplicaDoNotReviveObsoleteConfiguratio
   EXPECT_TRUE(group.get_node(0).is_recovering());
   group.members[2].is_isolated = false;
   EXPECT_EQ(group.get_node(group.wait_for_leader()).get_log().get_entry(index).command(), "acknowledged");
+}
+
+// Grows a group from server 0 to three voters, of which server 1 leads. Returns the disk of server 0 from before.
+RaftNode::DurableState grow_from_sole_voter(ScriptedGroup& group) {
+  RaftNode::DurableState old_disk = group.members[0].disk;
+  for (const uint32_t id : {1, 2}) group.restart_node(id);
+  group.set_placement({1, 0, 2}, 1);
+  group.run_for(3s);
+  return old_disk;
+}
+
+TEST(RaftRecoveryTest, DiskOfFormerSoleVoterCatchesUpWithoutLeading) {
+  ScriptedGroup group(1);
+  const RaftNode::DurableState old_disk = grow_from_sole_voter(group);
+  const LogIndex index = group.propose(1, "acknowledged");
+  group.run_until_idle();
+  group.members[0].disk = old_disk;
+  group.restart_node(0);
+  for (const Instant end = group.now + 5s; group.now < end; group.run_for(group.options.tick_interval)) {
+    ASSERT_FALSE(group.get_node(0).is_leader());
+  }
+  EXPECT_FALSE(group.get_node(0).has_diverged());
+  EXPECT_EQ(group.members[0].disk.log.get_entry(index).command(), "acknowledged");
+}
+
+TEST(RaftRecoveryTest, FormerSoleVoterThatLedInIsolationAbandonsItsLog) {
+  for (const bool learns_from_map : {false, true}) {
+    const ExpectedEvents events{"raft.obsolete_sole_voter_detected"};
+    ScriptedGroup group(1);
+    const RaftNode::DurableState old_disk = grow_from_sole_voter(group);
+    group.members[0].is_isolated = true;
+    group.members[0].disk = old_disk;
+    group.restart_node(0);
+    group.run_for(3s);
+    ASSERT_TRUE(group.get_node(0).is_leader());
+    ASSERT_EQ(group.get_node(0).get_term(), group.get_node(1).get_term());
+    if (learns_from_map) {
+      group.get_node(0).set_placement({ServerId{1}, ServerId{0}, ServerId{2}}, 1, /*settled_version=*/1);
+    } else {
+      group.members[0].is_isolated = false;
+    }
+    group.run_for(3s);
+    EXPECT_TRUE(group.get_node(0).has_diverged());
+    EXPECT_FALSE(group.get_node(0).is_leader());
+    EXPECT_TRUE(group.get_node(1).is_leader());
+  }
 }
 
 TEST(RaftRecoveryTest, EntryThatOnlyLearnerStoredDoesNotBlockElection) {

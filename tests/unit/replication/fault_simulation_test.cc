@@ -200,6 +200,8 @@ TEST(FaultSimulationTest, GroupsStaySafeAndConverge) {
   for (const auto& [name, count] : get_event_counts()) {
     // Only an operator causes these.
     if (name == "raft.recovery_forced" || name == "replication.diverged_replica_discarded") continue;
+    // These faults restore no disk of a sole voter, because an isolated one cannot detect that.
+    if (name == "raft.obsolete_sole_voter_detected") continue;
     if (name.starts_with("raft.") || name.starts_with("replication.")) EXPECT_GT(count, 0) << name;
   }
 }

@@ -222,6 +222,23 @@ TEST_F(ReplicaHostTest, ScrubContinuesAcrossRestartsAndThenStartsAgain) {
   }
 }
 
+TEST_F(ReplicaHostTest, DamagedBlobCountSurvivesRestartAndEndsWithBlob) {
+  ReplicaClusterOptions options{.server_count = 1, .group_size = 1};
+  options.replication.scrub_cursor_interval = 1min;
+  start_cluster(options);
+  ASSERT_OK_AND_ASSIGN(const proto::BlobReference blob, add_blob());
+  get_drive(0).corrupt_file(get_drive(0).list_paths("replicas/0/blobs/").at(0), kDiskBlockBytes);
+  get_simulator().run_for(15s);
+  ASSERT_EQ(cluster_->get_status(0)->damaged_blob_count(), 1);
+  cluster_->crash_server(0, CrashMode::kPowerLoss);
+  cluster_->start_server(0);
+  wait_for_service();
+  EXPECT_EQ(cluster_->get_status(0)->damaged_blob_count(), 1);
+  delete_blob(blob);
+  get_simulator().run_for(15s);
+  EXPECT_EQ(cluster_->get_status(0)->damaged_blob_count(), 0);
+}
+
 TEST_F(ReplicaHostTest, NewMemberGetsBlobThatIsCorruptOnLeader) {
   ReplicaClusterOptions options{.group_size = 2};
   options.replication.scrub_start_delay = 24h;
@@ -254,6 +271,36 @@ TEST_F(ReplicaHostTest, CommittedEntryHasItsBlobAlthoughEveryUploadedFileWasLost
                        get_simulator().run_task(service.get_leadership().read_blob(upload.blob, 0, 7)));
   EXPECT_EQ(content.get_view(), "content");
   EXPECT_EQ(cluster_->wait_for_convergence(), "");
+}
+
+// Server 2 misses the upload, so it has the fewest copies that a proposal may have.
+TEST_F(ReplicaHostTest, EntryNeverCommitsWithoutItsBlobAfterOneLostCopyAndLeaderCrash) {
+  int commit_count = 0;
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    start_cluster({.seed = seed});
+    cluster_->crash_server(2);
+    CheckedService& service = wait_for_service();
+    ASSERT_OK_AND_ASSIGN(Upload upload,
+                         get_simulator().run_task(service.get_leadership().upload_blob(Buffer("content"))));
+    const uint32_t damaged_server = seed % 2;
+    get_drive(damaged_server)
+        .corrupt_file(get_drive(damaged_server).list_paths("replicas/0/blobs/").at(0), kDiskBlockBytes);
+    cluster_->start_server(2);
+    get_simulator().run_for(500ms);
+    proto::Command command;
+    *command.add_added_blobs() = upload.blob;
+    service.propose_command(command);
+    upload.registration = {};
+    get_simulator().run_for(seed / 4 * seed / 4 * 2us);
+    cluster_->crash_server(0, CrashMode::kPowerLoss);
+    if (seed % 4 == 2) get_drive(0).wipe();
+    get_simulator().run_for(seed % 3 * 1s);
+    cluster_->start_server(0);
+    EXPECT_EQ(cluster_->wait_for_convergence(), "");
+    commit_count += std::ssize(list_blob_rows(wait_for_service().get_leadership().get_rows()));
+  }
+  EXPECT_GT(commit_count, 0);
 }
 
 TEST_F(ReplicaHostTest, VoterIsNotRemovedWhileRegisteredUploadNeedsIt) {
@@ -308,6 +355,34 @@ TEST_F(ReplicaHostTest, FullFollowersThatLackDifferentBlobsStillCommit) {
   fill_drive(1);
   get_simulator().run_task(service.get_leadership().wait_until_applied(service.propose_command(command)), 10s);
   EXPECT_EQ(list_blob_rows(service.get_leadership().get_rows()).size(), 3);
+}
+
+TEST_F(ReplicaHostTest, FullLeaderTransfersLeadershipAndReportsNoLackOfSpace) {
+  start_cluster();
+  ASSERT_OK_AND_ASSIGN(const proto::BlobReference large_blob, add_blob(kMaximumBlobBytes));
+  fill_drive(0);
+  EXPECT_ERROR(add_blob(), ErrorCode::kUnreachable);
+  for (int index = 0; index < 20; ++index) {
+    get_simulator().run_for(500ms);
+    EXPECT_NE(cluster_->find_leader(), 0);
+    ASSERT_OK(add_blob());
+  }
+  delete_blob(large_blob);
+  EXPECT_EQ(cluster_->wait_for_convergence(), "");
+}
+
+TEST_F(ReplicaHostTest, FollowerWithSlowStoreHoldsBoundedLog) {
+  ReplicaClusterOptions options;
+  options.replication.raft.maximum_inflight_bytes = 16 << 10;
+  options.replication.maximum_retained_log_bytes = 64 << 20;
+  options.replication.log.minimum_segment_bytes = options.replication.log.maximum_segment_bytes = 64 << 20;
+  start_cluster(options);
+  get_drive(2).get_options().job_latency = 20s;
+  write_rows(3000);
+  const proto::ReplicaStatus status = *cluster_->get_status(2);
+  EXPECT_LT(status.last_index() - status.applied_index(), 300);
+  get_drive(2).get_options() = {};
+  EXPECT_EQ(cluster_->wait_for_convergence(10min), "");
 }
 
 TEST_F(ReplicaHostTest, FailedLogWriteStopsServer) {

@@ -1,0 +1,1 @@
+hlfs_add_test(routing hlfs_routing hlfs_simulation)
