@@ -16,6 +16,13 @@ if TYPE_CHECKING:
 _MAXIMUM_TIMEOUT_SECONDS = 86400
 
 
+def make_temporary_path(final_path: AnyStr | os.PathLike[AnyStr]) -> AnyStr:
+    """Returns a random path .NAME.XXXXXX beside `final_path`, whose rename to `final_path` moves no data."""
+    path = os.fspath(final_path)
+    temporary_path = _native.make_temporary_path(path)
+    return temporary_path if isinstance(path, bytes) else os.fsdecode(temporary_path)
+
+
 class SpaceUsage(NamedTuple):
     total_bytes: int
     available_bytes: int

@@ -6,7 +6,6 @@ import concurrent.futures
 import datetime
 import os
 import posixpath
-import secrets
 import shutil
 import stat
 import weakref
@@ -14,7 +13,7 @@ from typing import IO, Any, Callable
 
 import fsspec
 
-from .client import Client
+from .client import Client, make_temporary_path
 
 _TYPE_NAMES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory", stat.S_IFLNK: "link"}
 _BLOCK_BYTES = 4 << 20
@@ -207,8 +206,7 @@ class HlfsFileSystem(fsspec.AbstractFileSystem):
         """For an fsspec transaction: writes under a temporary name, which commit() renames."""
         if "a" in mode:
             raise ValueError("a transaction cannot append to a file")
-        directory, name = posixpath.split(path)
-        temporary_path = posixpath.join(directory, f".{name}.{secrets.token_hex(3)}")
+        temporary_path = make_temporary_path(path)
         file: Any = self.client.open(temporary_path, mode.replace("w", "x"))
 
         def commit_file() -> None:

@@ -7,6 +7,7 @@
 #include "client/file_mode.h"
 #include "client/tree_removal.h"
 #include "library/blocking_client.h"
+#include "library/temporary_path.h"
 
 namespace hlfs {
 namespace {
@@ -293,6 +294,7 @@ void define_name_methods(py::class_<ClientConnection>& type) {
 }  // namespace
 
 PYBIND11_MODULE(_native, module) {
+  module.def("make_temporary_path", [](py::handle path) { return py::bytes(make_temporary_path(encode_path(path))); });
   define_handle({module, "Handle"});
   py::class_<ClientConnection> connection(module, "Connection");
   connection.def(py::init(&connect_to_cluster));

@@ -5,25 +5,14 @@
 
 #include <future>
 #include <map>
-#include <random>
 
+#include "library/temporary_path.h"
 #include "transfer/job_pool.h"
 
 namespace hlfs {
 namespace {
 
 using CreateFunction = std::function<Status(const std::string& path)>;
-
-// Returns .NAME.XXXXXX beside `path`. It has the hash key of NAME, so the final rename moves no data.
-std::string make_temporary_path(const std::string& path) {
-  constexpr std::string_view kCharacters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ";
-  constexpr size_t kMaximumStemBytes = 247;
-  thread_local std::minstd_rand generator(std::random_device{}());
-  const size_t name_offset = path.rfind('/') + 1;
-  std::string temporary_path = path.substr(0, name_offset) + "." + path.substr(name_offset, kMaximumStemBytes) + ".";
-  for (int index = 0; index < 6; ++index) temporary_path += kCharacters[generator() % kCharacters.size()];
-  return temporary_path;
-}
 
 // Runs `create` on a temporary name, and renames that to `path`.
 Status replace_file(FileTree& tree, const std::string& path, const CreateFunction& create) {

@@ -231,3 +231,15 @@ def test_fsspec_transaction_publishes_only_on_success(filesystem, directory):
         assert not filesystem.exists(f"{directory}/committed")
     assert filesystem.cat(f"{directory}/*") == {f"{directory}/committed": b"data"}
     assert len(filesystem.ls(directory)) == 1
+
+
+def test_temporary_path_is_on_the_server_of_the_final_path(client, directory, shared_cluster):
+    for index in range(10):
+        final_path = f"{directory}/result{index}.bam"
+        temporary_path = hlfs.make_temporary_path(pathlib.Path(final_path))
+        assert temporary_path.startswith(f"{directory}/.result{index}.bam.")
+        assert temporary_path != hlfs.make_temporary_path(final_path)
+        client.write_bytes(temporary_path, b"data")
+        client.rename(temporary_path, final_path)
+        assert shared_cluster.run_json("info", final_path)["hop_count"] == 0
+    assert hlfs.make_temporary_path(b"\xff")[:3] == b".\xff."
