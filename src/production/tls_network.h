@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <memory>
+#include <thread>
 
 #include "common/time.h"
 #include "production/credentials.h"
@@ -17,7 +19,7 @@ struct TlsNetworkOptions {
   size_t maximum_handshake_count = 512;
   Duration handshake_eviction_age = 1s;
   // Threads for the bulk lane. They start with its first connections.
-  size_t bulk_thread_count = 2;
+  size_t bulk_thread_count = std::clamp(std::thread::hardware_concurrency() / 2, 2U, 6U);
 };
 
 // The production Network: checksummed frames over TLS 1.3 with pre-shared keys. Used from the thread of `loop` only.

@@ -85,6 +85,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // Fails the pending calls. The caller holds a handle.
   void close(const Error& cause);
   bool is_closed() const { return close_cause_.has_value(); }
+  size_t get_call_count() const { return pending_calls_.size(); }
   // Returns true if no call is in progress and no message was exchanged since the previous call of this function.
   bool check_idle();
   // Returns the connect_delay for the channel that replaces this closed one.

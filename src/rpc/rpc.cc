@@ -1,6 +1,5 @@
 #include "rpc/rpc.h"
 
-#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "common/check.h"
@@ -67,9 +66,31 @@ struct RpcEndpoint::State {
     }
   }
 
+  ChannelHandle open_channel(const Address& address, Lane lane, size_t bulk_index = 0) {
+    ChannelHandle& channel = outgoing_channels[lane == Lane::kControl ? 0 : 1 + bulk_index][address];
+    if (!channel || channel->is_closed()) {
+      channel = std::make_shared<Channel>(context, address, lane, channel ? channel->get_reconnect_delay() : 0s);
+      if (!idle_timer.is_running()) start_idle_timer();
+    }
+    return channel;
+  }
+
+  // Prefers the first connections, so that the others become idle and close.
+  ChannelHandle select_bulk_channel(const Address& address) {
+    ChannelHandle least_used;
+    for (size_t index = 0; index < context.options.maximum_bulk_connection_count; ++index) {
+      ChannelHandle channel = open_channel(address, Lane::kBulk, index);
+      if (channel->get_call_count() < context.options.bulk_calls_per_connection) return channel;
+      if (!least_used || channel->get_call_count() < least_used->get_call_count()) least_used = std::move(channel);
+    }
+    return least_used;
+  }
+
   ChannelContext context;
-  // By lane. A closed channel stays until it is replaced, because it determines the reconnect delay.
-  std::array<boost::unordered_flat_map<Address, ChannelHandle>, 2> outgoing_channels;
+  // The control connections, then the bulk connections by index. A closed channel stays until it is replaced, because
+  // it determines the reconnect delay.
+  std::vector<boost::unordered_flat_map<Address, ChannelHandle>> outgoing_channels{
+      1 + context.options.maximum_bulk_connection_count};
   std::map<uint64_t, ChannelHandle> accepted_channels;
   uint64_t next_channel_id = 0;
   std::vector<std::unique_ptr<Listener>> listeners;
@@ -98,12 +119,7 @@ void RpcEndpoint::register_raw_handler(uint16_t method_id, Role minimum_role, Ra
 }
 
 ChannelHandle RpcEndpoint::get_channel(const Address& address, Lane lane) {
-  ChannelHandle& channel = state_->outgoing_channels[static_cast<size_t>(lane)][address];
-  if (!channel || channel->is_closed()) {
-    channel = std::make_shared<Channel>(state_->context, address, lane, channel ? channel->get_reconnect_delay() : 0s);
-    if (!state_->idle_timer.is_running()) state_->start_idle_timer();
-  }
-  return channel;
+  return lane == Lane::kBulk ? state_->select_bulk_channel(address) : state_->open_channel(address, lane);
 }
 
 Task<Status> RpcEndpoint::call_raw(ChannelHandle channel, uint16_t method_id,

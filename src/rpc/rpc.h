@@ -42,6 +42,11 @@ struct RpcOptions {
   size_t maximum_queued_bytes = 128 << 20;   // Not yet sent.
   size_t maximum_request_bytes = 256 << 20;  // Received, and still held by an IncomingCall.
 
+  // One thread encrypts a connection, which limits its bandwidth. The bulk lane to one address therefore opens another
+  // connection, up to the maximum, when each has bulk_calls_per_connection calls in progress.
+  size_t maximum_bulk_connection_count = 4;
+  size_t bulk_calls_per_connection = 3;
+
   // After a failed connection attempt the next one waits; the delay doubles up to the maximum.
   Duration initial_reconnect_delay = 2ms;
   Duration maximum_reconnect_delay = 50ms;

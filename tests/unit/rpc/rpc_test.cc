@@ -69,6 +69,31 @@ TEST_F(RpcTest, CallsShareOneConnectionPerLane) {
   EXPECT_EQ(network_.get_connection_count(), 2);
 }
 
+TEST_F(RpcTest, ConcurrentBulkCallsOpenMoreConnectionsUpToTheMaximum) {
+  start_client({.maximum_bulk_connection_count = 3, .bulk_calls_per_connection = 2});
+  for (const size_t expected_count : {1, 1, 2, 2, 3, 3, 3, 3, 3}) {
+    start_call(kHold, "value", {.lane = Lane::kBulk});
+    simulator_.run_for(10ms);
+    EXPECT_EQ(network_.get_connection_count(), expected_count);
+  }
+  ASSERT_EQ(held_calls_.size(), 9);
+  for (const IncomingCall& held_call : held_calls_) {
+    EXPECT_EQ(std::ranges::count(held_calls_, held_call.get_channel(), &IncomingCall::get_channel), 3);
+  }
+}
+
+TEST_F(RpcTest, AdditionalBulkConnectionsCloseUnderLightLoad) {
+  start_client({.bulk_calls_per_connection = 1, .idle_period = 1s});
+  for (int index = 0; index < 3; ++index) start_call(kEcho, "value", {.lane = Lane::kBulk});
+  simulator_.run_for(10ms);
+  EXPECT_EQ(network_.get_connection_count(), 3);
+  for (int index = 0; index < 30; ++index) {
+    EXPECT_OK(call(kEcho, {.lane = Lane::kBulk}));
+    simulator_.run_for(100ms);
+  }
+  EXPECT_EQ(network_.get_connection_count(), 1);
+}
+
 TEST_F(RpcTest, ProcessCallsItsOwnAddress) {
   EXPECT_EQ(simulator_.run_task(call_with_text(*server_, address_, kAdministratorEcho, "self")), "self");
 }
