@@ -22,7 +22,7 @@ ReplicaBlobs::ReplicaBlobs(const ReplicaContext& context, ShardId shard, const R
       transfer_slots_(kConcurrentBlobTransferCount) {}
 
 Task<Status> ReplicaBlobs::store_upload(proto::BlobReference blob, Buffer content) {
-  const Status status = co_await store_->put_blob(blob, std::move(content));
+  const Status status = co_await store_->put_upload(blob, std::move(content));
   track_file(blob.id(), status.has_value());
   if (!status) upload_failure_time_ = context_.runtime.get_time();
   co_return status;
@@ -93,7 +93,8 @@ Task<Result<Buffer>> ReplicaBlobs::fetch_blob(RequiredBlob required, bool may_re
 }
 
 Task<Status> ReplicaBlobs::acquire_blob(RequiredBlob required, bool may_use_reserve) {
-  HLFS_CO_TRY_ASSIGN(const bool is_stored, co_await store_->contains_blob(required.blob.id()));
+  const bool was_durable = state_.has_blob_row(required.blob.id());
+  HLFS_CO_TRY_ASSIGN(const bool is_stored, co_await store_->contains_blob(required.blob.id(), was_durable));
   if (is_stored) co_return Status{};
   const ScopeGuard slot = co_await transfer_slots_.acquire();
   const Result<Buffer> content = co_await fetch_blob(required, /*may_repair=*/true);

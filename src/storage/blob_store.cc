@@ -6,10 +6,12 @@
 #include <charconv>
 #include <mutex>
 #include <optional>
+#include <set>
 
 #include "common/check.h"
 #include "common/event_counter.h"
 #include "storage/fixed_layout.h"
+#include "storage/shared_sync.h"
 
 namespace hlfs {
 namespace {
@@ -23,7 +25,7 @@ struct BlobName {
   uint64_t term = 0;
   uint64_t sequence = 0;
 
-  bool operator==(const BlobName&) const = default;
+  auto operator<=>(const BlobName&) const = default;
   size_t get_partition() const { return (term + sequence / kSequencesPerRun) % BlobStore::kPartitionCount; }
   // Fixed width, so that file names sort like ids.
   std::string format_file_name() const { return fmt::format("{:016x}-{:016x}", term, sequence); }
@@ -35,7 +37,8 @@ struct BlobHeader {
   uint32_t content_bytes = 0;
   BlobName name;
   std::array<uint32_t, BlobStore::kMaximumBytes / kChecksumBlockBytes> block_checksums{};
-  std::array<char, 3044> padding{};
+  uint32_t is_written_in_place = 0;  // If not 0, the file got its name before its content was durable.
+  std::array<char, 3040> padding{};
   uint32_t header_checksum = 0;
 };
 static_assert(sizeof(BlobHeader) == kDiskBlockBytes);
@@ -51,8 +54,9 @@ std::optional<BlobName> parse_file_name(std::string_view file_name) {
   return name.format_file_name() == file_name ? std::optional(name) : std::nullopt;
 }
 
-BlobHeader make_header(BlobName name, std::string_view content) {
-  BlobHeader header{.content_bytes = static_cast<uint32_t>(content.size()), .name = name};
+BlobHeader make_header(BlobName name, std::string_view content, bool is_written_in_place) {
+  BlobHeader header{
+      .content_bytes = static_cast<uint32_t>(content.size()), .name = name, .is_written_in_place = is_written_in_place};
   for (size_t offset = 0; offset < content.size(); offset += kChecksumBlockBytes) {
     header.block_checksums[offset / kChecksumBlockBytes] = compute_crc32c(content.substr(offset, kChecksumBlockBytes));
   }
@@ -81,10 +85,23 @@ Result<BlobHeader> read_header(File& file, const std::string& path, BlobName nam
   return *header;
 }
 
+Status write_content(File& file, const BlobHeader& header, std::string_view content) {
+  HLFS_TRY(file.write(0, std::array{view_bytes(header), content}));
+  return file.sync();
+}
+
 Status write_file(FileSystem& files, const std::string& path, const BlobHeader& header, std::string_view content) {
   HLFS_TRY_ASSIGN(const auto file, files.open_file(path, OpenMode::kCreateOrTruncate));
-  HLFS_TRY(file->write(0, std::array{view_bytes(header), content}));
-  return file->sync();
+  return write_content(*file, header, content);
+}
+
+Status check_space(FileSystem& files, size_t content_bytes, bool may_use_reserve) {
+  const DiskSpace space = files.get_space();
+  const uint64_t reserved_bytes = space.get_reserved_bytes() / (may_use_reserve ? 2 : 1);
+  if (space.free_bytes >= reserved_bytes + sizeof(BlobHeader) + content_bytes) return {};
+  count_event<"blob.no_space">();
+  return make_error(ErrorCode::kNoSpace, "no space for a blob of {} bytes: free_bytes={}, reserved_bytes={}",
+                    content_bytes, space.free_bytes, reserved_bytes);
 }
 
 }  // namespace
@@ -95,8 +112,11 @@ struct BlobStore::Directory {
   std::array<std::atomic<bool>, kPartitionCount> has_durable_partition{};
   // Makes temporary paths unique, so that the removal of an abandoned file cannot hit a later put of the same blob.
   std::atomic<uint64_t> next_temporary_index = 0;
+  std::array<SharedSync, kPartitionCount> partition_syncs;
   std::mutex mutex;
   std::vector<std::string> abandoned_paths;  // Of failed puts; guarded by `mutex`.
+  // Files whose write or sync has failed. A later sync could succeed without making them durable. Guarded by `mutex`.
+  std::set<BlobName> failed_names;
 
   std::string get_incoming_path() const { return path + "/incoming"; }
   std::string get_partition_path(size_t partition) const { return fmt::format("{}/{:02x}", path, partition); }
@@ -124,24 +144,69 @@ struct BlobStore::Directory {
     abandoned_paths.push_back(std::move(file_path));
   }
 
-  Status write_blob(FileSystem& files, BlobName name, std::string_view content, bool may_use_reserve) {
-    const DiskSpace space = files.get_space();
-    const uint64_t reserved_bytes = space.get_reserved_bytes() / (may_use_reserve ? 2 : 1);
-    if (space.free_bytes < reserved_bytes + sizeof(BlobHeader) + content.size()) {
-      count_event<"blob.no_space">();
-      return make_error(ErrorCode::kNoSpace, "no space for a blob of {} bytes: free_bytes={}, reserved_bytes={}",
-                        content.size(), space.free_bytes, reserved_bytes);
+  Status prepare_put(FileSystem& files, const proto::BlobReference& blob, std::string_view content,
+                     bool may_use_reserve) {
+    const BlobName name = get_blob_name(blob.id());
+    if (content.size() > kMaximumBytes) {
+      return make_error(ErrorCode::kTooLarge, "content.size()={}, the maximum is {}", content.size(), kMaximumBytes);
     }
-    HLFS_TRY(create_partition(files, name.get_partition()));
+    if (content.size() != blob.size() || compute_crc32c(content) != blob.checksum()) {
+      return make_corruption_error(get_blob_path(name), "the content does not match its reference");
+    }
+    HLFS_TRY(check_space(files, content.size(), may_use_reserve));
+    return create_partition(files, name.get_partition());
+  }
+
+  Status write_and_rename(FileSystem& files, BlobName name, std::string_view content) {
     const std::string temporary_path =
         fmt::format("{}/{}.{}", get_incoming_path(), name.format_file_name(), next_temporary_index++);
-    Status status = write_file(files, temporary_path, make_header(name, content), content);
+    Status status =
+        write_file(files, temporary_path, make_header(name, content, /*is_written_in_place=*/false), content);
     if (status) status = files.rename_file(temporary_path, get_blob_path(name));
     if (!status) {
       abandon_file(files, temporary_path);
       return status;
     }
+    set_failed(name, false);
     return files.sync_directory(get_partition_path(name.get_partition()));
+  }
+
+  // The jobs of one blob run one at a time, so no file can appear between the two opens.
+  Status write_in_place(FileSystem& files, BlobName name, std::string_view content) {
+    const std::string blob_path = get_blob_path(name);
+    if (!has_error(files.open_file(blob_path, OpenMode::kRead), ErrorCode::kNotFound)) {
+      return write_and_rename(files, name, content);
+    }
+    HLFS_TRY_ASSIGN(const auto file, files.open_file(blob_path, OpenMode::kCreateOrTruncate));
+    SharedSync& partition_sync = partition_syncs[name.get_partition()];
+    const uint64_t ticket = partition_sync.get_ticket();
+    Status status = write_content(*file, make_header(name, content, /*is_written_in_place=*/true), content);
+    if (!status) {
+      set_failed(name, !files.remove_path(blob_path));
+      return status;
+    }
+    return partition_sync.sync_if_required(
+        ticket, [&] { return files.sync_directory(get_partition_path(name.get_partition())); });
+  }
+
+  void set_failed(BlobName name, bool is_failed) {
+    const std::lock_guard lock(mutex);
+    if (is_failed) {
+      failed_names.insert(name);
+    } else {
+      failed_names.erase(name);
+    }
+  }
+
+  bool has_failed(BlobName name) {
+    const std::lock_guard lock(mutex);
+    return failed_names.contains(name);
+  }
+
+  Status remove_blob(FileSystem& files, BlobName name) {
+    HLFS_TRY(files.remove_path(get_blob_path(name)));
+    set_failed(name, false);
+    return {};
   }
 
   Result<Buffer> read_range(FileSystem& files, BlobName name, size_t offset, size_t length, OpenMode mode) const {
@@ -163,11 +228,23 @@ struct BlobStore::Directory {
     return bytes.get_slice(offset - begin, length);
   }
 
-  Result<bool> contains_blob(FileSystem& files, BlobName name) const {
+  // Verifies and syncs a file that was written in place, because its put may have been interrupted.
+  Status confirm_content(FileSystem& files, File& file, BlobName name) {
+    HLFS_TRY_ASSIGN(const BlobHeader header, read_header(file, get_blob_path(name), name));
+    if (header.is_written_in_place == 0) return {};
+    HLFS_TRY(read_range(files, name, 0, kMaximumBytes, OpenMode::kReadUncached));
+    Status status = file.sync();
+    set_failed(name, !status);
+    return status;
+  }
+
+  Result<bool> contains_blob(FileSystem& files, BlobName name, bool was_durable) {
     const auto file = files.open_file(get_blob_path(name), OpenMode::kRead);
-    if (has_error(file, ErrorCode::kNotFound)) return false;
+    if (has_error(file, ErrorCode::kNotFound) || has_failed(name)) return false;
     if (!file) return Failure(file.error());
-    // A put that crashed or failed after its rename has left a name that is not durable.
+    // An unreadable file counts as missing too, so that the caller replaces it.
+    if (!was_durable && !confirm_content(files, **file, name)) return false;
+    // A put that crashed or failed has left a name that is not durable.
     HLFS_TRY(files.sync_directory(get_partition_path(name.get_partition())));
     return true;
   }
@@ -203,17 +280,21 @@ Task<Result<std::unique_ptr<BlobStore>>> BlobStore::open(Disk& disk, std::string
 
 Task<Status> BlobStore::put_blob(const proto::BlobReference& blob, Buffer content, bool may_use_reserve) {
   const BlobName name = get_blob_name(blob.id());
-  auto verify_and_write = [directory = directory_, name, size = blob.size(), checksum = blob.checksum(),
-                           may_use_reserve, content = std::move(content)](FileSystem& files) -> Status {
-    if (content.size() > kMaximumBytes) {
-      return make_error(ErrorCode::kTooLarge, "content.size()={}, the maximum is {}", content.size(), kMaximumBytes);
-    }
-    if (content.size() != size || compute_crc32c(content.get_view()) != checksum) {
-      return make_corruption_error(directory->get_blob_path(name), "the content does not match its reference");
-    }
-    return directory->write_blob(files, name, content.get_view(), may_use_reserve);
+  auto write_blob = [directory = directory_, name, blob, may_use_reserve,
+                     content = std::move(content)](FileSystem& files) -> Status {
+    HLFS_TRY(directory->prepare_put(files, blob, content.get_view(), may_use_reserve));
+    return directory->write_and_rename(files, name, content.get_view());
   };
-  return disk_.run_job(DiskQueue::kBlobWrite, directory_->get_blob_path(name), std::move(verify_and_write));
+  return disk_.run_job(DiskQueue::kBlobWrite, directory_->get_blob_path(name), std::move(write_blob));
+}
+
+Task<Status> BlobStore::put_upload(const proto::BlobReference& blob, Buffer content) {
+  const BlobName name = get_blob_name(blob.id());
+  auto write_blob = [directory = directory_, name, blob, content = std::move(content)](FileSystem& files) -> Status {
+    HLFS_TRY(directory->prepare_put(files, blob, content.get_view(), /*may_use_reserve=*/false));
+    return directory->write_in_place(files, name, content.get_view());
+  };
+  return disk_.run_job(DiskQueue::kBlobWrite, directory_->get_blob_path(name), std::move(write_blob));
 }
 
 Task<Result<Buffer>> BlobStore::read_blob(const proto::BlobId& id, uint32_t offset, uint32_t length) {
@@ -234,16 +315,19 @@ Task<Result<uint32_t>> BlobStore::verify_blob(const proto::BlobId& id) {
                        });
 }
 
-Task<Result<bool>> BlobStore::contains_blob(const proto::BlobId& id) {
+Task<Result<bool>> BlobStore::contains_blob(const proto::BlobId& id, bool was_durable) {
   const BlobName name = get_blob_name(id);
-  return disk_.run_job(
-      DiskQueue::kBlobRead, directory_->get_blob_path(name),
-      [directory = directory_, name](FileSystem& files) { return directory->contains_blob(files, name); });
+  return disk_.run_job(DiskQueue::kBlobRead, directory_->get_blob_path(name),
+                       [directory = directory_, name, was_durable](FileSystem& files) {
+                         return directory->contains_blob(files, name, was_durable);
+                       });
 }
 
 Task<Status> BlobStore::remove_blob(const proto::BlobId& id) {
-  const std::string path = directory_->get_blob_path(get_blob_name(id));
-  return disk_.run_job(DiskQueue::kBlobWrite, path, [path](FileSystem& files) { return files.remove_path(path); });
+  const BlobName name = get_blob_name(id);
+  return disk_.run_job(
+      DiskQueue::kBlobWrite, directory_->get_blob_path(name),
+      [directory = directory_, name](FileSystem& files) { return directory->remove_blob(files, name); });
 }
 
 Task<Result<std::vector<proto::BlobId>>> BlobStore::list_partition(size_t partition) {

@@ -141,5 +141,62 @@ TEST(SimulatedBlobStoreTest, BlobThatWasReportedAsPresentSurvivesPowerLoss) {
   EXPECT_LT(present_count, 1000);
 }
 
+TYPED_TEST(BlobStoreTest, UploadIsDurableOnceItSucceeds) {
+  for (const size_t size : {0, 20'000, 4 << 20}) {
+    const TestBlob blob(size, size);
+    ASSERT_OK(this->run_task(open_store(*this)->put_upload(blob.reference, blob.content)));
+    this->restart();
+    const auto store = open_store(*this);
+    EXPECT_TRUE(this->run_task(store->read_blob(blob.get_id(), 0, size)).value().get_view() == blob.content.get_view());
+    EXPECT_TRUE(this->run_task(store->contains_blob(blob.get_id())).value());
+  }
+}
+
+TEST(SimulatedBlobStoreTest, InterruptedUploadIsReportedAsPresentOnlyIfItIsCompleteAndDurable) {
+  int present_count = 0;
+  int incomplete_count = 0;
+  for (uint64_t seed = 0; seed < 2000; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedMachine machine(seed);
+    const TestBlob blob(seed, 20'000);
+    std::ignore = open_store(machine)->put_upload(blob.reference, blob.content);
+    machine.restart(/*loses_power=*/seed % 2 == 0);
+    if (machine.run_task(open_store(machine)->contains_blob(blob.get_id())).value()) {
+      ++present_count;
+    } else {
+      incomplete_count += !machine.drive.list_paths().empty();
+      ASSERT_OK(machine.run_task(open_store(machine)->put_upload(blob.reference, blob.content)));
+    }
+    // A duplicate of the upload must not damage the durable copy.
+    std::ignore = open_store(machine)->put_upload(blob.reference, blob.content);
+    machine.restart();
+    ASSERT_OK(machine.run_task(open_store(machine)->verify_blob(blob.get_id())));
+  }
+  EXPECT_GT(present_count, 0);
+  EXPECT_GT(incomplete_count, 0);
+}
+
+TEST(SimulatedBlobStoreTest, UploadWhoseSyncFailedIsNotReportedAsPresent) {
+  int remaining_file_count = 0;
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedMachine machine(seed);
+    const auto store = open_store(machine);
+    // Creates the partition, so that the directory sync is the only step after the file's sync.
+    const TestBlob first(1, 100);
+    ASSERT_OK(machine.run_task(store->put_upload(first.reference, first.content)));
+    const TestBlob blob(2, 100);
+    machine.drive.get_options().error_probability = 0.3;
+    const Status status = machine.run_task(store->put_upload(blob.reference, blob.content));
+    machine.drive.get_options().error_probability = 0;
+    if (status || !machine.run_task(store->verify_blob(blob.get_id()))) continue;
+    if (machine.run_task(store->contains_blob(blob.get_id())).value()) continue;  // Only the directory sync failed.
+    ++remaining_file_count;
+    ASSERT_OK(machine.run_task(store->put_blob(blob.reference, blob.content)));
+    EXPECT_TRUE(machine.run_task(store->contains_blob(blob.get_id())).value());
+  }
+  EXPECT_GT(remaining_file_count, 0);
+}
+
 }  // namespace
 }  // namespace hlfs
