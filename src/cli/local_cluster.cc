@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <mntent.h>
 #include <sys/file.h>
+#include <unistd.h>
 
 #include <memory>
 #include <set>
@@ -13,6 +14,7 @@
 #include "cli/port_reservation.h"
 #include "config/cluster_configs.h"
 #include "config/text_file.h"
+#include "library/blocking_client.h"
 
 namespace hlfs {
 namespace {
@@ -70,6 +72,13 @@ Status check_count(const char* option, uint32_t count, uint32_t minimum) {
                     kMaximumLocalProcessCount);
 }
 
+// The root directory starts with owner 0, and only the calling user can access that user's mounts.
+Status assign_root_directory(const fs::path& client_config) {
+  HLFS_TRY_ASSIGN(BlockingClient client, BlockingClient::connect(client_config, {.connect_timeout = kStartTimeout}));
+  HLFS_TRY(client.set_attributes("/", {.user_id = geteuid(), .group_id = getegid()}));
+  return {};
+}
+
 class LocalCluster {
  public:
   // Waits for any other command on the same directory.
@@ -110,6 +119,7 @@ class LocalCluster {
     HLFS_TRY(launch_servers(0));
     if (!has_file(directory_ / "created")) {
       HLFS_TRY(run_while_launched(session_->admin.create_cluster(list_servers(0), kStartTimeout)));
+      if (geteuid() != 0) HLFS_TRY(assign_root_directory(directory_ / "client.conf"));
       HLFS_TRY(write_private_file(directory_ / "created", ""));
     }
     HLFS_TRY(run_while_launched(session_->admin.wait_until_serving(kStartTimeout)));

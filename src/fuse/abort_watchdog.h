@@ -12,7 +12,8 @@
 namespace hlfs {
 
 // Starts a child process that lasts until the guard is destroyed, which the calling thread must outlive. The abort
-// needs the privilege to unmount `mount_point`. It leaves the mount in place, where calls then fail with ENOTCONN.
+// needs fusectl on /sys/fs/fuse/connections, or else the privilege to unmount `mount_point`. It leaves the mount in
+// place, where calls then fail with ENOTCONN.
 Result<ScopeGuard> start_abort_watchdog(const std::string& mount_point);
 
 }  // namespace hlfs

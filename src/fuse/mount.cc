@@ -60,6 +60,7 @@ Status Session::mount(EventLoop& loop, const MountOptions& options) {
   std::string option_list = "-ofsname=hlfs,subtype=hlfs,noatime";
   if (geteuid() == 0) option_list += ",allow_other";
   if (!options.kernel_options.empty()) option_list += "," + options.kernel_options;
+  has_default_permissions = (option_list + ",").find(",default_permissions,") != std::string::npos;
   std::string program_name = "hlfs";
   char* argument_values[] = {program_name.data(), option_list.data()};
   fuse_args arguments = FUSE_ARGS_INIT(2, argument_values);

@@ -110,14 +110,14 @@ Task<Result<NodeEntry>> MountedFileSystem::create_node(Caller caller, NodeId par
 }
 
 // The request does not tell link from linkat of a descriptor. They differ if the source's name has changed since its
-// lookup. The request is refused then, and only the repetition of link looks up that name again.
+// lookup. The request is refused then, and only the repetition of link arrives with another node.
 Task<Result<NodeEntry>> MountedFileSystem::link(Caller caller, NodeId node_id, NodeId parent_id, std::string name) {
   const Node& source = nodes_.get_node(node_id);
   const Node& parent = nodes_.get_node(parent_id);
   const EntryName target{parent.file_id, name};
   const std::optional<Refusal> refusal = refused_calls_.take_refusal(caller.thread_id, Refusal::Kind::kLink, target);
-  bool may_be_name = threads_.take_state(caller.thread_id).resolved_node_id == node_id;
-  if (caller.thread_id == 0) may_be_name = source.parent_id != 0 && (!refusal || refusal->node_ids[0] != node_id);
+  threads_.take_state(caller.thread_id);
+  const bool may_be_name = source.parent_id != 0 && (!refusal || refusal->node_ids[0] != node_id);
   if (!caller.is_root()) HLFS_CO_TRY(co_await authorize_directory(caller, parent, W_OK | X_OK));
 
   const std::optional<FileId> expected_id = refusal ? std::nullopt : std::optional(source.file_id);
@@ -125,7 +125,8 @@ Task<Result<NodeEntry>> MountedFileSystem::link(Caller caller, NodeId node_id, N
       may_be_name ? client_.link(source.name, target, expected_id) : client_.link(source.file_id, target);
   Result<Attributes> file = co_await task;
   if (file) co_return add_entry(parent, name, std::move(*file));
-  const bool has_name_changed = has_error(file, ErrorCode::kUnexpectedFile) || has_error(file, ErrorCode::kNotFound);
+  const bool has_name_changed = has_error(file, ErrorCode::kUnexpectedFile) || has_error(file, ErrorCode::kNotFound) ||
+                                has_error(file, ErrorCode::kFileDeleted);
   if (!may_be_name || refusal || !has_name_changed) co_return Failure(std::move(file.error()));
   count_event<"fuse.link_source_changed">();
   co_return refused_calls_.add_refusal(caller.thread_id, {Refusal::Kind::kLink, target, {node_id}});

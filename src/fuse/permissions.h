@@ -15,9 +15,12 @@ struct Caller {
   uint32_t group_id = 0;
   uint32_t thread_id = 0;                                 // 0 if the thread is outside the mount's PID namespace.
   std::function<bool(uint32_t)> has_supplementary_group;  // Reads /proc, so it is called only if the result matters.
+  bool are_groups_checked_by_kernel = false;  // Those of thread id 0 are unknown, but default_permissions is set.
 
   bool is_root() const { return user_id == 0; }
-  bool is_in_group(uint32_t group) const { return group == group_id || has_supplementary_group(group); }
+  bool is_in_group(uint32_t group) const {
+    return group == group_id || are_groups_checked_by_kernel || has_supplementary_group(group);
+  }
   bool is_owner_or_root(const Attributes& file) const { return is_root() || user_id == file.user_id(); }
 };
 

@@ -41,7 +41,8 @@ bool has_supplementary_group(fuse_req_t request, uint32_t group_id) {
 Caller get_caller(fuse_req_t request) {
   const fuse_ctx& context = *fuse_req_ctx(request);
   return {context.uid, context.gid, static_cast<uint32_t>(context.pid),
-          [request](uint32_t group_id) { return has_supplementary_group(request, group_id); }};
+          [request](uint32_t group_id) { return has_supplementary_group(request, group_id); },
+          context.pid == 0 && get_context(request).has_default_permissions};
 }
 
 // Runs `task` and passes its value to `send_reply`, or replies with its error. Cancels it only if the caller is being

@@ -9,7 +9,8 @@ namespace hlfs {
 struct RequestContext {
   Client& client;
   MountedFileSystem& file_system;
-  NodeId current_node_id = 0;  // Of the request that is being dispatched.
+  NodeId current_node_id = 0;            // Of the request that is being dispatched.
+  bool has_default_permissions = false;  // The mount option.
   // Destroying an unfinished request answers it with ENOTCONN.
   TaskScope requests;
 };
