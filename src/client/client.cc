@@ -12,6 +12,24 @@ namespace {
 
 constexpr size_t kMaximumSymlinkBytes = 4095;
 
+// Predicts whether a new directory will get several entries, from the client's recent ratio of files to directories.
+class DirectorySizePredictor {
+ public:
+  // Records the creation. Returns the prediction for a directory, and otherwise false.
+  bool predict_entries(proto::FileType type) {
+    const bool is_directory = type == proto::FILE_TYPE_DIRECTORY;
+    const int balance = balance_ + (is_directory ? -kFilesPerDirectory : 1);
+    balance_ = std::clamp(balance, 0, kMaximumBalance);
+    return is_directory && balance >= 0;
+  }
+
+ private:
+  static constexpr int kFilesPerDirectory = 3;
+  static constexpr int kMaximumBalance = 16 * kFilesPerDirectory;
+
+  int balance_ = 0;
+};
+
 Status validate_new_file(const NewFile& file, const Buffer& content) {
   const size_t content_limit = file.type == proto::FILE_TYPE_REGULAR ? kTransferBlockBytes : 0;
   if (content.size() > content_limit) {
@@ -79,6 +97,7 @@ struct Client::State {
   NameResolver names{session, leases, files};
   TreePrefetcher listings{session, names};
   SpaceUsageCache space_usage{session};
+  DirectorySizePredictor directory_sizes;
 };
 
 Client::Client(Runtime& runtime, Network& network, std::vector<Address> seed_addresses, ClientOptions options)
@@ -122,6 +141,7 @@ Task<Result<Attributes>> Client::create(EntryName name, NewFile file, Buffer con
   proto::Create& request = *call.request.mutable_create();
   *request.mutable_name() = state_->session.make_reference(name);
   request.set_wants_lease(file.type == proto::FILE_TYPE_DIRECTORY && state_->leases.wants_lease());
+  request.set_expects_entries(state_->directory_sizes.predict_entries(file.type));
   // A read lease on a new directory would have to be recalled for its first grant.
   const bool wants_read_lease = file.type != proto::FILE_TYPE_DIRECTORY;
   encode_new_file(std::move(file), request);
@@ -232,9 +252,9 @@ Task<Result<Attributes>> Client::set_attributes(FileId file_id, AttributeChanges
   HLFS_CO_TRY(co_await state_->files.flush_file(file_id));
   request.set_file_id(file_id);
   request.set_requires_lock(changes_size && file && file->get_locks().holds_lock());
-  ShardCall call = state_->session.make_change_call({file_id});
+  ShardCall call = state_->session.make_call(Delivery::kExactlyOnce);
   *call.request.mutable_set_attributes() = std::move(request);
-  HLFS_CO_TRY_ASSIGN(proto::ShardReply reply, co_await state_->session.call_home_for_lease(file_id, call));
+  HLFS_CO_TRY_ASSIGN(proto::ShardReply reply, co_await state_->session.change_leased_file(file_id, call));
   state_->files.observe_attributes(reply.attributes());
   co_return std::move(*reply.mutable_attributes());
 }

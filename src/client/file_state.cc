@@ -146,7 +146,9 @@ void FileState::send_sealed_writes() {
 }
 
 Task<> FileState::send_write(std::shared_ptr<FileState> /*self*/, const PendingWrite& write) {
-  ShardCall call = session_.make_change_call({file_id_});
+  // A read lease on the result of any earlier write would have to be recalled for the next one.
+  const bool is_last_write = writes_.get_write_count() == 1 && write.get_size() < kTransferBlockBytes;
+  ShardCall call = is_last_write ? session_.make_call(Delivery::kExactlyOnce) : session_.make_change_call({file_id_});
   call.lane = select_lane(write.data.size());
   call.payload = write.data;
   proto::Write& request = *call.request.mutable_write();
@@ -156,10 +158,8 @@ Task<> FileState::send_write(std::shared_ptr<FileState> /*self*/, const PendingW
   request.set_requires_lock(write.requires_lock);
   const std::optional<LaterChanges> later = std::exchange(later_changes_, {});
   if (later) *request.mutable_later_changes() = later->changes;
-  // A lease on the result of any earlier write would have to be recalled for the next one.
-  const bool is_last_write = writes_.get_write_count() == 1 && write.get_size() < kTransferBlockBytes;
   Task<ShardResult> task =
-      is_last_write ? session_.call_home_for_lease(file_id_, call) : session_.get_router().call_home(file_id_, call);
+      is_last_write ? session_.change_leased_file(file_id_, call) : session_.get_router().call_home(file_id_, call);
   ++sent_write_count_;
   const ShardResult reply = co_await task;
   --sent_write_count_;

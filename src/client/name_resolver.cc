@@ -130,8 +130,7 @@ Task<Result<Attributes>> NameResolver::ask_holder(const EntryName& name, LookupO
   file_ids_.insert(name, file_id);
   accept_leased_files(name.directory_id, *reply, ticket);
   if (reply->has_attributes()) {
-    cache.accept_file(ticket, reply->read_lease_ms(), name, reply->attributes());
-    Attributes attributes = accept_attributes(name, *reply, std::move(call.reply_payload), ticket.request_time);
+    Attributes attributes = accept_attributes(name, *reply, std::move(call.reply_payload), ticket);
     const bool lacks_own_change = options.needs_directory_times && get_change_time(file_id) > attributes.change_time();
     if (!lacks_own_change && !files_.has_newer_write(attributes)) co_return attributes;
   }
@@ -148,9 +147,10 @@ Task<Result<Attributes>> NameResolver::ask_home(FileId file_id, const EntryName&
   if (!name.name.empty()) *request.mutable_name() = session_.make_reference(name);
   options.set_own_change_time(get_change_time(file_id));
   *request.mutable_options() = std::move(options);
-  const Instant request_time = session_.get_runtime().get_time();
-  HLFS_CO_TRY_ASSIGN(proto::ShardReply reply, co_await session_.call_home_for_lease(file_id, call, name));
-  co_return accept_attributes(name, reply, std::move(call.reply_payload), request_time);
+  ReadCache& cache = session_.get_read_cache();
+  const ReadLeaseTicket ticket = cache.request_lease(call.request, session_.get_options().single_file_lease_duration);
+  HLFS_CO_TRY_ASSIGN(proto::ShardReply reply, co_await session_.get_router().call_home(file_id, call));
+  co_return accept_attributes(name, reply, std::move(call.reply_payload), ticket);
 }
 
 Task<Result<Attributes>> NameResolver::get_attributes(FileId file_id, proto::ReadOptions options) {
@@ -159,8 +159,9 @@ Task<Result<Attributes>> NameResolver::get_attributes(FileId file_id, proto::Rea
 }
 
 Attributes NameResolver::accept_attributes(const EntryName& name, proto::ShardReply& reply, Buffer content,
-                                           Instant request_time) {
-  leases_.accept_lease(name, reply.attributes(), reply.lease_ms(), request_time);
+                                           const ReadLeaseTicket& ticket) {
+  leases_.accept_lease(name, reply.attributes(), reply.lease_ms(), ticket.request_time);
+  session_.get_read_cache().accept_file(ticket, reply.read_lease_ms(), name, reply.attributes());
   files_.observe_attributes(reply.attributes());
   if (reply.has_content()) files_.get_contents().insert_whole_file(reply.attributes(), std::move(content));
   return std::move(*reply.mutable_attributes());

@@ -57,7 +57,8 @@ class NameResolver {
   Task<Result<Attributes>> ask_holder(const EntryName& name, LookupOptions options);
   // With a `name` that is not empty, fails with kStaleEntry or kFileDeleted unless the file has it.
   Task<Result<Attributes>> ask_home(FileId file_id, const EntryName& name, proto::ReadOptions options);
-  Attributes accept_attributes(const EntryName& name, proto::ShardReply& reply, Buffer content, Instant request_time);
+  Attributes accept_attributes(const EntryName& name, proto::ShardReply& reply, Buffer content,
+                               const ReadLeaseTicket& ticket);
   Timestamp get_change_time(FileId directory_id);
 
   Session& session_;

@@ -85,6 +85,11 @@ const Attributes* ReadCache::find_file(FileId file_id, const EntryName& name) {
   return name.name.empty() || name == found->second.name ? &found->second.attributes : nullptr;
 }
 
+EntryName ReadCache::get_last_name(FileId file_id) const {
+  const auto found = files_.find(file_id);
+  return found == files_.end() ? EntryName() : found->second.name;
+}
+
 const LeasedListing* ReadCache::find_listing(FileId directory_id) {
   const auto found = listings_.find(directory_id);
   return found == listings_.end() || found->second.expiry <= runtime_.get_time() ? nullptr : &found->second;

@@ -46,6 +46,8 @@ class ReadCache {
 
   // With a `name` that is not empty, returns null unless the file is known to have it.
   const Attributes* find_file(FileId file_id, const EntryName& name);
+  // Returns the name that the file last had under a lease, or an empty one.
+  EntryName get_last_name(FileId file_id) const;
   const LeasedListing* find_listing(FileId directory_id);
 
  private:

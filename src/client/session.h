@@ -32,11 +32,16 @@ class Session {
     read_cache_.release_leases(call.request, file_ids);
     return call;
   }
-  // Sends `call` to the home of the file, and caches the attributes of the reply under a read lease if it has one.
-  Task<ShardResult> call_home_for_lease(FileId file_id, ShardCall& call, EntryName confirmed_name = {}) {
+  // Sends a change of the file to its home, and replaces the file's read lease by one on the result.
+  Task<ShardResult> change_leased_file(FileId file_id, ShardCall& call) {
+    EntryName name = read_cache_.get_last_name(file_id);
+    read_cache_.release_leases(call.request, {file_id});
     const ReadLeaseTicket ticket = read_cache_.request_lease(call.request, options_.single_file_lease_duration);
+    if (!name.name.empty()) *call.request.mutable_read_lease()->mutable_name() = make_reference(name);
     ShardResult reply = co_await router_.call_home(file_id, call);
-    if (reply) read_cache_.accept_file(ticket, reply->read_lease_ms(), confirmed_name, reply->attributes());
+    if (!reply) co_return reply;
+    if (!reply->has_leased_name()) name = {};
+    read_cache_.accept_file(ticket, reply->read_lease_ms(), name, reply->attributes());
     co_return reply;
   }
   // For a request that only releases what would otherwise expire.

@@ -4,6 +4,7 @@
 
 #include "namespace/content.h"
 #include "namespace/entries.h"
+#include "namespace/grants.h"
 #include "namespace/inode.h"
 #include "namespace/lookup.h"
 #include "namespace/read_leases.h"
@@ -85,6 +86,7 @@ Task<Status> handle_create(Shard& shard, Request& request) {
     inode.get_attributes().set_modify_time(message.attributes().modify_time());
   }
   add_name(request.rows, inode, message.name());
+  if (inode.is_directory() && message.expects_entries()) grant_new_directory(shard, request.rows, inode);
   inode.save(request.rows);
   const proto::Entry entry = inode.make_entry(shard.id);
   change_entry(shard, request.rows, address, &entry, request.get_time());

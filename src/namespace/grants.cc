@@ -15,9 +15,9 @@ Failure refuse_stale_layout(ShardId holder, const proto::Attributes& directory) 
   return make_redirect(ErrorCode::kStaleLayout, {holder, directory.layout_epoch(), narrow_bucket_count});
 }
 
-// A directory that has spread to a second shard of a layout with few shards probably reaches all of them.
+// Does nothing unless the layout has few shards.
 void grant_to_all_shards(Shard& shard, Batch& rows, const Inode& directory, const proto::LayoutTable& table) {
-  if (directory.row.grant_version() != 1 || directory.row.settled_epoch() != table.epoch()) return;
+  if (directory.row.settled_epoch() != table.epoch()) return;
   std::set<uint32_t> owners;
   for (const uint32_t owner : table.run_shards()) {
     if (owners.insert(owner).second && owners.size() > shard.options.grant_all_shard_count) return;
@@ -50,7 +50,8 @@ Status grant_buckets(Shard& shard, Request& request, Inode& directory) {
     count_event<"range.granted">();
     buckets = buckets | free_buckets;
     save_grant(request.rows, directory.get_id(), caller, buckets);
-    grant_to_all_shards(shard, request.rows, directory, table);
+    // A directory that has spread to a second shard probably reaches all of them.
+    if (directory.row.grant_version() == 1) grant_to_all_shards(shard, request.rows, directory, table);
     directory.row.set_grant_version(directory.row.grant_version() + 1);
     directory.save(request.rows);
     request.commit();
@@ -89,6 +90,13 @@ Result<const proto::LayoutTable*> get_table(Shard& shard, LayoutEpoch epoch) {
   if (const proto::LayoutTable* table = maps.find_table(epoch)) return table;
   maps.start_refresh(std::nullopt);
   return make_error(ErrorCode::kConflict, "shard {} does not have the table of epoch {} yet", shard.id, epoch);
+}
+
+void grant_new_directory(Shard& shard, Batch& rows, const Inode& directory) {
+  const proto::Attributes& attributes = directory.row.attributes();
+  if (const auto table = get_table(shard, LayoutEpoch{attributes.layout_epoch()})) {
+    grant_to_all_shards(shard, rows, directory, make_directory_table(**table, attributes));
+  }
 }
 
 Task<Status> handle_acquire_range(Shard& shard, Request& request) {

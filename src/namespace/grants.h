@@ -4,6 +4,7 @@
 #include <map>
 
 #include "layout/bucket_set.h"
+#include "namespace/inode.h"
 #include "shard/request.h"
 
 namespace hlfs {
@@ -17,6 +18,9 @@ void save_grant(Batch& rows, FileId directory_id, ShardId holder, const BucketSe
 
 // Fails with kConflict while this server's map is older than `epoch`. The table is valid until a suspension.
 Result<const proto::LayoutTable*> get_table(Shard& shard, LayoutEpoch epoch);
+
+// Grants every shard its buckets if the layout has few shards, which saves the first two entries a log write each.
+void grant_new_directory(Shard& shard, Batch& rows, const Inode& directory);
 
 Task<Status> handle_acquire_range(Shard& shard, Request& request);
 Task<Status> handle_get_layout(Shard& shard, Request& request);

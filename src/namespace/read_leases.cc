@@ -37,7 +37,12 @@ void lease_file(Shard& shard, Request& request, FileId directory_id, const proto
 }  // namespace
 
 void offer_read_lease(Shard& shard, Request& request, const proto::Attributes& attributes) {
-  if (request.message.has_read_lease()) request.reply.set_read_lease_ms(grant_inode_lease(shard, request, attributes));
+  if (!request.message.has_read_lease()) return;
+  request.reply.set_read_lease_ms(grant_inode_lease(shard, request, attributes));
+  if (request.reply.read_lease_ms() == 0 || !request.message.read_lease().has_name()) return;
+  const proto::NameReference& name = request.message.read_lease().name();
+  const std::string key = make_name_key(FileId{attributes.file_id()}, FileId{name.directory_id()}, name.name());
+  request.reply.set_has_leased_name(request.rows.contains(key));
 }
 
 void lease_next_files(Shard& shard, Request& request, FileId directory_id, std::string_view key, size_t count) {

@@ -59,6 +59,7 @@ TEST_F(ReadLeaseTest, ChangeRecallsTheLeaseAndContendedFileGetsNone) {
 TEST_F(ReadLeaseTest, OwnChangeNeedsNoRecall) {
   ASSERT_OK(run_task(writer_.set_attributes(file_id_, {.mode = 0600})));
   EXPECT_TRUE(is_local(writer_.get_attributes(file_id_)));
+  EXPECT_TRUE(is_local(writer_.lookup(name_)));
   ASSERT_OK(run_task(writer_.unlink(name_)));
   EXPECT_EQ(count_new_events("read_lease.recalled"), 0);
   EXPECT_ERROR(run_task(writer_.lookup(name_)), ErrorCode::kNotFound);
