@@ -2,6 +2,7 @@
 
 #include "common/event_counter.h"
 #include "namespace/inode.h"
+#include "namespace/widening_triggers.h"
 
 namespace hlfs {
 namespace {
@@ -50,29 +51,6 @@ Task<Status> acquire_range(Shard& shard, const EntryAddress& address, EntryAcces
   co_return Status{};
 }
 
-// After a failure, the next new entry repeats the request.
-Task<> request_widening(Shard& shard, FileId directory_id) {
-  ShardCall call = shard.router.make_call(kPeerTimeout);
-  call.request.mutable_widen_layout()->set_directory_id(directory_id);
-  if (!co_await shard.router.call_home(directory_id, call)) count_event<"widening.request_failed">();
-  shard.requested_widenings.erase(directory_id);
-}
-
-// The limit bounds the directory's narrow_buckets. The caller does not wait for the widening, since its transaction
-// may hold a lock that the widening needs.
-Status check_narrow_entry_limit(Shard& shard, Batch& rows, FileId directory_id, EntryAccess access) {
-  if (access != EntryAccess::kCreate) return {};
-  const proto::Range range = rows.peek<proto::Range>(make_range_key(directory_id)).value();
-  if (!range.is_narrow() || range.entry_count() < shard.options.widening_entry_count) return {};
-  if (shard.requested_widenings.insert(directory_id).second) {
-    shard.widening_requests.spawn(request_widening(shard, directory_id));
-  }
-  if (range.entry_count() < 2 * shard.options.widening_entry_count) return {};
-  count_event<"widening.new_entry_refused">();
-  return make_error(ErrorCode::kConflict, "directory_id={} takes no new entry until its layout is widened",
-                    directory_id);
-}
-
 }  // namespace
 
 Result<EntryAddress> EntryAddress::create(const proto::NameReference& name) {
@@ -99,16 +77,17 @@ Task<Status> wait_for_entry(Shard& shard, Batch& rows, const EntryAddress& addre
     } else {
       HLFS_CO_TRY(co_await shard.locks.wait_until_writable(address.get_lock()));
     }
-    if (holds_bucket(rows, address)) co_return check_narrow_entry_limit(shard, rows, address.directory_id, access);
+    if (holds_bucket(rows, address)) break;
     HLFS_CO_TRY(co_await acquire_range(shard, address, access, kOldestPriority));
   }
+  co_return access == EntryAccess::kCreate ? check_narrow_entry_limit(shard, rows, address.directory_id) : Status{};
 }
 
 Task<Result<LockGuard>> lock_entry(Shard& shard, Batch& rows, const EntryAddress& address, EntryAccess access,
                                    LockOwner owner) {
   while (true) {
     while (!holds_bucket(rows, address)) HLFS_CO_TRY(co_await acquire_range(shard, address, access, owner.priority));
-    HLFS_CO_TRY(check_narrow_entry_limit(shard, rows, address.directory_id, access));
+    if (access == EntryAccess::kCreate) HLFS_CO_TRY(check_narrow_entry_limit(shard, rows, address.directory_id));
     Result<LockGuard> guard = co_await shard.locks.acquire({address.get_lock()}, owner);
     if (!guard || holds_bucket(rows, address)) co_return guard;
   }

@@ -6,6 +6,7 @@
 #include "namespace/content.h"
 #include "namespace/file_locks.h"
 #include "namespace/read_leases.h"
+#include "namespace/widening_triggers.h"
 
 namespace hlfs {
 namespace {
@@ -103,6 +104,7 @@ Task<Status> handle_write(Shard& shard, Compactor& compactor, Request& request) 
       }
       if (std::ranges::any_of(pieces, [](const StoredData& piece) { return piece.extent.has_blob(); })) continue;
     }
+    const uint64_t old_bytes = inode.get_attributes().allocated_bytes();
     for (const StoredData& piece : pieces) {
       insert_data(request.rows, inode, offset, piece);
       offset += piece.extent.length();
@@ -110,6 +112,7 @@ Task<Status> handle_write(Shard& shard, Compactor& compactor, Request& request) 
     record_content_change(shard, inode);
     apply_attributes(message.later_changes(), inode);
     commit_inode(shard, request, inode);
+    check_narrow_size_limit(shard, FileId{message.file_id()}, old_bytes, request.reply.attributes().allocated_bytes());
     co_return Status{};
   }
 }

@@ -25,6 +25,7 @@ struct ShardOptions {
   size_t wide_layout_shard_count = kWideLayoutShardCount;
   // A holder with this many entries of a narrow directory starts its widening. With twice as many it takes no more.
   size_t widening_entry_count = 16;
+  uint64_t widening_file_bytes = 64 << 20;  // So does a write that takes a file past a multiple of this.
   // If a directory's layout has at most this many shards, its second grant goes to all, which saves each a log write.
   size_t grant_all_shard_count = 32;
   // A bucket with this many entries accepts no further .NAME.XXXXXX name. A handoff moves a bucket in one log entry.

@@ -96,6 +96,7 @@ RunConfiguration generate_configuration(uint64_t seed) {
   if (generator.generate_one_in(10)) cluster.client.write_buffer_bytes = cluster.client.content_cache_bytes = 1;
   cluster.server.shard.wide_layout_shard_count = generator.select_value<size_t>({0, 4, 32, 32});
   cluster.server.shard.widening_entry_count = generator.select_value<size_t>({1, 1, 2, 16});
+  if (cluster.server.shard.widening_entry_count == 16) cluster.server.shard.widening_file_bytes = 100;
   cluster.client.uses_read_leases = generator.generate_one_in(2);
   cluster.server.shard.read_lease_duration = generator.select_value<Duration>({20ms, 100ms, 100ms, 500ms});
   cluster.client.single_file_lease_duration = generator.select_value<Duration>({20ms, 500ms});

@@ -8,13 +8,16 @@ namespace hlfs::history {
 namespace {
 
 constexpr size_t kWideningEntryCount = 4;
+constexpr uint64_t kWideningFileBytes = 100'000;
 
 class NarrowScenario : public Scenario {
  protected:
   NarrowScenario()
       : Scenario({.server_count = 8,
                   .server = {.cluster_id = 1,
-                             .shard = {.wide_layout_shard_count = 0, .widening_entry_count = kWideningEntryCount}}}) {}
+                             .shard = {.wide_layout_shard_count = 0,
+                                       .widening_entry_count = kWideningEntryCount,
+                                       .widening_file_bytes = kWideningFileBytes}}}) {}
 
   EntryName get_name(size_t index) const { return {directory_id_, fmt::format("file{}", index)}; }
   size_t count_narrow_buckets() {
@@ -51,6 +54,17 @@ TEST_P(NarrowScenario, DirectoryIsNarrowUntilAHolderReachesTheLimit) {
   EXPECT_LE(count_narrow_buckets(), file_count);
   while (file_count < 100) create_file(get_name(file_count++));
   EXPECT_EQ(count_holders(file_count), 8);
+}
+
+TEST_P(NarrowScenario, LargeFileWidensItsDirectory) {
+  const FileId file_id = create_file(get_name(0), kWideningFileBytes - 2);
+  expect_success(make_append(file_id, 1, 1));
+  simulator_.run_for(1s);
+  EXPECT_EQ(count_narrow_buckets(), kBucketCount);
+  expect_success(make_append(file_id, 1, 2));
+  simulator_.run_for(1s);
+  EXPECT_EQ(count_narrow_buckets(), 1);
+  EXPECT_EQ(count_holders(1), 1);
 }
 
 TEST_P(NarrowScenario, ConcurrentCreatesKeepFewNarrowBucketsAndMoveNoFile) {
