@@ -9,8 +9,11 @@
 
 #include "common/time.h"
 
-// jemalloc's options. Each arena keeps a partly used huge page, and the thread returns the memory of idle arenas.
-extern "C" const char* const malloc_conf = "thp:always,narenas:4,background_thread:true,max_background_threads:1";
+// jemalloc's options. Each arena keeps a partly used huge page, and the background thread returns the memory of idle
+// arenas. A thread's cache holds the allocations of a whole batch of messages.
+extern "C" const char* const malloc_conf =
+    "thp:always,narenas:4,background_thread:true,max_background_threads:1,"
+    "tcache_nslots_small_min:64,tcache_nslots_small_max:2048,lg_tcache_nslots_mul:3,tcache_gc_incr_bytes:1048576";
 
 namespace hlfs {
 namespace {
