@@ -1,5 +1,12 @@
 include(GoogleTest)
 
+# Links executables with `static_libraries`, which spares them indirect calls and thread-local lookups
+# (journal/cpu-per-operation.md), and shared objects with `shared_library`.
+function(hlfs_link_statically target shared_library static_libraries)
+  target_link_libraries(${target} PUBLIC
+    "$<IF:$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>,${static_libraries},${shared_library}>")
+endfunction()
+
 # Defines the static library hlfs_NAME from the sources of the current directory. The remaining arguments are its
 # dependencies.
 function(hlfs_add_library name)

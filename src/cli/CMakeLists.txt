@@ -14,5 +14,5 @@ target_link_libraries(hlfs PRIVATE
 
 # A sanitizer replaces the allocator itself.
 if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
-  target_link_libraries(hlfs PRIVATE -Wl,--no-as-needed jemalloc)
+  target_link_libraries(hlfs PRIVATE libjemalloc_pic.a)
 endif()
