@@ -52,9 +52,7 @@ steady 5 ms, so the disk was the suspect.
 That is a setting of the machine, so hlfs does not apply it. Fewer syncs per second would reduce the interrupts; a minimum
 interval between syncs, and io_uring for the log, have not been tried.
 
-## Parallel commit: estimated, not built
+## Parallel commit
 
-link, unlink and a rename across shards take two serial log writes. Logging the coordinator's part beside the prepare would
-make that one, for 32 of 167 operations: at most 60 ms of the 300 ms that a run takes with 64 workers. Against that it needs
-a third log entry with its own sync, shared locks on names, and a logged fence at the participant for recovery. It would not
-lower the p99 on a large cluster, where most creates take two serial writes for their grant.
+The first estimate was a gain of at most 60 ms of the 300 ms that a run takes with 64 workers, at the price of a third sync
+and a logged fence. [parallel-commit.md](parallel-commit.md) has the protocol that was built, which needs neither.

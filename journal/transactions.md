@@ -9,7 +9,8 @@ forgotten the transaction would apply it twice.
 
 ## Options
 
-These were compared by counting messages and log entries, before any code existed. Only the second was built.
+These were compared by counting messages and log entries, before any code existed. The second was built first;
+[parallel-commit.md](parallel-commit.md) adds the third to it, without an intent that readers of the file wait for.
 
 | Option | Round trips: link / rename on 3 shards | Log entries for a link | Recovery state |
 |---|---|---|---|

@@ -59,7 +59,8 @@ Task<Result<proto::PinRowsReply>> InspectionService::pin_rows(proto::PinRowsRequ
   }
   Snapshot& snapshot = snapshots_.at(key);
   snapshot.expiry_timer.start(kSnapshotPinLifetime, [this, key] { snapshots_.erase(key); });
-  snapshot.rows->scan("I", "J", [&reply](std::string_view /*key*/, std::string_view /*value*/) {
+  // Staged records and intents.
+  snapshot.rows->scan("H", "J", [&reply](std::string_view /*key*/, std::string_view /*value*/) {
     reply.set_has_intents(true);
     return false;
   });

@@ -38,6 +38,9 @@ bool ShardChecker::add_typed_row(std::string_view key, std::string_view value) {
   switch (key.empty() ? '\0' : key.front()) {
     case '\x02':
       return add_blob_row(key, value);
+    case 'A':
+      ++report_.pending_counts["commit_marker"];
+      return key.size() == 21;
     case 'C':
       ++report_.pending_counts["commit_record"];
       return key.size() == 21;
@@ -45,6 +48,7 @@ bool ShardChecker::add_typed_row(std::string_view key, std::string_view value) {
       return add_entry(key, value);
     case 'F':
       return add_file_row(key, value);
+    case 'H':
     case 'I':
       report_.add_violation("unresolved_intent", "shard={} key={}", shard_, quote_bytes(key));
       return true;

@@ -1,5 +1,6 @@
 #include "namespace/actions.h"
 
+#include "common/event_counter.h"
 #include "namespace/entries.h"
 #include "namespace/grants.h"
 #include "namespace/inode.h"
@@ -9,6 +10,25 @@ namespace {
 
 // `name` has passed a prepare.
 EntryAddress get_address(const proto::NameReference& name) { return EntryAddress::create(name).value(); }
+
+// The source of a link is shared, so that links of one file pipeline. Without a source, a link commits serially.
+LockSet make_name_locks(const proto::Action::ChangeNames& change) {
+  LockSet locks;
+  const auto add_lock = [&](const proto::NameReference& name, bool is_shared) {
+    const NameHash hash = hash_name(FileId{name.directory_id()}, name.name());
+    locks.push_back({LockDomain::kNames, FileId{change.file_id()}, hash, hash, is_shared});
+  };
+  if (change.has_source()) add_lock(change.source(), !change.removes_source());
+  if (change.has_target()) add_lock(change.target(), false);
+  return locks;
+}
+
+void apply_change_names(Shard& shard, const proto::Action::ChangeNames& change, Timestamp time, Batch& rows) {
+  Inode inode = Inode::find(rows, FileId{change.file_id()}).value();
+  inode.record_change(time);
+  if (change.has_target()) add_name(rows, inode, change.target());
+  change.removes_source() ? remove_name(shard, rows, inode, change.source()) : inode.save(rows);
+}
 
 }  // namespace
 
@@ -20,8 +40,10 @@ LockSet NamespaceActions::get_locks(const proto::Action& action) {
       return {get_address(action.put_entry().name()).get_lock()};
     case proto::Action::kRemoveName: {
       const FileId file_id{action.remove_name().file_id()};
-      return {make_inode_lock(file_id), make_grants_lock(file_id)};
+      return {make_inode_lock(file_id), make_names_lock(file_id), make_grants_lock(file_id)};
     }
+    case proto::Action::kChangeNames:
+      return make_name_locks(action.change_names());
     case proto::Action::kDropRange:
       return {make_directory_lock(FileId{action.drop_range().directory_id()})};
     case proto::Action::kLockAncestry:
@@ -48,6 +70,8 @@ Task<Result<PreparedAction>> NamespaceActions::prepare_action(proto::Action& act
       return prepare_put_entry(action, owner, rows);
     case proto::Action::kRemoveName:
       return prepare_remove_name(action, owner, rows);
+    case proto::Action::kChangeNames:
+      return prepare_change_names(action, owner, rows);
     case proto::Action::kDropRange:
       return prepare_drop_range(action, owner, rows);
     default:
@@ -92,6 +116,21 @@ Task<Result<PreparedAction>> NamespaceActions::prepare_remove_name(proto::Action
   co_return prepared;
 }
 
+Task<Result<PreparedAction>> NamespaceActions::prepare_change_names(proto::Action& action, LockOwner owner,
+                                                                    Batch& rows) {
+  const proto::Action::ChangeNames& change = action.change_names();
+  HLFS_CO_TRY_ASSIGN(PreparedAction prepared, co_await lock_action(action, owner));
+  Result<Inode> inode =
+      locate_named_inode(shard_, rows, FileId{change.file_id()}, change.has_source() ? &change.source() : nullptr);
+  if (has_error(inode, ErrorCode::kMoved)) count_event<"race.move_committed_during_name_change">();
+  if (!inode) co_return Failure(std::move(inode.error()));
+  if (inode->row.generation() != change.generation()) {
+    count_event<"race.inode_returned_during_name_change">();
+    co_return make_error(ErrorCode::kConflict);
+  }
+  co_return prepared;
+}
+
 Task<Result<PreparedAction>> NamespaceActions::prepare_drop_range(proto::Action& action, LockOwner owner, Batch& rows) {
   const FileId directory_id{action.drop_range().directory_id()};
   HLFS_CO_TRY_ASSIGN(PreparedAction prepared, co_await lock_action(action, owner));
@@ -111,12 +150,18 @@ void NamespaceActions::apply_action(const proto::Action& action, Timestamp time,
     Inode inode = Inode::find(rows, FileId{action.remove_name().file_id()}).value();
     inode.record_change(time);
     remove_name(shard_, rows, inode, action.remove_name().name());
+  } else if (action.has_change_names()) {
+    apply_change_names(shard_, action.change_names(), time, rows);
   } else if (action.has_drop_range()) {
     const FileId directory_id{action.drop_range().directory_id()};
     auto range = rows.get_or_default<proto::Range>(make_range_key(directory_id));
     range.clear_buckets();
     save_range(rows, directory_id, range);
   }
+}
+
+proto::Attributes NamespaceActions::read_attributes(FileId file_id, Batch& rows) {
+  return std::move(Inode::find(rows, file_id).value().get_attributes());
 }
 
 }  // namespace hlfs

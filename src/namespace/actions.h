@@ -12,6 +12,7 @@ class NamespaceActions : public ActionHandler {
   Task<Result<PreparedAction>> prepare_action(proto::Action& action, LockOwner owner, Batch& rows) override;
   LockSet get_locks(const proto::Action& action) override;
   void apply_action(const proto::Action& action, Timestamp time, Batch& rows) override;
+  proto::Attributes read_attributes(FileId file_id, Batch& rows) override;
 
  protected:
   // Acquires get_locks(action) and checks nothing.
@@ -23,6 +24,7 @@ class NamespaceActions : public ActionHandler {
   Task<Result<PreparedAction>> prepare_remove_entry(proto::Action& action, LockOwner owner, Batch& rows);
   Task<Result<PreparedAction>> prepare_put_entry(proto::Action& action, LockOwner owner, Batch& rows);
   Task<Result<PreparedAction>> prepare_remove_name(proto::Action& action, LockOwner owner, Batch& rows);
+  Task<Result<PreparedAction>> prepare_change_names(proto::Action& action, LockOwner owner, Batch& rows);
   Task<Result<PreparedAction>> prepare_drop_range(proto::Action& action, LockOwner owner, Batch& rows);
 };
 

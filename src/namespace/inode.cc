@@ -127,6 +127,13 @@ Status check_name(Batch& rows, FileId file_id, const proto::NameReference& name)
   return make_error(ErrorCode::kStaleEntry);
 }
 
+Result<Inode> locate_named_inode(const Shard& shard, Batch& rows, FileId file_id, const proto::NameReference* source) {
+  HLFS_TRY_ASSIGN(Inode inode, locate_inode(shard, rows, file_id));
+  if (source != nullptr) HLFS_TRY(check_name(rows, file_id, *source));
+  if (!inode.has_name()) return make_error(ErrorCode::kNotFound);
+  return inode;
+}
+
 void add_name(Batch& rows, Inode& inode, const proto::NameReference& name) {
   rows.put_bytes(make_name_key(inode.get_id(), FileId{name.directory_id()}, name.name()), {});
   inode.get_attributes().set_link_count(inode.get_attributes().link_count() + 1);

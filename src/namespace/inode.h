@@ -6,9 +6,10 @@
 namespace hlfs {
 
 inline Lock make_inode_lock(FileId file_id) { return {LockDomain::kInode, file_id}; }
+inline Lock make_names_lock(FileId file_id) { return {LockDomain::kNames, file_id}; }
 inline Lock make_grants_lock(FileId directory_id) { return {LockDomain::kGrants, directory_id}; }
 
-// An inode row in memory. It is outdated after any suspension, unless the caller holds the inode's lock.
+// An inode row in memory. It is outdated after any suspension, unless the caller holds its inode and names locks.
 class Inode {
  public:
   // Returns an inode that is not stored on this shard yet.
@@ -57,6 +58,8 @@ Task<Result<Inode>> wait_for_writable_inode(Shard& shard, Batch& rows, FileId fi
 
 // Fails with kStaleEntry unless `name` is in the file's name set.
 Status check_name(Batch& rows, FileId file_id, const proto::NameReference& name);
+// Like locate_inode, and fails unless the file has the name `source`, or any name if `source` is null.
+Result<Inode> locate_named_inode(const Shard& shard, Batch& rows, FileId file_id, const proto::NameReference* source);
 void add_name(Batch& rows, Inode& inode, const proto::NameReference& name);
 // Erases the name-set row and saves the inode, which becomes an orphan if that was its last name.
 void remove_name(Shard& shard, Batch& rows, Inode& inode, const proto::NameReference& name);

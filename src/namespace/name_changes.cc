@@ -23,29 +23,21 @@ AddressedAction make_remove_entry(const proto::NameReference& name, FileId file_
   return addressed;
 }
 
-// Prepares the removal of `name` from the name set of `entry`'s file. Returns the actions that drop a directory's
-// ranges, which the caller must prepare too.
-Task<Result<std::vector<AddressedAction>>> prepare_name_removal(Transaction& transaction, const proto::Entry& entry,
-                                                                const proto::NameReference& name) {
+proto::Action make_remove_name(const proto::Entry& entry, const proto::NameReference& name) {
   proto::Action action;
   action.mutable_remove_name()->set_file_id(entry.file_id());
   action.mutable_remove_name()->set_is_directory(entry.type() == proto::FILE_TYPE_DIRECTORY);
   *action.mutable_remove_name()->mutable_name() = name;
-  HLFS_CO_TRY_ASSIGN(const PrepareResult removal,
-                     co_await transaction.prepare(ShardId{entry.home()}, std::move(action)));
-  std::vector<AddressedAction> drops;
-  for (const proto::Grant& grant : removal.result.grants()) {
-    drops.emplace_back(grant.shard(), proto::Action()).second.mutable_drop_range()->set_directory_id(entry.file_id());
-  }
-  co_return drops;
+  return action;
 }
 
-// Returns the inode if it is here and has the name `source`, or any name if `source` is null.
-Result<Inode> locate_named_inode(Shard& shard, Batch& rows, FileId file_id, const proto::NameReference* source) {
-  HLFS_TRY_ASSIGN(Inode inode, locate_inode(shard, rows, file_id));
-  if (source != nullptr) HLFS_TRY(check_name(rows, file_id, *source));
-  if (!inode.has_name()) return make_error(ErrorCode::kNotFound);
-  return inode;
+// Returns the actions that drop the ranges of a directory whose RemoveName action gave `removal`.
+std::vector<AddressedAction> make_range_drops(FileId directory_id, const proto::ActionResult& removal) {
+  std::vector<AddressedAction> drops;
+  for (const proto::Grant& grant : removal.grants()) {
+    drops.emplace_back(grant.shard(), proto::Action()).second.mutable_drop_range()->set_directory_id(directory_id);
+  }
+  return drops;
 }
 
 Task<Result<Inode>> wait_for_named_inode(Shard& shard, Batch& rows, FileId file_id,
@@ -55,30 +47,65 @@ Task<Result<Inode>> wait_for_named_inode(Shard& shard, Batch& rows, FileId file_
   co_return locate_named_inode(shard, rows, file_id, source);
 }
 
-// Locks the inode for the decision, and checks that it is still where the prepared entries say.
-Task<Result<Inode>> begin_decision(Shard& shard, Transaction& transaction, Request& request, const proto::Entry& entry,
-                                   const proto::NameReference* source) {
-  const FileId file_id{entry.file_id()};
-  co_await shard.reach_step("operation.prepared", file_id);
-  HLFS_CO_TRY(co_await transaction.acquire_locks({make_inode_lock(file_id)}));
-  Result<Inode> inode = locate_named_inode(shard, request.rows, file_id, source);
-  if (has_error(inode, ErrorCode::kMoved)) count_event<"race.move_committed_during_name_change">();
-  if (inode && inode->row.generation() != entry.generation()) {
-    count_event<"race.inode_returned_during_name_change">();
-    co_return make_error(ErrorCode::kConflict);
-  }
-  if (inode) inode->record_change(request.get_time());
-  co_return inode;
-}
-
-Task<Status> finish_decision(Shard& shard, Transaction& transaction, Request& request, Inode& inode) {
-  const FileId file_id = inode.get_id();
-  request.reply.mutable_attributes()->Swap(&inode.get_attributes());
-  request.record_reply();
-  transaction.commit();
+Task<Status> commit_operation(Shard& shard, Transaction& transaction, Request& request, FileId file_id) {
+  co_await transaction.commit_request(request, file_id);
   co_await shard.reach_step("operation.committed", file_id);
   co_return Status{};
 }
+
+// Changes the name set of a file together with its entries. A parallel commit locks the names first. A serial commit
+// locks them only for the instant of the decision, so it never delays a move.
+class NameChange {
+ public:
+  // `source` and `target` may be null; see proto::Action::ChangeNames.
+  NameChange(Shard& shard, Transaction& transaction, Request& request, const Inode& inode,
+             const proto::NameReference* source, bool removes_source, const proto::NameReference* target)
+      : shard_(shard),
+        transaction_(transaction),
+        request_(request),
+        file_id_(inode.get_id()),
+        has_several_names_(inode.row.attributes().link_count() > 1),
+        is_parallel_(source != nullptr && !inode.is_directory() && !shard.active_moves.contains(file_id_)) {
+    proto::Action::ChangeNames& change = *action_.mutable_change_names();
+    change.set_file_id(file_id_);
+    change.set_generation(inode.row.generation());
+    if (source != nullptr) *change.mutable_source() = *source;
+    change.set_removes_source(removes_source);
+    if (target != nullptr) *change.mutable_target() = *target;
+  }
+
+  // For an operation that may fail although no action of prepare_entries() fails or has a result.
+  void require_serial_commit() { is_parallel_ = false; }
+
+  Task<Result<std::vector<PrepareResult>>> prepare_entries(std::vector<AddressedAction> actions) {
+    if (!is_parallel_) co_return co_await transaction_.prepare_all(std::move(actions));
+    HLFS_CO_TRY(co_await transaction_.prepare_locally(action_));
+    co_return co_await transaction_.prepare_and_stage(std::move(actions), request_, file_id_, has_several_names_);
+  }
+  Task<Result<std::vector<PrepareResult>>> prepare_entry(AddressedAction action) {
+    std::vector<AddressedAction> actions;
+    actions.push_back(std::move(action));
+    return prepare_entries(std::move(actions));
+  }
+
+  // After a success, the inode is on this shard, where the prepared entries say, until the decision.
+  Task<Status> begin_decision() {
+    co_await shard_.reach_step("operation.prepared", file_id_);
+    if (is_parallel_) co_return Status{};
+    HLFS_CO_TRY(co_await transaction_.acquire_locks({make_inode_lock(file_id_)}));
+    HLFS_CO_TRY(co_await transaction_.prepare_locally(action_));
+    co_return Status{};
+  }
+
+ private:
+  Shard& shard_;
+  Transaction& transaction_;
+  Request& request_;
+  FileId file_id_;
+  bool has_several_names_;
+  bool is_parallel_;
+  proto::Action action_;
+};
 
 // Fails with kInvalidArgument if `directory_id` is `ancestor_id` or lies below it. The caller has locked the ancestry.
 Task<Status> check_not_descendant(Shard& shard, FileId directory_id, FileId ancestor_id) {
@@ -113,8 +140,9 @@ Task<Status> prepare_replacement(Transaction& transaction, const proto::Entry& r
   if (replaces_directory != (renamed.type() == proto::FILE_TYPE_DIRECTORY)) {
     co_return make_error(replaces_directory ? ErrorCode::kIsDirectory : ErrorCode::kNotDirectory);
   }
-  HLFS_CO_TRY_ASSIGN(std::vector<AddressedAction> drops, co_await prepare_name_removal(transaction, replaced, target));
-  HLFS_CO_TRY(co_await transaction.prepare_all(std::move(drops)));
+  HLFS_CO_TRY_ASSIGN(const PrepareResult removal,
+                     co_await transaction.prepare(ShardId{replaced.home()}, make_remove_name(replaced, target)));
+  HLFS_CO_TRY(co_await transaction.prepare_all(make_range_drops(FileId{replaced.file_id()}, removal.result)));
   co_return Status{};
 }
 
@@ -122,12 +150,13 @@ Task<Status> remove_directory(Shard& shard, Transaction& transaction, Request& r
   const proto::NameReference& name = request.message.remove().name();
   const FileId directory_id{entry.file_id()};
   // Revokes the leases before any other prepare, and locks the grants until the decision.
-  HLFS_CO_TRY_ASSIGN(std::vector<AddressedAction> actions, co_await prepare_name_removal(transaction, entry, name));
+  proto::Action action = make_remove_name(entry, name);
+  HLFS_CO_TRY_ASSIGN(const proto::ActionResult removal, co_await transaction.prepare_locally(action));
+  std::vector<AddressedAction> actions = make_range_drops(directory_id, removal);
   actions.insert(actions.begin(), make_remove_entry(name, directory_id));
-  HLFS_CO_TRY(co_await transaction.prepare_all(std::move(actions)));
-  HLFS_CO_TRY_ASSIGN(Inode directory, co_await begin_decision(shard, transaction, request, entry, &name));
-  directory.get_attributes().set_link_count(0);  // For the reply; the prepared action writes the row.
-  co_return co_await finish_decision(shard, transaction, request, directory);
+  HLFS_CO_TRY(co_await transaction.prepare_and_stage(std::move(actions), request, directory_id, false));
+  co_await shard.reach_step("operation.prepared", directory_id);
+  co_return co_await commit_operation(shard, transaction, request, directory_id);
 }
 
 }  // namespace
@@ -143,18 +172,17 @@ Task<Status> handle_link(Coordinator& coordinator, Request& request) {
   HLFS_CO_TRY(check_free_space(shard));
 
   Transaction transaction(coordinator, request);
-  const proto::Entry entry = planned_inode.make_entry(shard.id);
-  auto [holder, action] = make_put_entry(message.target(), entry, false);
-  HLFS_CO_TRY_ASSIGN(const PrepareResult target, co_await transaction.prepare(holder, std::move(action)));
-  HLFS_CO_TRY_ASSIGN(Inode inode, co_await begin_decision(shard, transaction, request, entry, source));
+  NameChange change(shard, transaction, request, planned_inode, source, false, &message.target());
+  HLFS_CO_TRY_ASSIGN(
+      const std::vector<PrepareResult> results,
+      co_await change.prepare_entry(make_put_entry(message.target(), planned_inode.make_entry(shard.id), false)));
+  HLFS_CO_TRY(co_await change.begin_decision());
   if (const auto move = shard.active_moves.find(file_id); move != shard.active_moves.end()) {
     count_event<"race.link_during_move">();
-    if (target.shard != shard.id && target.shard != move->second.destination)
+    if (results[0].shard != shard.id && results[0].shard != move->second.destination)
       count_event<"race.third_server_link_during_move">();
   }
-  add_name(request.rows, inode, message.target());
-  inode.save(request.rows);
-  co_return co_await finish_decision(shard, transaction, request, inode);
+  co_return co_await commit_operation(shard, transaction, request, file_id);
 }
 
 Task<Status> handle_remove(Coordinator& coordinator, Request& request) {
@@ -168,14 +196,13 @@ Task<Status> handle_remove(Coordinator& coordinator, Request& request) {
   }
 
   Transaction transaction(coordinator, request);
-  const proto::Entry entry = planned_inode.make_entry(shard.id);
-  if (message.is_directory()) co_return co_await remove_directory(shard, transaction, request, entry);
-  auto [holder, action] = make_remove_entry(message.name(), file_id);
-  HLFS_CO_TRY(co_await transaction.prepare(holder, std::move(action)));
-  HLFS_CO_TRY_ASSIGN(Inode inode, co_await begin_decision(shard, transaction, request, entry, &message.name()));
+  if (message.is_directory())
+    co_return co_await remove_directory(shard, transaction, request, planned_inode.make_entry(shard.id));
+  NameChange change(shard, transaction, request, planned_inode, &message.name(), true, nullptr);
+  HLFS_CO_TRY(co_await change.prepare_entry(make_remove_entry(message.name(), file_id)));
+  HLFS_CO_TRY(co_await change.begin_decision());
   if (shard.active_moves.contains(file_id)) count_event<"race.unlink_during_move">();
-  remove_name(shard, request.rows, inode, message.name());
-  co_return co_await finish_decision(shard, transaction, request, inode);
+  co_return co_await commit_operation(shard, transaction, request, file_id);
 }
 
 Task<Status> handle_rename(Coordinator& coordinator, Request& request) {
@@ -201,10 +228,12 @@ Task<Status> handle_rename(Coordinator& coordinator, Request& request) {
   }
 
   // 2. Lock both entries. The source comes first, because the other errors hold only while it names the file.
+  NameChange change(shard, transaction, request, *planned_inode, &message.source(), true, &message.target());
+  if (message.expected_target_id() != 0) change.require_serial_commit();
   std::vector<AddressedAction> actions;
   actions.push_back(make_remove_entry(message.source(), file_id));
   if (ancestry_status) actions.push_back(make_put_entry(message.target(), entry, !message.no_replace()));
-  HLFS_CO_TRY_ASSIGN(const std::vector<PrepareResult> results, co_await transaction.prepare_all(std::move(actions)));
+  HLFS_CO_TRY_ASSIGN(const std::vector<PrepareResult> results, co_await change.prepare_entries(std::move(actions)));
   HLFS_CO_TRY(ancestry_status);
 
   // 3. Remove the target name from the file that has it.
@@ -220,15 +249,13 @@ Task<Status> handle_rename(Coordinator& coordinator, Request& request) {
   }
 
   // 4. Decide.
-  HLFS_CO_TRY_ASSIGN(Inode inode, co_await begin_decision(shard, transaction, request, entry, &message.source()));
+  HLFS_CO_TRY(co_await change.begin_decision());
   if (request.reply.entry().file_id() == file_id) {
     *request.reply.mutable_attributes() = Inode::find(request.rows, file_id)->get_attributes();
     co_return Status{};
   }
   if (shard.active_moves.contains(file_id)) count_event<"race.rename_during_move">();
-  add_name(request.rows, inode, message.target());
-  remove_name(shard, request.rows, inode, message.source());
-  co_return co_await finish_decision(shard, transaction, request, inode);
+  co_return co_await commit_operation(shard, transaction, request, file_id);
 }
 
 }  // namespace hlfs

@@ -1,6 +1,6 @@
-// link, unlink, rmdir and rename. The file's home coordinates and decides each of them, and locks the file only for
-// the instant of the decision. So a name change either commits before a move and travels in the name set, or finds
-// the inode gone and is retried at the new home.
+// link, unlink, rmdir and rename. The file's home coordinates and decides each of them, under locks that a move needs
+// too. So a name change either commits before a move and travels in the name set, or finds the inode gone and is
+// retried at the new home.
 #pragma once
 
 #include "transaction/coordinator.h"

@@ -13,7 +13,10 @@ constexpr int kMaximumEntryCountWithFiles = 32;
 
 uint32_t grant_inode_lease(Shard& shard, const Request& request, const proto::Attributes& attributes) {
   const FileId file_id{attributes.file_id()};
-  if (attributes.link_count() == 0 || !shard.locks.is_writable(make_inode_lock(file_id))) return 0;
+  if (attributes.link_count() == 0 || !shard.locks.is_writable(make_inode_lock(file_id)) ||
+      !shard.locks.is_writable(make_names_lock(file_id))) {
+    return 0;
+  }
   return shard.read_leases.grant(file_id, request.message, request.call.get_channel());
 }
 

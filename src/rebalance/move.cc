@@ -126,7 +126,8 @@ Task<Status> Move::commit_move(Timestamp priority) {
   ScopeGuard lease_revocation;
   if (Inode::find(rows_, file_id_).value().is_directory()) lease_revocation = co_await shard_.leases.revoke(file_id_);
   Transaction transaction(coordinator_, rows_, priority, 0);
-  HLFS_CO_TRY(co_await transaction.acquire_locks({make_inode_lock(file_id_), make_grants_lock(file_id_)}));
+  HLFS_CO_TRY(co_await transaction.acquire_locks(
+      {make_inode_lock(file_id_), make_names_lock(file_id_), make_grants_lock(file_id_)}));
   shard_.active_moves[file_id_].state = proto::MIGRATION_STATE_COMMITTING;
   co_await shard_.reach_step("move.locked", file_id_);
   if (Status status = co_await copy_changed_rows(true); !status) {

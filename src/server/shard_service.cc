@@ -69,6 +69,7 @@ class ShardService::Implementation {
     *report.mutable_state() = shard_.read_state();
     report.set_next_index(rows.get_next_index());
     participant_.add_to_report(report);
+    coordinator_.add_to_report(report);
     rebalancer_.add_to_report(rows, report);
     for (const Queue queue :
          {Queue::kOrphan, Queue::kResidue, Queue::kTombstone, Queue::kUnpublishedTime, Queue::kTruncated}) {
@@ -88,7 +89,9 @@ class ShardService::Implementation {
     const Instant start_time = shard_.runtime.get_time();
     {
       ScopeGuard slot;
-      if (request.message.has_request_id()) slot = co_await records_.lock_slot(request);
+      if (request.message.has_request_id()) {
+        slot = co_await records_.lock_slot(request.message.client_id(), request.message.request_id().slot());
+      }
       if (!request.message.has_request_id() || !records_.answer_from_record(request)) {
         finish_execution(request, co_await dispatch_request(request));
       }
@@ -189,6 +192,8 @@ class ShardService::Implementation {
         return make_ready_task(participant_.handle_resolve(request));
       case Operation::kQueryOutcome:
         return make_ready_task(coordinator_.handle_query(request));
+      case Operation::kQueryIntent:
+        return make_ready_task(Participant::handle_query(request));
       case Operation::kStageRows:
         return handle_stage_rows(shard_, reclaimer_, rebalancer_.get_throttle().get_arrivals(), request);
       case Operation::kFetchBlob:
@@ -212,7 +217,7 @@ class ShardService::Implementation {
   Reclaimer reclaimer_{shard_};
   RebalanceActions actions_{shard_, reclaimer_};
   Participant participant_{shard_, actions_};
-  Coordinator coordinator_{shard_, actions_};
+  Coordinator coordinator_{shard_, actions_, records_};
   Compactor compactor_{shard_};
   FileLockService file_locks_{shard_};
   ListingService listings_{shard_};

@@ -6,8 +6,8 @@ namespace hlfs {
 
 ClientRecords::ClientRecords(Shard& shard) : shard_(shard) { tasks_.spawn(expire_records()); }
 
-Task<ScopeGuard> ClientRecords::lock_slot(const Request& request) {
-  const std::pair slot{request.message.client_id(), request.message.request_id().slot()};
+Task<ScopeGuard> ClientRecords::lock_slot(uint64_t client_id, uint32_t slot_index) {
+  const std::pair slot{client_id, slot_index};
   while (!busy_slots_.try_emplace(slot).second) {
     count_event<"client_record.copy_waited_for_running_copy">();
     co_await busy_slots_[slot].wait();

@@ -12,7 +12,7 @@ class ClientRecords {
   explicit ClientRecords(Shard& shard);
 
   // Waits until no other request of the same slot executes, and keeps later ones waiting until the guard is destroyed.
-  Task<ScopeGuard> lock_slot(const Request& request);
+  Task<ScopeGuard> lock_slot(uint64_t client_id, uint32_t slot_index);
 
   // Returns true, with the reply filled in, if the request must not execute: it has a record, or may have had one.
   bool answer_from_record(Request& request);

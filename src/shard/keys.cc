@@ -87,6 +87,14 @@ std::string make_intent_key(const proto::TransactionId& transaction_id, uint32_t
                      step);
 }
 
+std::string make_marker_key(const proto::TransactionId& transaction_id) {
+  return join_fields(kMarkerPrefix, transaction_id.coordinator(), transaction_id.term(), transaction_id.sequence());
+}
+
+std::string make_staged_key(const proto::TransactionId& transaction_id) {
+  return join_fields(kStagedPrefix, transaction_id.coordinator(), transaction_id.term(), transaction_id.sequence());
+}
+
 std::string make_commit_key(const proto::TransactionId& transaction_id) {
   return join_fields(kCommitPrefix, transaction_id.coordinator(), transaction_id.term(), transaction_id.sequence());
 }

@@ -14,6 +14,8 @@
 //   'S' file_id:8                         Residue
 //   'Q' queue:1 order:8 file_id:8         empty: one item of a work queue
 //   'I' coordinator:4 term:8 sequence:8 step:4   Intent
+//   'A' coordinator:4 term:8 sequence:8   TransactionId: a participant's commit marker
+//   'H' coordinator:4 term:8 sequence:8   StagedRecord
 //   'C' coordinator:4 term:8 sequence:8   CommitRecord
 //   'X' client_id:8 slot:4                ClientRecord
 //   'M'                                   ShardState
@@ -60,6 +62,8 @@ struct NameInDirectory {
 
 inline constexpr std::string_view kShardStateKey = "M";
 inline constexpr std::string_view kIntentPrefix = "I";
+inline constexpr std::string_view kMarkerPrefix = "A";
+inline constexpr std::string_view kStagedPrefix = "H";
 inline constexpr std::string_view kCommitPrefix = "C";
 inline constexpr std::string_view kClientRecordPrefix = "X";
 
@@ -80,6 +84,8 @@ std::string make_residue_key(FileId file_id);
 std::string make_queue_prefix(Queue queue);
 std::string make_queue_key(Queue queue, QueueItem item);
 std::string make_intent_key(const proto::TransactionId& transaction_id, uint32_t step);
+std::string make_marker_key(const proto::TransactionId& transaction_id);
+std::string make_staged_key(const proto::TransactionId& transaction_id);
 std::string make_commit_key(const proto::TransactionId& transaction_id);
 std::string make_client_record_key(uint64_t client_id, uint32_t slot);
 

@@ -41,7 +41,8 @@ LockGuard LockTable::restore(LockSet locks, LockOwner owner) {
   guard.table_ = this;
   guard.ticket_ = next_ticket_++;
   for (const Lock& lock : locks) {
-    subjects_[{lock.domain, lock.file_id}].holders.push_back({guard.ticket_, owner, lock.first_hash, lock.last_hash});
+    subjects_[{lock.domain, lock.file_id}].holders.push_back(
+        {guard.ticket_, owner, lock.first_hash, lock.last_hash, lock.is_shared});
   }
   guard.locks_ = std::move(locks);
   return guard;
@@ -64,7 +65,8 @@ const LockTable::Holder* LockTable::find_blocker(const Lock& lock, const Access&
   const Holder* blocker = nullptr;
   for (const Holder& holder : subject->second.holders) {
     if (holder.ticket >= access.ticket || holder.owner == access.owner || (access.is_read && !holder.blocks_reads) ||
-        holder.last_hash < lock.first_hash || lock.last_hash < holder.first_hash) {
+        holder.last_hash < lock.first_hash || lock.last_hash < holder.first_hash ||
+        (holder.is_shared && lock.is_shared)) {
       continue;
     }
     if (blocker == nullptr || holder.owner < blocker->owner) blocker = &holder;
@@ -73,7 +75,8 @@ const LockTable::Holder* LockTable::find_blocker(const Lock& lock, const Access&
 }
 
 bool LockTable::start_recall(const Lock& lock, const Access& access) {
-  const bool may_be_leased = lock.domain == LockDomain::kEntries || lock.domain == LockDomain::kInode;
+  const bool may_be_leased =
+      lock.domain == LockDomain::kEntries || lock.domain == LockDomain::kInode || lock.domain == LockDomain::kNames;
   return may_be_leased && !access.is_read && read_leases_ != nullptr && read_leases_->start_recall(lock.file_id);
 }
 

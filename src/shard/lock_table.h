@@ -1,5 +1,5 @@
-// The locks of one shard's leader. The lock of an intent is rebuilt from its row by the next leader; every other lock
-// belongs to work that ends with the term.
+// The locks of one shard's leader. The next leader rebuilds the locks of intents and staged records from their rows;
+// every other lock belongs to work that ends with the term.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -18,6 +18,7 @@ namespace hlfs {
 enum class LockDomain : uint8_t {
   kEntries,   // A directory's entries on this shard, by name hash, and their buckets.
   kInode,     // A file's rows, other than grants, and its forward row.
+  kNames,     // A file's name-set rows, by name hash, against name changes and moves only.
   kGrants,    // A directory's grants.
   kAncestry,  // The parents of all directories.
 };
@@ -27,6 +28,7 @@ struct Lock {
   FileId file_id;
   uint64_t first_hash = 0;
   uint64_t last_hash = std::numeric_limits<uint64_t>::max();
+  bool is_shared = false;  // Two shared locks do not conflict.
 };
 using LockSet = boost::container::small_vector<Lock, 2>;
 
@@ -96,6 +98,7 @@ class LockTable {
     LockOwner owner;
     uint64_t first_hash;
     uint64_t last_hash;
+    bool is_shared;
     bool blocks_reads = false;
   };
   struct Subject {

@@ -5,6 +5,17 @@
 
 namespace hlfs {
 
+// Stores `reply` as the answer to the request with this id.
+inline void put_client_record(Batch& rows, uint64_t client_id, uint32_t slot, uint64_t sequence,
+                              proto::ShardReply& reply) {
+  proto::ClientRecord record;
+  record.set_sequence(sequence);
+  record.set_log_index(rows.get_next_index());
+  record.unsafe_arena_set_allocated_reply(&reply);
+  rows.put(make_client_record_key(client_id, slot), record);
+  record.unsafe_arena_release_reply();
+}
+
 // One request while it executes. A handler fills in `reply`, or fails before it has written anything. The reply is
 // sent once `rows` is committed.
 struct Request {
@@ -20,12 +31,7 @@ struct Request {
   // Adds the client record with the reply as it is now to `rows`, if the request has an id.
   void record_reply() {
     if (!message.has_request_id()) return;
-    proto::ClientRecord record;
-    record.set_sequence(message.request_id().sequence());
-    record.set_log_index(rows.get_next_index());
-    record.unsafe_arena_set_allocated_reply(&reply);
-    rows.put(make_client_record_key(message.client_id(), message.request_id().slot()), record);
-    record.unsafe_arena_release_reply();
+    put_client_record(rows, message.client_id(), message.request_id().slot(), message.request_id().sequence(), reply);
     is_recorded = true;
   }
 

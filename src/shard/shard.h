@@ -56,10 +56,11 @@ struct Shard {
   TaskScope widening_requests;
 };
 
-// Changes the ShardState row through `update(proto::ShardState&)`.
+// Changes the ShardState row through `update(proto::ShardState&)`. Most entries change this row, and no reply reveals
+// it, so `rows` gets no dependency on it.
 template <class Update>
 void update_shard_state(Batch& rows, Update update) {
-  auto state = rows.get_or_default<proto::ShardState>(kShardStateKey);
+  auto state = rows.peek<proto::ShardState>(kShardStateKey).value_or(proto::ShardState());
   update(state);
   rows.put(std::string(kShardStateKey), state);
 }

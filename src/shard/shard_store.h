@@ -115,6 +115,8 @@ class Batch {
   // Proposes writes that any later leader would repeat, such as the resolution of an intent. Their readers wait only
   // for what this batch read.
   void commit_determined() { propose_writes(Urgency::kDeferred, true); }
+  // Replaces the dependency, for a caller whose reply need not wait for its own determined writes.
+  void set_dependency(LogIndex index) { dependency_ = index; }
   // Makes the batch depend on everything that is proposed.
   void depend_on_all_entries() { dependency_ = get_next_index() - 1; }
 

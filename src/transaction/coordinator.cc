@@ -5,24 +5,44 @@
 namespace hlfs {
 namespace {
 
-constexpr int kMaximumRedirectCount = 6;
+constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kRecordDeletionDelay = 100ms;  // So that one log entry deletes many commit records.
+
+std::vector<uint32_t> list_participants(std::span<const proto::IntentReference> intents) {
+  std::vector<uint32_t> shards;
+  for (const proto::IntentReference& intent : intents) shards.push_back(intent.shard());
+  std::ranges::sort(shards);
+  shards.erase(std::unique(shards.begin(), shards.end()), shards.end());
+  return shards;
+}
+
+template <class Record>
+std::vector<Record> read_records(Shard& shard, std::string_view prefix) {
+  std::vector<Record> records;
+  Batch(shard.store).scan_prefix(prefix, [&](std::string_view /*key*/, std::string_view value) {
+    records.push_back(parse_row<Record>(value));
+    return true;
+  });
+  return records;
+}
 
 }  // namespace
 
-Coordinator::Coordinator(Shard& shard, ActionHandler& actions) : shard_(shard), actions_(actions) {
-  std::vector<proto::CommitRecord> records;
-  Batch(shard.store).scan_prefix(kCommitPrefix, [&](std::string_view /*key*/, std::string_view value) {
+Coordinator::Coordinator(Shard& shard, ActionHandler& actions, ClientRecords& client_records)
+    : shard_(shard), actions_(actions), client_records_(client_records) {
+  for (proto::CommitRecord& record : read_records<proto::CommitRecord>(shard, kCommitPrefix)) {
     count_event<"transaction.commit_record_resumed">();
-    records.push_back(parse_row<proto::CommitRecord>(value));
-    return true;
-  });
-  for (proto::CommitRecord& record : records) tasks_.spawn(finish_commit(std::move(record), 0));
+    tasks_.spawn(finish_commit(std::move(record), 0, false));
+  }
+  auto staged_records = read_records<proto::StagedRecord>(shard, kStagedPrefix);
+  std::ranges::sort(staged_records, {}, &proto::StagedRecord::log_index);
+  for (proto::StagedRecord& staged : staged_records) tasks_.spawn(recover_transaction(std::move(staged)));
 }
 
 Status Coordinator::handle_query(Request& request) {
   const proto::TransactionId& transaction_id = request.message.query_outcome().transaction_id();
   request.reply.set_is_committed(request.rows.contains(make_commit_key(transaction_id)));
+  if (request.rows.contains(make_staged_key(transaction_id))) return make_error(ErrorCode::kConflict);
   const Term term = shard_.leadership.get_term();
   if (transaction_id.term() > term ||
       (transaction_id.term() == term && running_sequences_.contains(transaction_id.sequence()))) {
@@ -31,28 +51,122 @@ Status Coordinator::handle_query(Request& request) {
   return {};
 }
 
-Task<bool> Coordinator::send_resolve(proto::TransactionId transaction_id, ShardId participant, bool is_committed) {
+void Coordinator::add_to_report(proto::ShardReport& report) const {
+  for (const auto& [key, member] : decision_order_.get_members()) report_intent(key.second, report);
+}
+
+Task<bool> Coordinator::query_intent(proto::TransactionId transaction_id, proto::IntentReference intent) {
+  while (true) {
+    ShardCall call = shard_.router.make_call(kPeerTimeout);
+    *call.request.mutable_query_intent()->mutable_transaction_id() = transaction_id;
+    call.request.mutable_query_intent()->set_step(intent.step());
+    const ShardResult reply = co_await shard_.router.call_shard(ShardId{intent.shard()}, call);
+    if (reply) co_return reply->is_prepared();
+    co_await sleep_for(shard_.runtime, kRetryDelay);
+  }
+}
+
+Task<> Coordinator::recover_transaction(proto::StagedRecord staged) {
+  // 1. An earlier leader may have revealed a commit, so reads and repeats of the request wait. Nothing suspends here.
+  const proto::TransactionId& transaction_id = staged.transaction_id();
+  const FileId file_id{staged.file_id()};
+  LockSet locks{{LockDomain::kInode, file_id}};
+  for (const proto::Action& action : staged.actions())
+    std::ranges::copy(actions_.get_locks(action), std::back_inserter(locks));
+  // Recovery waits for no lock, so every other owner may wait for it.
+  LockGuard guard =
+      shard_.locks.restore(std::move(locks), make_lock_owner(transaction_id, std::numeric_limits<Timestamp>::max()));
+  guard.block_reads();
+  ScopeGuard slot;
+  if (staged.has_request_sequence())
+    slot = co_await client_records_.lock_slot(staged.client_id(), staged.request_slot());
+  const DecisionOrder::Key order_key{file_id, staged.log_index()};
+  ScopeGuard order_membership = decision_order_.add_member(order_key, shard_.runtime.get_time());
+
+  // 2. Ask the participants. An intent that is missing now may still appear, but no earlier leader has a lease to use
+  // it.
+  std::vector<proto::IntentReference> intents(staged.intents().begin(), staged.intents().end());
+  std::vector<Task<bool>> queries;
+  queries.reserve(intents.size());
+  for (const proto::IntentReference& intent : intents) queries.push_back(query_intent(transaction_id, intent));
+  const std::vector<bool> answers = co_await wait_for_all(std::move(queries));
+  if (!decision_order_.is_first(order_key)) {
+    count_event<"transaction.recovery_waited_for_predecessor">();
+    co_await decision_order_.get_member(order_key).became_first.wait();
+  }
+
+  // 3. Log the decision before it is revealed.
+  Batch rows(shard_.store);
+  rows.erase(make_staged_key(transaction_id));
+  if (std::ranges::count(answers, false) > 0) {
+    count_event<"transaction.recovery_aborted">();
+    rows.commit();
+    tasks_.spawn(finish_abort(transaction_id, std::move(intents), rows.get_dependency(), std::move(order_membership)));
+    co_return;
+  }
+  count_event<"transaction.recovery_committed">();
+  for (const proto::Action& action : staged.actions()) actions_.apply_action(action, staged.time(), rows);
+  if (staged.has_request_sequence()) {
+    proto::ShardReply reply;
+    reply.set_time(staged.time());
+    *reply.mutable_attributes() = actions_.read_attributes(file_id, rows);
+    put_client_record(rows, staged.client_id(), staged.request_slot(), staged.request_sequence(), reply);
+  }
+  propose_commit(transaction_id, intents, rows, false);
+  order_membership = {};
+  // The locks stay, because a read may otherwise linearize before an uncommitted entry.
+  co_await rows.wait_until_committed();
+}
+
+Task<bool> Coordinator::send_resolve(proto::TransactionId transaction_id, ShardId participant, bool is_committed,
+                                     bool needs_marker) {
   ShardCall call = shard_.router.make_call(kPeerTimeout);
   *call.request.mutable_resolve()->mutable_transaction_id() = std::move(transaction_id);
   call.request.mutable_resolve()->set_is_committed(is_committed);
+  call.request.mutable_resolve()->set_needs_marker(needs_marker);
   co_return (co_await shard_.router.call_shard(participant, call)).has_value();
 }
 
-// One attempt suffices: a participant that misses it asks for the outcome.
-Task<> Coordinator::send_abort(proto::TransactionId transaction_id, ShardId participant) {
-  co_await send_resolve(std::move(transaction_id), participant, false);
+// The abort is final once the entry `index` is committed. One attempt to send it suffices: a participant that misses
+// it asks for the outcome.
+Task<> Coordinator::finish_abort(proto::TransactionId transaction_id, std::vector<proto::IntentReference> intents,
+                                 LogIndex index, ScopeGuard order_membership) {
+  co_await shard_.leadership.wait_until_applied(index);
+  order_membership = {};
+  std::vector<Task<bool>> resolves;
+  for (const uint32_t participant : list_participants(intents)) {
+    count_event<"transaction.intent_aborted">();
+    resolves.push_back(send_resolve(transaction_id, ShardId{participant}, false, false));
+  }
+  co_await wait_for_all(std::move(resolves));
 }
 
-Task<> Coordinator::finish_commit(proto::CommitRecord record, LogIndex index) {
+void Coordinator::propose_commit(const proto::TransactionId& transaction_id,
+                                 std::span<const proto::IntentReference> intents, Batch& rows, bool is_determined) {
+  proto::CommitRecord record;
+  *record.mutable_transaction_id() = transaction_id;
+  for (const uint32_t participant : list_participants(intents)) record.add_participants(participant);
+  if (!intents.empty()) rows.put(make_commit_key(transaction_id), record);
+  is_determined ? rows.commit_determined() : rows.commit();
+  if (!intents.empty())
+    tasks_.spawn(finish_commit(std::move(record), is_determined ? 0 : rows.get_dependency(), is_determined));
+}
+
+Task<> Coordinator::retire_sequence(uint64_t sequence, LogIndex index) {
+  co_await shard_.leadership.wait_until_applied(index, Urgency::kDeferred);
+  running_sequences_.erase(sequence);
+}
+
+Task<> Coordinator::finish_commit(proto::CommitRecord record, LogIndex index, bool needs_markers) {
   co_await shard_.leadership.wait_until_applied(index);
   while (true) {
     std::vector<Task<bool>> resolves;
     for (const uint32_t participant : record.participants()) {
-      resolves.push_back(send_resolve(record.transaction_id(), ShardId{participant}, true));
+      resolves.push_back(send_resolve(record.transaction_id(), ShardId{participant}, true, needs_markers));
     }
     const std::vector<bool> results = co_await wait_for_all(std::move(resolves));
     if (std::ranges::count(results, false) == 0) break;
-    co_await sleep_for(shard_.runtime, 100ms);
+    co_await sleep_for(shard_.runtime, kRetryDelay);
   }
   finished_keys_.push_back(make_commit_key(record.transaction_id()));
   if (!deletion_timer_.is_running()) deletion_timer_.start(kRecordDeletionDelay, [this] { delete_finished_records(); });
@@ -62,102 +176,6 @@ void Coordinator::delete_finished_records() {
   Batch rows(shard_.store);
   for (std::string& key : std::exchange(finished_keys_, {})) rows.erase(std::move(key));
   rows.commit(Urgency::kDeferred);
-}
-
-Transaction::Transaction(Coordinator& coordinator, Batch& rows, Timestamp priority, Timestamp time)
-    : coordinator_(coordinator), shard_(coordinator.shard_), rows_(rows), time_(time) {
-  id_.set_coordinator(shard_.id);
-  id_.set_term(shard_.leadership.get_term());
-  id_.set_sequence(coordinator.next_sequence_++);
-  owner_ = make_lock_owner(id_, priority);
-  coordinator.running_sequences_.insert(id_.sequence());
-}
-
-Transaction::~Transaction() {
-  if (is_committed_) return;
-  coordinator_.running_sequences_.erase(id_.sequence());
-  for (const ShardId participant : get_participants()) {
-    count_event<"transaction.intent_aborted">();
-    coordinator_.tasks_.spawn(coordinator_.send_abort(id_, participant));
-  }
-}
-
-std::vector<ShardId> Transaction::get_participants() {
-  std::ranges::sort(participants_, std::less<uint32_t>());
-  participants_.erase(std::unique(participants_.begin(), participants_.end()), participants_.end());
-  return std::move(participants_);
-}
-
-Task<Result<proto::ActionResult>> Transaction::prepare_locally(proto::Action& action) {
-  HLFS_CO_TRY_ASSIGN(PreparedAction prepared, co_await coordinator_.actions_.prepare_action(action, owner_, rows_));
-  proto::ActionResult result = std::move(prepared.result);
-  local_actions_.emplace_back(std::move(action), std::move(prepared));
-  co_return result;
-}
-
-Task<Result<proto::ActionResult>> Transaction::prepare_remotely(ShardId shard, const proto::Action& action) {
-  ShardCall call = shard_.router.make_call(kPeerTimeout, Delivery::kAtMostOnce);
-  proto::Intent& intent = *call.request.mutable_prepare()->mutable_intent();
-  *intent.mutable_transaction_id() = id_;
-  intent.set_step(next_step_++);
-  intent.set_priority(owner_.priority);
-  intent.set_time(time_);
-  *intent.mutable_action() = action;
-  participants_.push_back(shard);
-  ShardResult reply = co_await shard_.router.call_shard(shard, call);
-  if (reply) co_return std::move(*reply->mutable_action_result());
-  if (!is_outcome_unknown(reply.error().code)) participants_.erase(std::ranges::find(participants_, shard));
-  co_return Failure(std::move(reply.error()));
-}
-
-Task<Result<PrepareResult>> Transaction::prepare(ShardId shard, proto::Action action) {
-  for (int redirect_count = 0; redirect_count <= kMaximumRedirectCount; ++redirect_count) {
-    Task<Result<proto::ActionResult>> attempt =
-        shard == shard_.id ? prepare_locally(action) : prepare_remotely(shard, action);
-    Result<proto::ActionResult> result = co_await attempt;
-    if (result) co_return PrepareResult{shard, std::move(*result)};
-    if (!result.error().redirect) {
-      has_failed_ = true;
-      co_return Failure(std::move(result.error()));
-    }
-    count_event<"transaction.prepare_redirected">();
-    shard = ShardId{result.error().redirect->target};
-  }
-  has_failed_ = true;
-  co_return make_error(ErrorCode::kConflict, "the subject of an action keeps moving");
-}
-
-Task<Result<std::vector<PrepareResult>>> Transaction::prepare_all(std::vector<AddressedAction> actions) {
-  std::vector<Task<Result<PrepareResult>>> prepares;
-  prepares.reserve(actions.size());
-  for (auto& [shard, action] : actions) prepares.push_back(prepare(shard, std::move(action)));
-  return wait_for_all_values(std::move(prepares));
-}
-
-Task<Status> Transaction::acquire_locks(LockSet locks) {
-  HLFS_CO_TRY_ASSIGN(LockGuard guard, co_await shard_.locks.acquire(std::move(locks), owner_));
-  locks_.push_back(std::move(guard));
-  co_return Status{};
-}
-
-void Transaction::commit() {
-  HLFS_CHECK(!has_failed_ && !is_committed_, "sequence={}", id_.sequence());
-  is_committed_ = true;
-  for (const auto& [action, prepared] : local_actions_) coordinator_.actions_.apply_action(action, time_, rows_);
-  proto::CommitRecord record;
-  for (const ShardId participant : get_participants()) record.add_participants(participant);
-  if (!record.participants().empty()) {
-    *record.mutable_transaction_id() = id_;
-    rows_.put(make_commit_key(id_), record);
-  }
-  rows_.commit();
-  // Whoever takes these locks next reads the proposed rows, and so depends on this entry.
-  local_actions_.clear();
-  locks_.clear();
-  coordinator_.running_sequences_.erase(id_.sequence());
-  if (record.has_transaction_id()) {
-    coordinator_.tasks_.spawn(coordinator_.finish_commit(std::move(record), rows_.get_dependency()));
-  }
 }
 
 }  // namespace hlfs

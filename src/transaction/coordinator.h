@@ -1,38 +1,58 @@
 // Transactions that this shard coordinates and decides.
 //
-// The coordinator logs nothing before its decision, and no abort: a transaction that is neither running in the
-// current term nor has a commit record is aborted. Its own actions therefore need locks in memory only. A prepare is
-// never sent twice, so a committed transaction has no prepare in transit that could apply again.
+// A transaction that is not running in the current term and has no record is aborted. A prepare is never sent twice,
+// so a committed transaction has no prepare in transit that could apply again. There are two ways to commit:
+//
+// - Serially. The coordinator locks its own actions in memory only, and logs a commit record after the prepares.
+// - In parallel. It logs its actions in a staged record while the prepares are in flight. Once that record and all
+//   intents are durable, every later leader would commit, so the decision is revealed without waiting for its entry.
+//
+// journal/parallel-commit.md has the safety argument.
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <optional>
+#include <set>
+#include <span>
 #include <vector>
 
-#include "shard/request.h"
+#include "shard/client_records.h"
 #include "transaction/action_handler.h"
+#include "transaction/decision_order.h"
 
 namespace hlfs {
 
 class Coordinator {
  public:
-  // Resumes the resolution of the stored commit records.
-  Coordinator(Shard& shard, ActionHandler& actions);
+  // Resumes the resolution of the stored commit records, and recovers the staged records.
+  Coordinator(Shard& shard, ActionHandler& actions, ClientRecords& client_records);
 
   Status handle_query(Request& request);
+  // Counts the undecided staged records as intents.
+  void add_to_report(proto::ShardReport& report) const;
   Shard& get_shard() { return shard_; }
 
  private:
   friend class Transaction;
 
-  Task<> finish_commit(proto::CommitRecord record, LogIndex index);
+  Task<> recover_transaction(proto::StagedRecord staged);
+  Task<bool> query_intent(proto::TransactionId transaction_id, proto::IntentReference intent);
+  // Adds the commit record to `rows` if there are `intents`, proposes `rows`, and starts the resolution.
+  void propose_commit(const proto::TransactionId& transaction_id, std::span<const proto::IntentReference> intents,
+                      Batch& rows, bool is_determined);
+  Task<> finish_commit(proto::CommitRecord record, LogIndex index, bool needs_markers);
+  Task<> retire_sequence(uint64_t sequence, LogIndex index);
   void delete_finished_records();
-  Task<bool> send_resolve(proto::TransactionId transaction_id, ShardId participant, bool is_committed);
-  Task<> send_abort(proto::TransactionId transaction_id, ShardId participant);
+  Task<bool> send_resolve(proto::TransactionId transaction_id, ShardId participant, bool is_committed,
+                          bool needs_marker);
+  Task<> finish_abort(proto::TransactionId transaction_id, std::vector<proto::IntentReference> intents, LogIndex index,
+                      ScopeGuard order_membership);
 
   Shard& shard_;
   ActionHandler& actions_;
+  ClientRecords& client_records_;
   uint64_t next_sequence_ = 1;
-  boost::unordered_flat_set<uint64_t> running_sequences_;
+  std::set<uint64_t> running_sequences_;  // Includes the revealed decisions that are not durable yet.
+  DecisionOrder decision_order_;
   std::vector<std::string> finished_keys_;
   Timer deletion_timer_{shard_.runtime};
   TaskScope tasks_;
@@ -62,17 +82,29 @@ class Transaction {
   Task<Result<PrepareResult>> prepare(ShardId shard, proto::Action action);
   // Prepares all actions concurrently, and fails with the error of the first one in order that failed.
   Task<Result<std::vector<PrepareResult>>> prepare_all(std::vector<AddressedAction> actions);
+  // Like prepare_all, for the last actions of a transaction that has no intents yet. Unless an action has a result,
+  // the caller must then call commit_request(), because a later leader may commit. With `stages_without_intents`, this
+  // applies also if all actions are local, so that readers of the file never wait for the decision's entry.
+  Task<Result<std::vector<PrepareResult>>> prepare_and_stage(std::vector<AddressedAction> actions,
+                                                             const Request& request, FileId file_id,
+                                                             bool stages_without_intents);
+  // Prepares `action` on this shard, and returns a redirect instead of following it.
+  Task<Result<proto::ActionResult>> prepare_locally(proto::Action& action);
   // Takes locks on this shard until the decision.
   Task<Status> acquire_locks(LockSet locks);
 
   // Adds the local actions and the commit record to `rows`, and proposes them. That is the linearization point, and
   // the outcome may be revealed once `rows` is committed.
   void commit();
+  // Like commit(), and records the reply to `request`, with the new attributes of the file.
+  Task<> commit_request(Request& request, FileId file_id);
 
  private:
-  Task<Result<proto::ActionResult>> prepare_locally(proto::Action& action);
   Task<Result<proto::ActionResult>> prepare_remotely(ShardId shard, const proto::Action& action);
-  std::vector<ShardId> get_participants();
+  void propose_staged_record(const Request& request, FileId file_id);
+  Task<bool> wait_until_determined();
+  void apply_local_actions();
+  void propose_decision(bool is_determined);
 
   Coordinator& coordinator_;
   Shard& shard_;
@@ -83,7 +115,11 @@ class Transaction {
   uint32_t next_step_ = 0;
   bool has_failed_ = false;
   bool is_committed_ = false;
-  std::vector<ShardId> participants_;  // One element for each intent that may exist.
+  // A prepare was refused or redirected, or has a result. A later leader would abort the staged record.
+  bool has_deviated_ = false;
+  std::optional<DecisionOrder::Key> staged_key_;
+  ScopeGuard order_membership_;
+  std::vector<proto::IntentReference> intents_;  // Those that may exist.
   std::vector<std::pair<proto::Action, PreparedAction>> local_actions_;
   std::vector<LockGuard> locks_;
 };

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kQueryInterval = 200ms;
 constexpr Duration kMaximumQueryDelay = 2s;
+// Under load, a later prepare of the same coordinator erases the marker sooner.
+constexpr Duration kMarkerQueryDelay = 3s;
 
 }  // namespace
 
@@ -20,16 +22,40 @@ Participant::Participant(Shard& shard, ActionHandler& actions)
     hold_intent(std::move(intent), std::move(locks), 1, Instant::min());
     return true;
   });
+  Batch(shard.store).scan_prefix(kMarkerPrefix, [this](std::string_view /*key*/, std::string_view value) {
+    count_event<"transaction.marker_restored">();
+    track_transaction(parse_row<proto::TransactionId>(value), shard_.runtime.get_time() + kMarkerQueryDelay);
+    return true;
+  });
   if (!transactions_.empty()) query_timer_.start(0s, [this] { query_overdue_intents(); });
+}
+
+Participant::PendingTransaction& Participant::track_transaction(const proto::TransactionId& transaction_id,
+                                                                Instant query_time) {
+  PendingTransaction& transaction = transactions_[make_commit_key(transaction_id)];
+  transaction.id = transaction_id;
+  transaction.query_time = query_time;
+  if (!query_timer_.is_running()) query_timer_.start(kQueryInterval, [this] { query_overdue_intents(); });
+  return transaction;
 }
 
 void Participant::hold_intent(proto::Intent intent, LockGuard locks, LogIndex index, Instant query_time) {
   locks.block_reads();
-  PendingTransaction& transaction = transactions_[make_commit_key(intent.transaction_id())];
+  PendingTransaction& transaction = track_transaction(intent.transaction_id(), query_time);
   if (transaction.intents.empty()) transaction.first_index = index;
-  transaction.query_time = query_time;
   transaction.intents.push_back({std::move(intent), std::move(locks)});
-  if (!query_timer_.is_running()) query_timer_.start(kQueryInterval, [this] { query_overdue_intents(); });
+}
+
+void Participant::erase_obsolete_markers(const proto::Prepare& message, Batch& rows) {
+  proto::TransactionId bound = message.intent().transaction_id();
+  bound.set_sequence(0);
+  auto item = transactions_.lower_bound(make_commit_key(bound));
+  bound.set_sequence(message.oldest_running_sequence());
+  for (const auto end = transactions_.lower_bound(make_commit_key(bound)); item != end;) {
+    const bool is_marker = item->second.intents.empty();
+    if (is_marker) rows.erase(make_marker_key(item->second.id));
+    item = is_marker ? transactions_.erase(item) : std::next(item);
+  }
 }
 
 Task<Status> Participant::handle_prepare(Request& request) {
@@ -40,6 +66,8 @@ Task<Status> Participant::handle_prepare(Request& request) {
   for (const Lock& lock : actions_.get_locks(intent.action())) {
     if (lock.domain == LockDomain::kEntries) shard_.entry_watchers.report_change(lock.file_id);
   }
+  erase_obsolete_markers(request.message.prepare(), request.rows);
+  intent.set_has_result(needs_evaluation(prepared.result));
   request.rows.put(make_intent_key(intent.transaction_id(), intent.step()), intent);
   request.rows.commit();
   *request.reply.mutable_action_result() = std::move(prepared.result);
@@ -49,14 +77,28 @@ Task<Status> Participant::handle_prepare(Request& request) {
 }
 
 Status Participant::handle_resolve(Request& request) {
-  resolve_intents(request.message.resolve().transaction_id(), request.message.resolve().is_committed());
+  const proto::Resolve& message = request.message.resolve();
+  resolve_intents(message.transaction_id(), message.is_committed(), message.needs_marker());
   // A query may have resolved the intents already, in an entry that is not committed yet.
   request.rows.depend_on_all_entries();
   request.urgency = Urgency::kDeferred;
   return {};
 }
 
-void Participant::resolve_intents(const proto::TransactionId& transaction_id, bool is_committed) {
+Status Participant::handle_query(Request& request) {
+  const proto::QueryIntent& message = request.message.query_intent();
+  if (request.rows.contains(make_marker_key(message.transaction_id()))) {
+    count_event<"transaction.recovery_found_marker">();
+    request.reply.set_is_prepared(true);
+  } else if (const auto intent =
+                 request.rows.get<proto::Intent>(make_intent_key(message.transaction_id(), message.step()))) {
+    if (intent->has_result()) count_event<"transaction.recovery_found_result">();
+    request.reply.set_is_prepared(!intent->has_result());
+  }
+  return {};
+}
+
+void Participant::resolve_intents(const proto::TransactionId& transaction_id, bool is_committed, bool needs_marker) {
   const auto found = transactions_.find(make_commit_key(transaction_id));
   if (found == transactions_.end()) return;
   Batch rows(shard_.store);
@@ -64,8 +106,14 @@ void Participant::resolve_intents(const proto::TransactionId& transaction_id, bo
     if (is_committed) actions_.apply_action(held.intent.action(), held.intent.time(), rows);
     rows.erase(make_intent_key(transaction_id, held.intent.step()));
   }
+  if (needs_marker) {
+    rows.put(make_marker_key(transaction_id), transaction_id);
+  } else if (found->second.intents.empty()) {
+    rows.erase(make_marker_key(transaction_id));
+  }
   rows.commit_determined();
   transactions_.erase(found);
+  if (needs_marker) track_transaction(transaction_id, shard_.runtime.get_time() + kMarkerQueryDelay);
 }
 
 void Participant::query_overdue_intents() {
@@ -73,7 +121,7 @@ void Participant::query_overdue_intents() {
   std::vector<proto::TransactionId> overdue_ids;
   for (auto& [key, transaction] : transactions_) {
     if (transaction.query_time > now || std::exchange(transaction.is_querying, true)) continue;
-    overdue_ids.push_back(transaction.intents.front().intent.transaction_id());
+    overdue_ids.push_back(transaction.id);
   }
   for (proto::TransactionId& transaction_id : overdue_ids) tasks_.spawn(query_outcome(std::move(transaction_id)));
   if (!transactions_.empty()) query_timer_.start(kQueryInterval, [this] { query_overdue_intents(); });
@@ -93,18 +141,20 @@ Task<> Participant::query_outcome(proto::TransactionId transaction_id) {
     found->second.query_time = shard_.runtime.get_time() + delay;
   }
   if (!reply) co_return;
-  reply->is_committed() ? count_event<"transaction.query_found_commit">()
-                        : count_event<"transaction.query_found_abort">();
-  resolve_intents(transaction_id, reply->is_committed());
+  if (found->second.intents.empty()) {
+    count_event<"transaction.query_released_marker">();
+  } else {
+    reply->is_committed() ? count_event<"transaction.query_found_commit">()
+                          : count_event<"transaction.query_found_abort">();
+  }
+  resolve_intents(transaction_id, reply->is_committed(), false);
 }
 
 void Participant::add_to_report(proto::ShardReport& report) const {
   for (const auto& [key, transaction] : transactions_) {
-    report.set_intent_count(report.intent_count() + transaction.intents.size());
-    if (report.oldest_intent_index() == 0 || transaction.first_index < report.oldest_intent_index()) {
-      report.set_oldest_intent_index(transaction.first_index);
-    }
+    if (transaction.intents.empty()) report.set_has_cleanup_work(true);
     for (const HeldIntent& held : transaction.intents) {
+      report_intent(transaction.first_index, report);
       const proto::Action& action = held.intent.action();
       if (action.has_release_buckets() || action.has_adopt_buckets() || action.install_inode().is_layout_move()) {
         report.set_has_layout_work(true);

@@ -49,6 +49,19 @@ TEST_F(LockTableTest, OlderOwnerWaitsAndYoungerOwnerFailsAtOnce) {
   EXPECT_TRUE(is_granted(older));
 }
 
+TEST_F(LockTableTest, SharedLocksConflictOnlyWithExclusiveLocks) {
+  constexpr Lock kSharedLock{.domain = kFirstLock.domain, .file_id = kFirstLock.file_id, .is_shared = true};
+  Acquisition& first = start_acquisition({kSharedLock}, kMiddleOwner);
+  Acquisition& second = start_acquisition({kSharedLock}, kYoungOwner);
+  ASSERT_TRUE(is_granted(first) && is_granted(second));
+  const Acquisition& exclusive = start_acquisition({kFirstLock}, kOldOwner);
+  EXPECT_TRUE(is_refused(start_acquisition({kSharedLock}, kYoungOwner)));
+  release_locks(first);
+  EXPECT_FALSE(exclusive);
+  release_locks(second);
+  EXPECT_TRUE(is_granted(exclusive));
+}
+
 TEST_F(LockTableTest, OppositeLockOrdersDoNotDeadlock) {
   ASSERT_TRUE(is_granted(start_acquisition({kFirstLock}, kOldOwner)));
   Acquisition& younger = start_acquisition({kSecondLock}, kYoungOwner);

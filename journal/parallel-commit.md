@@ -1,0 +1,73 @@
+# Parallel commit
+
+## Problem
+
+A link, an unlink or a rename across shards took two serial log writes: the intent at the holder, then the decision at the
+file's home. That is 32 of the 167 operations of the pipeline mix, and they set its p99. A closed loop of 64 threads is
+bound by this latency.
+
+## Options
+
+The first three were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| The participant answers before its intent is durable, and the coordinator writes its rows at once | A lost intent needs an undo of rows on which later entries have built. It also needs a second reply |
+| Intents in memory only, recovered from the coordinators' commit records | A new leader must ask every shard before it serves |
+| The textbook form: an ordinary intent on the inode | `stat` of a reference file waits for every link in flight, and the links exclude each other |
+| **The coordinator logs its part as a staged record, and applies it later** | Built |
+
+## Protocol
+
+1. The coordinator locks the names that the operation uses, and checks its own preconditions.
+2. It sends the prepares, and at the same time logs a staged record: its own actions, the list of (shard, step) of the
+   intents, and the request id.
+3. When the record and all intents are durable, it checks its leader lease, applies its actions in a deferred entry, and
+   sends the reply and the resolves at once.
+4. A participant applies its intents and keeps a commit marker. A later prepare of the same coordinator tells it which
+   decisions are durable, and erases those markers in its own entry. After 3 s without one, the participant asks.
+
+The messages and the entries that force a sync are the same as before. There is one more deferred entry. Anything unexpected
+(a redirect, a file to replace, no lease, a local action that has to wait) falls back to the serial commit, which is the
+same code without step 2, so moves and handoffs use one mechanism with it.
+
+## Safety argument
+
+Call a transaction *complete* when its staged record and every listed intent are durable, and no listed intent has a result
+for the coordinator to evaluate. A recovering leader commits exactly if it finds the transaction complete, and logs its
+decision before revealing it.
+
+| Claim | Reason | Deliberate bug |
+|---|---|---|
+| A revealed commit is never aborted | The coordinator saw completeness and then its lease. A later leader serves only after that lease, so each of its queries finds the intent. A late prepare therefore needs no fence: it can complete a transaction only for a coordinator without a lease, which logs its decision, and that entry never commits | `decide-without-lease` |
+| Completeness lasts until the decision is durable | The marker replaces the intents in one entry, and stays until then | `skip-commit-marker` |
+| A revealed abort is never committed | After a refusal, a redirect or a result, a listed intent can never count, because a prepare is sent at most once. After a timeout it might, so that abort is logged first | `reveal-unlogged-abort`, `recovery-ignores-result` |
+| The coordinator's actions can always be applied | The locks are held from the check to the decision, and a new leader restores them. They exclude moves, the replacement of the file, and other changes of the same names. A link's shared lock on its source keeps the file from losing its last name | |
+| Reads need not wait for a staged record in its own term | The linearization point is the decision in memory. Before it, the participants block reads and nobody has been told | |
+| They must wait in a later term | The earlier leader may have answered. The inode stays locked until the recovered decision is committed | `recovery-unlocks-early` |
+| Client caches stay coherent | A lock on a name recalls the file's read leases and prevents new ones. A lease that is granted after the decision shows the state that a recovery would produce | |
+| Exactly once | The recovery holds the request's slot and writes its client record | |
+| A recovery repeats the revealed link counts and change times | Both depend on the order of a file's changes. Recovery uses log order, so only the oldest undecided transaction of a file reveals an unlogged decision. Every other change of the inode is an entry on which the reply depends | `reveal-out-of-order` |
+
+The first claim makes the clock-rate assumption of the leases matter for mutations too, and not only for reads. The
+alternative is a logged fence at the participant, with its own garbage collection.
+
+A transaction that is ready before its predecessor waits until that one has taken twice its own time, and then commits
+serially. So an unreachable holder costs the other links of a hot file one more log write, and never blocks them.
+
+## Other serial waits
+
+- Almost every entry changes the shard's counter row. A resolution that read it inherited a dependency on the latest
+  unrelated entry, so the next `stat` of that name waited for a log write. Counter updates no longer add a dependency.
+- A local link of a file with several names is staged too. As an ordinary entry, it would make every reader and every
+  parallel commit of that file wait for it.
+- `rmdir` commits in parallel as well.
+- Unchanged: a rename that replaces a file takes 2 or 3 serial writes, because only its prepare finds that file. If the
+  target is remote, it also wastes its staged record.
+
+## What went wrong
+
+- The first design let a file's transactions decide in any order. A recovery could then give two links the same link count,
+  or move a change time backwards. This was found by reading the history checker's model.
+- Seed 550: recovery released its locks when it had proposed its decision. `stat` may linearize before an uncommitted
+  entry of which nobody has been told, but the previous leader had told.
