@@ -17,25 +17,35 @@ constexpr Duration kUncachedDuration = 1min;
 
 Task<Result<NodeVisibility>> AncestorCheck::check_lookup(TargetLookup lookup) {
   if (refused_calls_.take_refusal(lookup.thread_id, Refusal::Kind::kLookup, lookup.name)) {
-    co_return NodeVisibility::kPublic;
+    // This may be the source after all, and no second repetition is left for the lookup of the target.
+    co_return NodeVisibility::kPrivate;
   }
   if (std::vector<NodeId> source_ids = find_possible_sources(lookup); !source_ids.empty()) {
     HLFS_CO_TRY_ASSIGN(source_ids, co_await find_former_ancestors(lookup.parent_id, std::move(source_ids)));
-    if (!source_ids.empty()) {
-      // The kernel ignores the error of a revalidation. Any other node ends that, and a plain lookup follows.
-      const Node* node = nodes_.find_child(lookup.parent_id, lookup.name.name);
-      if (node != nullptr && !node->is_name_missing && !node->is_private) co_return NodeVisibility::kPrivate;
-      count_event<"fuse.source_is_former_ancestor">();
-      co_await wait_until_uncached(source_ids);
-      co_return refused_calls_.add_refusal(lookup.thread_id,
-                                           {Refusal::Kind::kLookup, std::move(lookup.name), std::move(source_ids)});
-    }
+    // mkdir, mknod, symlink and link do not repeat a lookup that fails with ESTALE.
+    SystemCall call;
+    if (!source_ids.empty()) call = co_await get_system_call(lookup);
+    if (call.is_rename) co_return co_await refuse_lookup(std::move(lookup), std::move(source_ids));
   }
   if (!lookup.has_found_directory || lookup.previous.node_id == lookup.parent_id) co_return NodeVisibility::kPublic;
   HLFS_CO_TRY_ASSIGN(const bool is_former_ancestor, co_await is_target_a_former_ancestor(lookup));
   if (!is_former_ancestor) co_return NodeVisibility::kPublic;
   count_event<"fuse.target_is_former_ancestor">();
   co_return NodeVisibility::kPrivate;
+}
+
+Task<Result<NodeVisibility>> AncestorCheck::refuse_lookup(TargetLookup lookup, std::vector<NodeId> source_ids) {
+  // The kernel ignores the error of a revalidation. Any other node ends that, and a plain lookup follows.
+  const Node* node = nodes_.find_child(lookup.parent_id, lookup.name.name);
+  if (node != nullptr && !node->is_name_missing && !node->is_private) co_return NodeVisibility::kPrivate;
+  count_event<"fuse.source_is_former_ancestor">();
+  co_await wait_until_uncached(source_ids);
+  co_return refused_calls_.add_refusal(lookup.thread_id,
+                                       {Refusal::Kind::kLookup, std::move(lookup.name), std::move(source_ids)});
+}
+
+Task<SystemCall> AncestorCheck::get_system_call(const TargetLookup& lookup) {
+  return wait_for_system_call(client_.get_runtime(), lookup.system_call_reader, lookup.thread_id);
 }
 
 Duration AncestorCheck::limit_timeout(Node& directory, Duration timeout) {
@@ -76,8 +86,7 @@ Task<Result<std::vector<NodeId>>> AncestorCheck::find_former_ancestors(NodeId di
 }
 
 std::vector<NodeId> AncestorCheck::find_possible_sources(const TargetLookup& lookup) {
-  // Lookups with thread id 0 interleave, so every component of a path could be refused, and not just one.
-  if (lookup.thread_id == 0 && lookup.has_found_directory) return {};
+  if (lookup.thread_id == 0 || refused_calls_.has_refused_lookup(lookup.thread_id)) return {};
   std::vector<NodeId> ancestor_ids = nodes_.get_ancestor_ids(lookup.parent_id);
   std::erase_if(ancestor_ids, [&](NodeId id) {
     return id != lookup.previous.node_id && nodes_.get_node(id).cached_until <= lookup.start_time;
@@ -91,7 +100,9 @@ Task<Result<bool>> AncestorCheck::is_target_a_former_ancestor(const TargetLookup
   if (source == nullptr || target == nullptr || source->type != proto::FILE_TYPE_DIRECTORY) co_return false;
   if (std::ranges::count(nodes_.get_ancestor_ids(source->parent_id), target->id) == 0) co_return false;
   HLFS_CO_TRY_ASSIGN(const auto former_ids, co_await find_former_ancestors(source->parent_id, {target->id}));
-  co_return !former_ids.empty();
+  if (former_ids.empty()) co_return false;
+  const SystemCall call = co_await get_system_call(lookup);
+  co_return call.is_rename || !call.is_known;
 }
 
 // Afterwards the nodes are possible sources only after their lookups, so no system call is refused twice.

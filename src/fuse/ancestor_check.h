@@ -8,6 +8,7 @@
 #include "client/client.h"
 #include "fuse/node_table.h"
 #include "fuse/refused_calls.h"
+#include "fuse/system_call.h"
 #include "fuse/thread_history.h"
 
 namespace hlfs {
@@ -15,6 +16,7 @@ namespace hlfs {
 // A lookup that has found a directory or nothing, and so may be that of a directory rename's target.
 struct TargetLookup {
   uint32_t thread_id = 0;
+  SystemCallReader system_call_reader = nullptr;
   NodeId parent_id = 0;
   EntryName name;
   bool has_found_directory = false;
@@ -38,6 +40,8 @@ class AncestorCheck {
   Task<Result<std::vector<NodeId>>> find_former_ancestors(NodeId directory_id, std::vector<NodeId> ancestor_ids);
   // Returns the ancestors of the lookup's parent that the kernel may have resolved as the source.
   std::vector<NodeId> find_possible_sources(const TargetLookup& lookup);
+  Task<Result<NodeVisibility>> refuse_lookup(TargetLookup lookup, std::vector<NodeId> source_ids);
+  Task<SystemCall> get_system_call(const TargetLookup& lookup);
   Task<Result<bool>> is_target_a_former_ancestor(const TargetLookup& lookup);
   // Whether leases confirm the kernel's tree above `directory_id`. Requests the first lease that is missing.
   bool is_path_confirmed(NodeId directory_id);

@@ -4,7 +4,6 @@
 
 #include "common/event_counter.h"
 #include "fuse/file_system.h"
-#include "fuse/special_files.h"
 #include "runtime/synchronization.h"
 
 namespace hlfs {
@@ -37,6 +36,16 @@ Task<Result<bool>> reset_if_deleted(Client& client, std::optional<FileId>& expec
   co_return true;
 }
 
+// The kernel opens FIFOs and devices and connects to sockets without a request, so only the lookup can check them. Not
+// every system call is recognized, so a caller without any permission gets a private node, which reaches no process.
+Task<Result<NodeVisibility>> authorize_special_file(Runtime& runtime, const Caller& caller, const Attributes& file) {
+  if (check_access(caller, file, R_OK | W_OK)) co_return NodeVisibility::kPublic;
+  const SystemCall call = co_await wait_for_system_call(runtime, caller.system_call_reader, caller.thread_id);
+  HLFS_CO_TRY(check_access(caller, file, call.access_mask));
+  const bool may_read = file.type() != proto::FILE_TYPE_SOCKET && check_access(caller, file, R_OK);
+  co_return may_read || check_access(caller, file, W_OK) ? NodeVisibility::kPublic : NodeVisibility::kPrivate;
+}
+
 }  // namespace
 
 MountedFileSystem::MountedFileSystem(Client& client, KernelCache& kernel_cache, FileSystemOptions options)
@@ -45,6 +54,7 @@ MountedFileSystem::MountedFileSystem(Client& client, KernelCache& kernel_cache, 
 Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_id, std::string name) {
   const Node& parent = nodes_.get_node(parent_id);
   TargetLookup target{.thread_id = caller.thread_id,
+                      .system_call_reader = caller.system_call_reader,
                       .parent_id = parent_id,
                       .name = {parent.file_id, name},
                       .start_time = get_time(),
@@ -91,7 +101,9 @@ Task<Result<Attributes>> MountedFileSystem::find_entry(const Caller& caller, con
 
 Task<Result<NodeVisibility>> MountedFileSystem::select_visibility(const Caller& caller, TargetLookup lookup,
                                                                   const Result<Attributes>& file) {
-  if (file && is_special_file(*file)) co_return co_await authorize_special_file(client_.get_runtime(), caller, *file);
+  if (file && !is_regular_file(*file) && !is_directory(*file) && !is_symlink(*file)) {
+    co_return co_await authorize_special_file(client_.get_runtime(), caller, *file);
+  }
   lookup.has_found_directory = file && is_directory(*file);
   if (!lookup.has_found_directory && !has_error(file, ErrorCode::kNotFound)) co_return NodeVisibility::kPublic;
   const Node* node = nodes_.find_public_child(lookup.parent_id, lookup.name.name);

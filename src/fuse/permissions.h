@@ -6,6 +6,7 @@
 
 #include "client/types.h"
 #include "common/result.h"
+#include "fuse/system_call.h"
 
 namespace hlfs {
 
@@ -16,6 +17,7 @@ struct Caller {
   uint32_t thread_id = 0;                                 // 0 if the thread is outside the mount's PID namespace.
   std::function<bool(uint32_t)> has_supplementary_group;  // Reads /proc, so it is called only if the result matters.
   bool are_groups_checked_by_kernel = false;  // Those of thread id 0 are unknown, but default_permissions is set.
+  SystemCallReader system_call_reader = read_system_call;
 
   bool is_root() const { return user_id == 0; }
   bool is_in_group(uint32_t group) const {

@@ -34,6 +34,12 @@ std::optional<Refusal> RefusedCalls::take_refusal(uint32_t thread_id, Refusal::K
   return refusal;
 }
 
+bool RefusedCalls::has_refused_lookup(uint32_t thread_id) const {
+  const auto thread = refusals_.find(thread_id);
+  if (thread == refusals_.end()) return false;
+  return thread->second.back().kind == Refusal::Kind::kLookup && runtime_.get_time() < thread->second.back().expiry;
+}
+
 void RefusedCalls::remove_refusals(uint32_t thread_id) {
   if (thread_id != 0) refusals_.erase(thread_id);
 }

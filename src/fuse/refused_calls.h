@@ -29,6 +29,7 @@ class RefusedCalls {
   // Returns the error for the reply.
   Failure add_refusal(uint32_t thread_id, Refusal refusal);
   std::optional<Refusal> take_refusal(uint32_t thread_id, Refusal::Kind kind, const EntryName& name);
+  bool has_refused_lookup(uint32_t thread_id) const;
   // For a request that cannot belong to a repetition.
   void remove_refusals(uint32_t thread_id);
   // Whether the repetition must resolve `name` to a private node. `node` is the name's current one, or null.

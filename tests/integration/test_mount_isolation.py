@@ -122,8 +122,6 @@ def mount_in_pid_namespace(cluster, mount_point, *arguments):
     coherence.test_replaced_name_is_always_readable_and_linkable,
     coherence.test_directory_that_is_moved_during_a_rename_onto_it_stays_usable,
     lambda directories: coherence.test_link_of_a_descriptor_follows_the_file(directories, os.O_PATH, True),
-    lambda directories: moved_directories.test_former_ancestor_moves_into_the_directory(
-        directories, "x/a/y", "x", has_target=False, is_cached=False),
     lambda directories: moved_directories.test_former_ancestor_is_replaced_from_the_directory(
         directories, "x/y", "x", is_cached=False),
 ])

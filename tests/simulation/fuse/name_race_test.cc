@@ -15,7 +15,10 @@ constexpr uint32_t kThreadId = 100;
 
 class NameRaceTest : public testing::Test, private KernelCache {
  protected:
-  static Caller make_caller(uint32_t thread_id = kThreadId) { return {.thread_id = thread_id}; }
+  static Caller make_caller(uint32_t thread_id = kThreadId) {
+    const auto read_rename = [](uint32_t) { return std::optional(SystemCall{.is_known = true, .is_rename = true}); };
+    return {.thread_id = thread_id, .system_call_reader = read_rename};
+  }
 
   template <class T>
   static int get_error_number(const Result<T>& result) {
@@ -246,25 +249,22 @@ TEST_F(NameRaceTest, KernelDoesNotStoreALinkCountOfZero) {
 
 TEST_F(NameRaceTest, FormerAncestorGetsAPrivateNode) {
   const ExpectedEvents events{"fuse.source_is_former_ancestor", "fuse.target_is_former_ancestor"};
-  for (const uint32_t thread_id : {kThreadId, 0U}) {
-    const std::string name = std::to_string(thread_id);
-    const FileId ancestor_id{create_remotely(name)};
-    ASSERT_OK_AND_ASSIGN(const Attributes moved,
-                         cluster_.run_task(other_.create({ancestor_id, "y"}, {proto::FILE_TYPE_DIRECTORY})));
-    ASSERT_OK(cluster_.run_task(other_.create({get_file_id(moved), "child"}, {proto::FILE_TYPE_DIRECTORY})));
-    const NodeId public_id = resolve_name(name, thread_id);
-    const NodeId moved_id = resolve_name("y", thread_id, public_id);
-    ASSERT_OK(cluster_.run_task(other_.rename({ancestor_id, "y"}, {kRootId, name + ".moved"})));
+  const FileId ancestor_id{create_remotely("x")};
+  ASSERT_OK_AND_ASSIGN(const Attributes moved,
+                       cluster_.run_task(other_.create({ancestor_id, "y"}, {proto::FILE_TYPE_DIRECTORY})));
+  ASSERT_OK(cluster_.run_task(other_.create({get_file_id(moved), "child"}, {proto::FILE_TYPE_DIRECTORY})));
+  const NodeId public_id = resolve_name("x");
+  const NodeId moved_id = resolve_name("y", kThreadId, public_id);
+  ASSERT_OK(cluster_.run_task(other_.rename({ancestor_id, "y"}, {kRootId, "y"})));
 
-    for (const int expected_error : {ESTALE, ENOENT}) {
-      EXPECT_EQ(resolve_name(name, thread_id) == public_id, expected_error == ESTALE);
-      EXPECT_EQ(get_error_number(cluster_.run_task(file_system_.lookup(make_caller(thread_id), moved_id, "target"))),
-                expected_error);
-    }
-    resolve_name("child", thread_id, moved_id);
-    EXPECT_NE(resolve_name(name, thread_id), public_id);
-    EXPECT_EQ(resolve_name(name, kThreadId + 1), public_id);
+  for (const int expected_error : {ESTALE, ENOENT}) {
+    EXPECT_EQ(resolve_name("x") == public_id, expected_error == ESTALE);
+    EXPECT_EQ(get_error_number(cluster_.run_task(file_system_.lookup(make_caller(), moved_id, "target"))),
+              expected_error);
   }
+  resolve_name("child", kThreadId, moved_id);
+  EXPECT_NE(resolve_name("x"), public_id);
+  EXPECT_EQ(resolve_name("x", kThreadId + 1), public_id);
 }
 
 }  // namespace

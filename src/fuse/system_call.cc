@@ -1,0 +1,68 @@
+#include "fuse/system_call.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <fstream>
+#include <sstream>
+#include <string>
+
+#include "runtime/synchronization.h"
+
+namespace hlfs {
+namespace {
+
+constexpr int kMaximumPollCount = 5000;
+
+int get_open_mask(uint64_t flags) {
+  // These calls succeed, or fail with another error, before the permission matters.
+  if ((flags & (O_PATH | O_DIRECTORY)) != 0 || (flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL)) return F_OK;
+  if ((flags & O_ACCMODE) == O_WRONLY) return W_OK;
+  return (flags & O_ACCMODE) == O_RDONLY && (flags & O_TRUNC) == 0 ? R_OK : R_OK | W_OK;
+}
+
+}  // namespace
+
+std::optional<SystemCall> read_system_call(uint32_t thread_id) {
+  std::string line;
+  std::getline(std::ifstream("/proc/" + std::to_string(thread_id) + "/syscall"), line);
+  if (line == "running") return std::nullopt;
+  int number = 0;
+  std::array<uint64_t, 3> arguments{};
+  if (!(std::istringstream(line) >> number >> std::hex >> arguments[0] >> arguments[1] >> arguments[2]))
+    return SystemCall();
+  switch (number) {
+#ifdef SYS_open
+    case SYS_open:
+      return SystemCall{.is_known = true, .access_mask = get_open_mask(arguments[1])};
+    case SYS_rename:
+#endif
+    case SYS_renameat:
+    case SYS_renameat2:
+      return SystemCall{.is_known = true, .is_rename = true};
+    case SYS_openat:
+      return SystemCall{.is_known = true, .access_mask = get_open_mask(arguments[2])};
+#ifdef SYS_creat
+    case SYS_creat:
+#endif
+    case SYS_connect:
+    case SYS_sendto:
+    case SYS_sendmsg:
+    case SYS_sendmmsg:
+      return SystemCall{.is_known = true, .access_mask = W_OK};
+    default:
+      return SystemCall{.is_known = true};
+  }
+}
+
+Task<SystemCall> wait_for_system_call(Runtime& runtime, SystemCallReader reader, uint32_t thread_id) {
+  for (int count = 0; count < kMaximumPollCount; ++count) {
+    if (const std::optional<SystemCall> call = reader(thread_id)) co_return *call;
+    co_await sleep_for(runtime, 1ms);
+  }
+  co_return SystemCall();
+}
+
+}  // namespace hlfs
