@@ -2,7 +2,6 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "common/blob_experiment.h"
 #include "common/check.h"
 #include "common/event_counter.h"
 #include "rpc/channel.h"
@@ -78,9 +77,8 @@ struct RpcEndpoint::State {
 
   // Prefers the first connections, so that the others become idle and close.
   ChannelHandle select_bulk_channel(const Address& address) {
-    static const size_t kCount = read_blob_switch("CONNECTIONS", 4);
     ChannelHandle least_used;
-    for (size_t index = 0; index < kCount; ++index) {
+    for (size_t index = 0; index < context.options.maximum_bulk_connection_count; ++index) {
       ChannelHandle channel = open_channel(address, Lane::kBulk, index);
       if (channel->get_call_count() < context.options.bulk_calls_per_connection) return channel;
       if (!least_used || channel->get_call_count() < least_used->get_call_count()) least_used = std::move(channel);
