@@ -31,13 +31,27 @@ TEST(BusyPollPolicyTest, HeartbeatsAndTheirRepliesDoNotStartPolling) {
   }
 }
 
-TEST(BusyPollPolicyTest, PausesAfterAnotherThreadHasTakenTheProcessor) {
+// Returns the share of the time in yields, if each one lasts for `yield_duration`.
+double get_yielded_share(Duration yield_duration) {
   BusyPollPolicy policy = make_busy_policy(500us);
-  policy.record_yield(kNow - 20us, kNow);
+  Duration yielded_time{};
+  for (Instant now = kNow; now < kNow + 100s; now += yield_duration) {
+    if (policy.get_poll_duration(now) == 0s) continue;
+    policy.record_yield(now, now + yield_duration);
+    yielded_time += yield_duration;
+  }
+  return std::chrono::duration<double>(yielded_time) / 100s;
+}
+
+TEST(BusyPollPolicyTest, RarelyPollsWhileOtherThreadsNeedTheProcessor) {
+  EXPECT_EQ(get_yielded_share(100us), 1);
+  EXPECT_NEAR(get_yielded_share(3ms), 0.05, 0.001);
+}
+
+TEST(BusyPollPolicyTest, OneLongYieldDoesNotPausePolling) {
+  BusyPollPolicy policy = make_busy_policy(500us);
+  policy.record_yield(kNow - 1s, kNow);
   EXPECT_EQ(policy.get_poll_duration(kNow), 500us);
-  policy.record_yield(kNow - 3ms, kNow);
-  EXPECT_EQ(policy.get_poll_duration(kNow + 30ms), 0s);
-  EXPECT_EQ(policy.get_poll_duration(kNow + 100ms), 500us);
 }
 
 TEST(BusyPollPolicyTest, LimitOfZeroDisablesPolling) { EXPECT_EQ(make_busy_policy(0s).get_poll_duration(kNow), 0s); }
