@@ -5,10 +5,11 @@ import argparse
 import json
 from pathlib import Path
 
-from local_cluster import DEFAULT_PROGRAM, Json, run_main
+from local_cluster import DEFAULT_PROGRAM, Json, run_main, start_cluster
+from mount_reads import measure_mount_reads
 from run_experiment import build_parser
 
-CASES = ["data", "interference", "stream", "idle-migration", "loaded-migration"]
+CASES = ["data", "interference", "stream", "mount-reads", "idle-migration", "loaded-migration"]
 
 
 def get_quantiles(report: Json) -> list[float]:
@@ -34,6 +35,11 @@ def measure_case(case: str, options: argparse.Namespace) -> Json:
         return {"limit": result["disk"]["three_copies_mb_per_second"], "write": result["write_mb_per_second"],
                 "read": result["read_mb_per_second"],
                 "mount_peak_mib": [size >> 20 for size in result["mount_peak_bytes"]]}
+    if case == "mount-reads":
+        if options.peer_mounts:
+            return {"peer_read": measure_mount_reads(options.peer_mounts, options.read_files)}
+        with start_cluster(options.program, Path("/var/tmp"), server_count=12, mount_count=4) as cluster:
+            return {"read": measure_mount_reads(cluster.list_mounts(), options.read_files)}
     result = run_experiment("growth", "--rate", options.rate if case == "loaded-migration" else 0, "--workers", 128,
                             "--seconds", 3, "--preload", options.archive_files, "--preload-size", "1M-4M")
     figures = {key: result["migration"][key] for key in ("seconds", "mb_per_second", "middle_mb_per_second")}
@@ -46,6 +52,8 @@ def main() -> None:
     parser.add_argument("--program", type=Path, default=DEFAULT_PROGRAM, help="the hlfs binary")
     parser.add_argument("--seconds", type=int, default=5, help="duration of each write and read run")
     parser.add_argument("--gib", type=float, default=10, help="size of the streamed file")
+    parser.add_argument("--read-files", type=int, default=768, help="files of 1-4 MiB for mount-reads")
+    parser.add_argument("--peer-mounts", type=Path, nargs="+", help="run mount-reads on these mounts instead of hlfs")
     parser.add_argument("--archive-files", type=int, default=3072, help="files of 1-4 MiB before a migration")
     parser.add_argument("--rate", type=float, default=10000, help="operations per second during loaded-migration")
     options = parser.parse_args()
