@@ -158,8 +158,9 @@ def run_skew(arguments: Namespace) -> Json:
             result[name]["fsck"] = cluster.check_file_system()
     lookups = result["lookups"]
     result["ratios"] = {
-        "create_rate": (result["one_directory"]["operations_per_second"] /
-                        result["many_directories"]["operations_per_second"]),
+        # Not operations_per_second, whose duration includes the listing that continues after the last create.
+        "create_rate": (result["one_directory"]["latency"]["create"]["count"] /
+                        result["many_directories"]["latency"]["create"]["count"]),
         "missing_lookup_p50": get_median_ms(lookups, "stat_missing") / get_median_ms(lookups, "stat")}
     return result
 
