@@ -7,12 +7,6 @@
 namespace hlfs {
 namespace {
 
-// A range's buckets change only to follow the home's committed grants, so this read needs no dependency.
-bool holds_bucket(Batch& rows, const EntryAddress& address) {
-  const auto range = rows.peek<proto::Range>(make_range_key(address.directory_id));
-  return range && contains_bucket(range->buckets(), get_bucket(address.hash));
-}
-
 // A second lookup that the home would have to answer takes the grant, so that polling for a name stays local.
 bool needs_grant(Shard& shard, FileId directory_id, EntryAccess access) {
   if (access != EntryAccess::kRead) return access != EntryAccess::kUpdate;
@@ -58,6 +52,12 @@ Result<EntryAddress> EntryAddress::create(const proto::NameReference& name) {
   const FileId directory_id{name.directory_id()};
   std::string key = make_entry_key(directory_id, name.name());
   return EntryAddress{directory_id, ShardId{name.directory_home_hint()}, parse_entry_hash(key), std::move(key)};
+}
+
+// A range's buckets change only to follow the home's committed grants, so this read needs no dependency.
+bool holds_bucket(Batch& rows, const EntryAddress& address) {
+  const auto range = rows.peek<proto::Range>(make_range_key(address.directory_id));
+  return range && contains_bucket(range->buckets(), get_bucket(address.hash));
 }
 
 LockSet make_bucket_locks(FileId directory_id, const BucketSet& buckets) {

@@ -20,6 +20,8 @@ struct EntryAddress {
 
 inline Lock make_directory_lock(FileId directory_id) { return {LockDomain::kEntries, directory_id}; }
 LockSet make_bucket_locks(FileId directory_id, const BucketSet& buckets);
+// Whether this shard's range has the bucket of `address`.
+bool holds_bucket(Batch& rows, const EntryAddress& address);
 
 enum class EntryAccess : uint8_t {
   kRead,

@@ -12,9 +12,12 @@ constexpr int kStagingTimeoutFactor = 3;
 
 }  // namespace
 
-bool erase_file_rows(Shard& shard, Batch& rows, FileId file_id) {
+bool erase_file_rows(Shard& shard, Batch& rows, FileId file_id, std::string* cursor) {
   size_t row_count = 0;
-  rows.scan_prefix(make_file_prefix(file_id), [&](std::string_view key, std::string_view value) {
+  const std::string prefix = make_file_prefix(file_id);
+  const std::string begin = cursor != nullptr ? std::max(*cursor, prefix) : prefix;
+  rows.scan(begin, make_prefix_end(prefix), [&](std::string_view key, std::string_view value) {
+    if (cursor != nullptr) *cursor = key;
     const FileRow kind = parse_file_row_kind(key);
     if (kind == FileRow::kInode) return true;
     if (++row_count > shard.options.batch_row_count) return false;
@@ -99,6 +102,7 @@ void Reclaimer::erase_staging(FileId file_id) {
 
 Task<Status> Reclaimer::delete_residue(FileId file_id) {
   Batch rows(shard_.store);
+  std::string cursor;
   while (const auto residue = rows.get<proto::Residue>(make_residue_key(file_id))) {
     if (!shard_.locks.is_writable(make_inode_lock(file_id))) break;
     if (residue->move_id() != 0) {
@@ -108,7 +112,11 @@ Task<Status> Reclaimer::delete_residue(FileId file_id) {
       count_event<"move.abandoned_staging_deleted">();
     }
     erase_staging(file_id);
-    erase_file_rows(shard_, rows, file_id) ? erase_residue(rows, file_id) : put_residue(rows, file_id, 0);
+    // A move may have staged rows before the cursor meanwhile, so only a scan of all rows shows that none is left.
+    const bool is_full_scan = cursor.empty();
+    const bool has_reached_end = erase_file_rows(shard_, rows, file_id, &cursor);
+    if (has_reached_end) cursor.clear();
+    has_reached_end&& is_full_scan ? erase_residue(rows, file_id) : put_residue(rows, file_id, 0);
     rows.commit();
     co_await rows.wait_until_committed();
   }

@@ -11,7 +11,8 @@
 namespace hlfs {
 
 // Erases a bounded number of the file's rows other than its inode, with their blobs. Returns true if none is left.
-bool erase_file_rows(Shard& shard, Batch& rows, FileId file_id);
+// With `cursor`, begins at that key and advances it, so that repeated calls do not scan the erased rows again.
+bool erase_file_rows(Shard& shard, Batch& rows, FileId file_id, std::string* cursor = nullptr);
 // Erases the inode, and leaves the rows that do not fit into this log entry as a residue.
 void erase_file(Shard& shard, Batch& rows, Inode& inode);
 

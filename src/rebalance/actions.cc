@@ -17,8 +17,10 @@ void scan_buckets(Batch& rows, FileId directory_id, const BucketSet& buckets, co
   }
 }
 
-// Returns the first buckets of `buckets`, up to the one in which the entry count reaches `entry_limit`.
-BucketSet select_batch(Batch& rows, FileId directory_id, const BucketSet& buckets, size_t entry_limit) {
+// Returns the first buckets of `buckets`, up to the one in which the entry count reaches `entry_limit`. Subtracts
+// that count from `entry_limit`.
+BucketSet select_batch(Batch& rows, FileId directory_id, const BucketSet& buckets, size_t& entry_limit) {
+  if (entry_limit == 0) return {};
   Bucket end = kBucketCount;
   scan_buckets(rows, directory_id, buckets, [&](std::string_view key, std::string_view /*value*/) {
     if (--entry_limit == 0) end = get_bucket(parse_entry_hash(key)) + 1;
@@ -43,43 +45,81 @@ LockSet RebalanceActions::get_locks(const proto::Action& action) {
       return {make_inode_lock(get_file_id(action.install_inode()))};
     case proto::Action::kSetForward:
       return {make_inode_lock(FileId{action.set_forward().file_id()})};
+    case proto::Action::kGroup: {
+      LockSet locks;
+      for (const proto::Action& member : action.group().actions()) {
+        std::ranges::copy(get_locks(member), std::back_inserter(locks));
+      }
+      return locks;
+    }
     default:
       return NamespaceActions::get_locks(action);
   }
 }
 
 Task<Result<PreparedAction>> RebalanceActions::prepare_action(proto::Action& action, LockOwner owner, Batch& rows) {
+  if (action.has_group()) return prepare_group(action, owner, rows);
   if (action.release_buckets().keeps_entries()) return prepare_widening(action, owner, rows);
-  if (action.has_release_buckets()) return prepare_release(action, owner, rows);
-  if (action.has_adopt_buckets()) return prepare_adopt(action, owner);
-  if (action.has_install_inode()) return prepare_install(action, owner, rows);
   return NamespaceActions::prepare_action(action, owner, rows);
 }
 
-Task<Result<PreparedAction>> RebalanceActions::prepare_release(proto::Action& action, LockOwner owner, Batch& rows) {
-  proto::Action::ReleaseBuckets& release = *action.mutable_release_buckets();
+Task<Result<PreparedAction>> RebalanceActions::prepare_group(proto::Action& action, LockOwner owner, Batch& rows) {
+  size_t entry_limit = shard_.options.batch_row_count;
+  for (proto::Action& member : *action.mutable_group()->mutable_actions()) {
+    if (member.has_release_buckets()) limit_release(*member.mutable_release_buckets(), rows, entry_limit);
+  }
+  PreparedAction prepared;
+  HLFS_CO_TRY_ASSIGN(prepared.locks, co_await shard_.locks.acquire(get_locks(action), owner));
+  for (const proto::Action& member : action.group().actions()) {
+    HLFS_CO_TRY(check_action(member, rows, *prepared.result.add_group_results()));
+  }
+  co_return prepared;
+}
+
+void RebalanceActions::limit_release(proto::Action::ReleaseBuckets& release, Batch& rows, size_t& entry_limit) {
   const FileId directory_id{release.directory_id()};
-  const BucketSet buckets =
-      select_batch(rows, directory_id, BucketSet(release.buckets()), shard_.options.batch_row_count);
-  *release.mutable_buckets() = buckets.to_proto();
-  HLFS_CO_TRY_ASSIGN(PreparedAction prepared, co_await lock_action(action, owner));
+  const BucketSet buckets(release.buckets());
+  const auto is_writable = [this](const Lock& lock) { return shard_.locks.is_writable(lock); };
+  if (release.is_optional() && !std::ranges::all_of(make_bucket_locks(directory_id, buckets), is_writable)) {
+    count_event<"handoff.locked_buckets_skipped">();
+    return release.clear_buckets();
+  }
+  *release.mutable_buckets() = select_batch(rows, directory_id, buckets, entry_limit).to_proto();
+}
+
+Status RebalanceActions::check_action(const proto::Action& action, Batch& rows, proto::ActionResult& result) {
+  if (action.has_release_buckets()) return read_released_entries(action.release_buckets(), rows, result);
+  if (action.has_adopt_buckets()) return check_free_space(shard_);
+  if (!action.has_install_inode()) return {};
+  const FileId file_id = get_file_id(action.install_inode());
+  if (rows.get_or_default<proto::Residue>(make_residue_key(file_id)).move_id() != action.install_inode().move_id()) {
+    count_event<"move.staged_rows_lost">();
+    return make_error(ErrorCode::kConflict, "the staged rows of file_id={} were discarded", file_id);
+  }
+  return {};
+}
+
+Status RebalanceActions::read_released_entries(const proto::Action::ReleaseBuckets& release, Batch& rows,
+                                               proto::ActionResult& result) {
+  const FileId directory_id{release.directory_id()};
+  const BucketSet buckets(release.buckets());
   shard_.range_watchers.report_change(directory_id);
-  *prepared.result.mutable_buckets() = release.buckets();
-  prepared.result.set_modified_time(rows.get_or_default<proto::Range>(make_range_key(directory_id)).modified_time());
+  *result.mutable_buckets() = release.buckets();
+  result.set_modified_time(rows.get_or_default<proto::Range>(make_range_key(directory_id)).modified_time());
   size_t byte_count = 0;
   scan_buckets(rows, directory_id, buckets, [&](std::string_view key, std::string_view value) {
-    const proto::NamedEntry& entry = *prepared.result.add_entries() = parse_entry_row(key, value);
+    const proto::NamedEntry& entry = *result.add_entries() = parse_entry_row(key, value);
     byte_count += estimate_handoff_bytes(entry);
     return byte_count <= kMaximumHandoffBytes;
   });
   if (byte_count > kMaximumHandoffBytes) {
     count_event<"handoff.bucket_too_large">();
-    co_return make_error(ErrorCode::kTooLarge,
-                         "directory_id={} has too many names that share a hash bucket, such as rsync's temporary "
-                         "names of one file; delete or rename some",
-                         directory_id);
+    return make_error(ErrorCode::kTooLarge,
+                      "directory_id={} has too many names that share a hash bucket, such as rsync's temporary "
+                      "names of one file; delete or rename some",
+                      directory_id);
   }
-  co_return prepared;
+  return {};
 }
 
 Task<Result<PreparedAction>> RebalanceActions::prepare_widening(proto::Action& action, LockOwner owner, Batch& rows) {
@@ -98,22 +138,8 @@ Task<Result<PreparedAction>> RebalanceActions::prepare_widening(proto::Action& a
   co_return prepared;
 }
 
-Task<Result<PreparedAction>> RebalanceActions::prepare_adopt(proto::Action& action, LockOwner owner) {
-  HLFS_CO_TRY(check_free_space(shard_));
-  co_return co_await lock_action(action, owner);
-}
-
-Task<Result<PreparedAction>> RebalanceActions::prepare_install(proto::Action& action, LockOwner owner, Batch& rows) {
-  HLFS_CO_TRY_ASSIGN(PreparedAction prepared, co_await lock_action(action, owner));
-  const FileId file_id = get_file_id(action.install_inode());
-  if (rows.get_or_default<proto::Residue>(make_residue_key(file_id)).move_id() != action.install_inode().move_id()) {
-    count_event<"move.staged_rows_lost">();
-    co_return make_error(ErrorCode::kConflict, "the staged rows of file_id={} were discarded", file_id);
-  }
-  co_return prepared;
-}
-
 void RebalanceActions::apply_action(const proto::Action& action, Timestamp time, Batch& rows) {
+  for (const proto::Action& member : action.group().actions()) apply_action(member, time, rows);
   if (action.has_release_buckets()) return apply_release(action.release_buckets(), rows);
   if (action.has_adopt_buckets()) return apply_adopt(action.adopt_buckets(), rows);
   if (action.has_install_inode()) return apply_install(action.install_inode(), rows);
@@ -127,7 +153,7 @@ void RebalanceActions::apply_release(const proto::Action::ReleaseBuckets& action
   const FileId directory_id{action.directory_id()};
   const BucketSet buckets(action.buckets());
   auto range = rows.get<proto::Range>(make_range_key(directory_id));
-  if (!range) return;
+  if (!range || buckets.empty()) return;
   scan_buckets(rows, directory_id, buckets, [&](std::string_view key, std::string_view value) {
     rows.erase(std::string(key));
     update_placement(shard_, rows, FileId{parse_row<proto::Entry>(value).file_id()}, -1, Queue::kLayoutMisplaced);

@@ -10,7 +10,7 @@ inline constexpr size_t kMaximumHandoffBytes = kMaximumCommandBytes - (1 << 20);
 // An upper bound of the rows that the release or the adoption of `entry` writes.
 inline size_t estimate_handoff_bytes(const proto::NamedEntry& entry) { return entry.name().size() + 128; }
 
-// Adds the actions of handoffs and inode moves.
+// Adds the actions of handoffs and inode moves, which are prepared as members of a group.
 class RebalanceActions : public NamespaceActions {
  public:
   RebalanceActions(Shard& shard, Reclaimer& reclaimer) : NamespaceActions(shard), reclaimer_(reclaimer) {}
@@ -20,10 +20,13 @@ class RebalanceActions : public NamespaceActions {
   void apply_action(const proto::Action& action, Timestamp time, Batch& rows) override;
 
  private:
-  Task<Result<PreparedAction>> prepare_release(proto::Action& action, LockOwner owner, Batch& rows);
+  Task<Result<PreparedAction>> prepare_group(proto::Action& action, LockOwner owner, Batch& rows);
   Task<Result<PreparedAction>> prepare_widening(proto::Action& action, LockOwner owner, Batch& rows);
-  Task<Result<PreparedAction>> prepare_adopt(proto::Action& action, LockOwner owner);
-  Task<Result<PreparedAction>> prepare_install(proto::Action& action, LockOwner owner, Batch& rows);
+  // Reduces the buckets of `release`, and `entry_limit` by the number of their entries.
+  void limit_release(proto::Action::ReleaseBuckets& release, Batch& rows, size_t& entry_limit);
+  // For one action of a group, once it is locked.
+  Status check_action(const proto::Action& action, Batch& rows, proto::ActionResult& result);
+  Status read_released_entries(const proto::Action::ReleaseBuckets& release, Batch& rows, proto::ActionResult& result);
   void apply_release(const proto::Action::ReleaseBuckets& action, Batch& rows);
   void apply_adopt(const proto::Action::AdoptBuckets& action, Batch& rows);
   void apply_install(const proto::Action::InstallInode& action, Batch& rows);

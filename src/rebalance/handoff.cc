@@ -1,18 +1,32 @@
 #include "rebalance/handoff.h"
 
+#include <span>
+
 #include "common/event_counter.h"
 #include "layout/layout_table.h"
 #include "layout/narrow_layout.h"
 #include "namespace/grants.h"
 #include "namespace/inode.h"
+#include "rebalance/action_group.h"
 #include "rebalance/actions.h"
 
 namespace hlfs {
 namespace {
 
-constexpr size_t kMaximumSourceCount = 16;
-constexpr double kHandoffCost =
-    3;  // Relative to a move: a handoff has intents on up to 16 holders and their successors.
+constexpr size_t kMaximumSourceCount = 32;
+// The cost of a transaction for one directory; as a member of a batch it costs 1.
+constexpr size_t kUnbatchedCost = 4;
+
+// One directory's part of a transaction.
+struct Handoff {
+  FileId directory_id;
+  bool is_narrow;
+  proto::LayoutTable table;  // From make_directory_table().
+  Grants old_grants;
+  Grants grants = old_grants;
+  size_t release_count = 0;
+  std::span<PrepareResult> releases;
+};
 
 std::vector<AddressedAction> plan_releases(FileId directory_id, const Grants& grants, const proto::LayoutTable& table) {
   std::vector<AddressedAction> releases;
@@ -27,14 +41,14 @@ std::vector<AddressedAction> plan_releases(FileId directory_id, const Grants& gr
   return releases;
 }
 
-// Moves the released buckets within `grants`. A shard that would receive no entry gets no grant.
-std::vector<AddressedAction> plan_adoptions(ShardId home, const proto::Attributes& directory,
-                                            std::vector<PrepareResult>& releases, const proto::LayoutTable& table,
-                                            Grants& grants) {
-  const FileId directory_id{directory.file_id()};
+// Moves the released buckets within handoff.grants. A shard that would receive no entry gets no grant.
+std::vector<AddressedAction> plan_adoptions(ShardId home, Handoff& handoff) {
+  const FileId directory_id = handoff.directory_id;
+  const proto::LayoutTable& table = handoff.table;
+  Grants& grants = handoff.grants;
   BucketSet released_buckets;
   std::map<ShardId, proto::Action> actions;
-  for (PrepareResult& release : releases) {
+  for (PrepareResult& release : handoff.releases) {
     const BucketSet buckets(release.result.buckets());
     released_buckets = released_buckets | buckets;
     grants[release.shard] = grants[release.shard] - buckets;
@@ -49,7 +63,7 @@ std::vector<AddressedAction> plan_adoptions(ShardId home, const proto::Attribute
     grants[owner] = grants[owner] | buckets;
     action.mutable_adopt_buckets()->set_directory_id(directory_id);
     action.mutable_adopt_buckets()->set_directory_home(home);
-    action.mutable_adopt_buckets()->set_is_narrow(is_narrow(directory));
+    action.mutable_adopt_buckets()->set_is_narrow(handoff.is_narrow);
     *action.mutable_adopt_buckets()->mutable_buckets() = buckets.to_proto();
     adoptions.emplace_back(owner, std::move(action));
   }
@@ -64,76 +78,128 @@ bool fits_log_entry(const std::vector<PrepareResult>& releases) {
   return byte_count <= kMaximumHandoffBytes;
 }
 
-// Runs one transaction. Returns true if the directory then needs no other.
-Task<Result<bool>> hand_off_batch(Coordinator& coordinator, FileId directory_id,
-                                  const proto::LayoutTable& cluster_table, size_t source_count, Timestamp priority) {
-  Shard& shard = coordinator.get_shard();
-  Batch rows(shard.store);
-  Transaction transaction(coordinator, rows, priority, 0);
-
-  // 1. Lock the grants, which also keeps the directory from moving or being removed.
-  HLFS_CO_TRY(co_await transaction.acquire_locks({make_grants_lock(directory_id)}));
-  const std::optional<Inode> planned_directory = Inode::find(rows, directory_id);
-  if (!planned_directory || !planned_directory->has_name() ||
-      planned_directory->row.attributes().layout_epoch() > cluster_table.epoch()) {
-    co_return true;
+// The first decision also switches the directory, so a small one is never between two tables.
+void save_handoff(Batch& rows, const Handoff& handoff) {
+  Inode directory = Inode::find(rows, handoff.directory_id).value();
+  for (const auto& [holder, buckets] : handoff.grants) {
+    const auto old_grant = handoff.old_grants.find(holder);
+    if (old_grant != handoff.old_grants.end() && old_grant->second == buckets) continue;
+    save_grant(rows, handoff.directory_id, holder, buckets);
   }
-  const proto::Attributes& attributes = planned_directory->row.attributes();
-  const proto::LayoutTable table = make_directory_table(cluster_table, attributes);
-  const Grants old_grants = read_grants(rows, directory_id);
-  co_await shard.reach_step("handoff.switched", directory_id);
-
-  // 2. The old holders lock a batch of buckets and return their entries, which therefore need no validation.
-  std::vector<AddressedAction> releases = plan_releases(directory_id, old_grants, table);
-  releases.resize(std::min(releases.size(), source_count));
-  HLFS_CO_TRY_ASSIGN(std::vector<PrepareResult> released, co_await transaction.prepare_all(std::move(releases)));
-  if (!fits_log_entry(released)) co_return make_error(ErrorCode::kTooLarge);
-  co_await shard.reach_step("handoff.released", directory_id);
-
-  // 3. The new holders store them in their intents.
-  Grants grants = old_grants;
-  HLFS_CO_TRY(co_await transaction.prepare_all(plan_adoptions(shard.id, attributes, released, table, grants)));
-  co_await shard.reach_step("handoff.prepared", directory_id);
-
-  // 4. Decide. The first decision also switches the directory, so a small one is never between two tables.
-  HLFS_CO_TRY(co_await transaction.acquire_locks({make_inode_lock(directory_id)}));
-  Inode directory = Inode::find(rows, directory_id).value();
-  for (const auto& [holder, buckets] : grants) {
-    const auto old_grant = old_grants.find(holder);
-    if (old_grant == old_grants.end() || old_grant->second != buckets) save_grant(rows, directory_id, holder, buckets);
+  for (const PrepareResult& release : handoff.releases) directory.record_entry_change(release.result.modified_time());
+  directory.get_attributes().set_layout_epoch(handoff.table.epoch());
+  if (plan_releases(handoff.directory_id, handoff.grants, handoff.table).empty()) {
+    directory.row.set_settled_epoch(handoff.table.epoch());
   }
-  for (const PrepareResult& release : released) directory.record_entry_change(release.result.modified_time());
-  const bool is_settled = plan_releases(directory_id, grants, table).empty();
-  directory.get_attributes().set_layout_epoch(table.epoch());
-  if (is_settled) directory.row.set_settled_epoch(table.epoch());
   directory.row.set_grant_version(directory.row.grant_version() + 1);
   directory.save(rows);
-  transaction.commit();
-  count_event<"handoff.committed">();
-  co_await rows.wait_until_committed();
-  co_await shard.reach_step("handoff.committed", directory_id);
-  co_return is_settled;
+}
+
+// The old holders lock a batch of buckets and return their entries, which therefore need no validation. The spans in
+// `handoffs` refer to the result.
+Task<Result<std::vector<PrepareResult>>> prepare_releases(Transaction& transaction, std::vector<Handoff>& handoffs,
+                                                          size_t source_count, bool skips_locked) {
+  std::vector<AddressedAction> actions;
+  for (Handoff& handoff : handoffs) {
+    std::vector<AddressedAction> releases = plan_releases(handoff.directory_id, handoff.old_grants, handoff.table);
+    handoff.release_count = std::min(releases.size(), source_count);
+    std::move(releases.begin(), releases.begin() + static_cast<ptrdiff_t>(handoff.release_count),
+              std::back_inserter(actions));
+  }
+  for (auto& [holder, action] : actions) action.mutable_release_buckets()->set_is_optional(skips_locked);
+  HLFS_CO_TRY_ASSIGN(std::vector<PrepareResult> results, co_await prepare_in_groups(transaction, std::move(actions)));
+  if (!fits_log_entry(results)) co_return make_error(ErrorCode::kTooLarge);
+  for (size_t offset = 0; Handoff & handoff : handoffs) {
+    handoff.releases = std::span(results).subspan(offset, handoff.release_count);
+    offset += handoff.release_count;
+  }
+  co_return std::move(results);
 }
 
 }  // namespace
 
-Task<Status> update_layout(Coordinator& coordinator, Throttle& throttle, FileId directory_id, LayoutEpoch epoch) {
-  Shard& shard = coordinator.get_shard();
-  HLFS_CO_TRY_ASSIGN(const proto::LayoutTable* table, get_table(shard, epoch));
-  const ClusterMapHandle map = shard.router.get_maps().get_map();  // Owns the table.
+LayoutUpdater::LayoutUpdater(Coordinator& coordinator, RebalanceLimits& limits)
+    : coordinator_(coordinator),
+      shard_(coordinator.get_shard()),
+      limits_(limits),
+      batcher_(shard_.runtime, kRebalanceBatchSize, 0s, [this](std::vector<Target> targets) {
+        const Timestamp priority = shard_.router.get_clock().generate_timestamp();
+        const bool skips_locked = targets.size() > 1;
+        return hand_off_buckets(std::move(targets), kMaximumSourceCount, skips_locked, priority);
+      }) {}
+
+bool LayoutUpdater::is_outdated(const Target& target) {
+  Batch rows(shard_.store);
+  const std::optional<Inode> directory = Inode::find(rows, target.directory_id);
+  return directory && directory->has_name() && directory->row.attributes().layout_epoch() <= target.table->epoch() &&
+         directory->row.settled_epoch() < target.table->epoch();
+}
+
+Task<Status> LayoutUpdater::hand_off_buckets(std::vector<Target> targets, size_t source_count, bool skips_locked,
+                                             Timestamp priority) {
+  Batch rows(shard_.store);
+  Transaction transaction(coordinator_, rows, priority, 0);
+
+  // 1. Lock the grants, which also keeps a directory from moving or being removed.
+  std::vector<Handoff> handoffs;
+  std::vector<FileId> directory_ids;
+  LockSet inode_locks;
+  for (const Target& target : targets) {
+    if (skips_locked && !shard_.locks.is_writable(make_grants_lock(target.directory_id))) continue;
+    HLFS_CO_TRY(co_await transaction.acquire_locks({make_grants_lock(target.directory_id)}));
+    if (!is_outdated(target)) continue;
+    const proto::Attributes attributes = Inode::find(rows, target.directory_id).value().row.attributes();
+    directory_ids.push_back(target.directory_id);
+    handoffs.push_back({target.directory_id, is_narrow(attributes), make_directory_table(*target.table, attributes),
+                        read_grants(rows, target.directory_id)});
+    inode_locks.push_back(make_inode_lock(target.directory_id));
+  }
+  if (handoffs.empty()) co_return Status{};
+  co_await reach_batch_step(shard_, "handoff.switched", directory_ids);
+
+  // 2. Prepare the old holders.
+  HLFS_CO_TRY_ASSIGN(const auto releases, co_await prepare_releases(transaction, handoffs, source_count, skips_locked));
+  co_await reach_batch_step(shard_, "handoff.released", directory_ids);
+
+  // 3. The new holders store the entries in their intents.
+  std::vector<AddressedAction> adoptions;
+  for (Handoff& handoff : handoffs) {
+    std::ranges::move(plan_adoptions(shard_.id, handoff), std::back_inserter(adoptions));
+  }
+  HLFS_CO_TRY(co_await prepare_in_groups(transaction, std::move(adoptions)));
+  co_await reach_batch_step(shard_, "handoff.prepared", directory_ids);
+
+  // 4. Decide.
+  HLFS_CO_TRY(co_await transaction.acquire_locks(std::move(inode_locks)));
+  for (const Handoff& handoff : handoffs) save_handoff(rows, handoff);
+  transaction.commit();
+  count_event<"handoff.committed">();
+  if (handoffs.size() > 1) count_event<"handoff.batch_committed">();
+  co_await rows.wait_until_committed();
+  co_await reach_batch_step(shard_, "handoff.committed", directory_ids);
+  co_return Status{};
+}
+
+Task<Status> LayoutUpdater::update_layout(FileId directory_id, LayoutEpoch epoch) {
+  HLFS_CO_TRY_ASSIGN(const proto::LayoutTable* table, get_table(shard_, epoch));
+  const ClusterMapHandle map = shard_.router.get_maps().get_map();  // Owns the table.
+  const Target target{directory_id, table};
+  ScopeGuard admission = co_await limits_.handoffs.admit_step();
+  // That settles most directories. A large or busy one, and each member of a batch that failed, continues alone.
+  if (!limits_.is_paused()) std::ignore = co_await batcher_.submit_item(target);
+  admission = {};
   size_t source_count = kMaximumSourceCount;
-  while (!throttle.is_paused()) {
-    co_await throttle.wait_for_turn(kHandoffCost);
-    const Instant start_time = shard.runtime.get_time();
-    const auto run_attempt = [&](Timestamp priority) {
-      return hand_off_batch(coordinator, directory_id, *table, source_count, priority);
-    };
-    const Result<bool> is_finished = co_await retry_conflicts(shard, run_attempt);
-    if (has_error(is_finished, ErrorCode::kTooLarge) && std::exchange(source_count, 1) > 1) continue;
-    HLFS_CO_TRY(is_finished);
-    if (*is_finished) break;
+  while (is_outdated(target)) {
+    admission = co_await limits_.handoffs.admit_step(kUnbatchedCost, /*is_continuation=*/true);
+    if (limits_.is_paused()) break;
+    const Instant start_time = shard_.runtime.get_time();
+    const Status status = co_await retry_conflicts(
+        shard_, [&](Timestamp priority) { return hand_off_buckets({target}, source_count, false, priority); });
+    admission = {};
+    if (has_error(status, ErrorCode::kTooLarge) && std::exchange(source_count, 1) > 1) continue;
+    HLFS_CO_TRY(status);
     // Grants and listings of this directory get at least half of the time.
-    co_await sleep_for(shard.runtime, shard.runtime.get_time() - start_time);
+    if (is_outdated(target)) co_await sleep_for(shard_.runtime, shard_.runtime.get_time() - start_time);
   }
   co_return Status{};
 }

@@ -1,12 +1,36 @@
 #pragma once
 
-#include "rebalance/throttle.h"
+#include "rebalance/batcher.h"
+#include "rebalance/rebalance_limits.h"
 #include "transaction/coordinator.h"
 
 namespace hlfs {
 
-// Switches a directory whose home is this shard to the table of `epoch`, and hands off the buckets that their holders
-// lose, in bounded transactions. The directory is settled at `epoch` once no grant has such buckets.
-Task<Status> update_layout(Coordinator& coordinator, Throttle& throttle, FileId directory_id, LayoutEpoch epoch);
+// Runs the handoffs of the directories whose home is this shard.
+class LayoutUpdater {
+ public:
+  LayoutUpdater(Coordinator& coordinator, RebalanceLimits& limits);
+
+  // Switches a directory to the table of `epoch`, and hands off the buckets that their holders lose, in bounded
+  // transactions. The directory is settled at `epoch` once no grant has such buckets.
+  Task<Status> update_layout(FileId directory_id, LayoutEpoch epoch);
+
+ private:
+  struct Target {
+    FileId directory_id;
+    const proto::LayoutTable* table;
+  };
+
+  bool is_outdated(const Target& target);
+  // Runs one transaction with up to `source_count` old holders of each directory. With `skips_locked`, it leaves out
+  // the directories and buckets whose locks are held, so that one busy directory does not delay the others.
+  Task<Status> hand_off_buckets(std::vector<Target> targets, size_t source_count, bool skips_locked,
+                                Timestamp priority);
+
+  Coordinator& coordinator_;
+  Shard& shard_;
+  RebalanceLimits& limits_;
+  Batcher<Target> batcher_;
+};
 
 }  // namespace hlfs

@@ -4,6 +4,7 @@
 #include "layout/layout_table.h"
 #include "namespace/extents.h"
 #include "namespace/reclamation.h"
+#include "rebalance/action_group.h"
 
 namespace hlfs {
 namespace {
@@ -11,17 +12,19 @@ namespace {
 constexpr uint64_t kRequestRowBytes = 128 << 10;
 constexpr uint64_t kRequestBlobBytes = 16 << 20;
 constexpr Duration kBlobStagingTimeout = 60s;
-constexpr double kStagingRequestCost = 0.25;
+// Of a full request; the move of a small file costs 1.
+constexpr size_t kStagingRequestCost = 4;
 // After this many rounds without a lock, the rest is copied under it, so that a busy file still moves.
 constexpr int kCatchUpRoundCount = 4;
 
 }  // namespace
 
-Move::Move(Coordinator& coordinator, Throttle& throttle, FileId file_id)
+Move::Move(Coordinator& coordinator, RebalanceLimits& limits, FileId file_id, ScopeGuard admission)
     : coordinator_(coordinator),
       shard_(coordinator.get_shard()),
-      throttle_(throttle),
+      limits_(limits),
       file_id_(file_id),
+      admission_(std::move(admission)),
       move_id_(shard_.runtime.generate_random() | 1),
       rows_(shard_.store),
       tracking_(shard_.store.track_file_writes(file_id, changed_keys_)),
@@ -33,6 +36,11 @@ Status Move::check_misplaced() {
   if (rows_.get_or_default<proto::Placement>(make_placement_key(file_id_)).misplaced_queue() != 0) return {};
   count_event<"move.no_longer_misplaced">();
   return make_error(ErrorCode::kConflict, "file_id={} is no longer misplaced", file_id_);
+}
+
+bool Move::is_layout_move() {
+  const auto placement = rows_.get_or_default<proto::Placement>(make_placement_key(file_id_));
+  return static_cast<Queue>(placement.misplaced_queue()) == Queue::kLayoutMisplaced;
 }
 
 Task<Result<ShardId>> Move::select_destination() {
@@ -78,10 +86,10 @@ Task<Status> Move::send_staged_rows(bool is_locked) {
   const uint64_t row_bytes = std::exchange(staged_row_bytes_, 0);
   if (staged_rows_.rows().empty() && next_sequence_ > 0) co_return Status{};
   ScopeGuard transfer;
-  co_await throttle_.charge_bytes(row_bytes + blob_bytes, is_locked ? 0s : shard_.options.handle_timeout);
+  if (blob_bytes > 0) admission_ = {};  // The destination paces blobs.
+  co_await limits_.bandwidth.charge_bytes(row_bytes + blob_bytes, is_locked ? 0s : shard_.options.handle_timeout);
   if (!is_locked) {
-    if (next_sequence_ > 0) co_await throttle_.wait_for_turn(kStagingRequestCost);
-    if (blob_bytes > 0) transfer = co_await throttle_.get_transfer_bytes().acquire(blob_bytes);
+    if (blob_bytes > 0) transfer = co_await limits_.outgoing_blob_bytes.acquire(blob_bytes);
     HLFS_CO_TRY(check_misplaced());
   }
   co_await rows_.wait_until_committed();  // The destination can fetch only committed blobs.
@@ -93,14 +101,20 @@ Task<Status> Move::send_staged_rows(bool is_locked) {
   request.set_sequence(next_sequence_++);
   request.set_source_shard(shard_.id);
   request.set_is_throttled(blob_bytes > 0 && !is_locked);
-  request.set_usual_latency_us(throttle_.get_arrivals().get_usual_latency() / 1us);
-  HLFS_CO_TRY(co_await shard_.router.call_shard(destination_, call));
+  request.set_baseline_latency_us(limits_.monitor.get_baseline() / 1us);
+  HLFS_CO_TRY_ASSIGN(const proto::ShardReply reply, co_await shard_.router.call_shard(destination_, call));
+  for (const uint32_t index : reply.skipped_indexes())
+    changed_keys_.insert(request.rows().at(static_cast<int>(index)).key());
   co_return Status{};
 }
 
 Task<Status> Move::copy_rows() {
   const std::string end = make_prefix_end(make_file_prefix(file_id_));
   for (std::string cursor = make_file_prefix(file_id_); !cursor.empty();) {
+    if (next_sequence_ > 0) {
+      admission_ = {};
+      admission_ = co_await limits_.moves.admit_step(kStagingRequestCost, /*is_continuation=*/true);
+    }
     // The scan reads the current value of every later row.
     changed_keys_.erase(changed_keys_.lower_bound(cursor), changed_keys_.end());
     rows_.scan(std::exchange(cursor, {}), end, [&](std::string_view key, std::string_view value) {
@@ -120,33 +134,14 @@ Task<Status> Move::copy_changed_rows(bool is_locked) {
   co_return co_await send_staged_rows(is_locked);
 }
 
-Task<Status> Move::commit_move(Timestamp priority) {
-  // 1. Stop changes of the file. Reads continue until the decision.
-  HLFS_CO_TRY(check_misplaced());
-  ScopeGuard lease_revocation;
-  if (Inode::find(rows_, file_id_).value().is_directory()) lease_revocation = co_await shard_.leases.revoke(file_id_);
-  Transaction transaction(coordinator_, rows_, priority, 0);
-  HLFS_CO_TRY(co_await transaction.acquire_locks(
-      {make_inode_lock(file_id_), make_names_lock(file_id_), make_grants_lock(file_id_)}));
-  shard_.active_moves[file_id_].state = proto::MIGRATION_STATE_COMMITTING;
-  co_await shard_.reach_step("move.locked", file_id_);
-  if (Status status = co_await copy_changed_rows(true); !status) {
-    is_staging_incomplete_ = true;
-    co_return status;
-  }
-  HLFS_CO_TRY(check_misplaced());
-
-  // 2. Prepare the inode at the destination and the forward row at the birth shard.
-  Inode inode = Inode::find(rows_, file_id_).value();
-  const auto placement = rows_.get_or_default<proto::Placement>(make_placement_key(file_id_));
-  const bool is_layout_move = static_cast<Queue>(placement.misplaced_queue()) == Queue::kLayoutMisplaced;
-  std::vector<std::pair<ShardId, proto::Action>> actions;
+void Move::add_actions(std::vector<AddressedAction>& actions) {
+  const Inode inode = Inode::find(rows_, file_id_).value();
   proto::Action::InstallInode& install =
       *actions.emplace_back(destination_, proto::Action()).second.mutable_install_inode();
   *install.mutable_inode() = inode.row;
   install.mutable_inode()->set_generation(inode.row.generation() + 1);
   install.set_move_id(move_id_);
-  install.set_is_layout_move(is_layout_move);
+  install.set_is_layout_move(is_layout_move());
   if (const ShardId birth_shard = get_birth_shard(file_id_); birth_shard != destination_) {
     proto::Action::SetForward& forward =
         *actions.emplace_back(birth_shard, proto::Action()).second.mutable_set_forward();
@@ -154,24 +149,74 @@ Task<Status> Move::commit_move(Timestamp priority) {
     forward.mutable_forward()->set_home(destination_);
     forward.mutable_forward()->set_generation(inode.row.generation() + 1);
   }
-  HLFS_CO_TRY(co_await transaction.prepare_all(std::move(actions)));
-  co_await shard_.reach_step("move.prepared", file_id_);
+}
 
-  // 3. Decide.
-  HLFS_CO_TRY(check_misplaced());
-  erase_file(shard_, rows_, inode);
-  update_placement(shard_, rows_, file_id_, 0);
-  if (is_layout_move && !inode.is_directory()) {
-    update_shard_state(rows_, [&](proto::ShardState& state) {
+void Move::erase_source_rows(Batch& rows) {
+  Inode inode = Inode::find(rows, file_id_).value();
+  if (is_layout_move() && !inode.is_directory()) {
+    update_shard_state(rows, [&](proto::ShardState& state) {
       state.set_moved_file_count(state.moved_file_count() + 1);
       state.set_moved_bytes(state.moved_bytes() + static_cast<int64_t>(inode.get_attributes().allocated_bytes()));
     });
   }
-  transaction.commit();
+  erase_file(shard_, rows, inode);
+  update_placement(shard_, rows, file_id_, 0);
   count_event<"move.committed">();
-  co_await rows_.wait_until_committed();
-  co_await shard_.reach_step("move.committed", file_id_);
+}
+
+Task<Status> Move::commit_moves(std::vector<Move*> moves, Timestamp priority) {
+  Shard& shard = moves.front()->shard_;
+  Batch rows(shard.store);
+  Transaction transaction(moves.front()->coordinator_, rows, priority, 0);
+
+  // 1. Stop changes of the files. Reads continue until the decision.
+  std::vector<FileId> file_ids;
+  for (Move* move : moves) {
+    const FileId file_id = file_ids.emplace_back(move->file_id_);
+    HLFS_CO_TRY(co_await transaction.acquire_locks(
+        {make_inode_lock(file_id), make_names_lock(file_id), make_grants_lock(file_id)}));
+    shard.active_moves[file_id].state = proto::MIGRATION_STATE_COMMITTING;
+  }
+  co_await reach_batch_step(shard, "move.locked", file_ids);
+  std::vector<AddressedAction> actions;
+  for (Move* move : moves) {
+    if (Status status = co_await move->copy_changed_rows(true); !status) {
+      move->is_staging_incomplete_ = true;
+      co_return status;
+    }
+    HLFS_CO_TRY(move->check_misplaced());
+    move->add_actions(actions);
+  }
+
+  // 2. Prepare the inodes at the destination and the forward rows at the birth shards.
+  HLFS_CO_TRY(co_await prepare_in_groups(transaction, std::move(actions)));
+  co_await reach_batch_step(shard, "move.prepared", file_ids);
+
+  // 3. Decide.
+  for (Move* move : moves) HLFS_CO_TRY(move->check_misplaced());
+  for (Move* move : moves) move->erase_source_rows(rows);
+  transaction.commit();
+  if (moves.size() > 1) count_event<"move.batch_committed">();
+  co_await rows.wait_until_committed();
+  co_await reach_batch_step(shard, "move.committed", file_ids);
   co_return Status{};
+}
+
+Task<Status> Move::commit_move(Batcher<Move*>& batcher) {
+  HLFS_CO_TRY(check_misplaced());
+  ScopeGuard lease_revocation;
+  if (Inode::find(rows_, file_id_).value().is_directory()) {
+    admission_ = {};
+    lease_revocation = co_await shard_.leases.revoke(file_id_);
+  }
+  // A file with many rows or recent changes would keep the others of a batch locked. After a conflict, each move of the
+  // batch continues alone.
+  bool joins_batch = next_sequence_ == 1 && changed_keys_.empty();
+  const auto run_attempt = [&](Timestamp priority) {
+    return std::exchange(joins_batch, false) ? batcher.submit_item(this) : commit_moves({this}, priority);
+  };
+  co_return co_await retry_conflicts(shard_, run_attempt,
+                                     [this] { return !is_staging_incomplete_ && check_misplaced(); });
 }
 
 Task<> Move::cancel_staging() {
@@ -184,18 +229,14 @@ Task<> Move::cancel_staging() {
   std::ignore = co_await shard_.router.call_shard(destination_, call);
 }
 
-Task<Status> Move::transfer_inode() {
+Task<Status> Move::transfer_inode(Batcher<Move*>& batcher) {
   co_await shard_.reach_step("move.selected", file_id_);
   Status status = co_await copy_rows();
   if (status) co_await shard_.reach_step("move.staged", file_id_);
   for (int round = 0; status && round < kCatchUpRoundCount && !changed_keys_.empty(); ++round) {
     status = co_await copy_changed_rows(false);
   }
-  if (status) {
-    status = co_await retry_conflicts(
-        shard_, [this](Timestamp priority) { return commit_move(priority); },
-        [this] { return !is_staging_incomplete_ && check_misplaced(); });
-  }
+  if (status) status = co_await commit_move(batcher);
   if (!status) co_await cancel_staging();
   co_return status;
 }

@@ -3,7 +3,8 @@
 #include <set>
 #include <string>
 
-#include "rebalance/throttle.h"
+#include "rebalance/batcher.h"
+#include "rebalance/rebalance_limits.h"
 #include "transaction/coordinator.h"
 
 namespace hlfs {
@@ -13,26 +14,35 @@ namespace hlfs {
 // destination.
 class Move {
  public:
-  Move(Coordinator& coordinator, Throttle& throttle, FileId file_id);
+  // `admission` is from limits.moves.
+  Move(Coordinator& coordinator, RebalanceLimits& limits, FileId file_id, ScopeGuard admission);
+
+  // Runs one transaction for `moves`, whose rows are staged.
+  static Task<Status> commit_moves(std::vector<Move*> moves, Timestamp priority);
 
   // Chooses the destination. Fails with kConflict if the file is no longer misplaced.
   Task<Result<ShardId>> select_destination();
-  Task<Status> transfer_inode();
+  // `batcher` calls commit_moves() for the moves to the same destination.
+  Task<Status> transfer_inode(Batcher<Move*>& batcher);
 
  private:
   Status check_misplaced();
+  bool is_layout_move();
   Task<Status> copy_rows();
   Task<Status> copy_changed_rows(bool is_locked);
   // Returns false once the request is full.
   bool add_staged_row(std::string_view key, std::optional<std::string_view> value);
   Task<Status> send_staged_rows(bool is_locked);
-  Task<Status> commit_move(Timestamp priority);
+  void add_actions(std::vector<AddressedAction>& actions);
+  void erase_source_rows(Batch& rows);
+  Task<Status> commit_move(Batcher<Move*>& batcher);
   Task<> cancel_staging();
 
   Coordinator& coordinator_;
   Shard& shard_;
-  Throttle& throttle_;
+  RebalanceLimits& limits_;
   FileId file_id_;
+  ScopeGuard admission_;
   uint64_t move_id_;
   ShardId destination_;
   Batch rows_;

@@ -2,8 +2,6 @@
 
 #include "common/event_counter.h"
 #include "namespace/inode.h"
-#include "rebalance/handoff.h"
-#include "rebalance/move.h"
 #include "rebalance/repair.h"
 
 namespace hlfs {
@@ -11,6 +9,8 @@ namespace {
 
 // Moves to a destination that has failed are skipped for this long, so that they do not hold up the others.
 constexpr Duration kDestinationRetryDelay = 2s;
+// The staging requests of one batch may finish with consecutive log writes.
+constexpr Duration kMoveBatchDelay = 2ms;
 
 uint64_t get_first_order(Batch& rows, Queue queue) { return rows.find_first_item(queue).value_or(QueueItem{}).order; }
 
@@ -20,29 +20,28 @@ Rebalancer::Rebalancer(Coordinator& coordinator)
     : coordinator_(coordinator),
       shard_(coordinator.get_shard()),
       adopted_epoch_(shard_.read_state().adopted_epoch()),
-      throttle_(shard_),
-      directories_(shard_, {.queue = Queue::kDirectory,
-                            .concurrency = handoff_concurrency_,
-                            .process =
-                                [this](QueueItem item) {
-                                  return update_layout(coordinator_, throttle_, item.file_id, adopted_epoch_);
-                                },
-                            .pass_interval = 20ms,
-                            .get_order_limit = [this] { return throttle_.is_paused() ? 0 : adopted_epoch_.value; }}),
+      limits_(shard_),
+      directories_(
+          shard_,
+          {.queue = Queue::kDirectory,
+           .concurrency = handoff_concurrency_,
+           .process = [this](QueueItem item) { return layout_updater_.update_layout(item.file_id, adopted_epoch_); },
+           .pass_interval = 20ms,
+           .get_order_limit = [this] { return limits_.is_paused() ? 0 : adopted_epoch_.value; }}),
       layout_moves_(shard_, make_move_settings(Queue::kLayoutMisplaced, 0s)),
       rename_moves_(shard_, make_move_settings(Queue::kRenameMisplaced, shard_.options.move_delay)),
       repairs_(shard_, {.queue = Queue::kRepair, .concurrency = repair_concurrency_, .process = [this](QueueItem item) {
-                          return repair_entries(shard_, item);
+                          return repair_entries(shard_, limits_.moves, item);
                         }}) {
   tasks_.spawn(follow_map());
 }
 
 QueueWorker::Settings Rebalancer::make_move_settings(Queue queue, Duration item_delay) {
   return {.queue = queue,
-          .concurrency = throttle_.get_concurrency(),
+          .concurrency = move_concurrency_,
           .process = [this](QueueItem item) { return move_file(item.file_id); },
           .item_delay = item_delay,
-          .get_order_limit = [this] { return throttle_.is_paused() ? 0 : std::numeric_limits<uint64_t>::max(); }};
+          .get_order_limit = [this] { return limits_.is_paused() ? 0 : std::numeric_limits<uint64_t>::max(); }};
 }
 
 void Rebalancer::adopt_newest_table() {
@@ -67,17 +66,25 @@ Task<> Rebalancer::follow_map() {
   }
 }
 
+Batcher<Move*>& Rebalancer::get_move_batcher(ShardId destination) {
+  const auto commit_moves = [this](std::vector<Move*> moves) {
+    return Move::commit_moves(std::move(moves), shard_.router.get_clock().generate_timestamp());
+  };
+  return move_batchers_.try_emplace(destination, shard_.runtime, kRebalanceBatchSize, kMoveBatchDelay, commit_moves)
+      .first->second;
+}
+
 Task<Status> Rebalancer::move_file(FileId file_id) {
-  co_await throttle_.charge_bytes(0, Duration::max());
-  co_await throttle_.wait_for_turn();
-  if (shard_.active_moves.contains(file_id)) co_return Status{};
-  Move move(coordinator_, throttle_, file_id);
+  co_await limits_.bandwidth.charge_bytes(0, Duration::max());
+  ScopeGuard admission = co_await limits_.moves.admit_step();
+  if (limits_.is_paused() || shard_.active_moves.contains(file_id)) co_return Status{};
+  Move move(coordinator_, limits_, file_id, std::move(admission));
   HLFS_CO_TRY_ASSIGN(const ShardId destination, co_await move.select_destination());
   if (const auto failure = destination_failures_.find(destination); failure != destination_failures_.end()) {
     if (shard_.runtime.get_time() < failure->second.retry_time) co_return Failure(failure->second.error);
     destination_failures_.erase(failure);
   }
-  const Status status = co_await move.transfer_inode();
+  const Status status = co_await move.transfer_inode(get_move_batcher(destination));
   if (status || status.error().code == ErrorCode::kConflict) co_return status;
   count_event<"move.failed">();
   const Failure failure =

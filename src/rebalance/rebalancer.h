@@ -2,7 +2,8 @@
 
 #include <map>
 
-#include "rebalance/throttle.h"
+#include "rebalance/handoff.h"
+#include "rebalance/move.h"
 #include "shard/queue_worker.h"
 #include "transaction/coordinator.h"
 
@@ -14,7 +15,7 @@ class Rebalancer {
   // Adopts the newest table before it returns.
   explicit Rebalancer(Coordinator& coordinator);
 
-  Throttle& get_throttle() { return throttle_; }
+  RebalanceLimits& get_limits() { return limits_; }
   void expedite_moves() { rename_moves_.expedite_items(); }
   // Fills in the fields about the queues. report.state() must be set.
   void add_to_report(Batch& rows, proto::ShardReport& report);
@@ -27,16 +28,20 @@ class Rebalancer {
 
   void adopt_newest_table();
   Task<> follow_map();
+  Batcher<Move*>& get_move_batcher(ShardId destination);
   Task<Status> move_file(FileId file_id);
   QueueWorker::Settings make_move_settings(Queue queue, Duration item_delay);
 
   Coordinator& coordinator_;
   Shard& shard_;
   LayoutEpoch adopted_epoch_;
-  Throttle throttle_;
+  RebalanceLimits limits_;
+  LayoutUpdater layout_updater_{coordinator_, limits_};
+  std::map<ShardId, Batcher<Move*>> move_batchers_;  // By destination.
   std::map<ShardId, DestinationFailure> destination_failures_;
-  // A handoff has intents on about 20 shards. A low limit slows handoffs as soon as those shards slow down.
-  Semaphore handoff_concurrency_{4};
+  // Enough for the largest window of the throttle, and for a full batch that waits.
+  Semaphore handoff_concurrency_{3 * kRebalanceBatchSize};
+  Semaphore move_concurrency_{4 * kRebalanceBatchSize};
   Semaphore repair_concurrency_{64};
   QueueWorker directories_;
   QueueWorker layout_moves_;

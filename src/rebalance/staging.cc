@@ -1,5 +1,6 @@
 #include "rebalance/staging.h"
 
+#include "common/event_counter.h"
 #include "namespace/content.h"
 #include "namespace/extents.h"
 
@@ -7,6 +8,20 @@ namespace hlfs {
 namespace {
 
 constexpr Duration kFetchTimeout = 30s;
+// Well below the source's timeout for the request.
+constexpr Duration kAdmissionTimeout = 20s;
+
+// Waits until the blobs of `request` may be copied. If the wait is long, the first request of a move fails, and the
+// source repeats the move later. A later request proceeds, because a refusal would discard the staged rows.
+Task<Result<ScopeGuard>> admit_transfer(RebalanceLimits& limits, const proto::StageRows& request) {
+  limits.monitor.record_source_baseline(std::chrono::microseconds(request.baseline_latency_us()));
+  const bool is_continuation = request.sequence() > 0;
+  std::optional<ScopeGuard> admission = co_await run_with_timeout(limits.shard.runtime, kAdmissionTimeout,
+                                                                  limits.incoming_blobs.admit_step(1, is_continuation));
+  if (admission || is_continuation) co_return std::move(admission).value_or(ScopeGuard());
+  count_event<"move.admission_timed_out">();
+  co_return make_error(ErrorCode::kConflict, "too many moves wait for shard {}", limits.shard.id);
+}
 
 Task<Result<Upload>> copy_blob(Shard& shard, ShardId source_shard, proto::BlobReference blob) {
   ShardCall call = shard.router.make_call(kFetchTimeout, Delivery::kAtMostOnce);
@@ -21,8 +36,8 @@ Task<Result<Upload>> copy_blob(Shard& shard, ShardId source_shard, proto::BlobRe
   co_return upload;
 }
 
-// Copies the blobs of a block row, and makes the row refer to the copies.
-Task<Result<std::vector<Upload>>> copy_block(Shard& shard, ShardId source_shard, std::string& row) {
+// Copies the blobs of a block row, and makes the row refer to the copies, which it appends to `all_uploads`.
+Task<Status> copy_block(Shard& shard, ShardId source_shard, std::string& row, std::vector<Upload>& all_uploads) {
   auto block = parse_row<proto::Block>(row);
   const std::vector<proto::BlobReference> blobs = collect_blobs(block);
   std::vector<Task<Result<Upload>>> copies;
@@ -36,6 +51,32 @@ Task<Result<std::vector<Upload>>> copy_block(Shard& shard, ShardId source_shard,
     *extent.mutable_blob() = uploads[original - blobs.begin()].blob;
   }
   if (!uploads.empty()) row = block.SerializeAsString();
+  std::ranges::move(uploads, std::back_inserter(all_uploads));
+  co_return Status{};
+}
+
+// Copies the blobs of all rows of `message`. A write may have replaced a block since the source read it. Failing for
+// that would starve the move of a busy file, so the block is staged as empty, and `reply` asks for it again.
+Task<Result<std::vector<Upload>>> copy_blocks(Shard& shard, proto::StageRows& message, proto::ShardReply& reply) {
+  std::vector<int> row_indexes;
+  std::vector<Upload> uploads;
+  std::vector<Task<Status>> copies;
+  for (int index = 0; index < message.rows_size(); ++index) {
+    proto::StageRows::Row& row = *message.mutable_rows(index);
+    if (parse_file_row_kind(row.key()) != FileRow::kBlock || !row.has_value()) continue;
+    row_indexes.push_back(index);
+    copies.push_back(copy_block(shard, ShardId{message.source_shard()}, *row.mutable_value(), uploads));
+  }
+  const std::vector<Status> results = co_await wait_for_all(std::move(copies));
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (message.is_throttled() && has_error(results[index], ErrorCode::kConflict)) {
+      count_event<"move.replaced_block_skipped">();
+      message.mutable_rows(row_indexes[index])->clear_value();
+      reply.add_skipped_indexes(row_indexes[index]);
+      continue;
+    }
+    HLFS_CO_TRY(results[index]);
+  }
   co_return uploads;
 }
 
@@ -61,7 +102,7 @@ Task<Status> wait_for_staging(Shard& shard, Batch& rows, FileId file_id, uint64_
 
 }  // namespace
 
-Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, ArrivalThrottle& throttle, Request& request) {
+Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, RebalanceLimits& limits, Request& request) {
   proto::StageRows& message = *request.message.mutable_stage_rows();
   const FileId file_id{message.file_id()};
   Batch& rows = request.rows;
@@ -75,21 +116,14 @@ Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, ArrivalThrott
   const ScopeGuard protection = reclaimer.protect_staged_rows(file_id);
   ScopeGuard admission;
   if (message.is_throttled()) {
-    HLFS_CO_TRY_ASSIGN(admission, co_await throttle.admit_transfer(message));
+    HLFS_CO_TRY_ASSIGN(admission, co_await admit_transfer(limits, message));
   }
   if (message.sequence() == 0) HLFS_CO_TRY(co_await begin_staging(shard, rows, file_id, message.move_id()));
 
-  std::vector<Task<Result<std::vector<Upload>>>> copies;
-  for (proto::StageRows::Row& row : *message.mutable_rows()) {
-    if (parse_file_row_kind(row.key()) != FileRow::kBlock || !row.has_value()) continue;
-    copies.push_back(copy_block(shard, ShardId{message.source_shard()}, *row.mutable_value()));
-  }
-  HLFS_CO_TRY_ASSIGN(const auto uploads_by_block, co_await wait_for_all_values(std::move(copies)));
+  HLFS_CO_TRY_ASSIGN(const std::vector<Upload> uploads, co_await copy_blocks(shard, message, request.reply));
 
   HLFS_CO_TRY(co_await wait_for_staging(shard, rows, file_id, message.move_id()));
-  for (const std::vector<Upload>& uploads : uploads_by_block) {
-    for (const Upload& upload : uploads) rows.add_blob(upload.blob);
-  }
+  for (const Upload& upload : uploads) rows.add_blob(upload.blob);
   for (proto::StageRows::Row& row : *message.mutable_rows()) {
     if (parse_file_row_kind(row.key()) == FileRow::kBlock) {
       save_block(rows, row.key(), rows.get_or_default<proto::Block>(row.key()), parse_row<proto::Block>(row.value()));

@@ -3,11 +3,11 @@
 #pragma once
 
 #include "namespace/reclamation.h"
-#include "rebalance/arrival_throttle.h"
+#include "rebalance/rebalance_limits.h"
 
 namespace hlfs {
 
-Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, ArrivalThrottle& throttle, Request& request);
+Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, RebalanceLimits& limits, Request& request);
 Task<Status> handle_fetch_blob(Shard& shard, Request& request);
 
 }  // namespace hlfs

@@ -1,96 +1,110 @@
 #include "rebalance/throttle.h"
 
-#include <cmath>
+#include <algorithm>
+#include <vector>
 
 namespace hlfs {
 namespace {
 
-constexpr double kMaximumStepsPerSecond = 20000;
-// The minimum rate while the latency exceeds its usual level by this ratio. On a nearly saturated cluster, the normal
-// minimum alone is an overload.
-constexpr double kOverloadStepsPerSecond = 4;
-constexpr double kOverloadLatencyRatio = 1.6;
-constexpr Duration kMinimumWindow = 50ms;
-constexpr Duration kMaximumWindow = 500ms;
-constexpr size_t kWindowRequestCount = 64;
-// Added to every latency, so that a change of a very short one is no reason to slow down.
-constexpr Duration kLatencyAllowance = 500us;
-constexpr double kToleratedLatencyRatio = 1.2;
-// The rate falls only after several slow windows, because single ones occur without any rebalance work too.
-constexpr double kSmoothingWeight = 0.25;
-constexpr double kRateIncrease = 1.1;
-constexpr double kRateDecrease = 0.8;
-constexpr double kIdleRateIncrease = 4;
-// The shares of a window in the usual latency: of one without steps, and of one at the minimum rate. The latter lets
-// the estimate follow a foreground load that grows during a long rebalance.
-constexpr double kUndisturbedWeight = 0.05;
-constexpr double kMinimumRateWeight = 0.01;
+constexpr Duration kAdjustmentInterval = 100ms;
+// The window is stable when this share of the mutations is slow.
+constexpr double kTargetSlowShare = 0.1;
+// Per interval in which the window delays no step, so that later work starts slowly again.
+constexpr double kUnusedWindowDecay = 0.95;
+constexpr Duration kMaximumPause = 2s;
 
 }  // namespace
 
-void Throttle::record_latency(Duration latency) {
-  arrivals_.record_latency(latency);
-  ++window_.request_count;
-  window_.log_latency_sum += std::log(to_seconds(latency + kLatencyAllowance));
-  if (window_.request_count % kWindowRequestCount == 0) adjust_rate(shard_.runtime.get_time());
+// Counts against the window until its last step has ended.
+class Throttle::ActiveBatch {
+ public:
+  ActiveBatch(Throttle& throttle, size_t cost)
+      : registration_(
+            [&throttle, cost, start_time = throttle.runtime_.get_time()] { throttle.finish_batch(start_time, cost); }),
+        timer_(throttle.runtime_) {
+    ++throttle.batch_count_;
+    timer_.start(throttle.settings_.batch_timeout, [this] { registration_ = {}; });
+  }
+
+ private:
+  ScopeGuard registration_;
+  Timer timer_;
+};
+
+Throttle::Throttle(Runtime& runtime, ForegroundMonitor& monitor, Settings settings)
+    : runtime_(runtime), monitor_(monitor), settings_(settings), window_(settings.minimum_window) {}
+
+Task<ScopeGuard> Throttle::admit_step(size_t cost, bool is_continuation) {
+  WaitingStep step{.cost = cost};
+  const QueuePosition position{!is_continuation, next_step_index_++};
+  waiting_steps_.emplace(position, &step);
+  const ScopeGuard registration([this, position] { waiting_steps_.erase(position); });
+  if (!adjustment_timer_.is_running()) {
+    previous_counts_ = monitor_.get_counts();
+    adjustment_timer_.start(kAdjustmentInterval, [this] { adjust_window(); });
+  }
+  if (!start_timer_.is_running()) schedule_batches();
+  co_await step.admitted.wait();
+  co_return ScopeGuard([batch = std::move(step.batch)] {});
 }
 
-void Throttle::adjust_rate(Instant now) {
-  const bool is_conclusive = window_.request_count == 0 || window_.request_count >= kWindowRequestCount;
-  if (now - window_.start_time < (is_conclusive ? kMinimumWindow : kMaximumWindow)) return;
-  const Window window = std::exchange(window_, {now});
-  if (window.request_count == 0) {
-    steps_per_second_ *= window.has_delayed_steps ? kIdleRateIncrease : 1;
+// The timer also lets the steps that arrive during this iteration of the event loop join the batch.
+void Throttle::schedule_batches() {
+  if (!waiting_steps_.empty()) start_timer_.start(0s, [this] { start_batches(); });
+}
+
+void Throttle::start_batches() {
+  const double window = get_window();
+  const auto pause = std::chrono::ceil<Duration>(last_batch_duration_ * std::max(1 / window - 1, 0.0));
+  const Duration remaining_pause = last_batch_end_time_ + std::min(pause, kMaximumPause) - runtime_.get_time();
+  if (remaining_pause > 0s) start_timer_.start(remaining_pause, [this] { start_batches(); });
+  while (remaining_pause <= 0s && !waiting_steps_.empty() &&
+         static_cast<double>(batch_count_ + 1) <= std::max(window, 1.0)) {
+    start_batch();
+  }
+  has_delayed_steps_ |= !waiting_steps_.empty();
+}
+
+void Throttle::start_batch() {
+  std::vector<WaitingStep*> steps;
+  size_t cost = 0;
+  while (cost < settings_.batch_size && !waiting_steps_.empty()) {
+    steps.push_back(waiting_steps_.extract(waiting_steps_.begin()).mapped());
+    cost += steps.back()->cost;
+  }
+  const auto batch = std::make_shared<ActiveBatch>(*this, std::min(cost, settings_.batch_size));
+  for (WaitingStep* step : steps) {
+    step->batch = batch;
+    step->admitted.notify_all();
+  }
+}
+
+void Throttle::finish_batch(Instant start_time, size_t cost) {
+  --batch_count_;
+  last_batch_end_time_ = runtime_.get_time();
+  last_batch_duration_ = (last_batch_end_time_ - start_time) * cost / settings_.batch_size;
+  schedule_batches();
+}
+
+void Throttle::adjust_window() {
+  const ForegroundMonitor::Counts counts = monitor_.get_counts();
+  const ForegroundMonitor::Counts previous = std::exchange(previous_counts_, counts);
+  const auto mutation_count = static_cast<double>(counts.mutation_count - previous.mutation_count);
+  const auto slow_count = static_cast<double>(counts.slow_mutation_count - previous.slow_mutation_count);
+  double factor = 1 + (kTargetSlowShare - slow_count / std::max(mutation_count, 1.0)) / 2;
+  // A few clients leave many intervals without a mutation, which must not undo their feedback.
+  if (mutation_count == 0 && (monitor_.has_recent_mutations() || monitor_.is_idle())) factor = 1;
+  if (std::exchange(has_delayed_steps_, false)) {
+    monitor_.freeze_baseline();
+    // The baseline follows a foreground load that grows during a long rebalance.
+    if (window_ <= settings_.minimum_window && mutation_count > 0) monitor_.sample_latest_latency();
   } else {
-    const double log_latency = window.log_latency_sum / static_cast<double>(window.request_count);
-    const double excess = log_latency - usual_log_latency_.value_or(log_latency);
-    const double tolerance = std::log(kToleratedLatencyRatio);
-    double weight = steps_per_second_ <= kMinimumStepsPerSecond ? kMinimumRateWeight : 0;
-    if (!window.has_steps || excess < -tolerance) weight = kUndisturbedWeight;
-    usual_log_latency_ = log_latency - (1 - weight) * excess;
-    smoothed_excess_ += kSmoothingWeight * (std::clamp(excess, -3 * tolerance, 3 * tolerance) - smoothed_excess_);
-    if (std::min(excess, smoothed_excess_) > tolerance || !window.has_steps) {
-      steps_per_second_ *= kRateDecrease;
-    } else if (window.has_delayed_steps && excess < tolerance) {
-      steps_per_second_ *=
-          std::pow(kRateIncrease, std::min(to_seconds(now - window.start_time) / to_seconds(kMinimumWindow), 4.0));
-    }
+    factor = std::min(factor, kUnusedWindowDecay);
   }
-  const bool is_overloaded = window.request_count > 0 && smoothed_excess_ > std::log(kOverloadLatencyRatio);
-  steps_per_second_ = std::clamp(steps_per_second_, is_overloaded ? kOverloadStepsPerSecond : kMinimumStepsPerSecond,
-                                 kMaximumStepsPerSecond);
-}
-
-Task<> Throttle::wait_for_turn(double cost) {
-  const ScopeGuard turn = co_await turn_.acquire();
-  while (true) {
-    const Instant now = shard_.runtime.get_time();
-    adjust_rate(now);
-    window_.has_steps = true;
-    const double rate = steps_per_second_;
-    // A timer expires late, so a millisecond's worth of steps may be saved up.
-    owed_steps_ = std::max(owed_steps_ - rate * to_seconds(now - std::exchange(owed_steps_time_, now)), -rate / 1000);
-    if (owed_steps_ <= 0) break;
-    window_.has_delayed_steps = true;
-    const auto delay = std::chrono::ceil<Duration>(std::chrono::duration<double>(owed_steps_ / rate));
-    co_await sleep_for(shard_.runtime, std::clamp<Duration>(delay, 100us, kMinimumWindow));
-  }
-  owed_steps_ += cost;
-}
-
-Task<> Throttle::charge_bytes(uint64_t byte_count, Duration timeout) {
-  const Instant start_time = shard_.runtime.get_time();
-  while (true) {
-    const Instant now = shard_.runtime.get_time();
-    const auto rate = static_cast<double>(get_settings().bytes_per_second());
-    const double paid_bytes = rate * to_seconds(now - std::exchange(owed_bytes_time_, now));
-    owed_bytes_ = rate == 0 ? 0 : std::max(owed_bytes_ - paid_bytes, 0.0);
-    if (owed_bytes_ == 0 || now - start_time >= timeout) break;
-    // The limit may change meanwhile.
-    const std::chrono::duration<double> delay(std::min(owed_bytes_ / rate, 0.1));
-    co_await sleep_for(shard_.runtime, std::chrono::ceil<Duration>(delay));
-  }
-  owed_bytes_ += static_cast<double>(byte_count);
+  window_ = std::clamp(window_ * factor, settings_.minimum_window, settings_.maximum_window);
+  if (batch_count_ == 0 && waiting_steps_.empty() && window_ <= settings_.minimum_window) return;
+  adjustment_timer_.start(kAdjustmentInterval, [this] { adjust_window(); });
+  schedule_batches();
 }
 
 }  // namespace hlfs

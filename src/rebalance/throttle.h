@@ -1,58 +1,59 @@
 #pragma once
 
-#include "rebalance/arrival_throttle.h"
-#include "shard/shard.h"
+#include <map>
+#include <memory>
+
+#include "rebalance/foreground_monitor.h"
 
 namespace hlfs {
 
-// Paces the rebalance work of one shard. The rate of steps rises while the geometric mean of the foreground latency
-// stays near its level without that work, and falls when it does not, down to a minimum, so a rebalance always
-// finishes.
+// Admits background work in batches. The window is the number of concurrent batches; below 1, it is the duty cycle of
+// one batch, so the rate adapts to the speed of the machines. The window grows while few foreground mutations are
+// slow, and otherwise shrinks to a minimum, so that a rebalance always finishes. See journal/rebalance-pacing.md.
 class Throttle {
  public:
-  explicit Throttle(Shard& shard) : shard_(shard) {}
-
-  // Records how long a client's metadata request took on this shard.
-  void record_latency(Duration latency);
-
-  Semaphore& get_concurrency() { return concurrency_; }
-  // Call it before each step. The move of a small file costs 1.
-  Task<> wait_for_turn(double cost = 1);
-  // Waits while the operator's bandwidth limit is exceeded, at most `timeout`, and then charges `byte_count`.
-  Task<> charge_bytes(uint64_t byte_count, Duration timeout);
-  // Bounds the blob bytes in transit.
-  Semaphore& get_transfer_bytes() { return transfer_bytes_; }
-  ArrivalThrottle& get_arrivals() { return arrivals_; }
-  bool is_paused() const { return get_settings().is_paused(); }
-
- private:
-  const proto::RebalanceSettings& get_settings() const { return shard_.router.get_maps().get_map()->rebalance(); }
-  void adjust_rate(Instant now);
-
-  static constexpr double kMinimumStepsPerSecond = 16;
-
-  // The observations since the last adjustment.
-  struct Window {
-    Instant start_time;
-    size_t request_count = 0;
-    double log_latency_sum = 0;
-    bool has_steps = false;
-    bool has_delayed_steps = false;
+  struct Settings {
+    size_t batch_size;  // The total cost of the steps that start together.
+    double minimum_window;
+    double maximum_window;  // Also the window while there are no foreground requests.
+    // A batch that waits this long, as for a failed shard, no longer counts against the window.
+    Duration batch_timeout;
   };
 
-  Shard& shard_;
-  ArrivalThrottle arrivals_{shard_};
-  Semaphore concurrency_{64};
-  Semaphore transfer_bytes_{32 << 20};
-  Semaphore turn_{1};
-  Window window_{shard_.runtime.get_time()};
-  std::optional<double> usual_log_latency_;
-  double smoothed_excess_ = 0;
-  double steps_per_second_ = kMinimumStepsPerSecond;
-  double owed_steps_ = 0;
-  Instant owed_steps_time_;
-  double owed_bytes_ = 0;
-  Instant owed_bytes_time_;
+  Throttle(Runtime& runtime, ForegroundMonitor& monitor, Settings settings);
+
+  // Waits until a step may start; hold the result during the step. A continuation of earlier steps has priority.
+  Task<ScopeGuard> admit_step(size_t cost = 1, bool is_continuation = false);
+
+ private:
+  class ActiveBatch;
+  struct WaitingStep {
+    size_t cost;
+    std::shared_ptr<ActiveBatch> batch;
+    Notifier admitted;
+  };
+  using QueuePosition = std::pair<bool, uint64_t>;
+
+  double get_window() const { return monitor_.is_idle() ? settings_.maximum_window : window_; }
+  void adjust_window();
+  void schedule_batches();
+  void start_batches();
+  void start_batch();
+  void finish_batch(Instant start_time, size_t cost);
+
+  Runtime& runtime_;
+  ForegroundMonitor& monitor_;
+  Settings settings_;
+  double window_;
+  size_t batch_count_ = 0;
+  std::map<QueuePosition, WaitingStep*> waiting_steps_;
+  uint64_t next_step_index_ = 0;
+  bool has_delayed_steps_ = false;             // Since the last adjustment.
+  ForegroundMonitor::Counts previous_counts_;  // At the last adjustment.
+  Instant last_batch_end_time_;
+  Duration last_batch_duration_ = 0s;  // Scaled down for a batch that was not full.
+  Timer start_timer_{runtime_};
+  Timer adjustment_timer_{runtime_};
 };
 
 }  // namespace hlfs

@@ -27,6 +27,10 @@ using Operation = proto::ShardRequest::OperationCase;
 
 bool is_from_server(const proto::ShardRequest& message) { return message.operation_case() >= Operation::kAcquireRange; }
 
+bool is_foreground_request(const Request& request) {
+  return request.call.get_role() < Role::kServer && !request.message.has_get_report() && !request.message.has_ping();
+}
+
 // A request that has failed inside this shard has had no effect, whatever became of the shard's own requests.
 Error make_definite_error(Error error) {
   if (is_outcome_unknown(error.code) || error.code == ErrorCode::kUnreachable || error.code == ErrorCode::kNotLeader) {
@@ -101,7 +105,9 @@ class ShardService::Implementation {
     }
     if (!request.is_recorded && !shard_.leadership.has_lease()) co_await shard_.leadership.wait_for_lease();
     const Duration latency = shard_.runtime.get_time() - start_time;
-    if (is_measured) rebalancer_.get_throttle().record_latency(latency);
+    ForegroundMonitor& monitor = rebalancer_.get_limits().monitor;
+    if (is_measured) monitor.record_mutation(latency);
+    if (is_foreground_request(request)) monitor.record_request(start_time + latency);
     statistics_.record_latency(request.message.operation_case(), latency);
     if (request.reply.has_error()) statistics_.record_error(static_cast<ErrorCode>(request.reply.error().code()));
     request.reply.set_shard(shard_.id);
@@ -195,7 +201,7 @@ class ShardService::Implementation {
       case Operation::kQueryIntent:
         return make_ready_task(Participant::handle_query(request));
       case Operation::kStageRows:
-        return handle_stage_rows(shard_, reclaimer_, rebalancer_.get_throttle().get_arrivals(), request);
+        return handle_stage_rows(shard_, reclaimer_, rebalancer_.get_limits(), request);
       case Operation::kFetchBlob:
         return handle_fetch_blob(shard_, request);
       case Operation::kRepairEntry:

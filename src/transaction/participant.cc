@@ -10,6 +10,11 @@ constexpr Duration kMaximumQueryDelay = 2s;
 // Under load, a later prepare of the same coordinator erases the marker sooner.
 constexpr Duration kMarkerQueryDelay = 3s;
 
+bool is_layout_work(const proto::Action& action) {
+  return action.has_release_buckets() || action.has_adopt_buckets() || action.install_inode().is_layout_move() ||
+         std::ranges::any_of(action.group().actions(), is_layout_work);
+}
+
 }  // namespace
 
 Participant::Participant(Shard& shard, ActionHandler& actions)
@@ -155,10 +160,7 @@ void Participant::add_to_report(proto::ShardReport& report) const {
     if (transaction.intents.empty()) report.set_has_cleanup_work(true);
     for (const HeldIntent& held : transaction.intents) {
       report_intent(transaction.first_index, report);
-      const proto::Action& action = held.intent.action();
-      if (action.has_release_buckets() || action.has_adopt_buckets() || action.install_inode().is_layout_move()) {
-        report.set_has_layout_work(true);
-      }
+      if (is_layout_work(held.intent.action())) report.set_has_layout_work(true);
     }
   }
 }

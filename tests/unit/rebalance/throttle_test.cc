@@ -1,31 +1,47 @@
-#include "rebalance/throttle.h"
-
 #include <gtest/gtest.h>
 
+#include "rebalance/batcher.h"
+#include "rebalance/rebalance_limits.h"
 #include "simulation/simulator.h"
+#include "support/assertions.h"
 #include "support/memory_leadership.h"
 
 namespace hlfs {
 namespace {
 
+constexpr size_t kBatchSize = 4;
+constexpr double kMinimumWindow = 0.1;
+constexpr double kMaximumWindow = 4;
+
 class ThrottleTest : public testing::Test {
  protected:
-  Task<> run_steps() {
+  Task<> run_steps(Duration step_duration) {
     while (true) {
-      co_await throttle_.wait_for_turn();
+      const ScopeGuard admission = co_await throttle_.admit_step();
       ++step_count_;
+      co_await sleep_for(process_, step_duration);
     }
   }
-  Task<> run_foreground_requests() {
+  void start_steps(Duration step_duration = 10ms) {
+    for (size_t index = 0; index < 5 * kBatchSize; ++index) tasks_.spawn(run_steps(step_duration));
+  }
+  Task<> run_mutations(Duration interval) {
     while (true) {
-      co_await sleep_for(process_, 500us);
-      throttle_.record_latency(foreground_latency_);
+      co_await sleep_for(process_, interval);
+      monitor_.record_mutation(foreground_latency_);
     }
   }
-  int count_steps(Duration duration) {
+  Task<> run_reads() {
+    while (true) {
+      monitor_.record_request(simulator_.get_time());
+      co_await sleep_for(process_, 100ms);
+    }
+  }
+  // Returns the mean number of batches in progress during the next 4 s, for steps of 10 ms.
+  double measure_window() {
     step_count_ = 0;
-    simulator_.run_for(duration);
-    return step_count_;
+    simulator_.run_for(4s);
+    return static_cast<double>(step_count_) / kBatchSize / 400;
   }
   void set_bandwidth_limit(uint64_t bytes_per_second) {
     proto::ClusterMap map = *maps_.get_map();
@@ -35,7 +51,7 @@ class ThrottleTest : public testing::Test {
   }
   double measure_charge_seconds(uint64_t byte_count, Duration timeout = 1h) {
     const Instant start_time = simulator_.get_time();
-    simulator_.run_task(throttle_.charge_bytes(byte_count, timeout));
+    simulator_.run_task(bandwidth_.charge_bytes(byte_count, timeout));
     return to_seconds(simulator_.get_time() - start_time);
   }
 
@@ -47,44 +63,97 @@ class ThrottleTest : public testing::Test {
   MemoryLeadership leadership_;
   ShardOptions options_;
   Shard shard_{leadership_, rpc_, router_, options_};
-  Throttle throttle_{shard_};
+  ForegroundMonitor monitor_{shard_};
+  Throttle throttle_{process_,
+                     monitor_,
+                     {.batch_size = kBatchSize,
+                      .minimum_window = kMinimumWindow,
+                      .maximum_window = kMaximumWindow,
+                      .batch_timeout = 1s}};
+  BandwidthLimiter bandwidth_{shard_};
   Duration foreground_latency_ = 1ms;
-  int step_count_ = 0;
+  size_t step_count_ = 0;
   TaskScope tasks_;
 };
 
-TEST_F(ThrottleTest, RateRisesQuicklyWithoutForegroundRequests) {
-  tasks_.spawn(run_steps());
-  simulator_.run_for(1s);
-  EXPECT_GT(count_steps(1s), 5000);
+TEST_F(ThrottleTest, WindowIsMaximalWithoutForegroundRequests) {
+  start_steps();
+  EXPECT_NEAR(measure_window(), kMaximumWindow, 0.1);
 }
 
-TEST_F(ThrottleTest, RateFallsWhileLatencyIsHighButNeverToZero) {
-  tasks_.spawn(run_foreground_requests());
-  simulator_.run_for(2s);
-  tasks_.spawn(run_steps());
+TEST_F(ThrottleTest, WindowShrinksWhileLatencyIsHighButNeverToZero) {
+  tasks_.spawn(run_mutations(500us));
+  simulator_.run_for(6s);
+  start_steps();
   simulator_.run_for(10s);
-  const int undisturbed_count = count_steps(1s);
-  EXPECT_GT(undisturbed_count, 1000);
+  EXPECT_NEAR(measure_window(), kMaximumWindow, 0.1);
 
   foreground_latency_ = 50ms;
-  simulator_.run_for(4s);
-  const int disturbed_count = count_steps(1s);
-  EXPECT_GT(disturbed_count, 0);
-  EXPECT_LT(disturbed_count, undisturbed_count / 10);
+  simulator_.run_for(1s);
+  EXPECT_NEAR(measure_window(), kMinimumWindow, 0.01);
 
   foreground_latency_ = 1ms;
   simulator_.run_for(10s);
-  EXPECT_GT(count_steps(1s), 1000);
+  EXPECT_NEAR(measure_window(), kMaximumWindow, 0.1);
 }
 
 TEST_F(ThrottleTest, LastingLatencyIncreaseBecomesNewBaseline) {
-  tasks_.spawn(run_foreground_requests());
-  simulator_.run_for(2s);
+  tasks_.spawn(run_mutations(500us));
+  simulator_.run_for(6s);
   foreground_latency_ = 5ms;
-  tasks_.spawn(run_steps());
+  start_steps();
   simulator_.run_for(40s);
-  EXPECT_GT(count_steps(1s), 1000);
+  EXPECT_NEAR(measure_window(), kMaximumWindow, 0.1);
+}
+
+TEST_F(ThrottleTest, RareSlowMutationsKeepWindowAtMinimum) {
+  tasks_.spawn(run_mutations(1500ms));
+  simulator_.run_for(1min);
+  foreground_latency_ = 50ms;
+  start_steps();
+  EXPECT_NEAR(measure_window(), kMinimumWindow, 0.01);
+}
+
+TEST_F(ThrottleTest, WindowGrowsGraduallyUnderReadsAlone) {
+  tasks_.spawn(run_reads());
+  start_steps();
+  EXPECT_LT(measure_window(), 0.5);
+  simulator_.run_for(10s);
+  EXPECT_NEAR(measure_window(), kMaximumWindow, 0.1);
+}
+
+TEST_F(ThrottleTest, NewShardComparesWithBaselineOfSources) {
+  monitor_.record_source_baseline(1ms);
+  EXPECT_FALSE(monitor_.is_idle());
+  foreground_latency_ = 50ms;
+  tasks_.spawn(run_mutations(500us));
+  start_steps();
+  EXPECT_NEAR(measure_window(), kMinimumWindow, 0.01);
+}
+
+TEST_F(ThrottleTest, StalledBatchLeavesWindowAfterTimeout) {
+  start_steps(1h);
+  simulator_.run_for(500ms);
+  EXPECT_EQ(step_count_, 4 * kBatchSize);
+  simulator_.run_for(1s);
+  EXPECT_EQ(step_count_, 5 * kBatchSize);
+}
+
+TEST_F(ThrottleTest, BatcherLimitsBatchSizeAndSharesResult) {
+  std::vector<std::vector<int>> batches;
+  const auto process = [&](std::vector<int> items) -> Task<Status> {
+    batches.push_back(items);
+    if (items.size() == 1) co_return make_error(ErrorCode::kConflict);
+    co_return Status{};
+  };
+  Batcher<int> batcher(process_, 2, 1ms, process);
+  std::vector<Task<Status>> submissions;
+  for (const int item : {1, 2, 3}) submissions.push_back(batcher.submit_item(item));
+  const std::vector<Status> results = simulator_.run_task(wait_for_all(std::move(submissions)));
+  EXPECT_EQ(batches, (std::vector<std::vector<int>>{{1, 2}, {3}}));
+  EXPECT_OK(results[0]);
+  EXPECT_OK(results[1]);
+  EXPECT_ERROR(results[2], ErrorCode::kConflict);
 }
 
 TEST_F(ThrottleTest, ChargeWaitsForEarlierBytesUpToTimeout) {

@@ -1,0 +1,67 @@
+#include "rebalance/foreground_monitor.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace hlfs {
+namespace {
+
+// The samples span at least 5 s, so that one stall does not set the baseline.
+constexpr size_t kSampleCount = 1024;
+constexpr Duration kSampleInterval = 5ms;
+constexpr Duration kFreezeDuration = 1s;
+// A mutation is slow above kLatencyFactor times the baseline plus kLatencyAllowance.
+constexpr double kLatencyFactor = 1.25;
+constexpr Duration kLatencyAllowance = 500us;
+constexpr Duration kIdleTimeout = 2s;
+// Under a load of large files, a shard of a large cluster gets only a few small mutations per second.
+constexpr Duration kFeedbackTimeout = 5s;
+
+}  // namespace
+
+ForegroundMonitor::ForegroundMonitor(Shard& shard) : shard_(shard), samples_(kSampleCount) {}
+
+void ForegroundMonitor::record_mutation(Duration latency) {
+  const Instant now = shard_.runtime.get_time();
+  last_request_time_ = last_mutation_time_ = now;
+  latest_latency_ = latency;
+  if (samples_.empty() || now >= next_sample_time_) {
+    next_sample_time_ = std::max(next_sample_time_, now + kSampleInterval);
+    if (samples_.empty() || shard_.read_state().layout_misplaced_count() == 0) sample_latest_latency();
+  }
+  const Duration baseline = last_source_time_ + kFeedbackTimeout > now ? source_baseline_ : percentile_;
+  ++counts_.mutation_count;
+  counts_.slow_mutation_count += uint64_t{latency > baseline * kLatencyFactor + kLatencyAllowance};
+}
+
+void ForegroundMonitor::record_source_baseline(Duration baseline) {
+  if (baseline == 0s) return;
+  source_baseline_ += source_baseline_ == 0s ? baseline : (baseline - source_baseline_) / 8;
+  last_source_time_ = shard_.runtime.get_time();
+}
+
+void ForegroundMonitor::sample_latest_latency() {
+  samples_.push_back(latest_latency_);
+  if (++new_sample_count_ <= samples_.size() / 32) return;
+  new_sample_count_ = 0;
+  std::vector<Duration> latencies(samples_.begin(), samples_.end());
+  const auto percentile = latencies.begin() + std::ssize(latencies) * 9 / 10;
+  std::ranges::nth_element(latencies, percentile);
+  percentile_ = *percentile;
+}
+
+void ForegroundMonitor::freeze_baseline() { next_sample_time_ = shard_.runtime.get_time() + kFreezeDuration; }
+
+Duration ForegroundMonitor::get_baseline() const {
+  return last_request_time_ + kIdleTimeout > shard_.runtime.get_time() ? percentile_ : 0s;
+}
+
+bool ForegroundMonitor::is_idle() const {
+  return std::max(last_request_time_, last_source_time_) + kIdleTimeout <= shard_.runtime.get_time();
+}
+
+bool ForegroundMonitor::has_recent_mutations() const {
+  return last_mutation_time_ + kFeedbackTimeout > shard_.runtime.get_time();
+}
+
+}  // namespace hlfs
