@@ -17,6 +17,10 @@ from rebalance import sample_rebalance, summarize_migration
 POSIX_MOUNT_COUNT = 4
 # `hlfs bench` starts at a whole second, and its first second has cold caches.
 WARMUP_SECONDS = 2
+# Until the clients have stopped renewing their leases, and the servers have noticed that there is no load.
+IDLE_SECONDS = 4
+# The steady state with the added servers, which on one machine share the disk and the cores with the others.
+AFTER_SECONDS = 3
 # The operations in progress at the kill then belong to the same second of the timeline as the kill.
 KILL_DELAY_SECONDS = 0.2
 
@@ -56,7 +60,7 @@ def run_steady(arguments: Namespace) -> Json:
 
 
 def run_growth(arguments: Namespace) -> Json:
-    """Adds servers under an open loop: p99 before and during the rebalance, migration rates, the share moved."""
+    """Adds servers under an open loop: p99 before, during and after the rebalance, migration rates, the share moved."""
     mount_count = POSIX_MOUNT_COUNT if arguments.posix_load else 0
     with start_fresh_cluster(arguments, mount_count) as cluster, contextlib.ExitStack() as stack:
         is_idle = arguments.rate == 0
@@ -77,18 +81,20 @@ def run_growth(arguments: Namespace) -> Json:
         cluster.run_command("rebalance", "wait")
         for load in loads.values():
             load.start_measurement()
-        steady_time = sleep_until_next_second() + WARMUP_SECONDS
-        time.sleep(WARMUP_SECONDS + (0 if is_idle else arguments.seconds) - 0.5)
+        steady_time = sleep_until_next_second() + arguments.warmup
+        time.sleep(IDLE_SECONDS if is_idle else arguments.warmup + arguments.seconds - 0.5)
         add_time = sleep_until_next_second()
         cluster.add_servers(arguments.added_servers)
         migration = summarize_migration(sample_rebalance(cluster), add_time)
-        time.sleep(2)
+        end_time = sleep_until_next_second()
+        time.sleep(0 if is_idle else AFTER_SECONDS)
         for load in loads.values():
             load.stop_measurement()
         result = {name: summarize_report(load.collect_report()) for name, load in loads.items()}
         if not is_idle:
             result["before"] = summarize_window(cluster, pipeline, steady_time, add_time)
             result["during"] = summarize_window(cluster, pipeline, add_time, add_time + migration["seconds"])
+            result["after"] = summarize_window(cluster, pipeline, end_time, end_time + AFTER_SECONDS)
         moved_share = result["pipeline"]["moved_file_count"] / max(1, result["pipeline"]["tracked_file_count"])
         result["fsck"] = cluster.check_file_system()
     return result | {"migration": migration, "moved_share": moved_share}

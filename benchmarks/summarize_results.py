@@ -16,9 +16,11 @@ def format_latency(report: Json) -> str:
 def summarize_result(result: Json) -> str:
     if "migration" in result:
         migration = result["migration"]
-        windows = [f"{name} {format_latency(result[name])}" for name in ("before", "during") if name in result]
-        return (f"{', '.join(windows)} ms; {migration['files_per_second']:.0f} files/s for "
-                f"{migration['seconds']:.0f} s; {result['moved_share']:.1%} moved")
+        windows = [f"{name} {format_latency(result[name])} ms"
+                   for name in ("before", "during", "after") if name in result]
+        rates = (f"{migration['files_per_second']:.0f} files/s and {migration['mb_per_second']:.0f} MB/s "
+                 f"({migration['middle_mb_per_second'] or 0:.0f} in the middle) for {migration['seconds']:.1f} s")
+        return "; ".join([*windows, rates, f"{result.get('moved_share', 0):.1%} moved"])
     if "kill_time" in result:
         return (f"{result['before']['operations_per_second']:.0f} ops/s; before {format_latency(result['before'])}, "
                 f"after {format_latency(result['after'])}, p99.9 {result['after']['latency']['overall']['p999_ms']}, "
