@@ -34,12 +34,12 @@ void scan_blocks_past_size(Batch& rows, const Inode& inode, const RowVisitor& vi
             make_prefix_end(make_file_key(inode.get_id(), FileRow::kBlock)), visitor);
 }
 
-// Erases as many as fit into one log entry, and records in `inode` whether more remain.
-void erase_blocks_past_size(Shard& shard, Batch& rows, Inode& inode) {
+// Erases up to `block_limit` blocks that fit into one log entry, and records in `inode` whether more remain.
+void erase_blocks_past_size(Shard& shard, Batch& rows, Inode& inode, size_t block_limit) {
   size_t entry_bytes = 0;
   inode.row.set_has_truncated_blocks(false);
   scan_blocks_past_size(rows, inode, [&](std::string_view key, std::string_view value) {
-    if (entry_bytes >= shard.options.batch_row_count * kRemovalBytesPerBatchRow) {
+    if (block_limit-- == 0 || entry_bytes >= shard.options.batch_row_count * kRemovalBytesPerBatchRow) {
       inode.row.set_has_truncated_blocks(true);
       return false;
     }
@@ -130,12 +130,13 @@ void resize_data(Shard& shard, Batch& rows, Inode& inode, uint64_t size) {
       return true;
     });
   }
-  erase_blocks_past_size(shard, rows, inode);
+  // The client waits for this entry, so it has at most one batch of rows, including the inode.
+  erase_blocks_past_size(shard, rows, inode, shard.options.batch_row_count - 1);
 }
 
 Task<> delete_truncated_blocks(Shard& shard, Batch& rows, Inode& inode) {
   count_event<"content.truncated_blocks_deleted">();
-  erase_blocks_past_size(shard, rows, inode);
+  erase_blocks_past_size(shard, rows, inode, SIZE_MAX);
   inode.save(rows);
   rows.commit();
   co_await rows.wait_until_committed();

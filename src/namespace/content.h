@@ -32,7 +32,7 @@ void insert_data(Batch& rows, Inode& inode, uint64_t offset, const StoredData& d
 // Returns the offset from which the range is now a hole, which is `begin` if it has finished.
 uint64_t remove_data(Shard& shard, Batch& rows, Inode& inode, uint64_t begin, uint64_t end);
 
-// Sets the size in one log entry. The blocks past it that do not fit into that entry become truncated blocks.
+// Sets the size in one log entry. The blocks past it, beyond the first batch, become truncated blocks.
 // This function, insert_data() and remove_data() require an inode without truncated blocks.
 void resize_data(Shard& shard, Batch& rows, Inode& inode, uint64_t size);
 // Deletes the truncated blocks that fit into one log entry, and waits for that entry. `inode` is then outdated.

@@ -100,6 +100,7 @@ RunConfiguration generate_configuration(uint64_t seed) {
   cluster.client.uses_read_leases = generator.generate_one_in(2);
   cluster.server.shard.read_lease_duration = generator.select_value<Duration>({20ms, 100ms, 100ms, 500ms});
   cluster.client.single_file_lease_duration = generator.select_value<Duration>({20ms, 500ms});
+  if (generator.generate_one_in(5)) replication.maximum_backlog_bytes = 1 << 10;
   return configuration;
 }
 

@@ -47,9 +47,9 @@ TEST_P(MigrationScenario, ClientThatMissedLayoutChangeIsRedirected) {
 }
 
 // rsync's temporary names of one file, which share a hash. They have the maximum length, and their bucket moves.
-class BucketScenario : public Scenario {
+class LargeBucketScenario : public Scenario {
  protected:
-  explicit BucketScenario(size_t maximum_entry_count = ShardOptions().maximum_bucket_entry_count)
+  explicit LargeBucketScenario(size_t maximum_entry_count = ShardOptions().maximum_bucket_entry_count)
       : Scenario({.server = {.cluster_id = 1, .shard = {.maximum_bucket_entry_count = maximum_entry_count}}}) {
     has_complete_history_ = false;
   }
@@ -73,7 +73,7 @@ class BucketScenario : public Scenario {
                             }).name;
 };
 
-TEST_P(BucketScenario, FullBucketRefusesNamesAndIsHandedOff) {
+TEST_P(LargeBucketScenario, FullBucketRefusesNamesAndIsHandedOff) {
   const ExpectedEvents events{"entry.bucket_full"};
   const size_t limit = ShardOptions().maximum_bucket_entry_count;
   create_files(limit);
@@ -93,12 +93,12 @@ TEST_P(BucketScenario, FullBucketRefusesNamesAndIsHandedOff) {
 }
 
 // Without the limit, these names stand for ordinary ones that were searched for a common bucket.
-class UnlimitedBucketScenario : public BucketScenario {
+class LargeUnlimitedBucketScenario : public LargeBucketScenario {
  protected:
-  UnlimitedBucketScenario() : BucketScenario(SIZE_MAX) {}
+  LargeUnlimitedBucketScenario() : LargeBucketScenario(SIZE_MAX) {}
 };
 
-TEST_P(UnlimitedBucketScenario, OversizedBucketBlocksItsHandoffUntilNamesAreDeleted) {
+TEST_P(LargeUnlimitedBucketScenario, OversizedBucketBlocksItsHandoffUntilNamesAreDeleted) {
   const ExpectedEvents events{"handoff.bucket_too_large"};
   create_files(20'000);
 
@@ -110,8 +110,9 @@ TEST_P(UnlimitedBucketScenario, OversizedBucketBlocksItsHandoffUntilNamesAreDele
   EXPECT_EQ(locate_file(get_name(0)).home, kNewShard);
 }
 
-INSTANTIATE_TEST_SUITE_P(, BucketScenario, testing::Values(Timing{.step = "move.staged"}), get_timing_name);
-INSTANTIATE_TEST_SUITE_P(, UnlimitedBucketScenario, testing::Values(Timing{.step = "move.staged"}), get_timing_name);
+INSTANTIATE_TEST_SUITE_P(, LargeBucketScenario, testing::Values(Timing{.step = "move.staged"}), get_timing_name);
+INSTANTIATE_TEST_SUITE_P(, LargeUnlimitedBucketScenario, testing::Values(Timing{.step = "move.staged"}),
+                         get_timing_name);
 
 TEST_P(LargeScenario, OutdatedClientCreatesNamesOnNewHashedServers) {
   EXPECT_OK(execute_other(make_lookup({kRootId, "scenario"})));

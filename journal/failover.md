@@ -1,0 +1,51 @@
+# Failover at peak load
+
+The target: after `kill -9` of one of 12 servers under a closed loop of 1,024 workers, throughput is back at 90% within 3 s.
+It was missed in two of three runs, and the longest stall was 3.2 s. The runs below are `run_experiment.py failover` on one
+32-core virtual machine whose speed varies, so only ratios within a run mean anything.
+
+## The stall: the lease wait followed the election
+
+A new leader waited one directory lease (2 s) from its own election before any `rmdir`, rename or `chmod` of a directory.
+
+| Option | Longest stall | Result |
+|---|---|---|
+| Wait from the election | 3,342 ms | Before |
+| Wait from the old leader's last possible grant | About 2.9 s, computed | Not built. It can grant for 855 ms after its last contact, which is nearly until the election |
+| End every lease 2 s after the leader's last contact with a majority, and wait from that contact | 2,163 and 2,081 ms | Chosen |
+| Clients surrender their leases to the new leader | About 1.2 s, computed | Not built. The leader must know all holders, so it would log each new one, and one idle holder restores the whole wait |
+
+Each vote carries the time since the voter last heard from a leader. Every majority that answered the old leader contains a
+voter of the election, so the latest of these times bounds the old leader's last contact. A lease is shorter by the age of
+that contact, up to a tenth on an idle shard. After a leadership transfer or a restart the contact is recent, and the wait is
+as long as before.
+
+## The plateau: one thread leads two shards
+
+The shorter stall did not meet the target. One run of 12 s before and after the kill, on tmpfs and without busy polling:
+
+| Seconds after the kill | Operations per second | Protocol thread of the new leader | The other ten |
+|---|---|---|---|
+| -14 to 0 | 71,800-92,400, mean 82,100 | 90-96% | 88-98% |
+| -0.2 to 0.8 | 25,900 | 50% | 48-54% |
+| 0.8 to 1.8 | 42,100 | 83% | 71-74% |
+| 1.8 to 11.8 | 58,100-71,900, mean 65,500 | 99-100% | 86-98% |
+
+Throughput reaches its new level within 2 s and stays there, at 80%. The median latency falls from 7.1 to 5.4 ms while the
+p99 doubles: the workers queue at one server. Its profile has no recovery work. Raft and the replica's own functions take
+2%, and the rest is the same requests and row lookups as before, for two shards.
+
+Names are hashed evenly and a shard has one leader, so one of 11 threads must serve two of 12 shards. If it is saturated
+before and after, and leading costs L and following F, then L + 2F = 1 and 2L + F = 1 / 0.8, so L = 0.5 and F = 0.25. Even a
+perfect spread would give only about 95%. The runs that met the target were limited by the shared disk instead: one
+such run varied between 41,000 and 69,000 before the kill.
+
+Wrong guess: the deletion of orphans, which begins 10 s into a run, near the time of the kill. With the kill at 14 s the
+plateau is still there.
+
+| Option | Why it was not built |
+|---|---|
+| Move another leadership off that server | Any other server would then lead two |
+| Postpone applying the entries of its third replica | It would pass a 6 s measurement, until the 64 MiB backlog is full, and then stall |
+| Several shards per server, with different followers | With L = 0.5 it takes about four. Each shard's batches shrink, and transactions span more shards |
+| A protocol thread per replica | This removes the limit where cores are spare, but the log, the connections and the simulator assume one thread per server |
