@@ -36,9 +36,8 @@ p99 doubles: the workers queue at one server. Its profile has no recovery work. 
 2%, and the rest is the same requests and row lookups as before, for two shards.
 
 Names are hashed evenly and a shard has one leader, so one of 11 threads must serve two of 12 shards. If it is saturated
-before and after, and leading costs L and following F, then L + 2F = 1 and 2L + F = 1 / 0.8, so L = 0.5 and F = 0.25. Even a
-perfect spread would give only about 95%. The runs that met the target were limited by the shared disk instead: one
-such run varied between 41,000 and 69,000 before the kill.
+before and after, and leading costs L and following F, then L + 2F = 1 and 2L + F = 1 / 0.8, so L = 0.5 and F = 0.25. A run can
+still meet the target by noise, if the shared disk is the limit: one did that varied between 41,000 and 69,000 before the kill.
 
 Wrong guess: the deletion of orphans, which begins 10 s into a run, near the time of the kill. With the kill at 14 s the
 plateau is still there.
@@ -47,5 +46,5 @@ plateau is still there.
 |---|---|
 | Move another leadership off that server | Any other server would then lead two |
 | Postpone applying the entries of its third replica | It would pass a 6 s measurement, until the 64 MiB backlog is full, and then stall |
-| Several shards per server, with different followers | With L = 0.5 it takes about four. Each shard's batches shrink, and transactions span more shards |
+| Several shards per server, with different followers | By the same model it takes three. Each shard's batches shrink, and transactions span more shards |
 | A protocol thread per replica | This removes the limit where cores are spare, but the log, the connections and the simulator assume one thread per server |
