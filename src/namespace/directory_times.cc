@@ -7,67 +7,36 @@ namespace hlfs {
 namespace {
 
 constexpr Duration kPassInterval = 80ms;
-constexpr int kPassesPerDequeue = 8;
 constexpr int kMaximumTimesPerRequest = 4096;
 
 }  // namespace
 
-TimePublisher::TimePublisher(Shard& shard) : shard_(shard) {
-  Batch(shard.store)
-      .scan_prefix(make_queue_prefix(Queue::kUnpublishedTime), [&](std::string_view key, std::string_view /*value*/) {
-        shard.directories_with_new_time.insert(parse_queue_key(key).file_id);
-        return true;
-      });
-  tasks_.spawn(run_passes());
-}
+TimePublisher::TimePublisher(Shard& shard) : shard_(shard) { tasks_.spawn(run_passes()); }
 
 Task<> TimePublisher::run_passes() {
-  for (uint64_t pass_count = 1;; ++pass_count) {
-    if (shard_.directories_with_new_time.empty() && busy_homes_.empty() && publications_.empty()) {
-      co_await shard_.store.get_queue_notifier(Queue::kUnpublishedTime).wait();
-    }
+  while (true) {
     co_await sleep_for(shard_.runtime, kPassInterval);
-    start_requests();
-    if (pass_count % kPassesPerDequeue == 0) dequeue_unchanged_directories();
+    if (!start_requests()) co_await shard_.store.get_queue_notifier(Queue::kUnpublishedTime).wait();
   }
 }
 
-void TimePublisher::start_requests() {
+bool TimePublisher::start_requests() {
   Batch rows(shard_.store);
   std::map<ShardId, proto::PublishTimes> requests;
-  erase_if(shard_.directories_with_new_time, [&](FileId directory_id) {
-    const auto range = rows.get<proto::Range>(make_range_key(directory_id));
-    if (!range || !range->is_time_unpublished()) return true;
-    const ShardId home{range->directory_home()};
-    if (busy_homes_.contains(home) || requests[home].times_size() == kMaximumTimesPerRequest) return false;
-    proto::DirectoryTime& time = *requests[home].add_times();
+  rows.scan_prefix(make_queue_prefix(Queue::kUnpublishedTime), [&](std::string_view key, std::string_view /*value*/) {
+    const FileId directory_id = parse_queue_key(key).file_id;
+    const auto range = rows.get_or_default<proto::Range>(make_range_key(directory_id));
+    proto::PublishTimes& request = requests[ShardId{range.directory_home()}];
+    if (request.times_size() == kMaximumTimesPerRequest) return true;
+    proto::DirectoryTime& time = *request.add_times();
     time.set_directory_id(directory_id);
-    time.set_modified_time(range->modified_time());
+    time.set_modified_time(range.modified_time());
     return true;
   });
   for (auto& [home, request] : requests) {
-    busy_homes_.insert(home);
-    tasks_.spawn(publish_times(home, std::move(request), rows.get_dependency()));
+    if (busy_homes_.insert(home).second) tasks_.spawn(publish_times(home, std::move(request), rows.get_dependency()));
   }
-}
-
-void TimePublisher::dequeue_unchanged_directories() {
-  Batch rows(shard_.store);
-  erase_if(publications_, [&](auto& item) {
-    auto& [directory_id, publication] = item;
-    if (std::exchange(publication.is_recent, false)) return false;
-    auto range = rows.get<proto::Range>(make_range_key(directory_id));
-    if (!range || !range->is_time_unpublished()) return true;
-    if (range->modified_time() == publication.modified_time) {
-      range->set_is_time_unpublished(false);
-      rows.dequeue(Queue::kUnpublishedTime, {0, directory_id});
-      save_range(rows, directory_id, *range);
-    } else {
-      shard_.directories_with_new_time.insert(directory_id);
-    }
-    return true;
-  });
-  rows.commit_determined();
+  return !requests.empty();
 }
 
 Task<> TimePublisher::publish_times(ShardId home, proto::PublishTimes times, LogIndex dependency) {
@@ -76,17 +45,20 @@ Task<> TimePublisher::publish_times(ShardId home, proto::PublishTimes times, Log
   *call.request.mutable_publish_times() = std::move(times);
   const ShardResult reply = co_await shard_.router.call_shard(home, call);
   busy_homes_.erase(home);
+  if (!reply) co_return;
   Batch rows(shard_.store);
-  for (const proto::DirectoryTime& time : reply ? reply->times() : call.request.publish_times().times()) {
+  for (const proto::DirectoryTime& time : reply->times()) {
     const FileId directory_id{time.directory_id()};
-    if (reply && !time.has_next_shard()) {
-      publications_.insert_or_assign(directory_id, Publication{time.modified_time()});
+    auto range = rows.get<proto::Range>(make_range_key(directory_id));
+    if (!range) continue;
+    if (time.has_next_shard()) {
+      range->set_directory_home(time.next_shard());
+    } else if (range->modified_time() == time.modified_time()) {
+      range->set_is_time_unpublished(false);
+      rows.dequeue(Queue::kUnpublishedTime, {0, directory_id});
+    } else {
       continue;
     }
-    shard_.directories_with_new_time.insert(directory_id);
-    auto range = rows.get<proto::Range>(make_range_key(directory_id));
-    if (!range || !time.has_next_shard()) continue;
-    range->set_directory_home(time.next_shard());
     save_range(rows, directory_id, *range);
   }
   rows.commit_determined();

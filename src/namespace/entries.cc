@@ -127,7 +127,6 @@ void change_entry(Shard& shard, Batch& rows, const EntryAddress& address, const 
   range->set_modified_time(std::max(range->modified_time(), time));
   if (!range->is_time_unpublished()) rows.enqueue(Queue::kUnpublishedTime, {0, address.directory_id});
   range->set_is_time_unpublished(true);
-  shard.directories_with_new_time.insert(address.directory_id);
   record_changed_entries(shard, rows, address.directory_id, *range);
   save_range(rows, address.directory_id, *range);
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <boost/unordered_map.hpp>
 
 #include "common/hint_cache.h"
@@ -52,8 +51,7 @@ struct Shard {
   ChangeWatchers entry_watchers;  // Told when a directory's entries change or get an intent.
   ChangeWatchers range_watchers;  // Told when a transaction examines a directory's range in order to shrink it.
   boost::unordered_map<FileId, ActiveMove> active_moves;
-  boost::unordered_flat_set<FileId> directories_with_new_time;  // TimePublisher has yet to send it to their homes.
-  HintCache<FileId, bool> ungranted_lookups{4096};              // Directories whose home had to answer a lookup.
+  HintCache<FileId, bool> ungranted_lookups{4096};  // Directories whose home had to answer a lookup.
   std::set<FileId> requested_widenings;
   TaskScope widening_requests;
 };
