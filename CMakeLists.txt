@@ -37,3 +37,14 @@ foreach(component_file IN LISTS component_files)
   add_subdirectory(${component_directory})
 endforeach()
 add_subdirectory(packaging)
+
+# Link-time optimization of the metadata path, for the hlfs binary only (journal/cpu-per-operation.md). The objects also
+# hold ordinary code, which the tests link in far less time.
+if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  foreach(component client common layout namespace production proto raft replication routing rpc runtime server shard
+      storage transaction)
+    target_compile_options(hlfs_${component} PRIVATE -flto=thin -ffat-lto-objects)
+  endforeach()
+  target_link_options(hlfs PRIVATE -Wl,--fat-lto-objects -Wl,--thinlto-cache-dir=${PROJECT_BINARY_DIR}/thinlto
+    -Wl,--thinlto-cache-policy=cache_size_bytes=512m)
+endif()
