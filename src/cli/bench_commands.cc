@@ -11,7 +11,6 @@
 #include "bench/report_json.h"
 #include "bench/workloads.h"
 #include "cli/commands.h"
-#include "cli/huge_page_switch.h"
 #include "config/config.h"
 #include "production/tls_network.h"
 
@@ -105,7 +104,6 @@ Result<BenchReport> generate_load(const std::string& config_path, const BenchArg
   HLFS_TRY_ASSIGN(const Config config, read_client_config(config_path));
   ClientOptions client_options{.content_cache_bytes = size_t{arguments.content_cache_mib} << 20};
   HLFS_TRY_ASSIGN(client_options.operation_timeout, convert_seconds(arguments.timeout_seconds, "--timeout"));
-  const HugePageSwitch huge_pages;
   std::vector<std::jthread> threads(thread_count);
   for (size_t index = 0; index < thread_count; ++index) {
     threads[index] = std::jthread(

@@ -1,7 +1,13 @@
 #include <sys/resource.h>
 
 #include "cli/commands.h"
-#include "cli/huge_page_switch.h"
+
+// jemalloc's options. A thread's cache holds the allocations of a whole batch of messages, and the background thread
+// returns unused memory. Huge pages (MALLOC_CONF=thp:always in the environment) save a tenth of a saturated server's
+// user time, but raise its p99 and its idle memory: use them only for throughput (journal/cpu-per-operation.md).
+extern "C" const char* const malloc_conf =
+    "background_thread:true,max_background_threads:1,"
+    "tcache_nslots_small_min:64,tcache_nslots_small_max:2048,lg_tcache_nslots_mul:3,tcache_gc_incr_bytes:1048576";
 
 namespace {
 
@@ -31,7 +37,6 @@ void register_commands(hlfs::Command root) {
 }  // namespace
 
 int main(int argument_count, char** arguments) {
-  hlfs::disable_huge_pages();
   raise_descriptor_limit();
   return hlfs::Command::run_program(argument_count, arguments, register_commands);
 }

@@ -8,7 +8,6 @@
 #include <tuple>
 
 #include "cli/commands.h"
-#include "cli/huge_page_switch.h"
 #include "fuse/mount.h"
 
 namespace hlfs {
@@ -22,11 +21,6 @@ void detach_from_terminal() {
   close(null_descriptor);
 }
 
-Status serve_mount(const MountOptions& options, const Callback& on_mounted) {
-  const HugePageSwitch huge_pages;
-  return run_mount(options, on_mounted);
-}
-
 // Returns in the parent once the child has mounted. If the child fails, it prints the error and both exit with 1.
 Status run_mount_in_background(const MountOptions& options) {
   std::array<int, 2> ready_pipe{};
@@ -35,7 +29,7 @@ Status run_mount_in_background(const MountOptions& options) {
   if (child_id < 0) return make_system_error(errno, "fork");
   char byte = 0;
   if (child_id == 0) {
-    return serve_mount(options, [&] {
+    return run_mount(options, [&] {
       detach_from_terminal();
       std::ignore = write(ready_pipe[1], &byte, 1);
     });
@@ -61,7 +55,7 @@ void register_mount_command(Command root) {
                      "The number of names that the kernel may keep inodes and cached pages for");
   command.set_action([command, &options, &is_foreground] {
     options.config_path = command.get_config_path();
-    return is_foreground ? serve_mount(options, [] {}) : run_mount_in_background(options);
+    return is_foreground ? run_mount(options, [] {}) : run_mount_in_background(options);
   });
 }
 

@@ -3,7 +3,6 @@
 
 #include "cli/admin_session.h"
 #include "cli/commands.h"
-#include "cli/huge_page_switch.h"
 #include "config/address_list.h"
 #include "monitoring/http_server.h"
 #include "monitoring/metrics_format.h"
@@ -68,7 +67,6 @@ Task<> stop_on_request(Future<bool> request, Server& server, EventLoop& loop) {
 Status run_server(const std::string& config_path, const RunOptions& options) {
   HLFS_TRY_ASSIGN(const Config config, read_server_config(config_path, options));
   spdlog::set_default_logger(spdlog::stderr_logger_mt("server"));
-  const HugePageSwitch huge_pages;
   EventLoop loop;
   if (!options.disables_busy_polling) loop.enable_busy_polling();
   Future<bool> termination_request;
