@@ -17,7 +17,8 @@ constexpr Duration kUncachedDuration = 1min;
 
 Task<Result<NodeVisibility>> AncestorCheck::check_lookup(TargetLookup lookup) {
   if (refused_calls_.take_refusal(lookup.thread_id, Refusal::Kind::kLookup, lookup.name)) {
-    // This may be the source after all, and no second repetition is left for the lookup of the target.
+    // No second repetition is left, neither for the target if this is the source, nor for the RENAME request.
+    std::ignore = refused_calls_.add_refusal(lookup.thread_id, {Refusal::Kind::kRemoval, std::move(lookup.name)});
     co_return NodeVisibility::kPrivate;
   }
   if (std::vector<NodeId> source_ids = find_possible_sources(lookup); !source_ids.empty()) {
@@ -37,7 +38,7 @@ Task<Result<NodeVisibility>> AncestorCheck::check_lookup(TargetLookup lookup) {
 Task<Result<NodeVisibility>> AncestorCheck::refuse_lookup(TargetLookup lookup, std::vector<NodeId> source_ids) {
   // The kernel ignores the error of a revalidation. Any other node ends that, and a plain lookup follows.
   const Node* node = nodes_.find_child(lookup.parent_id, lookup.name.name);
-  if (node != nullptr && !node->is_name_missing && !node->is_private) co_return NodeVisibility::kPrivate;
+  if (node != nullptr && !node->is_name_missing) co_return NodeVisibility::kPrivate;
   count_event<"fuse.source_is_former_ancestor">();
   co_await wait_until_uncached(source_ids);
   co_return refused_calls_.add_refusal(lookup.thread_id,

@@ -104,6 +104,7 @@ class MountedFileSystem {
   Task<Result<Attributes>> find_entry(const Caller& caller, const Node& parent, const std::string& name);
   Task<Result<NodeVisibility>> select_visibility(const Caller& caller, TargetLookup lookup,
                                                  const Result<Attributes>& file);
+  Node* find_own_private_node(const Caller& caller, const Node& parent, const std::string& name);
   // Returns the node that the kernel has resolved `name` to for the caller's current system call, if any.
   Node* find_resolved_node(const Caller& caller, NodeId parent_id, const std::string& name);
   Task<Status> remove_entry(Caller caller, NodeId parent_id, std::string name, bool is_directory);

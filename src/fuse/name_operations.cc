@@ -75,6 +75,10 @@ Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_i
   NodeEntry entry;
   if (thread.reopened_file_id == file->file_id()) {
     entry = {nodes_.add_shared_lookup(*file).id, std::move(*file)};
+  } else if (Node* node = find_own_private_node(caller, parent, name);
+             node != nullptr && node->file_id == file->file_id()) {
+    ++node->lookup_count;
+    entry = {node->id, std::move(*file)};
   } else {
     if (is_regular_file(*file)) thread.reopened_file_id = {};
     entry = add_entry(parent, name, std::move(*file), *visibility);
@@ -110,6 +114,15 @@ Task<Result<NodeVisibility>> MountedFileSystem::select_visibility(const Caller& 
   if (file && refused_calls_.requires_private_node(caller.thread_id, lookup.name, node))
     co_return NodeVisibility::kPrivate;
   co_return co_await ancestor_check_.check_lookup(std::move(lookup));
+}
+
+// The repeated rename of a name to itself looks it up twice, and the kernel must get one node for both operands.
+Node* MountedFileSystem::find_own_private_node(const Caller& caller, const Node& parent, const std::string& name) {
+  const auto* lookup = threads_.get_state(caller.thread_id).recent_lookups.find_lookup(parent.id, name);
+  Node* node = lookup == nullptr ? nullptr : nodes_.find_node(lookup->node_id);
+  if (node == nullptr || !node->is_private || node->is_name_missing || node != nodes_.find_child(parent.id, name))
+    return nullptr;
+  return refused_calls_.requires_private_node(caller.thread_id, node->name, nullptr) ? node : nullptr;
 }
 
 Task<Result<NodeEntry>> MountedFileSystem::create_node(Caller caller, NodeId parent_id, std::string name,
@@ -192,6 +205,10 @@ Task<Status> MountedFileSystem::rename(Caller caller, NodeId parent_id, std::str
         co_await rename_entry(caller, parent_id, name, new_parent_id, new_name, rename_flags, preconditions);
     if (Node* node = nodes_.find_node(source_node_id); status && node != nullptr) {
       nodes_.move_node(*node, new_parent, new_name);
+    }
+    if (has_error(status, ErrorCode::kNotFound)) {
+      nodes_.mark_as_missing(parent_id, name);
+      nodes_.mark_as_missing(new_parent_id, new_name);
     }
     if (!has_error(status, ErrorCode::kUnexpectedFile)) co_return status;
     HLFS_CO_TRY_ASSIGN(const bool is_source_deleted, co_await reset_if_deleted(client_, preconditions.source_id));

@@ -53,6 +53,8 @@ Node& NodeTable::add_shared_lookup(const Attributes& file) {
 }
 
 Node& NodeTable::add_lookup(NodeId parent_id, EntryName name, const Attributes& file, NodeVisibility visibility) {
+  const Node* current = find_child(parent_id, name.name);
+  const bool is_revalidation = current != nullptr && !current->is_name_missing;
   Node* node = find_public_child(parent_id, name.name);
   if (node != nullptr && node->file_id != file.file_id()) node = nullptr;
   if (node == nullptr || visibility == NodeVisibility::kPrivate) {
@@ -69,7 +71,8 @@ Node& NodeTable::add_lookup(NodeId parent_id, EntryName name, const Attributes& 
   }
   children_[{parent_id, node->name.name}] = node;
   ++node->lookup_count;
-  node->is_name_missing = false;
+  // A revalidation that returns another node only drops the entry, and the kernel looks up the name again.
+  node->is_name_missing = node->is_private && is_revalidation;
   mark_as_used(*node);
   return *node;
 }

@@ -129,7 +129,7 @@ def call_for_errno(function, *arguments, **options):
     return None
 
 
-@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("seed", [10, 15])
 def test_random_calls_on_open_directories_match_a_local_file_system(directories, tmp_path, seed):
     generator = random.Random(seed)
     # For each mount, pairs of descriptors: of a directory on the mount, and of its counterpart in tmp_path.
