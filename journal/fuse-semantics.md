@@ -38,19 +38,59 @@ name. A's kernel marked D as deleted (`S_DEAD`), and descriptors of D gave `ENOE
 |---|---|---|
 | Replaced or removed directory | Marked as deleted for good | Its file id is a precondition |
 | Renamed directory | `getcwd` gives a path that it never had | Its file id is a precondition |
-| Replaced or unlinked file | The cached link count drops, which only `linkat` of a descriptor uses; `fstat` corrects it | No precondition: writers that replace one name must never get `ESTALE` |
+| Replaced or unlinked file | The cached link count drops, which only `linkat` of a descriptor uses; `fstat` corrects it | A precondition if the file is open, and only in the first attempt: writers that replace one name must never get `ESTALE` |
 | Renamed file, or a target that was missing | The next lookup corrects the entry | No precondition |
 
 The client checks the source's id, which the request names anyway. The coordinator checks the target's id while both
 entries are locked. A mismatch is answered with `ESTALE`, and the kernel resolves the names again. It does so only once,
 so the mount avoids refusals where it can: if the expected directory has been deleted, the kernel's update is harmless,
-and the mount repeats the request without that precondition. Only two moves during one call reach the application.
-The history checker still rejects `ESTALE` from `rename` and `rmdir`, so the fault tests would report that case.
+and the mount repeats the request without that precondition. At first a second move during the
+repetition reached the application as `ESTALE`. Now the mount remembers its refusal, and the repetition has no precondition.
+That is safe because its lookup of the target returns a **private node**: one that no other process holds, so marking it
+as deleted affects nobody. The name's public node returns with the next lookup, and `d_splice_alias` puts its dentry back.
+
+`LINK` carries a node and not a name, and `link` sends the same requests as `open(O_PATH)` followed by `linkat`. Guessing
+from the thread's last lookup linked the wrong file in the second case. The two differ only if the source name has changed,
+so the mount links the name with its file id as a precondition. After the refusal, `link` comes back with another node and
+`linkat` with the same one. This needs no thread id.
 
 The expected ids come from the calling thread's last two lookups, because another thread's lookup can change the node
 table before the request arrives. The node table is used when the thread has no such lookup: the kernel had cached the
 entry, the caller is in another PID namespace, or `default_permissions` put a `GETATTR` in between. In those cases a
 lookup by another thread within the same window can still hide the move.
+
+## Former ancestors
+
+Mount B moves `/x/y` to `/y`. On mount A, `mv /x .` in `y` failed with `EINVAL`. `rename` in `fs/namei.c` takes `trap` from
+`lock_rename`, which follows the dentries' parents, then looks up both names, and fails without a request if the source
+(`EINVAL`) or the target (`ENOTEMPTY`) is `trap`. It compares dentries, so a private node for `x` passes, and the servers decide.
+
+- If `x` is the target, its lookup comes second and returns the private node at once.
+- If `x` is the source, the kernel already holds it when the mount sees the lookup in `y`. That lookup is refused with
+  `ESTALE`, and the repetition gets the private node. `fuse_dentry_revalidate` turns an error into a second lookup, so the mount
+  tracks whether the kernel has the entry, and refuses only the plain lookup.
+- A cached entry hides the source's lookup, so cached ancestors count as possible sources, and nothing is cached below an
+  outdated path.
+
+An ordinary walk sends no additional request to the kernel. It compares parent ids in the leases, which it holds anyway,
+and only for a lookup that finds a directory or nothing below a cached or just resolved ancestor.
+
+| Option | Result |
+|---|---|
+| Replace `x`'s node for good | Rejected: `mv file /x/` from `y` sends the same lookups, and `getcwd` in `x` would then fail for good. With a private node it fails until `x` is next resolved. For that reason a lookup that finds a file is never refused, which leaves a wrong error code for a rename that fails anyway |
+| Refuse every lookup that matches the pattern | Built first, and wrong: `mkdir`, `mknod`, `symlink` and `link` return the `ESTALE` of their last component without a repetition. The directed tests passed; a random comparison with a local file system failed in 11 of 12 seeds |
+| **Also read `/proc/TID/syscall` once the path is known to be outdated** | Chosen. The random comparison then found three more errors, all in tracking the repetition |
+| Detect the rename by the lock on `x`'s parent, with a notification that blocks | Not built. It needs no thread id, but a slow operation in that parent would give `mkdir` an `ESTALE` |
+| Repair the tree: return `y`'s old node for `/y` | Not built. `__d_unalias` only tries `s_vfs_rename_mutex`, so it fails inside every rename between directories, and any lookup could give `ESTALE` during another thread's rename |
+
+`getcwd` and `..` cannot be corrected this way: they follow the dentries' parents and send no request at all
+(`fuse_dentry_operations` has no `d_weak_revalidate`), and no notification moves a dentry.
+
+## Callers without a thread id
+
+The kernel translates the caller's id into the mount's PID namespace. A container below it thus has valid ids, and only a
+mount that itself runs in a container sees 0. Refusals are keyed by name for those callers, and the fixes for `link` use no
+thread history. What remains needs `/proc` or the order of one thread's requests; [posix.md](../docs/posix.md#containers) lists it.
 
 ## Page cache
 
@@ -63,8 +103,18 @@ saves a copy. `O_APPEND` descriptors do too, because the kernel's offset may dif
 
 `default_permissions` doubles the number of requests, so the mount process checks modes itself: directories from their
 leases, files from the attributes that `OPEN` fetches anyway. It reads supplementary groups from `/proc` only if the
-group's bits and the others' bits give different answers. The cost is that the kernel opens FIFOs without a request,
-and so without a check.
+group's bits and the others' bits give different answers. The cost is that `fuse_permission` allows every open,
+and a FIFO, device or socket has no `OPEN` request in which to check it. Its lookup is the only request, and refusing that
+would fail `stat` and `unlink` too. So if the caller lacks a permission, the mount reads the system call and its flags from
+`/proc/TID/syscall`. That gives the right error but no protection, because reopening an `O_PATH` descriptor sends no request.
+A caller without any permission therefore gets a private node, which is another pipe. One who may read or write needs the
+real inode, and only `default_permissions` can then refuse the other direction.
+
+## Mounts by other users
+
+The first test found that `hlfs cluster start` by such a user gave a root directory that only root could write, on
+mounts that root could not access. The watchdog also could not abort their connection; it now uses `fusectl`, whose files
+belong to the mounting user.
 
 ## Interrupts
 
@@ -74,7 +124,7 @@ file locks end on any signal, without the lock.
 
 ## Conformance runs
 
-- pjdfstest, as root, on 4 servers: the first run gave the result in [posix.md](../docs/posix.md#conformance).
+- pjdfstest, as root, on 4 servers: the first run failed 19 checks. The check of special files fixed 15 of them.
 - fsx: four processes with 250,000 operations each (files of up to 256 KiB and 9 MB) ran clean for 20 minutes. During
   the last 17, one server was added and one drained about once a minute, which moved the four files more than 30 times.
 - The integration tests were first run on ext4. There, `link` of a name that is being replaced fails with `ENOENT`, and
@@ -84,7 +134,10 @@ file locks end on any signal, without the lock.
 
 `test_replaced_name_is_always_readable_and_linkable` failed once on a loaded machine: `link` gave `ENOENT` for a name that
 another mount kept replacing. The cause is a reader on the same mount, whose `fstat` of the replaced file gave the
-kernel a link count of 0 between the link's lookup and its check. Reporting 1 instead would be a wrong link count. So that
-reply now waits until the other threads that resolved the node have sent their next request, for at most 1 s after the
-lookup, and later lookups get a new node. A caller in another PID namespace has no thread id and is not covered.
+kernel a link count of 0 between the link's lookup and its check. Reporting 1 instead would be a wrong link count. The first fix
+delayed that reply until the other threads that had resolved the node sent their next request, which needed thread ids.
 A stress loop had 18 and 22 false errors in 2,300 links before, and none in three runs of 470 afterwards.
+
+It was replaced by a notification before the reply. That advances the inode's `attr_version`, so the kernel discards the
+reply's attributes, while `fuse_do_getattr` still fills `stat` from them. Nothing waits, and the same test now also passes
+without thread ids, where it failed before.

@@ -49,7 +49,7 @@ No history showed lost data or a non-linearizable answer of hlfs.
 | An idle mount never fetched the map, and hung once all servers that it knew were gone | A test that replaces all servers | Fixed: one fetch a minute |
 | Writes of 1 MiB failed with `ENOSPC` while status showed only `DISK_NEARLY_FULL` | The full disk test | Fixed |
 | A listing of more than one page per shard fails with `ESTALE` when a leader changes, in a rolling restart too | Reading; reproduced with 12,000 entries | Fixed unless that shard's entries have changed meanwhile: a range has a version, and the new leader continues if it is the same |
-| Moving a directory into a former descendant, held open while another mount moved it out, fails with `EINVAL` | Reading; reproduced | Open, documented. The kernel decides from its own tree |
+| Moving a directory into a former descendant, held open while another mount moved it out, fails with `EINVAL` | Reading; reproduced | Fixed later; see [fuse-semantics.md](fuse-semantics.md#former-ancestors) |
 | One full disk fails the large writes of the shard that it leads | The full disk test | Fixed: it transfers the leadership |
 
 ## Wrong guesses in the tests
