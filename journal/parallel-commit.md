@@ -71,3 +71,43 @@ serially. So an unreachable holder costs the other links of a hot file one more 
   or move a change time backwards. This was found by reading the history checker's model.
 - Seed 550: recovery released its locks when it had proposed its decision. `stat` may linearize before an uncommitted
   entry of which nobody has been told, but the previous leader had told.
+
+## Measurements
+
+The simulator has no noise and no CPU time. `simulated_growth --clients 8 --rate 5000`, with 128 workers on 12 servers (seed
+2) and 256 on 120. Latencies are p50 / p99 in ms. Those of single operations cover the whole run, with its rebalance.
+
+| | 12, serial | 12, parallel | 120, serial | 120, parallel |
+|---|---|---|---|---|
+| link | 3.07 / 4.74 | 2.37 / 3.97 | 2.85 / 5.06 | 2.14 / 4.35 |
+| rename | 1.65 / 3.90 | 1.52 / 3.07 | 1.42 / 3.68 | 1.42 / 2.94 |
+| unlink | 1.70 / 3.52 | 1.54 / 3.49 | 1.60 / 3.14 | 1.49 / 2.46 |
+| rmdir | 3.58 / 5.38 | 2.82 / 3.78 | 3.78 / 4.74 | 3.10 / 3.87 |
+| Mutations before the rebalance | 1.60 / 4.10 | 1.52 / 3.30 | 1.49 / 4.35 | 1.44 / 3.65 |
+| Messages per operation | 6.56 | 6.56 | 7.69 | 7.81 |
+| Log writes per operation | 1.81 | 1.80 | 2.30 | 2.34 |
+
+Growth from 12 to 16 servers took 3 s with both in two seeds. In a third run, at twice the rate, it took 5 s instead of 3,
+which was not investigated.
+
+Real processes: 12 servers on one 32-vCPU virtual machine whose host was taking several cores away, so only adjacent runs
+are comparable. Each pair is one run of the parent commit and then one of this change, of 3 or 4 s.
+
+| Load | Serial → parallel, three pairs |
+|---|---|
+| 4 mounts, 64 threads: operations/s | 13,745 → 13,988; 16,324 → 17,367; 13,344 → 14,307 |
+| the same: p99 in ms | 21.4 → 21.9; 19.3 → 17.9; 22.8 → 21.3 |
+| the same: link p50 in ms | 7.2 → 6.1; 6.0 → 4.8; 7.6 → 5.7 |
+| Library, 1,536 workers: operations/s | 86,900 → 92,400; 90,000 → 85,700; 82,800 → 68,400 |
+| `links --count 20000`: link p50 in ms | 2.94 → 1.62; 2.11 → 1.84; 2.34 → 1.81 |
+| the same: stat p50 in ms | 0.74 → 0.51; 0.56 → 0.58; 0.58 → 0.59 |
+
+One earlier pair through mounts, before the log used AIO, gave 11,964 → 14,889 operations/s.
+
+The gain through mounts is 2-7%, far below the first estimate of 20%. A link falls by about one log write, but creates and
+reads are most of a run's time there, and they do not change. The library's peak is bound by CPU and cannot gain. Its
+third pair lost 17% with 17% more CPU time per operation, which the other two (0% and 3%) do not show; the simulator's CPU
+time for one load is also the same (11.1 and 11.5 s → 10.9 and 11.0 s). Parallel commit is kept for its lower p99 of
+mutations at a fixed load.
+
+The changes under "Other serial waits" were not measured by themselves.
