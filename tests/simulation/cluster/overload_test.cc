@@ -1,5 +1,6 @@
 // The work of a rebalance must not grow while it is slow, or an overloaded cluster never recovers.
 #include <map>
+#include <set>
 
 #include "history/workload/operations.h"
 #include "simulation/simulated_cluster.h"
@@ -18,18 +19,19 @@ TEST(OverloadTest, StalledHandoffsStayFewAndTheirIntentsAreRarelyQueried) {
     for (const char* file_name : {"a", "b", "c"})
       ASSERT_OK(cluster.execute(client, history::make_create({history::get_file_id(directory), file_name})));
   }
-  std::map<ShardId, size_t> handoff_counts;
+  // The directories of one transaction reach a step at the same instant.
+  std::map<ShardId, std::set<Instant>> transaction_times;
   Notifier resumed;
   const auto stall_handoff = [&](ProtocolStep step) -> Task<> {
     if (step.name != "handoff.released") co_return;
-    ++handoff_counts[step.shard];
+    transaction_times[step.shard].insert(simulator.get_time());
     co_await resumed.wait();
   };
   cluster.set_step_hook(std::ref(stall_handoff));
   ASSERT_OK(cluster.run_task(cluster.add_servers(1)));
   simulator.run_for(10s);
-  ASSERT_FALSE(handoff_counts.empty());
-  for (const auto& [shard, handoff_count] : handoff_counts) EXPECT_LE(handoff_count, 4) << shard;
+  ASSERT_FALSE(transaction_times.empty());
+  for (const auto& [shard, times] : transaction_times) EXPECT_LE(times.size(), 4) << shard;
 
   constexpr int kSecondCount = 20;
   const auto count_messages = [&] {
@@ -41,8 +43,8 @@ TEST(OverloadTest, StalledHandoffsStayFewAndTheirIntentsAreRarelyQueried) {
   cluster.heal_faults();
   resumed.notify_all();
   ASSERT_OK(cluster.check_final_state());
-  // At most one request and one reply per second, for each handoff and holder.
-  const uint64_t participant_count = 4 * handoff_counts.size() * cluster.get_options().server_count;
+  // At most one request and one reply per second, for each transaction and holder.
+  const uint64_t participant_count = 4 * transaction_times.size() * cluster.get_options().server_count;
   EXPECT_LT(stalled_message_count, count_messages() + 2 * kSecondCount * participant_count);
 }
 

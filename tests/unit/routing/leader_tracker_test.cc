@@ -40,8 +40,9 @@ class LeaderTrackerTest : public testing::Test {
     proto::ShardRequest request;
     request.set_shard(shard);
     request.mutable_get_report();
-    const auto reply = co_await tracker_.send_request(request, {.timeout = 1min});
-    interrupted_count_ += has_error(reply, ErrorCode::kInterrupted) ? 1 : 0;
+    proto::ShardReply reply;
+    const Status status = co_await tracker_.send_request(request, reply, {.timeout = 1min});
+    interrupted_count_ += has_error(status, ErrorCode::kInterrupted) ? 1 : 0;
   }
 
   Simulator simulator_{1};
