@@ -127,6 +127,8 @@ file locks end on any signal, without the lock.
 - pjdfstest, as root, on 4 servers: the first run failed 19 checks. The check of special files fixed 15 of them.
 - fsx: four processes with 250,000 operations each (files of up to 256 KiB and 9 MB) ran clean for 20 minutes. During
   the last 17, one server was added and one drained about once a minute, which moved the four files more than 30 times.
+- Both were repeated after the changes above, with the servers on tmpfs. 16 fsx processes with 62,500 operations each ran
+  clean in 6 minutes, while 16 servers were replaced one by one and the files moved at least 99 times; so did fsck.
 - The integration tests were first run on ext4. There, `link` of a name that is being replaced fails with `ENOENT`, and
   Snakemake reruns a workflow whose output is a hard link of an input unless that input is `ancient`.
 
