@@ -9,6 +9,8 @@ namespace {
 // A traversal has ended if it lists none of a directory's subdirectories for this long.
 constexpr Duration kTraversalTimeout = 10s;
 constexpr size_t kPrefetchedDirectoryCount = 16;
+constexpr int kPrefetchedLevelCount = 2;
+constexpr size_t kMaximumFetchCount = 32;  // Beyond this, only the next level is prefetched.
 constexpr size_t kMaximumSiblingCount = 4096;
 // After a failure the ordinary listing protocol takes over, which retries.
 constexpr Duration kLeaseTimeout = 1s;
@@ -36,7 +38,7 @@ Task<Result<std::unique_ptr<DirectoryListing>>> TreePrefetcher::open_listing(Fil
   names_.record_listing(directory_id);
   const std::optional<Position> position = find_position(directory_id);
   if (position && session_.get_read_cache().find_listing(directory_id) == nullptr) {
-    start_fetch(directory_id);
+    start_fetch(directory_id, 1);
     prefetch_siblings(*position->siblings, position->index + 1);
   }
   if (const auto fetch = fetches_.find(directory_id); fetch != fetches_.end()) co_await fetch->second->wait();
@@ -78,21 +80,38 @@ void TreePrefetcher::add_sibling(const std::shared_ptr<Siblings>& siblings, File
 void TreePrefetcher::prefetch_siblings(Siblings& siblings, size_t first_index) {
   const size_t end_index = std::min(first_index + kPrefetchedDirectoryCount, siblings.directory_ids.size());
   for (size_t index = std::max(first_index, siblings.prefetched_count); index < end_index; ++index) {
-    if (positions_.find(siblings.directory_ids[index]) != nullptr) start_fetch(siblings.directory_ids[index]);
+    if (positions_.find(siblings.directory_ids[index]) != nullptr)
+      start_fetch(siblings.directory_ids[index], kPrefetchedLevelCount);
   }
   siblings.prefetched_count = std::max(siblings.prefetched_count, end_index);
 }
 
-void TreePrefetcher::start_fetch(FileId directory_id) {
-  if (fetches_.contains(directory_id) || session_.get_read_cache().find_listing(directory_id) != nullptr) return;
+void TreePrefetcher::start_fetch(FileId directory_id, int level_count) {
+  if (fetches_.contains(directory_id)) return;
+  if (session_.get_read_cache().find_listing(directory_id) != nullptr)
+    return prefetch_subdirectories(directory_id, level_count - 1);
   const auto finished = fetches_[directory_id] = std::make_shared<Notifier>();
-  tasks_.spawn(fetch_listing(directory_id, finished));
+  tasks_.spawn(fetch_listing(directory_id, level_count, finished));
 }
 
-Task<> TreePrefetcher::fetch_listing(FileId directory_id, std::shared_ptr<Notifier> finished) {
+void TreePrefetcher::prefetch_subdirectories(FileId directory_id, int level_count) {
+  const LeasedListing* listing = session_.get_read_cache().find_listing(directory_id);
+  if (level_count == 0 || listing == nullptr) return;
+  std::vector<FileId> subdirectory_ids;
+  for (const DirectoryEntry& entry : listing->entries) {
+    if (entry.type == proto::FILE_TYPE_DIRECTORY && subdirectory_ids.size() < kPrefetchedDirectoryCount)
+      subdirectory_ids.push_back(entry.file_id);
+  }
+  for (const FileId subdirectory_id : subdirectory_ids) {
+    if (fetches_.size() < kMaximumFetchCount) start_fetch(subdirectory_id, level_count);
+  }
+}
+
+Task<> TreePrefetcher::fetch_listing(FileId directory_id, int level_count, std::shared_ptr<Notifier> finished) {
   co_await lease_listing(directory_id);
   fetches_.erase(directory_id);
   finished->notify_all();
+  prefetch_subdirectories(directory_id, level_count - 1);
 }
 
 // The listing is a snapshot for as long as all leases hold, so it needs no confirmation.

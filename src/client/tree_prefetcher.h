@@ -33,8 +33,10 @@ class TreePrefetcher {
   std::optional<Position> find_position(FileId directory_id);
   void add_sibling(const std::shared_ptr<Siblings>& siblings, FileId directory_id);
   void prefetch_siblings(Siblings& siblings, size_t first_index);
-  void start_fetch(FileId directory_id);
-  Task<> fetch_listing(FileId directory_id, std::shared_ptr<Notifier> finished);
+  // Fetches `level_count` levels, of which the directory is the first.
+  void start_fetch(FileId directory_id, int level_count);
+  void prefetch_subdirectories(FileId directory_id, int level_count);
+  Task<> fetch_listing(FileId directory_id, int level_count, std::shared_ptr<Notifier> finished);
   Task<> lease_listing(FileId directory_id);
 
   Session& session_;
