@@ -133,6 +133,7 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
   notifier.start(session.get_session());
   std::unique_ptr<DescriptorWatch> watch;
   watch = loop.watch_descriptor(fuse_session_fd(session.get_session()), [&] {
+    loop.expect_event();
     if (session.receive_requests()) return;
     is_stopping.set_value(true);
     watch.reset();

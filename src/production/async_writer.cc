@@ -22,7 +22,8 @@ Result<std::unique_ptr<AsyncWriter>> AsyncWriter::create(EventLoop& loop) {
 }
 
 AsyncWriter::AsyncWriter(EventLoop& loop, io_context_t context, FileDescriptor completion_descriptor)
-    : context_(context),
+    : loop_(loop),
+      context_(context),
       completion_descriptor_(std::move(completion_descriptor)),
       watch_(loop.watch_descriptor(completion_descriptor_.get_value(), [this] { read_completion(); })) {}
 
@@ -38,6 +39,7 @@ void AsyncWriter::start_write(int descriptor, uint64_t offset, std::string_view 
   io_prep_pwrite(&request, descriptor, blocks_.get(), size_, static_cast<int64_t>(offset));
   request.aio_rw_flags = RWF_DSYNC | RWF_NOWAIT;
   io_set_eventfd(&request, completion_descriptor_.get_value());
+  loop_.expect_event();
   iocb* requests[] = {&request};
   // A refused submission has written nothing. File systems without non-blocking writes, such as tmpfs, refuse each one.
   if (io_submit(context_, 1, requests) != 1) finish_write(-EAGAIN);

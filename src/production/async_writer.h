@@ -34,6 +34,7 @@ class AsyncWriter {
   // `result` is a byte count or a negated errno value.
   void finish_write(int64_t result);
 
+  EventLoop& loop_;
   const io_context_t context_;
   const FileDescriptor completion_descriptor_;
   const std::unique_ptr<DescriptorWatch> watch_;

@@ -15,10 +15,15 @@ class BusyPollPolicy {
   // One wait polls for at most `limit`. Zero disables polling.
   explicit BusyPollPolicy(Duration limit = 0s) : limit_(limit), average_wait_(kOutlierFactor * limit) {}
 
-  // Zero unless the recent waits were shorter than the limit on average, so an idle thread uses no processor.
+  // Zero unless an event is expected or the recent waits were shorter than the limit on average, so an idle thread uses
+  // no processor.
   Duration get_poll_duration(Instant now) const {
-    return average_wait_ < limit_ && penalty_end_ < now + kToleratedPenalty ? limit_ : 0s;
+    if (penalty_end_ >= now + kToleratedPenalty) return 0s;
+    return std::max<Duration>(average_wait_ < limit_ ? limit_ : 0s, expectation_end_ - now);
   }
+
+  // The thread has started something whose result is due soon, such as a log write.
+  void expect_event(Instant now) { expectation_end_ = now + kExpectationFactor * limit_; }
 
   // `duration` includes the time spent polling.
   void record_wait(Duration duration) {
@@ -35,6 +40,7 @@ class BusyPollPolicy {
 
  private:
   static constexpr int kOutlierFactor = 8;
+  static constexpr int kExpectationFactor = 2;
   static constexpr int kSmoothingFactor = 16;
   static constexpr int kPenaltyFactor = 20;
   static constexpr Duration kLongYield = 500us;
@@ -43,6 +49,7 @@ class BusyPollPolicy {
   Duration limit_;
   Duration average_wait_;
   Instant penalty_end_;
+  Instant expectation_end_;
 };
 
 }  // namespace hlfs

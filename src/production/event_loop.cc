@@ -200,6 +200,8 @@ void EventLoop::post(Callback callback) {
 
 void EventLoop::enable_busy_polling() { state_->poll_policy = BusyPollPolicy(kBusyPollLimit); }
 
+void EventLoop::expect_event() { state_->poll_policy.expect_event(read_time()); }
+
 void EventLoop::schedule_flush(FlushHook& hook) {
   if (!hook.is_linked()) state_->flush_hooks.push_back(hook);
 }

@@ -48,6 +48,8 @@ class EventLoop final : public Runtime {
 
   // While events are frequent, the loop polls for a moment before it sleeps (BusyPollPolicy).
   void enable_busy_polling();
+  // With busy polling, the loop also polls for a moment from now on, because a completion or a reply is due.
+  void expect_event();
   // Calls hook.callback once before the loop waits again. Does nothing if `hook` is already scheduled.
   void schedule_flush(FlushHook& hook);
   // Calls `callback` from the loop on every SIGTERM and SIGINT. For one loop per process.

@@ -23,6 +23,15 @@ TEST(BusyPollPolicyTest, PollsOnlyWhileWaitsAreShort) {
   EXPECT_EQ(policy.get_poll_duration(kNow), 0s);
 }
 
+TEST(BusyPollPolicyTest, PollsForAnExpectedEventUnlessDisabled) {
+  for (const Duration limit : {0us, 500us}) {
+    BusyPollPolicy policy(limit);
+    policy.expect_event(kNow);
+    EXPECT_EQ(policy.get_poll_duration(kNow), 2 * limit);
+    EXPECT_EQ(policy.get_poll_duration(kNow + 2 * limit), 0s);
+  }
+}
+
 TEST(BusyPollPolicyTest, HeartbeatsAndTheirRepliesDoNotStartPolling) {
   BusyPollPolicy policy(500us);
   for (int count = 0; count < 1000; ++count) {
