@@ -46,9 +46,11 @@ void ReadLeaseTable::drop_leases(FileId file_id, Predicate should_drop) {
 }
 
 void ReadLeaseTable::release(const proto::ShardRequest& request) {
-  for (const uint64_t file_id : request.read_lease().released_ids()) {
+  const proto::ReadLeaseRequest& message = request.read_lease();
+  const uint64_t client_id = message.has_client_id() ? message.client_id() : request.client_id();
+  for (const uint64_t file_id : message.released_ids()) {
     drop_leases(FileId{file_id}, [&](const Lease& lease) {
-      return lease.client_id == request.client_id() && lease.sequence < request.read_lease().sequence();
+      return lease.client_id == client_id && lease.sequence < message.sequence();
     });
   }
 }

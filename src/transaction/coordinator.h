@@ -72,7 +72,9 @@ class Transaction {
   // `rows` collects the reads of local actions and the writes of the decision. `time` goes to the actions.
   Transaction(Coordinator& coordinator, Batch& rows, Timestamp priority, Timestamp time);
   Transaction(Coordinator& coordinator, Request& request)
-      : Transaction(coordinator, request.rows, request.message.priority(), request.get_time()) {}
+      : Transaction(coordinator, request.rows, request.message.priority(), request.get_time()) {
+    client_request_ = &request.message;
+  }
   Transaction(const Transaction&) = delete;
   Transaction& operator=(const Transaction&) = delete;
   ~Transaction();
@@ -109,6 +111,7 @@ class Transaction {
   Coordinator& coordinator_;
   Shard& shard_;
   Batch& rows_;
+  const proto::ShardRequest* client_request_ = nullptr;
   proto::TransactionId id_;
   LockOwner owner_;
   Timestamp time_;

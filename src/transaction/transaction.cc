@@ -50,6 +50,10 @@ Task<Result<proto::ActionResult>> Transaction::prepare_locally(proto::Action& ac
 Task<Result<proto::ActionResult>> Transaction::prepare_remotely(ShardId shard, const proto::Action& action) {
   ShardCall call = shard_.router.make_call(kPeerTimeout, Delivery::kAtMostOnce);
   call.request.mutable_prepare()->set_oldest_running_sequence(*coordinator_.running_sequences_.begin());
+  if (client_request_ != nullptr && client_request_->has_read_lease()) {
+    *call.request.mutable_read_lease() = client_request_->read_lease();
+    call.request.mutable_read_lease()->set_client_id(client_request_->client_id());
+  }
   const uint32_t step = next_step_++;
   proto::Intent& intent = *call.request.mutable_prepare()->mutable_intent();
   *intent.mutable_transaction_id() = id_;

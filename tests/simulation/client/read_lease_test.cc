@@ -95,6 +95,18 @@ TEST_F(ReadLeaseTest, TraversalLeasesListingsAndFiles) {
   EXPECT_EQ(std::ranges::count(entries, "renamed", &DirectoryEntry::name), 1);
 }
 
+TEST_F(ReadLeaseTest, RemovalOfATraversedDirectoryNeedsNoRecall) {
+  const FileId directory_id = create_entry({kRootId, "directory"}, proto::FILE_TYPE_DIRECTORY);
+  for (int index = 0; index < 10; ++index) create_entry({directory_id, std::to_string(index)});
+  for (int index = 0; index < 10; ++index) ASSERT_OK(run_task(writer_.unlink({directory_id, std::to_string(index)})));
+  simulator_.run_for(1s);
+  ASSERT_OK(run_task(reader_.list_directory(kRootId)));
+  ASSERT_OK(run_task(reader_.list_directory(directory_id)));
+  ASSERT_EQ(count_new_events("client.listing_from_read_lease"), 1);
+  ASSERT_OK(run_task(reader_.remove_directory({kRootId, "directory"})));
+  EXPECT_EQ(count_new_events("read_lease.recalled"), 0);
+}
+
 TEST_F(ReadLeaseTest, LookupsInListingOrderReadAhead) {
   constexpr int kFileCount = 400;
   for (int index = 0; index < kFileCount; ++index) create_entry({kRootId, std::to_string(index)});
