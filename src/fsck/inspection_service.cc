@@ -105,7 +105,7 @@ Task<bool> InspectionService::is_blob_intact(const proto::CheckBlobsRequest& req
     const Result<uint32_t> size = co_await store->verify_blob(blob.id());
     if (size && *size == blob.size()) co_return true;
   } else {
-    const Result<bool> is_present = co_await store->contains_blob(blob.id());
+    const Result<bool> is_present = co_await store->contains_blob(blob.id(), /*was_durable=*/true);
     if (is_present && *is_present) co_return true;
   }
   const KeyValueReader* rows = host_.find_rows(shard);

@@ -176,6 +176,16 @@ TEST(SimulatedBlobStoreTest, InterruptedUploadIsReportedAsPresentOnlyIfItIsCompl
   EXPECT_GT(incomplete_count, 0);
 }
 
+TEST(SimulatedBlobStoreTest, UploadThatWasDurableIsPresentWithoutVerification) {
+  SimulatedMachine machine;
+  const auto store = open_store(machine);
+  const TestBlob blob(1, 100);
+  ASSERT_OK(machine.run_task(store->put_upload(blob.reference, blob.content)));
+  machine.drive.corrupt_file(machine.drive.list_paths().at(0), kDiskBlockBytes);
+  EXPECT_TRUE(machine.run_task(store->contains_blob(blob.get_id(), /*was_durable=*/true)).value());
+  EXPECT_FALSE(machine.run_task(store->contains_blob(blob.get_id(), /*was_durable=*/false)).value());
+}
+
 TEST(SimulatedBlobStoreTest, UploadWhoseSyncFailedIsNotReportedAsPresent) {
   int remaining_file_count = 0;
   for (uint64_t seed = 0; seed < 300; ++seed) {
