@@ -10,9 +10,6 @@ namespace {
 constexpr size_t kSampleCount = 1024;
 constexpr Duration kSampleInterval = 5ms;
 constexpr Duration kFreezeDuration = 1s;
-// A mutation is slow above kLatencyFactor times the baseline plus kLatencyAllowance.
-constexpr double kLatencyFactor = 1.25;
-constexpr Duration kLatencyAllowance = 500us;
 constexpr Duration kIdleTimeout = 2s;
 // Under a load of large files, a shard of a large cluster gets only a few small mutations per second.
 constexpr Duration kFeedbackTimeout = 5s;
@@ -29,9 +26,6 @@ void ForegroundMonitor::record_mutation(Duration latency) {
     next_sample_time_ = std::max(next_sample_time_, now + kSampleInterval);
     if (samples_.empty() || shard_.read_state().layout_misplaced_count() == 0) sample_latest_latency();
   }
-  const Duration baseline = last_source_time_ + kFeedbackTimeout > now ? source_baseline_ : percentile_;
-  ++counts_.mutation_count;
-  counts_.slow_mutation_count += uint64_t{latency > baseline * kLatencyFactor + kLatencyAllowance};
 }
 
 void ForegroundMonitor::record_source_baseline(Duration baseline) {
@@ -53,6 +47,10 @@ void ForegroundMonitor::sample_latest_latency() {
 void ForegroundMonitor::freeze_baseline() { next_sample_time_ = shard_.runtime.get_time() + kFreezeDuration; }
 
 Duration ForegroundMonitor::get_baseline() const {
+  return last_source_time_ + kFeedbackTimeout > shard_.runtime.get_time() ? source_baseline_ : percentile_;
+}
+
+Duration ForegroundMonitor::get_own_baseline() const {
   return last_request_time_ + kIdleTimeout > shard_.runtime.get_time() ? percentile_ : 0s;
 }
 

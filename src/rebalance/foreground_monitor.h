@@ -6,29 +6,23 @@
 
 namespace hlfs {
 
-// Observes the clients' requests on one shard, and compares the latency of their mutations with a baseline: the 90th
+// Observes the clients' requests on one shard, and estimates a baseline for the latency of their mutations: the 90th
 // percentile without rebalance work.
 class ForegroundMonitor {
  public:
-  // Totals since the start of the term.
-  struct Counts {
-    uint64_t mutation_count = 0;
-    uint64_t slow_mutation_count = 0;  // Those whose latency was clearly above the baseline.
-  };
-
   explicit ForegroundMonitor(Shard& shard);
 
   // Records a client's request of any kind.
   void record_request(Instant time) { last_request_time_ = time; }
   // Records the latency of a client's mutation without a data transfer.
   void record_mutation(Duration latency);
-  // Records the result of get_baseline() on a shard that moves blobs to this one. A new shard has no history without
-  // such transfers, so the mean of these reports replaces its own baseline while they arrive.
+  // Records the result of get_own_baseline() on a shard that moves blobs to this one. A new shard has no history
+  // without such transfers, so the mean of these reports replaces its own baseline while they arrive.
   void record_source_baseline(Duration baseline);
 
-  // Returns 0 if this shard has had no request recently.
+  // Returns this shard's own baseline, or 0 if it has had no request recently.
+  Duration get_own_baseline() const;
   Duration get_baseline() const;
-  const Counts& get_counts() const { return counts_; }
   // Whether neither this shard nor its sources have had a request recently.
   bool is_idle() const;
   bool has_recent_mutations() const;
@@ -40,7 +34,6 @@ class ForegroundMonitor {
 
  private:
   Shard& shard_;
-  Counts counts_;
   boost::circular_buffer<Duration> samples_;
   Duration percentile_ = 0s;
   Duration source_baseline_ = 0s;

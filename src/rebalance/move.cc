@@ -101,7 +101,7 @@ Task<Status> Move::send_staged_rows(bool is_locked) {
   request.set_sequence(next_sequence_++);
   request.set_source_shard(shard_.id);
   request.set_is_throttled(blob_bytes > 0 && !is_locked);
-  request.set_baseline_latency_us(limits_.monitor.get_baseline() / 1us);
+  request.set_baseline_latency_us(limits_.monitor.get_own_baseline() / 1us);
   HLFS_CO_TRY_ASSIGN(const proto::ShardReply reply, co_await shard_.router.call_shard(destination_, call));
   for (const uint32_t index : reply.skipped_indexes())
     changed_keys_.insert(request.rows().at(static_cast<int>(index)).key());

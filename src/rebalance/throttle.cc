@@ -34,15 +34,20 @@ class Throttle::ActiveBatch {
 Throttle::Throttle(Runtime& runtime, ForegroundMonitor& monitor, Settings settings)
     : runtime_(runtime), monitor_(monitor), settings_(settings), window_(settings.minimum_window) {}
 
+void Throttle::record_mutation(Duration latency) {
+  if (!adjustment_timer_.is_running()) return;
+  ++mutation_count_;
+  if (latency > settings_.minimum_slow_latency && latency > monitor_.get_baseline() * settings_.latency_factor) {
+    ++slow_mutation_count_;
+  }
+}
+
 Task<ScopeGuard> Throttle::admit_step(size_t cost, bool is_continuation) {
   WaitingStep step{.cost = cost};
   const QueuePosition position{!is_continuation, next_step_index_++};
   waiting_steps_.emplace(position, &step);
   const ScopeGuard registration([this, position] { waiting_steps_.erase(position); });
-  if (!adjustment_timer_.is_running()) {
-    previous_counts_ = monitor_.get_counts();
-    adjustment_timer_.start(kAdjustmentInterval, [this] { adjust_window(); });
-  }
+  if (!adjustment_timer_.is_running()) adjustment_timer_.start(kAdjustmentInterval, [this] { adjust_window(); });
   if (!start_timer_.is_running()) schedule_batches();
   co_await step.admitted.wait();
   co_return ScopeGuard([batch = std::move(step.batch)] {});
@@ -87,10 +92,8 @@ void Throttle::finish_batch(Instant start_time, size_t cost) {
 }
 
 void Throttle::adjust_window() {
-  const ForegroundMonitor::Counts counts = monitor_.get_counts();
-  const ForegroundMonitor::Counts previous = std::exchange(previous_counts_, counts);
-  const auto mutation_count = static_cast<double>(counts.mutation_count - previous.mutation_count);
-  const auto slow_count = static_cast<double>(counts.slow_mutation_count - previous.slow_mutation_count);
+  const auto mutation_count = static_cast<double>(std::exchange(mutation_count_, 0));
+  const auto slow_count = static_cast<double>(std::exchange(slow_mutation_count_, 0));
   double factor = 1 + (kTargetSlowShare - slow_count / std::max(mutation_count, 1.0)) / 2;
   // A few clients leave many intervals without a mutation, which must not undo their feedback.
   if (mutation_count == 0 && (monitor_.has_recent_mutations() || monitor_.is_idle())) factor = 1;

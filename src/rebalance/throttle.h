@@ -18,9 +18,15 @@ class Throttle {
     double maximum_window;  // Also the window while there are no foreground requests.
     // A batch that waits this long, as for a failed shard, no longer counts against the window.
     Duration batch_timeout;
+    // A mutation is slow if its latency exceeds both this multiple of the baseline and minimum_slow_latency.
+    double latency_factor;
+    Duration minimum_slow_latency;
   };
 
   Throttle(Runtime& runtime, ForegroundMonitor& monitor, Settings settings);
+
+  // Call it after ForegroundMonitor::record_mutation().
+  void record_mutation(Duration latency);
 
   // Waits until a step may start; hold the result during the step. A continuation of earlier steps has priority.
   Task<ScopeGuard> admit_step(size_t cost = 1, bool is_continuation = false);
@@ -48,8 +54,11 @@ class Throttle {
   size_t batch_count_ = 0;
   std::map<QueuePosition, WaitingStep*> waiting_steps_;
   uint64_t next_step_index_ = 0;
-  bool has_delayed_steps_ = false;             // Since the last adjustment.
-  ForegroundMonitor::Counts previous_counts_;  // At the last adjustment.
+  // Since the last adjustment:
+  bool has_delayed_steps_ = false;
+  size_t mutation_count_ = 0;
+  size_t slow_mutation_count_ = 0;
+
   Instant last_batch_end_time_;
   Duration last_batch_duration_ = 0s;  // Scaled down for a batch that was not full.
   Timer start_timer_{runtime_};

@@ -105,9 +105,9 @@ class ShardService::Implementation {
     }
     if (!request.is_recorded && !shard_.leadership.has_lease()) co_await shard_.leadership.wait_for_lease();
     const Duration latency = shard_.runtime.get_time() - start_time;
-    ForegroundMonitor& monitor = rebalancer_.get_limits().monitor;
-    if (is_measured) monitor.record_mutation(latency);
-    if (is_foreground_request(request)) monitor.record_request(start_time + latency);
+    RebalanceLimits& limits = rebalancer_.get_limits();
+    if (is_measured) limits.record_mutation(latency);
+    if (is_foreground_request(request)) limits.monitor.record_request(start_time + latency);
     statistics_.record_latency(request.message.operation_case(), latency);
     if (request.reply.has_error()) statistics_.record_error(static_cast<ErrorCode>(request.reply.error().code()));
     request.reply.set_shard(shard_.id);

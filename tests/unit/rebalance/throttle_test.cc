@@ -29,6 +29,7 @@ class ThrottleTest : public testing::Test {
     while (true) {
       co_await sleep_for(process_, interval);
       monitor_.record_mutation(foreground_latency_);
+      throttle_.record_mutation(foreground_latency_);
     }
   }
   Task<> run_reads() {
@@ -69,7 +70,9 @@ class ThrottleTest : public testing::Test {
                      {.batch_size = kBatchSize,
                       .minimum_window = kMinimumWindow,
                       .maximum_window = kMaximumWindow,
-                      .batch_timeout = 1s}};
+                      .batch_timeout = 1s,
+                      .latency_factor = 1.25,
+                      .minimum_slow_latency = 3ms}};
   BandwidthLimiter bandwidth_{shard_};
   Duration foreground_latency_ = 1ms;
   size_t step_count_ = 0;
@@ -103,6 +106,15 @@ TEST_F(ThrottleTest, LastingLatencyIncreaseBecomesNewBaseline) {
   foreground_latency_ = 5ms;
   start_steps();
   simulator_.run_for(40s);
+  EXPECT_NEAR(measure_window(), kMaximumWindow, 0.1);
+}
+
+TEST_F(ThrottleTest, LatencyBelowAbsoluteThresholdIsNeverSlow) {
+  tasks_.spawn(run_mutations(500us));
+  simulator_.run_for(6s);
+  foreground_latency_ = 2ms;
+  start_steps();
+  simulator_.run_for(10s);
   EXPECT_NEAR(measure_window(), kMaximumWindow, 0.1);
 }
 
