@@ -15,12 +15,16 @@ THREAD_COUNT = 32
 REPLICA_COUNT = 3
 
 
-def measure_write_rate(parent_directory: Path, seconds: float, open_flags: int, page_advice: int) -> float:
-    """Returns MB/s."""
+def allocate_content(page_advice: int) -> memoryview:
     pages = mmap.mmap(-1, 2 * HUGE_PAGE_BYTES, mmap.MAP_PRIVATE)  # Page-aligned, as O_DIRECT requires.
     pages.madvise(page_advice)
     pages.write(os.urandom(FILE_BYTES))
-    content = memoryview(pages)[:FILE_BYTES]
+    return memoryview(pages)[:FILE_BYTES]
+
+
+def measure_write_rate(parent_directory: Path, seconds: float, open_flags: int, page_advice: int) -> float:
+    """Returns MB/s."""
+    content = allocate_content(page_advice)
     with tempfile.TemporaryDirectory(prefix="hlfs-disk-", dir=parent_directory) as directory:
         start_time = time.monotonic()
 
@@ -35,6 +39,41 @@ def measure_write_rate(parent_directory: Path, seconds: float, open_flags: int, 
 
         with ThreadPoolExecutor(THREAD_COUNT) as executor:
             return sum(executor.map(write_files, range(THREAD_COUNT))) / (time.monotonic() - start_time) / 1e6
+
+
+def measure_move_rate(parent_directory: Path, seconds: float = 4) -> float:
+    """Returns the MB/s of the disk work of a move: read one copy of a file, write three, and delete the old three."""
+    with tempfile.TemporaryDirectory(prefix="hlfs-disk-", dir=parent_directory) as directory:
+        def write_copies(name: str, content: memoryview) -> None:
+            for replica_index in range(REPLICA_COUNT):
+                descriptor = os.open(f"{directory}/{name}-{replica_index}", os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
+                os.write(descriptor, content)
+                os.fdatasync(descriptor)
+                os.close(descriptor)
+
+        def create_file(thread_index: int) -> memoryview:
+            content = allocate_content(mmap.MADV_HUGEPAGE)
+            write_copies(f"{thread_index}-0", content)
+            return content
+
+        def move_file(thread_index: int, content: memoryview) -> int:
+            move_count = 0
+            while time.monotonic() < start_time + seconds:
+                old_prefix = f"{directory}/{thread_index}-{move_count}"
+                descriptor = os.open(f"{old_prefix}-0", os.O_RDONLY | os.O_DIRECT)
+                os.readv(descriptor, [content])
+                os.close(descriptor)
+                move_count += 1
+                write_copies(f"{thread_index}-{move_count}", content)
+                for replica_index in range(REPLICA_COUNT):
+                    os.unlink(f"{old_prefix}-{replica_index}")
+            return move_count
+
+        with ThreadPoolExecutor(THREAD_COUNT) as executor:
+            contents = list(executor.map(create_file, range(THREAD_COUNT)))
+            start_time = time.monotonic()
+            move_count = sum(executor.map(move_file, range(THREAD_COUNT), contents))
+            return move_count * FILE_BYTES / (time.monotonic() - start_time) / 1e6
 
 
 def measure_disk_limit(parent_directory: Path, seconds: float = 3) -> Json:

@@ -8,7 +8,7 @@ import time
 from argparse import Namespace
 from collections.abc import Callable
 
-from disk_limit import measure_disk_limit
+from disk_limit import measure_disk_limit, measure_move_rate
 from load import (UNLIMITED_SECONDS, Load, run_bench, sleep_until_next_second, start_bench, start_posix_load,
                   start_together, summarize_report, summarize_window)
 from local_cluster import ExperimentError, Json, LocalCluster, get_cpu_seconds, get_peak_memory_bytes, start_cluster
@@ -97,6 +97,10 @@ def run_growth(arguments: Namespace) -> Json:
             result["after"] = summarize_window(cluster, pipeline, end_time, end_time + AFTER_SECONDS)
         moved_share = result["pipeline"]["moved_file_count"] / max(1, result["pipeline"]["tracked_file_count"])
         result["fsck"] = cluster.check_file_system()
+        if arguments.measure_disk:
+            # While the archive exists, because the disk's speed depends on how much was written before.
+            result["disk"] = {"move_mb_per_second": measure_move_rate(arguments.directory)}
+            result["disk"] |= measure_disk_limit(arguments.directory, seconds=2)
     return result | {"migration": migration, "moved_share": moved_share}
 
 

@@ -41,6 +41,7 @@ def build_parser() -> argparse.ArgumentParser:
     growth.add_argument("--rate", type=float, default=20000, help="operations per second; 0 rebalances an idle cluster")
     growth.add_argument("--warmup", type=int, default=11,
                         help="seconds of load before the steady period; unlinked files are deleted after 10")
+    growth.add_argument("--measure-disk", action="store_true", help="measure the limits of the disk afterwards")
     growth.add_argument("--added-servers", type=int, default=4, help="servers to add")
     growth.add_argument("--preload", type=int, default=200000, help="files in the archive")
     growth.add_argument("--preload-size", default="4K", help="size of an archived file, such as 1M-4M")

@@ -20,6 +20,9 @@ def summarize_result(result: Json) -> str:
                    for name in ("before", "during", "after") if name in result]
         rates = (f"{migration['files_per_second']:.0f} files/s and {migration['mb_per_second']:.0f} MB/s "
                  f"({migration['middle_mb_per_second'] or 0:.0f} in the middle) for {migration['seconds']:.1f} s")
+        if "disk" in result:
+            rates += (f"; the disk writes three copies at {result['disk']['three_copies_mb_per_second']:.0f} MB/s, "
+                      f"and moves them at {result['disk']['move_mb_per_second']:.0f}")
         return "; ".join([*windows, rates, f"{result.get('moved_share', 0):.1%} moved"])
     if "kill_time" in result:
         return (f"{result['before']['operations_per_second']:.0f} ops/s; before {format_latency(result['before'])}, "
