@@ -6,14 +6,15 @@
 #include <iterator>
 #include <tuple>
 
+#include "production/busy_poll_policy.h"
+
 namespace hlfs {
 namespace {
 
 // Copying a larger reply costs about as much as writing it.
 constexpr size_t kMaximumQueuedBytes = 32 << 10;
 // This many replies in one loop iteration wake the thread.
-constexpr size_t kBusyReplyCount = 3;
-constexpr Duration kPollDuration = 100us;
+constexpr size_t kBusyReplyCount = 2;
 // With fewer processors, polling would take them from the callers.
 constexpr unsigned kMinimumProcessorCount = 8;
 
@@ -67,8 +68,8 @@ void ReplyWriter::submit_batch() {
 void ReplyWriter::run_thread() {
   std::vector<std::string> replies;
   while (true) {
-    const Instant deadline = std::chrono::steady_clock::now() + kPollDuration;
-    while (!has_queued_replies_ && std::chrono::steady_clock::now() < deadline) continue;
+    const Instant deadline = std::chrono::steady_clock::now() + kBusyPollLimit;
+    while (!has_queued_replies_ && std::chrono::steady_clock::now() < deadline) std::this_thread::yield();
     {
       std::unique_lock lock(mutex_);
       if (queue_.empty()) is_thread_awake_ = false;
