@@ -23,7 +23,7 @@ network".
 Asio re-arms the descriptor with `epoll_ctl` after each event, and finding the end of a batch takes further `epoll_wait`
 calls. Timers, coroutines and TLS did not use Asio in either version, so both versions take about 80 lines. The epoll
 version needs `epoll_pwait2` (Linux 5.11) for timeouts below a millisecond. The two-core round trip is mostly the wakeup
-of an idle virtual CPU. Busy polling was not built: many servers share one machine.
+of an idle virtual CPU. Busy polling came later: [log-latency.md](log-latency.md).
 
 ## Batching
 

@@ -35,6 +35,7 @@ machine, a free list for coroutine frames and huge pages. FUSE over io_uring is 
 The target was 35,000 operations per second at a p99 of 7 ms and under 600 µs of CPU. It is missed. On the disk the
 machine is 45% idle and the p99 is 19-28 ms against 5.5-6.3 ms on tmpfs, so the next gain is in the servers' log writes.
 On tmpfs the loop is 97% busy again, with 4.8 requests and about 2.4 RPCs per operation.
+[log-latency.md](log-latency.md) continues from here, with polling in the servers and a longer one in the reply thread.
 
 ## Streaming
 

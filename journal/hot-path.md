@@ -49,8 +49,8 @@ steady 5 ms, so the disk was the suspect.
   mutation p99 of 64 workers from 14.6 and 16.6 ms to 9.7 and 9.9 ms at the same throughput. Through mounts it took the p99
   from 16-21 ms to 10-15 ms, and the throughput from 20,100-21,000 to 14,100-19,700 operations per second, which is not explained.
 
-That is a setting of the machine, so hlfs does not apply it. Fewer syncs per second would reduce the interrupts; a minimum
-interval between syncs, and io_uring for the log, have not been tried.
+That is a setting of the machine, so hlfs does not apply it. It became unnecessary with asynchronous log writes
+([log-latency.md](log-latency.md)).
 
 ## Parallel commit
 

@@ -26,7 +26,7 @@ adds an inode write to each sync. It adds 0.05-0.2.
 ## Options
 
 12 servers, 4 mounts, 64 threads, three alternating runs of 3 s on an otherwise idle 32-vCPU virtual machine. Its host took
-up to three processors in some runs, which explains most of the spread. The switches are in commit EXP1.
+up to three processors in some runs, which explains most of the spread. The switches are in commit `76d8bdc`.
 
 | Log write | Polling | Thousand operations/s | p99, ms | CPU µs per operation |
 |---|---|---|---|---|
@@ -44,3 +44,53 @@ up to three processors in some runs, which explains most of the spread. The swit
 Asynchronous writes alone gain 35% and halve the p99; polling alone gains 60%. Several batches in progress lose: the disk
 has one queue and is the shared limit, so more, smaller writes only lengthen each one. The stalls on the processor that takes
 the disk's interrupts are gone with the log threads, so benchmarks no longer need `taskset`.
+
+## AIO instead of io_uring
+
+Linux AIO with `RWF_DSYNC` takes the same path through the kernel, and works where io_uring is switched off (Docker's default
+profile, `kernel.io_uring_disabled`). Without polling it gave 24.4, 24.6 and 24.0 thousand operations per second, as io_uring
+had. `RWF_NOWAIT` keeps the protocol thread from blocking; a write that would block goes to the log thread, as do all
+writes on tmpfs. An error is never repeated, because it may be the sync's.
+
+## When to poll
+
+Polling after every event would cost an idle server 500 µs per heartbeat. The loop polls only while its recent waits were
+shorter than 500 µs on average. At the benchmark's peak that costs almost no CPU per operation, because polling replaces
+wakeups. At a tenth of the peak, a server can still occupy a core; `--no-busy-polling` is for machines where that matters.
+
+| Variant, with AIO | Thousand operations/s | p99, ms | CPU µs per operation |
+|---|---|---|---|
+| No polling | 24.4, 24.6, 24.0 | 9.0, 9.0, 9.7 | 608, 603, 597 |
+| A pause after every yield of over 500 µs | 28.4, 29.1, 27.7 | 12, 8.8, 10 | 673, 656, 674 |
+| The same with a limit of 3 ms | 29.8, 28.4, 28.9 | 9.4, 10, 9.4 | 668, 694, 683 |
+| No pause | 30.5, 31.8, 31.2 | 8.0, 7.5, 8.5 | 634, 609, 616 |
+| A pause, and no reply thread in the mount | 20.8, 20.1, 23.1 | 11, 12, 9.4 | 781, 802, 703 |
+| A pause, and a reply thread that polls for 500 µs instead of 100 | 33.9, 28.4, 35.1 | 6.5, 9.0, 7.4 | 598, 703, 577 |
+
+A thread that has yielded to a busy one waits for a whole time slice, whereas a sleeping one would preempt it. So some
+pause is needed on a loaded machine, but one after every long yield cost 8%: the host's preemptions look the same. Polling now
+pauses only while long yields take more than 5% of the time.
+
+## I/O threads: no gain
+
+With the servers on tmpfs the rate is about the same as on the disk, so the mounts' loops are now the limit: about 135 µs
+per operation, of which `send` is 28, reading requests 13, `recv` 7 and user space 75, with no function above 2%. Commit
+`da4b8e6` moves TLS and the sockets to a second thread. The host was busy during these runs, so each is listed with its
+steal time in processor-seconds; a run with its setup takes 9 to 12 s.
+
+| Variant | Thousand operations/s (steal time) |
+|---|---|
+| Mounts, as chosen | 35.2 (1), 34.3 (1), 31.8 (1), 27.5 (15), 27.7 (15), 17.0 (29) |
+| Mounts with a network thread beside the reply thread | 37.2 (3), 29.4 (8), 30.3 (13), 23.6 (19), 25.9 (34), 10.9 (75) |
+| Mounts with one thread for both | 29.9 (7), 21.4 (22), 13.6 (32), 17.9 (33), 10.7 (50), 2.2 (145) |
+| Library peak, as chosen | 61.3, 90.2, 100.5, at 170-202 µs |
+| Library peak, servers with a polling network thread | 102.5, 93.5, 88.0, at 228-259 µs |
+
+One run suggests 8% for the mounts on a quiet host, for three more busy cores and 10-25% more CPU per operation. That would
+miss the CPU target, so neither was adopted.
+
+## Stalls
+
+Logging every loop iteration of over 2 ms, and matching it with `perf` samples, found two causes besides the host. Huge pages
+for the heap stalled a thread for 2-20 ms per fault ([cpu-per-operation.md](cpu-per-operation.md)), and were dropped. A mount
+stalls for up to 55 ms when one of its large hash tables doubles, which happens a few times in its life and is left as it is.

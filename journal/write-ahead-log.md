@@ -22,7 +22,7 @@ pages that a failed writeback has marked clean. The ranges of `O_DSYNC` and `fda
 separate call, which the other files use too.
 
 Through `WriteAheadLog`, with one record at a time, p50 was 284 us: the two thread wakeups cost about as much as the
-sync. Submitting from the protocol thread with io_uring could remove them; it has not been tried.
+sync. [log-latency.md](log-latency.md) removed them with asynchronous `RWF_DSYNC` writes from the protocol thread.
 
 ## Segments without headers
 
