@@ -10,6 +10,7 @@
 #include "server/server.h"
 
 namespace hlfs {
+extern EventLoop* experiment_loop;
 namespace {
 
 struct RunOptions {
@@ -70,6 +71,7 @@ Status run_server(const std::string& config_path, const RunOptions& options) {
   Future<bool> termination_request;
   loop.handle_termination_signals([&] { termination_request.set_value(true); });
   TlsNetwork network(loop, config.credentials);
+  experiment_loop = &loop;
   HLFS_TRY_ASSIGN(const std::unique_ptr<Disk> disk, open_posix_disk(config.data_directory, [&loop](Callback callback) {
                     loop.post(std::move(callback));
                   }));

@@ -1,6 +1,8 @@
 #include "fuse/reply_writer.h"
 
 #include <unistd.h>
+#include <sched.h>
+#include "common/experiment.h"
 
 #include <algorithm>
 #include <iterator>
@@ -12,8 +14,8 @@ namespace {
 // Copying a larger reply costs about as much as writing it.
 constexpr size_t kMaximumQueuedBytes = 32 << 10;
 // This many replies in one loop iteration wake the thread.
-constexpr size_t kBusyReplyCount = 3;
-constexpr Duration kPollDuration = 100us;
+const size_t kBusyReplyCount = read_switch("BUSY", 3);
+const Duration kPollDuration = read_switch("REPLY", 100) * 1us;
 // With fewer processors, polling would take them from the callers.
 constexpr unsigned kMinimumProcessorCount = 8;
 
@@ -21,7 +23,7 @@ constexpr unsigned kMinimumProcessorCount = 8;
 
 ReplyWriter::ReplyWriter(EventLoop& loop, int descriptor) : loop_(loop), descriptor_(descriptor), poll_timer_(loop) {
   flush_hook_.callback = [this] { write_replies(batch_); };
-  if (std::thread::hardware_concurrency() >= kMinimumProcessorCount) thread_ = std::jthread([this] { run_thread(); });
+  if (std::thread::hardware_concurrency() >= kMinimumProcessorCount && kPollDuration > 0s) thread_ = std::jthread([this] { run_thread(); });
 }
 
 ReplyWriter::~ReplyWriter() {
@@ -62,7 +64,8 @@ void ReplyWriter::submit_batch() {
   }
   has_work_.notify_one();
   batch_.clear();
-  if (!poll_timer_.is_running()) keep_loop_polling();
+  static const bool kPolls = read_switch("POLL", 0);
+  if (!kPolls && !poll_timer_.is_running()) keep_loop_polling();
 }
 
 void ReplyWriter::keep_loop_polling() {
@@ -73,7 +76,7 @@ void ReplyWriter::run_thread() {
   std::vector<std::string> replies;
   while (true) {
     const Instant deadline = std::chrono::steady_clock::now() + kPollDuration;
-    while (!has_queued_replies_ && std::chrono::steady_clock::now() < deadline) continue;
+    while (!has_queued_replies_ && std::chrono::steady_clock::now() < deadline) { static const bool kYields = read_switch("RYIELD", 0); if (kYields) sched_yield(); }
     {
       std::unique_lock lock(mutex_);
       if (queue_.empty()) is_thread_awake_ = false;

@@ -1,1 +1,1 @@
-hlfs_add_library(production hlfs_storage rocksdb ssl crypto)
+hlfs_add_library(production hlfs_storage rocksdb uring ssl crypto)

@@ -12,6 +12,8 @@
 #include <vector>
 
 #include "common/check.h"
+#include "common/experiment.h"
+#include <sched.h>
 #include "production/file_descriptor.h"
 #include "production/poller.h"
 #include "runtime/timer_queue.h"
@@ -72,7 +74,19 @@ struct EventLoop::State {
     }
   }
 
+  bool poll_for_events(Instant start) {
+    static const bool kYields = read_switch("YIELD", 1);
+    const Instant deadline = std::min(timers.get_first_deadline(), start + poll_duration);
+    do {
+      poller.wait_for_events(0s);
+      if (poller.has_events() || has_posted_callbacks) return true;
+      if (kYields) sched_yield();
+    } while (Instant(read_clock(CLOCK_BOOTTIME)) < deadline);
+    return false;
+  }
+
   void wait_for_events() {
+    if (poll_duration > 0s && poll_for_events(Instant(read_clock(CLOCK_BOOTTIME)))) return;
     Duration timeout = timers.get_first_deadline() - Instant(read_clock(CLOCK_BOOTTIME));
     if (timeout > 0s) {
       // Sequentially consistent, like wake(): either this thread sees the work, or the other one sees is_waiting.
@@ -119,6 +133,7 @@ struct EventLoop::State {
   }
 
   Poller poller;
+  Duration poll_duration = read_switch("POLL", 0) * 1us;
   std::mt19937_64 random_generator = create_random_generator();
   TimerQueue<Callback> timers;
   boost::intrusive::list<FlushHook, boost::intrusive::constant_time_size<false>> flush_hooks;

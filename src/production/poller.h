@@ -21,6 +21,7 @@ class Poller {
   // Waits for at most `timeout` until a descriptor is ready. dispatch_events() must follow at once.
   void wait_for_events(Duration timeout);
   void dispatch_events();
+  bool has_events() const { return event_count_ > 0; }
 
  private:
   struct Registration;

@@ -1,6 +1,11 @@
 #include "production/posix_disk.h"
 
 #include <pthread.h>
+#include <liburing.h>
+#include <cstring>
+#include "common/experiment.h"
+#include "common/check.h"
+#include "production/event_loop.h"
 
 #include <array>
 #include <condition_variable>
@@ -12,6 +17,7 @@
 #include "production/posix_file_system.h"
 
 namespace hlfs {
+EventLoop* experiment_loop = nullptr;
 namespace {
 
 // Starts a thread whenever work finds none idle, up to a limit. The destructor drops the work that has not started.
@@ -77,6 +83,50 @@ class PosixDisk final : public Disk {
     drop_jobs();
   }
 
+  struct Write {
+    std::shared_ptr<File> file;
+    std::unique_ptr<char, decltype(&free)> bytes;
+    size_t size;
+    Future<Status> done;
+  };
+  io_uring ring_;
+  std::unique_ptr<DescriptorWatch> watch_;
+  size_t write_count_ = 0;
+  std::optional<Task<Status>> write_durably(std::shared_ptr<File> file, uint64_t offset, std::span<const std::string_view> parts) override {
+    static const long kMode = read_switch("LOG", 0);  // 1: a thread with RWF_DSYNC. 2: io_uring with RWF_DSYNC.
+    if (kMode == 0) return std::nullopt;
+    const size_t size = round_up_to_block(parts[0].size() + parts[1].size());
+    auto* write = new Write{file, {static_cast<char*>(aligned_alloc(4096, size)), &free}, size, {}};
+    std::memset(write->bytes.get() + size - 4096, 0, 4096);
+    parts[1].copy(write->bytes.get() + parts[0].copy(write->bytes.get(), size), size);
+    if (kMode == 1) {
+      return run_job(DiskQueue::kLog, std::to_string(++write_count_), [write, offset](FileSystem&) -> Status {
+        iovec part{write->bytes.get(), write->size};
+        HLFS_CHECK(pwritev2(write->file->get_descriptor(), &part, 1, offset, RWF_DSYNC) == ssize_t(write->size));
+        delete write;
+        return {};
+      });
+    }
+    if (!watch_) {
+      HLFS_CHECK(io_uring_queue_init(16, &ring_, 0) == 0);
+      watch_ = experiment_loop->watch_descriptor(ring_.ring_fd, [this] {
+        io_uring_cqe* completion;
+        while (io_uring_peek_cqe(&ring_, &completion) == 0) {
+          std::unique_ptr<Write> write(static_cast<Write*>(io_uring_cqe_get_data(completion)));
+          HLFS_CHECK(completion->res == int(write->size));
+          io_uring_cqe_seen(&ring_, completion);
+          write->done.set_value({});
+        }
+      });
+    }
+    io_uring_sqe* entry = io_uring_get_sqe(&ring_);
+    io_uring_prep_write(entry, file->get_descriptor(), write->bytes.get(), size, offset);
+    entry->rw_flags = RWF_DSYNC;
+    io_uring_sqe_set_data(entry, write);
+    io_uring_submit(&ring_);
+    return write->done.take_value();
+  }
+
   DiskSpace get_space() override { return files_->get_space(); }
   void count_metadata_mutation() override { scheduler_->count_metadata_mutation(); }
 
@@ -84,7 +134,7 @@ class PosixDisk final : public Disk {
   // In the order of DiskQueue.
   struct Pools {
     std::array<WorkerPool, kDiskQueueCount> by_queue{
-        {{"hlfs-log", 1}, {"hlfs-metadata", 6}, {"hlfs-blob-read", 8}, {"hlfs-blob-write", 8}}};
+        {{"hlfs-log", size_t(read_switch("DEPTH", 1))}, {"hlfs-metadata", 6}, {"hlfs-blob-read", 8}, {"hlfs-blob-write", 8}}};
   };
 
   void start_job(DiskQueue queue, Job job, Callback on_finished) override {

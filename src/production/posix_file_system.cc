@@ -106,6 +106,7 @@ class PosixFile final : public File {
     return {};
   }
 
+  int get_descriptor() override { return descriptor_.number; }
   Status sync() override {
     // The kernel reports a writeback error once and then considers the pages clean.
     if (sync_status_) sync_status_ = check_call(fdatasync(descriptor_.number), "sync", descriptor_.path);

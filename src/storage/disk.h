@@ -52,6 +52,8 @@ class Disk {
     return future.take_value();
   }
 
+  virtual std::optional<Task<Status>> write_durably(std::shared_ptr<File>, uint64_t, std::span<const std::string_view>) { return std::nullopt; }
+
   // The functions of file_system.h as jobs. Removal is durable; a crash during it may leave a part of the tree.
   Task<Status> write_state_file(const std::string& path, std::string content);
   Task<Result<std::string>> read_state_file(const std::string& path);

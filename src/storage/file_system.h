@@ -46,6 +46,7 @@ class File {
   virtual Status write(uint64_t offset, std::span<const std::string_view> parts) = 0;
   // Makes the content and the size durable, but not the name. Fails with kIoError, and then on every later call.
   virtual Status sync() = 0;
+  virtual int get_descriptor() { return -1; }
 };
 
 struct RowChange {

@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "common/check.h"
+#include "common/experiment.h"
 #include "common/event_counter.h"
 #include "storage/fixed_layout.h"
 #include "storage/log_segments.h"
@@ -93,8 +94,10 @@ class SegmentedLog final : public WriteAheadLog {
   }
 
   void schedule_write() {
-    if (!is_sync_requested_ || is_writing_ || write_timer_.is_running()) return;
-    write_timer_.start(Duration::zero(), [this] { start_write(); });
+    static const uint64_t kDepth = read_switch("DEPTH", 1);
+    static const Duration kInterval = read_switch("INTERVAL", 0) * 1us;
+    if (!is_sync_requested_ || writing_count_ >= kDepth || write_timer_.is_running()) return;
+    write_timer_.start(last_start_ + kInterval - runtime_.get_time(), [this] { start_write(); });
   }
 
   void start_write() {
@@ -107,9 +110,9 @@ class SegmentedLog final : public WriteAheadLog {
     }
     PendingBatch batch = std::move(pending_batches_.front());
     pending_batches_.pop_front();
-    batch.header.number = state_.last_batch.number + 1;
+    batch.header.number = state_.last_batch.number + ++writing_count_;
+    last_start_ = runtime_.get_time();
     is_sync_requested_ = !pending_batches_.empty();
-    is_writing_ = true;
     LogSegment& segment = state_.retained_segments.back();
     tasks_.spawn(write_batch(std::move(batch), segment.file, segment.used_bytes));
     segment.used_bytes += batch_bytes;
@@ -135,12 +138,16 @@ class SegmentedLog final : public WriteAheadLog {
   Task<> write_batch(PendingBatch batch, std::shared_ptr<File> file, size_t offset) {
     const LogBatchHeader header = batch.header;
     const size_t payload_bytes = batch.payload.size();
+    const LogBatchHeader sealed_header = seal_log_batch(batch.header, batch.payload);
+    auto task = disk_.write_durably(file, offset, std::array{view_bytes(sealed_header), std::string_view(batch.payload)});
     auto write_and_sync = [batch = std::move(batch), file = std::move(file), offset](FileSystem&) -> Status {
       const LogBatchHeader sealed = seal_log_batch(batch.header, batch.payload);
       HLFS_TRY(file->write(offset, std::array{view_bytes(sealed), std::string_view(batch.payload)}));
       return file->sync();
     };
-    const Status status = co_await disk_.run_job(DiskQueue::kLog, kLogDirectory, std::move(write_and_sync));
+    if (!task) task.emplace(disk_.run_job(DiskQueue::kLog, kLogDirectory, std::move(write_and_sync)));
+    const Status status = co_await *task;
+    while (state_.last_batch.number + 1 != header.number) co_await became_durable_.wait();
     if (!status) {
       // `is_writing_` stays set: after a failed sync, a successful one proves nothing.
       count_event<"log.write_failed">();
@@ -150,7 +157,7 @@ class SegmentedLog final : public WriteAheadLog {
     count_event<"log.synced">();
     state_.last_batch = header;
     pending_bytes_ -= payload_bytes;
-    is_writing_ = false;
+    --writing_count_;
     recycle_released_segments();
     schedule_write();
     became_durable_.notify_all();
@@ -235,7 +242,8 @@ class SegmentedLog final : public WriteAheadLog {
   size_t pending_bytes_ = 0;
   size_t blocked_batch_bytes_ = 0;  // The size of the batch that waits for a segment, or 0.
   bool is_sync_requested_ = false;
-  bool is_writing_ = false;
+  uint64_t writing_count_ = 0;
+  Instant last_start_;
   bool is_short_of_space_ = false;
   Notifier became_durable_;
   Notifier segments_changed_;
