@@ -1,19 +1,22 @@
 #include "fuse/reply_writer.h"
 
 #include <unistd.h>
+#include <sched.h>
+#include "common/experiment.h"
 
 #include <algorithm>
 #include <iterator>
 #include <tuple>
 
 namespace hlfs {
+extern EventLoop* experiment_io_loop;
 namespace {
 
 // Copying a larger reply costs about as much as writing it.
 constexpr size_t kMaximumQueuedBytes = 32 << 10;
 // This many replies in one loop iteration wake the thread.
-constexpr size_t kBusyReplyCount = 3;
-constexpr Duration kPollDuration = 100us;
+const size_t kBusyReplyCount = read_switch("BUSY", 2);
+const Duration kPollDuration = read_switch("REPLY", 500) * 1us;
 // With fewer processors, polling would take them from the callers.
 constexpr unsigned kMinimumProcessorCount = 8;
 
@@ -41,7 +44,11 @@ void ReplyWriter::write_reply(std::span<const iovec> parts) {
   std::string& reply = batch_.emplace_back();
   reply.reserve(size);
   for (const iovec& part : parts) reply.append(static_cast<const char*>(part.iov_base), part.iov_len);
-  if (is_thread_awake_ || batch_.size() >= kBusyReplyCount) {
+  static const bool kShares = read_switch("SHARE", 0);
+  if (kShares) {
+    experiment_io_loop->post([descriptor = descriptor_, reply = std::move(reply)] { std::ignore = write(descriptor, reply.data(), reply.size()); });
+    batch_.clear();
+  } else if (is_thread_awake_ || batch_.size() >= kBusyReplyCount) {
     submit_batch();
   } else {
     loop_.schedule_flush(flush_hook_);
@@ -68,7 +75,7 @@ void ReplyWriter::run_thread() {
   std::vector<std::string> replies;
   while (true) {
     const Instant deadline = std::chrono::steady_clock::now() + kPollDuration;
-    while (!has_queued_replies_ && std::chrono::steady_clock::now() < deadline) continue;
+    while (!has_queued_replies_ && std::chrono::steady_clock::now() < deadline) sched_yield();
     {
       std::unique_lock lock(mutex_);
       if (queue_.empty()) is_thread_awake_ = false;

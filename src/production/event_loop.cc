@@ -1,6 +1,8 @@
 #include "production/event_loop.h"
 
 #include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
@@ -13,6 +15,7 @@
 #include <vector>
 
 #include "common/check.h"
+#include "common/experiment.h"
 #include "production/busy_poll_policy.h"
 #include "production/file_descriptor.h"
 #include "production/poller.h"
@@ -65,11 +68,18 @@ void record_signal(int /*signal_number*/) {
 
 struct EventLoop::State {
   void run_until(const std::function<bool()>& predicate) {
+    Duration start_time{};
     while (true) {
       run_ready_coroutines();
       run_flush_hooks();
       if (predicate()) return;
+      static const bool kTraces = read_switch("TRACE", 0);
+      const Duration end_time = kTraces ? read_clock(CLOCK_MONOTONIC) : 0s;
+      if (kTraces && start_time > 0s && end_time - start_time > 2ms) {
+        fprintf(stderr, "SLOW %d %.6f %.6f\n", gettid(), start_time.count() / 1e9, end_time.count() / 1e9);
+      }
       wait_for_events();
+      if (kTraces) start_time = read_clock(CLOCK_MONOTONIC);
       poller.dispatch_events();
       run_posted_callbacks();
       run_expired_timers();
@@ -198,7 +208,7 @@ void EventLoop::post(Callback callback) {
   state_->wake();
 }
 
-void EventLoop::enable_busy_polling() { state_->poll_policy = BusyPollPolicy(kBusyPollLimit); }
+void EventLoop::enable_busy_polling() { state_->poll_policy = BusyPollPolicy(read_switch("POLL", 500) * 1us); }
 
 void EventLoop::schedule_flush(FlushHook& hook) {
   if (!hook.is_linked()) state_->flush_hooks.push_back(hook);

@@ -7,11 +7,14 @@
 #include <map>
 
 #include "common/check.h"
+#include "common/experiment.h"
+#include <fstream>
 #include "common/event_counter.h"
 #include "production/bulk_connection.h"
 #include "production/loop_thread.h"
 
 namespace hlfs {
+EventLoop* experiment_io_loop = nullptr;
 namespace {
 
 // A burst of connections is spread over loop iterations, so that requests run in between.
@@ -51,6 +54,20 @@ class Transport {
 
   // Returns the loop that runs the stream of a new connection.
   EventLoop& select_loop(Lane lane) {
+    // 1: an I/O thread. 2: one that polls.
+    static const long kMode = [this] {
+      std::ifstream file("/proc/self/cmdline");
+      const std::string line(std::istreambuf_iterator<char>(file), {});
+      if (context_.credentials.role == Role::kServer) return read_switch("SNET", 0);
+      return line.find(std::string("\0mount\0", 7)) != std::string::npos ? read_switch("NET", 0) : 0;
+    }();
+    if (lane == Lane::kControl && kMode != 0) {
+      if (!io_thread_) {
+        experiment_io_loop = &io_thread_.emplace().get_loop();
+        if (kMode == 2) experiment_io_loop->post([] { experiment_io_loop->enable_busy_polling(); });
+      }
+      return io_thread_->get_loop();
+    }
     if (lane == Lane::kControl) return loop_;
     if (bulk_threads_.size() < options_.bulk_thread_count) bulk_threads_.emplace_back();
     return bulk_threads_[bulk_connection_count_++ % bulk_threads_.size()].get_loop();
@@ -73,6 +90,7 @@ class Transport {
   TlsContext context_;
   TlsNetworkOptions options_;
   size_t bulk_connection_count_ = 0;
+  std::optional<LoopThread> io_thread_;
   std::deque<LoopThread> bulk_threads_;
   std::optional<LoopThread> handshake_thread_;
   std::optional<LoopThread> resolver_thread_;  // Posts to the bulk threads, so it ends before them.

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "common/check.h"
+#include "common/experiment.h"
 #include "common/event_counter.h"
 #include "storage/fixed_layout.h"
 #include "storage/log_segments.h"
@@ -134,6 +135,7 @@ class SegmentedLog final : public WriteAheadLog {
   Task<> write_batch(PendingBatch batch, std::shared_ptr<File> file, size_t offset) {
     const LogBatchHeader header = batch.header;
     const size_t payload_bytes = batch.payload.size();
+    const Instant start_time = runtime_.get_time();
     batch.payload.insert(0, view_bytes(seal_log_batch(header, batch.payload)));
     const Status status =
         co_await disk_.write_durably(kLogDirectory, {std::move(file), offset, std::move(batch.payload)});
@@ -142,6 +144,10 @@ class SegmentedLog final : public WriteAheadLog {
       count_event<"log.write_failed">();
       if (handlers_.on_failed) handlers_.on_failed(status.error());
       co_return;
+    }
+    static const bool kTraces = read_switch("TRACE", 0);
+    if (const Instant now = runtime_.get_time(); kTraces && now - start_time > 2500us) {
+      fprintf(stderr, "LOGW %zu %.6f %.6f\n", payload_bytes, start_time.time_since_epoch().count() / 1e9, now.time_since_epoch().count() / 1e9);
     }
     count_event<"log.synced">();
     state_.last_batch = header;
