@@ -12,7 +12,7 @@ A new leader waited one directory lease (2 s) from its own election before any `
 |---|---|---|
 | Wait from the election | 3,342 ms | Before |
 | Wait from the old leader's last possible grant | About 2.9 s, computed | Not built. It can grant for 855 ms after its last contact, which is nearly until the election |
-| End every lease 2 s after the leader's last contact with a majority, and wait from that contact | 2,163 and 2,081 ms | Chosen |
+| End every lease 2 s after the leader's last contact with a majority, and wait from that contact | 1,999 to 2,163 ms in five runs | Chosen |
 | Clients surrender their leases to the new leader | About 1.2 s, computed | Not built. The leader must know all holders, so it would log each new one, and one idle holder restores the whole wait |
 
 Each vote carries the time since the voter last heard from a leader. Every majority that answered the old leader contains a
