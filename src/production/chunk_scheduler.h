@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <condition_variable>
 #include <cstddef>
 #include <cstdint>
@@ -15,13 +16,11 @@
 
 namespace hlfs {
 
-// The buffers share one huge page: a write from physically contiguous memory is one DMA segment instead of one for
+// Each buffer is one huge page: a write from physically contiguous memory is one DMA segment instead of one for
 // each page. Thread-safe.
 class ChunkScheduler {
  public:
-  static constexpr size_t kChunkBytes = 512 << 10;
-
-  // A position in the pacer's window, and its buffer of kChunkBytes, which is aligned for O_DIRECT.
+  // A position in the pacer's window, and its buffer of the pacer's chunk size, which is aligned for O_DIRECT.
   class Slot {
    public:
     // Blocks until the window has room and the pacer's delay has passed. Threads enter in the order of their calls.
@@ -30,13 +29,13 @@ class ChunkScheduler {
     Slot& operator=(const Slot&) = delete;
     ~Slot();
 
-    std::span<char> get_buffer() const { return {buffer_, kChunkBytes}; }
-    // Records how long the write of the whole buffer took.
-    void record_latency(Duration latency);
+    std::span<char> get_buffer() const { return buffer_; }
+    // Records how long the write of `chunk_bytes` took.
+    void record_chunk(size_t chunk_bytes, Duration latency);
 
    private:
     ChunkScheduler& scheduler_;
-    char* buffer_;
+    std::span<char> buffer_;
   };
 
   ChunkScheduler();
@@ -45,17 +44,18 @@ class ChunkScheduler {
 
  private:
   static constexpr size_t kHugePageBytes = 2 << 20;
-  static_assert(WritePacer::kMaximumWindow * kChunkBytes <= kHugePageBytes);
+  static_assert(WritePacer::kLargeChunkBytes <= kHugePageBytes);
 
   struct alignas(kHugePageBytes) HugePage {
     char bytes[kHugePageBytes];
   };
 
-  const std::unique_ptr<HugePage> page_ = std::make_unique_for_overwrite<HugePage>();
+  const std::unique_ptr<HugePage[]> pages_ = std::make_unique_for_overwrite<HugePage[]>(WritePacer::kMaximumWindow);
   std::atomic<uint64_t> mutation_count_ = 0;  // Since the last recorded chunk.
   std::mutex mutex_;
   std::condition_variable changed_;
   WritePacer pacer_;
+  std::chrono::steady_clock::time_point last_release_time_;
   std::vector<char*> free_buffers_;
   uint64_t next_ticket_ = 0;
   uint64_t admitted_count_ = 0;

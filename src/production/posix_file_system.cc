@@ -35,6 +35,12 @@ std::string_view fill_chunk(std::span<char> chunk, std::span<const std::string_v
   return {chunk.data(), round_up_to_block(size)};
 }
 
+// Divides `remaining_bytes` evenly, so that no small last chunk costs a request of its own.
+size_t compute_chunk_bytes(size_t remaining_bytes, size_t maximum_bytes) {
+  const size_t chunk_count = (remaining_bytes + maximum_bytes - 1) / maximum_bytes;
+  return round_up_to_block((remaining_bytes + chunk_count - 1) / chunk_count);
+}
+
 Status check_call(int64_t result, std::string_view operation, const std::filesystem::path& path) {
   if (result >= 0) return {};
   const int error_number = errno;
@@ -105,11 +111,11 @@ class PosixFile final : public File {
     fallocate(descriptor_.get_value(), 0, offset, round_up_to_block(size));
     for (size_t position = 0; position < size;) {
       ChunkScheduler::Slot slot(*scheduler_);
-      const std::string_view blocks = fill_chunk(slot.get_buffer(), parts, position);
+      const size_t chunk_bytes = compute_chunk_bytes(size - position, slot.get_buffer().size());
+      const std::string_view blocks = fill_chunk(slot.get_buffer().first(chunk_bytes), parts, position);
       const auto start_time = std::chrono::steady_clock::now();
       HLFS_TRY(write_blocks(offset + position, blocks));
-      if (blocks.size() == ChunkScheduler::kChunkBytes)
-        slot.record_latency(std::chrono::steady_clock::now() - start_time);
+      slot.record_chunk(blocks.size(), std::chrono::steady_clock::now() - start_time);
       position += blocks.size();
     }
     return {};

@@ -1,26 +1,38 @@
 #include "production/write_pacer.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace hlfs {
 namespace {
 
-// The target latency without mutations, and with kMutationsAtMinimumTarget or more for each chunk. A long queue has
-// the higher bandwidth, because the kernel merges the cache flushes that wait together.
+// The target latency without mutations, and with kMutationsAtMinimumTarget or more for each small chunk. A long queue
+// has the higher bandwidth, because the kernel merges the cache flushes that wait together.
 constexpr Duration kMaximumTarget = 8ms;
-constexpr Duration kMinimumTarget = 2ms;
-constexpr double kMutationsAtMinimumTarget = 0.6;
-constexpr int kDelayPerExcessLatency = 2;
+constexpr Duration kMinimumTarget = 1ms;
+constexpr double kMutationsAtMinimumTarget = 0.3;
+// The delay starts a quarter above the target, so that smaller chunks get the first chance to lower the latency.
+constexpr int kDelayPerExcessLatency = 6;
 // A stall, a writer that is not paced, or the mutations of a long period without chunks have a bounded effect.
 constexpr int kMaximumLatencyPerTarget = 3;
-constexpr uint64_t kMaximumMutationsPerSample = 4;
+constexpr Duration kMaximumDelay = 8ms;
+constexpr double kMaximumMutationsPerSample = 2;
 constexpr int kSamplesPerAverage = 16;
 
 }  // namespace
 
+WritePacer::WritePacer() : average_latency_(kMinimumTarget), mutations_per_chunk_(kMutationsAtMinimumTarget) {}
+
 Duration WritePacer::get_target_latency() const {
   const double weight = std::min(mutations_per_chunk_ / kMutationsAtMinimumTarget, 1.0);
   return kMaximumTarget - std::chrono::duration_cast<Duration>(weight * (kMaximumTarget - kMinimumTarget));
+}
+
+size_t WritePacer::get_chunk_bytes() const {
+  const Duration target = get_target_latency();
+  if (average_latency_ >= target) return kSmallChunkBytes;
+  return kSmallChunkBytes *
+         std::lround(kLargeChunkBytes * (to_seconds(target) / to_seconds(kMaximumTarget)) / kSmallChunkBytes);
 }
 
 size_t WritePacer::get_window() const {
@@ -29,13 +41,16 @@ size_t WritePacer::get_window() const {
 }
 
 Duration WritePacer::get_delay() const {
-  return kDelayPerExcessLatency * std::max<Duration>(average_latency_ - get_target_latency(), 0s);
+  const Duration excess_latency = average_latency_ - get_target_latency() * 5 / 4;
+  return std::clamp<Duration>(kDelayPerExcessLatency * excess_latency, 0s, kMaximumDelay);
 }
 
-void WritePacer::record_chunk(Duration latency, uint64_t mutation_count) {
-  const auto bounded_count = static_cast<double>(std::min(mutation_count, kMaximumMutationsPerSample));
+void WritePacer::record_chunk(size_t chunk_bytes, Duration latency, uint64_t mutation_count) {
+  const double scale = static_cast<double>(kSmallChunkBytes) / static_cast<double>(chunk_bytes);
+  const double bounded_count = std::min(scale * static_cast<double>(mutation_count), kMaximumMutationsPerSample);
   mutations_per_chunk_ += (bounded_count - mutations_per_chunk_) / kSamplesPerAverage;
-  const Duration bounded_latency = std::min(latency, kMaximumLatencyPerTarget * get_target_latency());
+  const Duration bounded_latency =
+      std::min(latency, std::max(kMaximumLatencyPerTarget * get_target_latency(), kMaximumTarget));
   average_latency_ += (bounded_latency - average_latency_) / kSamplesPerAverage;
 }
 

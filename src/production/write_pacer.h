@@ -15,20 +15,28 @@ namespace hlfs {
 class WritePacer {
  public:
   static constexpr size_t kMaximumWindow = 4;
+  static constexpr size_t kSmallChunkBytes = 256 << 10;
+  static constexpr size_t kLargeChunkBytes = 2 << 20;
 
+  // Starts with one small chunk, as if mutations were frequent.
+  WritePacer();
+
+  // Returns the largest size of the next chunk, which is proportional to the target. Large chunks cost the device less,
+  // but lengthen its queue.
+  size_t get_chunk_bytes() const;
   // Returns how many chunks may be in progress, including those in their delay. At least 1.
   size_t get_window() const;
   // Returns how long a chunk waits between entering the window and its write.
   Duration get_delay() const;
   // Records how long the device took for one chunk. `mutation_count` is the number of metadata mutations, whose
-  // clients wait for the log, since the previous call. All recorded chunks must have the same size.
-  void record_chunk(Duration latency, uint64_t mutation_count);
+  // clients wait for the log, since the previous call.
+  void record_chunk(size_t chunk_bytes, Duration latency, uint64_t mutation_count);
 
  private:
   Duration get_target_latency() const;
 
-  Duration average_latency_ = 0s;
-  double mutations_per_chunk_ = 0;
+  Duration average_latency_;
+  double mutations_per_chunk_;  // For each kSmallChunkBytes.
 };
 
 }  // namespace hlfs
