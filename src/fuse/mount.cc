@@ -111,7 +111,7 @@ ssize_t Session::write_reply(int descriptor, iovec* parts, int part_count, void*
       session.file_system.enable_uncached_reads();
     }
   }
-  session.reply_writer_->write_reply({parts, static_cast<size_t>(part_count)});
+  session.reply_writer_->write_reply({parts, static_cast<size_t>(part_count)}, session.reply_content);
   return header.len;
 }
 

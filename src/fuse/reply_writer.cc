@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <iterator>
 #include <tuple>
 
@@ -13,6 +14,7 @@ namespace {
 
 // Copying a larger reply costs about as much as writing it.
 constexpr size_t kMaximumQueuedBytes = 32 << 10;
+constexpr size_t kContentThreadCount = 3;
 // This many replies in one loop iteration wake the thread.
 constexpr size_t kBusyReplyCount = 2;
 // With fewer processors, polling would take them from the callers.
@@ -32,7 +34,8 @@ ReplyWriter::~ReplyWriter() {
   has_work_.notify_one();
 }
 
-void ReplyWriter::write_reply(std::span<const iovec> parts) {
+void ReplyWriter::write_reply(std::span<const iovec> parts, const Buffer& content) {
+  if (content.size() > kMaximumQueuedBytes && thread_.joinable()) return submit_content(parts.front(), content);
   size_t size = 0;
   for (const iovec& part : parts) size += part.iov_len;
   if (size > kMaximumQueuedBytes || !thread_.joinable()) {
@@ -52,6 +55,17 @@ void ReplyWriter::write_reply(std::span<const iovec> parts) {
 void ReplyWriter::write_replies(std::vector<std::string>& replies) const {
   for (const std::string& reply : replies) std::ignore = write(descriptor_, reply.data(), reply.size());
   replies.clear();
+}
+
+void ReplyWriter::submit_content(const iovec& header, const Buffer& content) {
+  if (content_threads_.size() < kContentThreadCount) content_threads_.emplace_back();
+  std::string header_bytes(static_cast<const char*>(header.iov_base), header.iov_len);
+  content_threads_[content_reply_count_++ % kContentThreadCount].get_loop().post(
+      [descriptor = descriptor_, header_bytes = std::move(header_bytes), content]() mutable {
+        const std::array<iovec, 2> parts{
+            {{header_bytes.data(), header_bytes.size()}, {const_cast<char*>(content.data()), content.size()}}};
+        std::ignore = writev(descriptor, parts.data(), parts.size());
+      });
 }
 
 void ReplyWriter::submit_batch() {

@@ -4,19 +4,23 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <deque>
 #include <mutex>
 #include <span>
 #include <string>
 #include <thread>
 #include <vector>
 
+#include "common/buffer.h"
 #include "production/event_loop.h"
+#include "production/loop_thread.h"
 
 namespace hlfs {
 
 // Writes replies to /dev/fuse. Each write wakes a caller, which is a third of a busy loop's work, so under load a
 // second thread writes them. Waking that thread would cost as much as the write, so it polls for a moment before it
-// sleeps. Without concurrent requests the loop writes. See journal/fuse-threads.md.
+// sleeps. Without concurrent requests the loop writes. The kernel copies a large READ reply during its write, so those
+// have threads of their own. See journal/fuse-threads.md.
 class ReplyWriter {
  public:
   ReplyWriter(EventLoop& loop, int descriptor);
@@ -24,10 +28,12 @@ class ReplyWriter {
   ~ReplyWriter();
 
   // For the loop's thread. A write fails only if the connection has ended, which the next read reports.
-  void write_reply(std::span<const iovec> parts);
+  // `content` is empty, or owns the part after the header.
+  void write_reply(std::span<const iovec> parts, const Buffer& content);
 
  private:
   void write_replies(std::vector<std::string>& replies) const;
+  void submit_content(const iovec& header, const Buffer& content);
   void submit_batch();
   void run_thread();
 
@@ -35,6 +41,8 @@ class ReplyWriter {
   int descriptor_;
   std::vector<std::string> batch_;  // The replies of this loop iteration.
   FlushHook flush_hook_;
+  std::deque<LoopThread> content_threads_;  // They start on first use.
+  size_t content_reply_count_ = 0;
 
   std::mutex mutex_;
   std::condition_variable has_work_;

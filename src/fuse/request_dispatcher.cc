@@ -126,6 +126,13 @@ void send_kernel_attributes(fuse_req_t request, const Attributes& attributes) {
   fuse_reply_attr(request, &status, 0);
 }
 
+void send_content(fuse_req_t request, const Buffer& content) {
+  RequestContext& context = get_context(request);
+  context.reply_content = content;
+  fuse_reply_buf(request, content.data(), content.size());
+  context.reply_content = {};
+}
+
 // A `buffer_size` of 0 asks for the size of the value.
 auto make_xattr_sender(size_t buffer_size) {
   return [buffer_size](fuse_req_t request, const std::string& value) {
@@ -312,8 +319,7 @@ void add_handle_handlers(fuse_lowlevel_ops& handlers) {
 
 void add_content_handlers(fuse_lowlevel_ops& handlers) {
   handlers.read = [](fuse_req_t request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
-    start_request(request, get_file_system(request).read(get_handle(info), offset, size),
-                  [](fuse_req_t request, const Buffer& data) { fuse_reply_buf(request, data.data(), data.size()); });
+    start_request(request, get_file_system(request).read(get_handle(info), offset, size), send_content);
   };
   handlers.write = [](fuse_req_t request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
                       fuse_file_info* info) {
