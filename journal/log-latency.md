@@ -76,14 +76,14 @@ pauses only while long yields take more than 5% of the time.
 With the servers on tmpfs the rate is about the same as on the disk, so the mounts' loops are now the limit: about 135 µs
 per operation, of which `send` is 28, reading requests 13, `recv` 7 and user space 75, with no function above 2%. Commit
 `da4b8e6` moves TLS and the sockets to a second thread. The host was busy during these runs, so each is listed with its
-steal time in processor-seconds; a run with its setup takes 9 to 12 s.
+steal time in processor-seconds; a run with its setup takes 9 to 12 s. Some runs of each row still had huge pages.
 
 | Variant | Thousand operations/s (steal time) |
 |---|---|
-| Mounts, as chosen | 35.2 (1), 34.3 (1), 31.8 (1), 27.5 (15), 27.7 (15), 17.0 (29) |
+| Mounts without a network thread | 35.2 (1), 34.3 (1), 31.8 (1), 27.5 (15), 27.7 (15), 17.0 (29) |
 | Mounts with a network thread beside the reply thread | 37.2 (3), 29.4 (8), 30.3 (13), 23.6 (19), 25.9 (34), 10.9 (75) |
 | Mounts with one thread for both | 29.9 (7), 21.4 (22), 13.6 (32), 17.9 (33), 10.7 (50), 2.2 (145) |
-| Library peak, as chosen | 61.3, 90.2, 100.5, at 170-202 µs |
+| Library peak without one | 61.3, 90.2, 100.5, at 170-202 µs |
 | Library peak, servers with a polling network thread | 102.5, 93.5, 88.0, at 228-259 µs |
 
 One run suggests 8% for the mounts on a quiet host, for three more busy cores and 10-25% more CPU per operation. That would

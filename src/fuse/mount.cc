@@ -73,7 +73,7 @@ Status Session::mount(EventLoop& loop, const MountOptions& options) {
                       options.mount_point);
   }
   const int descriptor = fuse_session_fd(session_);
-  reply_writer_.emplace(loop, descriptor);
+  reply_writer_.emplace(loop, descriptor, !options.disables_busy_polling);
   const fuse_custom_io io{.writev = write_reply, .read = [](int descriptor, void* buffer, size_t size, void*) {
                             return read(descriptor, buffer, size);
                           }};

@@ -22,9 +22,10 @@ constexpr unsigned kMinimumProcessorCount = 8;
 
 }  // namespace
 
-ReplyWriter::ReplyWriter(EventLoop& loop, int descriptor) : loop_(loop), descriptor_(descriptor) {
+ReplyWriter::ReplyWriter(EventLoop& loop, int descriptor, bool may_poll) : loop_(loop), descriptor_(descriptor) {
   flush_hook_.callback = [this] { write_replies(batch_); };
-  if (std::thread::hardware_concurrency() >= kMinimumProcessorCount) thread_ = std::jthread([this] { run_thread(); });
+  if (may_poll && std::thread::hardware_concurrency() >= kMinimumProcessorCount)
+    thread_ = std::jthread([this] { run_thread(); });
 }
 
 ReplyWriter::~ReplyWriter() {

@@ -23,7 +23,8 @@ namespace hlfs {
 // have threads of their own. See journal/fuse-threads.md.
 class ReplyWriter {
  public:
-  ReplyWriter(EventLoop& loop, int descriptor);
+  // Unless `may_poll`, the loop writes every reply.
+  ReplyWriter(EventLoop& loop, int descriptor, bool may_poll);
   // Writes the remaining replies.
   ~ReplyWriter();
 

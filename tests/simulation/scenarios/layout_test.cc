@@ -154,10 +154,10 @@ TEST_P(MigrationScenario, InterruptedRebalanceResumesAndHidesNoName) {
   for (const auto& [name, file_id] : files) EXPECT_EQ(locate_file(name).home, get_new_shard(name));
 }
 
-// The victims are the four servers, then the client.
+// The four servers fail in turn, then the client.
 TEST_P(OperationScenario, InterruptedRenameOrUnlinkLeavesNoBlockingEntry) {
   for (size_t round = 0; round < 2 * (kNewShard + 1); ++round) {
-    const size_t victim = round / 2;
+    const size_t failing_index = round / 2;
     const EntryName report = find_name_on(ShardId{1}, fmt::format("report{}-", round));
     const EntryName source = find_name_on(ShardId{2}, fmt::format("source{}-", round));
     const FileId file_id = create_file(source);
@@ -168,11 +168,11 @@ TEST_P(OperationScenario, InterruptedRenameOrUnlinkLeavesNoBlockingEntry) {
     const PendingOutcome outcome =
         start_operation(client, is_rename ? make_rename(source, report) : make_unlink(report));
     wait_for_step(5ms);
-    if (victim == kNewShard) {
+    if (failing_index == kNewShard) {
       client.crash();
       simulator_.run_for(2 * kHoldDuration);
     } else {
-      interrupt_server(cluster_.get_server(victim));
+      interrupt_server(cluster_.get_server(failing_index));
       EXPECT_OK(wait_for_outcome(outcome));
     }
 

@@ -122,8 +122,8 @@ TEST_P(MigrationScenario, ManyWritersReplaceOneName) {
 
 TEST_P(OperationScenario, DirectoryRenameSurvivesCrashOfEachServer) {
   const FileId done_id = create_directory(find_name_on(ShardId{1}, "done"));
-  for (size_t victim = 0; victim < kNewShard; ++victim) {
-    const EntryName source = find_name_on(ShardId{2}, fmt::format("run{}-", victim));
+  for (size_t failing_index = 0; failing_index < kNewShard; ++failing_index) {
+    const EntryName source = find_name_on(ShardId{2}, fmt::format("run{}-", failing_index));
     const EntryName target = find_name_on(ShardId{3}, source.name, done_id);
     const FileId run_id = create_directory(source);
     const FileId child_id = create_file({run_id, "child"});
@@ -132,7 +132,7 @@ TEST_P(OperationScenario, DirectoryRenameSurvivesCrashOfEachServer) {
     const PendingOutcome rename = start_operation(client_, make_rename(source, target));
     wait_for_step(10ms);
 
-    interrupt_server(cluster_.get_server(victim));
+    interrupt_server(cluster_.get_server(failing_index));
     while (!rename.is_ready()) {
       for (const EntryName& name : {target, source}) std::ignore = execute_other(make_lookup(name));
       simulator_.run_for(20ms);
