@@ -23,7 +23,8 @@ A miss searches two buffers before RocksDB. Storing the first 16 key bytes in th
 4.7-6.0 us (three alternating runs, 400,000 files, mimalloc); apply stayed at 4.4-5.4 us.
 
 The buffer is a copy-on-write B+ tree, so a snapshot, which every listing takes, copies two pointers. The same tree is
-the simulator's database. The buffer is above the `Database` interface, so the simulator runs it too.
+the simulator's database. The buffer is above the `Database` interface, so the simulator runs it too. The buffer now
+sorts lazily and keeps its tombstones: see [cpu-per-operation.md](cpu-per-operation.md).
 
 ## Memory
 
