@@ -137,6 +137,7 @@ bool LayoutUpdater::is_outdated(const Target& target) {
 
 Task<Status> LayoutUpdater::hand_off_buckets(std::vector<Target> targets, size_t source_count, bool skips_locked,
                                              Timestamp priority) {
+  const ScopeGuard slot = co_await transaction_slots_.acquire();
   Batch rows(shard_.store);
   Transaction transaction(coordinator_, rows, priority, 0);
 
