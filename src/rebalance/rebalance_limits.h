@@ -49,7 +49,7 @@ struct RebalanceLimits {
                            .maximum_window = 16,
                            .batch_timeout = 1min,
                            .latency_factor = 1.25,
-                           .minimum_slow_latency = 15ms}};
+                           .minimum_slow_latency = 20ms}};
   Semaphore outgoing_blob_bytes{32 << 20};
   BandwidthLimiter bandwidth{shard};
 };
