@@ -48,6 +48,6 @@ no log and no recovery.
 
 ## What the differences cost
 
-A link or a rename between two shards takes two serial log writes, and so does the first create of a directory on a
-shard. On a large cluster most creates in a small directory are such first creates. A file's birth shard keeps a forward
+A link or a rename between two shards takes a log write on each, in parallel. The first create of a directory on a shard
+takes two serial ones. On a large cluster most creates in a small directory are such first creates. A file's birth shard keeps a forward
 row for as long as the file lives elsewhere. GlusterFS pays none of this, and gives none of the guarantees.
