@@ -88,7 +88,7 @@ def test_debian_package_declares_its_dependencies(prefix, tmp_path):
     run_command("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", tmp_path)
     [package] = tmp_path.glob("hlfs_*.deb")
     dependencies = run_command("dpkg-deb", "--field", package, "Depends")
-    assert all(name in dependencies for name in ("fuse3", "librocksdb", "libssl3", "libprotobuf"))
+    assert all(name in dependencies for name in ("fuse3", "liblz4", "libssl3", "libprotobuf"))
     assert "-dev" not in dependencies
     run_command("dpkg-deb", "--extract", package, tmp_path / "root")
     assert list_files(tmp_path / "root/usr") == list_files(prefix)
