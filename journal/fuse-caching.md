@@ -40,25 +40,51 @@ counted all lookups since the node was created. `rm -rf` of a tree of 1,178 entr
 5.8-6.0 s, waiting at the directories; with only consecutive lookups counted it took 2.1 s (one run, on a busy machine).
 Run directories stay uncached, which leaves 1.1 requests per operation.
 
+A thread that has passed through 32 directories without changing anything gets 20 ms for every directory. `ls -lR` of 801
+entries then sends 889 lookups instead of 2,711. `rm -r` and `tar` never qualify, because each change resets the count.
+
 ## One round trip for `stat` and `open`
 
-`LOOKUP` and the `GETATTR` or `OPEN` after it each ask a server. Answering the second from the first gains about 8% and
-60 µs of CPU per operation in mounts and servers. But `open(O_PATH)` followed by `fstat` sends the same two requests from
-two system calls, and no field of either request tells them apart. That is not linearizable, so it is a switch that is
-off. For the same reason `readdirplus` is not used: its attributes could only be given a timeout of zero.
+`LOOKUP` and the `GETATTR` or `OPEN` after it each asked a server. The switch `--reuse-lookups` answered the second from the
+first, for about 8% and 60 µs of CPU per operation. But `open(O_PATH)` followed by `fstat` sends the same two requests from
+two system calls, so it was not linearizable and stayed off. [Read leases](read-leases.md) have replaced it.
 
 ## Source trees
 
-`benchmarks/source-tree` on 1,178 entries of Boost, 12 servers, in seconds. The target was a third of GlusterFS's time.
+The target is a third of GlusterFS's time. For the 801 entries (111 directories) of Boost.Spirit's `home`, as root:
 
-| | `tar -x` | `ls -lR` | `find` | `rm -rf` |
+| | FUSE requests before | after | Requests to servers after | Serial log writes per file, before and after |
 |---|---|---|---|---|
-| hlfs, idle machine, before the last change above | 5.3-8.0 | 0.65-0.91 | 0.29-0.39 | 5.8-6.0 |
-| GlusterFS, the same runs | 9.5-11.4 | 0.64-0.86 | 0.49-0.64 | 3.2-3.6 |
-| hlfs, busy machine, one run after it | 8.4 | 0.87 | 0.23 | 2.1 |
-| GlusterFS, the same run | 8.4 | 0.83 | 0.66 | 3.0 |
+| `tar -x` | 9,053 | about the same | 800 lookups, 800 creates, 690 writes, 912 attribute changes | 5, 3 |
+| `ls -lR` | 4,180 | 2,358 | 115 layouts, 1,169 entry leases in batches, 42 others | |
+| `find` | 1,111 | the same | 114 layouts, 1,157 entry leases in batches, 74 others | |
+| `rm -rf` | 3,048 without `FORGET` | the same | 801 removals with 1,050 prepares, about 1,700 for listings | 1, 1 |
 
-The target is missed. These programs make one call at a time. `tar` as root makes five durable changes per file (create,
-write, times, owner, mode) of 1-2 ms each, and `rm` one; GlusterFS acknowledges names without syncing them and answers
-`ls -l` from a cache. Deferring the three attribute changes to `close` would save up to three fifths of `tar`'s commits,
-but another mount could then see the old mode after `fchmod` has returned. It was not built.
+The guess that `getxattr` for labels and ACLs mattered was wrong: `ls` sends two and stops after `EOPNOTSUPP`.
+
+Each change by itself, in seconds: three runs with only that change switched off, 12 servers on a 32-vCPU virtual machine.
+The first row was each cluster's first run, which slows its `tar`; runs without an effect on `tar` took 2.4-2.8.
+
+| Without | `tar -x` | `ls -lR` | `find` | `rm -rf` |
+|---|---|---|---|---|
+| (nothing) | 2.84-3.00 | 0.16-0.23 | 0.07-0.09 | 0.90-1.03 |
+| Read leases | | 0.42-0.44 | 0.17-0.19 | 1.11-1.32 |
+| Leased listings | | 0.32-0.33 | 0.14-0.16 | 0.96-1.41 |
+| Prefetching one level | | 0.23-0.26 | 0.11-0.13 | 1.06-1.23 |
+| Entry timeouts for scans | | 0.24-0.28 | | |
+| `utimensat` in the log entry of the buffered write | 2.84-3.03 | | | |
+| Skipping a `chown` that changes nothing | 2.93-3.38 | | | |
+| Grants at `mkdir` | 2.53-3.30 | | | |
+
+- Grants at `mkdir` remove two serial log writes per directory, but their gain was within the noise.
+- A second prefetched level took `ls -lR` on a new mount from 0.19-0.20 to 0.17-0.18; a third gave 0.16-0.19.
+- One caller leaves every server idle, so each log write waited for several sleeping processors. The loop now polls for
+  1 ms after it submits a log write or receives a FUSE request: on a new cluster, `tar` 2.92-3.02 to 2.35-2.64 and `rm` 0.91-1.04 to 0.73-0.87.
+- Passing the release of read leases to the holders saves `rmdir` six recalls. It was not timed by itself.
+- Narrow layouts at 12 servers gave no gain beyond the noise in two runs.
+
+**What is left.** `tar` and `rm` wait for 2,400 and 801 serial log writes; `rmdir` waits for the slowest of 12 shards and takes
+2.3 times as long as `unlink`. Holders without entries could vote without a log write if they dropped their ranges early.
+`ls -lR` is bound by the kernel's two requests per entry, at roughly 55 µs each: 2,250 of them already take 0.12 s of the
+0.15 s target. Only an attribute timeout would remove the second. The kernel starts it when the caller wakes up, which no
+lease of 100 ms can bound, so an `fstat` could be outdated. Deferring `fchmod` to `close` has the same defect. Neither was built.
