@@ -43,10 +43,15 @@ class MountedFileSystem {
 
   EntryTimeouts& get_entry_timeouts() { return entry_timeouts_; }
 
-  // ---- Names (name_operations.cc) ----
+  // ---- Lookups and listings (lookup_operations.cc) ----
 
   Task<Result<NodeEntry>> lookup(Caller caller, NodeId parent_id, std::string name);
   void forget(NodeId node_id, uint64_t lookup_count) { nodes_.forget_lookups(node_id, lookup_count); }
+  Task<Result<DirectoryStream*>> open_directory(Caller caller, NodeId node_id);
+  void release_directory(DirectoryStream* stream) { streams_.erase(stream); }
+
+  // ---- Changes of names (name_operations.cc) ----
+
   Task<Result<NodeEntry>> create_node(Caller caller, NodeId parent_id, std::string name, NewFile file);
   Task<Result<NodeEntry>> link(Caller caller, NodeId node_id, NodeId parent_id, std::string name);
   Task<Status> unlink(Caller caller, NodeId parent_id, std::string name);
@@ -54,8 +59,6 @@ class MountedFileSystem {
   // `rename_flags` are those of renameat2(2).
   Task<Status> rename(Caller caller, NodeId parent_id, std::string name, NodeId new_parent_id, std::string new_name,
                       unsigned rename_flags);
-  Task<Result<DirectoryStream*>> open_directory(Caller caller, NodeId node_id);
-  void release_directory(DirectoryStream* stream) { streams_.erase(stream); }
 
   // ---- Attributes (attribute_operations.cc) ----
 

@@ -25,12 +25,12 @@ constexpr int kRequestsPerEvent = 32;
 constexpr uint32_t kDirectIoAllowsMmap = 1U << (36 - 32);
 
 // One connection to the kernel, served by the client's thread.
-class Session : public RequestContext {
+class KernelSession : public RequestContext {
  public:
-  Session(Client& client, MountedFileSystem& file_system) : RequestContext{client, file_system} {}
-  Session(const Session&) = delete;
-  Session& operator=(const Session&) = delete;
-  ~Session();
+  KernelSession(Client& client, MountedFileSystem& file_system) : RequestContext{client, file_system} {}
+  KernelSession(const KernelSession&) = delete;
+  KernelSession& operator=(const KernelSession&) = delete;
+  ~KernelSession();
 
   Status mount(EventLoop& loop, const MountOptions& options);
   fuse_session* get_session() const { return session_; }
@@ -46,7 +46,7 @@ class Session : public RequestContext {
   bool is_initialized_ = false;
 };
 
-Session::~Session() {
+KernelSession::~KernelSession() {
   requests.cancel_all();
   reply_writer_.reset();
   std::free(buffer_.mem);
@@ -55,7 +55,7 @@ Session::~Session() {
   fuse_session_destroy(session_);
 }
 
-Status Session::mount(EventLoop& loop, const MountOptions& options) {
+Status KernelSession::mount(EventLoop& loop, const MountOptions& options) {
   // Reads do not change access times; without noatime the kernel would invalidate them.
   std::string option_list = "-ofsname=hlfs,subtype=hlfs,noatime";
   if (geteuid() == 0) option_list += ",allow_other";
@@ -83,7 +83,7 @@ Status Session::mount(EventLoop& loop, const MountOptions& options) {
   return {};
 }
 
-bool Session::receive_requests() {
+bool KernelSession::receive_requests() {
   for (int count = 0; count < kRequestsPerEvent; ++count) {
     const int size = fuse_session_receive_buf(session_, &buffer_);
     if (size <= 0) return size == -EAGAIN || size == -EINTR;
@@ -97,8 +97,8 @@ bool Session::receive_requests() {
 }
 
 // Adds the capabilities that libfuse 3.14 cannot request to the reply to INIT, which is the first request.
-ssize_t Session::write_reply(int descriptor, iovec* parts, int part_count, void* context) {
-  auto& session = static_cast<Session&>(*static_cast<RequestContext*>(context));
+ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count, void* context) {
+  auto& session = static_cast<KernelSession&>(*static_cast<RequestContext*>(context));
   const auto& header = *static_cast<const fuse_out_header*>(parts[0].iov_base);
   const bool is_notification = header.unique == 0;  // From a thread of the KernelNotifier.
   if (is_notification) return writev(descriptor, parts, part_count);
@@ -127,7 +127,7 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
   MountedFileSystem file_system(client, notifier, options.file_system);
   timeouts = &file_system.get_entry_timeouts();
   const ScopeGuard reset_timeouts([&timeouts] { timeouts = nullptr; });
-  Session session(client, file_system);
+  KernelSession session(client, file_system);
   HLFS_CO_TRY(session.mount(loop, options));
   HLFS_CO_TRY_ASSIGN(const ScopeGuard watchdog, start_abort_watchdog(options.mount_point));
   notifier.start(session.get_session());

@@ -4,7 +4,6 @@
 
 #include "common/event_counter.h"
 #include "fuse/file_system.h"
-#include "runtime/synchronization.h"
 
 namespace hlfs {
 namespace {
@@ -36,94 +35,7 @@ Task<Result<bool>> reset_if_deleted(Client& client, std::optional<FileId>& expec
   co_return true;
 }
 
-// The kernel opens FIFOs and devices and connects to sockets without a request, so only the lookup can check them. Not
-// every system call is recognized, so a caller without any permission gets a private node, which reaches no process.
-Task<Result<NodeVisibility>> authorize_special_file(Runtime& runtime, const Caller& caller, const Attributes& file) {
-  if (check_access(caller, file, R_OK | W_OK)) co_return NodeVisibility::kPublic;
-  const SystemCall call = co_await wait_for_system_call(runtime, caller.system_call_reader, caller.thread_id);
-  HLFS_CO_TRY(check_access(caller, file, call.access_mask));
-  const bool may_read = file.type() != proto::FILE_TYPE_SOCKET && check_access(caller, file, R_OK);
-  co_return may_read || check_access(caller, file, W_OK) ? NodeVisibility::kPublic : NodeVisibility::kPrivate;
-}
-
 }  // namespace
-
-MountedFileSystem::MountedFileSystem(Client& client, KernelCache& kernel_cache, FileSystemOptions options)
-    : client_(client), kernel_cache_(kernel_cache), options_(options) {}
-
-Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_id, std::string name) {
-  const Node& parent = nodes_.get_node(parent_id);
-  TargetLookup target{.thread_id = caller.thread_id,
-                      .system_call_reader = caller.system_call_reader,
-                      .parent_id = parent_id,
-                      .name = {parent.file_id, name},
-                      .start_time = get_time(),
-                      .previous = threads_.get_recent_lookups(caller.thread_id).get_previous_lookup(parent_id, name)};
-  if (target.previous.node_id == parent_id) entry_timeouts_.observe_traversal(caller.thread_id);
-  Result<Attributes> file = co_await find_entry(caller, parent, name);
-  const Result<NodeVisibility> visibility = co_await select_visibility(caller, std::move(target), file);
-  RecentLookups& recent_lookups = threads_.get_recent_lookups(caller.thread_id);
-  ThreadState& thread = threads_.get_state(caller.thread_id);
-  if (!visibility || !file) {
-    // The other state stays, because this may be the target of a link or rename.
-    thread.reopened_file_id = {};
-    recent_lookups.record_lookup(parent_id, name, 0);
-    nodes_.mark_as_missing(parent_id, name);
-    co_return Failure(visibility ? file.error() : visibility.error());
-  }
-
-  NodeEntry entry;
-  if (thread.reopened_file_id == file->file_id()) {
-    entry = {nodes_.add_shared_lookup(*file).id, std::move(*file)};
-  } else if (Node* node = find_own_private_node(caller, parent, name);
-             node != nullptr && node->file_id == file->file_id()) {
-    ++node->lookup_count;
-    entry = {node->id, std::move(*file)};
-  } else {
-    if (is_regular_file(*file)) thread.reopened_file_id = {};
-    entry = add_entry(parent, name, std::move(*file), *visibility);
-  }
-  recent_lookups.record_lookup(parent_id, name, entry.node_id);
-  if (is_directory(entry.attributes)) {
-    Node& directory = nodes_.get_node(entry.node_id);
-    entry.timeout =
-        ancestor_check_.limit_timeout(directory, entry_timeouts_.grant_timeout(caller.thread_id, directory));
-  } else {
-    thread.resolved_node_id = entry.node_id;
-    if (prefetching_lookup_count_ > 0) --prefetching_lookup_count_;
-  }
-  co_return entry;
-}
-
-Task<Result<Attributes>> MountedFileSystem::find_entry(const Caller& caller, const Node& parent,
-                                                       const std::string& name) {
-  // For user 0 this only takes the root directory's lease, which the kernel's caching of its entries requires.
-  if (!caller.is_root() || parent.id == kRootNodeId) HLFS_CO_TRY(co_await authorize_directory(caller, parent, X_OK));
-  const LookupOptions options{.expects_create = parent.expects_create, .expects_read = prefetching_lookup_count_ > 0};
-  co_return co_await client_.lookup({parent.file_id, name}, options);
-}
-
-Task<Result<NodeVisibility>> MountedFileSystem::select_visibility(const Caller& caller, TargetLookup lookup,
-                                                                  const Result<Attributes>& file) {
-  if (file && !is_regular_file(*file) && !is_directory(*file) && !is_symlink(*file)) {
-    co_return co_await authorize_special_file(client_.get_runtime(), caller, *file);
-  }
-  lookup.has_found_directory = file && is_directory(*file);
-  if (!lookup.has_found_directory && !has_error(file, ErrorCode::kNotFound)) co_return NodeVisibility::kPublic;
-  const Node* node = nodes_.find_public_child(lookup.parent_id, lookup.name.name);
-  if (file && refused_calls_.requires_private_node(caller.thread_id, lookup.name, node))
-    co_return NodeVisibility::kPrivate;
-  co_return co_await ancestor_check_.check_lookup(std::move(lookup));
-}
-
-// The repeated rename of a name to itself looks it up twice, and the kernel must get one node for both operands.
-Node* MountedFileSystem::find_own_private_node(const Caller& caller, const Node& parent, const std::string& name) {
-  const auto* lookup = threads_.get_state(caller.thread_id).recent_lookups.find_lookup(parent.id, name);
-  Node* node = lookup == nullptr ? nullptr : nodes_.find_node(lookup->node_id);
-  if (node == nullptr || !node->is_private || node->is_name_missing || node != nodes_.find_child(parent.id, name))
-    return nullptr;
-  return refused_calls_.requires_private_node(caller.thread_id, node->name, nullptr) ? node : nullptr;
-}
 
 Task<Result<NodeEntry>> MountedFileSystem::create_node(Caller caller, NodeId parent_id, std::string name,
                                                        NewFile file) {
@@ -262,24 +174,6 @@ Task<Status> MountedFileSystem::rename_entry(const Caller& caller, NodeId parent
   co_return {};
 }
 
-Task<Result<DirectoryStream*>> MountedFileSystem::open_directory(Caller caller, NodeId node_id) {
-  threads_.take_state(caller.thread_id);
-  const Node& node = nodes_.get_node(node_id);
-  if (!caller.is_root()) HLFS_CO_TRY(co_await authorize_directory(caller, node, R_OK));
-  auto stream = std::make_unique<DirectoryStream>(client_, node.file_id);
-  DirectoryStream* result = stream.get();
-  streams_[result] = std::move(stream);
-  co_return result;
-}
-
-Task<Result<Attributes>> MountedFileSystem::authorize_directory(const Caller& caller, const Node& directory,
-                                                                int access_mask) {
-  Result<Attributes> attributes = co_await client_.get_directory_attributes(directory.file_id);
-  if (has_error(attributes, ErrorCode::kFileDeleted)) co_return make_error(ErrorCode::kNotFound);
-  if (attributes) HLFS_CO_TRY(hlfs::check_access(caller, *attributes, access_mask));
-  co_return attributes;
-}
-
 Task<Result<EntryName>> MountedFileSystem::authorize_removal(const Caller& caller, NodeId parent_id,
                                                              const std::string& name) {
   threads_.take_state(caller.thread_id);
@@ -305,36 +199,6 @@ Task<Result<Attributes>> MountedFileSystem::create_entry(const Caller& caller, N
   assign_ownership(caller, directory, file);
   parent.expects_create = true;
   co_return co_await client_.create({parent.file_id, name}, std::move(file));
-}
-
-NodeEntry MountedFileSystem::add_entry(const Node& parent, const std::string& name, Attributes attributes,
-                                       NodeVisibility visibility) {
-  const NodeId node_id = nodes_.add_lookup(parent, name, attributes, visibility).id;
-  if (nodes_.get_node_count() > options_.maximum_node_count && eviction_.empty()) eviction_.spawn(evict_nodes());
-  return {node_id, std::move(attributes)};
-}
-
-// The kernel drops entries only under memory pressure, and never learns of names that other mounts have removed.
-Task<> MountedFileSystem::evict_nodes() {
-  constexpr size_t kBatchSize = 256;
-  while (nodes_.get_node_count() > options_.maximum_node_count) {
-    std::vector<std::pair<NodeId, std::string>> entries;
-    for (size_t count = 0; count < kBatchSize && nodes_.get_node_count() > options_.maximum_node_count; ++count) {
-      const Node node = nodes_.rotate_oldest_node();
-      const Node* current = nodes_.find_child(node.parent_id, node.name.name);
-      if (node.handle_count != 0 || node.parent_id == 0 || current == nullptr || current->id != node.id) continue;
-      if (node.type == proto::FILE_TYPE_DIRECTORY) {
-        // Dropping the entry of an existing directory would make getcwd fail within it.
-        const Result<Attributes> directory = co_await client_.lookup(node.name);
-        if (!has_error(directory, ErrorCode::kNotFound)) continue;
-      }
-      count_event<"fuse.node_evicted">();
-      entries.emplace_back(node.parent_id, node.name.name);
-    }
-    const bool has_few_candidates = entries.size() < kBatchSize / 2;
-    co_await kernel_cache_.invalidate_entries(std::move(entries));
-    if (has_few_candidates) co_await sleep_for(client_.get_runtime(), 1s);
-  }
 }
 
 }  // namespace hlfs

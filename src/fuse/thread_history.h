@@ -3,8 +3,8 @@
 #include <array>
 #include <cstdint>
 #include <functional>
-#include <optional>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "fuse/node_table.h"
@@ -21,7 +21,7 @@ class RecentLookups {
   };
 
   void record_lookup(NodeId parent_id, std::string_view name, NodeId node_id) {
-    lookups_ = {{{parent_id, hash_name(name), node_id}, get_previous_lookup(parent_id, name)}};
+    lookups_ = {{{parent_id, compute_hash(name), node_id}, get_previous_lookup(parent_id, name)}};
   }
 
   // Returns the latest lookup of another name. A failed revalidation makes the kernel look up one name twice.
@@ -31,13 +31,13 @@ class RecentLookups {
 
   const Lookup* find_lookup(NodeId parent_id, std::string_view name) const {
     for (const Lookup& lookup : lookups_) {
-      if (lookup.parent_id == parent_id && lookup.name_hash == hash_name(name)) return &lookup;
+      if (lookup.parent_id == parent_id && lookup.name_hash == compute_hash(name)) return &lookup;
     }
     return nullptr;
   }
 
  private:
-  static size_t hash_name(std::string_view name) { return std::hash<std::string_view>()(name); }
+  static size_t compute_hash(std::string_view name) { return std::hash<std::string_view>()(name); }
 
   std::array<Lookup, 2> lookups_;  // The latest comes first.
 };
