@@ -103,7 +103,9 @@ class MountedFileSystem {
 
   // Returns the directory's attributes if the caller has `access_mask` to it.
   Task<Result<Attributes>> authorize_directory(const Caller& caller, const Node& directory, int access_mask);
-  Task<Result<EntryName>> authorize_removal(const Caller& caller, NodeId parent_id, const std::string& name);
+  // Sets `expected_id` if the permission depends on the file that `name` refers to.
+  Task<Status> authorize_removal(const Caller& caller, NodeId parent_id, const std::string& name,
+                                 std::optional<FileId>& expected_id);
   Task<Result<Attributes>> find_entry(const Caller& caller, const Node& parent, const std::string& name);
   Task<Result<NodeVisibility>> select_visibility(const Caller& caller, TargetLookup lookup,
                                                  const Result<Attributes>& file);

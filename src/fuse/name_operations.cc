@@ -8,13 +8,15 @@
 namespace hlfs {
 namespace {
 
-// Returns whether `name` exists. Fails if it belongs to another user.
-Task<Result<bool>> check_entry_owner(Client& client, const Caller& caller, const EntryName& name) {
-  const Result<Attributes> file = co_await client.lookup(name);
-  if (has_error(file, ErrorCode::kNotFound)) co_return false;
-  if (!file) co_return Failure(file.error());
-  if (!caller.is_owner_or_root(*file)) co_return make_error(ErrorCode::kNotPermitted);
-  co_return true;
+// Fails with kNotPermitted if the file at `name` belongs to another user. Otherwise sets `expected_id`, so that the
+// removal cannot apply to a file that another mount gives this name meanwhile.
+Task<Status> require_own_file(Client& client, const Caller& caller, const EntryName& name,
+                              std::optional<FileId>& expected_id) {
+  HLFS_CO_TRY_ASSIGN(const Attributes file, co_await client.lookup(name));
+  if (!caller.is_owner_or_root(file)) co_return make_error(ErrorCode::kNotPermitted);
+  if (expected_id && *expected_id != get_file_id(file)) co_return make_error(ErrorCode::kUnexpectedFile);
+  expected_id = get_file_id(file);
+  co_return {};
 }
 
 // After a successful reply the kernel marks the directory that it resolved as deleted, or decrements the link count
@@ -84,14 +86,17 @@ Task<Status> MountedFileSystem::remove_entry(Caller caller, NodeId parent_id, st
     expected_id = get_expected_id(find_resolved_node(caller, parent_id, name));
   }
   while (true) {
-    HLFS_CO_TRY(co_await authorize_removal(caller, parent_id, name));
-    Task<Status> task =
-        is_directory ? client_.remove_directory(entry, expected_id) : client_.unlink(entry, expected_id);
-    const Status status = co_await task;
+    std::optional<FileId> authorized_id = expected_id;
+    Status status = co_await authorize_removal(caller, parent_id, name, authorized_id);
+    if (status) {
+      Task<Status> task =
+          is_directory ? client_.remove_directory(entry, authorized_id) : client_.unlink(entry, authorized_id);
+      status = co_await task;
+    }
     if (status || has_error(status, ErrorCode::kNotFound)) nodes_.mark_as_missing(parent_id, name);
     if (!has_error(status, ErrorCode::kUnexpectedFile)) co_return status;
     HLFS_CO_TRY_ASSIGN(const bool is_deleted, co_await reset_if_deleted(client_, expected_id));
-    if (!is_deleted) co_return refuse_removal(caller, entry);
+    if (!is_deleted && expected_id) co_return refuse_removal(caller, entry);
   }
 }
 
@@ -125,7 +130,8 @@ Task<Status> MountedFileSystem::rename(Caller caller, NodeId parent_id, std::str
     if (!has_error(status, ErrorCode::kUnexpectedFile)) co_return status;
     HLFS_CO_TRY_ASSIGN(const bool is_source_deleted, co_await reset_if_deleted(client_, preconditions.source_id));
     HLFS_CO_TRY_ASSIGN(const bool is_target_deleted, co_await reset_if_deleted(client_, preconditions.target_id));
-    if (!is_source_deleted && !is_target_deleted) co_return refuse_removal(caller, target);
+    const bool has_precondition = preconditions.source_id || preconditions.target_id;
+    if (!is_source_deleted && !is_target_deleted && has_precondition) co_return refuse_removal(caller, target);
   }
 }
 
@@ -147,7 +153,8 @@ Node* MountedFileSystem::find_resolved_node(const Caller& caller, NodeId parent_
 Task<Status> MountedFileSystem::rename_entry(const Caller& caller, NodeId parent_id, const std::string& name,
                                              NodeId new_parent_id, const std::string& new_name, unsigned rename_flags,
                                              RenamePreconditions preconditions) {
-  HLFS_CO_TRY_ASSIGN(const EntryName source, co_await authorize_removal(caller, parent_id, name));
+  HLFS_CO_TRY(co_await authorize_removal(caller, parent_id, name, preconditions.source_id));
+  const EntryName source{nodes_.get_node(parent_id).file_id, name};
   const Node& new_parent = nodes_.get_node(new_parent_id);
   const EntryName target{new_parent.file_id, new_name};
 
@@ -155,7 +162,9 @@ Task<Status> MountedFileSystem::rename_entry(const Caller& caller, NodeId parent
   if (!caller.is_root()) {
     HLFS_CO_TRY_ASSIGN(const Attributes directory, co_await authorize_directory(caller, new_parent, W_OK | X_OK));
     if (may_replace && is_restricted_by_sticky_bit(caller, directory)) {
-      HLFS_CO_TRY_ASSIGN(may_replace, co_await check_entry_owner(client_, caller, target));
+      const Status ownership = co_await require_own_file(client_, caller, target, preconditions.target_id);
+      may_replace = !has_error(ownership, ErrorCode::kNotFound);
+      if (may_replace) HLFS_CO_TRY(ownership);
     }
     const Node* node = nodes_.find_child(parent_id, name);
     if (node != nullptr && node->type == proto::FILE_TYPE_DIRECTORY && source.directory_id != target.directory_id) {
@@ -168,26 +177,22 @@ Task<Status> MountedFileSystem::rename_entry(const Caller& caller, NodeId parent
   const Result<Attributes> renamed = co_await client_.rename(source, target, mode, preconditions);
   if (has_error(renamed, ErrorCode::kExists) && rename_flags == 0 && !may_replace) {
     // The target appeared after its owner was checked.
-    co_return co_await rename_entry(caller, parent_id, name, new_parent_id, new_name, rename_flags, preconditions);
+    co_return make_error(ErrorCode::kUnexpectedFile);
   }
   if (!renamed) co_return Failure(renamed.error());
   co_return {};
 }
 
-Task<Result<EntryName>> MountedFileSystem::authorize_removal(const Caller& caller, NodeId parent_id,
-                                                             const std::string& name) {
+Task<Status> MountedFileSystem::authorize_removal(const Caller& caller, NodeId parent_id, const std::string& name,
+                                                  std::optional<FileId>& expected_id) {
   threads_.take_state(caller.thread_id);
   refused_calls_.remove_refusals(caller.thread_id);
   entry_timeouts_.observe_change(caller.thread_id);
+  if (caller.is_root()) co_return {};
   const Node& parent = nodes_.get_node(parent_id);
-  EntryName entry{parent.file_id, name};
-  if (caller.is_root()) co_return entry;
   HLFS_CO_TRY_ASSIGN(const Attributes directory, co_await authorize_directory(caller, parent, W_OK | X_OK));
-  if (is_restricted_by_sticky_bit(caller, directory)) {
-    HLFS_CO_TRY_ASSIGN(const bool exists, co_await check_entry_owner(client_, caller, entry));
-    if (!exists) co_return make_error(ErrorCode::kNotFound);
-  }
-  co_return entry;
+  if (!is_restricted_by_sticky_bit(caller, directory)) co_return {};
+  co_return co_await require_own_file(client_, caller, {parent.file_id, name}, expected_id);
 }
 
 Task<Result<Attributes>> MountedFileSystem::create_entry(const Caller& caller, Node& parent, const std::string& name,

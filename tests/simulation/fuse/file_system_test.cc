@@ -170,6 +170,46 @@ TEST_F(FileSystemTest, NamesOfALargeFileAreOpenedThroughOneNode) {
   EXPECT_EQ(opened_node_ids.size(), 1);
 }
 
+// The owner of the directory replaces the caller's file at every time between the permission check and the removal.
+TEST_F(FileSystemTest, StickyBitProtectsAFileThatReplacesTheCheckedOne) {
+  constexpr uint32_t kUserId = 1000;
+  ASSERT_OK(cluster_.run_task(other_.set_attributes(kRootId, {.mode = 01777})));
+  const Caller caller = make_caller(kUserId);
+  const std::vector<std::function<Task<Status>()>> removals = {
+      [&] { return file_system_.unlink(caller, kRootNodeId, "name"); },
+      [&] { return file_system_.rename(caller, kRootNodeId, "name", kRootNodeId, "moved", 0); },
+      [&] { return file_system_.rename(caller, kRootNodeId, "own", kRootNodeId, "name", 0); }};
+  for (const auto& start_removal : removals) {
+    std::set<bool> outcomes;
+    for (Duration delay = 0ns; delay < 10ms; delay += 100us) {
+      for (const char* name : {"name", "own"}) {
+        std::ignore = cluster_.run_task(other_.unlink({kRootId, name}));
+        ASSERT_OK(cluster_.run_task(other_.create({kRootId, name}, {.user_id = kUserId})));
+      }
+      ASSERT_OK_AND_ASSIGN(const Attributes protected_file, cluster_.run_task(other_.create({kRootId, "new"}, {})));
+      const auto remove_after_delay = [&]() -> Task<Status> {
+        co_await sleep_for(mount_.get_client().get_runtime(), delay);
+        co_return co_await start_removal();
+      };
+      const auto replace_file = [&]() -> Task<Status> {
+        co_await sleep_for(other_.get_runtime(), 2ms);
+        HLFS_CO_TRY(co_await other_.rename({kRootId, "new"}, {kRootId, "name"}));
+        co_return {};
+      };
+      std::vector<Task<Status>> tasks;
+      tasks.push_back(remove_after_delay());
+      tasks.push_back(replace_file());
+      const std::vector<Status> statuses = cluster_.run_task(wait_for_all(std::move(tasks)));
+      if (!statuses[0]) EXPECT_ERROR(statuses[0], ErrorCode::kNotPermitted);
+      ASSERT_OK(statuses[1]);
+      outcomes.insert(statuses[0].has_value());
+      ASSERT_OK_AND_ASSIGN(const Attributes file, cluster_.run_task(other_.lookup({kRootId, "name"})));
+      ASSERT_EQ(file.file_id(), protected_file.file_id());
+    }
+    EXPECT_EQ(outcomes.size(), 2);
+  }
+}
+
 TEST_F(FileSystemTest, EvictionSkipsAnExistingDirectory) {
   const ExpectedEvents events{"fuse.node_evicted"};
   MountedFileSystem file_system(mount_.get_client(), kernel_cache_, {.maximum_node_count = 2});
