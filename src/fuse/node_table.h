@@ -70,7 +70,8 @@ class NodeTable {
   Node* find_public_child(NodeId parent_id, const std::string& name);
   // Returns the nodes above `id` in the kernel's tree, without the root.
   std::vector<NodeId> get_ancestor_ids(NodeId id);
-  size_t get_node_count() const { return nodes_.size(); }
+  // Without the root.
+  size_t get_node_count() const { return nodes_.size() - 1; }
 
   // Returns the node of `file` under this name, and counts one lookup.
   Node& add_lookup(const Node& parent, const std::string& name, const Attributes& file,
@@ -82,7 +83,7 @@ class NodeTable {
   void move_node(Node& node, const Node& new_parent, const std::string& new_name);
   // For a failed lookup or a removal, after which the kernel drops its entry.
   void mark_as_missing(NodeId parent_id, const std::string& name);
-  // Returns the least recently used node, and makes it the most recently used. Requires a node besides the root.
+  // Returns the least recently used node, and makes it the most recently used. Requires get_node_count() > 0.
   Node& rotate_oldest_node();
 
  private:

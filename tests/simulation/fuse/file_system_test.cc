@@ -210,9 +210,18 @@ TEST_F(FileSystemTest, StickyBitProtectsAFileThatReplacesTheCheckedOne) {
   }
 }
 
+TEST_F(FileSystemTest, EvictionToALimitOfZeroEndsWithTheLastNode) {
+  MountedFileSystem file_system(mount_.get_client(), kernel_cache_, {.maximum_node_count = 0});
+  ASSERT_OK_AND_ASSIGN(const NodeEntry entry,
+                       cluster_.run_task(file_system.lookup(make_caller(), kRootNodeId, "directory")));
+  file_system.forget(entry.node_id, 1);
+  cluster_.get_simulator().run_for(3s);
+  EXPECT_TRUE(kernel_cache_.invalidated_names.empty());
+}
+
 TEST_F(FileSystemTest, EvictionSkipsAnExistingDirectory) {
   const ExpectedEvents events{"fuse.node_evicted"};
-  MountedFileSystem file_system(mount_.get_client(), kernel_cache_, {.maximum_node_count = 2});
+  MountedFileSystem file_system(mount_.get_client(), kernel_cache_, {.maximum_node_count = 1});
   for (const char* name : {"directory", "file"}) {
     ASSERT_OK(cluster_.run_task(file_system.lookup(make_caller(), kRootNodeId, name)));
   }

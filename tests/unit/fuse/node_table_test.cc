@@ -27,7 +27,7 @@ TEST_F(NodeTableTest, NodeLivesUntilEveryLookupIsForgotten) {
   nodes_.forget_lookups(node_id, 1);
   EXPECT_NE(nodes_.find_node(node_id), nullptr);
   nodes_.forget_lookups(node_id, 1);
-  EXPECT_EQ(nodes_.get_node_count(), 1);
+  EXPECT_EQ(nodes_.get_node_count(), 0);
   EXPECT_NE(add_lookup("a", 7), node_id);
 }
 
