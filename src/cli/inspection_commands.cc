@@ -36,7 +36,7 @@ Json describe_attributes(const Attributes& attributes) {
                {"mode", fmt::format("{:04o}", attributes.mode())},
                {"user_id", attributes.user_id()},
                {"group_id", attributes.group_id()},
-               {"link_count", is_directory(attributes) ? 1 : attributes.link_count()},
+               {"link_count", attributes.link_count()},
                {"size_bytes", attributes.size()},
                {"allocated_bytes", attributes.allocated_bytes()},
                {"modify_time_ns", attributes.modify_time()}};

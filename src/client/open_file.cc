@@ -14,6 +14,12 @@ Status validate_lock(const FileLock& lock) {
                     lock.last_offset);
 }
 
+Task<Status> send_change(FileState& file, ShardCall& call) {
+  HLFS_CO_TRY_ASSIGN(const auto reply, co_await file.get_session().get_router().call_home(file.get_file_id(), call));
+  file.observe_attributes(reply.attributes());
+  co_return Status();
+}
+
 }  // namespace
 
 OpenFile::OpenFile(std::shared_ptr<FileState> file)
@@ -79,9 +85,7 @@ Task<Status> OpenFile::truncate(uint64_t size) {
   request.set_size(size);
   request.set_sets_modify_time_to_now(true);
   request.set_requires_lock(file_->get_locks().holds_lock());
-  HLFS_CO_TRY_ASSIGN(const auto reply, co_await file_->get_session().get_router().call_home(get_file_id(), call));
-  file_->observe_attributes(reply.attributes());
-  co_return Status();
+  co_return co_await send_change(*file_, call);
 }
 
 Task<Status> OpenFile::punch_hole(uint64_t offset, uint64_t length) {
@@ -92,9 +96,7 @@ Task<Status> OpenFile::punch_hole(uint64_t offset, uint64_t length) {
   request.set_offset(offset);
   request.set_length(length);
   request.set_requires_lock(file_->get_locks().holds_lock());
-  HLFS_CO_TRY_ASSIGN(const auto reply, co_await file_->get_session().get_router().call_home(get_file_id(), call));
-  file_->observe_attributes(reply.attributes());
-  co_return Status();
+  co_return co_await send_change(*file_, call);
 }
 
 Task<Result<uint64_t>> OpenFile::seek(uint64_t offset, SeekTarget target) {

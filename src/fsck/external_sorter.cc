@@ -84,10 +84,6 @@ class RunReader {
 
 }  // namespace
 
-ExternalSorter::~ExternalSorter() {
-  if (descriptor_ >= 0) close(descriptor_);
-}
-
 void ExternalSorter::add_record(std::string_view key, std::string_view value) {
   if (!status_) return;
   unsigned char prefix[8] = {};
@@ -106,14 +102,15 @@ void ExternalSorter::sort_buffer() {
 }
 
 Status ExternalSorter::write_run() {
-  if (descriptor_ < 0) descriptor_ = open(options_.temporary_directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600);
-  if (descriptor_ < 0) return make_system_error(errno, "cannot create a sort file in " + options_.temporary_directory);
+  const std::string& directory = options_.temporary_directory;
+  if (!run_file_.is_open()) run_file_ = FileDescriptor(open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+  if (!run_file_.is_open()) return make_system_error(errno, "cannot create a sort file in " + directory);
   sort_buffer();
   std::string output;
   for (const RecordIndex& index : records_) {
     output.append(buffer_, index.offset, decode_record(&buffer_[index.offset]).get_stored_size());
     if (output.size() < kTransferBytes && &index != &records_.back()) continue;
-    HLFS_TRY(write_all(descriptor_, output));
+    HLFS_TRY(write_all(run_file_.get_value(), output));
     output.clear();
   }
   run_bounds_.push_back(run_bounds_.back() + buffer_.size());
@@ -127,7 +124,7 @@ Status ExternalSorter::merge_runs(const Visitor& visitor) {
   readers.reserve(run_bounds_.size());
   std::vector<RunReader*> heap;
   for (size_t index = 1; index < run_bounds_.size(); ++index) {
-    heap.push_back(&readers.emplace_back(descriptor_, run_bounds_[index - 1], run_bounds_[index]));
+    heap.push_back(&readers.emplace_back(run_file_.get_value(), run_bounds_[index - 1], run_bounds_[index]));
     HLFS_TRY(heap.back()->read_next());
   }
   const auto is_later = [](RunReader* left, RunReader* right) {
@@ -150,7 +147,7 @@ Status ExternalSorter::merge_runs(const Visitor& visitor) {
 
 Status ExternalSorter::drain(const Visitor& visitor) {
   HLFS_TRY(status_);
-  const bool has_runs = descriptor_ >= 0;
+  const bool has_runs = run_file_.is_open();
   if (has_runs && !records_.empty()) HLFS_TRY(write_run());
   sort_buffer();
   for (const RecordIndex& index : records_) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/result.h"
+#include "production/file_descriptor.h"
 
 namespace hlfs {
 
@@ -23,9 +24,6 @@ class ExternalSorter {
   using Visitor = std::function<void(std::string_view key, std::string_view value)>;
 
   explicit ExternalSorter(SortOptions options) : options_(std::move(options)) {}
-  ExternalSorter(const ExternalSorter&) = delete;
-  ExternalSorter& operator=(const ExternalSorter&) = delete;
-  ~ExternalSorter();
 
   // A failure to write a run is returned by drain().
   void add_record(std::string_view key, std::string_view value = {});
@@ -45,7 +43,7 @@ class ExternalSorter {
   SortOptions options_;
   std::string buffer_;
   std::vector<RecordIndex> records_;
-  int descriptor_ = -1;
+  FileDescriptor run_file_;
   std::vector<uint64_t> run_bounds_ = {0};
   Status status_;
 };

@@ -108,9 +108,10 @@ Task<bool> InspectionService::is_blob_intact(const proto::CheckBlobsRequest& req
     const Result<bool> is_present = co_await store->contains_blob(blob.id(), /*was_durable=*/true);
     if (is_present && *is_present) co_return true;
   }
+  // A blob that was deleted after the snapshot is not missing.
   const KeyValueReader* rows = host_.find_rows(shard);
-  co_return rows != nullptr&& host_.get_status(shard)->applied_index() > request.snapshot_index() &&
-      !rows->get(encode_blob_key(blob.id()));
+  if (rows == nullptr || host_.get_status(shard)->applied_index() <= request.snapshot_index()) co_return false;
+  co_return !rows->get(encode_blob_key(blob.id()));
 }
 
 Task<Result<proto::CheckBlobsReply>> InspectionService::check_blobs(proto::CheckBlobsRequest request) {
