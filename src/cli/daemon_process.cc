@@ -33,6 +33,11 @@ std::string read_last_record(const std::filesystem::path& path, char delimiter) 
   return last_record;
 }
 
+std::string get_program_name(pid_t pid) {
+  std::error_code error;
+  return std::filesystem::read_symlink(fmt::format("/proc/{}/exe", pid), error).filename();
+}
+
 Result<pid_t> spawn_detached(std::vector<std::string> arguments, const std::filesystem::path& log_file) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
@@ -81,9 +86,9 @@ std::optional<DaemonProcess> DaemonProcess::find(const Identity& identity) {
     return std::nullopt;
   }
   if (read_last_record(fmt::format("/proc/{}/cmdline", pid), '\0') != identity.last_argument) return std::nullopt;
-  std::error_code error;
-  const std::string program = std::filesystem::read_symlink(fmt::format("/proc/{}/exe", pid), error).filename();
-  if (!program.starts_with("hlfs")) return std::nullopt;
+  // The name has the suffix " (deleted)" after an upgrade.
+  const std::string program = get_program_name(pid);
+  if (!program.starts_with("hlfs") && !program.starts_with(get_program_name(getpid()))) return std::nullopt;
   return process;
 }
 

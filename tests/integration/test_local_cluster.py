@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 
-from local_cluster import kill_process, run_hlfs
+from local_cluster import HLFS_BINARY, kill_process, run_hlfs
 from mount_support import requires_fuse
 
 
@@ -91,6 +91,18 @@ def test_reused_process_id_is_neither_trusted_nor_signaled(start_cluster):
             (cluster.directory / "server/1.pid").write_text(f"{other_process.pid}\n")
             command()
         assert other_process.poll() is None
+
+
+def test_renamed_program_finds_its_servers(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    cluster.stop()
+    program = shutil.copy(HLFS_BINARY, tmp_path / "renamed")
+    subprocess.run([program, "cluster", "start", cluster.directory], check=True, timeout=300)
+    pid = cluster.get_server_pid(0)
+    subprocess.run([program, "cluster", "stop", cluster.directory], check=True, timeout=300)
+    if cluster.run("status", check=False).returncode == 0:
+        kill_process(pid)
+        pytest.fail("the server is still running")
 
 
 def test_start_names_a_port_in_use_and_a_foreign_directory(start_cluster, shared_cluster):
