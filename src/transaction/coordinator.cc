@@ -101,8 +101,10 @@ Task<> Coordinator::recover_transaction(proto::StagedRecord staged) {
   if (std::ranges::count(answers, false) > 0) {
     count_event<"transaction.recovery_aborted">();
     rows.commit();
-    tasks_.spawn(finish_abort(transaction_id, std::move(intents), rows.get_dependency(), std::move(order_membership)));
-    co_return;
+    tasks_.spawn(
+        finish_abort(transaction_id, std::move(intents), rows.get_dependency(), std::move(order_membership), {}));
+    // The locks prevent leases until no later leader can commit.
+    co_return co_await rows.wait_until_committed();
   }
   count_event<"transaction.recovery_committed">();
   for (const proto::Action& action : staged.actions()) actions_.apply_action(action, staged.time(), rows);
@@ -127,12 +129,14 @@ Task<bool> Coordinator::send_resolve(proto::TransactionId transaction_id, ShardI
   co_return (co_await shard_.router.call_shard(participant, call)).has_value();
 }
 
-// The abort is final once the entry `index` is committed. One attempt to send it suffices: a participant that misses
-// it asks for the outcome.
+// The abort is final once the entry `index` is committed. Until then a later leader may commit without a recall, so
+// `local_actions` keep their locks, which prevent leases. One attempt to send the abort suffices: a participant that
+// misses it asks for the outcome.
 Task<> Coordinator::finish_abort(proto::TransactionId transaction_id, std::vector<proto::IntentReference> intents,
-                                 LogIndex index, ScopeGuard order_membership) {
+                                 LogIndex index, ScopeGuard order_membership, LocalActions local_actions) {
   co_await shard_.leadership.wait_until_applied(index);
   order_membership = {};
+  local_actions.clear();
   std::vector<Task<bool>> resolves;
   for (const uint32_t participant : list_participants(intents)) {
     count_event<"transaction.intent_aborted">();

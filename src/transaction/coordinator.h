@@ -21,6 +21,8 @@
 
 namespace hlfs {
 
+using LocalActions = std::vector<std::pair<proto::Action, PreparedAction>>;
+
 class Coordinator {
  public:
   // Resumes the resolution of the stored commit records, and recovers the staged records.
@@ -45,7 +47,7 @@ class Coordinator {
   Task<bool> send_resolve(proto::TransactionId transaction_id, ShardId participant, bool is_committed,
                           bool needs_marker);
   Task<> finish_abort(proto::TransactionId transaction_id, std::vector<proto::IntentReference> intents, LogIndex index,
-                      ScopeGuard order_membership);
+                      ScopeGuard order_membership, LocalActions local_actions);
 
   Shard& shard_;
   ActionHandler& actions_;
@@ -123,7 +125,7 @@ class Transaction {
   std::optional<DecisionOrder::Key> staged_key_;
   ScopeGuard order_membership_;
   std::vector<proto::IntentReference> intents_;  // Those that may exist.
-  std::vector<std::pair<proto::Action, PreparedAction>> local_actions_;
+  LocalActions local_actions_;
   std::vector<LockGuard> locks_;
 };
 

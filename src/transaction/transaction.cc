@@ -35,8 +35,8 @@ Transaction::~Transaction() {
     }
   }
   if (staged_key_ || !intents_.empty()) {
-    coordinator_.tasks_.spawn(
-        coordinator_.finish_abort(id_, std::move(intents_), abort_index, std::move(order_membership_)));
+    coordinator_.tasks_.spawn(coordinator_.finish_abort(id_, std::move(intents_), abort_index,
+                                                        std::move(order_membership_), std::move(local_actions_)));
   }
 }
 

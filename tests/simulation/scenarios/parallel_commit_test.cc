@@ -1,4 +1,5 @@
 // The recovery of staged transactions. Every test also ends with a check of its history and with fsck.
+#include "shard/shard.h"
 #include "simulation/scenarios/scenario.h"
 #include "support/expected_events.h"
 
@@ -11,7 +12,7 @@ constexpr Duration kMessageDuration = 2ms;
 
 class ParallelCommitScenario : public Scenario {
  protected:
-  ParallelCommitScenario() {
+  explicit ParallelCommitScenario(SimulatedClusterOptions options = {}) : Scenario(std::move(options)) {
     // The only server without a replica of kHome, so that its faults leave the coordinator's log alone.
     const ClusterMapHandle map = cluster_.fetch_map().value();
     while (std::ranges::count(map->shards(kHome).members(), holder_.value) > 0) holder_ = ShardId{holder_ + 1};
@@ -161,6 +162,61 @@ TEST_P(ParallelCommitScenario, DeposedCoordinatorDoesNotCommitWithLateIntent) {
   simulator_.run_for(1s);
   network.heal_all();
   expect_name(source_, file_id_, 1);
+}
+
+// A later leader commits a transaction whose abort was only proposed, so the locks must prevent leases until then.
+class UncommittedAbortScenario : public ParallelCommitScenario {
+ protected:
+  UncommittedAbortScenario() : ParallelCommitScenario(make_options()) {}
+
+  // The leases outlast an election.
+  static SimulatedClusterOptions make_options() {
+    SimulatedClusterOptions options;
+    options.server.shard.directory_lease_duration = 2s;
+    options.server.shard.read_lease_duration = options.client.single_file_lease_duration = 1s;
+    options.client.uses_read_leases = true;
+    return options;
+  }
+
+  // Starts `operation`, whose prepare succeeds but times out. The coordinator has lost its followers, but not its
+  // lease.
+  PendingOutcome start_operation_with_uncommitted_abort(Operation operation) {
+    SimulatedNetwork& network = cluster_.get_network();
+    network.get_options().reset_after_partition_probability = 0;
+    network.partition_one_way(get_process(holder_), get_process(kHome));
+    PendingOutcome outcome = start_operation(other_client_, std::move(operation));
+    simulator_.run_for(kPeerTimeout - 300ms);
+    for (uint32_t shard = 0; shard < kNewShard; ++shard) {
+      if (shard != kHome) network.partition(get_process(ShardId{shard}), get_process(kHome));
+    }
+    wait_for_event("transaction.abort_logged");
+    return outcome;
+  }
+  void commit_in_recovery(const PendingOutcome& outcome) {
+    const ExpectedEvents events{"transaction.recovery_committed"};
+    EXPECT_OK(wait_for_outcome(outcome));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, UncommittedAbortScenario, testing::Values(Timing{.step = "forced"}), get_timing_name);
+
+TEST_P(UncommittedAbortScenario, RemovedDirectoryIsNotCached) {
+  const EntryName name = find_name_on(kHome, "directory");
+  const EntryName child = find_name_on(holder_, "child", create_directory(name));
+  create_file(child);
+  expect_success(make_unlink(child));
+  simulator_.run_for(15s);  // The leases expire.
+  const PendingOutcome removal = start_operation_with_uncommitted_abort(make_remove_directory(name));
+  expect_success(make_lookup(name));
+  commit_in_recovery(removal);
+  EXPECT_TRUE(has_error(execute(make_lookup(name)), ErrorCode::kNotFound));
+}
+
+TEST_P(UncommittedAbortScenario, OldLinkCountIsNotCached) {
+  const PendingOutcome link = start_operation_with_uncommitted_abort(make_link(source_, target_));
+  expect_name(source_, file_id_, 1);
+  commit_in_recovery(link);
+  expect_name(source_, file_id_, 2);
 }
 
 }  // namespace
