@@ -39,7 +39,7 @@ def test_bad_arguments_are_reported(mounted_cluster, mount_point):
 def test_helper_accepts_fstab_options(mounted_cluster, directories, mount_point):
     environment = {"PATH": f"{os.path.dirname(HLFS_BINARY)}:{os.environ['PATH']}"}
     subprocess.run([REPOSITORY / "packaging/mount.hlfs", mounted_cluster.client_config, mount_point, "-n", "-o",
-                    "ro,_netdev,nofail,x-systemd.automount"], env=environment, check=True)
+                    "ro,_netdev,nofail,relatime,nodiratime,x-systemd.automount"], env=environment, check=True)
     assert f"{mounted_cluster.client_config} {mount_point} fuse.hlfs ro," in MOUNT_TABLE.read_text()
     assert directories[0].name in os.listdir(mount_point)
     expect_errno(errno.EROFS, os.mkdir, mount_point / "new")
