@@ -114,6 +114,7 @@ void NodeTable::mark_as_missing(NodeId parent_id, const std::string& name) {
 }
 
 Node& NodeTable::rotate_oldest_node() {
+  HLFS_CHECK(!nodes_by_use_.empty(), "the root is the only node");
   Node& node = nodes_by_use_.front();
   mark_as_used(node);
   return node;
