@@ -1,6 +1,7 @@
 # The client's caches
 
-The client caches four things. Each needed its own argument for why it cannot give a wrong answer.
+Each of these four caches needed its own argument for why it cannot give a wrong answer. A fifth, for the attributes and
+listings of mounts, came later: [read-leases.md](read-leases.md).
 
 ## Entries only route
 

@@ -110,6 +110,10 @@ would fail `stat` and `unlink` too. So if the caller lacks a permission, the mou
 A caller without any permission therefore gets a private node, which is another pipe. One who may read or write needs the
 real inode, and only `default_permissions` can then refuse the other direction.
 
+The sticky bit's check reads the file's owner by name. A later reading of the code found that the removal then had no
+precondition, so it could remove another user's file that a second mount had renamed to that name in between. A simulated
+sweep over the timing reproduced it. The checked file's id is now a precondition, and a mismatch repeats the check.
+
 ## Mounts by other users
 
 The first test found that `hlfs cluster start` by such a user gave a root directory that only root could write, on

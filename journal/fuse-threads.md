@@ -23,7 +23,7 @@ Sleeping reply threads gain little because the loop then spends its time on `fut
 were the first guess, but their bound is lower than one polling thread's result, and they would have to share write
 buffers and locks. 16 mounts gave 17.6-18.1 on the disk and 22.5-24.2 on tmpfs (two runs, slightly older servers).
 
-The final version starts polling only when one loop iteration produces three replies, so a single caller costs no extra
+That version starts polling only when one loop iteration produces three replies, so a single caller costs no extra
 CPU, and never on fewer than 8 processors. It gives 18.1-21.6 on the disk (15.1-17.7 without the thread, 16.4-19.1
 without the loop's polling) and 27.6-30.5 on tmpfs, for about 85 µs more CPU per operation on the disk.
 
@@ -40,4 +40,5 @@ On tmpfs the loop is 97% busy again, with 4.8 requests and about 2.4 RPCs per op
 ## Streaming
 
 Requests carry 1 MiB. A 10 GiB file is written at 228-342 MB/s, about half of the limit for three copies on a disk that
-took 1.4-2.0 GB/s in the same runs. The mount used 1.7-2.0 s of CPU per GiB and was about half idle.
+took 1.4-2.0 GB/s in the same runs. The mount used 1.7-2.0 s of CPU per GiB and was about half idle. Large `READ` replies have since
+got threads of their own; [performance-data.md](../docs/performance-data.md) has the current rates.

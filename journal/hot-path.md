@@ -33,6 +33,8 @@ a halted vCPU costs 10-15 us here, and memory is slow (nested paging). With the 
 mimalloc's `operator new` was 9% of the profile by itself. The likely cause is that it works through a whole page before it
 reuses a freed block, so each allocation misses the cache; jemalloc's thread cache reuses the last block freed.
 
+[cpu-per-operation.md](cpu-per-operation.md) continues this work.
+
 ## Stalls
 
 At 30,000 operations per second the p50 was 1 ms, but the p99 of single seconds ranged from 9 to 250 ms. On tmpfs it was a
