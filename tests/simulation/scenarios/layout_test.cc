@@ -90,6 +90,7 @@ TEST_P(LargeBucketScenario, FullBucketRefusesNamesAndIsHandedOff) {
   start_rebalance();
   finish_rebalance();
   EXPECT_EQ(locate_file(get_name(0)).home, kNewShard);
+  EXPECT_EQ(cluster_.run_fsck().value().file_count, limit + 1);
 }
 
 // Without the limit, these names stand for ordinary ones that were searched for a common bucket.
@@ -108,6 +109,7 @@ TEST_P(LargeUnlimitedBucketScenario, OversizedBucketBlocksItsHandoffUntilNamesAr
     ASSERT_OK(cluster_.run_task(client_.get_client().unlink(get_name(index))));
   finish_rebalance();
   EXPECT_EQ(locate_file(get_name(0)).home, kNewShard);
+  EXPECT_EQ(cluster_.run_fsck().value().file_count, 19'000);
 }
 
 INSTANTIATE_TEST_SUITE_P(, LargeBucketScenario, testing::Values(Timing{.step = "move.staged"}), get_timing_name);
