@@ -14,7 +14,7 @@ import pytest
 
 from local_cluster import HISTORY_TOOL, HLFS_BINARY, pause_processes, wait_until
 
-MOUNT_RECORDER = pathlib.Path(__file__).with_name("mount_recorder.py")
+MOUNT_RECORDER_NAMES = ["mount", "traversal"]  # NAME_recorder.py uses the directories /NAME-0, /NAME-1, ...
 ROUND_COUNT = int(os.environ.get("HLFS_FAULT_ROUNDS", "1"))
 PROGRESS_BYTES = 50_000  # About 200 operations.
 # The errors that a state of the file system explains. The checker verifies that it does.
@@ -34,23 +34,30 @@ def iterate_rounds():
         time.sleep(random.random() if ROUND_COUNT > 1 else 0)
 
 
+def count_events(cluster, name):
+    """Returns the total of the running servers."""
+    return cluster.run_json("events")["events"].get(name, 0)
+
+
 class CheckedLoad:
-    """Two library recorders, one recorder on all mounts, and the pipeline mix of `hlfs bench` with preloaded files."""
+    """Two library recorders, two recorders on all mounts, and the pipeline mix of `hlfs bench` with preloaded files."""
 
     def __init__(self, cluster, directory, mount_count):
         self.cluster = cluster
         self.directory = directory
-        self.histories = [directory / f"{name}.history" for name in ("library-0", "library-1", "mount")]
+        self.histories = [directory / f"{name}.history" for name in ("library-0", "library-1", *MOUNT_RECORDER_NAMES)]
         mounts = [cluster.get_mount(index) for index in range(mount_count)]
         self.library_recorders = [subprocess.Popen([*self.get_record_command(path), "--seconds", "86400", "--delay-us",
                                                     "20000"]) for path in self.histories[:2]]
-        self.mount_recorder = subprocess.Popen([sys.executable, "-B", MOUNT_RECORDER, self.histories[2], *mounts])
+        self.mount_recorders = [
+            subprocess.Popen([sys.executable, "-B", pathlib.Path(__file__).with_name(f"{path.stem}_recorder.py"), path,
+                              *mounts]) for path in self.histories[2:]]
         self.bench = subprocess.Popen([
             HLFS_BINARY, "bench", "--config", cluster.client_config, "--workers", "4", "--threads", "1",
             "--seconds", "86400", "--rate", "100", "--timeout", "300", "--preload", "400", "--preload-size", "32K",
             "--large-share", "0.02", "--reference-size", "32K", "--json",
             *(f"--{name}-file={directory / name}" for name in ("ready", "stop", "verify"))], stdout=subprocess.PIPE)
-        self.processes = [*self.library_recorders, self.mount_recorder, self.bench]
+        self.processes = [*self.library_recorders, *self.mount_recorders, self.bench]
 
     def get_record_command(self, path):
         return [HISTORY_TOOL, "record", path, "--config", self.cluster.client_config, "--timeout", "300"]
@@ -83,16 +90,17 @@ class CheckedLoad:
     def stop_and_check(self, expected_errors):
         self.wait_for_progress()
         (self.directory / "stop").touch()
-        self.mount_recorder.terminate()
+        for recorder in self.mount_recorders:
+            recorder.terminate()
         for recorder in self.library_recorders:
             recorder.kill()
-        assert self.mount_recorder.wait(300) == 0
+        assert all(recorder.wait(300) == 0 for recorder in self.mount_recorders)
         self.cluster.wait_for_rebalance()
         (self.directory / "verify").touch()
         report = json.loads(self.bench.communicate(timeout=300)[0])
         assert report["wrong_answer_count"] == 0 and report["verified_name_count"] > 0, report["examples"]
         assert report["error_count"] == 0 or "NoSpace" in expected_errors, report["examples"]
-        for prefix in ("history", "mount"):
+        for prefix in ("history", *MOUNT_RECORDER_NAMES):
             command = self.get_record_command(self.directory / f"final-{prefix}.history")
             subprocess.run([*command, "--read-tree", "--prefix", prefix], check=True, timeout=300)
         histories = list(self.directory.glob("*.history"))
@@ -101,6 +109,7 @@ class CheckedLoad:
             error for path in histories for error in re.findall(r'error: "(\w+)"', path.read_text()))
         assert errors.keys() <= STATE_ERRORS | set(expected_errors), errors
         self.cluster.wait_for_rebalance()
+        print(self.cluster.run("events", check=False).stdout)
         self.cluster.run("fsck", "--verify-content", "--compare-replicas", "--timeout", 120)
 
 

@@ -122,7 +122,8 @@ class Directory:
                                      lambda: os.stat(name, dir_fd=self.descriptor), format_identity)
         file_type = "DIRECTORY" if stat.S_ISDIR(status.st_mode) else "REGULAR"
         outcome = (f"file {{file_id: {status.st_ino} type: FILE_TYPE_{file_type} link_count: {status.st_nlink} "
-                   f"size: {status.st_size} modify_time: {status.st_mtime_ns} change_time: {status.st_ctime_ns}}}")
+                   f"mode: {stat.S_IMODE(status.st_mode)} size: {status.st_size} "
+                   f"modify_time: {status.st_mtime_ns} change_time: {status.st_ctime_ns}}}")
         self.history.record(f"kind: GET_ATTRIBUTES file_id: {status.st_ino}", lambda: outcome, str, invoke_time)
 
     @contextlib.contextmanager
@@ -178,10 +179,14 @@ class Directory:
                                 f"must_create: {flags}", call_renameat2)
 
     def list_entries(self):
+        """Returns the names."""
         def read_entries():
             with open_descriptor(".", os.O_RDONLY, self.descriptor) as descriptor, os.scandir(descriptor) as entries:
-                return " ".join(f'entries {{name: "{entry.name}" file_id: {entry.inode()}}}' for entry in entries)
-        self.history.record(f"kind: LIST file_id: {self.id}", read_entries, str)
+                return {entry.name: entry.inode() for entry in entries}
+
+        def format_entries(file_ids):
+            return " ".join(f'entries {{name: "{name}" file_id: {file_id}}}' for name, file_id in file_ids.items())
+        return list(self.history.record(f"kind: LIST file_id: {self.id}", read_entries, format_entries))
 
 
 def get_file_id(descriptor):
@@ -372,15 +377,19 @@ def plan_coherence_workers(mounts):
             yield repeat_action, path, action
 
 
-def main(history_path, *mounts):
+def run_workers(plans):
+    """`plans` yields the arguments of run_worker, and may create files."""
     os.umask(0)
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
-    plans = [*plan_coherence_workers(mounts), *plan_namespace_workers(History(history_path), mounts)]
     threads = [threading.Thread(target=run_worker, args=plan) for plan in plans]
     for thread in threads:
         thread.start()
     signal.sigwait([signal.SIGTERM])
     is_stopping.set()
+
+
+def main(history_path, *mounts):
+    run_workers(itertools.chain(plan_coherence_workers(mounts), plan_namespace_workers(History(history_path), mounts)))
 
 
 if __name__ == "__main__":

@@ -1,8 +1,11 @@
 """Servers leave, restart and are lost permanently, under fault_support's load."""
+import concurrent.futures
 import signal
+import threading
+import time
 
-from fault_support import iterate_rounds, run_checked_load
-from local_cluster import kill_process, wait_until
+from fault_support import count_events, iterate_rounds, run_checked_load
+from local_cluster import kill_process, pause_processes
 from mount_support import requires_fuse
 
 pytestmark = requires_fuse
@@ -23,6 +26,36 @@ def test_16_servers_shrink_to_12_and_restart_one_by_one(start_cluster, tmp_path)
                 kill_process(cluster.get_server_pid(server_id), signal.SIGTERM)
                 cluster.start_server(server_id)
                 cluster.wait_until_healthy()
+
+
+def test_narrow_directories_widen_during_faults_while_33_servers_grow_to_36(start_cluster, tmp_path):
+    def fill_directories():
+        while not is_stopping.is_set():
+            report = cluster.run_json("bench", "--workload", "large-directory", "--operations", 300, "--workers", 4,
+                                      "--threads", 1, "--seconds", 200, "--timeout", 200)
+            assert report["wrong_answer_count"] == 0 and report["error_count"] == 0, report["examples"]
+
+    cluster = start_cluster(33, 2)
+    is_stopping = threading.Event()
+    with run_checked_load(cluster, tmp_path) as load, concurrent.futures.ThreadPoolExecutor() as executor:
+        cluster.run("rebalance", "limit", 0.03)  # Keeps the moves in progress during the faults.
+        cluster.add_servers(3)
+        filling = executor.submit(fill_directories)
+        try:
+            for _ in iterate_rounds():
+                for server_id in (33, 0):
+                    cluster.kill_server(server_id)
+                    load.wait_for_progress()
+                    cluster.start_server(server_id)
+                    cluster.wait_until_healthy()
+                with pause_processes(*map(cluster.get_server_pid, (1, 34))):
+                    time.sleep(3)  # Longer than the leases of a leader and of a directory.
+                load.wait_for_progress()
+        finally:
+            is_stopping.set()
+        filling.result()
+        cluster.run("rebalance", "limit", 0)
+        assert count_events(cluster, "widening.committed") > 0
 
 
 def test_sigterm_transfers_the_leadership(start_cluster):
@@ -53,13 +86,16 @@ def test_server_that_dies_during_a_rebalance_is_replaced(start_cluster, tmp_path
 def test_handoff_of_many_names_with_one_hash_stops_no_server(start_cluster, tmp_path):
     """rsync's temporary names of one file share a hash, and so must move in one transaction."""
     cluster = start_cluster(4)
-    names = [f".{'x' * 240}.a{index:05}" for index in range(20_000)]
+    name_limit = 16_384
+    names = [f".{'x' * 244}.a{index:05}" for index in range(name_limit + 1)]
     (tmp_path / "names").mkdir()
-    for name in names:
+    for name in names[:-1]:
         (tmp_path / "names" / name).touch()
     cluster.run("put", "-r", tmp_path / "names", "/names")
-    cluster.run("server", "remove", cluster.run_json("info", f"/names/{names[0]}")["hashed_server"])
-    wait_until(lambda: "share a hash" in str(cluster.run_json("rebalance", "status")["blocked_reasons"]))
-    cluster.run("rm", *(f"/names/{name}" for name in names[19_500:]))  # The rest is just below the limit.
+    refusal = cluster.run("put", tmp_path / "names" / names[0], f"/names/{names[-1]}", check=False)
+    assert refusal.returncode == 1 and "share a bucket" in refusal.stderr
+    server_id = cluster.run_json("info", f"/names/{names[0]}")["hashed_server"]
+    cluster.run("server", "remove", server_id)
     cluster.wait_for_rebalance()
-    assert cluster.run_json("fsck", "--timeout", 120)["file_count"] == 19_500
+    assert cluster.run_json("info", f"/names/{names[0]}")["hashed_server"] != server_id
+    assert cluster.run_json("fsck", "--timeout", 120)["file_count"] == name_limit

@@ -1,0 +1,41 @@
+"""Mounts hold read leases while leaders change and while they are paused, under fault_support's load."""
+import random
+import signal
+import time
+
+from fault_support import count_events, iterate_rounds, run_checked_load
+from local_cluster import kill_process, pause_processes
+from mount_support import requires_fuse
+
+pytestmark = requires_fuse
+
+
+def test_paused_mount_does_not_use_its_expired_read_leases(start_cluster, tmp_path):
+    def pause_mount_and_check_counter():
+        with pause_processes(cluster.get_mount_pid(random.randrange(2))):
+            time.sleep(random.choice([0.03, 0.12, 0.3, 1.5]))  # A read lease lasts 0.1 s.
+        time.sleep(0.3)
+        return count_events(cluster, "read_lease.waited_out") >= expected_count
+
+    cluster = start_cluster(4, 2)
+    with run_checked_load(cluster, tmp_path) as load:
+        load.start_rebalance(lambda: cluster.add_servers(2))
+        for _ in iterate_rounds():
+            expected_count = count_events(cluster, "read_lease.waited_out") + 20
+            load.wait_until(pause_mount_and_check_counter)
+        assert count_events(cluster, "read_lease.recalled") > 0
+
+
+def test_new_leader_waits_for_the_read_leases_of_its_predecessor(start_cluster, tmp_path):
+    """After SIGTERM the successor serves at once, so the leases that it inherits are still valid."""
+    cluster = start_cluster(4, 2)
+    with run_checked_load(cluster, tmp_path) as load:
+        load.start_rebalance(lambda: cluster.add_servers(2))
+        for _ in iterate_rounds():
+            for server_id, signal_number in enumerate([signal.SIGTERM, signal.SIGTERM, signal.SIGKILL] * 2):
+                kill_process(cluster.get_server_pid(server_id), signal_number)
+                load.wait_for_progress()
+                cluster.start_server(server_id)
+                cluster.wait_until_healthy()
+        assert count_events(cluster, "read_lease.inherited_lease_waited_out") > 0
+        assert count_events(cluster, "transaction.committed_in_parallel") > 0
