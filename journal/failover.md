@@ -20,6 +20,10 @@ voter of the election, so the latest of these times bounds the old leader's last
 that contact, up to a tenth on an idle shard. After a leadership transfer or a restart the contact is recent, and the wait is
 as long as before.
 
+A leader skips the wait if its shard has no directory. That was wrong for a shard whose first directory had just arrived:
+the old leader had served it from a resolution that was not durable, so its successor found only an intent, and removed the
+directory under a valid lease. A shard with any intent now waits too (`InheritedLeaseScenario`).
+
 ## The plateau: one thread leads two shards
 
 The shorter stall did not meet the target. One run of 12 s before and after the kill, on tmpfs and without busy polling:

@@ -79,10 +79,7 @@ class ShardService::Implementation {
          {Queue::kOrphan, Queue::kResidue, Queue::kTombstone, Queue::kUnpublishedTime, Queue::kTruncated}) {
       if (!report.has_cleanup_work() && rows.find_first_item(queue)) report.set_has_cleanup_work(true);
     }
-    rows.scan_prefix(kCommitPrefix, [&](std::string_view /*key*/, std::string_view /*value*/) {
-      report.set_has_cleanup_work(true);
-      return false;
-    });
+    if (rows.contains_prefix(kCommitPrefix)) report.set_has_cleanup_work(true);
     return report;
   }
 

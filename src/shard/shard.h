@@ -29,9 +29,14 @@ struct Shard {
         router(shard_router),
         options(shard_options),
         read_leases(runtime, rpc, options.read_lease_duration, leadership.get_term() > 1),
-        leases(runtime, rpc, leadership, options.directory_lease_duration, read_state().directory_count() > 0) {}
+        leases(runtime, rpc, leadership, options.directory_lease_duration, may_have_directories()) {}
 
   proto::ShardState read_state() { return Batch(store).get_or_default<proto::ShardState>(kShardStateKey); }
+
+  // An earlier leader may have served a directory whose arrival is durable only as an intent.
+  bool may_have_directories() {
+    return read_state().directory_count() > 0 || Batch(store).contains_prefix(kIntentPrefix);
+  }
 
   // Awaits ShardOptions::step_hook.
   Task<> reach_step(std::string_view step, FileId file_id) const {

@@ -80,6 +80,15 @@ void Batch::scan(std::string_view begin, std::string_view end, const RowVisitor&
               dependency_);
 }
 
+bool Batch::contains_prefix(std::string_view prefix) {
+  bool is_found = false;
+  scan_prefix(prefix, [&](std::string_view /*key*/, std::string_view /*value*/) {
+    is_found = true;
+    return false;
+  });
+  return is_found;
+}
+
 std::optional<QueueItem> Batch::find_first_item(Queue queue) {
   std::optional<QueueItem> item;
   scan_prefix(make_queue_prefix(queue), [&](std::string_view key, std::string_view /*value*/) {

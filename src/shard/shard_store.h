@@ -94,6 +94,7 @@ class Batch {
   void scan_prefix(std::string_view prefix, const RowVisitor& visitor) {
     scan(prefix, make_prefix_end(prefix), visitor);
   }
+  bool contains_prefix(std::string_view prefix);
   std::optional<QueueItem> find_first_item(Queue queue);
 
   void put_bytes(std::string key, std::string value) { writes_.insert_or_assign(std::move(key), std::move(value)); }

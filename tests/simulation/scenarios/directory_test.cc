@@ -142,5 +142,37 @@ TEST_P(OperationScenario, ExactlyOneOfRemoveDirectoryAndCreateSucceeds) {
   }
 }
 
+class InheritedLeaseScenario : public Scenario {
+ protected:
+  InheritedLeaseScenario() : Scenario(make_options()) {}
+
+  // A lease outlasts an election.
+  static SimulatedClusterOptions make_options() {
+    SimulatedClusterOptions options;
+    options.server.shard.directory_lease_duration = 2s;
+    return options;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, InheritedLeaseScenario, testing::Values(Timing{.step = "forced"}), get_timing_name);
+
+TEST_P(InheritedLeaseScenario, NewLeaderWaitsOutTheLeaseOfDirectoryThatItKnowsOnlyFromAnIntent) {
+  const ShardId source_shard = get_birth_shard(directory_id_);
+  const ShardId empty_shard{source_shard == 1 ? 2U : 1U};
+  const EntryName source = find_name_on(source_shard, "source");
+  const EntryName target = find_name_on(empty_shard, "target");
+  const FileId moved_id = create_directory(source);
+  bool has_moved = false;
+  on_step_ = [&](const ProtocolStep& step) { has_moved |= step.name == "move.committed" && step.file_id == moved_id; };
+  expect_success(make_rename(source, target));
+  ASSERT_TRUE(simulator_.run_until([&] { return has_moved; }, 1min));
+  // The lookup gets a lease before the destination has written the resolution of its intent.
+  simulator_.run_for(2ms);
+  expect_success(make_lookup(target));
+  interrupt_server(cluster_.get_server(empty_shard));
+  EXPECT_OK(execute_other(make_remove_directory(target)));
+  EXPECT_ERROR(execute(make_lookup(target)), ErrorCode::kNotFound);
+}
+
 }  // namespace
 }  // namespace hlfs::history
