@@ -3,6 +3,7 @@
 #include "common/event_counter.h"
 #include "namespace/content.h"
 #include "namespace/inode.h"
+#include "transaction/transaction.h"
 
 namespace hlfs {
 namespace {

@@ -116,7 +116,11 @@ Task<Status> Reclaimer::delete_residue(FileId file_id) {
     const bool is_full_scan = cursor.empty();
     const bool has_reached_end = erase_file_rows(shard_, rows, file_id, &cursor);
     if (has_reached_end) cursor.clear();
-    has_reached_end&& is_full_scan ? erase_residue(rows, file_id) : put_residue(rows, file_id, 0);
+    if (has_reached_end && is_full_scan) {
+      erase_residue(rows, file_id);
+    } else {
+      put_residue(rows, file_id, 0);
+    }
     rows.commit();
     co_await rows.wait_until_committed();
   }

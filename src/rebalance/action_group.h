@@ -1,6 +1,6 @@
 #pragma once
 
-#include "transaction/coordinator.h"
+#include "transaction/transaction.h"
 
 namespace hlfs {
 

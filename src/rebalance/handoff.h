@@ -2,7 +2,7 @@
 
 #include "rebalance/batcher.h"
 #include "rebalance/rebalance_limits.h"
-#include "transaction/coordinator.h"
+#include "transaction/transaction.h"
 
 namespace hlfs {
 

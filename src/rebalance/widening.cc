@@ -4,6 +4,7 @@
 #include "layout/narrow_layout.h"
 #include "namespace/grants.h"
 #include "namespace/inode.h"
+#include "transaction/transaction.h"
 
 namespace hlfs {
 namespace {

@@ -37,9 +37,8 @@ struct ShardOptions {
   // Awaited at each step of a protocol, so that a test can force a race or a crash there. The steps are
   // "move.selected", "move.staged", "move.locked", "move.prepared", "move.committed", "repair.started",
   // "handoff.switched", "handoff.released", "handoff.prepared", "handoff.committed", "widening.prepared",
-  // "widening.committed" (with the directory's id), and for
-  // client operations "operation.prepared" and "operation.committed". From "move.locked" and "handoff.switched" until
-  // the commit, conflicting changes wait.
+  // "widening.committed" (with the directory's id), and for client operations "operation.prepared" and
+  // "operation.committed". From "move.locked" and "handoff.switched" until the commit, conflicting changes wait.
   std::function<Task<>(std::string_view step, ShardId shard, FileId file_id)> step_hook;
 };
 

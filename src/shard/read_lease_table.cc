@@ -35,7 +35,7 @@ uint32_t ReadLeaseTable::grant(FileId file_id, const proto::ShardRequest& reques
 }
 
 template <class Predicate>
-void ReadLeaseTable::drop_leases(FileId file_id, Predicate should_drop) {
+void ReadLeaseTable::drop_lease(FileId file_id, Predicate should_drop) {
   const auto file = files_.find(file_id);
   if (file == files_.end()) return;
   const auto lease = std::ranges::find_if(file->second.leases, should_drop);
@@ -49,9 +49,8 @@ void ReadLeaseTable::release(const proto::ShardRequest& request) {
   const proto::ReadLeaseRequest& message = request.read_lease();
   const uint64_t client_id = message.has_client_id() ? message.client_id() : request.client_id();
   for (const uint64_t file_id : message.released_ids()) {
-    drop_leases(FileId{file_id}, [&](const Lease& lease) {
-      return lease.client_id == client_id && lease.sequence < message.sequence();
-    });
+    drop_lease(FileId{file_id},
+               [&](const Lease& lease) { return lease.client_id == client_id && lease.sequence < message.sequence(); });
   }
 }
 
@@ -94,8 +93,8 @@ Task<> ReadLeaseTable::recall_lease(FileId file_id, Lease lease) {
   request.set_file_id(file_id);
   if (!co_await rpc_.call(channel, kRecallReadLeaseMethod, request, {.timeout = maximum_duration_})) co_return;
   count_event<"read_lease.recalled">();
-  drop_leases(file_id,
-              [&](const Lease& other) { return other.client_id == lease.client_id && other.expiry == lease.expiry; });
+  drop_lease(file_id,
+             [&](const Lease& other) { return other.client_id == lease.client_id && other.expiry == lease.expiry; });
 }
 
 void ReadLeaseTable::drop_expired_leases() {

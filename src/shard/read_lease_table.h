@@ -43,7 +43,7 @@ class ReadLeaseTable {
   };
 
   template <class Predicate>
-  void drop_leases(FileId file_id, Predicate should_drop);
+  void drop_lease(FileId file_id, Predicate should_drop);
   Task<> recall_lease(FileId file_id, Lease lease);
   void drop_expired_leases();
 

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "storage/key_value_reader.h"
+
 namespace hlfs {
 namespace {
-
-uint8_t get_first_byte(std::string_view key) { return key.empty() ? 0 : key.front(); }
 
 size_t get_memory_bytes(const RowCache::Row& row) {
   return sizeof(row) + row.key.size() + (row.value ? row.value->size() : 0);
@@ -36,7 +36,7 @@ void RowCache::add_pending_write(std::string key, RowVersion version) {
   row.index = version.index;
   row.dependency = version.dependency;
   row.determined_index = std::max(row.determined_index, version.determined_index);
-  if (row.pending_write_count++ == 0) unsorted_rows_.at(get_first_byte(row.key)).push_back(row);
+  if (row.pending_write_count++ == 0) unsorted_rows_.at(get_table_id(row.key)).push_back(row);
   pending_writes_.emplace_back(row.index, &row);
 }
 
@@ -65,8 +65,8 @@ void RowCache::shrink_if_idle() {
 }
 
 const RowCache::SortedRows& RowCache::sort_pending_rows(std::string_view begin, std::string_view end) {
-  for (size_t first_byte = get_first_byte(begin); first_byte <= get_first_byte(end); ++first_byte) {
-    unsorted_rows_.at(first_byte).clear_and_dispose([this](Row* row) { sorted_rows_.insert(*row); });
+  for (size_t table_id = get_table_id(begin); table_id <= get_table_id(end); ++table_id) {
+    unsorted_rows_.at(table_id).clear_and_dispose([this](Row* row) { sorted_rows_.insert(*row); });
   }
   return sorted_rows_;
 }

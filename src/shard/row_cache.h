@@ -94,7 +94,7 @@ class RowCache {
   boost::unordered_flat_set<std::unique_ptr<Row>, KeyFunctions, KeyFunctions> rows_;
   RowList<&Row::eviction_hook> eviction_order_;  // Oldest first. May lack pending rows.
   std::deque<std::pair<LogIndex, Row*>> pending_writes_;
-  // By first key byte. Most of them are never scanned, and so never sorted.
+  // By table id. Most of them are never scanned, and so never sorted.
   std::array<RowList<&Row::unsorted_hook>, 256> unsorted_rows_;
   SortedRows sorted_rows_;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -7,6 +8,9 @@
 #include <string_view>
 
 namespace hlfs {
+
+// A table is the rows with one first key byte.
+inline uint8_t get_table_id(std::string_view key) { return key.empty() ? 0 : key.front(); }
 
 // Returns false to end the scan. The views are valid during the call only.
 using RowVisitor = std::function<bool(std::string_view key, std::string_view value)>;

@@ -1,6 +1,7 @@
 #include "storage/row_map.h"
 
 #include <algorithm>
+#include <atomic>
 #include <boost/endian/conversion.hpp>
 #include <iterator>
 #include <utility>
@@ -14,6 +15,8 @@ constexpr size_t kMaximumNodeEntries = 32;
 template <class Node>
 Node& make_exclusive(std::shared_ptr<Node>& node) {
   if (node.use_count() > 1) node = std::make_shared<Node>(*node);
+  // use_count() is a relaxed load, and another thread may have read the node just before it released its reference.
+  std::atomic_thread_fence(std::memory_order_acquire);
   return *node;
 }
 

@@ -15,9 +15,6 @@
 
 namespace hlfs {
 
-// A table is the rows with one first key byte.
-inline uint8_t get_table_id(std::string_view key) { return key.empty() ? 0 : key.front(); }
-
 // Appends changes, and sorts those of a table only when that table is read. So a follower, which reads almost nothing,
 // leaves the sorting to the job that writes the buffer.
 //

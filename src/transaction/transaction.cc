@@ -1,5 +1,6 @@
+#include "transaction/transaction.h"
+
 #include "common/event_counter.h"
-#include "transaction/coordinator.h"
 
 namespace hlfs {
 namespace {
