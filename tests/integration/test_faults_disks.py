@@ -4,6 +4,7 @@ import errno
 import fcntl
 import itertools
 import os
+import pathlib
 import shutil
 import struct
 import subprocess
@@ -109,6 +110,10 @@ class LoopDisk:
     def unmount(self):
         subprocess.run(["umount", "--lazy", self.mount_point], check=True)
 
+    def get_flush_count(self):
+        device = self.mount_point.stat().st_dev
+        return int(pathlib.Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()[15])
+
     def cut_power(self):
         """Drops everything that has not been synced, and fails all later calls."""
         descriptor = os.open(self.mount_point, os.O_RDONLY)
@@ -161,6 +166,19 @@ def test_power_loss_drops_only_unacknowledged_writes(start_cluster, move_to_loop
             cluster.run("cluster", "recover", 0, "--accept-data-loss")
             cluster.run("server", "remove", 0)
         cluster.wait_until_healthy()
+    cluster.stop()
+
+
+def test_each_acknowledged_change_flushes_the_device_cache(start_cluster, move_to_loop_disk):
+    """cut_power keeps direct writes, so it cannot detect a log write that lacks its sync."""
+    cluster = start_cluster(1, 1)
+    cluster.stop()
+    disk = move_to_loop_disk(cluster.get_data_directory(0), 1 << 30)
+    cluster.start()
+    for index in range(2000):
+        flush_count = disk.get_flush_count()
+        (cluster.get_mount(0) / str(index)).mkdir()
+        assert disk.get_flush_count() > flush_count, f"index={index}"
     cluster.stop()
 
 
