@@ -32,9 +32,70 @@ sample per stall, however long the stall was.
 
 ## One file per blob
 
-A put costs two syncs, of the file and of its directory. Blobs of 64 KiB reached 600-2,000 per second, and 16 threads
-were no faster than 4. Segment files would share those syncs, but need an index and compaction; they have not been
-built. Small content is inline in the rows, and a file per blob frees its space at once.
-
 256 directories bound a listing to 1/256 of the store, about 40,000 names at ten million blobs. They are created on first
 use, so that a new replica is small.
+
+## A rename, the final name, or segment files
+
+Commit `27eeeef` has three layouts behind `BlobStore`, selected by `LAYOUT`:
+
+- **Rename** (the first design): write and sync a temporary file, rename it, sync the directory.
+- **In place**: create the final name, write, sync, and sync the directory unless another put's sync has covered the name.
+- **Segments**: append to preallocated files of 64 MiB, with one sync for concurrent puts. The index is in memory, and a
+  start rebuilds it from the headers. A removal punches a hole, and the last one deletes the file, so space returns at
+  once and nothing is compacted. It lacks detection of torn blobs, so its start is the cheapest possible without an
+  index on disk.
+
+An idle machine, ext4 without a journal, three alternating runs. The first table is through 12 servers
+(`benchmarks/blob_experiment.py` in that commit).
+
+| | Rename | In place | Segments |
+|---|---|---|---|
+| Files of 128 KiB, MB/s | 222, 222, 208 | 283, 286, 269 | 330, 310, 327 |
+| Their device writes per 4 MB | 200-203 | 145-160 | 90-92 |
+| Files of 1-4 MiB, MB/s | 652, 700, 576 | 584, 706, 631 | 581, 681, 595 |
+| One stream, chunks of 512 KiB, MB/s | 569, 570, 600 | 635, 609, 609 | |
+| One stream, chunks of 2 MiB, MB/s | | 683, 673, 639 | 701, 703, 632 |
+
+The second is one store with 8 operations in progress (`blob_benchmark`), in operations per second. Removal is in random
+order.
+
+| | Rename | In place | Segments | In place, io_uring |
+|---|---|---|---|---|
+| Put, 64 KiB | 884-950 | 1,278-1,798 | 7,056-7,818 | 2,353-2,679 |
+| Its CPU time, µs | 4,363-4,976 | 2,625-4,357 | 176-197 | 1,139-1,332 |
+| Remove, 64 KiB | 14,463-15,316 | 13,279-15,997 | 7,317-7,952 | 9,939-15,809 |
+| Start with 2,000 blobs, ms | 1-2 | 1 | 126-147 | |
+| Put, 2.5 MiB | 520-662 | 589-648 | 533-651 | 424-505 |
+| Its CPU time, µs | 1,793-3,447 | 1,897-3,021 | 1,646-1,817 | 1,174-1,400 |
+| Remove, 2.5 MiB | 1,435-1,827 | 1,675-1,787 | 1,368-1,876 | 1,695-1,776 |
+| Read 16 KiB of 2.5 MiB from the disk | 13,437-16,280 | 14,496-16,645 | 15,080-17,008 | 11,622-14,797 |
+| The same from the page cache | 29,949-41,088 | 31,737-36,218 | 34,108-42,307 | 66,269-100,307 |
+| Its CPU time, µs | 63-78 | 65-71 | 60-72 | 10-15 |
+
+**In place is adopted.** It gains 28% for small blobs over the rename, and about 6% for a stream.
+
+**Segments win only for small blobs**: four to five times in the store alone, but 15% through the servers. They are equal
+for the blobs of a few MiB that hold nearly all bytes, remove small blobs at half the rate, and read a header per blob
+at each start: 65 µs each, or 11 minutes for ten million. Avoiding that needs an index on disk with its own recovery. A
+workload that consists of files between 16 and 256 KiB would justify it. The CPU time of small puts into files is high,
+and its cause was not isolated; each run followed the deletion of thousands of files.
+
+A name no longer proves complete content, which has three consequences:
+
+- The header marks a file that was written in place. `contains_blob` verifies and syncs such a file, unless the blob has a
+  row. Fetched blobs are still renamed, so that a restarted snapshot download does not read all of them again.
+- A put of a blob that has a file renames too, so a duplicate request cannot damage a durable copy.
+- A file whose sync failed and which could not be removed is remembered, so that no later sync counts as its success.
+
+A mistake: `fsck` also calls `contains_blob`, and so read every blob without `verify_content`. One campaign seed in 10,000
+found it.
+
+## io_uring against the thread pool
+
+`RingStore` in the same commit issues the store's system calls from one thread, with registered buffers. It has no pacer
+and was not connected to the servers. The last column above has its figures. It writes large blobs a quarter slower,
+probably because one thread also computes every checksum and copy, and reads from the disk no faster. It wins where the
+thread handoff is the cost: cached reads of 16 KiB take 50 µs less CPU time, and small puts are 1.5 times as fast.
+The device limits large blobs, and reads of a few MiB amortize the handoff, so the thread pool stays. It also keeps blob
+jobs as blocking functions that the simulator runs unchanged, and works where a container forbids io_uring.

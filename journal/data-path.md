@@ -57,7 +57,7 @@ of 4 KiB per second. All rows but the first use a huge page.
 | Window-based, target 2 ms | 235 | 264 | 4.8 / 31 |
 | Target 3 ms | 303 | 307 | 9.2 / 33 |
 | Target 4.5 ms | 448 | 426 | 20 / 41 |
-| Target 8 ms, falling to 2 ms with the mutations per chunk (chosen) | 417 | 331 | 6.4 / 49 |
+| Target 8 ms, falling to 2 ms with the mutations per chunk (chosen first) | 417 | 331 | 6.4 / 49 |
 
 The window-based rows also use `fallocate` and 8 instead of 4 blob threads; the threads were not measured separately.
 
@@ -74,6 +74,54 @@ The window-based rows also use `fallocate` and 8 instead of 4 blob threads; the 
 
 A file lives on one shard, so its rate depends on the client's window. Doubling the window from 32 to 64 MiB changed
 nothing measurable through a mount (368 and 367 MB/s). It stays, for networks with a longer round trip.
+
+The disk was not the limit of a stream: on tmpfs it reached 351 MB/s, with one of the leader's two bulk threads at 96%.
+A leader receives each byte once and sends it twice, so two of its three connections shared that thread. Its profile was
+flat: 28% cipher, 14% `memmove`, 6% CRC, and most of the rest in TCP. Each row adds one change (commit `27eeeef`).
+
+| Change | tmpfs, one run, MB/s | Disk of an idle machine, MB/s | Device writes per 4 MB |
+|---|---|---|---|
+| None | 351 | 447, 515, 500 | 17-18 |
+| Six bulk threads | 570 | 655, 591, 616 | 16-17 |
+| Up to four connections per peer | 778 | 569, 570, 600 | 16 |
+| Blobs written in place ([blob-store.md](blob-store.md)) | | 635, 609, 609 | 14 |
+| Chunks of 2 MiB | | 642, 695, 640 | 6-7 |
+| A window of 128 MiB (not adopted) | 970 | 683, 673, 639 | 6-7 |
+
+The disk's limit was 1,164, 792 and 728 MB/s before these runs. More connections cost 7% on this disk, for a reason that
+was not found. They stay because one connection carries at most 0.7-0.9 GB/s, which a faster disk exceeds. With every
+change the idle machine reached 995-1,133 MB/s on tmpfs, so on its disk the device is the limit.
+
+## Chunk size and gain
+
+The device serves one request at a time: `fio` with 512 KiB reached 569, 595 and 583 MB/s at depths of 1, 4 and 16. So
+fewer requests are the only source of bandwidth, and a shorter queue the only source of latency. For files of 1-4 MiB,
+chunks of 512 KiB, 1 MiB and 2 MiB (the last with a target of 16 ms) gave 584-706, 615-692 and 626-704 MB/s. The chunk size now
+follows the target, from 256 KiB at 1 ms to 2 MiB at 8 ms, and a write is divided evenly, because the header made a ninth
+chunk of 4 KiB.
+
+The delay is a proportional controller, so the latency settles above its target, the further the slower the device is.
+After other changes to the servers, the unchanged pacer gave a create median of 20 ms on the development machine instead
+of 8-10; the cause was not isolated. Commit `eb90984` has the switches for these single runs of 3 s:
+
+| Minimum target | Gain | Chunk | Writers, MB/s | Create p50 / p99, ms | p99 after the first second |
+|---|---|---|---|---|---|
+| 2 ms | 2 | 512 KiB | 308, 344 | 22 / 58, 22 / 53 | 32-36 |
+| 1 ms | 2 | 512 KiB | 272 | 17 / 47 | 26-27 |
+| 1 ms | 6 | 512 KiB | 269, 204 | 11 / 38, 10 / 48 | 18-27 |
+| 1 ms | 6 | 256 KiB (chosen) | 308 | 8.3 / 27 | 20-24 |
+
+- Lowering the target alone had once made things worse (12 ms at 0.7 ms, against 8 ms): the delay was bounded by a multiple
+  of the target. The bound is now 8 ms.
+- The p99 of about 55 ms was the same for every setting, and came from the first second of a run. The pacer now starts
+  with one small chunk, also after 100 ms without writes. That alone did not lower it; the clients also connect then.
+- The cost: while mutations are frequent, a disk that needs more than 1.25 ms for 256 KiB is left partly idle.
+
+## Reads through mounts
+
+The first load generator used Python threads, and measured 1,900-2,000 MB/s for both hlfs and GlusterFS while the mounts
+were half idle. With processes hlfs reached 3,100-3,800, and each mount's loop was busy with the kernel's copy of READ
+replies. Three threads now write those: 3,302 → 4,069 MB/s side by side. An earlier run of the new code alone gave 3,112.
 
 ## Migration under load
 
