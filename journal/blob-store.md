@@ -62,7 +62,7 @@ order.
 
 | | Rename | In place | Segments | In place, io_uring |
 |---|---|---|---|---|
-| Put, 64 KiB | 884-950 | 1,278-1,798 | 7,056-7,818 | 2,353-2,679 |
+| Put, 64 KiB | 884-950 | 1,278-1,798 | 7,056-7,813 | 2,353-2,679 |
 | Its CPU time, µs | 4,363-4,976 | 2,625-4,357 | 176-197 | 1,139-1,332 |
 | Remove, 64 KiB | 14,463-15,316 | 13,279-15,997 | 7,317-7,952 | 9,939-15,809 |
 | Start with 2,000 blobs, ms | 1-2 | 1 | 126-147 | |
