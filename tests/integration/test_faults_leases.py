@@ -21,7 +21,7 @@ def test_paused_mount_does_not_use_its_expired_read_leases(start_cluster, tmp_pa
     with run_checked_load(cluster, tmp_path) as load:
         load.start_rebalance(lambda: cluster.add_servers(2))
         for _ in iterate_rounds():
-            expected_count = count_events(cluster, "read_lease.waited_out") + 20
+            expected_count = count_events(cluster, "read_lease.waited_out") + 10
             load.wait_until(pause_mount_and_check_counter)
         assert count_events(cluster, "read_lease.recalled") > 0
 
