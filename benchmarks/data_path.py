@@ -33,7 +33,7 @@ def measure_case(case: str, options: argparse.Namespace) -> Json:
     if case == "stream":
         result = run_experiment("stream", "--gib", options.gib)
         return {"limit": result["disk"]["three_copies_mb_per_second"], "write": result["write_mb_per_second"],
-                "read": result["read_mb_per_second"],
+                "sustained_limit": result["disk"]["sustained_mb_per_second"], "read": result["read_mb_per_second"],
                 "mount_peak_mib": [size >> 20 for size in result["mount_peak_bytes"]]}
     if case == "mount-reads":
         if options.peer_mounts:

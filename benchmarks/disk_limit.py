@@ -1,5 +1,6 @@
 """Measures how fast a disk stores durable files of a few MiB."""
 
+import math
 import mmap
 import os
 import tempfile
@@ -22,15 +23,16 @@ def allocate_content(page_advice: int) -> memoryview:
     return memoryview(pages)[:FILE_BYTES]
 
 
-def measure_write_rate(parent_directory: Path, seconds: float, open_flags: int, page_advice: int) -> float:
-    """Returns MB/s."""
+def measure_write_rate(parent_directory: Path, seconds: float, open_flags: int, page_advice: int,
+                       maximum_bytes: float = math.inf) -> float:
+    """Returns MB/s. Ends after `seconds` or `maximum_bytes`."""
     content = allocate_content(page_advice)
     with tempfile.TemporaryDirectory(prefix="hlfs-disk-", dir=parent_directory) as directory:
         start_time = time.monotonic()
 
         def write_files(thread_index: int) -> int:
             byte_count = 0
-            while time.monotonic() < start_time + seconds:
+            while time.monotonic() < start_time + seconds and byte_count < maximum_bytes / THREAD_COUNT:
                 descriptor = os.open(f"{directory}/{thread_index}-{byte_count}", os.O_WRONLY | os.O_CREAT | open_flags)
                 byte_count += os.write(descriptor, content)
                 os.fdatasync(descriptor)
@@ -83,3 +85,9 @@ def measure_disk_limit(parent_directory: Path, seconds: float = 3) -> Json:
     rates = {f"{name}_mb_per_second": measure_write_rate(parent_directory, seconds, *method)
              for name, method in methods.items()}
     return rates | {"three_copies_mb_per_second": max(rates.values()) / REPLICA_COUNT}
+
+
+def measure_sustained_limit(parent_directory: Path, byte_count: int) -> float:
+    """Returns the MB/s of three copies of `byte_count` bytes. A disk with a write cache is faster in a short run."""
+    rate = measure_write_rate(parent_directory, math.inf, os.O_DIRECT, mmap.MADV_HUGEPAGE, REPLICA_COUNT * byte_count)
+    return rate / REPLICA_COUNT

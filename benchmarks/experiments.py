@@ -8,7 +8,7 @@ import time
 from argparse import Namespace
 from collections.abc import Callable
 
-from disk_limit import measure_disk_limit, measure_move_rate
+from disk_limit import measure_disk_limit, measure_sustained_limit, measure_move_rate
 from load import (UNLIMITED_SECONDS, Load, run_bench, sleep_until_next_second, start_bench, start_posix_load,
                   start_together, summarize_report, summarize_window)
 from local_cluster import ExperimentError, Json, LocalCluster, get_cpu_seconds, get_peak_memory_bytes, start_cluster
@@ -134,6 +134,7 @@ def run_stream(arguments: Namespace) -> Json:
     disk = measure_disk_limit(arguments.directory)
     block = bytearray(os.urandom(1 << 20))
     block_count = math.ceil(arguments.gib * 1024)
+    disk["sustained_mb_per_second"] = measure_sustained_limit(arguments.directory, block_count * len(block))
     with start_fresh_cluster(arguments, mount_count=2) as cluster:
         write_mount, read_mount = cluster.list_mounts()
         start_time = time.monotonic()
