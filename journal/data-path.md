@@ -92,6 +92,10 @@ The disk's limit was 1,164, 792 and 728 MB/s before these runs. More connections
 was not found. They stay because one connection carries at most 0.7-0.9 GB/s, which a faster disk exceeds. With every
 change the idle machine reached 995-1,133 MB/s on tmpfs, so on its disk the device is the limit.
 
+Exploring with 2 GiB was misleading: on another idle machine 10 GiB reached only 281-439 MB/s. The suspicion of a cost that
+grows with the file was wrong: each GiB took the same time on tmpfs and on the development machine's disk, where 10 GiB
+reached 91-95% of a plain writer of the same 30 GiB. The `stream` experiment now measures that sustained limit too.
+
 ## Chunk size and gain
 
 The device serves one request at a time: `fio` with 512 KiB reached 569, 595 and 583 MB/s at depths of 1, 4 and 16. So

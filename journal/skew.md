@@ -13,6 +13,10 @@ Creates in one directory were still compared in consecutive runs, which gave rat
 less sensitive: a million creates cost the servers 217 s in one directory and 258 s in many, and one listing about 1 s.
 With 100,000 entries the rates were 26,037 and 26,314 per second.
 
+On an idle machine the ratios are 1.08, 1.03 and 1.19, and the servers needed no change. The experiment itself had a bias
+against the large directory: it divided the creates by a duration that included the last listing, during which nothing is
+created. One run showed 0.87 with it and 1.06 without. It now compares the counts of the same period.
+
 ## Moving a file with a million links
 
 Growth does not move such a file, because its home almost always holds one of its names. The experiment drains the home.
