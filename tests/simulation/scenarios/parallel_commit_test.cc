@@ -173,7 +173,7 @@ class UncommittedAbortScenario : public ParallelCommitScenario {
   static SimulatedClusterOptions make_options() {
     SimulatedClusterOptions options;
     options.server.shard.directory_lease_duration = 2s;
-    options.server.shard.read_lease_duration = options.client.single_file_lease_duration = 1s;
+    options.server.shard.read_lease_duration = options.client.single_file_lease_duration = 2s;
     options.client.uses_read_leases = true;
     return options;
   }
@@ -191,6 +191,17 @@ class UncommittedAbortScenario : public ParallelCommitScenario {
     }
     wait_for_event("transaction.abort_logged");
     return outcome;
+  }
+  // Returns the server other than the first leader that serves kHome.
+  ShardId find_successor() {
+    for (uint32_t index = 0; index < kNewShard; ++index) {
+      const proto::ServerStatus status = cluster_.get_server(index).find_server()->get_status(false);
+      for (const proto::ReplicaStatus& replica : status.replicas()) {
+        if (index != kHome && replica.shard() == kHome && replica.is_serving()) return ShardId{index};
+      }
+    }
+    ADD_FAILURE() << "shard " << kHome.value << " has no new leader";
+    return kHome;
   }
   void commit_in_recovery(const PendingOutcome& outcome) {
     const ExpectedEvents events{"transaction.recovery_committed"};
@@ -216,6 +227,29 @@ TEST_P(UncommittedAbortScenario, OldLinkCountIsNotCached) {
   const PendingOutcome link = start_operation_with_uncommitted_abort(make_link(source_, target_));
   expect_name(source_, file_id_, 1);
   commit_in_recovery(link);
+  expect_name(source_, file_id_, 2);
+}
+
+TEST_P(UncommittedAbortScenario, AbortOfRecoveryIsOverturnedByLateIntent) {
+  SimulatedNetwork& network = cluster_.get_network();
+  network.get_options().reset_after_partition_probability = 0;
+  network.partition_one_way(get_process(kHome), get_process(holder_));
+  start_operation(other_client_, make_link(source_, target_));
+  simulator_.run_for(20ms);
+  other_client_.crash();
+  get_process(kHome).pause();
+  // The second leader finds no intent, and loses its followers before it has sent the abort.
+  wait_for_event("transaction.recovery_aborted");
+  const ShardId second_leader = find_successor();
+  for (uint32_t shard = 0; shard < kNewShard; ++shard) {
+    if (shard != second_leader) network.partition(get_process(ShardId{shard}), get_process(second_leader));
+  }
+  network.heal(get_process(kHome), get_process(holder_));
+  get_process(kHome).resume();
+  const PendingOutcome read = start_operation(client_, make_lookup(source_));
+  wait_for_event("transaction.recovery_committed");
+  EXPECT_OK(wait_for_outcome(read));
+  EXPECT_OK(cluster_.execute(cluster_.add_client(), make_lookup(target_)));
   expect_name(source_, file_id_, 2);
 }
 
