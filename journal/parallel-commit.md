@@ -113,4 +113,17 @@ third pair lost 17% with 17% more CPU time per operation, which the other two (0
 time for one load is also the same (11.1 and 11.5 s → 10.9 and 11.0 s). Parallel commit is kept for its lower p99 of
 mutations at a fixed load.
 
+On 120 separate machines, `4bdd963` and its parent alternated three times, with the setup of [grants.md](grants.md):
+
+| 20,000 operations per second | Serial | Parallel |
+|---|---|---|
+| link p50 in ms | 14.7, 14.8, 14.3 | 11.9, 11.4, 11.0 |
+| rename p50 in ms | 9.0, 8.8, 8.6 | 8.1, 7.9, 7.3 |
+| rmdir p50 in ms | 20.5, 20.5, 20.0 | 16.9, 17.4, 16.1 |
+| Mutations p50 / p99 in ms | 9.1 / 36, 8.8 / 40, 8.7 / 36 | 8.3 / 36, 8.1 / 40, 7.6 / 33 |
+| Messages per operation | 6.19 | 6.33 |
+| Peak of a closed loop, thousands per second | 209, 205, 210 | 206, 212, 210 |
+
+There the medians gain. The p99, which the slowest machines set, and the peak do not change.
+
 The changes under "Other serial waits" were not measured by themselves.

@@ -56,18 +56,25 @@ The repeat ran on smaller machines, which were already at 82% before the join. I
 in 54 s without an error, with a p99 of 14 s. The first configuration was not repeated. The simulator has no CPU model, so
 `OverloadTest` and `LeaderTrackerTest` stall the work instead, and bound each of the three counts.
 
+## Narrow layouts, batched handoffs and a new throttle
+
+[grants.md](grants.md) and [rebalance-pacing.md](rebalance-pacing.md) have the changes. The growth from 120 to 160 servers
+measured them only together, with everything else between the two commits, and on different machines.
+
+| | `707edeb` | `6b69f8c` |
+|---|---|---|
+| p99 before → first 60 s | 115 → 154, 127 → 152 ms | 96 → 75, 55 → 59 ms |
+| p99 of the worst second | 496, 348 ms | 129, 88 ms |
+| Migration | Over 157 s, 234 s | 97 s, over 179 s |
+| Only large files: p99 before → during; migration | 236 → 1,589 ms; 44 s | 238 → 238 ms; 46 s |
+| Peak of 160 servers | 160,000 per second | 277,000 |
+
 ## Open
 
-- **`ArrivalThrottle` has too little feedback under a load of only large files.** At 1,500 operations per second on 160
-  servers the p99 rose from 236 to 1,589 ms while each new server took 27 MB/s. A shard then sees about three small
-  mutations per second, and the window doubles every 100 ms after `kIdleDuration` (500 ms) without one. Not tried: a
-  duration of several seconds, and counting every client request as activity.
-- **Handoffs cause the highest p99 of a growth**, in its first 2-12 s, together with the first connections to the new
-  servers. A handoff contacts every holder of one directory. Batching several directories per holder would remove most
-  of these messages.
-- **Throughput per server falls with the server count**; see the table in docs/scale.md. Up to 32 shards a directory's
-  second grant goes to all shards. Above that nearly every create needs a grant, and listings and `rmdir` contact up to 24
-  holders. A connection also carries fewer messages per packet. A per-directory layout width would bound all three.
+- **The tail of a migration.** In one run 95% of the files took 52 s and the rest 45 s. In the other, three shards had 41
+  files left after 179 s, at 2 files per second. The cause was not examined; slow machines at the minimum rate are likely.
+- **Throughput per server still falls with the server count**, to about 60%, although messages per operation hardly rise.
+  A connection probably carries fewer messages per packet.
 - **A bulk upload can starve on the slowest server.** 3,000 workers wrote files of 1-4 MiB in a closed loop. In one of four
   such loads on 120 servers, requests to one shard exceeded the bench's 60 s timeout on 6 of 30 clients. The client repeats an upload
   after 10 s, which probably adds to the queue. The default timeout of the library is 5 minutes.
@@ -85,3 +92,5 @@ in 54 s without an error, with a p99 of 14 s. The first configuration was not re
 - A restart right after `kill -9` found the data directory still locked, by a process with 850 MB that was exiting.
 - The commands after the collapse had been queued without a check, and each ran into its timeout.
 - 22 of the 30 reports of the last headline run were deleted before they had been copied.
+- A window began 10 s after the setup, just when the setup's renamed files moved. That tripled the moves per operation.
+- A timeout ended `distributed_growth.py grow` in the tail of a migration, and its samples and counters were lost.
