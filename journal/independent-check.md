@@ -69,3 +69,54 @@ five-minute hang of the idle mount was reported as passed, which was not explain
 
 Clock steps, torn sectors, faults of several machines' kernels, two damaged disks, mounts by other users than root, and
 hand-made protocol messages. The mount recorder makes no symbolic links, appends or extended attributes; the library's does.
+
+## Second check
+
+Repeated by another model that had written none of the code, after `920707e` was followed by read leases, entry timeouts for
+traversals, parallel commit, a shorter lease wait after a failover, log writes through AIO, blobs under their final name,
+batched handoffs and moves, narrow layouts, atomic truncation, and new code for the mount's lookup, link and rename.
+
+The promises above still hold as written. These are new, or rest on a new mechanism:
+
+| Promise | Check | Counter that shows that it was reached |
+|---|---|---|
+| `stat` and listings are current, although a mount caches them | `traversal_recorder.py`, in every fault test: traversals on one mount against writes, truncations, `chmod`, links, unlinks and renames on the other | `read_lease.recalled` |
+| A change waits out the leases of an unreachable mount, which then does not use them | Mounts are paused for 0.03 to 1.5 s | `read_lease.waited_out` |
+| A new leader waits out its predecessor's leases | SIGTERM and SIGKILL of each server | `read_lease.inherited_lease_waited_out` |
+| A change that was acknowledged before its decision was logged survives | The history, through every fault | `transaction.committed_in_parallel` |
+| P1 to P5 hold above 32 servers | 33 servers grow to 36 while directories fill and servers are killed and paused | `widening.committed` |
+| A full hash bucket refuses further names and can still move | 16,384 names of the maximum length | |
+| An acknowledged log write is on the medium | A loop device's flush count rises with each `mkdir` | |
+
+### Findings
+
+No history showed lost data or a wrong answer. The two wrong answers of that day
+(`d7cace2` and `b5c467b`) were found by reading the code: the fault tests passed on a build that had both.
+
+| Finding | Result |
+|---|---|
+| No test failed without `RWF_DSYNC`. The mutation `skip-log-fsync` now patches only the path that the simulator runs, tmpfs refuses the AIO write, and the power loss test keeps direct writes | `test_each_acknowledged_change_flushes_the_device_cache`. Without the flag it fails, and the power loss test passes |
+| The mount recorder makes no traversals, and a file that changes within a second of a recall gets no lease | The traversal recorder changes each file or directory about once in two seconds |
+| `test_handoff_of_many_names_with_one_hash_stops_no_server` failed: it created 20,000 names, above the new limit | Replaced. It hands off a full bucket; only the simulator can still build an oversized one |
+| `OversizedBucketBlocksItsHandoffUntilNamesAreDeleted` had lost its count of the files | Restored, and added to the new scenario beside it |
+
+A server that recalls no read lease fails the fault tests within a second. One that sends the recall but does not wait for the
+answer passed the one test that was tried: on one machine the recall arrives before the next system call. That mutation is
+left to the simulator.
+
+The first version of the test with 33 servers waited for 5% of the files in flight, which three new servers never reached.
+
+### Changed tests
+
+Every test, checker and mutation that had lost a line since `920707e` was compared with its old version. The history checker
+is unchanged. The following needed more than a look; the others are equivalent or stricter.
+
+| Test | Verdict |
+|---|---|
+| `LinkResolvesAReplacedSourceAgain` | Its successor requires the same final link, after one `ESTALE` that the kernel repeats |
+| `LinkCountOfZeroIsReportedAfterTheLinkThatResolvedTheFile` | Its successor asserts only the notification. The effect needs the kernel, and the unchanged `test_replaced_name_is_always_readable_and_linkable` checks it |
+| `TruncationThatTakesSeveralLogEntriesRacesMove` | The same results with the new counter; a test of a hole keeps the old counter |
+| `GroupsStaySafeAndConverge` | Exempts only a new counter, which has a directed test |
+| `RowsThatArePutAndDeletedNeverFillTheBuffer`, `LookupIsReusedOnlyOnceAndOnlyIfEnabled` | Removed with their features, neither of which was a promise |
+| `ThrottleTest` | Rewritten for windows, with tighter bounds |
+| `OverloadTest` | Bounds transactions instead of directories, which is what costs messages |
