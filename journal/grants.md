@@ -68,7 +68,7 @@ move the first files of every directory that grows: two thirds of a directory of
 entries stay narrow buckets, and only empty ones start to follow the table. The layout remains a function of the directory's
 inode and the table, which `hlfs fsck` checks as before, and a new table moves a narrow bucket with the same probability as
 any other. The widening is a handoff's release without an adoption, so it needs no safety argument of its own. Its costs are
-a set of 50-130 buckets in the attributes of a large directory, and one refusal and one `stat` for each client.
+a set of up to about 128 buckets in the attributes of a large directory, and one refusal and one `stat` for each client.
 
 **The width.** One shard is fastest in the table above only because each of the 30 clients has its own reference files. With
 one directory of references for all workers, on 40 local servers with 42,400 files, one run each:
