@@ -9,6 +9,9 @@ in another. The `links` experiment therefore runs the file with a million links 
 ratios are then stable, and the servers needed no change. An earlier pair of consecutive closed loops, with 100,000
 links and a saturated shard, gave 1.15 for link and 1.41 for stat.
 
+Three later runs at `3bc5f71`, on tmpfs and at a load average of 36-55, gave 0.84, 0.65 and 0.73 for link, and 1.00, 0.72 and
+0.98 for stat. The experiment has not run on an idle machine.
+
 Creates in one directory were still compared in consecutive runs, which gave ratios of 0.72, 0.67 and 3.29. CPU time is
 less sensitive: a million creates cost the servers 217 s in one directory and 258 s in many, and one listing about 1 s.
 With 100,000 entries the rates were 26,037 and 26,314 per second.
