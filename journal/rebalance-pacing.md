@@ -34,3 +34,76 @@ level drifts toward the current one while the rate is at its floor.
 
 A source cannot see that a destination is overloaded by many sources. Transfers of blobs are therefore also paced where they
 arrive ([scale.md](scale.md)).
+
+## Third attempt: batches under a duty cycle
+
+The second design met the latency target at 10,000 operations per second and missed it at 44,000, at 180-260 files per
+second. A throttle only trades one for the other, so the work itself had to become cheaper.
+
+### Batches
+
+A directory of the pipeline mix has 24 names on 12 holders, and 4 of its files move. Counted from the protocol:
+
+| For 16 directories and their 64 files | Before | Now |
+|---|---|---|
+| Handoffs: prepares, and as many resolves | about 230 | 15 |
+| Handoffs: decisions | 16 | 1 |
+| Moves: prepares, resolves and decisions, each | 64 | 4 to 8 |
+| Moves: lookups and staging requests | 128, spread out | 128, sent 16 at a time, so they share packets and syncs |
+| Repairs of local entries | 64 requests to itself | None |
+
+An idle growth with 40,000 files of 4 KiB on tmpfs, one run each on a busy machine, cost the servers 26.0 s of CPU before and
+11.9 s after, and took 5.3 and 2.2 s. That is the gain of all batches together; they were not measured one by one.
+
+- **One intent per shard** (`Action::Group`). The transaction layer is unchanged.
+- **A batch does not wait for a directory's entry locks.** A holder leaves out the buckets that are locked, and that directory
+  continues alone with wait-die. Otherwise one busy directory would keep 15 others locked.
+- **Staging is still per file.** Putting a small file's rows into its intent would save a log write per batch, but would log the
+  content twice. Deferred log entries were rejected without a measurement: a new shard has few foreground syncs to share, so locks would
+  be held for 40 ms.
+- **A file with many rows, or with recent changes, commits alone**, because its last changes are copied under the lock.
+
+### One throttle
+
+The rate at the source and the window at the destination are now three instances of one class. A duty cycle needs no absolute
+minimum rate and no special case for overload: a slow batch is followed by a long pause. The baseline is the 90th percentile of a ring
+of 1,024 samples. The former estimator rose by 4.5% per slow sample, so one stall could multiply it.
+
+Any client request now counts as activity, also one at a source. Before, 500 ms without a small mutation meant an idle shard,
+which three mutations per second often gave. An idle shard gets the maximum window at once, without a ramp.
+
+| Threshold for handoffs and moves; one run each | Load | Mutation p99 before → during, ms | Files per second |
+|---|---|---|---|
+| 1.25 times the baseline plus 0.5 ms | 17,000/s | 5.8 → 10.4 | 1,833 |
+| The same | 50,000/s | 13.4 → 24.1 | 586 |
+
+The p99 rose by more than the 90th percentile, so the threshold is now 1.2 times the baseline without an allowance.
+
+| Blobs, at 17,000 operations per second; one run each | MB/s in the middle | Mutation p99 before → during, ms |
+|---|---|---|
+| 1.25 times the baseline plus 0.5 ms, on a disturbed host | 71 | 17 → 236 |
+| The same with a minimum window of 0.6, where it stayed | 182 | 5.3 → 26 |
+| 1.25 times the baseline and at least 15 ms, on the development machine | 176 | 2.8 → 21 |
+
+With 16 servers on one disk, any bulk write multiplies the latency of a sync, so no setting gives both 180 MB/s and 1.5 times
+the p99. The absolute threshold, now 20 ms, chooses the rate there, and `hlfs rebalance limit` chooses the latency. A larger minimum
+window would do the same here, but would overload the small machines of [scale.md](scale.md), whose own latency is about as high as that threshold or higher.
+
+### What went wrong
+
+- **A busy file starved.** While its request waited for admission, a write replaced its blobs, the fetch failed, and the move started
+  again. The old throttle hid that, because it took a load of large writes for none. The destination now skips such a block, and the
+  next round copies it. The scenario first failed with too many states in the checker, and the first guess was a weakness of the
+  test; a reader that was added to prune the states changed nothing, and was removed again.
+- **The limit of 4 handoff transactions was lost** with the first version, because a stalled batch leaves the window after a second.
+- **The first second of a growth has the highest p99**, also with the rebalance paused (47 ms against 10-13 ms at 50,000 operations per
+  second). The guess was that a new log waits for its first segments. A trace showed no such wait, and 8 MiB of spare segments gained nothing.
+  Requests on the old servers are slow for about 0.2 s while the four processes start on the same disk and cores.
+- **The benchmark's steady period had no orphan deletion**, which begins 10 s after the first unlink and so fell into the rebalance.
+  The warm-up now lasts 11 s. That raises the steady p99, so earlier ratios are not comparable.
+
+### A million links
+
+Repair sent one request per name and waited for a log write after every 64. It now sends a page of 512 names as one request per
+holder, under the throttle. The old home also scanned the file's rows from the start for every 256 that it deleted, across all its own
+tombstones; it now keeps a cursor. That is the likely cause of the former p99, but the two changes were measured only together.
