@@ -107,3 +107,17 @@ window would do the same here, but would overload the small machines of [scale.m
 Repair sent one request per name and waited for a log write after every 64. It now sends a page of 512 names as one request per
 holder, under the throttle. The old home also scanned the file's rows from the start for every 256 that it deleted, across all its own
 tombstones; it now keeps a cursor. That is the likely cause of the former p99, but the two changes were measured only together.
+The drain takes 19.5 s instead of 457, with a p99 of 1.6 → 5.9 ms instead of 56 → 451. The old figures are from a busy machine.
+
+### The disk's limit for a move
+
+An idle migration of 1-4 MiB files reached 432 MB/s, against 156-287 before; the causes of that gain were not separated. With
+3,072 files, all 64 transfers were in progress throughout and took 0.7 s each, the servers used 3 cores, and the disk read one byte and
+discarded three for every three that it wrote. A script that does only this I/O reaches 554 MB/s where plain writes reach 881, so 70% of the
+write limit is beyond this disk. Delaying the deletions would only move their cost past the end of a short benchmark.
+
+### Open
+
+At 50,000 operations per second the p99 target is still missed, at 500-600 files per second. A first run there had the windows at
+0.03 and 0.06, near their minimum. Not tried: lower minimum windows, which the rate target of 320 would permit; batches of 8, which
+stall the protocol thread for less; and new servers that are already running when they join.
