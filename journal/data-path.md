@@ -131,4 +131,5 @@ replies. Three threads now write those: 3,302 → 4,069 MB/s side by side. An ea
 
 With 3,200 directories and 15,000 operations per second, no file moved in the first 18 s of 35. The throttle was near its
 minimum rate, and directory handoffs took its turns. The mean was 30 MB/s and the last 3 s reached 140 MB/s. A migration
-rate therefore depends on the directories per archived byte.
+rate therefore depends on the directories per archived byte. That throttle has been replaced, and handoffs are now batched:
+see [rebalance-pacing.md](rebalance-pacing.md#third-attempt-batches-under-a-duty-cycle).

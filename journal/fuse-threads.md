@@ -41,4 +41,4 @@ On tmpfs the loop is 97% busy again, with 4.8 requests and about 2.4 RPCs per op
 
 Requests carry 1 MiB. A 10 GiB file is written at 228-342 MB/s, about half of the limit for three copies on a disk that
 took 1.4-2.0 GB/s in the same runs. The mount used 1.7-2.0 s of CPU per GiB and was about half idle. Large `READ` replies have since
-got threads of their own; [performance-data.md](../docs/performance-data.md) has the current rates.
+got threads of their own: see [data-path.md](data-path.md#reads-through-mounts).

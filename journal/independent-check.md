@@ -90,7 +90,7 @@ The promises above still hold as written. These are new, or rest on a new mechan
 
 ### Findings
 
-No history showed lost data or a wrong answer. The two wrong answers of that day
+No history showed lost data or a wrong answer. The two wrong answers of that period
 (`d7cace2` and `b5c467b`) were found by reading the code: the fault tests passed on a build that had both.
 
 | Finding | Result |

@@ -17,7 +17,7 @@ machines stayed at half of their CPU. The new ones received 63 MB/s and sent 43 
 average there against 37-41 ms on old ones. The only throttle was at the source, which saw its own normal latency. Even at its
 minimum, three sources kept one transfer each running to every new server.
 
-`ArrivalThrottle` admits blob copies at the destination. A new shard has never seen its latency without arrivals, so each
+`ArrivalThrottle`, since [replaced](rebalance-pacing.md#one-throttle), admitted blob copies at the destination. A new shard has never seen its latency without arrivals, so each
 request carries the source's usual 90th percentile as the reference. The window is a number of concurrent transfers, or
 below 1 a duty cycle.
 
@@ -31,7 +31,7 @@ below 1 a duty cycle.
 
 The second setting was 60% faster and just missed the limit of 1.5 times. In the run with 0.15 most new machines had
 finished after 90 s, and a few with much stolen time continued: a machine that is slower than the sources never reaches
-their latency, so it stays at the minimum. The code has 1.25 and 0.25, which did not remove that tail. Not tried: a reference that a destination measures
+their latency, so it stays at the minimum. It kept 1.25 and 0.25, which did not remove that tail. Not tried: a reference that a destination measures
 itself, during pauses of the arrivals.
 
 Wrong guess: the join took 13 s in the first run, which looked like a cost that grows with the server count. It took
@@ -46,7 +46,7 @@ started a collapse. The clients' traffic fell to a tenth, the old servers' traff
 The code had three kinds of work that sent more messages as latency rose. They were found by reading, not measured one by
 one, and were changed together:
 
-| Work | Before | Now |
+| Work | Before | After |
 |---|---|---|
 | Handoffs, each with intents on about 20 shards | 64 at a time per shard; at least 5 per second whatever the latency | 4 at a time; the minimum rate falls to a quarter above 1.6 times the usual latency |
 | Probes for a new leader | 10 per second for every shard with a request older than 200 ms | At most 8 in progress per process, and one per member |

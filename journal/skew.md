@@ -23,8 +23,9 @@ created. One run showed 0.87 with it and 1.06 without. It now compares the count
 ## Moving a file with a million links
 
 Growth does not move such a file, because its home almost always holds one of its names. The experiment drains the home.
-Pointer repair took about 400 of the 457 s: it sends one request per name, 64 at a time, and waits for each batch.
-Meanwhile lookups cost an additional hop. Batching the names by holder has not been tried.
+Pointer repair took about 400 of the 457 s: it sent one request per name, 64 at a time, and waited for each batch.
+Meanwhile lookups cost an additional hop. The names are now batched by holder: see
+[rebalance-pacing.md](rebalance-pacing.md#a-million-links).
 
 ## Deleting a large directory
 
