@@ -106,6 +106,20 @@ left to the simulator.
 
 The first version of the test with 33 servers waited for 5% of the files in flight, which three new servers never reached.
 
+The tests with a checked load passed with one round, and all but the damaged directories also with four, on tmpfs and six cores.
+
+### Separate machines
+
+Commit `96ff362` ran for 7 minutes on 16 server and 4 client machines; [docs/scale.md](../docs/scale.md#faults-during-the-move) has
+the faults and the results. `rebalance limit` kept the first rebalance running through all of its faults. After the second
+power loss of all servers, their counters showed 41,021 parallel commits, 11 recovered decisions, 3,338 recalled read leases
+and 59 that were waited out. One server's log thread had made only 58 writes, so the log did use AIO.
+
+Under the limit of 0.15 MiB/s, the moves came in bursts, with a pause of over 20 s. The likely cause: a move waits at most 10 s
+for the limit, and later moves then wait for those bytes. The run before `baseline` had failover stalls of 0.99, 1.44 and 1.32 s.
+
+The power loss of these machines keeps direct writes too, so no test has cut the power of a real device's cache.
+
 ### Changed tests
 
 Every test, checker and mutation that had lost a line since `920707e` was compared with its old version. The history checker
