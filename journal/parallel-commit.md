@@ -74,6 +74,8 @@ serially. So an unreachable holder costs the other links of a hot file one more 
 - An abort after a timeout released its locks when it was proposed. A lookup then got a lease, the leader lost the entry, and
   its successor committed the staged record without a recall. For up to a second, that client still found the removed
   directory. The campaign had not hit this; it was found by reading the code (`UncommittedAbortScenario`).
+- A request whose holder hint named a shard that does not exist was staged like any other. After a leader change, the
+  recovery queried that shard forever and kept the file locked. Such a transaction now commits serially, so it fails.
 
 ## Measurements
 

@@ -107,8 +107,12 @@ Task<Result<std::vector<PrepareResult>>> Transaction::prepare_and_stage(std::vec
   std::optional<Result<std::vector<PrepareResult>>> results;
   TaskScope scope;
   scope.spawn(store_result(prepare_all(std::move(actions)), results));
+  // A client's hint may name a shard that does not exist, which a recovery would query forever.
+  const bool are_shards_known = std::ranges::all_of(intents_, [this](const proto::IntentReference& intent) {
+    return std::cmp_less(intent.shard(), shard_.router.get_maps().get_map()->shards_size());
+  });
   // Every remote prepare has started. A local one that has to wait for a lock or a grant prevents the staging.
-  if (!has_deviated_ && !has_failed_ && local_actions_.size() + intents_.size() == action_count &&
+  if (!has_deviated_ && !has_failed_ && are_shards_known && local_actions_.size() + intents_.size() == action_count &&
       (stages_without_intents || !intents_.empty())) {
     propose_staged_record(request, file_id);
   }

@@ -164,6 +164,24 @@ TEST_P(ParallelCommitScenario, DeposedCoordinatorDoesNotCommitWithLateIntent) {
   expect_name(source_, file_id_, 1);
 }
 
+// A recovery would query that shard forever, with the file locked.
+TEST_P(ParallelCommitScenario, LinkWithHintToUnknownShardLeavesTheFileReadable) {
+  Router& router = other_client_.get_client().get_router();
+  ShardCall call = router.make_call(kPeerTimeout, Delivery::kAtMostOnce);
+  proto::Link& link = *call.request.mutable_link();
+  link.set_file_id(file_id_);
+  *link.mutable_source() = router.make_name_reference(source_.directory_id, source_.name);
+  *link.mutable_target() = router.make_name_reference(target_.directory_id, target_.name);
+  link.mutable_target()->set_holder_hint(1000);
+  std::optional<ShardResult> reply;
+  other_client_.get_tasks().spawn(store_result(router.call_shard(kHome, call), reply));
+  simulator_.run_for(100ms);
+  interrupt_coordinator();
+  ASSERT_TRUE(simulator_.run_until([&] { return reply.has_value(); }, 1min));
+  EXPECT_FALSE(reply->has_value());
+  expect_name(source_, file_id_, 1);
+}
+
 // A later leader commits a transaction whose abort was only proposed, so the locks must prevent leases until then.
 class UncommittedAbortScenario : public ParallelCommitScenario {
  protected:
