@@ -153,7 +153,8 @@ void RebalanceActions::apply_release(const proto::Action::ReleaseBuckets& action
   const FileId directory_id{action.directory_id()};
   const BucketSet buckets(action.buckets());
   auto range = rows.get<proto::Range>(make_range_key(directory_id));
-  if (!range || buckets.empty()) return;
+  // A widening also clears is_narrow of a holder that has no empty bucket.
+  if (!range || (buckets.empty() && !action.keeps_entries())) return;
   scan_buckets(rows, directory_id, buckets, [&](std::string_view key, std::string_view value) {
     rows.erase(std::string(key));
     update_placement(shard_, rows, FileId{parse_row<proto::Entry>(value).file_id()}, -1, Queue::kLayoutMisplaced);

@@ -1,6 +1,7 @@
 // Narrow layouts and their widening.
 #include <set>
 
+#include "layout/name_hash.h"
 #include "simulation/scenarios/scenario.h"
 #include "support/expected_events.h"
 
@@ -12,12 +13,13 @@ constexpr uint64_t kWideningFileBytes = 100'000;
 
 class NarrowScenario : public Scenario {
  protected:
-  NarrowScenario()
+  explicit NarrowScenario(size_t batch_row_count = ShardOptions().batch_row_count)
       : Scenario({.server_count = 8,
                   .server = {.cluster_id = 1,
                              .shard = {.wide_layout_shard_count = 0,
                                        .widening_entry_count = kWideningEntryCount,
-                                       .widening_file_bytes = kWideningFileBytes}}}) {}
+                                       .widening_file_bytes = kWideningFileBytes,
+                                       .batch_row_count = batch_row_count}}}) {}
 
   EntryName get_name(size_t index) const { return {directory_id_, fmt::format("file{}", index)}; }
   size_t count_narrow_buckets() {
@@ -103,6 +105,33 @@ INSTANTIATE_TEST_SUITE_P(, NarrowScenario,
                          testing::Values(Timing{.seed = 1}, Timing{.seed = 2, .has_lazy_grants = true},
                                          Timing{.step = "widening.prepared"}, Timing{.step = "widening.committed"}),
                          get_timing_name);
+
+// Each transaction of a handoff ends with the bucket of its first entry.
+class SingleEntryHandoffScenario : public NarrowScenario {
+ protected:
+  SingleEntryHandoffScenario() : NarrowScenario(1) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(, SingleEntryHandoffScenario, testing::Values(Timing{.step = "forced"}), get_timing_name);
+
+TEST_P(SingleEntryHandoffScenario, HolderWithoutEmptyBucketTakesEntriesAfterTheWidening) {
+  // The new owner of a partition adopts only its first bucket.
+  std::vector<EntryName> names;
+  for (Bucket bucket = 0; bucket < kBucketCount; bucket += kBucketCount / kNarrowWidth) {
+    create_file(names.emplace_back(find_name(directory_id_, "first", [bucket](const EntryName& name) {
+      return get_bucket(hash_name(name.directory_id, name.name)) == bucket;
+    })));
+  }
+  start_rebalance(8);
+  finish_rebalance();
+  const ExpectedEvents events{"widening.committed"};
+  for (const EntryName& name : names) {
+    // These temporary names share the bucket of `name`.
+    for (size_t index = 0; index < 2 * kWideningEntryCount; ++index) {
+      create_file({directory_id_, fmt::format(".{}.a{:05}", name.name, index)});
+    }
+  }
+}
 
 }  // namespace
 }  // namespace hlfs::history
