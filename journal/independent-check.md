@@ -106,7 +106,7 @@ left to the simulator.
 
 The first version of the test with 33 servers waited for 5% of the files in flight, which three new servers never reached.
 
-The tests with a checked load passed with one round, and all but the damaged directories also with four, on tmpfs and six cores.
+All 27 tests passed at `1afe561`, on tmpfs and six cores. At `30b9274`, 19 of them also passed with four rounds.
 
 ### Separate machines
 
