@@ -29,7 +29,11 @@ install(FILES hlfs-server@.service DESTINATION lib/systemd/system)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME hlfs.conf)
 install(FILES prometheus-alerts.yml DESTINATION share/hlfs)
 install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/hlfs)
-install(DIRECTORY ../docs DESTINATION share/doc/hlfs)
+install(DIRECTORY ../docs ../journal DESTINATION share/doc/hlfs)
+# The binary contains these libraries.
+foreach(library jemalloc protobuf rocksdb)
+  install(FILES /usr/share/doc/lib${library}-dev/copyright DESTINATION share/doc/hlfs/licenses RENAME ${library})
+endforeach()
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The hlfs maintainers")
