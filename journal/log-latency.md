@@ -89,6 +89,12 @@ steal time in processor-seconds; a run with its setup takes 9 to 12 s. Some runs
 One run suggests 8% for the mounts on a quiet host, for three more busy cores and 10-25% more CPU per operation. That would
 miss the CPU target, so neither was adopted.
 
+With these changes, parallel commit, read leases and [less CPU per operation](cpu-per-operation.md), a quiet host gives 37,200 to
+38,200 operations per second, against 16,100 to 17,100 for the tag `baseline`.
+
+Not tried: short kernel timeouts for run directories, which would save an estimated tenth of the FUSE requests and delay
+their next rename by 40 ms, and a comparison of the network thread on a quiet host.
+
 ## Stalls
 
 Logging every loop iteration of over 2 ms, and matching it with `perf` samples, found two causes besides the host. Huge pages

@@ -121,3 +121,11 @@ write limit is beyond this disk. Delaying the deletions would only move their co
 At 50,000 operations per second the p99 target is still missed, at 500-600 files per second. A first run there had the windows at
 0.03 and 0.06, near their minimum. Not tried: lower minimum windows, which the rate target of 320 would permit; batches of 8, which
 stall the protocol thread for less; and new servers that are already running when they join.
+
+### Three runs instead of one
+
+The single runs above had met the p99 target at 17,000 operations per second, and reached 432 and 193 MB/s with large files. Three
+runs of each case ([performance.md](../docs/performance.md), [performance-data.md](../docs/performance-data.md)) were worse: the
+p99 target held in six of nine, and large files moved at 168-333 MB/s idle and 111-188 under load. The code of the rebalance was the
+same. The later runs had no `taskset` and, with small files, half the archive, so the first second is a larger share of
+"during". Neither difference has been measured by itself.
