@@ -86,6 +86,9 @@ The first run of the 23 mutations caught all of them: 12 by a scenario, and 11 b
 So the 1,000 seeds of CI would miss the last one, and real bugs were rarer still: one in 10,000 to 40,000 seeds for the
 lost blobs and the stalled client. Run the full campaign after a change of the protocol.
 
+After the repairs were batched, `repair-ignores-generation` survived the scenarios and 5,000 seeds; the other 36 mutations were
+caught. It had only ever been caught by chance, so `RepairThatArrivesAfterTheNextMoveChangesNoEntry` now delivers the outdated repair directly.
+
 ## Cost
 
 A profile of 100 seeds is flat: no function has more than 4%, and the allocator has about 15% in total. Nothing was

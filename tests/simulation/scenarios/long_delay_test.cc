@@ -48,6 +48,36 @@ TEST_P(LongDelayScenario, LinkPreparedBeforeFileLeftAndReturnedStoresNewGenerati
   EXPECT_EQ(get_event_count("race.inode_returned_during_name_change"), race_count + 1);
 }
 
+TEST_P(LongDelayScenario, RepairThatArrivesAfterTheNextMoveChangesNoEntry) {
+  const EntryName original = find_name_on(ShardId{1}, "original");
+  const EntryName pointer = find_name_on(ShardId{2}, "pointer");
+  const FileId file_id = create_file(original);
+  expect_success(make_link(original, pointer));
+
+  // This process stands for the former home, which has read the entry before the move and sends it afterwards.
+  SimulatedProcess& process = simulator_.add_process("former-home", {.role = Role::kServer});
+  Client former_home(process, process.get_network(), {cluster_.get_server(0).get_process().get_address()});
+  ASSERT_OK(cluster_.run_task(former_home.connect()));
+  Router& router = former_home.get_router();
+  const proto::NameReference name = router.make_name_reference(pointer.directory_id, pointer.name);
+  const auto read_entry = [&] {
+    ShardCall lookup = router.make_call(1min);
+    *lookup.request.mutable_lookup()->mutable_name() = name;
+    return cluster_.run_task(router.call_holder(name, lookup)).value().entry();
+  };
+  const proto::Entry old_entry = read_entry();
+  expect_success(make_unlink(original));
+  simulator_.run_for(3s);
+  ASSERT_EQ(read_entry().generation(), old_entry.generation() + 1);
+
+  ShardCall repair = router.make_call(1min);
+  *repair.request.mutable_repair_entry()->mutable_name() = name;
+  *repair.request.mutable_repair_entry()->mutable_entry() = old_entry;
+  ASSERT_OK(cluster_.run_task(router.call_holder(name, repair)));
+  EXPECT_EQ(read_entry().generation(), old_entry.generation() + 1);
+  expect_name(pointer, file_id, 1);
+}
+
 TEST_P(LongDelayScenario, IdleClientLearnsOfNewServers) {
   start_rebalance();
   finish_rebalance();
