@@ -134,3 +134,10 @@ is unchanged. The following needed more than a look; the others are equivalent o
 | `RowsThatArePutAndDeletedNeverFillTheBuffer`, `LookupIsReusedOnlyOnceAndOnlyIfEnabled` | Removed with their features, neither of which was a promise |
 | `ThrottleTest` | Rewritten for windows, with tighter bounds |
 | `OverloadTest` | Bounds transactions instead of directories, which is what costs messages |
+
+## A counter that a kill erased
+
+On two cores, `test_narrow_directories_widen_during_faults_while_33_servers_grow_to_36` once failed with `widening.committed`
+at 0, although its 225 creates had succeeded, which a narrow directory does not allow. Twelve instrumented runs on two cores filled
+only one or two directories each and counted 1 to 3 widenings, so a kill of their home can erase all of them. The test now reads
+the layout of every filled directory instead.

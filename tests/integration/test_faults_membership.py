@@ -4,7 +4,7 @@ import signal
 import threading
 import time
 
-from fault_support import count_events, iterate_rounds, run_checked_load
+from fault_support import iterate_rounds, run_checked_load
 from local_cluster import kill_process, pause_processes
 from mount_support import requires_fuse
 
@@ -30,10 +30,18 @@ def test_16_servers_shrink_to_12_and_restart_one_by_one(start_cluster, tmp_path)
 
 def test_narrow_directories_widen_during_faults_while_33_servers_grow_to_36(start_cluster, tmp_path):
     def fill_directories():
+        """Returns the paths of the filled directories."""
+        paths = []
         while not is_stopping.is_set():
+            prefix = f"/filled-{len(paths)}"
             report = cluster.run_json("bench", "--workload", "large-directory", "--operations", 300, "--workers", 4,
-                                      "--threads", 1, "--seconds", 200, "--timeout", 200)
+                                      "--threads", 1, "--seconds", 200, "--timeout", 200, "--prefix", prefix)
             assert report["wrong_answer_count"] == 0 and report["error_count"] == 0, report["examples"]
+            paths.append(f"{prefix}/shared")
+        return paths
+
+    def count_layout_servers(path):
+        return len({bucket_range["server"] for bucket_range in cluster.run_json("layout", path)["ranges"]})
 
     cluster = start_cluster(33, 2)
     is_stopping = threading.Event()
@@ -53,9 +61,11 @@ def test_narrow_directories_widen_during_faults_while_33_servers_grow_to_36(star
                 load.wait_for_progress()
         finally:
             is_stopping.set()
-        filling.result()
+        filled_paths = filling.result()
         cluster.run("rebalance", "limit", 0)
-        assert count_events(cluster, "widening.committed") > 0
+        # The layouts are durable, whereas a killed server loses its event counters.
+        assert count_layout_servers("/filled-0") <= 4
+        assert min(map(count_layout_servers, filled_paths)) >= 33
 
 
 def test_sigterm_transfers_the_leadership(start_cluster):
