@@ -28,6 +28,15 @@ class ParallelCommitScenario : public Scenario {
     const uint64_t count = get_event_count(name);
     ASSERT_TRUE(simulator_.run_until([&] { return get_event_count(name) > count; }, 1min)) << name;
   }
+  // The prepare arrives once the partition heals. The client crashes, so it does not repeat the link.
+  void start_link_with_delayed_prepare() {
+    SimulatedNetwork& network = cluster_.get_network();
+    network.get_options().reset_after_partition_probability = 0;
+    network.partition_one_way(get_process(kHome), get_process(holder_));
+    start_operation(other_client_, make_link(source_, target_));
+    simulator_.run_for(20ms);
+    other_client_.crash();
+  }
   // The power fails before the coordinator has written its deferred entries.
   void interrupt_coordinator() {
     simulator_.run_for(kMessageDuration);
@@ -145,11 +154,7 @@ TEST_P(ParallelCommitScenario, AbortAfterTimeoutIsLoggedBeforeItIsRevealed) {
 TEST_P(ParallelCommitScenario, DeposedCoordinatorDoesNotCommitWithLateIntent) {
   const ExpectedEvents events{"transaction.decision_logged_without_lease"};
   SimulatedNetwork& network = cluster_.get_network();
-  network.get_options().reset_after_partition_probability = 0;
-  network.partition_one_way(get_process(kHome), get_process(holder_));
-  start_operation(other_client_, make_link(source_, target_));
-  simulator_.run_for(20ms);
-  other_client_.crash();
+  start_link_with_delayed_prepare();
   // After its pause, the coordinator hears from the participant, but not from its successor.
   for (uint32_t shard = 0; shard < kNewShard; ++shard) {
     if (shard != kHome && shard != holder_) network.partition(get_process(ShardId{shard}), get_process(kHome));
@@ -250,11 +255,7 @@ TEST_P(UncommittedAbortScenario, OldLinkCountIsNotCached) {
 
 TEST_P(UncommittedAbortScenario, AbortOfRecoveryIsOverturnedByLateIntent) {
   SimulatedNetwork& network = cluster_.get_network();
-  network.get_options().reset_after_partition_probability = 0;
-  network.partition_one_way(get_process(kHome), get_process(holder_));
-  start_operation(other_client_, make_link(source_, target_));
-  simulator_.run_for(20ms);
-  other_client_.crash();
+  start_link_with_delayed_prepare();
   get_process(kHome).pause();
   // The second leader finds no intent, and loses its followers before it has sent the abort.
   wait_for_event("transaction.recovery_aborted");
