@@ -1,4 +1,8 @@
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
 
 #include "cli/commands.h"
 
@@ -11,12 +15,17 @@ extern "C" const char* const malloc_conf =
 
 namespace {
 
-// A process may have a connection to every server and to thousands of clients.
-void raise_descriptor_limit() {
+constexpr rlim_t kReservedDescriptorCount = 16384;  // 8 bytes of kernel memory each.
+
+// A process may have a connection to every server and to thousands of clients. The kernel doubles the descriptor table
+// on demand, and once a process has threads, each doubling blocks accept() and open() for an RCU grace period of about
+// 25 ms (journal/rebalance-latency.md). So this also enlarges the table, which never shrinks.
+void reserve_descriptors() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  close(fcntl(STDERR_FILENO, F_DUPFD, static_cast<int>(std::min(limit.rlim_cur, kReservedDescriptorCount) - 1)));
 }
 
 void register_commands(hlfs::Command root) {
@@ -37,6 +46,6 @@ void register_commands(hlfs::Command root) {
 }  // namespace
 
 int main(int argument_count, char** arguments) {
-  raise_descriptor_limit();
+  reserve_descriptors();
   return hlfs::Command::run_program(argument_count, arguments, register_commands);
 }
