@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "common/event_counter.h"
-#include "common/experiment.h"
 #include "runtime/synchronization.h"
 
 namespace hlfs {
@@ -22,17 +21,12 @@ constexpr Duration kMaximumLookupInterval = 3 * EntryTimeouts::kMaximumTimeout;
 // for every directory.
 constexpr uint64_t kMinimumTraversalCount = 32;
 constexpr Duration kMinimumTimeout = 20ms;
-// A directory that is looked up again within kMaximumRepeatInterval gets that timeout too, as long as recalls have
-// waited for less than kDelayPerLookup for each such lookup.
-const Duration kMaximumRepeatInterval = get_experiment("REPEAT", 0) * 1ms;
-const Duration kDelayPerLookup = get_experiment("BUDGET", 10) * 1us;
-constexpr Duration kMaximumDelayBudget = 200ms;
 
 // The kernel rounds a timeout up to a jiffy (at most 10 ms), and the entry is valid during its last jiffy.
-const Duration kRoundingMargin = get_experiment("MARGIN", 8) * 1ms;
+constexpr Duration kRoundingMargin = 20ms;
 // Ticks measure the time for which this process has been running. A thread that sends no further request, as after
 // open(O_PATH), is assumed to have woken up within kWakeUpTickCount ticks.
-const Duration kTickInterval = EntryTimeouts::kMaximumTimeout + kRoundingMargin;
+constexpr Duration kTickInterval = EntryTimeouts::kMaximumTimeout + kRoundingMargin;
 constexpr uint64_t kWakeUpTickCount = 4;
 
 bool is_searchable_by_all(const Attributes& directory) {
@@ -50,7 +44,6 @@ std::function<Task<>(DirectoryLease)> EntryTimeouts::make_recall_hook(EntryTimeo
     while (timeouts != nullptr) {
       const Duration delay = timeouts->get_recall_delay(get_file_id(lease.attributes));
       if (delay == 0ns) break;
-      timeouts->delay_budget_ -= delay;
       co_await sleep_for(timeouts->runtime_, delay);
     }
   };
@@ -64,21 +57,14 @@ void EntryTimeouts::observe_traversal(uint32_t thread_id) {
 Duration EntryTimeouts::select_timeout(uint32_t thread_id, Node& directory, Instant now) {
   LookupSeries& series = directory.lookup_series;
   if (series.count == 0 || now > series.last_time + kMaximumLookupInterval) series = {.first_time = now};
-  const Duration idle_time = now - std::exchange(series.last_time, now);
+  series.last_time = now;
   ++series.count;
   nodes_.get_node(directory.parent_id).has_subdirectory = true;
   const uint64_t minimum_lookup_count = directory.has_subdirectory ? kMinimumLookupCount : kMinimumLeafLookupCount;
   const Duration timeout = std::min(kMaximumTimeout, (now - series.first_time) / kUsageTimePerTimeout);
   if (series.count >= minimum_lookup_count && timeout >= kMinimumTimeout) return timeout;
-  if (may_delay_recall(series, idle_time)) return kMinimumTimeout;
   const uint64_t* traversal_count = traversal_counts_.find(thread_id);
   return traversal_count != nullptr && *traversal_count >= kMinimumTraversalCount ? kMinimumTimeout : 0ns;
-}
-
-bool EntryTimeouts::may_delay_recall(const LookupSeries& series, Duration idle_time) {
-  if (series.count < 2 || idle_time >= kMaximumRepeatInterval) return false;
-  delay_budget_ = std::min(delay_budget_ + kDelayPerLookup, kMaximumDelayBudget);
-  return delay_budget_ > 0ns;
 }
 
 Duration EntryTimeouts::grant_timeout(uint32_t thread_id, Node& directory) {

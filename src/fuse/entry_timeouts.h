@@ -52,7 +52,6 @@ class EntryTimeouts {
   };
 
   Duration select_timeout(uint32_t thread_id, Node& directory, Instant now);
-  bool may_delay_recall(const LookupSeries& series, Duration idle_time);
   // Returns 0 if no cached entry relies on the lease of `directory_id`, and otherwise the time until the next check.
   Duration get_recall_delay(FileId directory_id) const;
   void confirm_grant(const PendingGrant& grant, Instant now);
@@ -69,7 +68,6 @@ class EntryTimeouts {
   boost::unordered_flat_map<NodeId, uint64_t> late_nodes_;            // With the tick at which each was found.
   HintCache<uint32_t, uint64_t> traversal_counts_{4096};              // By thread id, since its latest change.
   Instant earliest_deadline_ = Instant::max();                        // Not later than any pending latest_start.
-  Duration delay_budget_{};  // For recalls that wait for short timeouts. Negative while they are suspended.
   uint64_t tick_ = 0;
   Timer tick_timer_;
 };

@@ -10,8 +10,6 @@
 #include <memory>
 #include <optional>
 
-#include "common/experiment.h"
-#include "common/probe.h"
 #include "fuse/abort_watchdog.h"
 #include "fuse/kernel_notifier.h"
 #include "fuse/reply_writer.h"
@@ -26,8 +24,6 @@ constexpr int kRequestsPerEvent = 32;
 // FUSE_DIRECT_IO_ALLOW_MMAP of protocol 7.39, within `flags2`.
 constexpr uint32_t kDirectIoAllowsMmap = 1U << (36 - 32);
 
-std::pair<int,long> started[65536];
-const bool kProbes = std::getenv("PROBE") != nullptr;
 // One connection to the kernel, served by the client's thread.
 class KernelSession : public RequestContext {
  public:
@@ -46,14 +42,13 @@ class KernelSession : public RequestContext {
 
   fuse_session* session_ = nullptr;
   fuse_buf buffer_{};
-  std::deque<ReplyWriter> reply_writers_;
-  size_t reply_count_ = 0;
+  std::optional<ReplyWriter> reply_writer_;
   bool is_initialized_ = false;
 };
 
 KernelSession::~KernelSession() {
   requests.cancel_all();
-  reply_writers_.clear();
+  reply_writer_.reset();
   std::free(buffer_.mem);
   if (session_ == nullptr) return;
   fuse_session_unmount(session_);
@@ -78,7 +73,7 @@ Status KernelSession::mount(EventLoop& loop, const MountOptions& options) {
                       options.mount_point);
   }
   const int descriptor = fuse_session_fd(session_);
-  for (int count = get_experiment("WRITERS", 1); count > 0; --count) reply_writers_.emplace_back(loop, descriptor, !options.disables_busy_polling);
+  reply_writer_.emplace(loop, descriptor, !options.disables_busy_polling);
   const fuse_custom_io io{.writev = write_reply, .read = [](int descriptor, void* buffer, size_t size, void*) {
                             return read(descriptor, buffer, size);
                           }};
@@ -93,7 +88,6 @@ bool KernelSession::receive_requests() {
     const int size = fuse_session_receive_buf(session_, &buffer_);
     if (size <= 0) return size == -EAGAIN || size == -EINTR;
     const auto& header = *static_cast<const fuse_in_header*>(buffer_.mem);
-    if (kProbes) started[header.unique/2%65536]={header.opcode,probe_now()};
     current_node_id = header.nodeid;
     file_system.get_entry_timeouts().observe_request(header.pid);
     fuse_session_process_buf(session_, &buffer_);
@@ -117,8 +111,7 @@ ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count,
       session.file_system.enable_uncached_reads();
     }
   }
-  if (kProbes) { auto [o,t]=started[header.unique/2%65536]; if (o==1) o=header.error?61:S_ISDIR(((fuse_entry_out*)parts[1].iov_base)->attr.mode)?62:1; probes.add(o,probe_now()-t); }
-  session.reply_writers_[session.reply_count_++ % session.reply_writers_.size()].write_reply({parts, static_cast<size_t>(part_count)}, session.reply_content);
+  session.reply_writer_->write_reply({parts, static_cast<size_t>(part_count)}, session.reply_content);
   return header.len;
 }
 
@@ -164,7 +157,6 @@ Status run_mount(const MountOptions& options, const Callback& on_mounted) {
 
   EntryTimeouts* timeouts = nullptr;
   const ClientOptions client_options{.uses_read_leases = true,
-                                     .single_file_lease_duration = get_experiment("LEASE", 20) * 1ms,
                                      .on_lease_recall = EntryTimeouts::make_recall_hook(timeouts)};
   HLFS_TRY_ASSIGN(const auto thread, ClientThread::connect(options.config_path, client_options));
   return thread->run([&] { return serve_mount(*thread, resolved_options, on_mounted, timeouts); });

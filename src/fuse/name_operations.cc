@@ -81,7 +81,6 @@ Task<Status> MountedFileSystem::remove_directory(Caller caller, NodeId parent_id
 
 Task<Status> MountedFileSystem::remove_entry(Caller caller, NodeId parent_id, std::string name, bool is_directory) {
   const EntryName entry{nodes_.get_node(parent_id).file_id, name};
-  nodes_.get_node(parent_id).lookup_series = {};
   std::optional<FileId> expected_id;
   if (!refused_calls_.take_refusal(caller.thread_id, Refusal::Kind::kRemoval, entry)) {
     expected_id = get_expected_id(find_resolved_node(caller, parent_id, name));

@@ -13,7 +13,6 @@
 #include <vector>
 
 #include "common/check.h"
-#include "common/experiment.h"
 #include "production/busy_poll_policy.h"
 #include "production/file_descriptor.h"
 #include "production/poller.h"
@@ -92,8 +91,6 @@ struct EventLoop::State {
     while (now < deadline) {
       poller.wait_for_events(0s);
       if (poller.has_events() || has_posted_callbacks) return true;
-      static const int kPauseCount = get_experiment("LOOPPAUSE");
-      for (int count = 0; count < kPauseCount && !has_posted_callbacks; ++count) __builtin_ia32_pause();
       sched_yield();
       const Instant previous_time = std::exchange(now, read_time());
       poll_policy.record_yield(previous_time, now);

@@ -8,7 +8,6 @@
 
 #include "common/check.h"
 #include "common/event_counter.h"
-#include "common/experiment.h"
 #include "production/bulk_connection.h"
 #include "production/loop_thread.h"
 
@@ -52,10 +51,6 @@ class Transport {
 
   // Returns the loop that runs the stream of a new connection.
   EventLoop& select_loop(Lane lane) {
-    if (lane == Lane::kControl && context_.credentials.role != Role::kServer && get_experiment("NET") != 0) {
-      if (!io_thread_) io_thread_.emplace().get_loop().post([this] { io_thread_->get_loop().enable_busy_polling(); });
-      return io_thread_->get_loop();
-    }
     if (lane == Lane::kControl) return loop_;
     if (bulk_threads_.size() < options_.bulk_thread_count) bulk_threads_.emplace_back();
     return bulk_threads_[bulk_connection_count_++ % bulk_threads_.size()].get_loop();
@@ -78,7 +73,6 @@ class Transport {
   TlsContext context_;
   TlsNetworkOptions options_;
   size_t bulk_connection_count_ = 0;
-  std::optional<LoopThread> io_thread_;
   std::deque<LoopThread> bulk_threads_;
   std::optional<LoopThread> handshake_thread_;
   std::optional<LoopThread> resolver_thread_;  // Posts to the bulk threads, so it ends before them.

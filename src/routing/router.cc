@@ -1,7 +1,6 @@
 #include "routing/router.h"
 
 #include "common/event_counter.h"
-#include "common/probe.h"
 #include "layout/layout_table.h"
 #include "layout/narrow_layout.h"
 
@@ -138,7 +137,6 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
     const Status status = co_await leaders_.send_request(
         call.request, reply,
         {.timeout = timeout, .lane = call.lane, .payload = call.payload, .reply_payload = &call.reply_payload});
-    if (probes.start) probes.add(100+call.request.operation_case()+(reply.has_error()?100:0),(runtime_.get_time()-start_time).count());
     if (status) {
       record_reply_hints(reply);
       if (!reply.has_error()) co_return status;
