@@ -5,6 +5,7 @@
 #include <array>
 #include <cerrno>
 #include <cstdlib>
+#include <optional>
 #include <tuple>
 
 #include "cli/commands.h"
@@ -47,13 +48,18 @@ void register_mount_command(Command root) {
       root.add_subcommand("mount", "Mount the file system", "hlfs mount --config /etc/hlfs/client.conf /mnt/archive");
   auto& options = command.create_state<MountOptions>();
   auto& is_foreground = command.create_state<bool>();
+  auto& wait_seconds = command.create_state<std::optional<double>>();
   command.add_required("MOUNTPOINT", options.mount_point, "An existing directory");
   command.add_flag("-f,--foreground", is_foreground, "Serve in this process; SIGTERM unmounts");
   command.add_option("-o,--options", options.kernel_options, "Comma-separated FUSE mount options, such as ro,noexec");
+  command.add_option("--wait", wait_seconds, "Fail unless a server answers within this many seconds; default 5");
   command.add_flag("--no-busy-polling", options.disables_busy_polling, "Less CPU time and more latency under load");
   command.add_option("--max-inodes", options.file_system.maximum_node_count,
                      "The number of names that the kernel may keep inodes and cached pages for");
-  command.set_action([command, &options, &is_foreground] {
+  command.set_action([command, &options, &is_foreground, &wait_seconds]() -> Status {
+    if (wait_seconds) {
+      HLFS_TRY_ASSIGN(options.connect_timeout, convert_seconds(*wait_seconds, "--wait"));
+    }
     options.config_path = command.get_config_path();
     return is_foreground ? run_mount(options, [] {}) : run_mount_in_background(options);
   });

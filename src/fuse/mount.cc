@@ -156,7 +156,8 @@ Status run_mount(const MountOptions& options, const Callback& on_mounted) {
   if (error) return make_system_error(error.value(), fmt::format("mount point {}", options.mount_point));
 
   EntryTimeouts* timeouts = nullptr;
-  const ClientOptions client_options{.uses_read_leases = true,
+  const ClientOptions client_options{.connect_timeout = options.connect_timeout,
+                                     .uses_read_leases = true,
                                      .on_lease_recall = EntryTimeouts::make_recall_hook(timeouts)};
   HLFS_TRY_ASSIGN(const auto thread, ClientThread::connect(options.config_path, client_options));
   return thread->run([&] { return serve_mount(*thread, resolved_options, on_mounted, timeouts); });

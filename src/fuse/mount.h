@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "client/types.h"
 #include "common/result.h"
 #include "fuse/file_system_options.h"
 #include "runtime/runtime.h"
@@ -13,6 +14,7 @@ struct MountOptions {
   std::string mount_point;
   std::string kernel_options;  // Comma-separated, as for mount.fuse3.
   bool disables_busy_polling = false;
+  Duration connect_timeout = ClientOptions{}.connect_timeout;
   FileSystemOptions file_system;
 };
 

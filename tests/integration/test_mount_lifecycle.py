@@ -9,10 +9,12 @@ import time
 
 import pytest
 
-from local_cluster import HLFS_BINARY, REPOSITORY, kill_process, pause_processes, run_hlfs, wait_until
+from local_cluster import (HLFS_BINARY, REPOSITORY, create_local_cluster, kill_process, pause_processes, run_hlfs,
+                           wait_until)
 from mount_support import expect_errno
 
 MOUNT_TABLE = pathlib.Path("/proc/self/mounts")
+HELPER_ENVIRONMENT = {"PATH": f"{os.path.dirname(HLFS_BINARY)}:{os.environ['PATH']}"}
 
 
 def is_mounted(path):
@@ -37,12 +39,27 @@ def test_bad_arguments_are_reported(mounted_cluster, mount_point):
 
 
 def test_helper_accepts_fstab_options(mounted_cluster, directories, mount_point):
-    environment = {"PATH": f"{os.path.dirname(HLFS_BINARY)}:{os.environ['PATH']}"}
     subprocess.run([REPOSITORY / "packaging/mount.hlfs", mounted_cluster.client_config, mount_point, "-n", "-o",
-                    "ro,_netdev,nofail,relatime,nodiratime,x-systemd.automount"], env=environment, check=True)
+                    "ro,_netdev,nofail,relatime,nodiratime,x-systemd.automount"], env=HELPER_ENVIRONMENT, check=True)
     assert f"{mounted_cluster.client_config} {mount_point} fuse.hlfs ro," in MOUNT_TABLE.read_text()
     assert directories[0].name in os.listdir(mount_point)
     expect_errno(errno.EROFS, os.mkdir, mount_point / "new")
+
+
+def test_helper_waits_for_servers_that_start_later(mount_point):
+    with create_local_cluster(1) as cluster:
+        cluster.run("mkdir", "/present")
+        cluster.stop()
+        command = [REPOSITORY / "packaging/mount.hlfs", cluster.client_config, mount_point]
+        refused = subprocess.run([*command, "-o", "wait=0.1"], env=HELPER_ENVIRONMENT, capture_output=True, text=True)
+        assert refused.returncode == 32 and "unreachable" in refused.stderr
+        with subprocess.Popen(command, env=HELPER_ENVIRONMENT) as helper:
+            with pytest.raises(subprocess.TimeoutExpired):
+                helper.wait(timeout=6)  # Past the timeout of `hlfs mount`.
+            cluster.start()
+        assert helper.returncode == 0
+        assert os.listdir(mount_point) == ["present"]
+        subprocess.run(["fusermount3", "-u", mount_point], check=True)
 
 
 def test_sigterm_flushes_and_unmounts(mounted_cluster, directories):
