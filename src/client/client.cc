@@ -241,6 +241,22 @@ Task<Result<Attributes>> Client::get_directory_attributes(FileId directory_id) {
   co_return co_await state_->names.get_attributes(directory_id, state_->names.make_read_options({}));
 }
 
+Task<Result<EntryName>> Client::get_directory_name(FileId directory_id) {
+  const Instant request_time = get_runtime().get_time();
+  if (auto lease = find_lease(directory_id, request_time); lease && !lease->name.name.empty())
+    co_return std::move(lease->name);
+  ShardCall call = state_->session.make_call();
+  proto::GetAttributes& request = *call.request.mutable_get_attributes();
+  request.set_file_id(directory_id);
+  *request.mutable_options() = state_->names.make_read_options({});
+  request.mutable_options()->set_wants_name(true);
+  HLFS_CO_TRY_ASSIGN(const proto::ShardReply reply, co_await state_->router.call_home(directory_id, call));
+  if (reply.values().empty()) co_return make_error(ErrorCode::kFileDeleted);
+  const EntryName name{FileId{reply.attributes().parent_id()}, reply.values(0)};
+  state_->leases.accept_lease(name, reply.attributes(), reply.lease_ms(), request_time);
+  co_return name;
+}
+
 Task<Result<Attributes>> Client::set_attributes(FileId file_id, AttributeChanges changes) {
   proto::SetAttributes request;
   encode_changes(changes, request);

@@ -86,6 +86,8 @@ class Client {
   Task<Result<Attributes>> get_attributes(FileId file_id);
   // Like get_attributes, but may answer from the directory's lease.
   Task<Result<Attributes>> get_directory_attributes(FileId directory_id);
+  // Answers from the directory's lease, or takes one. Fails with kFileDeleted if it has no name, like the root.
+  Task<Result<EntryName>> get_directory_name(FileId directory_id);
   Task<Result<Attributes>> set_attributes(FileId file_id, AttributeChanges changes);
   Task<Result<std::string>> get_xattr(FileId file_id, std::string name);
   Task<Result<std::vector<std::string>>> list_xattrs(FileId file_id);

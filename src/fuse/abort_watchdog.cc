@@ -4,7 +4,6 @@
 #include <poll.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/wait.h>
@@ -12,17 +11,12 @@
 
 #include <csignal>
 
+#include "fuse/mount_paths.h"
+
 namespace hlfs {
 namespace {
 
 constexpr int kExitTimeoutMs = 100;
-
-// Sends no request to the file system.
-dev_t get_device(const char* path) {
-  struct statx status{};
-  statx(AT_FDCWD, path, AT_STATX_DONT_SYNC, 0, &status);
-  return makedev(status.stx_dev_major, status.stx_dev_minor);
-}
 
 // Uses only system calls, because the parent has other threads.
 [[noreturn]] void run_watchdog(pid_t parent_id, const char* mount_point, dev_t device, const char* abort_path) {

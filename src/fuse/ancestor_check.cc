@@ -12,8 +12,16 @@ namespace {
 constexpr Duration kSchedulingMargin = 200ms;
 // While a former ancestor is not cached, only lookups that directly follow its own are refused.
 constexpr Duration kUncachedDuration = 1min;
+// A lock that stays held for this long during a request is the caller's.
+constexpr Duration kLockTimeout = 200ms;
 
 }  // namespace
+
+bool AncestorCheck::follows_other_directory(const TargetLookup& lookup) {
+  if (lookup.previous.node_id == lookup.parent_id) return false;
+  const Node* previous = nodes_.find_node(lookup.previous.node_id);
+  return previous != nullptr && previous->type == proto::FILE_TYPE_DIRECTORY;
+}
 
 Task<Result<NodeVisibility>> AncestorCheck::check_lookup(TargetLookup lookup) {
   if (refused_calls_.take_refusal(lookup.thread_id, Refusal::Kind::kLookup, lookup.name)) {
@@ -24,9 +32,10 @@ Task<Result<NodeVisibility>> AncestorCheck::check_lookup(TargetLookup lookup) {
   if (std::vector<NodeId> source_ids = find_possible_sources(lookup); !source_ids.empty()) {
     HLFS_CO_TRY_ASSIGN(source_ids, co_await find_former_ancestors(lookup.parent_id, std::move(source_ids)));
     // mkdir, mknod, symlink and link do not repeat a lookup that fails with ESTALE.
-    SystemCall call;
-    if (!source_ids.empty()) call = co_await get_system_call(lookup);
-    if (call.is_rename) co_return co_await refuse_lookup(std::move(lookup), std::move(source_ids));
+    for (const NodeId source_id : source_ids) {
+      if (co_await is_parent_locked(source_id))
+        co_return co_await refuse_lookup(std::move(lookup), std::move(source_ids));
+    }
   }
   if (!lookup.has_found_directory || lookup.previous.node_id == lookup.parent_id) co_return NodeVisibility::kPublic;
   HLFS_CO_TRY_ASSIGN(const bool is_former_ancestor, co_await is_target_a_former_ancestor(lookup));
@@ -37,16 +46,18 @@ Task<Result<NodeVisibility>> AncestorCheck::check_lookup(TargetLookup lookup) {
 
 Task<Result<NodeVisibility>> AncestorCheck::refuse_lookup(TargetLookup lookup, std::vector<NodeId> source_ids) {
   // The kernel ignores the error of a revalidation. Any other node ends that, and a plain lookup follows.
-  const Node* node = nodes_.find_child(lookup.parent_id, lookup.name.name);
-  if (node != nullptr && !node->is_name_missing) co_return NodeVisibility::kPrivate;
+  if (nodes_.find_entry(lookup.parent_id, lookup.name.name) != nullptr) co_return NodeVisibility::kPrivate;
   count_event<"fuse.source_is_former_ancestor">();
   co_await wait_until_uncached(source_ids);
   co_return refused_calls_.add_refusal(lookup.thread_id,
                                        {Refusal::Kind::kLookup, std::move(lookup.name), std::move(source_ids)});
 }
 
-Task<SystemCall> AncestorCheck::get_system_call(const TargetLookup& lookup) {
-  return wait_for_system_call(client_.get_runtime(), lookup.system_call_reader, lookup.thread_id);
+Task<bool> AncestorCheck::is_parent_locked(NodeId node_id) {
+  const Node* node = nodes_.find_node(node_id);
+  if (node == nullptr) co_return false;
+  co_return !co_await run_with_timeout(client_.get_runtime(), kLockTimeout,
+                                       kernel_cache_.wait_for_lock(node->parent_id));
 }
 
 Duration AncestorCheck::limit_timeout(Node& directory, Duration timeout) {
@@ -87,8 +98,9 @@ Task<Result<std::vector<NodeId>>> AncestorCheck::find_former_ancestors(NodeId di
 }
 
 std::vector<NodeId> AncestorCheck::find_possible_sources(const TargetLookup& lookup) {
-  if (lookup.thread_id == 0 || refused_calls_.has_refused_lookup(lookup.thread_id)) return {};
   std::vector<NodeId> ancestor_ids = nodes_.get_ancestor_ids(lookup.parent_id);
+  if (lookup.thread_id == 0) return ancestor_ids;  // The previous lookup may be that of another caller.
+  if (refused_calls_.has_refused_lookup(lookup.thread_id)) return {};
   std::erase_if(ancestor_ids, [&](NodeId id) {
     return id != lookup.previous.node_id && nodes_.get_node(id).cached_until <= lookup.start_time;
   });
@@ -98,12 +110,11 @@ std::vector<NodeId> AncestorCheck::find_possible_sources(const TargetLookup& loo
 Task<Result<bool>> AncestorCheck::is_target_a_former_ancestor(const TargetLookup& lookup) {
   const Node* source = nodes_.find_node(lookup.previous.node_id);
   const Node* target = nodes_.find_public_child(lookup.parent_id, lookup.name.name);
-  if (source == nullptr || target == nullptr || source->type != proto::FILE_TYPE_DIRECTORY) co_return false;
+  if (source == nullptr || target == nullptr) co_return false;
   if (std::ranges::count(nodes_.get_ancestor_ids(source->parent_id), target->id) == 0) co_return false;
   HLFS_CO_TRY_ASSIGN(const auto former_ids, co_await find_former_ancestors(source->parent_id, {target->id}));
   if (former_ids.empty()) co_return false;
-  const SystemCall call = co_await get_system_call(lookup);
-  co_return call.is_rename || !call.is_known;
+  co_return co_await is_parent_locked(lookup.previous.node_id);
 }
 
 // Afterwards the nodes are possible sources only after their lookups, so no system call is refused twice.

@@ -1,22 +1,22 @@
 // The kernel refuses a rename without a request if, in its own tree, one operand is an ancestor of the other's parent.
-// That tree is outdated above a working directory or descriptor that another mount has moved. The check compares
-// inodes, so it passes if the former ancestor's name resolves to a private node. See journal/fuse-semantics.md.
+// Above a directory that another mount has moved, that tree is outdated until the PathMonitor has repaired it. The
+// check compares inodes, so it passes if the former ancestor's name resolves to a private node. See
+// journal/fuse-semantics.md.
 #pragma once
 
 #include <vector>
 
 #include "client/client.h"
+#include "fuse/kernel_cache.h"
 #include "fuse/node_table.h"
 #include "fuse/refused_calls.h"
-#include "fuse/system_call.h"
 #include "fuse/thread_history.h"
 
 namespace hlfs {
 
-// A lookup that has found a directory or nothing, and so may be that of a directory rename's target.
+// A lookup that may be that of a directory rename's target.
 struct TargetLookup {
   uint32_t thread_id = 0;
-  SystemCallReader system_call_reader = nullptr;
   NodeId parent_id = 0;
   EntryName name;
   bool has_found_directory = false;
@@ -26,9 +26,11 @@ struct TargetLookup {
 
 class AncestorCheck {
  public:
-  AncestorCheck(Client& client, NodeTable& nodes, RefusedCalls& refused_calls)
-      : client_(client), nodes_(nodes), refused_calls_(refused_calls) {}
+  AncestorCheck(Client& client, NodeTable& nodes, KernelCache& kernel_cache, RefusedCalls& refused_calls)
+      : client_(client), nodes_(nodes), kernel_cache_(kernel_cache), refused_calls_(refused_calls) {}
 
+  // Whether the previous lookup found a directory other than the parent. A file is not worth a check otherwise.
+  bool follows_other_directory(const TargetLookup& lookup);
   // Returns the kind of node for the reply. Fails with ESTALE if the kernel may already hold a former ancestor.
   Task<Result<NodeVisibility>> check_lookup(TargetLookup lookup);
   // Returns `timeout` if the kernel may cache the entry of `directory`, and otherwise 0. A cached entry hides the
@@ -41,7 +43,8 @@ class AncestorCheck {
   // Returns the ancestors of the lookup's parent that the kernel may have resolved as the source.
   std::vector<NodeId> find_possible_sources(const TargetLookup& lookup);
   Task<Result<NodeVisibility>> refuse_lookup(TargetLookup lookup, std::vector<NodeId> source_ids);
-  Task<SystemCall> get_system_call(const TargetLookup& lookup);
+  // Whether the caller holds the lock of the node's parent, as a rename of that node does.
+  Task<bool> is_parent_locked(NodeId node_id);
   Task<Result<bool>> is_target_a_former_ancestor(const TargetLookup& lookup);
   // Whether leases confirm the kernel's tree above `directory_id`. Requests the first lease that is missing.
   bool is_path_confirmed(NodeId directory_id);
@@ -51,6 +54,7 @@ class AncestorCheck {
 
   Client& client_;
   NodeTable& nodes_;
+  KernelCache& kernel_cache_;
   RefusedCalls& refused_calls_;
   TaskScope lease_request_;
 };

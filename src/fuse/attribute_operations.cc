@@ -31,7 +31,13 @@ bool affects_only_change_time(const AttributeChanges& changes, const Attributes&
 Task<Result<Attributes>> MountedFileSystem::get_attributes(Caller caller, NodeId node_id) {
   threads_.take_state(caller.thread_id);
   const Node& node = nodes_.get_node(node_id);
+  if (paths_.observe_request(node)) HLFS_CO_TRY(co_await paths_.check_request(caller.thread_id, node));
   Result<Attributes> attributes = co_await client_.get_attributes(node.file_id);
+  if (attributes && is_directory(*attributes) && node.parent_id != 0 &&
+      attributes->parent_id() != node.name.directory_id) {
+    paths_.watch_directory(node_id);
+    HLFS_CO_TRY(co_await paths_.check_request(caller.thread_id, node));
+  }
   // With a stored link count of 0 the kernel fails a link without a request, even if its source was only replaced.
   if (attributes && attributes->link_count() == 0) kernel_cache_.invalidate_attributes(node_id);
   co_return attributes;
@@ -40,6 +46,7 @@ Task<Result<Attributes>> MountedFileSystem::get_attributes(Caller caller, NodeId
 Task<Result<Attributes>> MountedFileSystem::set_attributes(Caller caller, NodeId node_id, AttributeChanges changes,
                                                            bool is_open_for_writing) {
   Node& node = nodes_.get_node(node_id);
+  if (paths_.observe_request(node)) HLFS_CO_TRY(co_await paths_.check_request(caller.thread_id, node));
   node.lookup_series = {};  // tar changes the times, owner and mode in turn; only one of these waits for the kernel.
   entry_timeouts_.observe_change(caller.thread_id);
   if (is_empty(changes)) co_return co_await client_.get_attributes(node.file_id);
@@ -64,8 +71,12 @@ Task<Result<Attributes>> MountedFileSystem::set_attributes(Caller caller, NodeId
 }
 
 Task<Status> MountedFileSystem::check_access(Caller caller, NodeId node_id, int access_mask) {
+  Node& node = nodes_.get_node(node_id);
+  // chdir sends this request.
+  if (access_mask == X_OK && node.type == proto::FILE_TYPE_DIRECTORY) paths_.watch_working_directory(node);
+  if (paths_.observe_request(node)) HLFS_CO_TRY(co_await paths_.check_request(caller.thread_id, node));
   if (access_mask == F_OK) co_return {};
-  HLFS_CO_TRY_ASSIGN(const Attributes file, co_await get_permission_attributes(nodes_.get_node(node_id)));
+  HLFS_CO_TRY_ASSIGN(const Attributes file, co_await get_permission_attributes(node));
   co_return hlfs::check_access(caller, file, access_mask);
 }
 
@@ -101,11 +112,13 @@ Task<Status> MountedFileSystem::remove_xattr(Caller caller, NodeId node_id, std:
 
 Task<Status> MountedFileSystem::authorize_xattr(const Caller& caller, NodeId node_id, const std::string& name,
                                                 int access_mask) {
+  const Node& node = nodes_.get_node(node_id);
+  if (paths_.observe_request(node)) HLFS_CO_TRY(co_await paths_.check_request(caller.thread_id, node));
   if (name.starts_with(kTrustedPrefix)) co_return {};  // The kernel requires CAP_SYS_ADMIN.
   // Access control lists and security labels would be stored without being enforced.
   if (!name.starts_with(kUserPrefix)) co_return make_error(ErrorCode::kNotSupported);
   if (caller.is_root()) co_return {};
-  HLFS_CO_TRY_ASSIGN(const Attributes file, co_await get_permission_attributes(nodes_.get_node(node_id)));
+  HLFS_CO_TRY_ASSIGN(const Attributes file, co_await get_permission_attributes(node));
   if (access_mask == W_OK && is_directory(file) && is_restricted_by_sticky_bit(caller, file)) {
     co_return make_error(ErrorCode::kNotPermitted);
   }

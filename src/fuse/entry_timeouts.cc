@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "common/event_counter.h"
-#include "runtime/synchronization.h"
 
 namespace hlfs {
 namespace {
@@ -38,16 +37,6 @@ bool is_searchable_by_all(const Attributes& directory) {
 
 EntryTimeouts::EntryTimeouts(Client& client, NodeTable& nodes)
     : client_(client), runtime_(client.get_runtime()), nodes_(nodes), tick_timer_(runtime_) {}
-
-std::function<Task<>(DirectoryLease)> EntryTimeouts::make_recall_hook(EntryTimeouts* const& timeouts) {
-  return [&timeouts](DirectoryLease lease) -> Task<> {
-    while (timeouts != nullptr) {
-      const Duration delay = timeouts->get_recall_delay(get_file_id(lease.attributes));
-      if (delay == 0ns) break;
-      co_await sleep_for(timeouts->runtime_, delay);
-    }
-  };
-}
 
 void EntryTimeouts::observe_traversal(uint32_t thread_id) {
   uint64_t* count = traversal_counts_.find(thread_id);

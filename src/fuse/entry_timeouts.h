@@ -7,7 +7,6 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
-#include <functional>
 
 #include "client/client.h"
 #include "common/hint_cache.h"
@@ -21,10 +20,6 @@ class EntryTimeouts {
 
   EntryTimeouts(Client& client, NodeTable& nodes);
 
-  // Returns a ClientOptions::on_lease_recall that waits until no cached entry relies on the lease. The client exists
-  // before and after this object, so the hook reads `timeouts`, which is null at those times.
-  static std::function<Task<>(DirectoryLease)> make_recall_hook(EntryTimeouts* const& timeouts);
-
   // Returns the timeout for the reply, about to be sent, to a lookup by `thread_id` that found `directory`.
   Duration grant_timeout(uint32_t thread_id, Node& directory);
   // Call for every request. The kernel starts a timeout when the caller wakes up, which is certain to have happened
@@ -33,6 +28,8 @@ class EntryTimeouts {
   // Call when a thread looks up a name in the directory that its previous lookup found, and when it changes anything.
   void observe_traversal(uint32_t thread_id);
   void observe_change(uint32_t thread_id) { traversal_counts_.erase(thread_id); }
+  // Returns 0 if no cached entry relies on the lease of `directory_id`, and otherwise the time until the next check.
+  Duration get_recall_delay(FileId directory_id) const;
 
   // True for a moment after this process or the machine was paused between a grant and the start of its timeout,
   // which may then outlast the leases. Requests must pass verify_path meanwhile.
@@ -52,8 +49,6 @@ class EntryTimeouts {
   };
 
   Duration select_timeout(uint32_t thread_id, Node& directory, Instant now);
-  // Returns 0 if no cached entry relies on the lease of `directory_id`, and otherwise the time until the next check.
-  Duration get_recall_delay(FileId directory_id) const;
   void confirm_grant(const PendingGrant& grant, Instant now);
   void find_late_grants(Instant now);
   bool has_pending_grant(FileId directory_id) const;

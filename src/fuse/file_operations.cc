@@ -45,6 +45,7 @@ void confirm_page_cache(FileHandle& handle) {
 Task<Result<FileHandle*>> MountedFileSystem::open_file(Caller caller, NodeId node_id, int flags) {
   const ThreadState thread = threads_.take_state(caller.thread_id);
   Node& node = nodes_.get_node(node_id);
+  if (paths_.observe_request(node)) HLFS_CO_TRY(co_await paths_.check_request(caller.thread_id, node));
   const bool expects_read = (flags & O_ACCMODE) != O_WRONLY && (flags & O_TRUNC) == 0;
   if (expects_read) prefetching_lookup_count_ = kPrefetchingLookupsPerRead;
   HLFS_CO_TRY_ASSIGN(std::unique_ptr<OpenFile> file, co_await client_.open_file(node.file_id, expects_read));

@@ -14,6 +14,7 @@
 #include "fuse/file_system_options.h"
 #include "fuse/kernel_cache.h"
 #include "fuse/node_table.h"
+#include "fuse/path_monitor.h"
 #include "fuse/permissions.h"
 #include "fuse/refused_calls.h"
 #include "fuse/thread_history.h"
@@ -38,6 +39,10 @@ class MountedFileSystem {
  public:
   MountedFileSystem(Client& client, KernelCache& kernel_cache, FileSystemOptions options);
 
+  // Returns a ClientOptions::on_lease_recall that waits until no cached entry relies on the lease. The client exists
+  // before and after this object, so the hook reads `file_system`, which is null at those times.
+  static std::function<Task<>(DirectoryLease)> make_recall_hook(MountedFileSystem* const& file_system);
+
   // Call if the kernel can map files that were opened to bypass the page cache (Linux 6.6).
   void enable_uncached_reads() { are_uncached_reads_enabled_ = true; }
 
@@ -48,7 +53,7 @@ class MountedFileSystem {
   Task<Result<NodeEntry>> lookup(Caller caller, NodeId parent_id, std::string name);
   void forget(NodeId node_id, uint64_t lookup_count) { nodes_.forget_lookups(node_id, lookup_count); }
   Task<Result<DirectoryStream*>> open_directory(Caller caller, NodeId node_id);
-  void release_directory(DirectoryStream* stream) { streams_.erase(stream); }
+  void release_directory(NodeId node_id, DirectoryStream* stream);
 
   // ---- Changes of names (name_operations.cc) ----
 
@@ -107,11 +112,14 @@ class MountedFileSystem {
   Task<Status> authorize_removal(const Caller& caller, NodeId parent_id, const std::string& name,
                                  std::optional<FileId>& expected_id);
   Task<Result<Attributes>> find_entry(const Caller& caller, const Node& parent, const std::string& name);
+  Task<Result<NodeEntry>> lookup_for_repair(const Node& parent, const std::string& name);
   Task<Result<NodeVisibility>> select_visibility(const Caller& caller, TargetLookup lookup,
                                                  const Result<Attributes>& file);
   Node* find_own_private_node(const Caller& caller, const Node& parent, const std::string& name);
   // Returns the node that the kernel has resolved `name` to for the caller's current system call, if any.
   Node* find_resolved_node(const Caller& caller, NodeId parent_id, const std::string& name);
+  // Whether that may be a directory that has lost the name, which another thread's lookup has found out since.
+  bool is_resolved_node_unknown(const Caller& caller, NodeId parent_id, const std::string& name);
   Task<Status> remove_entry(Caller caller, NodeId parent_id, std::string name, bool is_directory);
   Failure refuse_removal(const Caller& caller, const EntryName& name);
   Task<Status> rename_entry(const Caller& caller, NodeId parent_id, const std::string& name, NodeId new_parent_id,
@@ -139,7 +147,9 @@ class MountedFileSystem {
   EntryTimeouts entry_timeouts_{client_, nodes_};
   ThreadHistory threads_;
   RefusedCalls refused_calls_{client_.get_runtime()};
-  AncestorCheck ancestor_check_{client_, nodes_, refused_calls_};
+  AncestorCheck ancestor_check_{client_, nodes_, kernel_cache_, refused_calls_};
+  PathRepair path_repair_{client_, nodes_, kernel_cache_};
+  PathMonitor paths_{client_, nodes_, kernel_cache_, path_repair_};
   boost::unordered_flat_map<FileId, FileUsage> usages_;
   boost::unordered_flat_map<FileHandle*, std::unique_ptr<FileHandle>> handles_;
   boost::unordered_flat_map<DirectoryStream*, std::unique_ptr<DirectoryStream>> streams_;

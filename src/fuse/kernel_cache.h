@@ -10,7 +10,7 @@
 
 namespace hlfs {
 
-// Invalidates what the kernel has cached. Each task waits for kernel locks that other requests may hold.
+// Inspects and changes what the kernel has cached. Each task waits for kernel locks that other requests may hold.
 class KernelCache {
  public:
   virtual ~KernelCache() = default;
@@ -21,6 +21,18 @@ class KernelCache {
   virtual void invalidate_attributes(NodeId node_id) = 0;
   // Drops entries, given by parent and name, so that the kernel forgets their nodes once they are unused.
   virtual Task<> invalidate_entries(std::vector<std::pair<NodeId, std::string>> entries) = 0;
+  // Drops an entry, and marks its inode as removed if that is `node_id`.
+  virtual Task<> delete_entry(NodeId parent_id, std::string name, NodeId node_id) = 0;
+  // Returns true as soon as no system call holds the lock of a directory.
+  virtual Task<bool> wait_for_lock(NodeId directory_id) = 0;
+
+  // Resolves the names from the root to a directory on a thread of this process. Returns whether that succeeded.
+  virtual Task<bool> resolve_path(std::vector<std::string> names) = 0;
+  virtual bool is_resolving_thread(uint32_t thread_id) const = 0;
+  // Returns 0 if the thread's working directory is elsewhere or unknown.
+  virtual NodeId get_working_directory(uint32_t thread_id) const = 0;
+  // Returns the nodes that are the working directory of a visible process.
+  virtual Task<std::vector<NodeId>> list_working_directories() = 0;
 };
 
 }  // namespace hlfs

@@ -1,7 +1,12 @@
 #include "fuse/kernel_notifier.h"
 
+#include <unistd.h>
+
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <climits>
+
+#include "fuse/mount_paths.h"
 
 namespace hlfs {
 
@@ -12,6 +17,12 @@ struct KernelNotifier::ThreadPool {
 KernelNotifier::KernelNotifier(EventLoop& loop) : loop_(loop), threads_(std::make_unique<ThreadPool>()) {}
 
 KernelNotifier::~KernelNotifier() = default;
+
+void KernelNotifier::start(fuse_session* session, const std::string& mount_point) {
+  session_ = session;
+  mount_point_ = mount_point;
+  device_ = get_device(mount_point.c_str());
+}
 
 Task<> KernelNotifier::stop() {
   session_ = nullptr;
@@ -35,6 +46,38 @@ Task<> KernelNotifier::invalidate_entries(std::vector<std::pair<NodeId, std::str
       fuse_lowlevel_notify_inval_entry(session, parent_id, name.c_str(), name.size());
     }
   });
+}
+
+Task<> KernelNotifier::delete_entry(NodeId parent_id, std::string name, NodeId node_id) {
+  return run_on_thread([parent_id, name = std::move(name), node_id](fuse_session* session) {
+    fuse_lowlevel_notify_delete(session, parent_id, node_id, name.c_str(), name.size());
+  });
+}
+
+// The kernel locks the directory before it finds that no entry has this name.
+Task<bool> KernelNotifier::wait_for_lock(NodeId directory_id) {
+  co_await invalidate_entries({{directory_id, std::string(NAME_MAX + 1, '.')}});
+  co_return true;
+}
+
+Task<bool> KernelNotifier::resolve_path(std::vector<std::string> names) {
+  const auto is_resolved = std::make_shared<bool>();
+  co_await run_on_thread([this, is_resolved, names = std::move(names)](fuse_session*) {
+    resolver_id_ = gettid();
+    *is_resolved = resolve_directory(mount_point_, device_, names);
+    resolver_id_ = 0;
+  });
+  co_return *is_resolved;
+}
+
+NodeId KernelNotifier::get_working_directory(uint32_t thread_id) const {
+  return find_working_directory(device_, std::to_string(thread_id));
+}
+
+Task<std::vector<NodeId>> KernelNotifier::list_working_directories() {
+  const auto node_ids = std::make_shared<std::vector<NodeId>>();
+  co_await run_on_thread([node_ids, device = device_](fuse_session*) { *node_ids = find_working_directories(device); });
+  co_return std::move(*node_ids);
 }
 
 Task<> KernelNotifier::run_on_thread(std::function<void(fuse_session*)> notify) {

@@ -7,14 +7,19 @@
 namespace hlfs {
 namespace {
 
-// The kernel opens FIFOs and devices and connects to sockets without a request, so only the lookup can check them. Not
-// every system call is recognized, so a caller without any permission gets a private node, which reaches no process.
+// The kernel opens FIFOs and connects to sockets without a request, so only the lookup can check them. A descriptor can
+// be reopened with any access mode, so the public node is only for a caller that has every permission or can grant it.
+// A private node reaches no process.
 Task<Result<NodeVisibility>> authorize_special_file(Runtime& runtime, const Caller& caller, const Attributes& file) {
-  if (check_access(caller, file, R_OK | W_OK)) co_return NodeVisibility::kPublic;
+  const bool is_socket = file.type() == proto::FILE_TYPE_SOCKET;
+  if (caller.is_checked_by_kernel || check_access(caller, file, is_socket ? W_OK : R_OK | W_OK))
+    co_return NodeVisibility::kPublic;
   const SystemCall call = co_await wait_for_system_call(runtime, caller.system_call_reader, caller.thread_id);
   HLFS_CO_TRY(check_access(caller, file, call.access_mask));
-  const bool may_read = file.type() != proto::FILE_TYPE_SOCKET && check_access(caller, file, R_OK);
-  co_return may_read || check_access(caller, file, W_OK) ? NodeVisibility::kPublic : NodeVisibility::kPrivate;
+  if (file.type() != proto::FILE_TYPE_FIFO) co_return NodeVisibility::kPrivate;
+  if (caller.is_owner_or_root(file) && !call.has_unknown_flags) co_return NodeVisibility::kPublic;
+  if (call.may_open) co_return make_error(ErrorCode::kAccessDenied);
+  co_return NodeVisibility::kPrivate;
 }
 
 }  // namespace
@@ -22,10 +27,25 @@ Task<Result<NodeVisibility>> authorize_special_file(Runtime& runtime, const Call
 MountedFileSystem::MountedFileSystem(Client& client, KernelCache& kernel_cache, FileSystemOptions options)
     : client_(client), kernel_cache_(kernel_cache), options_(options) {}
 
+std::function<Task<>(DirectoryLease)> MountedFileSystem::make_recall_hook(MountedFileSystem* const& file_system) {
+  return [&file_system](DirectoryLease lease) -> Task<> {
+    if (file_system != nullptr) file_system->paths_.start_checks();
+    while (file_system != nullptr) {
+      const Duration delay = file_system->entry_timeouts_.get_recall_delay(get_file_id(lease.attributes));
+      if (delay == 0ns) break;
+      co_await sleep_for(file_system->client_.get_runtime(), delay);
+    }
+  };
+}
+
 Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_id, std::string name) {
   const Node& parent = nodes_.get_node(parent_id);
+  if (kernel_cache_.is_resolving_thread(caller.thread_id)) co_return co_await lookup_for_repair(parent, name);
+  if (paths_.observe_request(parent)) {
+    const Node* node = nodes_.find_entry(parent_id, name);
+    HLFS_CO_TRY(co_await paths_.check_request(caller.thread_id, parent, node == nullptr ? 0 : node->id));
+  }
   TargetLookup target{.thread_id = caller.thread_id,
-                      .system_call_reader = caller.system_call_reader,
                       .parent_id = parent_id,
                       .name = {parent.file_id, name},
                       .start_time = get_time(),
@@ -40,6 +60,9 @@ Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_i
     thread.reopened_file_id = {};
     recent_lookups.record_lookup(parent_id, name, 0);
     nodes_.mark_as_missing(parent_id, name);
+    if (has_error(file, ErrorCode::kAccessDenied)) {
+      if (const Node* node = nodes_.find_child(parent_id, name)) paths_.restore_entry(*node);
+    }
     co_return Failure(visibility ? file.error() : visibility.error());
   }
 
@@ -66,6 +89,18 @@ Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_i
   co_return entry;
 }
 
+Task<Result<NodeEntry>> MountedFileSystem::lookup_for_repair(const Node& parent, const std::string& name) {
+  Result<Attributes> file = co_await client_.lookup({parent.file_id, name});
+  if (!file) {
+    nodes_.mark_as_missing(parent.id, name);
+    co_return Failure(file.error());
+  }
+  Node* node = path_repair_.find_moved_node(parent, name, *file);
+  if (node == nullptr) co_return add_entry(parent, name, std::move(*file));
+  ++node->lookup_count;
+  co_return NodeEntry{node->id, std::move(*file)};
+}
+
 Task<Result<Attributes>> MountedFileSystem::find_entry(const Caller& caller, const Node& parent,
                                                        const std::string& name) {
   // For user 0 this only takes the root directory's lease, which the kernel's caching of its entries requires.
@@ -80,10 +115,12 @@ Task<Result<NodeVisibility>> MountedFileSystem::select_visibility(const Caller& 
     co_return co_await authorize_special_file(client_.get_runtime(), caller, *file);
   }
   lookup.has_found_directory = file && is_directory(*file);
-  if (!lookup.has_found_directory && !has_error(file, ErrorCode::kNotFound)) co_return NodeVisibility::kPublic;
+  if (!file && !has_error(file, ErrorCode::kNotFound)) co_return NodeVisibility::kPublic;
   const Node* node = nodes_.find_public_child(lookup.parent_id, lookup.name.name);
   if (file && refused_calls_.requires_private_node(caller.thread_id, lookup.name, node))
     co_return NodeVisibility::kPrivate;
+  if (file && !lookup.has_found_directory && !ancestor_check_.follows_other_directory(lookup))
+    co_return NodeVisibility::kPublic;
   co_return co_await ancestor_check_.check_lookup(std::move(lookup));
 }
 
@@ -99,11 +136,18 @@ Node* MountedFileSystem::find_own_private_node(const Caller& caller, const Node&
 Task<Result<DirectoryStream*>> MountedFileSystem::open_directory(Caller caller, NodeId node_id) {
   threads_.take_state(caller.thread_id);
   const Node& node = nodes_.get_node(node_id);
+  if (paths_.observe_request(node)) HLFS_CO_TRY(co_await paths_.check_request(caller.thread_id, node));
   if (!caller.is_root()) HLFS_CO_TRY(co_await authorize_directory(caller, node, R_OK));
+  paths_.observe_open(node_id, caller.thread_id);
   auto stream = std::make_unique<DirectoryStream>(client_, node.file_id);
   DirectoryStream* result = stream.get();
   streams_[result] = std::move(stream);
   co_return result;
+}
+
+void MountedFileSystem::release_directory(NodeId node_id, DirectoryStream* stream) {
+  paths_.observe_release(node_id);
+  streams_.erase(stream);
 }
 
 Task<Result<Attributes>> MountedFileSystem::authorize_directory(const Caller& caller, const Node& directory,
@@ -116,7 +160,9 @@ Task<Result<Attributes>> MountedFileSystem::authorize_directory(const Caller& ca
 
 NodeEntry MountedFileSystem::add_entry(const Node& parent, const std::string& name, Attributes attributes,
                                        NodeVisibility visibility) {
-  const NodeId node_id = nodes_.add_lookup(parent, name, attributes, visibility).id;
+  Node& node = nodes_.add_lookup(parent, name, attributes, visibility);
+  if (is_directory(attributes)) node.resolved_at = get_time();
+  const NodeId node_id = node.id;
   if (nodes_.get_node_count() > options_.maximum_node_count && eviction_.empty()) eviction_.spawn(evict_nodes());
   return {node_id, std::move(attributes)};
 }

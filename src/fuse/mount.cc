@@ -12,6 +12,7 @@
 
 #include "fuse/abort_watchdog.h"
 #include "fuse/kernel_notifier.h"
+#include "fuse/mount_paths.h"
 #include "fuse/reply_writer.h"
 #include "fuse/request_dispatcher.h"
 #include "library/client_thread.h"
@@ -60,7 +61,12 @@ Status KernelSession::mount(EventLoop& loop, const MountOptions& options) {
   std::string option_list = "-ofsname=hlfs,subtype=hlfs,noatime";
   if (geteuid() == 0) option_list += ",allow_other";
   if (!options.kernel_options.empty()) option_list += "," + options.kernel_options;
-  has_default_permissions = (option_list + ",").find(",default_permissions,") != std::string::npos;
+  const auto has_option = [&](std::string_view name) {
+    return (option_list + ",").find(fmt::format(",{},", name)) != std::string::npos;
+  };
+  // Only the kernel knows the groups of a caller outside the PID namespace, and only it sees the open of a device.
+  if (!is_in_initial_pid_namespace() || has_option("dev")) option_list += ",default_permissions";
+  has_default_permissions = has_option("default_permissions");
   std::string program_name = "hlfs";
   char* argument_values[] = {program_name.data(), option_list.data()};
   fuse_args arguments = FUSE_ARGS_INIT(2, argument_values);
@@ -115,9 +121,9 @@ ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count,
   return header.len;
 }
 
-// `timeouts` is set while the kernel may have cached entries.
+// `active_file_system` is set while the kernel may have cached entries.
 Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, const Callback& on_mounted,
-                         EntryTimeouts*& timeouts) {
+                         MountedFileSystem*& active_file_system) {
   EventLoop& loop = thread.get_loop();
   if (!options.disables_busy_polling) loop.enable_busy_polling();
   Client& client = thread.get_client();
@@ -125,12 +131,12 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
   loop.handle_termination_signals([is_stopping] { is_stopping.set_value(true); });
   KernelNotifier notifier(loop);
   MountedFileSystem file_system(client, notifier, options.file_system);
-  timeouts = &file_system.get_entry_timeouts();
-  const ScopeGuard reset_timeouts([&timeouts] { timeouts = nullptr; });
+  active_file_system = &file_system;
+  const ScopeGuard deactivation([&active_file_system] { active_file_system = nullptr; });
   KernelSession session(client, file_system);
   HLFS_CO_TRY(session.mount(loop, options));
   HLFS_CO_TRY_ASSIGN(const ScopeGuard watchdog, start_abort_watchdog(options.mount_point));
-  notifier.start(session.get_session());
+  notifier.start(session.get_session(), options.mount_point);
   std::unique_ptr<DescriptorWatch> watch;
   watch = loop.watch_descriptor(fuse_session_fd(session.get_session()), [&] {
     loop.expect_event();
@@ -155,12 +161,12 @@ Status run_mount(const MountOptions& options, const Callback& on_mounted) {
   }
   if (error) return make_system_error(error.value(), fmt::format("mount point {}", options.mount_point));
 
-  EntryTimeouts* timeouts = nullptr;
+  MountedFileSystem* file_system = nullptr;
   const ClientOptions client_options{.connect_timeout = options.connect_timeout,
                                      .uses_read_leases = true,
-                                     .on_lease_recall = EntryTimeouts::make_recall_hook(timeouts)};
+                                     .on_lease_recall = MountedFileSystem::make_recall_hook(file_system)};
   HLFS_TRY_ASSIGN(const auto thread, ClientThread::connect(options.config_path, client_options));
-  return thread->run([&] { return serve_mount(*thread, resolved_options, on_mounted, timeouts); });
+  return thread->run([&] { return serve_mount(*thread, resolved_options, on_mounted, file_system); });
 }
 
 }  // namespace hlfs

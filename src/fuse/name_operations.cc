@@ -20,9 +20,9 @@ Task<Status> require_own_file(Client& client, const Caller& caller, const EntryN
 }
 
 // After a successful reply the kernel marks the directory that it resolved as deleted, or decrements the link count
-// of the file, which only linkat of a descriptor uses. Returns the id of `node` if the request must apply to it.
+// of the file, which only linkat of a descriptor uses. So the request must apply to `node`, if there is one.
 std::optional<FileId> get_expected_id(const Node* node) {
-  if (node == nullptr || (node->type != proto::FILE_TYPE_DIRECTORY && node->handle_count == 0)) return std::nullopt;
+  if (node == nullptr) return std::nullopt;
   return node->file_id;
 }
 
@@ -53,6 +53,9 @@ Task<Result<NodeEntry>> MountedFileSystem::create_node(Caller caller, NodeId par
 Task<Result<NodeEntry>> MountedFileSystem::link(Caller caller, NodeId node_id, NodeId parent_id, std::string name) {
   const Node& source = nodes_.get_node(node_id);
   const Node& parent = nodes_.get_node(parent_id);
+  for (const Node* node : {&source, &parent}) {
+    if (paths_.observe_request(*node)) HLFS_CO_TRY(co_await paths_.check_request(caller.thread_id, *node));
+  }
   const EntryName target{parent.file_id, name};
   const std::optional<Refusal> refusal = refused_calls_.take_refusal(caller.thread_id, Refusal::Kind::kLink, target);
   threads_.take_state(caller.thread_id);
@@ -80,9 +83,12 @@ Task<Status> MountedFileSystem::remove_directory(Caller caller, NodeId parent_id
 }
 
 Task<Status> MountedFileSystem::remove_entry(Caller caller, NodeId parent_id, std::string name, bool is_directory) {
-  const EntryName entry{nodes_.get_node(parent_id).file_id, name};
+  const Node& parent = nodes_.get_node(parent_id);
+  if (paths_.observe_request(parent)) HLFS_CO_TRY(co_await paths_.check_request(caller.thread_id, parent));
+  const EntryName entry{parent.file_id, name};
   std::optional<FileId> expected_id;
   if (!refused_calls_.take_refusal(caller.thread_id, Refusal::Kind::kRemoval, entry)) {
+    if (is_resolved_node_unknown(caller, parent_id, name)) co_return refuse_removal(caller, entry);
     expected_id = get_expected_id(find_resolved_node(caller, parent_id, name));
   }
   while (true) {
@@ -104,17 +110,27 @@ Task<Status> MountedFileSystem::rename(Caller caller, NodeId parent_id, std::str
                                        std::string new_name, unsigned rename_flags) {
   if ((rename_flags & ~RENAME_NOREPLACE) != 0) co_return make_error(ErrorCode::kInvalidArgument);
   const Node& new_parent = nodes_.get_node(new_parent_id);
+  const Node& parent = nodes_.get_node(parent_id);
+  for (const Node* node : {&parent, &new_parent}) {
+    if (paths_.observe_request(*node)) HLFS_CO_TRY(co_await paths_.check_request(caller.thread_id, *node));
+  }
   const EntryName target{new_parent.file_id, new_name};
-  const Node* source = find_resolved_node(caller, parent_id, name);
+  Node* source = find_resolved_node(caller, parent_id, name);
   const NodeId source_node_id = source == nullptr ? 0 : source->id;
+  if (source != nullptr) source->is_being_renamed = true;
+  const ScopeGuard completion([this, source_node_id] {
+    if (Node* node = nodes_.find_node(source_node_id)) node->is_being_renamed = false;
+  });
   RenamePreconditions preconditions;
   if (!refused_calls_.take_refusal(caller.thread_id, Refusal::Kind::kRemoval, target)) {
     // The kernel would give a directory that another mount has moved a path that it never had.
     if (source != nullptr && source->type == proto::FILE_TYPE_DIRECTORY) preconditions.source_id = source->file_id;
-    if (rename_flags == 0)
+    if (rename_flags == 0) {
+      if (is_resolved_node_unknown(caller, new_parent_id, new_name)) co_return refuse_removal(caller, target);
       preconditions.target_id = get_expected_id(find_resolved_node(caller, new_parent_id, new_name));
+    }
     // Through two nodes of one directory, the kernel takes the rename of an entry to itself for a replacement.
-    const bool is_same_entry = EntryName{nodes_.get_node(parent_id).file_id, name} == target;
+    const bool is_same_entry = EntryName{parent.file_id, name} == target;
     if (is_same_entry && preconditions.target_id) co_return refuse_removal(caller, target);
   }
   while (true) {
@@ -135,7 +151,7 @@ Task<Status> MountedFileSystem::rename(Caller caller, NodeId parent_id, std::str
   }
 }
 
-// The repetition resolves a directory at `name` to a private node, and so needs no precondition.
+// The repetition resolves `name` to a private node, and so needs no precondition.
 Failure MountedFileSystem::refuse_removal(const Caller& caller, const EntryName& name) {
   count_event<"fuse.resolved_file_moved">();
   return refused_calls_.add_refusal(caller.thread_id, {Refusal::Kind::kRemoval, name});
@@ -146,8 +162,12 @@ Node* MountedFileSystem::find_resolved_node(const Caller& caller, NodeId parent_
   const RecentLookups& lookups = threads_.get_state(caller.thread_id).recent_lookups;
   if (const RecentLookups::Lookup* lookup = lookups.find_lookup(parent_id, name))
     return nodes_.find_node(lookup->node_id);
-  Node* node = nodes_.find_child(parent_id, name);
-  return node == nullptr || node->is_name_missing ? nullptr : node;
+  return nodes_.find_entry(parent_id, name);
+}
+
+bool MountedFileSystem::is_resolved_node_unknown(const Caller& caller, NodeId parent_id, const std::string& name) {
+  return threads_.get_state(caller.thread_id).recent_lookups.find_lookup(parent_id, name) == nullptr &&
+         nodes_.has_displaced_directory(parent_id, name);
 }
 
 Task<Status> MountedFileSystem::rename_entry(const Caller& caller, NodeId parent_id, const std::string& name,

@@ -27,11 +27,24 @@ Node* NodeTable::find_child(NodeId parent_id, const std::string& name) {
   return position == children_.end() ? nullptr : position->second;
 }
 
+Node* NodeTable::find_entry(NodeId parent_id, const std::string& name) {
+  Node* node = find_child(parent_id, name);
+  return node == nullptr || node->is_name_missing ? nullptr : node;
+}
+
 Node* NodeTable::find_public_child(NodeId parent_id, const std::string& name) {
   Node* node = find_child(parent_id, name);
   if (node == nullptr || !node->is_private) return node;
   node = find_node(node->public_node_id);
   return node != nullptr && node->parent_id == parent_id && node->name.name == name ? node : nullptr;
+}
+
+bool NodeTable::has_displaced_directory(NodeId parent_id, const std::string& name) {
+  const Node* node = find_child(parent_id, name);
+  if (node != nullptr && node->type == proto::FILE_TYPE_DIRECTORY && node->is_name_missing) return true;
+  const ChildKey key(parent_id, name);
+  const auto position = displaced_directories_.lower_bound({key, 0});
+  return position != displaced_directories_.end() && position->first == key;
 }
 
 std::vector<NodeId> NodeTable::get_ancestor_ids(NodeId id) {
@@ -53,10 +66,12 @@ Node& NodeTable::add_shared_lookup(const Attributes& file) {
 }
 
 Node& NodeTable::add_lookup(NodeId parent_id, EntryName name, const Attributes& file, NodeVisibility visibility) {
-  const Node* current = find_child(parent_id, name.name);
-  const bool is_revalidation = current != nullptr && !current->is_name_missing;
+  const bool is_revalidation = find_entry(parent_id, name.name) != nullptr;
   Node* node = find_public_child(parent_id, name.name);
-  if (node != nullptr && node->file_id != file.file_id()) node = nullptr;
+  if (node != nullptr && node->file_id != file.file_id()) {
+    if (node->type == proto::FILE_TYPE_DIRECTORY) displaced_directories_.insert({{parent_id, name.name}, node->id});
+    node = nullptr;
+  }
   if (node == nullptr || visibility == NodeVisibility::kPrivate) {
     if (node != nullptr) node->is_name_missing = true;
     const NodeId id = next_id_++;
@@ -78,6 +93,8 @@ Node& NodeTable::add_lookup(NodeId parent_id, EntryName name, const Attributes& 
 }
 
 void NodeTable::detach_node(const Node& node) {
+  if (node.type == proto::FILE_TYPE_DIRECTORY)
+    displaced_directories_.erase({{node.parent_id, node.name.name}, node.id});
   const auto position = children_.find({node.parent_id, node.name.name});
   if (position == children_.end() || position->second != &node) return;
   if (Node* public_node = node.is_private ? find_public_child(node.parent_id, node.name.name) : nullptr) {

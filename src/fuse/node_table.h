@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -48,14 +49,18 @@ struct Node : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost
   Instant uncached_until = Instant::min();  // Until then its entry gets no timeout.
   NodeId public_node_id = 0;                // Of the name of a private node, if it has one.
   Instant changed_at = Instant::min();      // When the latest successful SETATTR began.
+  Instant resolved_at = Instant::min();     // The time of the latest lookup; directories only.
   uint32_t handle_count = 0;
   uint32_t page_cache_handle_count = 0;
   std::optional<PageCacheState> page_cache;
   std::optional<uint64_t> locked_data_version;  // The version at which taking a lock last dropped the pages.
   bool has_subdirectory = false;                // A lookup in this directory has found one.
   bool is_private = false;
-  bool is_name_missing = false;  // The kernel has dropped the entry of `name`.
-  bool expects_create = false;   // This mount has created the directory or an entry in it.
+  bool is_working_directory = false;
+  bool is_being_renamed = false;  // Through this mount.
+  bool is_deleted = false;        // As far as the PathMonitor has found.
+  bool is_name_missing = false;   // The kernel has dropped the entry of `name`.
+  bool expects_create = false;    // This mount has created the directory or an entry in it.
 };
 
 // The nodes that the kernel knows. A reference stays valid until the kernel forgets the node, which it does not do
@@ -67,7 +72,11 @@ class NodeTable {
   Node& get_node(NodeId id);
   Node* find_node(NodeId id);
   Node* find_child(NodeId parent_id, const std::string& name);
+  // Like find_child, but null if the kernel has dropped the entry. Otherwise a lookup of the name is a revalidation.
+  Node* find_entry(NodeId parent_id, const std::string& name);
   Node* find_public_child(NodeId parent_id, const std::string& name);
+  // Whether the kernel still has a directory that it once resolved this name to, and that a lookup has not found again.
+  bool has_displaced_directory(NodeId parent_id, const std::string& name);
   // Returns the nodes above `id` in the kernel's tree, without the root.
   std::vector<NodeId> get_ancestor_ids(NodeId id);
   // Without the root.
@@ -97,6 +106,7 @@ class NodeTable {
   boost::intrusive::list<Node, boost::intrusive::constant_time_size<false>> nodes_by_use_;
   boost::unordered_flat_map<NodeId, std::unique_ptr<Node>> nodes_;
   boost::unordered_flat_map<ChildKey, Node*> children_;
+  std::set<std::pair<ChildKey, NodeId>> displaced_directories_;  // Another file has taken their name.
 };
 
 }  // namespace hlfs

@@ -15,7 +15,7 @@ bool is_granted(const Caller& caller, const Attributes& file, uint32_t access_ma
     return (access_mask & X_OK) == 0 || is_directory(file) || (file.mode() & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
   }
   if (caller.user_id == file.user_id()) return grants_access(kOwnerShift);
-  if (caller.are_groups_checked_by_kernel) return grants_access(kGroupShift) || grants_access(0);
+  if (caller.are_groups_checked_by_kernel()) return grants_access(kGroupShift) || grants_access(0);
   const bool is_group_relevant = grants_access(kGroupShift) != grants_access(0);
   return grants_access(is_group_relevant && caller.is_in_group(file.group_id()) ? kGroupShift : 0);
 }

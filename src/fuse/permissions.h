@@ -16,12 +16,14 @@ struct Caller {
   uint32_t group_id = 0;
   uint32_t thread_id = 0;                                 // 0 if the thread is outside the mount's PID namespace.
   std::function<bool(uint32_t)> has_supplementary_group;  // Reads /proc, so it is called only if the result matters.
-  bool are_groups_checked_by_kernel = false;  // Those of thread id 0 are unknown, but default_permissions is set.
+  bool is_checked_by_kernel = false;                      // The mount has default_permissions.
   SystemCallReader system_call_reader = read_system_call;
 
   bool is_root() const { return user_id == 0; }
+  // The groups of thread id 0 are unknown to the mount.
+  bool are_groups_checked_by_kernel() const { return thread_id == 0 && is_checked_by_kernel; }
   bool is_in_group(uint32_t group) const {
-    return group == group_id || are_groups_checked_by_kernel || has_supplementary_group(group);
+    return group == group_id || are_groups_checked_by_kernel() || has_supplementary_group(group);
   }
   bool is_owner_or_root(const Attributes& file) const { return is_root() || user_id == file.user_id(); }
 };

@@ -42,7 +42,7 @@ Caller get_caller(fuse_req_t request) {
   const fuse_ctx& context = *fuse_req_ctx(request);
   return {context.uid, context.gid, static_cast<uint32_t>(context.pid),
           [request](uint32_t group_id) { return has_supplementary_group(request, group_id); },
-          context.pid == 0 && get_context(request).has_default_permissions};
+          get_context(request).has_default_permissions};
 }
 
 // Runs `task` and passes its value to `send_reply`, or replies with its error. Cancels it only if the caller is being
@@ -234,8 +234,8 @@ void add_directory_handlers(fuse_lowlevel_ops& handlers) {
         request, read_directory(request, get_stream(info), offset, size),
         [](fuse_req_t request, const std::string& buffer) { fuse_reply_buf(request, buffer.data(), buffer.size()); });
   };
-  handlers.releasedir = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
-    get_file_system(request).release_directory(get_stream(info));
+  handlers.releasedir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* info) {
+    get_file_system(request).release_directory(node, get_stream(info));
     send_success(request);
   };
 }

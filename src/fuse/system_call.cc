@@ -36,24 +36,30 @@ std::optional<SystemCall> read_system_call(uint32_t thread_id) {
   switch (number) {
 #ifdef SYS_open
     case SYS_open:
-      return SystemCall{.is_known = true, .access_mask = get_open_mask(arguments[1])};
-    case SYS_rename:
-#endif
-    case SYS_renameat:
-    case SYS_renameat2:
-      return SystemCall{.is_known = true, .is_rename = true};
-    case SYS_openat:
-      return SystemCall{.is_known = true, .access_mask = get_open_mask(arguments[2])};
-#ifdef SYS_creat
+      return SystemCall{.access_mask = get_open_mask(arguments[1])};
     case SYS_creat:
+      return SystemCall{.access_mask = W_OK};
 #endif
+    case SYS_openat:
+      return SystemCall{.access_mask = get_open_mask(arguments[2])};
     case SYS_connect:
     case SYS_sendto:
     case SYS_sendmsg:
     case SYS_sendmmsg:
-      return SystemCall{.is_known = true, .access_mask = W_OK};
+      return SystemCall{.may_open = false, .access_mask = W_OK};
+    case SYS_openat2:
+    case SYS_open_tree:
+    case SYS_io_uring_enter:
+    case SYS_io_uring_setup:  // A kernel thread of io_uring shows the call that has created it.
+#ifdef __x86_64__
+    // open, creat and openat of i386. The native calls with these numbers resolve no path.
+    case SYS_fstat:
+    case SYS_lseek:
+    case SYS_preadv:
+#endif
+      return SystemCall{.has_unknown_flags = true};
     default:
-      return SystemCall{.is_known = true};
+      return SystemCall{.may_open = number < 0};
   }
 }
 

@@ -9,10 +9,11 @@
 
 namespace hlfs {
 
+// The defaults describe an unknown call: the mount may lack the permission to trace the thread.
 struct SystemCall {
-  bool is_known = false;  // False for thread id 0, and without the permission to trace the thread.
-  bool is_rename = false;
-  int access_mask = 0;  // What an open or a connection needs to the last component of its path.
+  bool may_open = true;            // The call may return a descriptor.
+  bool has_unknown_flags = false;  // It does so with an access mode that is not among its arguments.
+  int access_mask = 0;             // What an open or a connection needs to the last component of its path.
 };
 
 // Returns nothing if the thread has not blocked yet.

@@ -39,6 +39,12 @@ void reply_with_inode(Shard& shard, Request& request, Inode& inode, const proto:
   if (!request.rows.ignores_pending_writes()) offer_read_lease(shard, request, inode.get_attributes());
   if (inode.is_directory()) {
     inode.record_entry_change(options.own_change_time());
+    if (options.wants_name()) {
+      request.rows.scan_prefix(make_file_key(inode.get_id(), FileRow::kName), [&](std::string_view key, auto) {
+        request.reply.add_values(parse_name_key(key).name);
+        return false;
+      });
+    }
     if (options.wants_lease() && inode.has_name()) {
       request.reply.set_lease_ms(grant_directory_lease(shard, request, inode.get_id()));
     }

@@ -16,7 +16,7 @@ import test_mount_coherence as coherence
 import test_mount_moved_directories as moved_directories
 from fault_support import skip_unless_command_succeeds
 from local_cluster import HLFS_BINARY, LocalCluster, kill_process, pause_processes, wait_until
-from mount_support import MIB, expect_errno, requires_fuse
+from mount_support import MIB, expect_errno, open_with_openat2, requires_fuse
 from test_mount_permissions import OTHER, PROJECT_GROUP, create_file, switch_user
 
 pytestmark = requires_fuse
@@ -104,11 +104,11 @@ def test_killed_mount_of_a_user_exits_during_an_invalidation(user_cluster):
 
 
 @contextlib.contextmanager
-def mount_in_pid_namespace(cluster, mount_point, *arguments):
+def mount_in_pid_namespace(cluster, mount_point):
     """The kernel reports thread id 0 to this mount for every caller outside its namespace."""
     mount_point.mkdir(exist_ok=True)
     process = subprocess.Popen(["unshare", "--pid", "--fork", HLFS_BINARY, "--config", cluster.client_config, "mount",
-                                "--foreground", *arguments, mount_point])
+                                "--foreground", mount_point])
     try:
         wait_until(lambda: os.path.ismount(mount_point))
         yield
@@ -117,28 +117,44 @@ def mount_in_pid_namespace(cluster, mount_point, *arguments):
         assert process.wait(timeout=60) == 0
 
 
-@pytest.mark.parametrize("arguments", [[], ["-o", "default_permissions"]])
 @pytest.mark.parametrize("run_test", [
     coherence.test_replaced_name_is_always_readable_and_linkable,
     coherence.test_directory_that_is_moved_during_a_rename_onto_it_stays_usable,
     lambda directories: coherence.test_link_of_a_descriptor_follows_the_file(directories, os.O_PATH, True),
     lambda directories: moved_directories.test_former_ancestor_is_replaced_from_the_directory(
         directories, "x/y", "x", is_cached=False),
+    lambda directories: moved_directories.test_former_ancestor_is_renamed_by_any_system_call(
+        directories, os.rename, os.O_PATH),
+    lambda directories: moved_directories.test_former_ancestor_moves_into_the_directory(
+        directories, "x/a/b/y", "x", has_target=True, is_cached=False),
+    lambda directories: moved_directories.test_parent_is_current_directly_after_a_move(
+        directories, None, is_working_directory=False, has_entries=True),
 ])
-def test_caller_outside_the_pid_namespace_of_the_mount(mounted_cluster, directories, tmp_path, run_test, arguments):
-    with (mount_in_pid_namespace(mounted_cluster, tmp_path / "0", *arguments),
-          mount_in_pid_namespace(mounted_cluster, tmp_path / "1", *arguments)):
+def test_caller_outside_the_pid_namespace_of_the_mount(mounted_cluster, directories, tmp_path, run_test):
+    with (mount_in_pid_namespace(mounted_cluster, tmp_path / "0"),
+          mount_in_pid_namespace(mounted_cluster, tmp_path / "1")):
         run_test([tmp_path / str(index) / directories[0].name for index in range(2)])
 
 
 def test_kernel_checks_the_groups_of_a_caller_outside_the_pid_namespace(mounted_cluster, directories, tmp_path):
     create_file(directories[0] / "file", 0o640)
-    with mount_in_pid_namespace(mounted_cluster, tmp_path, "-o", "default_permissions"):
+    with mount_in_pid_namespace(mounted_cluster, tmp_path):
         with contextlib.chdir(tmp_path / directories[0].name):
             with switch_user(OTHER):
                 expect_errno(errno.EACCES, os.open, "file", os.O_RDONLY)
             with switch_user(OTHER, [PROJECT_GROUP]):
                 os.close(os.open("file", os.O_RDONLY))
+
+
+def test_kernel_checks_each_access_to_a_device(mounted_cluster, directories, tmp_path):
+    os.mknod(directories[0] / "null", stat.S_IFCHR | 0o604, os.stat("/dev/null").st_rdev)
+    run_command(HLFS_BINARY, "--config", mounted_cluster.client_config, "mount", "-o", "dev", tmp_path)
+    try:
+        with contextlib.chdir(tmp_path / directories[0].name), switch_user(OTHER):
+            os.close(open_with_openat2("null", os.O_RDONLY))
+            expect_errno(errno.EACCES, open_with_openat2, "null", os.O_WRONLY)
+    finally:
+        run_command("umount", "--lazy", tmp_path)
 
 
 def test_caller_in_a_nested_pid_namespace_has_its_groups(directories):

@@ -1,22 +1,27 @@
-"""Renames by a process whose directory another mount has moved, so that the kernel's tree above it is outdated."""
+"""Calls by a process whose directory another mount has moved, so that the kernel's tree above it is outdated."""
 import contextlib
 import errno
 import itertools
 import os
 import random
+import subprocess
 import time
 
 import pytest
 
-from mount_support import expect_errno
+from local_cluster import wait_until
+from mount_support import expect_errno, get_working_directory, rename_with_io_uring
 
 
 @contextlib.contextmanager
-def move_open_directory(directories, path, new_path="moved"):
-    """Yields a descriptor of `path` on the first mount, after the second one has renamed it to `new_path`."""
+def move_open_directory(directories, path, new_path="moved", flags=os.O_RDONLY):
+    """Yields a descriptor of `path` on the first mount, after the second one has renamed it to `new_path`.
+
+    With O_PATH in `flags`, the mount does not know of the descriptor, and so has not repaired the kernel's tree.
+    """
     first, second = directories
     (second / path).mkdir(parents=True, exist_ok=True)
-    descriptor = os.open(first / path, os.O_RDONLY)
+    descriptor = os.open(first / path, flags)
     try:
         os.rename(second / path, second / new_path)
         yield descriptor
@@ -45,6 +50,88 @@ def test_former_ancestor_moves_into_the_directory(directories, path, ancestor, h
         os.rename(first / ancestor, "target", dst_dir_fd=descriptor)
         assert os.stat("target", dir_fd=descriptor).st_ino == file_id
     assert os.stat(second / "moved/target").st_ino == file_id and not (first / ancestor).exists()
+
+
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_PATH])
+@pytest.mark.parametrize("rename", [os.rename, rename_with_io_uring])
+def test_former_ancestor_is_renamed_by_any_system_call(directories, rename, flags):
+    first, second = directories
+    with move_open_directory(directories, "x/y", flags=flags) as descriptor:
+        rename(first / "x", "x", dst_dir_fd=descriptor)
+    assert os.listdir(second / "moved") == ["x"]
+
+
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_PATH])
+@pytest.mark.parametrize("is_source", [False, True])
+def test_rename_between_a_file_and_a_former_ancestor_has_the_right_error(directories, is_source, flags):
+    first, second = directories
+    (second / "x/y").mkdir(parents=True)
+    (second / "x/y/file").touch()
+    with move_open_directory(directories, "x/y", flags=flags) as descriptor:
+        if is_source:
+            expect_errno(errno.EISDIR, lambda: os.rename("file", first / "x", src_dir_fd=descriptor))
+        else:
+            expect_errno(errno.ENOTDIR, lambda: os.rename(first / "x", "file", dst_dir_fd=descriptor))
+
+
+@pytest.mark.parametrize("idle_seconds", [0, 8])  # The longer time exceeds the leases and the watch that chdir starts.
+def test_getcwd_follows_other_mounts(directories, monkeypatch, idle_seconds):
+    first, second = directories
+    (second / "x/y/z").mkdir(parents=True)
+    (second / "other").mkdir()
+    monkeypatch.chdir(first / "x/y/z")
+    time.sleep(idle_seconds)
+    for source, target, expected in [("x/y/z", "x/y/w", "x/y/w"), ("x/y", "other/v", "other/v/w"),
+                                     ("other", "x/other", "x/other/v/w")]:
+        os.rename(second / source, second / target)
+        wait_until(lambda: get_working_directory() == first / expected)
+    os.rmdir(second / "x/other/v/w")
+    wait_until(lambda: get_working_directory() is None)
+
+
+@pytest.mark.parametrize("has_entries", [False, True])
+@pytest.mark.parametrize("is_working_directory", [False, True])
+def test_parent_is_current_directly_after_a_move(directories, monkeypatch, is_working_directory, has_entries):
+    first, second = directories
+    for name in "ab":
+        (second / name).mkdir()
+        (second / name / "name").write_text(name)
+    (second / "a/run").mkdir()
+    with contextlib.ExitStack() as stack:
+        descriptor = None
+        if is_working_directory:
+            monkeypatch.chdir(first / "a/run")
+        else:
+            descriptor = os.open(first / "a/run", os.O_RDONLY)
+            stack.callback(os.close, descriptor)
+        file_ids = {name: os.stat(second / name / ("name" if has_entries else "")).st_ino for name in "ab"}
+        for source, target in ["ab", "ba"] * 100:
+            os.rename(second / source / "run", second / target / "run")
+            assert os.stat("../name" if has_entries else "..", dir_fd=descriptor).st_ino == file_ids[target]
+
+
+def test_unlink_in_the_parent_spares_the_former_parent(directories, monkeypatch):
+    first, second = directories
+    (second / "x/y").mkdir(parents=True)
+    (second / "x/file").touch()
+    monkeypatch.chdir(first / "x/y")
+    os.stat("../file")
+    os.rename(second / "x/y", second / "y")
+    assert call_for_errno(os.unlink, "../file") in ("ENOENT", "ESTALE")
+    assert (second / "x/file").exists()
+
+
+def test_request_in_a_directory_repairs_the_parent_of_a_path_descriptor(directories):
+    with move_open_directory(directories, "x/y", flags=os.O_PATH) as descriptor:
+        os.fstat(descriptor)
+        assert os.path.samestat(os.stat("..", dir_fd=descriptor), os.stat(directories[0]))
+
+
+def test_repair_leaves_the_entry_to_a_working_directory(directories):
+    with move_open_directory(directories, "x/y", flags=os.O_PATH) as descriptor:
+        with subprocess.Popen("cat", cwd=directories[0] / "moved", stdin=subprocess.PIPE) as process:
+            os.fstat(descriptor)
+            assert os.readlink(f"/proc/{process.pid}/cwd") == str(directories[0] / "moved")
 
 
 def test_both_paths_of_a_rename_pass_former_ancestors(directories):

@@ -7,7 +7,8 @@ import stat
 
 import pytest
 
-from mount_support import expect_errno
+from local_cluster import wait_until
+from mount_support import expect_errno, get_working_directory, open_with_io_uring, open_with_openat2
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="switching users requires root")
 
@@ -122,31 +123,52 @@ def test_only_the_owner_changes_attributes():
         os.chown("file", -1, 3001)
 
 
-@pytest.mark.parametrize("mode, allowed_flags", [(0o600, []), (0o604, [os.O_RDONLY]), (0o602, [os.O_WRONLY]),
-                                                 (0o606, [os.O_RDONLY, os.O_WRONLY, os.O_RDWR])])
-def test_mode_of_a_fifo_is_checked(mode, allowed_flags):
+@pytest.mark.parametrize("open_file", [os.open, open_with_openat2, open_with_io_uring])
+@pytest.mark.parametrize("mode", [0o600, 0o604, 0o602, 0o606])
+def test_fifo_of_another_user_requires_both_permissions(mode, open_file):
+    """A descriptor for one direction, or with O_PATH, could be reopened for the other through /proc/self/fd."""
     os.mkfifo("fifo")
     os.chmod("fifo", mode)
     with open("fifo", "r+b", buffering=0), switch_user(OTHER):
         assert get_mode("fifo") == mode
-        for flags in (os.O_RDONLY, os.O_WRONLY, os.O_RDWR):
-            if flags in allowed_flags:
-                os.close(os.open("fifo", flags | os.O_NONBLOCK))
+        for flags in (os.O_RDONLY | os.O_NONBLOCK, os.O_WRONLY | os.O_NONBLOCK, os.O_RDWR, os.O_PATH):
+            if mode == 0o606:
+                os.close(open_file("fifo", flags))
             else:
-                expect_errno(errno.EACCES, os.open, "fifo", flags | os.O_NONBLOCK)
+                expect_errno(errno.EACCES, open_file, "fifo", flags)
         os.unlink("fifo")
 
 
-def test_reopened_path_descriptor_does_not_reach_a_private_fifo():
-    os.mkfifo("fifo", 0o600)
-    with open("fifo", "r+b", buffering=0) as owner:
+def test_mode_of_a_fifo_applies_to_its_owner():
+    with switch_user(OWNER):
+        os.mkfifo("fifo", 0o400)
+        os.close(os.open("fifo", os.O_RDONLY | os.O_NONBLOCK))
+        for open_file in (os.open, open_with_openat2):
+            expect_errno(errno.EACCES, open_file, "fifo", os.O_RDWR)
+        os.chmod("fifo", 0o600)
+
+
+def test_path_descriptor_does_not_reach_a_protected_socket():
+    with socket.socket(socket.AF_UNIX) as server, socket.socket(socket.AF_UNIX) as client:
+        server.bind("socket")
+        server.listen()
+        os.chmod("socket", 0o755)
         with switch_user(OTHER):
-            descriptor = os.open("fifo", os.O_PATH)
-        expect_errno(errno.ENXIO, os.open, f"/proc/self/fd/{descriptor}", os.O_WRONLY | os.O_NONBLOCK)
+            descriptor = os.open("socket", os.O_PATH)
+        expect_errno(errno.ECONNREFUSED, client.connect, f"/proc/self/fd/{descriptor}")
         os.close(descriptor)
-        with open("fifo", "wb") as writer:
-            writer.write(b"x")
-        assert owner.read(1) == b"x"
+        client.connect("socket")
+
+
+def test_denied_search_does_not_break_the_working_directory_of_another_user(directories):
+    os.makedirs("private/run")
+    os.chmod("private", 0o700)
+    descriptor = os.open("private", os.O_PATH)
+    os.chdir("private/run")
+    with switch_user(OTHER):
+        expect_errno(errno.EACCES, lambda: os.stat("run", dir_fd=descriptor))
+    os.close(descriptor)
+    wait_until(lambda: get_working_directory() == directories[0] / "private/run")
 
 
 def test_connecting_to_a_socket_requires_write_permission():

@@ -3,27 +3,13 @@
 
 #include <fcntl.h>
 
-#include <set>
-
+#include "simulation/fuse/fake_kernel_cache.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
 #include "support/expected_events.h"
 
 namespace hlfs {
 namespace {
-
-class EmptyKernelCache final : public KernelCache {
- public:
-  Task<> invalidate_pages(NodeId, uint64_t, uint64_t) override { co_return; }
-  void invalidate_attributes(NodeId) override {}
-  Task<> invalidate_entries(std::vector<std::pair<NodeId, std::string>> entries) override {
-    for (const auto& [parent_id, name] : entries) invalidated_names.insert(name);
-    Notifier completion;
-    co_await completion.wait();  // No node is forgotten, so returning would repeat the eviction forever.
-  }
-
-  std::set<std::string> invalidated_names;
-};
 
 Caller make_caller(uint32_t user_id = 0) {
   return {.user_id = user_id, .thread_id = 100, .has_supplementary_group = [](uint32_t) { return false; }};
@@ -32,6 +18,7 @@ Caller make_caller(uint32_t user_id = 0) {
 class FileSystemTest : public testing::Test {
  protected:
   void SetUp() override {
+    active_file_system_ = &file_system_;
     timeouts_ = &file_system_.get_entry_timeouts();
     ASSERT_OK(cluster_.run_task(other_.set_attributes(kRootId, {.mode = 0777})));
     ASSERT_OK(cluster_.run_task(other_.create({kRootId, "directory"}, {proto::FILE_TYPE_DIRECTORY, 0755})));
@@ -41,7 +28,7 @@ class FileSystemTest : public testing::Test {
   SimulatedClusterOptions make_options() {
     SimulatedClusterOptions options;
     options.server.shard.directory_lease_duration = ShardOptions().directory_lease_duration;
-    options.client.on_lease_recall = EntryTimeouts::make_recall_hook(timeouts_);
+    options.client.on_lease_recall = MountedFileSystem::make_recall_hook(active_file_system_);
     return options;
   }
 
@@ -61,11 +48,12 @@ class FileSystemTest : public testing::Test {
   Task<Result<Attributes>> rename_directory() { return other_.rename({kRootId, "directory"}, {kRootId, "renamed"}); }
   Instant get_time() { return cluster_.get_simulator().get_time(); }
 
+  MountedFileSystem* active_file_system_ = nullptr;
   EntryTimeouts* timeouts_ = nullptr;
   SimulatedCluster cluster_{make_options()};
   SimulatedClient& mount_ = cluster_.add_client();
   Client& other_ = cluster_.add_client().get_client();
-  EmptyKernelCache kernel_cache_;
+  FakeKernelCache kernel_cache_;
   MountedFileSystem file_system_{mount_.get_client(), kernel_cache_, {}};
 };
 

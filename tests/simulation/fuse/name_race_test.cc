@@ -1,9 +1,10 @@
 // Another mount changes a name between the kernel's lookup and its request.
-#include <fcntl.h>
+#include <unistd.h>
 
 #include <cerrno>
 
 #include "fuse/file_system.h"
+#include "simulation/fuse/fake_kernel_cache.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
 #include "support/expected_events.h"
@@ -13,21 +14,22 @@ namespace {
 
 constexpr uint32_t kThreadId = 100;
 
-class NameRaceTest : public testing::Test, private KernelCache {
+class NameRaceTest : public testing::Test {
  protected:
-  static Caller make_caller(uint32_t thread_id = kThreadId) {
-    const auto read_rename = [](uint32_t) { return std::optional(SystemCall{.is_known = true, .is_rename = true}); };
-    return {.thread_id = thread_id, .system_call_reader = read_rename};
+  void SetUp() override { active_file_system_ = &file_system_; }
+
+  SimulatedClusterOptions make_options() {
+    SimulatedClusterOptions options;
+    options.client.on_lease_recall = MountedFileSystem::make_recall_hook(active_file_system_);
+    return options;
   }
+
+  static Caller make_caller(uint32_t thread_id = kThreadId) { return {.thread_id = thread_id}; }
 
   template <class T>
   static int get_error_number(const Result<T>& result) {
     return result ? 0 : get_errno(result.error().code);
   }
-
-  Task<> invalidate_pages(NodeId, uint64_t, uint64_t) override { co_return; }
-  void invalidate_attributes(NodeId node_id) override { invalidated_node_ids_.push_back(node_id); }
-  Task<> invalidate_entries(std::vector<std::pair<NodeId, std::string>>) override { co_return; }
 
   uint64_t create_remotely(const std::string& name, proto::FileType type = proto::FILE_TYPE_DIRECTORY) {
     return cluster_.run_task(other_.create({kRootId, name}, {type, 0755})).value().file_id();
@@ -53,6 +55,11 @@ class NameRaceTest : public testing::Test, private KernelCache {
     return cluster_.run_task(file_system_.lookup(make_caller(thread_id), parent_id, name)).value().node_id;
   }
 
+  Task<bool> resolve_for_repair(std::string name) {
+    const Caller caller = make_caller(FakeKernelCache::kResolvingThreadId);
+    co_return (co_await file_system_.lookup(caller, kRootNodeId, std::move(name))).has_value();
+  }
+
   int link_node(NodeId node_id, const std::string& name, uint32_t thread_id) {
     lookup_names({name}, thread_id);
     return get_error_number(cluster_.run_task(file_system_.link(make_caller(thread_id), node_id, kRootNodeId, name)));
@@ -73,10 +80,11 @@ class NameRaceTest : public testing::Test, private KernelCache {
     return get_error_number(cluster_.run_task(file_system_.remove_directory(make_caller(), kRootNodeId, "target")));
   }
 
-  std::vector<NodeId> invalidated_node_ids_;
-  SimulatedCluster cluster_{SimulatedClusterOptions()};
+  MountedFileSystem* active_file_system_ = nullptr;
+  SimulatedCluster cluster_{make_options()};
+  FakeKernelCache kernel_cache_;
   Client& other_ = cluster_.add_client().get_client();
-  MountedFileSystem file_system_{cluster_.add_client().get_client(), *this, {}};
+  MountedFileSystem file_system_{cluster_.add_client().get_client(), kernel_cache_, {}};
 };
 
 TEST_F(NameRaceTest, RenameIsRefusedIfTheTargetDirectoryWasMoved) {
@@ -107,6 +115,20 @@ TEST_F(NameRaceTest, LookupByAnotherThreadDoesNotChangeTheExpectedTarget) {
   lookup_names({"target"}, kThreadId + 1);
   EXPECT_EQ(rename_source(), ESTALE);
   EXPECT_EQ(find_file_id("target"), successor_id);
+}
+
+TEST_F(NameRaceTest, LookupByAnotherThreadDoesNotHideAMoveFromACallerWithoutThreadId) {
+  for (const bool has_successor : {false, true}) {
+    create_remotely("source");
+    if (!has_successor) create_remotely("target");
+    lookup_names({"source", "target"}, 0);
+    rename_remotely("target", "moved");
+    if (has_successor) create_remotely("target");
+    lookup_names({"target"});
+    ASSERT_EQ(rename_source(0), ESTALE);
+    lookup_names({"source", "target"}, 0);
+    ASSERT_EQ(rename_source(0), 0);
+  }
 }
 
 TEST_F(NameRaceTest, RenameIsRefusedIfTheSourceIsAnotherDirectory) {
@@ -157,11 +179,11 @@ TEST_F(NameRaceTest, DeletedDirectoriesCauseNoRefusal) {
   EXPECT_EQ(find_file_id("target"), 0);
 }
 
-TEST_F(NameRaceTest, FilesCauseNoRefusal) {
+TEST_F(NameRaceTest, ReplacedFilesCauseNoRefusal) {
   create_remotely("source", proto::FILE_TYPE_REGULAR);
   create_remotely("target", proto::FILE_TYPE_REGULAR);
   lookup_names({"source", "target"});
-  rename_remotely("target", "moved-target");
+  replace_remotely("target", proto::FILE_TYPE_REGULAR);
   rename_remotely("source", "moved-source");
   const uint64_t source_id = create_remotely("source", proto::FILE_TYPE_REGULAR);
   EXPECT_EQ(rename_source(), 0);
@@ -198,7 +220,7 @@ TEST_F(NameRaceTest, RepeatedRemovalSurvivesASecondMove) {
   EXPECT_EQ(find_file_id("target"), 0);
 }
 
-TEST_F(NameRaceTest, KernelDoesNotDecrementTheLinkCountOfAnOpenFileThatWasMoved) {
+TEST_F(NameRaceTest, KernelDoesNotDecrementTheLinkCountOfAFileThatWasMoved) {
   const auto unlink_target = [this] {
     return get_error_number(cluster_.run_task(file_system_.unlink(make_caller(), kRootNodeId, "target")));
   };
@@ -206,8 +228,9 @@ TEST_F(NameRaceTest, KernelDoesNotDecrementTheLinkCountOfAnOpenFileThatWasMoved)
     create_remotely("target", proto::FILE_TYPE_REGULAR);
     replace_remotely("source", proto::FILE_TYPE_REGULAR);
     for (const int expected_error : {ESTALE, 0}) {
-      ASSERT_OK(cluster_.run_task(file_system_.open_file(make_caller(), resolve_name("target"), O_RDONLY)));
-      lookup_names({"source", "target"});
+      const NodeId public_id = resolve_name("target", kThreadId + 1);
+      lookup_names({"source"});
+      EXPECT_EQ(resolve_name("target") == public_id, expected_error == ESTALE);
       rename_remotely("target", "moved");
       create_remotely("target", proto::FILE_TYPE_REGULAR);
       EXPECT_EQ(is_rename ? rename_source() : unlink_target(), expected_error);
@@ -240,11 +263,11 @@ TEST_F(NameRaceTest, KernelDoesNotStoreALinkCountOfZero) {
   create_remotely("latest", proto::FILE_TYPE_REGULAR);
   const NodeId node_id = resolve_name("latest");
   ASSERT_OK(cluster_.run_task(file_system_.get_attributes(make_caller(), node_id)));
-  EXPECT_TRUE(invalidated_node_ids_.empty());
+  EXPECT_TRUE(kernel_cache_.invalidated_node_ids.empty());
   replace_remotely("latest", proto::FILE_TYPE_REGULAR);
   ASSERT_OK_AND_ASSIGN(const Attributes file, cluster_.run_task(file_system_.get_attributes(make_caller(), node_id)));
   EXPECT_EQ(file.link_count(), 0);
-  EXPECT_EQ(invalidated_node_ids_, std::vector{node_id});
+  EXPECT_EQ(kernel_cache_.invalidated_node_ids, std::vector{node_id});
 }
 
 TEST_F(NameRaceTest, FormerAncestorGetsAPrivateNode) {
@@ -257,6 +280,7 @@ TEST_F(NameRaceTest, FormerAncestorGetsAPrivateNode) {
   const NodeId moved_id = resolve_name("y", kThreadId, public_id);
   ASSERT_OK(cluster_.run_task(other_.rename({ancestor_id, "y"}, {kRootId, "y"})));
 
+  kernel_cache_.locked_node_ids = {kRootNodeId, moved_id};
   for (const int expected_error : {ESTALE, ENOENT}) {
     EXPECT_EQ(resolve_name("x") == public_id, expected_error == ESTALE);
     EXPECT_EQ(get_error_number(cluster_.run_task(file_system_.lookup(make_caller(), moved_id, "target"))),
@@ -265,6 +289,41 @@ TEST_F(NameRaceTest, FormerAncestorGetsAPrivateNode) {
   resolve_name("child", kThreadId, moved_id);
   EXPECT_NE(resolve_name("x"), public_id);
   EXPECT_EQ(resolve_name("x", kThreadId + 1), public_id);
+}
+
+TEST_F(NameRaceTest, OutdatedParentIsRefusedUntilTheEntryHasMoved) {
+  const ExpectedEvents events{"fuse.outdated_parent_refused", "fuse.entry_moved"};
+  const FileId parent_id{create_remotely("x")};
+  ASSERT_OK(cluster_.run_task(other_.create({parent_id, "y"}, {proto::FILE_TYPE_DIRECTORY})));
+  const NodeId parent_node_id = resolve_name("x");
+  kernel_cache_.working_directory_id = resolve_name("y", kThreadId, parent_node_id);
+  ASSERT_OK(cluster_.run_task(file_system_.check_access(make_caller(), kernel_cache_.working_directory_id, X_OK)));
+  const auto stat_parent = [&] {
+    return get_error_number(cluster_.run_task(file_system_.get_attributes(make_caller(), parent_node_id)));
+  };
+  ASSERT_OK(cluster_.run_task(other_.rename({parent_id, "y"}, {kRootId, "moved"})));
+  EXPECT_EQ(stat_parent(), ESTALE);
+  EXPECT_EQ(stat_parent(), ESTALE);
+
+  kernel_cache_.resolve_names = [this](std::vector<std::string> names) { return resolve_for_repair(names.at(0)); };
+  cluster_.get_simulator().run_for(1s);
+  EXPECT_EQ(stat_parent(), 0);
+  EXPECT_EQ(resolve_name("moved"), kernel_cache_.working_directory_id);
+}
+
+TEST_F(NameRaceTest, EntryOfAWorkingDirectoryIsRestoredAfterADeniedLookup) {
+  const ExpectedEvents events{"fuse.entry_restored"};
+  create_remotely("run");
+  ASSERT_OK(cluster_.run_task(other_.set_attributes(kRootId, {.mode = 0700})));
+  ASSERT_OK(cluster_.run_task(file_system_.check_access(make_caller(), resolve_name("run"), X_OK)));
+  std::vector<std::string> resolved_names;
+  kernel_cache_.resolve_names = [&](std::vector<std::string> names) {
+    resolved_names = std::move(names);
+    return resolve_for_repair(resolved_names.at(0));
+  };
+  EXPECT_EQ(get_error_number(cluster_.run_task(file_system_.lookup({.user_id = 1}, kRootNodeId, "run"))), EACCES);
+  cluster_.get_simulator().run_for(10ms);
+  EXPECT_EQ(resolved_names, std::vector<std::string>{"run"});
 }
 
 }  // namespace

@@ -1,0 +1,214 @@
+#include "fuse/path_monitor.h"
+
+#include <algorithm>
+
+#include "common/event_counter.h"
+
+namespace hlfs {
+namespace {
+
+// A lease is renewed if it was used during its latest second.
+constexpr Duration kMaintenanceInterval = 500ms;
+constexpr Duration kProcessScanInterval = 2s;
+constexpr Duration kWatchDuration = 5s;
+// Longer than an entry's timeout, so a later request has reached the directory through a reference.
+constexpr Duration kResolutionDuration = 200ms;
+// A check polls at this fraction of its age.
+constexpr int kAgePerPollInterval = 8;
+constexpr Duration kMinimumPollInterval = 200us;
+constexpr Duration kMaximumPollInterval = 1s;
+// For the requests that the kernel had queued before it moved the entry. The loop reads them between two timers.
+constexpr int kDrainTimerCount = 3;
+constexpr Duration kDrainInterval = 1ms;
+// The request itself may hold a lock that the repair waits for.
+constexpr Duration kAttemptTimeout = 250ms;
+// A process must not lose its absolute paths if the repair keeps failing.
+constexpr Duration kMaximumRefusalDuration = 5s;
+constexpr Duration kPendingRefusalTimeout = 100ms;
+
+}  // namespace
+
+PathMonitor::PathMonitor(Client& client, NodeTable& nodes, KernelCache& kernel_cache, PathRepair& repair)
+    : client_(client), runtime_(client.get_runtime()), nodes_(nodes), kernel_cache_(kernel_cache), repair_(repair) {
+  tasks_.spawn(maintain_watches());
+  tasks_.spawn(follow_working_directories());
+}
+
+void PathMonitor::watch_directory(NodeId node_id) {
+  watches_[node_id].expiry = get_time() + kWatchDuration;
+  start_checks(node_id);
+}
+
+void PathMonitor::watch_working_directory(Node& node) {
+  node.is_working_directory = true;
+  watch_directory(node.id);
+}
+
+void PathMonitor::observe_open(NodeId node_id, uint32_t thread_id) {
+  Watch& watch = watches_[node_id];
+  ++watch.handle_count;
+  watch.opener_thread_id = thread_id;
+}
+
+void PathMonitor::observe_release(NodeId node_id) {
+  Watch& watch = watches_.at(node_id);
+  if (--watch.handle_count == 0 && watch.expiry < get_time()) watches_.erase(node_id);
+}
+
+void PathMonitor::start_checks() {
+  for (const auto& [node_id, watch] : watches_) start_checks(node_id);
+}
+
+void PathMonitor::start_checks(NodeId watched_id) {
+  for (const Node* node = nodes_.find_node(watched_id); node != nullptr; node = nodes_.find_node(node->parent_id)) {
+    if (is_confirmed(*node) || checks_.contains(node->id)) continue;
+    tasks_.spawn(run_check(node->id, checks_[node->id] = std::make_shared<Check>()));
+  }
+}
+
+bool PathMonitor::is_confirmed(const Node& node) {
+  return node.id == kRootNodeId || node.is_deleted || client_.find_leased_id(node.name, get_time()) == node.file_id;
+}
+
+// The home grants no lease between a recall and the decision of the change.
+Task<> PathMonitor::run_check(NodeId node_id, std::shared_ptr<Check> check) {
+  const Instant start_time = get_time();
+  while (true) {
+    if (co_await detect_move(node_id, *check)) {
+      if (co_await repair_.move_entry(node_id)) {
+        for (int count = 0; count < kDrainTimerCount; ++count) co_await sleep_for(runtime_, kDrainInterval);
+        break;
+      }
+      check->attempt_finished.notify_all();
+    }
+    const Duration interval = std::min((get_time() - start_time) / kAgePerPollInterval, kMaximumPollInterval);
+    const Node* node = nodes_.find_node(node_id);
+    if (node == nullptr || is_confirmed(*node) || (interval == kMaximumPollInterval && !is_watched(node_id))) break;
+    co_await wait_with_timeout(runtime_, check->poll_requested, kMinimumPollInterval + interval);
+  }
+  if (const Node* node = nodes_.find_node(node_id); node != nullptr && node->is_deleted)
+    co_await repair_.delete_entry(*node);
+  checks_.erase(node_id);
+  check->is_finished = true;
+  check->attempt_finished.notify_all();
+  if (check->detected_at) start_checks();
+}
+
+Task<bool> PathMonitor::detect_move(NodeId node_id, Check& check) {
+  Node* node = nodes_.find_node(node_id);
+  if (node == nullptr || node->is_being_renamed) co_return false;
+  const EntryName former_name = node->name;
+  const Result<EntryName> name = co_await client_.get_directory_name(node->file_id);
+  node = nodes_.find_node(node_id);
+  if (node == nullptr || node->is_being_renamed || node->name != former_name) co_return false;
+  node->is_deleted = has_error(name, ErrorCode::kFileDeleted);
+  if (!name || *name == former_name) co_return false;
+  if (!check.detected_at) check.detected_at = get_time();
+  check.has_other_parent |= name->directory_id != former_name.directory_id;
+  co_return true;
+}
+
+void PathMonitor::restore_entry(const Node& node) {
+  if (!node.is_working_directory || !node.is_name_missing || node.is_deleted || !is_confirmed(node)) return;
+  if (nodes_.find_public_child(node.parent_id, node.name.name) != &node) return;
+  count_event<"fuse.entry_restored">();
+  tasks_.spawn(repair_.restore_entry(node.file_id));
+}
+
+bool PathMonitor::observe_request(const Node& node) {
+  if (node.type == proto::FILE_TYPE_DIRECTORY && node.id != kRootNodeId &&
+      get_time() > node.resolved_at + kResolutionDuration) {
+    // The maintenance keeps the leases of an existing watch.
+    const auto watch = watches_.find(node.id);
+    if (watch == watches_.end() || watch->second.expiry < get_time() + kWatchDuration / 2) watch_directory(node.id);
+  }
+  return !checks_.empty() || !pending_refusals_.empty();
+}
+
+Task<Status> PathMonitor::check_request(uint32_t thread_id, const Node& node, NodeId revalidated_id) {
+  if (kernel_cache_.is_resolving_thread(thread_id)) co_return {};
+  bool is_refused = take_pending_refusal(thread_id, node.id);
+  if (node.type == proto::FILE_TYPE_DIRECTORY) is_refused |= co_await wait_for_repairs(thread_id, node.id);
+  if (!is_refused) co_return {};
+  if (const Node* child = nodes_.find_node(revalidated_id)) {
+    pending_refusals_[thread_id] = {node.id, child->id, get_time() + kPendingRefusalTimeout};
+    if (child->type != proto::FILE_TYPE_SYMLINK) co_return {};
+    // A link leads elsewhere without a request. The error drops its entry, and a plain lookup follows.
+    nodes_.mark_as_missing(node.id, child->name.name);
+  }
+  count_event<"fuse.outdated_parent_refused">();
+  co_return make_error(ErrorCode::kUnexpectedFile);
+}
+
+bool PathMonitor::take_pending_refusal(uint32_t thread_id, NodeId node_id) {
+  const auto position = pending_refusals_.find(thread_id);
+  if (position == pending_refusals_.end()) return false;
+  const PendingRefusal refusal = position->second;
+  if (node_id != refusal.parent_id && !is_within(node_id, refusal.child_id)) return false;
+  pending_refusals_.erase(position);
+  return get_time() < refusal.expiry;
+}
+
+Task<bool> PathMonitor::wait_for_repairs(uint32_t thread_id, NodeId node_id) {
+  bool may_be_wrong = false;
+  for (bool has_finished_repair = true; std::exchange(has_finished_repair, false);) {
+    for (const auto checks = checks_; const auto& [checked_id, check] : checks) {
+      const bool is_outside = !is_within(node_id, checked_id);
+      if (is_outside ? !is_held_by(thread_id, checked_id) : !watches_.contains(node_id)) continue;
+      if (!check->detected_at) co_await detect_move(checked_id, *check);
+      if (!check->detected_at || get_time() > *check->detected_at + kMaximumRefusalDuration) continue;
+      may_be_wrong |= is_outside && check->has_other_parent;
+      check->poll_requested.notify_all();
+      if (!check->is_finished) co_await wait_with_timeout(runtime_, check->attempt_finished, kAttemptTimeout);
+      has_finished_repair |= check->is_finished;  // The directory may have been moved again.
+    }
+  }
+  co_return may_be_wrong;
+}
+
+bool PathMonitor::is_within(NodeId node_id, NodeId ancestor_id) {
+  return node_id == ancestor_id || std::ranges::count(nodes_.get_ancestor_ids(node_id), ancestor_id) != 0;
+}
+
+bool PathMonitor::is_watched(NodeId node_id) {
+  return std::ranges::any_of(watches_, [&](const auto& element) { return is_within(element.first, node_id); });
+}
+
+bool PathMonitor::is_held_by(uint32_t thread_id, NodeId node_id) {
+  if (thread_id == 0) return false;
+  const auto is_opened_within = [&](const auto& element) {
+    const auto& [watched_id, watch] = element;
+    return watch.handle_count != 0 && watch.opener_thread_id == thread_id && is_within(watched_id, node_id);
+  };
+  return std::ranges::any_of(watches_, is_opened_within) ||
+         is_within(kernel_cache_.get_working_directory(thread_id), node_id);
+}
+
+Task<> PathMonitor::maintain_watches() {
+  while (true) {
+    co_await sleep_for(runtime_, kMaintenanceInterval);
+    const Instant now = get_time();
+    std::erase_if(pending_refusals_, [now](const auto& element) { return element.second.expiry <= now; });
+    std::erase_if(watches_, [&](const auto& element) {
+      if (now <= element.second.expiry) return false;
+      if (Node* node = nodes_.find_node(element.first)) node->is_working_directory = false;
+      return element.second.handle_count == 0;
+    });
+    start_checks();
+  }
+}
+
+Task<> PathMonitor::follow_working_directories() {
+  while (true) {
+    co_await sleep_for(runtime_, kProcessScanInterval);
+    for (const std::vector<NodeId> node_ids = co_await kernel_cache_.list_working_directories();
+         const NodeId node_id : node_ids) {
+      Node* node = nodes_.find_node(node_id);
+      if (node == nullptr || node_id == kRootNodeId) continue;
+      watch_working_directory(*node);
+      restore_entry(*node);
+    }
+  }
+}
+
+}  // namespace hlfs

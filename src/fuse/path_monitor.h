@@ -1,0 +1,84 @@
+// Keeps the kernel's tree current above the directories that processes reach without a lookup: working directories and
+// descriptors. It holds their leases, so that a recall announces every move. See journal/fuse-semantics.md.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "fuse/path_repair.h"
+
+namespace hlfs {
+
+class PathMonitor {
+ public:
+  PathMonitor(Client& client, NodeTable& nodes, KernelCache& kernel_cache, PathRepair& repair);
+
+  // Monitors the path of a directory for a few seconds, and for as long as it is open or a working directory.
+  void watch_directory(NodeId node_id);
+  void watch_working_directory(Node& node);
+  void observe_open(NodeId node_id, uint32_t thread_id);
+  void observe_release(NodeId node_id);
+  // Starts a check for every monitored name without a lease. Call when a lease is recalled.
+  void start_checks();
+  // The kernel drops an entry after any failed revalidation, and getcwd then fails. Undoes that for a working
+  // directory.
+  void restore_entry(const Node& node);
+
+  // Call for a request that follows a path resolution. Returns whether it must pass check_request.
+  bool observe_request(const Node& node);
+  // Waits for the repair of a moved directory that the caller holds. Fails with ESTALE, so that the kernel resolves the
+  // path again, if an outdated ".." may have led to `node`. The kernel ignores the error of a revalidation, so for the
+  // lookup of an entry that it has, `revalidated_id`, the next request of that path resolution fails instead.
+  Task<Status> check_request(uint32_t thread_id, const Node& node, NodeId revalidated_id = 0);
+
+ private:
+  struct Watch {
+    Instant expiry = Instant::min();
+    uint32_t handle_count = 0;
+    uint32_t opener_thread_id = 0;
+  };
+
+  // Of a node whose name no lease confirms.
+  struct Check {
+    std::optional<Instant> detected_at;  // When the node was found to be outdated.
+    bool has_other_parent = false;
+    bool is_finished = false;
+    Notifier poll_requested;
+    Notifier attempt_finished;
+  };
+
+  struct PendingRefusal {
+    NodeId parent_id = 0;
+    NodeId child_id = 0;
+    Instant expiry;
+  };
+
+  void start_checks(NodeId watched_id);
+  Task<> run_check(NodeId node_id, std::shared_ptr<Check> check);
+  // Asks the directory's home, and returns whether the node is outdated.
+  Task<bool> detect_move(NodeId node_id, Check& check);
+  bool take_pending_refusal(uint32_t thread_id, NodeId node_id);
+  // Returns whether the thread holds a directory outside `node_id` whose parent was outdated.
+  Task<bool> wait_for_repairs(uint32_t thread_id, NodeId node_id);
+  bool is_confirmed(const Node& node);
+  bool is_within(NodeId node_id, NodeId ancestor_id);
+  bool is_watched(NodeId node_id);
+  bool is_held_by(uint32_t thread_id, NodeId node_id);
+  Task<> maintain_watches();
+  Task<> follow_working_directories();
+  Instant get_time() { return runtime_.get_time(); }
+
+  Client& client_;
+  Runtime& runtime_;
+  NodeTable& nodes_;
+  KernelCache& kernel_cache_;
+  PathRepair& repair_;
+  std::map<NodeId, Watch> watches_;
+  std::map<NodeId, std::shared_ptr<Check>> checks_;
+  std::map<uint32_t, PendingRefusal> pending_refusals_;  // By thread id.
+  TaskScope tasks_;
+};
+
+}  // namespace hlfs
