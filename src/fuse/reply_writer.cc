@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "production/busy_poll_policy.h"
+#include "production/processor_budget.h"
 
 namespace hlfs {
 namespace {
@@ -17,15 +18,12 @@ constexpr size_t kMaximumQueuedBytes = 32 << 10;
 constexpr size_t kContentThreadCount = 3;
 // This many replies in one loop iteration wake the thread.
 constexpr size_t kBusyReplyCount = 2;
-// With fewer processors, polling would take them from the callers.
-constexpr unsigned kMinimumProcessorCount = 8;
 
 }  // namespace
 
 ReplyWriter::ReplyWriter(EventLoop& loop, int descriptor, bool may_poll) : loop_(loop), descriptor_(descriptor) {
   flush_hook_.callback = [this] { write_replies(batch_); };
-  if (may_poll && std::thread::hardware_concurrency() >= kMinimumProcessorCount)
-    thread_ = std::jthread([this] { run_thread(); });
+  if (may_poll && has_spare_processors()) thread_ = std::jthread([this] { run_thread(); });
 }
 
 ReplyWriter::~ReplyWriter() {

@@ -1,10 +1,8 @@
 #include "production/async_writer.h"
 
-#include <sys/eventfd.h>
 #include <sys/uio.h>
 
 #include <cerrno>
-#include <cstring>
 
 #include "common/check.h"
 #include "production/posix_file_system.h"
@@ -12,19 +10,16 @@
 namespace hlfs {
 
 Result<std::unique_ptr<AsyncWriter>> AsyncWriter::create(EventLoop& loop) {
-  FileDescriptor completion_descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-  if (!completion_descriptor.is_open()) return make_system_error(errno, "eventfd");
   io_context_t context = nullptr;
   if (const int result = io_setup(1, &context); result < 0) {
     return make_system_error(-result, "io_setup (limited by the sysctl fs.aio-max-nr)");
   }
-  return std::unique_ptr<AsyncWriter>(new AsyncWriter(loop, context, std::move(completion_descriptor)));
+  return std::unique_ptr<AsyncWriter>(new AsyncWriter(loop, context));
 }
 
-AsyncWriter::AsyncWriter(EventLoop& loop, io_context_t context, FileDescriptor completion_descriptor)
+AsyncWriter::AsyncWriter(EventLoop& loop, io_context_t context)
     : loop_(loop),
       context_(context),
-      completion_descriptor_(std::move(completion_descriptor)),
       watch_(loop.watch_descriptor(completion_descriptor_.get_value(), [this] { read_completion(); })) {}
 
 AsyncWriter::~AsyncWriter() { io_destroy(context_); }
@@ -34,7 +29,7 @@ void AsyncWriter::start_write(int descriptor, uint64_t offset, std::string_view 
   on_finished_ = std::move(on_finished);
   size_ = round_up_to_block(bytes.size());
   blocks_ = allocate_blocks(size_);
-  std::memset(blocks_.get() + bytes.copy(blocks_.get(), size_), 0, size_ - bytes.size());
+  fill_chunk({blocks_.get(), size_}, {&bytes, 1}, 0);
   iocb request{};
   io_prep_pwrite(&request, descriptor, blocks_.get(), size_, static_cast<int64_t>(offset));
   request.aio_rw_flags = RWF_DSYNC | RWF_NOWAIT;
@@ -46,8 +41,7 @@ void AsyncWriter::start_write(int descriptor, uint64_t offset, std::string_view 
 }
 
 void AsyncWriter::read_completion() {
-  eventfd_t count = 0;
-  if (eventfd_read(completion_descriptor_.get_value(), &count) != 0) return;
+  if (!completion_descriptor_.clear_event()) return;
   io_event event{};
   const int event_count = io_getevents(context_, 1, 1, &event, nullptr);
   HLFS_CHECK(event_count == 1, "io_getevents: {}", event_count);

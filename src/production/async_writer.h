@@ -10,8 +10,8 @@
 #include <string_view>
 
 #include "common/result.h"
+#include "production/event_descriptor.h"
 #include "production/event_loop.h"
-#include "production/file_descriptor.h"
 
 namespace hlfs {
 
@@ -28,7 +28,7 @@ class AsyncWriter {
   void start_write(int descriptor, uint64_t offset, std::string_view bytes, Completion on_finished);
 
  private:
-  AsyncWriter(EventLoop& loop, io_context_t context, FileDescriptor completion_descriptor);
+  AsyncWriter(EventLoop& loop, io_context_t context);
 
   void read_completion();
   // `result` is a byte count or a negated errno value.
@@ -36,7 +36,7 @@ class AsyncWriter {
 
   EventLoop& loop_;
   const io_context_t context_;
-  const FileDescriptor completion_descriptor_;
+  const EventDescriptor completion_descriptor_;
   const std::unique_ptr<DescriptorWatch> watch_;
   std::shared_ptr<char> blocks_;
   size_t size_ = 0;

@@ -22,19 +22,6 @@ namespace {
 constexpr size_t kChunkBytes = 256 << 10;
 constexpr size_t kMinimumPacedBytes = 128 << 10;
 
-// Fills `chunk` with the bytes from `position` on of the concatenation of `parts`. Returns the used whole blocks,
-// padded with zeros.
-std::string_view fill_chunk(std::span<char> chunk, std::span<const std::string_view> parts, size_t position) {
-  size_t size = 0;
-  for (const std::string_view part : parts) {
-    const size_t skipped_bytes = std::min(position, part.size());
-    position -= skipped_bytes;
-    size += part.copy(chunk.data() + size, chunk.size() - size, skipped_bytes);
-  }
-  std::memset(chunk.data() + size, 0, round_up_to_block(size) - size);
-  return {chunk.data(), round_up_to_block(size)};
-}
-
 // Divides `remaining_bytes` evenly, so that no small last chunk costs a request of its own.
 size_t compute_chunk_bytes(size_t remaining_bytes, size_t maximum_bytes) {
   const size_t chunk_count = (remaining_bytes + maximum_bytes - 1) / maximum_bytes;
@@ -238,6 +225,17 @@ Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::filesystem
 }
 
 int get_descriptor(const File& file) { return static_cast<const PosixFile&>(file).get_descriptor(); }
+
+std::string_view fill_chunk(std::span<char> chunk, std::span<const std::string_view> parts, size_t position) {
+  size_t size = 0;
+  for (const std::string_view part : parts) {
+    const size_t skipped_bytes = std::min(position, part.size());
+    position -= skipped_bytes;
+    size += part.copy(chunk.data() + size, chunk.size() - size, skipped_bytes);
+  }
+  std::memset(chunk.data() + size, 0, round_up_to_block(size) - size);
+  return {chunk.data(), round_up_to_block(size)};
+}
 
 std::shared_ptr<char> allocate_blocks(size_t size) {
   return {new (std::align_val_t{kDiskBlockBytes}) char[size],

@@ -2,6 +2,8 @@
 
 #include <filesystem>
 #include <memory>
+#include <span>
+#include <string_view>
 
 #include "common/result.h"
 #include "production/chunk_scheduler.h"
@@ -16,6 +18,10 @@ Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::filesystem
 
 // `file` must belong to a file system of open_posix_file_system().
 int get_descriptor(const File& file);
+
+// Fills `chunk` with the bytes from `position` on of the concatenation of `parts`. Returns the used whole blocks,
+// padded with zeros.
+std::string_view fill_chunk(std::span<char> chunk, std::span<const std::string_view> parts, size_t position);
 
 // Returns memory with the alignment that O_DIRECT requires.
 std::shared_ptr<char> allocate_blocks(size_t size);
