@@ -26,6 +26,7 @@ namespace {
 constexpr size_t kBlockCacheBytes = 512 << 20;
 constexpr size_t kMemtableBytes = 32 << 20;
 constexpr size_t kTotalMemtableBytes = 256 << 20;
+constexpr int kLevel0CompactionTrigger = 8;
 constexpr size_t kBatchOverheadBytes = 16;  // For each change.
 constexpr size_t kFlushMarginBytes = 1 << 20;
 constexpr int64_t kDeletionBytesPerSecond = 64 << 20;
@@ -100,8 +101,11 @@ rocksdb::Options make_shared_options() {
   options.memtable_insert_with_hint_prefix_extractor.reset(rocksdb::NewCappedPrefixTransform(1));
   options.level_compaction_dynamic_level_bytes = true;
   options.compression = rocksdb::kLZ4Compression;
+  // Every file of level 0 spans all tables, so its compaction rewrites the whole next level.
+  options.level0_file_num_compaction_trigger = kLevel0CompactionTrigger;
+  // Only a bulk deletion triggers a compaction. Ordinary load leaves several thousand adjacent tombstones in each file.
   options.table_properties_collector_factories.push_back(
-      rocksdb::NewCompactOnDeletionCollectorFactory(/*sliding_window_size=*/4096, /*deletion_trigger=*/2048));
+      rocksdb::NewCompactOnDeletionCollectorFactory(/*sliding_window_size=*/32768, /*deletion_trigger=*/30000));
   // Spreads the writeback of a new file, which would otherwise delay log syncs.
   options.bytes_per_sync = 256 << 10;
   // Otherwise the protocol thread deletes the files that its iterator was the last to use.
@@ -142,7 +146,7 @@ class CompactionPacer {
   static constexpr int64_t kRefillMicroseconds = 4000;
   static constexpr double kAveragingSeconds = 4;
   static constexpr double kRateFactor = 8;
-  static constexpr int kLevel0Limit = 8;
+  static constexpr int kLevel0Limit = kLevel0CompactionTrigger + 4;
 
   std::shared_ptr<rocksdb::RateLimiter> limiter_{rocksdb::NewGenericRateLimiter(kMinimumRate, kRefillMicroseconds)};
   std::chrono::steady_clock::time_point last_write_time_;
@@ -170,6 +174,13 @@ class RocksDbReader : public Interface {
     if (status.IsNotFound()) return std::nullopt;
     check_read(status);
     return value;
+  }
+
+  bool may_contain(std::string_view key) const override {
+    rocksdb::ReadOptions options = options_;
+    options.read_tier = rocksdb::kBlockCacheTier;
+    std::string value;
+    return !instance_->database->Get(options, key, &value).IsNotFound();
   }
 
   void scan(std::string_view begin, std::string_view end, const RowVisitor& visitor) const override {

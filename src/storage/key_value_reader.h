@@ -22,6 +22,8 @@ class KeyValueReader {
   virtual ~KeyValueReader() = default;
 
   virtual std::optional<std::string> get(std::string_view key) const = 0;
+  // True if the row exists, and rarely otherwise. An implementation may answer without reading the disk.
+  virtual bool may_contain(std::string_view key) const { return get(key).has_value(); }
   // Visits the rows with begin <= key < end in bytewise order. `visitor` may read this store but not write to it.
   virtual void scan(std::string_view begin, std::string_view end, const RowVisitor& visitor) const = 0;
   // Returns the current rows as a view that later writes do not change. It must not outlive this reader.

@@ -55,6 +55,12 @@ std::optional<std::string> TableCache::get_row(const KeyValueReader& database, s
   return table->is_resident ? table->rows.get_row(key) : database.get(key);
 }
 
+bool TableCache::may_contain(const KeyValueReader& database, std::string_view key) const {
+  const Table* table = find_table(key);
+  if (table == nullptr) return false;
+  return table->is_resident ? table->rows.find_entry(key) != nullptr : database.may_contain(key);
+}
+
 bool TableCache::scan_rows(const KeyValueReader& database, std::string_view begin, std::string_view end,
                            const RowVisitor& visitor) const {
   bool should_continue = true;
@@ -83,7 +89,7 @@ std::vector<RowChange> TableCache::collect_changes(const KeyValueReader& databas
   for (WriteBuffer::Cursor cursor(buffer, {}, kFirstReservedKey); const RowMap::Entry* entry = cursor.get_entry();
        cursor.advance()) {
     // The Bloom filter check costs less than a tombstone that scans pass and compactions copy.
-    if (entry->get_value() || get_row(database, entry->get_key())) {
+    if (entry->get_value() || may_contain(database, entry->get_key())) {
       changes.push_back({entry->get_key(), entry->get_value()});
     }
   }

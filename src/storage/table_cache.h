@@ -29,7 +29,7 @@ class TableCache {
   bool scan_rows(const KeyValueReader& database, std::string_view begin, std::string_view end,
                  const RowVisitor& visitor) const;
 
-  // Returns the changes of `buffer` without the deletions of absent rows. They point into `buffer`.
+  // Returns the changes of `buffer` without most deletions of absent rows. They point into `buffer`.
   std::vector<RowChange> collect_changes(const KeyValueReader& database, const WriteBuffer& buffer) const;
   // Updates the cache after `changes` were written to `database`.
   void record_changes(const KeyValueReader& database, std::span<const RowChange> changes);
@@ -44,6 +44,7 @@ class TableCache {
 
   Table load_table(const KeyValueReader& database, uint8_t table_id) const;
   const Table* find_table(std::string_view key) const;
+  bool may_contain(const KeyValueReader& database, std::string_view key) const;
 
   size_t resident_table_bytes_;
   std::map<uint8_t, Table> tables_;  // A missing table is empty.
