@@ -3,6 +3,7 @@
 
 #include "cli/admin_session.h"
 #include "cli/commands.h"
+#include "common/experiment.h"
 #include "config/address_list.h"
 #include "monitoring/http_server.h"
 #include "monitoring/metrics_format.h"
@@ -71,7 +72,9 @@ Status run_server(const std::string& config_path, const RunOptions& options) {
   if (!options.disables_busy_polling) loop.enable_busy_polling();
   Future<bool> termination_request;
   loop.handle_termination_signals([&] { termination_request.set_value(true); });
-  TlsNetwork network(loop, config.credentials);
+  TlsNetworkOptions network_options;
+  if (has_spare_processors()) network_options.send_thread_utilization = KNOB("HLFS_SEND_UTILIZATION", 200) / 100.0;
+  TlsNetwork network(loop, config.credentials, network_options);
   HLFS_TRY_ASSIGN(const std::unique_ptr<Disk> disk, open_posix_disk(config.data_directory, loop));
   Status status;
   ServerOptions server_options{.cluster_id = config.credentials.cluster_id,

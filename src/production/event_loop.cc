@@ -1,7 +1,6 @@
 #include "production/event_loop.h"
 
 #include <sched.h>
-#include <sys/eventfd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -14,7 +13,7 @@
 
 #include "common/check.h"
 #include "production/busy_poll_policy.h"
-#include "production/file_descriptor.h"
+#include "production/event_descriptor.h"
 #include "production/poller.h"
 #include "runtime/timer_queue.h"
 
@@ -22,6 +21,7 @@ namespace hlfs {
 namespace {
 
 constexpr Duration kMaximumDelay = 24h * 365;
+constexpr Duration kUtilizationWindow = 20ms;
 
 Duration read_clock(clockid_t clock_id) {
   timespec time{};
@@ -31,18 +31,6 @@ Duration read_clock(clockid_t clock_id) {
 
 Instant read_time() { return Instant(read_clock(CLOCK_BOOTTIME)); }
 
-int create_event_descriptor() {
-  const int descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
-  HLFS_CHECK(descriptor >= 0, "eventfd: errno={}", errno);
-  return descriptor;
-}
-
-// Returns false if the eventfd was not set.
-bool clear_event(int descriptor) {
-  eventfd_t count = 0;
-  return eventfd_read(descriptor, &count) == 0;
-}
-
 std::mt19937_64 create_random_generator() {
   std::random_device device;
   std::seed_seq seeds{device(), device(), device(), device(), device(), device(), device(), device()};
@@ -50,14 +38,14 @@ std::mt19937_64 create_random_generator() {
 }
 
 // Never closed, because a signal may arrive at any time.
-int get_signal_descriptor() {
-  static const int descriptor = create_event_descriptor();
-  return descriptor;
+const EventDescriptor& get_signal_descriptor() {
+  static const EventDescriptor* const descriptor = new EventDescriptor;
+  return *descriptor;
 }
 
 void record_signal(int /*signal_number*/) {
   const int saved_errno = errno;
-  eventfd_write(get_signal_descriptor(), 1);
+  get_signal_descriptor().set_event();
   errno = saved_errno;
 }
 
@@ -79,11 +67,20 @@ struct EventLoop::State {
   void wait_for_events() {
     const Instant start_time = read_time();
     const Instant deadline = timers.get_first_deadline();
+    record_period(start_time, 1);
     if (deadline <= start_time) return poller.wait_for_events(0s);
     if (!poll_for_events(start_time, std::min(deadline, start_time + poll_policy.get_poll_duration(start_time)))) {
       sleep_until_event(deadline);
     }
-    poll_policy.record_wait(read_time() - start_time);
+    const Instant end_time = read_time();
+    record_period(end_time, 0);
+    poll_policy.record_wait(end_time - start_time);
+  }
+
+  // Adds the time since the previous call to the moving average.
+  void record_period(Instant end_time, double period_utilization) {
+    const std::chrono::duration<double> duration = end_time - std::exchange(period_start_time, end_time);
+    utilization += (period_utilization - utilization) * (duration / (duration + kUtilizationWindow));
   }
 
   // Returns false if nothing has happened by `deadline`.
@@ -106,7 +103,7 @@ struct EventLoop::State {
   }
 
   void wake() {
-    if (is_waiting && is_waiting.exchange(false)) eventfd_write(wakeup_descriptor.get_value(), 1);
+    if (is_waiting && is_waiting.exchange(false)) wakeup_descriptor.set_event();
   }
 
   void run_posted_callbacks() {
@@ -142,13 +139,15 @@ struct EventLoop::State {
 
   Poller poller;
   BusyPollPolicy poll_policy;
+  Instant period_start_time = read_time();
+  double utilization = 0;
   std::mt19937_64 random_generator = create_random_generator();
   TimerQueue<Callback> timers;
   boost::intrusive::list<FlushHook, boost::intrusive::constant_time_size<false>> flush_hooks;
   std::vector<Callback> running_callbacks;
-  FileDescriptor wakeup_descriptor{create_event_descriptor()};
-  std::unique_ptr<DescriptorWatch> wakeup_watch = poller.watch_descriptor(
-      wakeup_descriptor.get_value(), [this] { clear_event(wakeup_descriptor.get_value()); }, {});
+  EventDescriptor wakeup_descriptor;
+  std::unique_ptr<DescriptorWatch> wakeup_watch =
+      poller.watch_descriptor(wakeup_descriptor.get_value(), [this] { wakeup_descriptor.clear_event(); }, {});
   std::unique_ptr<DescriptorWatch> signal_watch;
   bool is_stop_requested = false;
 
@@ -202,16 +201,18 @@ void EventLoop::enable_busy_polling() { state_->poll_policy = BusyPollPolicy(kBu
 
 void EventLoop::expect_event() { state_->poll_policy.expect_event(read_time()); }
 
+double EventLoop::get_utilization() const { return state_->utilization; }
+
 void EventLoop::schedule_flush(FlushHook& hook) {
   if (!hook.is_linked()) state_->flush_hooks.push_back(hook);
 }
 
 void EventLoop::handle_termination_signals(Callback callback) {
   const auto on_readable = [callback = std::move(callback)] {
-    if (clear_event(get_signal_descriptor())) callback();
+    if (get_signal_descriptor().clear_event()) callback();
   };
   state_->signal_watch.reset();
-  state_->signal_watch = watch_descriptor(get_signal_descriptor(), on_readable);
+  state_->signal_watch = watch_descriptor(get_signal_descriptor().get_value(), on_readable);
   struct sigaction action{};
   action.sa_handler = record_signal;
   action.sa_flags = SA_RESTART;

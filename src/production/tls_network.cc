@@ -43,6 +43,7 @@ class Transport {
   Transport(EventLoop& loop, const Credentials& credentials, TlsNetworkOptions options)
       : loop_(loop), context_(credentials), options_(options) {
     HLFS_CHECK(options.bulk_thread_count > 0 && options.maximum_handshake_count > 0);
+    if (options.send_thread_utilization) sender_.emplace(loop, *options.send_thread_utilization);
   }
 
   EventLoop& get_loop() const { return loop_; }
@@ -60,6 +61,7 @@ class Transport {
   std::unique_ptr<Connection> make_connection(const std::shared_ptr<TlsStream>& stream, EventLoop& stream_loop,
                                               Callback start_stream) {
     if (&stream_loop != &loop_) return make_bulk_connection(loop_, stream_loop, stream, std::move(start_stream));
+    if (sender_) stream->set_sender(*sender_);
     start_stream();
     return std::make_unique<ControlConnection>(stream);
   }
@@ -72,6 +74,7 @@ class Transport {
   EventLoop& loop_;
   TlsContext context_;
   TlsNetworkOptions options_;
+  std::optional<SocketSender> sender_;
   size_t bulk_connection_count_ = 0;
   std::deque<LoopThread> bulk_threads_;
   std::optional<LoopThread> handshake_thread_;

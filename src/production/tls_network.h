@@ -1,13 +1,13 @@
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
 #include <memory>
-#include <thread>
+#include <optional>
 
 #include "common/time.h"
 #include "production/credentials.h"
 #include "production/event_loop.h"
+#include "production/processor_budget.h"
 #include "runtime/network.h"
 
 namespace hlfs {
@@ -18,8 +18,10 @@ struct TlsNetworkOptions {
   // once it reaches handshake_eviction_age.
   size_t maximum_handshake_count = 512;
   Duration handshake_eviction_age = 1s;
+  // From this utilization of the loop on, a second thread calls send() for the control lane.
+  std::optional<double> send_thread_utilization;
   // Threads for the bulk lane. They start with its first connections.
-  size_t bulk_thread_count = std::clamp(std::thread::hardware_concurrency() / 2, 2U, 6U);
+  size_t bulk_thread_count = get_default_bulk_thread_count();
 };
 
 // The production Network: checksummed frames over TLS 1.3 with pre-shared keys. Used from the thread of `loop` only.

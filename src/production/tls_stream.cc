@@ -74,7 +74,7 @@ void TlsStream::close() {
   if (watch_ && !is_handshake_step_running_) std::ignore = flush();
   is_closed_ = true;
   detach();
-  socket_ = {};
+  if (!is_send_running_) socket_ = {};
 }
 
 void TlsStream::watch_socket() {
@@ -103,7 +103,9 @@ void TlsStream::handle_readable() {
 
 void TlsStream::handle_writable() {
   if (!is_established_) return start_handshake_step({});
-  if (const Status status = flush(); !status) fail(status.error());
+  if (is_send_running_) return;
+  const bool is_offloaded = sender_ != nullptr && !is_waiting_for_writable_ && sender_->is_recommended();
+  if (const Status status = is_offloaded ? start_offloaded_send() : flush(); !status) fail(status.error());
 }
 
 void TlsStream::handle_input(std::string_view input) {
@@ -170,25 +172,62 @@ Status TlsStream::receive_messages(std::string_view input) {
   return {};
 }
 
+Status TlsStream::encrypt_queued_bytes() {
+  while (is_established_ && writer_.get_size() > 0 && session_.get_output().size() < kTransferBytes / 2) {
+    const std::string_view plaintext = writer_.get_next_bytes().substr(0, kTransferBytes);
+    HLFS_TRY(session_.encrypt(plaintext));
+    writer_.consume(plaintext.size());
+  }
+  queued_bytes_.store(writer_.get_size(), std::memory_order_relaxed);
+  return {};
+}
+
 Status TlsStream::flush() {
   std::string& output = session_.get_output();
   for (int transfer_count = 0; transfer_count < kTransfersPerFlush; ++transfer_count) {
-    while (is_established_ && writer_.get_size() > 0 && output.size() < kTransferBytes / 2) {
-      const std::string_view plaintext = writer_.get_next_bytes().substr(0, kTransferBytes);
-      HLFS_TRY(session_.encrypt(plaintext));
-      writer_.consume(plaintext.size());
+    HLFS_TRY(encrypt_queued_bytes());
+    if (output.empty() || is_send_running_) break;
+    if (const int error_number = send_available_bytes(socket_.get_value(), output)) {
+      return make_system_error(error_number, "send");
     }
-    if (output.empty()) break;
-    const ssize_t byte_count = ::send(socket_.get_value(), output.data(), output.size(), MSG_NOSIGNAL);
-    if (byte_count < 0 && errno != EAGAIN) return make_system_error(errno, "send");
-    if (byte_count > 0) output.erase(0, byte_count);
     if (!output.empty()) break;
   }
-  queued_bytes_.store(writer_.get_size(), std::memory_order_relaxed);
-  is_waiting_for_writable_ = !output.empty() || (is_established_ && writer_.get_size() > 0);
+  set_waiting_for_writable(!output.empty() || (is_established_ && writer_.get_size() > 0));
   if (!is_waiting_for_writable_) clear_and_shrink(output);
-  watch_->set_interest(is_reading_, is_waiting_for_writable_);
   return {};
+}
+
+Status TlsStream::start_offloaded_send() {
+  HLFS_TRY(encrypt_queued_bytes());
+  if (session_.get_output().empty()) return {};
+  is_send_running_ = true;
+  sender_->start_send({shared_from_this(), socket_.get_value(), std::exchange(session_.get_output(), {})});
+  return {};
+}
+
+void TlsStream::finish_send(std::string unsent_bytes, int error_number) {
+  is_send_running_ = false;
+  const bool is_socket_full = !unsent_bytes.empty();
+  std::string& output = session_.get_output();
+  output = std::move(unsent_bytes.append(output));
+  if (is_closed_) {
+    send_available_bytes(socket_.get_value(), output);
+    socket_ = {};
+  } else if (error_number != 0) {
+    fail(make_system_error(error_number, "send").value());
+  } else if (is_socket_full) {
+    count_event<"network.offloaded_send_incomplete">();
+    set_waiting_for_writable(true);
+  } else if (!output.empty() || writer_.get_size() > 0) {
+    loop_->schedule_flush(flush_hook_);
+  } else {
+    clear_and_shrink(output);
+  }
+}
+
+void TlsStream::set_waiting_for_writable(bool is_waiting) {
+  is_waiting_for_writable_ = is_waiting;
+  watch_->set_interest(is_reading_, is_waiting_for_writable_);
 }
 
 void TlsStream::fail(Error cause) {

@@ -8,13 +8,14 @@
 
 #include "production/event_loop.h"
 #include "production/frame.h"
+#include "production/socket_sender.h"
 #include "production/tcp_socket.h"
 #include "production/tls_session.h"
 
 namespace hlfs {
 
 // Used by one thread at a time: that of the loop to which it is attached.
-class TlsStream : public std::enable_shared_from_this<TlsStream> {
+class TlsStream final : public SocketSend::Owner, public std::enable_shared_from_this<TlsStream> {
  public:
   // The initiator passes its lane, and the acceptor nullopt.
   TlsStream(const TlsContext& context, std::optional<Lane> lane, Address peer_address);
@@ -27,6 +28,9 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   void set_socket(Result<FileDescriptor> socket);
   // Resumes an accepted stream after on_established.
   void attach(EventLoop& loop);
+
+  // `sender` belongs to the stream's loop, and outlives close().
+  void set_sender(SocketSender& sender) { sender_ = &sender; }
 
   void send(Message message);
   void set_reading(bool is_reading);
@@ -48,7 +52,11 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   Result<bool> run_handshake_step();
   void finish_handshake_step(const Result<bool>& is_authenticated);
   Status receive_messages(std::string_view input);
+  Status encrypt_queued_bytes();
   Status flush();
+  Status start_offloaded_send();
+  void finish_send(std::string unsent_bytes, int error_number) override;
+  void set_waiting_for_writable(bool is_waiting);
   void fail(Error cause);
 
   TlsSession session_;
@@ -56,6 +64,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   bool is_initiator_;
   bool is_established_ = false;
   bool is_handshake_step_running_ = false;  // The handshake thread owns session_ and unprocessed_input_.
+  bool is_send_running_ = false;            // The send thread writes to socket_, which must stay open.
   bool is_closed_ = false;
   bool is_reading_ = true;
   bool is_waiting_for_writable_;
@@ -68,6 +77,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
 
   EventLoop* loop_ = nullptr;
   EventLoop* handshake_loop_ = nullptr;
+  SocketSender* sender_ = nullptr;
   std::unique_ptr<DescriptorWatch> watch_;
   std::optional<Timer> timer_;
   FlushHook flush_hook_;

@@ -289,5 +289,87 @@ TEST_P(TlsNetworkTest, CallsBeyondQueueLimitAreRefusedAndOthersSucceed) {
   EXPECT_EQ(loop_.run_task(call_with_text(client, address, kEcho, "4", options)), "4");
 }
 
+// The client's network always uses its send thread.
+class SendThreadTest : public TlsNetworkTest {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(wait_until([&] { return outgoing_.is_established && !listener_.accepted.empty(); }));
+  }
+
+  // Calls `callback` after the next loop iteration has started its sends, and before any of them can finish.
+  void run_during_send(Callback callback) {
+    bool has_run = false;
+    FlushHook hook{.callback = [&] {
+      callback();
+      has_run = true;
+    }};
+    loop_.schedule_flush(hook);
+    ASSERT_TRUE(wait_until([&] { return has_run; }));
+  }
+
+  TlsNetwork network_{loop_, client_credentials_, {.handshake_timeout = kTestTimeout, .send_thread_utilization = 0}};
+  RecordedConnection outgoing_{network_.connect(address_, GetParam())};
+};
+
+INSTANTIATE_TEST_SUITE_P(ControlLane, SendThreadTest, testing::Values(Lane::kControl));
+
+TEST_P(SendThreadTest, MessagesQueuedDuringASendArriveBeforeTheClose) {
+  const ExpectedEvents events{"network.send_batch_offloaded"};
+  outgoing_.connection->send({"first"});
+  run_during_send([&] {
+    outgoing_.connection->send({"second"});
+    outgoing_.connection.reset();
+  });
+  ASSERT_TRUE(wait_until([&] { return listener_.accepted[0].close_cause.has_value(); }));
+  EXPECT_THAT(listener_.accepted[0].bodies, ElementsAre("first", "second"));
+  EXPECT_EQ(listener_.accepted[0].close_cause->code, ErrorCode::kInterrupted);
+}
+
+TEST_P(SendThreadTest, MessageQueuedDuringASendNeedsNoFurtherEvent) {
+  outgoing_.connection->send({"first"});
+  run_during_send([&] { outgoing_.connection->send({"second"}); });
+  ASSERT_TRUE(wait_until([&] { return listener_.accepted[0].bodies.size() == 2; }));
+  EXPECT_THAT(listener_.accepted[0].bodies, ElementsAre("first", "second"));
+}
+
+TEST_P(SendThreadTest, CloseByThePeerDuringASendIsReported) {
+  outgoing_.connection->send({"first"});
+  run_during_send([&] {
+    listener_.accepted.clear();
+    outgoing_.connection->send({"second", generate_payload(8 << 20)});
+  });
+  EXPECT_TRUE(wait_until([&] { return outgoing_.close_cause.has_value(); }));
+}
+
+TEST_P(SendThreadTest, FullSocketKeepsTheOrderOfMessages) {
+  // The receiver has its own loop, so it reads only when the test runs that loop.
+  EventLoop receiver_loop;
+  TlsNetwork receiver_network(receiver_loop, server_credentials_, {.handshake_timeout = kTestTimeout});
+  const RecordedListener receiver(receiver_network, kLoopback);
+  const auto receive_until = [&](const std::function<bool()>& predicate) {
+    return wait_until([&] {
+      receiver_loop.run_task(sleep_for(receiver_loop, 1ms));
+      return predicate();
+    });
+  };
+  const RecordedConnection outgoing(network_.connect(receiver.listener->get_address(), Lane::kControl));
+  ASSERT_TRUE(receive_until([&] { return outgoing.is_established && !receiver.accepted.empty(); }));
+
+  const Buffer payload = generate_payload(100'000);
+  const uint64_t initial_count = get_event_counts()["network.offloaded_send_incomplete"];
+  std::vector<std::string> bodies;
+  const auto send_message = [&] {
+    outgoing.connection->send({bodies.emplace_back(std::to_string(bodies.size())), payload});
+  };
+  ASSERT_TRUE(wait_until([&] {
+    send_message();
+    run_during_send(send_message);
+    return get_event_counts()["network.offloaded_send_incomplete"] > initial_count;
+  }));
+  ASSERT_TRUE(receive_until([&] { return receiver.accepted[0].bodies.size() == bodies.size(); }));
+  EXPECT_EQ(receiver.accepted[0].bodies, bodies);
+  for (const Buffer& received : receiver.accepted[0].payloads) EXPECT_TRUE(received.get_view() == payload.get_view());
+}
+
 }  // namespace
 }  // namespace hlfs
