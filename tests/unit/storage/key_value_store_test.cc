@@ -290,11 +290,11 @@ TEST(RocksDbStoreTest, KeepsRowsWhenCompactionFindsNoSpace) {
     }
     return machine.run_task(store->flush());
   };
-  // The fourth file starts a compaction of 16 MB, with 8 MB free.
-  for (int file_index = 0; file_index < 4; ++file_index) ASSERT_OK(write_overlapping_file(file_index, 400));
+  // The eighth file starts a compaction of 16 MB, with 8 MB free.
+  for (int file_index = 0; file_index < 8; ++file_index) ASSERT_OK(write_overlapping_file(file_index, 200));
   while (get_event_counts().at("store.compaction_without_space") == 0) machine.run_task(sleep_for(machine.loop, 10ms));
   ASSERT_EQ(mount("tmpfs", machine.directory.c_str(), "tmpfs", MS_REMOUNT, "size=64m"), 0);
-  ASSERT_OK(write_overlapping_file(4, 10));
+  ASSERT_OK(write_overlapping_file(8, 10));
   store.reset();
   ASSERT_OK_AND_ASSIGN(store, open_store(machine));
   EXPECT_TRUE(scan_rows(*store) == list_rows(expected));
