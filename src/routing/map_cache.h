@@ -28,6 +28,7 @@ class MapCache {
   // Ignores a map that is not newer than the current one.
   void install_map(proto::ClusterMap map);
   Notifier::Awaiter wait_for_change() { return changed_.wait(); }
+  Task<bool> wait_for_change(Duration timeout) { return wait_with_timeout(runtime_, changed_, timeout); }
 
   // Asks one server, `address` or else the next one in turn, for a newer map. Concurrent callers share one request.
   Task<Status> refresh_map(std::optional<Address> address = std::nullopt);

@@ -10,6 +10,12 @@
 namespace hlfs {
 namespace {
 
+constexpr Duration kMaximumStoreDelay = 1s;
+
+bool is_hosted_by(const proto::ShardRecord& group, ServerId id) {
+  return contains_id(group.members(), id) || contains_id(group.leaving_members(), id);
+}
+
 GroupPlacement get_placement(const proto::ShardRecord& group) {
   return {std::vector<ServerId>(group.members().begin(), group.members().end()), group.placement_version(),
           group.settled_version()};
@@ -43,6 +49,7 @@ bool ReplicaSupervisor::permit_bootstrap(ShardId shard) {
 Task<> ReplicaSupervisor::follow_map() {
   Backoff backoff(runtime_, 100ms, 5s);
   for (;;) {
+    co_await wait_until_store_is_due();
     const Status status = co_await store_and_apply_map();
     if (!status) {
       spdlog::warn("cannot apply cluster map {}: {}", maps_.get_map()->version(), describe_error(status.error()));
@@ -50,6 +57,28 @@ Task<> ReplicaSupervisor::follow_map() {
     } else if (maps_.get_map()->version() == stored_map_->version()) {
       co_await maps_.wait_for_change();
     }
+  }
+}
+
+// Whether the stored map has the current record of every group of which this server has or needs a replica.
+bool ReplicaSupervisor::are_own_groups_stored() const {
+  const auto serialize_own_groups = [this](const proto::ClusterMap& map) {
+    std::string records;
+    for (const proto::ShardRecord* group : list_groups(map)) {
+      if (is_hosted_by(*group, id_) || host_.get_status(ShardId{group->id()})) group->AppendToString(&records);
+    }
+    return records;
+  };
+  return serialize_own_groups(*maps_.get_map()) == serialize_own_groups(*stored_map_);
+}
+
+// Every server receives a map at the same instant, and replacing a file costs several syncs and a discard. Servers that
+// share a device would stall all of its log writes for 10-18 ms (journal/rebalance-latency.md).
+Task<> ReplicaSupervisor::wait_until_store_is_due() {
+  if (maps_.get_map()->version() == stored_map_->version() || stored_map_->tables().empty()) co_return;
+  const Instant due_time = runtime_.get_time() + Duration(runtime_.generate_random() % kMaximumStoreDelay.count());
+  while (runtime_.get_time() < due_time && are_own_groups_stored()) {
+    co_await maps_.wait_for_change(due_time - runtime_.get_time());
   }
 }
 
@@ -76,7 +105,7 @@ Status ReplicaSupervisor::apply_stored_map() {
 
 Status ReplicaSupervisor::apply_group(const proto::ShardRecord& group) {
   const ShardId shard{group.id()};
-  if (contains_id(group.members(), id_) || contains_id(group.leaving_members(), id_)) {
+  if (is_hosted_by(group, id_)) {
     const bool may_bootstrap = group.needs_bootstrap() && permitted_bootstraps_.contains(shard);
     return host_.start_replica(shard, get_placement(group),
                                may_bootstrap ? StartMode::kBootstrap : StartMode::kRecover);

@@ -22,6 +22,8 @@ class ReplicaSupervisor {
 
  private:
   Task<> follow_map();
+  bool are_own_groups_stored() const;
+  Task<> wait_until_store_is_due();
   Task<Status> store_and_apply_map();
   Status apply_stored_map();
   Status apply_group(const proto::ShardRecord& group);
