@@ -13,6 +13,8 @@ constexpr Duration kFreezeDuration = 1s;
 constexpr Duration kIdleTimeout = 2s;
 // Under a load of large files, a shard of a large cluster gets only a few small mutations per second.
 constexpr Duration kFeedbackTimeout = 5s;
+// A shard that stays at a minimum window for this many adjustments is slower than its sources for reasons of its own.
+constexpr size_t kMinimumThrottledSampleCount = 50;
 
 }  // namespace
 
@@ -30,6 +32,7 @@ void ForegroundMonitor::record_mutation(Duration latency) {
 
 void ForegroundMonitor::record_source_baseline(Duration baseline) {
   if (baseline == 0s) return;
+  if (last_source_time_ + kFeedbackTimeout <= shard_.runtime.get_time()) throttled_sample_count_ = 0;
   source_baseline_ += source_baseline_ == 0s ? baseline : (baseline - source_baseline_) / 8;
   last_source_time_ = shard_.runtime.get_time();
 }
@@ -44,10 +47,17 @@ void ForegroundMonitor::sample_latest_latency() {
   percentile_ = *percentile;
 }
 
+void ForegroundMonitor::sample_throttled_latency() {
+  ++throttled_sample_count_;
+  sample_latest_latency();
+}
+
 void ForegroundMonitor::freeze_baseline() { next_sample_time_ = shard_.runtime.get_time() + kFreezeDuration; }
 
 Duration ForegroundMonitor::get_baseline() const {
-  return last_source_time_ + kFeedbackTimeout > shard_.runtime.get_time() ? source_baseline_ : percentile_;
+  if (last_source_time_ + kFeedbackTimeout <= shard_.runtime.get_time()) return percentile_;
+  return throttled_sample_count_ < kMinimumThrottledSampleCount ? source_baseline_
+                                                                : std::max(source_baseline_, percentile_);
 }
 
 Duration ForegroundMonitor::get_own_baseline() const {

@@ -17,7 +17,8 @@ class ForegroundMonitor {
   // Records the latency of a client's mutation without a data transfer.
   void record_mutation(Duration latency);
   // Records the result of get_own_baseline() on a shard that moves blobs to this one. A new shard has no history
-  // without such transfers, so the mean of these reports replaces its own baseline while they arrive.
+  // without such transfers, so the mean of these reports replaces its own baseline while they arrive. Once it has
+  // enough samples at a minimum window, the higher of the two counts.
   void record_source_baseline(Duration baseline);
 
   // Returns this shard's own baseline, or 0 if it has had no request recently.
@@ -29,16 +30,19 @@ class ForegroundMonitor {
 
   // Excludes the latencies of the next second from the baseline.
   void freeze_baseline();
-  // Adds the latest latency to the baseline, even if that is frozen.
-  void sample_latest_latency();
+  // Adds the latest latency to the baseline, even if that is frozen. Call it while a throttle is at its minimum window.
+  void sample_throttled_latency();
 
  private:
+  void sample_latest_latency();
+
   Shard& shard_;
   boost::circular_buffer<Duration> samples_;
   Duration percentile_ = 0s;
   Duration source_baseline_ = 0s;
   Duration latest_latency_ = 0s;
-  size_t new_sample_count_ = 0;  // Since percentile_ was computed.
+  size_t new_sample_count_ = 0;        // Since percentile_ was computed.
+  size_t throttled_sample_count_ = 0;  // Since the sources began to report.
   Instant next_sample_time_;
   Instant last_request_time_ = Instant::min();
   Instant last_mutation_time_ = Instant::min();

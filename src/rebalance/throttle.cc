@@ -53,6 +53,10 @@ Task<ScopeGuard> Throttle::admit_step(size_t cost, bool is_continuation) {
   co_return ScopeGuard([batch = std::move(step.batch)] {});
 }
 
+void Throttle::delay_batches(Duration delay) {
+  if (!monitor_.is_idle()) earliest_start_time_ = runtime_.get_time() + delay;
+}
+
 // The timer also lets the steps that arrive during this iteration of the event loop join the batch.
 void Throttle::schedule_batches() {
   if (!waiting_steps_.empty()) start_timer_.start(0s, [this] { start_batches(); });
@@ -61,7 +65,8 @@ void Throttle::schedule_batches() {
 void Throttle::start_batches() {
   const double window = get_window();
   const auto pause = std::chrono::ceil<Duration>(last_batch_duration_ * std::max(1 / window - 1, 0.0));
-  const Duration remaining_pause = last_batch_end_time_ + std::min(pause, kMaximumPause) - runtime_.get_time();
+  const Instant start_time = std::max(last_batch_end_time_ + std::min(pause, kMaximumPause), earliest_start_time_);
+  const Duration remaining_pause = start_time - runtime_.get_time();
   if (remaining_pause > 0s) start_timer_.start(remaining_pause, [this] { start_batches(); });
   while (remaining_pause <= 0s && !waiting_steps_.empty() &&
          static_cast<double>(batch_count_ + 1) <= std::max(window, 1.0)) {
@@ -100,7 +105,7 @@ void Throttle::adjust_window() {
   if (std::exchange(has_delayed_steps_, false)) {
     monitor_.freeze_baseline();
     // The baseline follows a foreground load that grows during a long rebalance.
-    if (window_ <= settings_.minimum_window && mutation_count > 0) monitor_.sample_latest_latency();
+    if (window_ <= settings_.minimum_window && mutation_count > 0) monitor_.sample_throttled_latency();
   } else {
     factor = std::min(factor, kUnusedWindowDecay);
   }

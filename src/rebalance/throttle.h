@@ -30,6 +30,8 @@ class Throttle {
 
   // Waits until a step may start; hold the result during the step. A continuation of earlier steps has priority.
   Task<ScopeGuard> admit_step(size_t cost = 1, bool is_continuation = false);
+  // Starts no batch during the next `delay`, unless the shard is idle.
+  void delay_batches(Duration delay);
 
  private:
   class ActiveBatch;
@@ -59,6 +61,7 @@ class Throttle {
   size_t mutation_count_ = 0;
   size_t slow_mutation_count_ = 0;
 
+  Instant earliest_start_time_ = Instant::min();
   Instant last_batch_end_time_;
   Duration last_batch_duration_ = 0s;  // Scaled down for a batch that was not full.
   Timer start_timer_{runtime_};

@@ -12,12 +12,14 @@ namespace {
 
 constexpr Duration kWarmupDuration = 2s;
 constexpr Duration kSteadyDuration = 3s;
+constexpr DriveOptions kSlowDrive{.log_latency = 30ms, .job_latency = 200ms};
 
 struct GrowthOptions {
   uint64_t seed = 1;
   size_t server_count = 750;
   size_t added_server_count = 250;
   size_t client_count = 100;
+  size_t slow_server_count = 0;
   ShardOptions shard;
   bench::BenchOptions bench{.worker_count = 10'000,
                             .duration = 1h,
@@ -89,6 +91,9 @@ class GrowthRun {
     co_await sleep_for(coordinator_, kSteadyDuration - 500ms);
     join_start_ = co_await wait_for_next_second();
     HLFS_CO_TRY(co_await cluster_.add_servers(options_.added_server_count));
+    for (size_t index = 0; index < std::min(options_.slow_server_count, options_.added_server_count); ++index) {
+      cluster_.get_server(options_.server_count + index).get_drive().get_options() = kSlowDrive;
+    }
     for (bool is_idle = false; !is_idle;) {
       HLFS_CO_TRY_ASSIGN(const RebalanceStatus status, co_await cluster_.get_admin().get_rebalance_status());
       is_idle = status.state == "idle";
@@ -132,9 +137,12 @@ int run_command(int argument_count, char** arguments) {
   application.add_option("--workers", options.bench.worker_count);
   application.add_option("--rate", options.bench.rate, "Operations per simulated second");
   application.add_option("--preload", options.bench.preload_count, "Archived files");
+  application.add_option("--preload-bytes", options.bench.preload_size.minimum, "The size of an archived file");
+  application.add_option("--slow-servers", options.slow_server_count, "Added servers with a 100 times slower disk");
   application.add_option("--grant-all-shards", options.shard.grant_all_shard_count);
   application.add_option("--wide-layout-shards", options.shard.wide_layout_shard_count);
   CLI11_PARSE(application, argument_count, arguments);
+  options.bench.preload_size.maximum = options.bench.preload_size.minimum;
 
   enable_simulation_log(spdlog::level::warn);
   const Status status = GrowthRun(options).execute();

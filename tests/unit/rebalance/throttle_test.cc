@@ -38,6 +38,12 @@ class ThrottleTest : public testing::Test {
       co_await sleep_for(process_, 100ms);
     }
   }
+  Task<> report_source_baseline(Duration baseline) {
+    while (true) {
+      monitor_.record_source_baseline(baseline);
+      co_await sleep_for(process_, 100ms);
+    }
+  }
   // Returns the mean number of batches in progress during the next 4 s, for steps of 10 ms.
   double measure_window() {
     step_count_ = 0;
@@ -141,6 +147,15 @@ TEST_F(ThrottleTest, NewShardComparesWithBaselineOfSources) {
   tasks_.spawn(run_mutations(500us));
   start_steps();
   EXPECT_NEAR(measure_window(), kMinimumWindow, 0.01);
+}
+
+TEST_F(ThrottleTest, ShardThatIsAlwaysSlowerThanItsSourcesLeavesMinimumWindow) {
+  tasks_.spawn(report_source_baseline(1ms));
+  foreground_latency_ = 50ms;
+  tasks_.spawn(run_mutations(500us));
+  start_steps();
+  simulator_.run_for(20s);
+  EXPECT_NEAR(measure_window(), kMaximumWindow, 0.1);
 }
 
 TEST_F(ThrottleTest, StalledBatchLeavesWindowAfterTimeout) {
