@@ -87,7 +87,10 @@ Task<Status> Move::send_staged_rows(bool is_locked) {
   if (staged_rows_.rows().empty() && next_sequence_ > 0) co_return Status{};
   ScopeGuard transfer;
   if (blob_bytes > 0) admission_ = {};  // The destination paces blobs.
-  co_await limits_.bandwidth.charge_bytes(row_bytes + blob_bytes, is_locked ? 0s : shard_.options.handle_timeout);
+  // Only the expiry of staged rows is a reason to exceed the limit, and the first request has none.
+  const Duration timeout = next_sequence_ == 0 ? Duration::max() : shard_.options.handle_timeout;
+  co_await limits_.bandwidth.charge_bytes(row_bytes + blob_bytes, is_locked ? 0s : timeout);
+  if (next_sequence_ == 0 && limits_.is_paused()) co_return make_error(ErrorCode::kConflict, "the rebalance is paused");
   if (!is_locked) {
     if (blob_bytes > 0) transfer = co_await limits_.outgoing_blob_bytes.acquire(blob_bytes);
     HLFS_CO_TRY(check_misplaced());

@@ -9,6 +9,10 @@ namespace {
 
 // Moves to a destination that has failed are skipped for this long, so that they do not hold up the others.
 constexpr Duration kDestinationRetryDelay = 2s;
+// All shards adopt a table at the same instant, while clients connect to the new servers. A random delay of about one
+// pause between handoff batches keeps their first batches apart.
+constexpr Duration kMaximumStartDelay = 400ms;
+constexpr Duration kProbeLifetime = 2s;
 // The staging requests of one batch may finish with consecutive log writes.
 constexpr Duration kMoveBatchDelay = 2ms;
 
@@ -48,6 +52,7 @@ void Rebalancer::adopt_newest_table() {
   const LayoutEpoch epoch = shard_.router.get_maps().get_newest_epoch();
   if (epoch <= adopted_epoch_) return;
   adopted_epoch_ = epoch;
+  limits_.handoffs.delay_batches(Duration(shard_.runtime.generate_random() % kMaximumStartDelay.count()));
   Batch rows(shard_.store);
   update_shard_state(rows, [epoch](proto::ShardState& state) {
     state.set_adopted_epoch(epoch);
@@ -74,25 +79,52 @@ Batcher<Move*>& Rebalancer::get_move_batcher(ShardId destination) {
       .first->second;
 }
 
+// A move also prepares the forward row on the file's birth shard. If that shard were unreachable, the transaction would
+// lock every file of its batch until the timeout, and then fail for all of them.
+Task<Status> Rebalancer::check_birth_shard(FileId file_id) {
+  const ShardId birth_shard = get_birth_shard(file_id);
+  if (birth_shard == shard_.id) co_return Status{};
+  BirthShardProbe& probe = birth_shard_probes_[birth_shard];
+  // After a failure, only one move at a time occupies a slot while it waits.
+  if (!probe.status && probe.mutex.get_used_count() > 0) co_return probe.status;
+  const ScopeGuard lock = co_await probe.mutex.acquire();
+  if (shard_.runtime.get_time() < probe.expiry) co_return probe.status;
+  ShardCall call = shard_.router.make_call(kPeerTimeout);
+  call.request.mutable_ping();
+  const ShardResult reply = co_await shard_.router.call_shard(birth_shard, call);
+  probe.expiry = shard_.runtime.get_time() + kProbeLifetime;
+  probe.status = {};
+  if (!reply) {
+    count_event<"move.birth_shard_unreachable">();
+    probe.status =
+        make_error(reply.error().code, "cannot reach birth shard {}: {}", birth_shard, describe_error(reply.error()));
+  }
+  co_return probe.status;
+}
+
 Task<Status> Rebalancer::move_file(FileId file_id) {
   co_await limits_.bandwidth.charge_bytes(0, Duration::max());
+  HLFS_CO_TRY(co_await check_birth_shard(file_id));
   ScopeGuard admission = co_await limits_.moves.admit_step();
   if (limits_.is_paused() || shard_.active_moves.contains(file_id)) co_return Status{};
   Move move(coordinator_, limits_, file_id, std::move(admission));
   HLFS_CO_TRY_ASSIGN(const ShardId destination, co_await move.select_destination());
-  if (const auto failure = destination_failures_.find(destination); failure != destination_failures_.end()) {
-    if (shard_.runtime.get_time() < failure->second.retry_time) co_return Failure(failure->second.error);
-    destination_failures_.erase(failure);
-  }
+  DestinationState& state = destinations_[destination];
+  if (shard_.runtime.get_time() < state.retry_time) co_return state.status;
   const Status status = co_await move.transfer_inode(get_move_batcher(destination));
+  if (status) state.was_full = false;
   if (status || status.error().code == ErrorCode::kConflict) co_return status;
   count_event<"move.failed">();
+  // A full leader transfers its leadership, so some attempts fail without naming that cause.
+  const bool is_full = has_error(status, ErrorCode::kNoSpace);
   const Failure failure =
-      make_error(status.error().code, "cannot move to shard {}: {}", destination, describe_error(status.error()));
+      make_error(status.error().code, "cannot move to shard {}: {}{}", destination, describe_error(status.error()),
+                 state.was_full && !is_full ? "; an earlier attempt found no free space there" : "");
+  state.was_full |= is_full;
   // A damaged file must not block the others.
   if (status.error().code != ErrorCode::kCorruption) {
-    destination_failures_.insert_or_assign(
-        destination, DestinationFailure{failure.value(), shard_.runtime.get_time() + kDestinationRetryDelay});
+    state.status = failure;
+    state.retry_time = shard_.runtime.get_time() + kDestinationRetryDelay;
   }
   co_return failure;
 }

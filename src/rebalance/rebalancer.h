@@ -21,14 +21,22 @@ class Rebalancer {
   void add_to_report(Batch& rows, proto::ShardReport& report);
 
  private:
-  struct DestinationFailure {
-    Error error;
-    Instant retry_time;
+  struct DestinationState {
+    Status status;  // The result of every move until retry_time.
+    Instant retry_time = Instant::min();
+    bool was_full = false;  // Since the last successful move.
+  };
+
+  struct BirthShardProbe {
+    Status status;
+    Instant expiry = Instant::min();
+    Semaphore mutex{1};
   };
 
   void adopt_newest_table();
   Task<> follow_map();
   Batcher<Move*>& get_move_batcher(ShardId destination);
+  Task<Status> check_birth_shard(FileId file_id);
   Task<Status> move_file(FileId file_id);
   QueueWorker::Settings make_move_settings(Queue queue, Duration item_delay);
 
@@ -38,7 +46,8 @@ class Rebalancer {
   RebalanceLimits limits_;
   LayoutUpdater layout_updater_{coordinator_, limits_};
   std::map<ShardId, Batcher<Move*>> move_batchers_;  // By destination.
-  std::map<ShardId, DestinationFailure> destination_failures_;
+  std::map<ShardId, DestinationState> destinations_;
+  std::map<ShardId, BirthShardProbe> birth_shard_probes_;
   // Enough for the largest window of the throttle, and for a full batch that waits.
   Semaphore handoff_concurrency_{3 * kRebalanceBatchSize};
   Semaphore move_concurrency_{4 * kRebalanceBatchSize};

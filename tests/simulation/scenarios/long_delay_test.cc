@@ -128,7 +128,21 @@ TEST_P(LongDelayScenario, FirstMutationOfClientIsRetriedAfterRecordsExpired) {
   EXPECT_EQ(expect_success(make_get_attributes(file_id)).file().link_count(), 2);
 }
 
-TEST_P(LongDelayScenario, MoveThatWaitsTooLongForAdmissionIsRepeated) {
+// The log never waits for a new segment, so a leader with slow disk jobs keeps its leadership.
+class SlowDiskScenario : public Scenario {
+ protected:
+  SlowDiskScenario() : Scenario(make_options()) {}
+
+  static SimulatedClusterOptions make_options() {
+    SimulatedClusterOptions options;
+    options.server.replication.log = {.minimum_segment_bytes = 4 << 20};
+    return options;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, SlowDiskScenario, testing::Values(Timing{.step = "forced"}), get_timing_name);
+
+TEST_P(SlowDiskScenario, MoveThatWaitsTooLongForAdmissionIsRepeated) {
   const ExpectedEvents events{"move.admission_timed_out"};
   std::vector<FileId> file_ids;
   file_ids.reserve(60);
