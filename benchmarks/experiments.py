@@ -11,7 +11,8 @@ from collections.abc import Callable
 from disk_limit import measure_disk_limit, measure_sustained_limit, measure_move_rate
 from load import (UNLIMITED_SECONDS, Load, run_bench, sleep_until_next_second, start_bench, start_posix_load,
                   start_together, summarize_report, summarize_window)
-from local_cluster import ExperimentError, Json, LocalCluster, get_cpu_seconds, get_peak_memory_bytes, start_cluster
+from local_cluster import (ExperimentError, Json, LocalCluster, get_cpu_seconds, get_peak_memory_bytes,
+                           get_steal_seconds, start_cluster)
 from rebalance import sample_rebalance, summarize_migration
 
 POSIX_MOUNT_COUNT = 4
@@ -59,19 +60,27 @@ def run_steady(arguments: Namespace) -> Json:
         return report | {"fsck": cluster.check_file_system()}
 
 
+def compute_moved_share(report: Json) -> float:
+    return report["moved_file_count"] / max(1, report["tracked_file_count"])
+
+
+def grow_cluster(cluster: LocalCluster, server_count: int, start_time: float) -> Json:
+    """Starts and adds servers, and returns the summary of the migration once it has ended."""
+    initial_steal_seconds = get_steal_seconds()
+    cluster.add_servers(server_count)
+    migration = summarize_migration(sample_rebalance(cluster), start_time)
+    return migration | {"stolen_core_count": (get_steal_seconds() - initial_steal_seconds) / migration["seconds"]}
+
+
 def run_growth(arguments: Namespace) -> Json:
     """Adds servers under an open loop: p99 before, during and after the rebalance, migration rates, the share moved."""
-    mount_count = POSIX_MOUNT_COUNT if arguments.posix_load else 0
-    with start_fresh_cluster(arguments, mount_count) as cluster, contextlib.ExitStack() as stack:
+    with start_fresh_cluster(arguments) as cluster, contextlib.ExitStack() as stack:
         is_idle = arguments.rate == 0
         pipeline = stack.enter_context(start_bench(
             cluster, "--seconds", 0 if is_idle else UNLIMITED_SECONDS, "--workers", arguments.workers, "--rate",
             arguments.rate, "--preload", arguments.preload, "--preload-size", arguments.preload_size,
             *arguments.load_options))
         loads = {"pipeline": pipeline}
-        if arguments.posix_load:
-            loads["posix"] = stack.enter_context(start_posix_load(
-                arguments.posix_load, cluster.list_mounts(), "--seconds", UNLIMITED_SECONDS))
         if arguments.bulk_delete:
             loads["bulk_delete"] = stack.enter_context(start_bench(
                 cluster, "--workload", "delete", "--seconds", UNLIMITED_SECONDS, "--threads", 2, "--preload",
@@ -84,24 +93,47 @@ def run_growth(arguments: Namespace) -> Json:
         steady_time = sleep_until_next_second() + arguments.warmup
         time.sleep(IDLE_SECONDS if is_idle else arguments.warmup + arguments.seconds - 0.5)
         add_time = sleep_until_next_second()
-        cluster.add_servers(arguments.added_servers)
-        migration = summarize_migration(sample_rebalance(cluster), add_time)
+        migration = grow_cluster(cluster, arguments.added_servers, add_time)
         end_time = sleep_until_next_second()
         time.sleep(0 if is_idle else AFTER_SECONDS)
         for load in loads.values():
             load.stop_measurement()
         result = {name: summarize_report(load.collect_report()) for name, load in loads.items()}
+        if arguments.bulk_delete and result["bulk_delete"]["timeline"][-1]["unix_second"] < end_time - 1:
+            raise ExperimentError(f"--bulk-delete {arguments.bulk_delete} ended before the rebalance; raise it")
         if not is_idle:
             result["before"] = summarize_window(cluster, pipeline, steady_time, add_time)
             result["during"] = summarize_window(cluster, pipeline, add_time, add_time + migration["seconds"])
             result["after"] = summarize_window(cluster, pipeline, end_time, end_time + AFTER_SECONDS)
-        moved_share = result["pipeline"]["moved_file_count"] / max(1, result["pipeline"]["tracked_file_count"])
         result["fsck"] = cluster.check_file_system()
         if arguments.measure_disk:
             # While the archive exists, because the disk's speed depends on how much was written before.
             result["disk"] = {"move_mb_per_second": measure_move_rate(arguments.directory)}
             result["disk"] |= measure_disk_limit(arguments.directory, seconds=2)
-    return result | {"migration": migration, "moved_share": moved_share}
+    return result | {"migration": migration, "moved_share": compute_moved_share(result["pipeline"])}
+
+
+def run_mount_growth(arguments: Namespace) -> Json:
+    """Adds servers under an open loop on 4 mounts. Each period has its own process, whose report has no timeline."""
+    with start_fresh_cluster(arguments, POSIX_MOUNT_COUNT) as cluster, contextlib.ExitStack() as stack:
+        archive = stack.enter_context(start_bench(cluster, "--seconds", 0, "--preload", arguments.preload))
+        warmup, before, during = loads = [stack.enter_context(start_posix_load(
+            arguments.posix_load, cluster.list_mounts(), "--seconds", UNLIMITED_SECONDS, "--threads", arguments.workers,
+            "--rate", arguments.rate, *arguments.load_options)) for _ in range(3)]
+        start_together(archive)
+        for load in loads:
+            load.wait_until_ready()
+        cluster.run_command("rebalance", "wait")
+        for load, seconds in ((warmup, arguments.warmup), (before, arguments.seconds)):
+            load.start_measurement()
+            time.sleep(seconds)
+            load.stop_measurement()
+        during.start_measurement()
+        migration = grow_cluster(cluster, arguments.added_servers, time.time())
+        during.stop_measurement()
+        _, before_report, during_report = (summarize_report(load.collect_report()) for load in loads)
+        result = {"moved_share": compute_moved_share(archive.collect_report()), "fsck": cluster.check_file_system()}
+    return result | {"before": before_report, "during": during_report, "migration": migration}
 
 
 def run_data(arguments: Namespace) -> Json:

@@ -40,6 +40,11 @@ def get_cpu_seconds(process_ids: Iterable[int]) -> float:
     return tick_count / os.sysconf("SC_CLK_TCK")
 
 
+def get_steal_seconds() -> float:
+    """Returns the time for which a hypervisor has withheld this machine's processors, summed over them."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 def get_peak_memory_bytes(process_id: int) -> int:
     return 1024 * int(Path(f"/proc/{process_id}/status").read_text().partition("VmHWM:")[2].split()[0])
 
