@@ -6,8 +6,17 @@ from collections.abc import Callable
 from local_cluster import Cluster, ExperimentError, Json
 
 SAMPLE_SECONDS = 0.1
+# `rebalance status` takes 0.5 s to measure a rate. This close to the end, the faster `status` is polled instead.
+FINAL_SECONDS = 1.5
+FINAL_POLL_SECONDS = 0.03
 # Handoffs and pointer repair move no file, and take minutes for a million names.
 STALL_TIMEOUT_SECONDS = 900
+
+
+def wait_for_end(cluster: Cluster, timeout_seconds: float) -> None:
+    deadline = time.monotonic() + timeout_seconds
+    while time.monotonic() < deadline and cluster.query_json("status")["rebalance_state"] != "idle":
+        time.sleep(FINAL_POLL_SECONDS)
 
 
 def sample_rebalance(cluster: Cluster, on_sample: Callable[[Json], None] = lambda sample: None) -> list[Json]:
@@ -22,7 +31,10 @@ def sample_rebalance(cluster: Cluster, on_sample: Callable[[Json], None] = lambd
             raise ExperimentError(f"the rebalance has moved nothing for {STALL_TIMEOUT_SECONDS} s: {sample}")
         samples.append(sample)
         on_sample(sample)
-        time.sleep(SAMPLE_SECONDS)
+        if sample.get("eta_seconds") is not None and sample["eta_seconds"] < FINAL_SECONDS:
+            wait_for_end(cluster, FINAL_SECONDS)
+        else:
+            time.sleep(SAMPLE_SECONDS)
     return samples
 
 

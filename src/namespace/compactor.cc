@@ -82,7 +82,8 @@ Task<Status> Compactor::rewrite_block(FileId file_id, const std::string& key) {
     content.append(extent.offset() - get_end(*open_extent), '\0').append(data.get_view());
     open_extent->set_length(get_end(extent) - open_extent->offset());
   }
-  HLFS_CO_TRY_ASSIGN(const Upload upload, co_await shard_.leadership.upload_blob(Buffer(std::move(content))));
+  HLFS_CO_TRY_ASSIGN(const Upload upload,
+                     co_await shard_.leadership.upload_blob(Buffer(std::move(content)), /*is_move=*/false));
   for (proto::Extent& extent : *new_block.mutable_extents()) {
     if (!extent.has_blob()) *extent.mutable_blob() = upload.blob;
   }

@@ -76,7 +76,7 @@ Task<Result<StoredData>> store_data(Shard& shard, Buffer data) {
     stored.extent.set_inline_data(data.data(), data.size());
     co_return stored;
   }
-  HLFS_CO_TRY_ASSIGN(Upload upload, co_await shard.leadership.upload_blob(std::move(data)));
+  HLFS_CO_TRY_ASSIGN(Upload upload, co_await shard.leadership.upload_blob(std::move(data), /*is_move=*/false));
   *stored.extent.mutable_blob() = std::move(upload.blob);
   stored.registration = std::move(upload.registration);
   co_return stored;
@@ -153,12 +153,16 @@ std::optional<Buffer> read_inline_content(Batch& rows, const Inode& inode) {
   return Buffer(std::move(content));
 }
 
+Result<Buffer> convert_blob_deletion(Result<Buffer> data) {
+  if (!has_error(data, ErrorCode::kNotFound)) return data;
+  count_event<"content.blob_deleted_during_read">();
+  return make_error(ErrorCode::kConflict, "the content changed during the read");
+}
+
 Task<Result<Buffer>> read_extent(Shard& shard, proto::Extent extent) {
   if (!extent.has_blob()) co_return Buffer(std::move(*extent.mutable_inline_data()));
-  Result<Buffer> data = co_await shard.leadership.read_blob(extent.blob(), extent.blob_offset(), extent.length());
-  if (!has_error(data, ErrorCode::kNotFound)) co_return data;
-  count_event<"content.blob_deleted_during_read">();
-  co_return make_error(ErrorCode::kConflict, "the content changed during the read");
+  co_return convert_blob_deletion(
+      co_await shard.leadership.read_blob(extent.blob(), extent.blob_offset(), extent.length()));
 }
 
 Task<Status> handle_read(Shard& shard, Request& request) {

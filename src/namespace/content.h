@@ -46,6 +46,8 @@ inline uint64_t get_end_block_index(const Inode& inode) {
 std::optional<Buffer> read_inline_content(Batch& rows, const Inode& inode);
 // Returns the bytes of `extent`. Fails with kConflict if a later command has deleted its blob.
 Task<Result<Buffer>> read_extent(Shard& shard, proto::Extent extent);
+// Returns the result of a blob's read, with kConflict instead of kNotFound: a write has replaced the blob.
+Result<Buffer> convert_blob_deletion(Result<Buffer> data);
 
 Task<Status> handle_read(Shard& shard, Request& request);
 Task<Status> handle_seek(Shard& shard, Request& request);

@@ -24,7 +24,8 @@ class ChunkScheduler {
   class Slot {
    public:
     // Blocks until the window has room and the pacer's delay has passed. Threads enter in the order of their calls.
-    explicit Slot(ChunkScheduler& scheduler);
+    // A transfer that `is_rate_limited` elsewhere has no delay, and larger chunks.
+    explicit Slot(ChunkScheduler& scheduler, bool is_rate_limited = false);
     Slot(const Slot&) = delete;
     Slot& operator=(const Slot&) = delete;
     ~Slot();

@@ -18,7 +18,7 @@
 namespace hlfs {
 namespace {
 
-// The largest single read, and the largest single write that is not paced.
+// The largest single read or write that is not paced.
 constexpr size_t kChunkBytes = 256 << 10;
 constexpr size_t kMinimumPacedBytes = 128 << 10;
 
@@ -63,11 +63,13 @@ class PosixFile final : public File {
     const uint64_t begin = offset - offset % kDiskBlockBytes;
     const size_t capacity = round_up_to_block(offset + length) - begin;
     const std::shared_ptr<char> bytes = allocate_blocks(capacity);
+    const bool is_paced = mode_ == OpenMode::kReadForCopy && capacity >= kMinimumPacedBytes;
     size_t size = 0;
     while (size < capacity && size % kDiskBlockBytes == 0) {
-      const ssize_t count =
-          pread(descriptor_.get_value(), bytes.get() + size, std::min(capacity - size, kChunkBytes), begin + size);
-      HLFS_TRY(check_call(count, "read", path_));
+      const std::span<char> rest(bytes.get() + size, capacity - size);
+      HLFS_TRY_ASSIGN(const size_t count,
+                      is_paced ? read_paced(begin + size, rest)
+                               : read_blocks(begin + size, rest.first(std::min(rest.size(), kChunkBytes))));
       if (count == 0) break;
       size += count;
     }
@@ -77,7 +79,7 @@ class PosixFile final : public File {
   Status write(uint64_t offset, std::span<const std::string_view> parts) override {
     size_t size = 0;
     for (const std::string_view part : parts) size += part.size();
-    if (mode_ == OpenMode::kCreateOrTruncate && size >= kMinimumPacedBytes) return write_paced(offset, parts, size);
+    if (creates_file(mode_) && size >= kMinimumPacedBytes) return write_paced(offset, parts, size);
     thread_local const std::shared_ptr<char> kChunk = allocate_blocks(kChunkBytes);
     for (size_t position = 0; position < size; position += kChunkBytes) {
       HLFS_TRY(write_blocks(offset + position, fill_chunk({kChunk.get(), kChunkBytes}, parts, position)));
@@ -93,11 +95,28 @@ class PosixFile final : public File {
   }
 
  private:
+  // Reads one chunk into the start of `output`, and returns its size.
+  Result<size_t> read_paced(uint64_t offset, std::span<char> output) {
+    ChunkScheduler::Slot slot(*scheduler_, /*is_rate_limited=*/true);
+    const std::span<char> chunk = slot.get_buffer().first(compute_chunk_bytes(output.size(), slot.get_buffer().size()));
+    const auto start_time = std::chrono::steady_clock::now();
+    HLFS_TRY_ASSIGN(const size_t count, read_blocks(offset, chunk));
+    slot.record_chunk(chunk.size(), std::chrono::steady_clock::now() - start_time);
+    std::memcpy(output.data(), chunk.data(), count);
+    return count;
+  }
+
+  Result<size_t> read_blocks(uint64_t offset, std::span<char> blocks) {
+    const ssize_t count = pread(descriptor_.get_value(), blocks.data(), blocks.size(), offset);
+    HLFS_TRY(check_call(count, "read", path_));
+    return count;
+  }
+
   Status write_paced(uint64_t offset, std::span<const std::string_view> parts, size_t size) {
     // One allocation instead of one for each chunk. The writes report a lack of space, so the result is ignored.
     fallocate(descriptor_.get_value(), 0, offset, round_up_to_block(size));
     for (size_t position = 0; position < size;) {
-      ChunkScheduler::Slot slot(*scheduler_);
+      ChunkScheduler::Slot slot(*scheduler_, /*is_rate_limited=*/mode_ == OpenMode::kCreateForMove);
       const size_t chunk_bytes = compute_chunk_bytes(size - position, slot.get_buffer().size());
       const std::string_view blocks = fill_chunk(slot.get_buffer().first(chunk_bytes), parts, position);
       const auto start_time = std::chrono::steady_clock::now();
@@ -131,7 +150,7 @@ Status sync_directory_at(const std::filesystem::path& path) {
 }
 
 int get_open_flags(OpenMode mode) {
-  if (mode == OpenMode::kCreateOrTruncate) return O_RDWR | O_CREAT | O_TRUNC;
+  if (creates_file(mode)) return O_RDWR | O_CREAT | O_TRUNC;
   return mode == OpenMode::kWriteLog ? O_RDWR : O_RDONLY;
 }
 
@@ -157,6 +176,17 @@ class PosixFileSystem final : public FileSystem {
     std::error_code code;
     std::filesystem::remove_all(root_ / path, code);
     return check_code(code, "remove", root_ / path);
+  }
+
+  Status remove_file_paced(const std::string& path) override {
+    std::error_code code;
+    const uint64_t size = std::filesystem::file_size(root_ / path, code);
+    if (code || size < kMinimumPacedBytes) return remove_path(path);
+    ChunkScheduler::Slot slot(*scheduler_);
+    const auto start_time = std::chrono::steady_clock::now();
+    HLFS_TRY(remove_path(path));
+    slot.record_chunk(size, std::chrono::steady_clock::now() - start_time);
+    return {};
   }
 
   Status create_directory(const std::string& path) override {

@@ -8,13 +8,14 @@ namespace {
 
 // The target latency without mutations, and with kMutationsAtMinimumTarget or more for each small chunk. A long queue
 // has the higher bandwidth, because the kernel merges the cache flushes that wait together.
-constexpr Duration kMaximumTarget = 8ms;
+constexpr Duration kMaximumTarget = 32ms;
 constexpr Duration kMinimumTarget = 1ms;
 constexpr double kMutationsAtMinimumTarget = 0.3;
 // The delay starts a quarter above the target, so that smaller chunks get the first chance to lower the latency.
 constexpr int kDelayPerExcessLatency = 6;
 // A stall, a writer that is not paced, or the mutations of a long period without chunks have a bounded effect.
 constexpr int kMaximumLatencyPerTarget = 3;
+constexpr Duration kAlwaysCountedLatency = 8ms;
 constexpr Duration kMaximumDelay = 8ms;
 constexpr double kMaximumMutationsPerSample = 2;
 constexpr int kSamplesPerAverage = 16;
@@ -25,14 +26,14 @@ WritePacer::WritePacer() : average_latency_(kMinimumTarget), mutations_per_chunk
 
 Duration WritePacer::get_target_latency() const {
   const double weight = std::min(mutations_per_chunk_ / kMutationsAtMinimumTarget, 1.0);
-  return kMaximumTarget - std::chrono::duration_cast<Duration>(weight * (kMaximumTarget - kMinimumTarget));
+  return kMinimumTarget +
+         std::chrono::duration_cast<Duration>(std::pow(1 - weight, 2) * (kMaximumTarget - kMinimumTarget));
 }
 
 size_t WritePacer::get_chunk_bytes() const {
   const Duration target = get_target_latency();
   if (average_latency_ >= target) return kSmallChunkBytes;
-  return kSmallChunkBytes *
-         std::lround(kLargeChunkBytes * (to_seconds(target) / to_seconds(kMaximumTarget)) / kSmallChunkBytes);
+  return std::min(kLargeChunkBytes, kSmallChunkBytes * std::lround(to_seconds(target) / to_seconds(kMinimumTarget)));
 }
 
 size_t WritePacer::get_window() const {
@@ -50,7 +51,7 @@ void WritePacer::record_chunk(size_t chunk_bytes, Duration latency, uint64_t mut
   const double bounded_count = std::min(scale * static_cast<double>(mutation_count), kMaximumMutationsPerSample);
   mutations_per_chunk_ += (bounded_count - mutations_per_chunk_) / kSamplesPerAverage;
   const Duration bounded_latency =
-      std::min(latency, std::max(kMaximumLatencyPerTarget * get_target_latency(), kMaximumTarget));
+      std::min(latency, std::max(kMaximumLatencyPerTarget * get_target_latency(), kAlwaysCountedLatency));
   average_latency_ += (bounded_latency - average_latency_) / kSamplesPerAverage;
 }
 

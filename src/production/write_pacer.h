@@ -21,8 +21,8 @@ class WritePacer {
   // Starts with one small chunk, as if mutations were frequent.
   WritePacer();
 
-  // Returns the largest size of the next chunk, which is proportional to the target. Large chunks cost the device less,
-  // but lengthen its queue.
+  // Returns the largest size of the next chunk, which is proportional to the target up to kLargeChunkBytes. Large
+  // chunks cost the device less, but lengthen its queue.
   size_t get_chunk_bytes() const;
   // Returns how many chunks may be in progress, including those in their delay. At least 1.
   size_t get_window() const;

@@ -2,6 +2,7 @@
 
 #include "rebalance/bandwidth_limiter.h"
 #include "rebalance/throttle.h"
+#include "rebalance/transfer_rate_limiter.h"
 
 namespace hlfs {
 
@@ -18,6 +19,7 @@ struct RebalanceLimits {
   void record_mutation(Duration latency) {
     monitor.record_mutation(latency);
     for (Throttle* throttle : {&handoffs, &moves, &incoming_blobs}) throttle->record_mutation(latency);
+    incoming_bytes.record_mutation(latency);
   }
 
   Shard& shard;
@@ -49,7 +51,10 @@ struct RebalanceLimits {
                            .maximum_window = 16,
                            .batch_timeout = 1min,
                            .latency_factor = 1.25,
-                           .minimum_slow_latency = 20ms}};
+                           .minimum_slow_latency = 20ms,
+                           .resting_window = 2}};
+  // Keeps those blobs at a moderate rate while they slow the mutations by less than that.
+  TransferRateLimiter incoming_bytes{shard.runtime, monitor, /*minimum_bytes_per_second=*/64e6};
   Semaphore outgoing_blob_bytes{32 << 20};
   BandwidthLimiter bandwidth{shard};
 };

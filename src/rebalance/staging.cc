@@ -11,13 +11,31 @@ constexpr Duration kFetchTimeout = 30s;
 // Well below the source's timeout for the request.
 constexpr Duration kAdmissionTimeout = 20s;
 
+bool is_stored_block(const proto::StageRows::Row& row) {
+  return parse_file_row_kind(row.key()) == FileRow::kBlock && row.has_value();
+}
+
+uint64_t count_blob_bytes(const proto::StageRows& request) {
+  uint64_t byte_count = 0;
+  for (const proto::StageRows::Row& row : request.rows()) {
+    if (!is_stored_block(row)) continue;
+    for (const auto& blob : collect_blobs(parse_row<proto::Block>(row.value()))) byte_count += blob.size();
+  }
+  return byte_count;
+}
+
+Task<ScopeGuard> wait_for_admission(RebalanceLimits& limits, uint64_t byte_count, bool is_continuation) {
+  co_await limits.incoming_bytes.admit_transfer(byte_count, is_continuation);
+  co_return co_await limits.incoming_blobs.admit_step(1, is_continuation);
+}
+
 // Waits until the blobs of `request` may be copied. If the wait is long, the first request of a move fails, and the
 // source repeats the move later. A later request proceeds, because a refusal would discard the staged rows.
 Task<Result<ScopeGuard>> admit_transfer(RebalanceLimits& limits, const proto::StageRows& request) {
   limits.monitor.record_source_baseline(std::chrono::microseconds(request.baseline_latency_us()));
   const bool is_continuation = request.sequence() > 0;
-  std::optional<ScopeGuard> admission = co_await run_with_timeout(limits.shard.runtime, kAdmissionTimeout,
-                                                                  limits.incoming_blobs.admit_step(1, is_continuation));
+  std::optional<ScopeGuard> admission = co_await run_with_timeout(
+      limits.shard.runtime, kAdmissionTimeout, wait_for_admission(limits, count_blob_bytes(request), is_continuation));
   if (admission || is_continuation) co_return std::move(admission).value_or(ScopeGuard());
   count_event<"move.admission_timed_out">();
   co_return make_error(ErrorCode::kConflict, "too many moves wait for shard {}", limits.shard.id);
@@ -28,7 +46,8 @@ Task<Result<Upload>> copy_blob(Shard& shard, ShardId source_shard, proto::BlobRe
   call.lane = Lane::kBulk;
   *call.request.mutable_fetch_blob()->mutable_blob() = blob;
   HLFS_CO_TRY(co_await shard.router.call_shard(source_shard, call));
-  HLFS_CO_TRY_ASSIGN(Upload upload, co_await shard.leadership.upload_blob(std::move(call.reply_payload)));
+  HLFS_CO_TRY_ASSIGN(Upload upload,
+                     co_await shard.leadership.upload_blob(std::move(call.reply_payload), /*is_move=*/true));
   if (upload.blob.checksum() != blob.checksum() || upload.blob.size() != blob.size()) {
     co_return make_error(ErrorCode::kCorruption, "the copy of blob {}.{} of shard {} has another checksum",
                          blob.id().term(), blob.id().sequence(), source_shard);
@@ -63,7 +82,7 @@ Task<Result<std::vector<Upload>>> copy_blocks(Shard& shard, proto::StageRows& me
   std::vector<Task<Status>> copies;
   for (int index = 0; index < message.rows_size(); ++index) {
     proto::StageRows::Row& row = *message.mutable_rows(index);
-    if (parse_file_row_kind(row.key()) != FileRow::kBlock || !row.has_value()) continue;
+    if (!is_stored_block(row)) continue;
     row_indexes.push_back(index);
     copies.push_back(copy_block(shard, ShardId{message.source_shard()}, *row.mutable_value(), uploads));
   }
@@ -138,10 +157,8 @@ Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, RebalanceLimi
 }
 
 Task<Status> handle_fetch_blob(Shard& shard, Request& request) {
-  proto::Extent extent;
-  *extent.mutable_blob() = request.message.fetch_blob().blob();
-  extent.set_length(extent.blob().size());
-  HLFS_CO_TRY_ASSIGN(request.reply_payload, co_await read_extent(shard, std::move(extent)));
+  Result<Buffer> content = co_await shard.leadership.export_blob(request.message.fetch_blob().blob());
+  HLFS_CO_TRY_ASSIGN(request.reply_payload, convert_blob_deletion(std::move(content)));
   co_return Status{};
 }
 

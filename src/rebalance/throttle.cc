@@ -32,7 +32,7 @@ class Throttle::ActiveBatch {
 };
 
 Throttle::Throttle(Runtime& runtime, ForegroundMonitor& monitor, Settings settings)
-    : runtime_(runtime), monitor_(monitor), settings_(settings), window_(settings.minimum_window) {}
+    : runtime_(runtime), monitor_(monitor), settings_(settings), window_(settings.resting_window) {}
 
 void Throttle::record_mutation(Duration latency) {
   if (!adjustment_timer_.is_running()) return;
@@ -102,15 +102,16 @@ void Throttle::adjust_window() {
   double factor = 1 + (kTargetSlowShare - slow_count / std::max(mutation_count, 1.0)) / 2;
   // A few clients leave many intervals without a mutation, which must not undo their feedback.
   if (mutation_count == 0 && (monitor_.has_recent_mutations() || monitor_.is_idle())) factor = 1;
+  double window_limit = settings_.maximum_window;
   if (std::exchange(has_delayed_steps_, false)) {
     monitor_.freeze_baseline();
     // The baseline follows a foreground load that grows during a long rebalance.
     if (window_ <= settings_.minimum_window && mutation_count > 0) monitor_.sample_throttled_latency();
   } else {
-    factor = std::min(factor, kUnusedWindowDecay);
+    window_limit = std::max(window_ * kUnusedWindowDecay, settings_.resting_window);
   }
-  window_ = std::clamp(window_ * factor, settings_.minimum_window, settings_.maximum_window);
-  if (batch_count_ == 0 && waiting_steps_.empty() && window_ <= settings_.minimum_window) return;
+  window_ = std::clamp(window_ * factor, settings_.minimum_window, window_limit);
+  if (batch_count_ == 0 && waiting_steps_.empty() && window_ <= settings_.resting_window) return;
   adjustment_timer_.start(kAdjustmentInterval, [this] { adjust_window(); });
   schedule_batches();
 }

@@ -21,6 +21,8 @@ class Throttle {
     // A mutation is slow if its latency exceeds both this multiple of the baseline and minimum_slow_latency.
     double latency_factor;
     Duration minimum_slow_latency;
+    // The initial window, below which an unused window does not decay.
+    double resting_window = minimum_window;
   };
 
   Throttle(Runtime& runtime, ForegroundMonitor& monitor, Settings settings);

@@ -46,8 +46,9 @@ constexpr std::string_view kFirstServiceKey = "\x20";
 constexpr size_t kMaximumInlineChecksumBytes = 64 << 10;
 
 Task<Status> send_blob(const ReplicaContext& context, ShardId shard, ServerId receiver, proto::BlobReference blob,
-                       Buffer content) {
+                       Buffer content, bool is_move) {
   proto::StoreBlobRequest request;
+  request.set_is_move(is_move);
   request.set_shard(shard);
   *request.mutable_blob() = std::move(blob);
   HLFS_CO_TRY(co_await context.call_peer(receiver, kStoreBlobMethod, request, std::move(content)));
@@ -144,7 +145,7 @@ void LeaderTerm::log_watermark_if_due(Instant now) {
   propose(command, Urgency::kDeferred);
 }
 
-Task<Result<Upload>> LeaderTerm::upload_blob(Buffer content) {
+Task<Result<Upload>> LeaderTerm::upload_blob(Buffer content, bool is_move) {
   if (content.size() > kMaximumBlobBytes) {
     co_return make_error(ErrorCode::kInvalidArgument, "a blob of {} bytes exceeds {}", content.size(),
                          kMaximumBlobBytes);
@@ -159,20 +160,21 @@ Task<Result<Upload>> LeaderTerm::upload_blob(Buffer content) {
   } else {
     upload.blob.set_checksum(co_await compute_blob_checksum(context_.disk, content));
   }
-  HLFS_CO_TRY(co_await replicate_blob(upload.blob, std::move(content)));
+  HLFS_CO_TRY(co_await replicate_blob(upload.blob, std::move(content), is_move));
   co_return upload;
 }
 
-Task<Status> LeaderTerm::replicate_blob(proto::BlobReference blob, Buffer content) {
+Task<Status> LeaderTerm::replicate_blob(proto::BlobReference blob, Buffer content, bool is_move) {
   // The transfers outlive a canceled upload, so that each replica tracks the file that it stores.
   const std::shared_ptr<UploadProgress> progress = registered_uploads_->at(blob.id().sequence());
   progress->content = content;
   const Instant now = context_.runtime.get_time();
   for (const ServerId peer : node_.list_peers()) {
     if (!node_.is_replicating_to(peer, now)) continue;
-    background_tasks_.spawn(record_outcome(progress, peer, send_blob(context_, shard_, peer, blob, content)));
+    background_tasks_.spawn(record_outcome(progress, peer, send_blob(context_, shard_, peer, blob, content, is_move)));
   }
-  background_tasks_.spawn(record_outcome(progress, context_.self, blobs_.store_upload(blob, std::move(content))));
+  background_tasks_.spawn(
+      record_outcome(progress, context_.self, blobs_.store_upload(blob, std::move(content), is_move)));
 
   const auto has_quorum = [&](bool (UploadProgress::*predicate)(ServerId) const) {
     return node_.has_majority([&](ServerId voter) { return (*progress.*predicate)(voter); });

@@ -42,15 +42,16 @@ class LeaderTerm final : public Leadership {
   Instant get_predecessor_contact_time() const override { return node_.get_predecessor_contact_time(); }
   bool is_overloaded() const override;
   bool is_full() const override { return node_.is_majority_full(); }
-  Task<Result<Upload>> upload_blob(Buffer content) override;
+  Task<Result<Upload>> upload_blob(Buffer content, bool is_move) override;
   Task<Result<Buffer>> read_blob(proto::BlobReference blob, uint32_t offset, uint32_t length) override {
-    return blobs_.read_blob(std::move(blob), offset, length);
+    return blobs_.read_blob(blob, offset, length);
   }
+  Task<Result<Buffer>> export_blob(proto::BlobReference blob) override { return blobs_.export_blob(blob); }
 
  private:
   using Uploads = std::map<uint64_t, std::shared_ptr<UploadProgress>>;  // By sequence.
 
-  Task<Status> replicate_blob(proto::BlobReference blob, Buffer content);
+  Task<Status> replicate_blob(proto::BlobReference blob, Buffer content, bool is_move);
   // Whether each completed upload is also on a majority of the voters of `configuration`.
   bool are_uploads_durable_in(const proto::Configuration& configuration) const;
 

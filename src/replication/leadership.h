@@ -70,10 +70,13 @@ class Leadership {
 
   // Stores `content` on a majority, and normally on every responsive replica. Fails with kNoSpace or kUnreachable.
   // It is kUnreachable if only this replica is full, which then transfers its leadership.
-  virtual Task<Result<Upload>> upload_blob(Buffer content) = 0;
+  // With `is_move`, the caller limits the rate of its uploads, and the disks do not delay them.
+  virtual Task<Result<Upload>> upload_blob(Buffer content, bool is_move) = 0;
   // Returns verified bytes. Reads another replica, and repairs the local copy, if that copy is corrupt. Fails with
   // kNotFound if a command has deleted the blob, and with kUnreachable or kCorruption if no good copy is available.
   virtual Task<Result<Buffer>> read_blob(proto::BlobReference blob, uint32_t offset, uint32_t length) = 0;
+  // Like read_blob() for the whole content, as background work: paced, and without the page cache.
+  virtual Task<Result<Buffer>> export_blob(proto::BlobReference blob) = 0;
 };
 
 // The base of what a leader runs during its term.

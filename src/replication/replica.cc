@@ -22,8 +22,8 @@ RaftNode::DurableState recover_durable_state(SharedLog& log, ShardId shard, cons
   return durable;
 }
 
-Task<> store_and_reply(ReplicaBlobs& blobs, proto::BlobReference blob, IncomingCall call) {
-  const Status status = co_await blobs.store_upload(std::move(blob), call.get_payload());
+Task<> store_and_reply(ReplicaBlobs& blobs, proto::StoreBlobRequest request, IncomingCall call) {
+  const Status status = co_await blobs.store_upload(request.blob(), call.get_payload(), request.is_move());
   if (!status) co_return call.send_error(status.error());
   call.send_reply(proto::ReplicationAcknowledgment());
 }
@@ -273,7 +273,7 @@ Task<Status> Replica::install_snapshot(DownloadedSnapshot snapshot) {
 void Replica::serve_store(proto::StoreBlobRequest request, IncomingCall call) {
   // Free space must go to the blob that the log waits for.
   if (gate_.get_error() && gate_.get_error()->code == ErrorCode::kNoSpace) return call.send_error(*gate_.get_error());
-  blob_tasks_.spawn(store_and_reply(blobs_, std::move(*request.mutable_blob()), std::move(call)));
+  blob_tasks_.spawn(store_and_reply(blobs_, std::move(request), std::move(call)));
 }
 
 void Replica::serve_fetch(proto::FetchBlobRequest request, IncomingCall call) {
@@ -291,9 +291,9 @@ void Replica::serve_snapshot(const proto::ReadSnapshotRequest& request, Incoming
   call.send_reply(response, Buffer(std::move(*chunk)));
 }
 
-Task<Result<Buffer>> Replica::read_blob(proto::BlobReference blob, uint32_t offset, uint32_t length) {
+Task<Result<Buffer>> Replica::read_blob(const proto::BlobReference& blob, uint32_t offset, uint32_t length) {
   const Future<Result<Buffer>> future;
-  blob_tasks_.spawn(deliver_content(blobs_.read_blob(std::move(blob), offset, length), future));
+  blob_tasks_.spawn(deliver_content(blobs_.read_blob(blob, offset, length), future));
   return future.take_value();
 }
 

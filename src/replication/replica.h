@@ -43,7 +43,7 @@ class Replica {
   bool can_stop_safely() const { return node_.can_stop_safely(); }
   bool has_diverged() const { return node_.has_diverged(); }
   // The task may outlive the replica.
-  Task<Result<Buffer>> read_blob(proto::BlobReference blob, uint32_t offset, uint32_t length);
+  Task<Result<Buffer>> read_blob(const proto::BlobReference& blob, uint32_t offset, uint32_t length);
 
  private:
   void release_entries(Urgency urgency);

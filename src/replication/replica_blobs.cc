@@ -21,8 +21,8 @@ ReplicaBlobs::ReplicaBlobs(const ReplicaContext& context, ShardId shard, const R
       store_(std::move(store)),
       transfer_slots_(kConcurrentBlobTransferCount) {}
 
-Task<Status> ReplicaBlobs::store_upload(proto::BlobReference blob, Buffer content) {
-  const Status status = co_await store_->put_upload(blob, std::move(content));
+Task<Status> ReplicaBlobs::store_upload(proto::BlobReference blob, Buffer content, bool is_move) {
+  const Status status = co_await store_->put_upload(blob, std::move(content), is_move);
   track_file(blob.id(), status.has_value());
   if (!status) upload_failure_time_ = context_.runtime.get_time();
   co_return status;
@@ -47,15 +47,11 @@ void ReplicaBlobs::reclaim_file(const proto::BlobId& id) { std::ignore = store_-
 
 bool ReplicaBlobs::remove_released_files() {
   while (!released_files_.empty() && released_files_.front().applied_index <= node_.get_durable_commit_index()) {
-    removal_tasks_.spawn(remove_file(released_files_.front().id));
+    remover_.add_file(released_files_.front().id);
     released_files_.pop_front();
   }
+  remover_.start_removals();
   return !released_files_.empty();
-}
-
-Task<> ReplicaBlobs::remove_file(BlobKey id) {
-  Backoff backoff(context_.runtime, 1s, 1min);
-  while (!co_await store_->remove_blob(id.to_id())) co_await backoff.wait();
 }
 
 void ReplicaBlobs::handle_applied(const proto::Command& command) {
@@ -134,8 +130,17 @@ Task<Result<Buffer>> ReplicaBlobs::repair_blob(proto::BlobReference blob) {
   co_return content;
 }
 
-Task<Result<Buffer>> ReplicaBlobs::read_blob(proto::BlobReference blob, uint32_t offset, uint32_t length) {
-  Result<Buffer> local = co_await store_->read_blob(blob.id(), offset, length);
+Task<Result<Buffer>> ReplicaBlobs::read_blob(const proto::BlobReference& blob, uint32_t offset, uint32_t length) {
+  return read_or_repair(store_->read_blob(blob.id(), offset, length), blob, offset, length);
+}
+
+Task<Result<Buffer>> ReplicaBlobs::export_blob(const proto::BlobReference& blob) {
+  return read_or_repair(store_->export_blob(blob.id()), blob, 0, blob.size());
+}
+
+Task<Result<Buffer>> ReplicaBlobs::read_or_repair(Task<Result<Buffer>> local_read, proto::BlobReference blob,
+                                                  uint32_t offset, uint32_t length) {
+  Result<Buffer> local = co_await std::move(local_read);
   if (local) co_return local;
   if (!state_.has_blob_row(blob.id())) {
     co_return make_error(ErrorCode::kNotFound, "shard {} has no blob {}-{}", shard_, blob.id().term(),
@@ -153,7 +158,7 @@ Task<> ReplicaBlobs::serve_fetch(proto::FetchBlobRequest request, IncomingCall c
   // Copied first, because the entry may be applied during the read.
   const auto pending = pending_.find(BlobKey(request.id()));
   const std::optional<Buffer> retained_content = pending == pending_.end() ? std::nullopt : pending->second.content;
-  Result<Buffer> content = co_await store_->read_blob(request.id(), 0, kMaximumBlobBytes);
+  Result<Buffer> content = co_await store_->export_blob(request.id());
   if (!content && retained_content) content = *retained_content;
   const bool is_local_error_transient = has_error(content, ErrorCode::kIoError);
   if (!content && request.may_repair()) {

@@ -369,7 +369,7 @@ Task<Result<Buffer>> LocalReplicaHost::read_blob(ShardId shard, proto::BlobRefer
                                                  uint32_t length) {
   Replica* replica = find_replica(shard);
   if (replica == nullptr) co_return make_missing_replica_error(shard);
-  co_return co_await replica->read_blob(std::move(blob), offset, length);
+  co_return co_await replica->read_blob(blob, offset, length);
 }
 
 }  // namespace

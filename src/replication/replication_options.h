@@ -39,6 +39,10 @@ struct ReplicationOptions {
   Duration upload_straggler_timeout = 1s;
   // The interval at which a leader logs a watermark, if it has advanced.
   Duration upload_sweep_interval = 5s;
+  // The files of deleted blobs are removed once the disk has had no blob transfer for `removal_idle_duration`, and at
+  // the latest after `maximum_removal_delay`.
+  Duration removal_idle_duration = 1s;
+  Duration maximum_removal_delay = 10min;
 
   Duration scrub_interval = 24h;       // Between the end of one pass over a replica's blobs and the start of the next.
   Duration scrub_start_delay = 30min;  // Between the start of a replica and its first pass.
@@ -60,6 +64,8 @@ inline ReplicationOptions make_simulation_replication_options() {
       .snapshot_chunk_bytes = 4 << 10,
       .bulk_timeout = 3s,
       .upload_sweep_interval = 1s,
+      .removal_idle_duration = 200ms,
+      .maximum_removal_delay = 2s,
       .scrub_interval = 10s,
       .scrub_start_delay = 10s,
       .scrub_cursor_interval = 0s};

@@ -164,7 +164,7 @@ void SimulatedFileSystem::set_entry(Inode& directory, const std::string& name, I
 
 Result<std::unique_ptr<File>> SimulatedFileSystem::open_file(const std::string& path, OpenMode mode) {
   HLFS_TRY(begin_operation());
-  if (mode == OpenMode::kCreateOrTruncate) {
+  if (creates_file(mode)) {
     HLFS_TRY_ASSIGN(const auto parent, find_parent(path));
     set_entry(*parent.first, parent.second, make_inode(Inode::Type::kFile));
   }

@@ -172,12 +172,12 @@ struct BlobStore::Directory {
   }
 
   // The jobs of one blob run one at a time, so no file can appear between the two opens.
-  Status write_in_place(FileSystem& files, BlobName name, std::string_view content) {
+  Status write_in_place(FileSystem& files, BlobName name, std::string_view content, OpenMode mode) {
     const std::string blob_path = get_blob_path(name);
     if (!has_error(files.open_file(blob_path, OpenMode::kRead), ErrorCode::kNotFound)) {
       return write_and_rename(files, name, content);
     }
-    HLFS_TRY_ASSIGN(const auto file, files.open_file(blob_path, OpenMode::kCreateOrTruncate));
+    HLFS_TRY_ASSIGN(const auto file, files.open_file(blob_path, mode));
     SharedSync& partition_sync = partition_syncs[name.get_partition()];
     const uint64_t ticket = partition_sync.get_ticket();
     Status status = write_content(*file, make_header(name, content, /*is_written_in_place=*/true), content);
@@ -203,8 +203,8 @@ struct BlobStore::Directory {
     return failed_names.contains(name);
   }
 
-  Status remove_blob(FileSystem& files, BlobName name) {
-    HLFS_TRY(files.remove_path(get_blob_path(name)));
+  Status remove_blob(FileSystem& files, BlobName name, bool is_paced) {
+    HLFS_TRY(is_paced ? files.remove_file_paced(get_blob_path(name)) : files.remove_path(get_blob_path(name)));
     set_failed(name, false);
     return {};
   }
@@ -285,15 +285,19 @@ Task<Status> BlobStore::put_blob(const proto::BlobReference& blob, Buffer conten
     HLFS_TRY(directory->prepare_put(files, blob, content.get_view(), may_use_reserve));
     return directory->write_and_rename(files, name, content.get_view());
   };
+  disk_.count_blob_transfer();
   return disk_.run_job(DiskQueue::kBlobWrite, directory_->get_blob_path(name), std::move(write_blob));
 }
 
-Task<Status> BlobStore::put_upload(const proto::BlobReference& blob, Buffer content) {
+Task<Status> BlobStore::put_upload(const proto::BlobReference& blob, Buffer content, bool is_move) {
   const BlobName name = get_blob_name(blob.id());
-  auto write_blob = [directory = directory_, name, blob, content = std::move(content)](FileSystem& files) -> Status {
+  const OpenMode mode = is_move ? OpenMode::kCreateForMove : OpenMode::kCreateOrTruncate;
+  auto write_blob = [directory = directory_, name, blob, mode,
+                     content = std::move(content)](FileSystem& files) -> Status {
     HLFS_TRY(directory->prepare_put(files, blob, content.get_view(), /*may_use_reserve=*/false));
-    return directory->write_in_place(files, name, content.get_view());
+    return directory->write_in_place(files, name, content.get_view(), mode);
   };
+  disk_.count_blob_transfer();
   return disk_.run_job(DiskQueue::kBlobWrite, directory_->get_blob_path(name), std::move(write_blob));
 }
 
@@ -302,6 +306,15 @@ Task<Result<Buffer>> BlobStore::read_blob(const proto::BlobId& id, uint32_t offs
   return disk_.run_job(DiskQueue::kBlobRead, directory_->get_blob_path(name),
                        [directory = directory_, name, offset, length](FileSystem& files) {
                          return directory->read_range(files, name, offset, length, OpenMode::kRead);
+                       });
+}
+
+Task<Result<Buffer>> BlobStore::export_blob(const proto::BlobId& id) {
+  const BlobName name = get_blob_name(id);
+  disk_.count_blob_transfer();
+  return disk_.run_job(DiskQueue::kBlobWrite, directory_->get_blob_path(name),
+                       [directory = directory_, name](FileSystem& files) {
+                         return directory->read_range(files, name, 0, kMaximumBytes, OpenMode::kReadForCopy);
                        });
 }
 
@@ -325,9 +338,18 @@ Task<Result<bool>> BlobStore::contains_blob(const proto::BlobId& id, bool was_du
 
 Task<Status> BlobStore::remove_blob(const proto::BlobId& id) {
   const BlobName name = get_blob_name(id);
-  return disk_.run_job(
-      DiskQueue::kBlobWrite, directory_->get_blob_path(name),
-      [directory = directory_, name](FileSystem& files) { return directory->remove_blob(files, name); });
+  return disk_.run_job(DiskQueue::kBlobWrite, directory_->get_blob_path(name),
+                       [directory = directory_, name](FileSystem& files) {
+                         return directory->remove_blob(files, name, /*is_paced=*/false);
+                       });
+}
+
+Task<Status> BlobStore::remove_blob_paced(const proto::BlobId& id) {
+  const BlobName name = get_blob_name(id);
+  return disk_.run_job(DiskQueue::kBlobWrite, directory_->get_blob_path(name),
+                       [directory = directory_, name](FileSystem& files) {
+                         return directory->remove_blob(files, name, /*is_paced=*/true);
+                       });
 }
 
 Task<Result<std::vector<proto::BlobId>>> BlobStore::list_partition(size_t partition) {

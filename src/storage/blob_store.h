@@ -33,11 +33,13 @@ class BlobStore {
   // With `may_use_reserve`, for a blob that blocks the log, it may use half of the reserve.
   Task<Status> put_blob(const proto::BlobReference& blob, Buffer content, bool may_use_reserve = false);
   // Like put_blob(), with fewer disk writes. If the blob had no file, a crash or a failure can leave an incomplete one,
-  // which list_partition() returns and reads report as corrupt.
-  Task<Status> put_upload(const proto::BlobReference& blob, Buffer content);
+  // which list_partition() returns and reads report as corrupt. For `is_move`, see OpenMode::kCreateForMove.
+  Task<Status> put_upload(const proto::BlobReference& blob, Buffer content, bool is_move = false);
   // Returns the verified part of [offset, offset + length) that lies within the blob. Fails with kNotFound,
   // kCorruption or kIoError; after the last two, put_blob() repairs the copy.
   Task<Result<Buffer>> read_blob(const proto::BlobId& id, uint32_t offset, uint32_t length);
+  // Like read_blob() for the whole content, for a copy to another server: paced, and without the page cache.
+  Task<Result<Buffer>> export_blob(const proto::BlobId& id);
   // Checks every byte, and returns the size. Fails like read_blob().
   Task<Result<uint32_t>> verify_blob(const proto::BlobId& id);
   // Whether the blob exists, is complete and is durable. Reads the whole content of an upload, unless the caller knows
@@ -45,6 +47,8 @@ class BlobStore {
   Task<Result<bool>> contains_blob(const proto::BlobId& id, bool was_durable = false);
   // Succeeds if the blob does not exist. Not durable: the blob can reappear after a power loss, for the sweep to find.
   Task<Status> remove_blob(const proto::BlobId& id);
+  // Like remove_blob(), paced like a write.
+  Task<Status> remove_blob_paced(const proto::BlobId& id);
   // Returns the blobs of one of the kPartitionCount partitions, ordered by term and sequence.
   Task<Result<std::vector<proto::BlobId>>> list_partition(size_t partition);
   // Removes the temporary files that failed puts could not remove.

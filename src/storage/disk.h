@@ -19,7 +19,8 @@
 
 namespace hlfs {
 
-// Each queue has its own threads, so that a job never waits behind the jobs of another queue.
+// Each queue has its own threads, so that a job never waits behind the jobs of another queue. Every job
+// that is paced, and so can block its thread for long, belongs to kBlobWrite.
 enum class DiskQueue : uint8_t { kLog, kMetadata, kBlobRead, kBlobWrite };
 inline constexpr size_t kDiskQueueCount = 4;
 
@@ -42,6 +43,9 @@ class Disk {
   virtual DiskSpace get_space() = 0;
   // Reports a client request that waits only for the log. A higher rate of these lowers the rate of large writes.
   virtual void count_metadata_mutation() {}
+  // Reports a write of a blob, or a read of one for a copy. The removal of deleted blobs yields to these.
+  void count_blob_transfer() { ++blob_transfer_count_; }
+  uint64_t get_blob_transfer_count() const { return blob_transfer_count_; }
 
   // Runs `job`, then calls `on_finished` (if any) from the event loop. Jobs with the same `order_key`, usually a path,
   // run one at a time in the order of submission. Destroying the disk drops unfinished jobs and their callbacks.
@@ -91,6 +95,7 @@ class Disk {
   void start_first_job(JobsByKey::iterator jobs);
 
   JobsByKey jobs_by_key_;  // The first job of each list is running.
+  uint64_t blob_transfer_count_ = 0;
 };
 
 }  // namespace hlfs

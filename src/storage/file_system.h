@@ -66,9 +66,15 @@ class Database : public KeyValueReader {
 enum class OpenMode : uint8_t {
   kRead,
   kReadUncached,
+  kReadForCopy,       // Its large reads are divided like the writes of kCreateForMove.
   kWriteLog,          // An existing file, whose writes are latency-critical.
   kCreateOrTruncate,  // Its large writes are paced, to keep the device's queue short.
+  kCreateForMove,     // Like kCreateOrTruncate, but the caller limits the rate, so the pacer only divides its writes.
 };
+
+constexpr bool creates_file(OpenMode mode) {
+  return mode == OpenMode::kCreateOrTruncate || mode == OpenMode::kCreateForMove;
+}
 
 // Paths are relative to the data directory, which is ".". A missing path is kNotFound unless stated otherwise.
 // Changes of a directory are durable after sync_directory(). Thread-safe.
@@ -81,6 +87,8 @@ class FileSystem {
   virtual Status rename_file(const std::string& source, const std::string& destination) = 0;
   // Removes a file or a directory tree. Succeeds if `path` does not exist.
   virtual Status remove_path(const std::string& path) = 0;
+  // Removes one file like remove_path(), paced like a large write: a discard of its blocks can cost the device as much.
+  virtual Status remove_file_paced(const std::string& path) { return remove_path(path); }
   // Succeeds if the directory exists.
   virtual Status create_directory(const std::string& path) = 0;
   virtual Status sync_directory(const std::string& path) = 0;

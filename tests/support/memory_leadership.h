@@ -59,7 +59,10 @@ class MemoryLeadership final : public Leadership {
   Instant get_predecessor_contact_time() const override { return {}; }
   bool is_overloaded() const override { return false; }
   bool is_full() const override { return false; }
-  Task<Result<Upload>> upload_blob(Buffer /*content*/) override { co_return make_error(ErrorCode::kNotSupported); }
+  Task<Result<Upload>> upload_blob(Buffer /*content*/, bool /*is_move*/) override {
+    co_return make_error(ErrorCode::kNotSupported);
+  }
+  Task<Result<Buffer>> export_blob(proto::BlobReference blob) override { return read_blob(blob, 0, blob.size()); }
   Task<Result<Buffer>> read_blob(proto::BlobReference /*blob*/, uint32_t /*offset*/, uint32_t /*length*/) override {
     co_return make_error(ErrorCode::kNotSupported);
   }

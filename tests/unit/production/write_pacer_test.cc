@@ -93,7 +93,7 @@ TEST(WritePacerTest, ChunksAreLargeOnlyWithoutMutationsAndBelowTheTargetLatency)
   EXPECT_EQ(pacer.get_window(), 1);
   EXPECT_EQ(pacer.get_chunk_bytes(), WritePacer::kSmallChunkBytes);
   EXPECT_EQ(settle_chunk_bytes(100us, 0), WritePacer::kLargeChunkBytes);
-  EXPECT_EQ(settle_chunk_bytes(20ms, 0), WritePacer::kSmallChunkBytes);
+  EXPECT_EQ(settle_chunk_bytes(50ms, 0), WritePacer::kSmallChunkBytes);
   EXPECT_EQ(settle_chunk_bytes(100us, 4), WritePacer::kSmallChunkBytes);
 }
 

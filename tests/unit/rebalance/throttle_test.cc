@@ -30,6 +30,7 @@ class ThrottleTest : public testing::Test {
       co_await sleep_for(process_, interval);
       monitor_.record_mutation(foreground_latency_);
       throttle_.record_mutation(foreground_latency_);
+      rate_limiter_.record_mutation(foreground_latency_);
     }
   }
   Task<> run_reads() {
@@ -49,6 +50,16 @@ class ThrottleTest : public testing::Test {
     step_count_ = 0;
     simulator_.run_for(4s);
     return static_cast<double>(step_count_) / kBatchSize / 400;
+  }
+  // Returns the bytes per second of the next 4 s, for one sender that could reach 1,000,000.
+  double measure_transfer_rate() {
+    const Instant end_time = simulator_.get_time() + 4s;
+    double byte_count = 0;
+    for (; simulator_.get_time() < end_time; byte_count += 1000) {
+      simulator_.run_task(rate_limiter_.admit_transfer(1000, /*is_continuation=*/false));
+      simulator_.run_for(1ms);
+    }
+    return byte_count / 4;
   }
   void set_bandwidth_limit(uint64_t bytes_per_second) {
     proto::ClusterMap map = *maps_.get_map();
@@ -80,6 +91,7 @@ class ThrottleTest : public testing::Test {
                       .latency_factor = 1.25,
                       .minimum_slow_latency = 3ms}};
   BandwidthLimiter bandwidth_{shard_};
+  TransferRateLimiter rate_limiter_{process_, monitor_, /*minimum_bytes_per_second=*/100'000};
   Duration foreground_latency_ = 1ms;
   size_t step_count_ = 0;
   TaskScope tasks_;
@@ -164,6 +176,52 @@ TEST_F(ThrottleTest, StalledBatchLeavesWindowAfterTimeout) {
   EXPECT_EQ(step_count_, 4 * kBatchSize);
   simulator_.run_for(1s);
   EXPECT_EQ(step_count_, 5 * kBatchSize);
+}
+
+TEST_F(ThrottleTest, UnusedWindowDecaysToRestingWindow) {
+  Throttle throttle(process_, monitor_,
+                    {.batch_size = 1,
+                     .minimum_window = 0.1,
+                     .maximum_window = 8,
+                     .batch_timeout = 1h,
+                     .latency_factor = 1.25,
+                     .minimum_slow_latency = 3ms,
+                     .resting_window = 2});
+  tasks_.spawn(run_reads());
+  std::vector<ScopeGuard> admissions;
+  const auto admit_step_within = [&](Duration timeout) {
+    std::optional<ScopeGuard> admission =
+        simulator_.run_task(run_with_timeout(process_, timeout, throttle.admit_step()));
+    if (admission) admissions.push_back(std::move(*admission));
+    return admission.has_value();
+  };
+  for (int round = 0; round < 2; ++round) {
+    while (admit_step_within(1ms)) continue;
+    EXPECT_EQ(admissions.size(), 2);
+    while (admit_step_within(5s)) continue;
+    EXPECT_EQ(admissions.size(), 8);
+    admissions.clear();
+    simulator_.run_for(1min);
+  }
+}
+
+TEST_F(ThrottleTest, TransferRateIsUnlimitedWithoutForegroundRequests) {
+  EXPECT_NEAR(measure_transfer_rate(), 1e6, 1e4);
+}
+
+TEST_F(ThrottleTest, TransferRateExceedsItsMinimumOnlyWhileLatencyIsUsual) {
+  tasks_.spawn(run_mutations(500us));
+  simulator_.run_for(6s);
+  const auto settle_rate = [&](Duration latency) {
+    foreground_latency_ = latency;
+    monitor_.record_source_baseline(1ms);
+    measure_transfer_rate();
+    monitor_.record_source_baseline(1ms);
+    return measure_transfer_rate();
+  };
+  EXPECT_NEAR(settle_rate(5ms), 1e5, 1e3);
+  EXPECT_NEAR(settle_rate(1ms), 1e6, 1e4);
+  EXPECT_NEAR(settle_rate(5ms), 1e5, 1e3);
 }
 
 TEST_F(ThrottleTest, BatcherLimitsBatchSizeAndSharesResult) {

@@ -86,7 +86,7 @@ Task<> CheckedService::write_row(std::string key, std::string value) {
 Task<Result<proto::BlobReference>> CheckedService::add_blob(size_t size) {
   std::string content = std::to_string(runtime_.generate_random());
   content.resize(size, 'b');
-  HLFS_CO_TRY_ASSIGN(Upload upload, co_await leadership_.upload_blob(Buffer(std::move(content))));
+  HLFS_CO_TRY_ASSIGN(Upload upload, co_await leadership_.upload_blob(Buffer(std::move(content)), /*is_move=*/false));
   proto::Command command;
   *command.add_added_blobs() = upload.blob;
   const LogIndex index = propose_command(std::move(command));
@@ -124,7 +124,7 @@ Task<> CheckedService::run_random_operation() {
   } else if (choice < 82) {
     co_await add_blob(number % 6000);
   } else if (choice < 85) {
-    co_await leadership_.upload_blob(Buffer("abandoned"));
+    co_await leadership_.upload_blob(Buffer("abandoned"), /*is_move=*/false);
   } else if (const auto blobs = list_blob_rows(leadership_.get_rows()); !blobs.empty()) {
     const proto::BlobReference& blob = blobs[number % blobs.size()];
     co_await check_blob(blob);

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "common/checksum.h"
 #include "common/event_counter.h"
 #include "replica_cluster.h"
 #include "storage/blob_store.h"
@@ -163,8 +164,8 @@ TEST_F(ReplicaHostTest, LaggingFollowerPassesBlobThatWasDeletedBeforeRestart) {
 
 TEST_F(ReplicaHostTest, UploadIsKeptWhileRegisteredAndDeletedAfterwards) {
   start_cluster();
-  ASSERT_OK_AND_ASSIGN(Upload upload,
-                       get_simulator().run_task(wait_for_service().get_leadership().upload_blob(Buffer("content"))));
+  ASSERT_OK_AND_ASSIGN(Upload upload, get_simulator().run_task(wait_for_service().get_leadership().upload_blob(
+                                          Buffer("content"), /*is_move=*/false)));
   ASSERT_OK(add_blob());
   cluster_->crash_server(2);
   cluster_->start_server(2);
@@ -188,6 +189,67 @@ TEST_F(ReplicaHostTest, ReadRepairsCorruptCopyAndReportsDeletedBlob) {
   delete_blob(blob);
   ASSERT_EQ(cluster_->wait_for_convergence(), "");
   EXPECT_ERROR(get_simulator().run_task(host.read_blob(ShardId{0}, blob, 0, 1)), ErrorCode::kNotFound);
+}
+
+TEST_F(ReplicaHostTest, ExportRepairsCorruptCopy) {
+  start_cluster();
+  ASSERT_OK_AND_ASSIGN(const proto::BlobReference blob, add_blob());
+  const uint64_t repair_count = get_event_count("blob_repaired");
+  get_drive(0).corrupt_file(get_drive(0).list_paths("replicas/0/blobs/").at(0), kDiskBlockBytes + 100);
+  ASSERT_OK_AND_ASSIGN(const Buffer content,
+                       get_simulator().run_task(wait_for_service().get_leadership().export_blob(blob)));
+  EXPECT_EQ(compute_crc32c(content.get_view()), blob.checksum());
+  EXPECT_EQ(get_event_count("blob_repaired"), repair_count + 1);
+}
+
+class BlobRemovalTest : public ReplicaHostTest {
+ protected:
+  // Deletes one blob, whose files still exist on return.
+  void SetUp() override {
+    ReplicaClusterOptions options;
+    options.replication.removal_idle_duration = 1s;
+    options.replication.maximum_removal_delay = 10s;
+    start_cluster(options);
+    ASSERT_OK_AND_ASSIGN(const proto::BlobReference blob, add_blob());
+    delete_blob(blob);
+    upload_blobs_for(2s);
+    for (const uint32_t id : {0, 1, 2}) ASSERT_TRUE(has_deleted_file(id));
+  }
+  void upload_blobs_for(Duration duration) {
+    for (const Instant end_time = get_simulator().get_time() + duration; get_simulator().get_time() < end_time;) {
+      ASSERT_OK(add_blob());
+      ++live_blob_count_;
+      get_simulator().run_for(200ms);
+    }
+  }
+  bool has_deleted_file(uint32_t server) { return cluster_->count_blob_files(server) > live_blob_count_; }
+
+  size_t live_blob_count_ = 0;
+};
+
+TEST_F(BlobRemovalTest, RemovesFileOnceTheDiskIsIdle) {
+  get_simulator().run_for(2s);
+  for (const uint32_t id : {0, 1, 2}) EXPECT_FALSE(has_deleted_file(id));
+}
+
+TEST_F(BlobRemovalTest, RemovesFileOnABusyDiskAfterTheMaximumDelay) {
+  upload_blobs_for(9s);
+  for (const uint32_t id : {0, 1, 2}) EXPECT_FALSE(has_deleted_file(id));
+}
+
+TEST_F(BlobRemovalTest, RemovesFileOnABusyDiskIfSpaceIsShort) {
+  get_drive(1).get_options().capacity_bytes = 32 << 20;
+  upload_blobs_for(1s);
+  EXPECT_FALSE(has_deleted_file(1));
+  EXPECT_TRUE(has_deleted_file(2));
+}
+
+TEST_F(BlobRemovalTest, RemovesFileAfterARestart) {
+  for (const uint32_t id : {0, 1, 2}) cluster_->crash_server(id);
+  for (const uint32_t id : {0, 1, 2}) cluster_->start_server(id);
+  ASSERT_EQ(cluster_->wait_for_convergence(), "");
+  get_simulator().run_for(2s);
+  for (const uint32_t id : {0, 1, 2}) EXPECT_EQ(cluster_->count_blob_files(id), live_blob_count_);
 }
 
 TEST_F(ReplicaHostTest, ScrubRepairsCorruptAndMissingBlobs) {
@@ -252,8 +314,8 @@ TEST_F(ReplicaHostTest, NewMemberGetsBlobThatIsCorruptOnLeader) {
 TEST_F(ReplicaHostTest, CommittedEntryHasItsBlobAlthoughEveryUploadedFileWasLost) {
   start_cluster();
   CheckedService& service = wait_for_service();
-  ASSERT_OK_AND_ASSIGN(Upload upload,
-                       get_simulator().run_task(service.get_leadership().upload_blob(Buffer("content"))));
+  ASSERT_OK_AND_ASSIGN(Upload upload, get_simulator().run_task(
+                                          service.get_leadership().upload_blob(Buffer("content"), /*is_move=*/false)));
   for (const uint32_t id : {1, 2}) {
     ASSERT_OK(
         get_simulator().run_task(cluster_->get_server(id).host->find_blobs(ShardId{0})->remove_blob(upload.blob.id())));
@@ -281,8 +343,8 @@ TEST_F(ReplicaHostTest, EntryNeverCommitsWithoutItsBlobAfterOneLostCopyAndLeader
     start_cluster({.seed = seed});
     cluster_->crash_server(2);
     CheckedService& service = wait_for_service();
-    ASSERT_OK_AND_ASSIGN(Upload upload,
-                         get_simulator().run_task(service.get_leadership().upload_blob(Buffer("content"))));
+    ASSERT_OK_AND_ASSIGN(Upload upload, get_simulator().run_task(service.get_leadership().upload_blob(
+                                            Buffer("content"), /*is_move=*/false)));
     const uint32_t damaged_server = seed % 2;
     get_drive(damaged_server)
         .corrupt_file(get_drive(damaged_server).list_paths("replicas/0/blobs/").at(0), kDiskBlockBytes);
@@ -308,8 +370,8 @@ TEST_F(ReplicaHostTest, VoterIsNotRemovedWhileRegisteredUploadNeedsIt) {
   cluster_->crash_server(2);
   get_simulator().run_for(2s);
   CheckedService& service = wait_for_service();
-  ASSERT_OK_AND_ASSIGN(Upload upload,
-                       get_simulator().run_task(service.get_leadership().upload_blob(Buffer("content"))));
+  ASSERT_OK_AND_ASSIGN(Upload upload, get_simulator().run_task(
+                                          service.get_leadership().upload_blob(Buffer("content"), /*is_move=*/false)));
   cluster_->start_server(2);
   cluster_->move_group(0, {0, 2, 3});
   get_simulator().run_for(5s);
@@ -348,8 +410,8 @@ TEST_F(ReplicaHostTest, FullFollowersThatLackDifferentBlobsStillCommit) {
   for (const uint32_t full_server : {1, 2}) {
     get_drive(1).get_options() = {};
     fill_drive(full_server);
-    ASSERT_OK_AND_ASSIGN(uploads.emplace_back(),
-                         get_simulator().run_task(service.get_leadership().upload_blob(Buffer("content"))));
+    ASSERT_OK_AND_ASSIGN(uploads.emplace_back(), get_simulator().run_task(service.get_leadership().upload_blob(
+                                                     Buffer("content"), /*is_move=*/false)));
     *command.add_added_blobs() = uploads.back().blob;
   }
   fill_drive(1);

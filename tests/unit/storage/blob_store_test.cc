@@ -47,6 +47,20 @@ TYPED_TEST(BlobStoreTest, ReadsEveryRangeAfterRestart) {
   }
 }
 
+TYPED_TEST(BlobStoreTest, ExportsAMovedBlobUntilItsPacedRemoval) {
+  for (const size_t size : {0, 1, 131'072, 524'289, 4 << 20}) {
+    const TestBlob blob(size, size);
+    ASSERT_OK(this->run_task(open_store(*this)->put_upload(blob.reference, blob.content, /*is_move=*/true)));
+    this->restart();
+    const auto store = open_store(*this);
+    ASSERT_OK_AND_ASSIGN(const Buffer content, this->run_task(store->export_blob(blob.get_id())));
+    EXPECT_TRUE(content.get_view() == blob.content.get_view());
+    ASSERT_OK(this->run_task(store->remove_blob_paced(blob.get_id())));
+    EXPECT_ERROR(this->run_task(store->export_blob(blob.get_id())), ErrorCode::kNotFound);
+    EXPECT_OK(this->run_task(store->remove_blob_paced(blob.get_id())));
+  }
+}
+
 TYPED_TEST(BlobStoreTest, ListsBlobsThatWerePutAndNotRemoved) {
   const auto store = open_store(*this);
   std::set<uint64_t> expected;
@@ -88,6 +102,7 @@ TEST(SimulatedBlobStoreTest, DetectsAndReplacesCorruptBlock) {
     EXPECT_OK(machine.run_task(store->verify_blob(blob.get_id())));
     machine.drive.corrupt_file(machine.drive.list_paths().at(0), offset);
     EXPECT_ERROR(machine.run_task(store->verify_blob(blob.get_id())), ErrorCode::kCorruption);
+    EXPECT_ERROR(machine.run_task(store->export_blob(blob.get_id())), ErrorCode::kCorruption);
     EXPECT_ERROR(machine.run_task(store->read_blob(blob.get_id(), 50'000, 50'000)), ErrorCode::kCorruption);
     EXPECT_EQ(machine.run_task(store->read_blob(blob.get_id(), 0, 100)).has_value(), offset >= kDiskBlockBytes);
   }
