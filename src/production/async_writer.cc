@@ -1,14 +1,11 @@
 #include "production/async_writer.h"
 
-#include <sys/mman.h>
 #include <sys/uio.h>
 
 #include <cerrno>
 
 #include "common/check.h"
 #include "production/posix_file_system.h"
-
-#include "common/blob_experiment.h"
 
 namespace hlfs {
 
@@ -31,14 +28,7 @@ void AsyncWriter::start_write(int descriptor, uint64_t offset, std::string_view 
   HLFS_CHECK(!on_finished_, "a write is in progress");
   on_finished_ = std::move(on_finished);
   size_ = round_up_to_block(bytes.size());
-  static const std::shared_ptr<char> kHugePage = [] {
-    if (get_switch("HUGE_LOG", 0) == 0) return std::shared_ptr<char>();
-    char* page = static_cast<char*>(aligned_alloc(2 << 20, 2 << 20));
-    madvise(page, 2 << 20, MADV_HUGEPAGE);
-    madvise(page, 2 << 20, MADV_DONTNEED);
-    return std::shared_ptr<char>(page, [](char*) {});
-  }();
-  blocks_ = kHugePage && size_ <= 2 << 20 ? kHugePage : allocate_blocks(size_);
+  blocks_ = allocate_blocks(size_);
   fill_chunk({blocks_.get(), size_}, {&bytes, 1}, 0);
   iocb request{};
   io_prep_pwrite(&request, descriptor, blocks_.get(), size_, static_cast<int64_t>(offset));

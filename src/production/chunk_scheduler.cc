@@ -5,14 +5,12 @@
 #include <algorithm>
 #include <thread>
 
-#include "common/blob_experiment.h"
-
 namespace hlfs {
 
 // After this long without a chunk, the pacer's averages are outdated and it starts again.
 constexpr Duration kIdleDuration = 100ms;
 // With a window of one chunk, this allows 170 MB/s on a device whose queue takes 3 ms.
-const size_t kMinimumRateLimitedChunkBytes = static_cast<size_t>(get_switch("CH", 512)) << 10;
+constexpr size_t kMinimumRateLimitedChunkBytes = 512 << 10;
 
 ChunkScheduler::ChunkScheduler() {
   for (HugePage& page : std::span(pages_.get(), WritePacer::kMaximumWindow)) {

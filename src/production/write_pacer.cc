@@ -3,14 +3,12 @@
 #include <algorithm>
 #include <cmath>
 
-#include "common/blob_experiment.h"
-
 namespace hlfs {
 namespace {
 
 // The target latency without mutations, and with kMutationsAtMinimumTarget or more for each small chunk. A long queue
 // has the higher bandwidth, because the kernel merges the cache flushes that wait together.
-const Duration kMaximumTarget = 1ms * static_cast<int>(get_switch("MAXT", 32));
+constexpr Duration kMaximumTarget = 32ms;
 constexpr Duration kMinimumTarget = 1ms;
 constexpr double kMutationsAtMinimumTarget = 0.3;
 // The delay starts a quarter above the target, so that smaller chunks get the first chance to lower the latency.
@@ -29,7 +27,7 @@ WritePacer::WritePacer() : average_latency_(kMinimumTarget), mutations_per_chunk
 Duration WritePacer::get_target_latency() const {
   const double weight = std::min(mutations_per_chunk_ / kMutationsAtMinimumTarget, 1.0);
   return kMinimumTarget +
-         std::chrono::duration_cast<Duration>(std::pow(1 - weight, kMaximumTarget > 8ms ? 2 : 1) * (kMaximumTarget - kMinimumTarget));
+         std::chrono::duration_cast<Duration>(std::pow(1 - weight, 2) * (kMaximumTarget - kMinimumTarget));
 }
 
 size_t WritePacer::get_chunk_bytes() const {

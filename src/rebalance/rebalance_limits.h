@@ -4,8 +4,6 @@
 #include "rebalance/throttle.h"
 #include "rebalance/transfer_rate_limiter.h"
 
-#include "common/blob_experiment.h"
-
 namespace hlfs {
 
 // The directories of one handoff transaction, and the files of one move transaction.
@@ -50,13 +48,13 @@ struct RebalanceLimits {
                           monitor,
                           {.batch_size = 1,
                            .minimum_window = 0.25,
-                           .maximum_window = get_switch("MAXW", 16),
+                           .maximum_window = 16,
                            .batch_timeout = 1min,
                            .latency_factor = 1.25,
                            .minimum_slow_latency = 20ms,
-                           .resting_window = get_switch("REST", 2)}};
+                           .resting_window = 2}};
   // Keeps those blobs at a moderate rate while they slow the mutations by less than that.
-  TransferRateLimiter incoming_bytes{shard.runtime, monitor, /*minimum_bytes_per_second=*/1e6 * get_switch("NOM", 64)};
+  TransferRateLimiter incoming_bytes{shard.runtime, monitor, /*minimum_bytes_per_second=*/64e6};
   Semaphore outgoing_blob_bytes{32 << 20};
   BandwidthLimiter bandwidth{shard};
 };

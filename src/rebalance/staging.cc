@@ -47,7 +47,7 @@ Task<Result<Upload>> copy_blob(Shard& shard, ShardId source_shard, proto::BlobRe
   *call.request.mutable_fetch_blob()->mutable_blob() = blob;
   HLFS_CO_TRY(co_await shard.router.call_shard(source_shard, call));
   HLFS_CO_TRY_ASSIGN(Upload upload,
-                     co_await shard.leadership.upload_blob(std::move(call.reply_payload), get_switch("DELAY", 0) == 0));
+                     co_await shard.leadership.upload_blob(std::move(call.reply_payload), /*is_move=*/true));
   if (upload.blob.checksum() != blob.checksum() || upload.blob.size() != blob.size()) {
     co_return make_error(ErrorCode::kCorruption, "the copy of blob {}.{} of shard {} has another checksum",
                          blob.id().term(), blob.id().sequence(), source_shard);

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "common/blob_experiment.h"
-
 namespace hlfs {
 namespace {
 
@@ -17,7 +15,7 @@ constexpr uint64_t kFreeBytesPerQueuedByte = 16;
 void BlobRemover::start_removals() {
   const bool is_idle = is_disk_idle();
   if (files_.empty()) return;
-  const size_t queue_limit = get_switch("DEFER", 1) != 0 ? compute_queue_limit() : 0;
+  const size_t queue_limit = compute_queue_limit();
   const Instant overdue_time = context_.runtime.get_time() - context_.options.maximum_removal_delay;
   while (!files_.empty() && (files_.size() > queue_limit || files_.front().queue_time <= overdue_time)) {
     urgent_tasks_.spawn(remove_file(take_first_file()));

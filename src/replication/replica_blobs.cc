@@ -8,8 +8,6 @@
 #include "common/event_counter.h"
 #include "replication/blob_rows.h"
 
-#include "common/blob_experiment.h"
-
 namespace hlfs {
 
 constexpr size_t kConcurrentBlobTransferCount = 8;
@@ -137,7 +135,6 @@ Task<Result<Buffer>> ReplicaBlobs::read_blob(const proto::BlobReference& blob, u
 }
 
 Task<Result<Buffer>> ReplicaBlobs::export_blob(const proto::BlobReference& blob) {
-  if (get_switch("CACHED", 0) != 0) return read_blob(blob, 0, blob.size());
   return read_or_repair(store_->export_blob(blob.id()), blob, 0, blob.size());
 }
 
