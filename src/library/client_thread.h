@@ -9,6 +9,7 @@
 
 #include "client/path_client.h"
 #include "production/event_loop.h"
+#include "production/tls_network.h"
 #include "runtime/synchronization.h"
 
 namespace hlfs {
@@ -17,7 +18,8 @@ namespace hlfs {
 class ClientThread {
  public:
   // Connects to the cluster of the configuration file; an empty `config_path` selects $HLFS_CONFIG.
-  static Result<std::unique_ptr<ClientThread>> connect(const std::string& config_path, ClientOptions options = {});
+  static Result<std::unique_ptr<ClientThread>> connect(const std::string& config_path, ClientOptions options = {},
+                                                       TlsNetworkOptions network_options = {});
   // Cancels the unfinished tasks, runs Client::shut_down and joins the thread.
   ~ClientThread();
 

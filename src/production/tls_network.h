@@ -22,6 +22,9 @@ struct TlsNetworkOptions {
   std::optional<double> send_thread_utilization;
   // Threads for the bulk lane. They start with its first connections.
   size_t bulk_thread_count = get_default_bulk_thread_count();
+  // Runs the control lane on a thread that polls, which gives a busy mount a tenth more throughput for one more
+  // processor (journal/mount-throughput.md). Off by default, because servers and the library gain nothing from it.
+  bool uses_control_thread = false;
 };
 
 // The production Network: checksummed frames over TLS 1.3 with pre-shared keys. Used from the thread of `loop` only.
