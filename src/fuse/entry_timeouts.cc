@@ -23,6 +23,14 @@ constexpr Duration kMinimumTimeout = 20ms;
 
 // The kernel rounds a timeout up to a jiffy (at most 10 ms), and the entry is valid during its last jiffy.
 constexpr Duration kRoundingMargin = 20ms;
+// On a busy mount, any directory that is looked up again within kMaximumRepeatInterval gets kMinimumTimeout. Each such
+// lookup allows recalls to wait for kCreditPerLookup, a tenth of what a request costs its caller. The credit expires at
+// the rate of 500 lookups per second.
+constexpr Duration kMaximumRepeatInterval = 50ms;
+constexpr Duration kCreditPerLookup = 10us;
+constexpr int kTimePerExpiredCredit = 200;
+constexpr Duration kMinimumDelayBudget = kMinimumTimeout + kRoundingMargin;
+constexpr Duration kMaximumDelayBudget = 5 * kMinimumDelayBudget;
 // Ticks measure the time for which this process has been running. A thread that sends no further request, as after
 // open(O_PATH), is assumed to have woken up within kWakeUpTickCount ticks.
 constexpr Duration kTickInterval = EntryTimeouts::kMaximumTimeout + kRoundingMargin;
@@ -46,14 +54,23 @@ void EntryTimeouts::observe_traversal(uint32_t thread_id) {
 Duration EntryTimeouts::select_timeout(uint32_t thread_id, Node& directory, Instant now) {
   LookupSeries& series = directory.lookup_series;
   if (series.count == 0 || now > series.last_time + kMaximumLookupInterval) series = {.first_time = now};
+  const bool is_repeated = series.count != 0 && now < series.last_time + kMaximumRepeatInterval;
   series.last_time = now;
   ++series.count;
   nodes_.get_node(directory.parent_id).has_subdirectory = true;
   const uint64_t minimum_lookup_count = directory.has_subdirectory ? kMinimumLookupCount : kMinimumLeafLookupCount;
   const Duration timeout = std::min(kMaximumTimeout, (now - series.first_time) / kUsageTimePerTimeout);
   if (series.count >= minimum_lookup_count && timeout >= kMinimumTimeout) return timeout;
+  if (is_repeated && add_delay_credit(now)) return kMinimumTimeout;
   const uint64_t* traversal_count = traversal_counts_.find(thread_id);
   return traversal_count != nullptr && *traversal_count >= kMinimumTraversalCount ? kMinimumTimeout : 0ns;
+}
+
+bool EntryTimeouts::add_delay_credit(Instant now) {
+  const Duration expired_credit = (now - std::exchange(credit_time_, now)) / kTimePerExpiredCredit;
+  if (delay_budget_ > 0ns) delay_budget_ = std::max(0ns, delay_budget_ - expired_credit);
+  delay_budget_ = std::min(delay_budget_ + kCreditPerLookup, kMaximumDelayBudget);
+  return delay_budget_ >= kMinimumDelayBudget;
 }
 
 Duration EntryTimeouts::grant_timeout(uint32_t thread_id, Node& directory) {

@@ -30,6 +30,7 @@ class EntryTimeouts {
   void observe_change(uint32_t thread_id) { traversal_counts_.erase(thread_id); }
   // Returns 0 if no cached entry relies on the lease of `directory_id`, and otherwise the time until the next check.
   Duration get_recall_delay(FileId directory_id) const;
+  void record_recall_delay(Duration delay) { delay_budget_ -= delay; }
 
   // True for a moment after this process or the machine was paused between a grant and the start of its timeout,
   // which may then outlast the leases. Requests must pass verify_path meanwhile.
@@ -49,6 +50,8 @@ class EntryTimeouts {
   };
 
   Duration select_timeout(uint32_t thread_id, Node& directory, Instant now);
+  // Credits one repeated lookup to delay_budget_. Returns whether the budget covers the delay of a recall.
+  bool add_delay_credit(Instant now);
   void confirm_grant(const PendingGrant& grant, Instant now);
   void find_late_grants(Instant now);
   bool has_pending_grant(FileId directory_id) const;
@@ -63,6 +66,8 @@ class EntryTimeouts {
   boost::unordered_flat_map<NodeId, uint64_t> late_nodes_;            // With the tick at which each was found.
   HintCache<uint32_t, uint64_t> traversal_counts_{4096};              // By thread id, since its latest change.
   Instant earliest_deadline_ = Instant::max();                        // Not later than any pending latest_start.
+  Duration delay_budget_{};  // For how long recalls may wait before short timeouts are suspended.
+  Instant credit_time_;      // When delay_budget_ last grew.
   uint64_t tick_ = 0;
   Timer tick_timer_;
 };

@@ -33,6 +33,7 @@ std::function<Task<>(DirectoryLease)> MountedFileSystem::make_recall_hook(Mounte
     while (file_system != nullptr) {
       const Duration delay = file_system->entry_timeouts_.get_recall_delay(get_file_id(lease.attributes));
       if (delay == 0ns) break;
+      file_system->entry_timeouts_.record_recall_delay(delay);
       co_await sleep_for(file_system->client_.get_runtime(), delay);
     }
   };

@@ -83,9 +83,10 @@ Task<Status> MountedFileSystem::remove_directory(Caller caller, NodeId parent_id
 }
 
 Task<Status> MountedFileSystem::remove_entry(Caller caller, NodeId parent_id, std::string name, bool is_directory) {
-  const Node& parent = nodes_.get_node(parent_id);
+  Node& parent = nodes_.get_node(parent_id);
   if (paths_.observe_request(parent)) HLFS_CO_TRY(co_await paths_.check_request(caller.thread_id, parent));
   const EntryName entry{parent.file_id, name};
+  parent.lookup_series = {};  // A timeout would delay the rmdir that may follow.
   std::optional<FileId> expected_id;
   if (!refused_calls_.take_refusal(caller.thread_id, Refusal::Kind::kRemoval, entry)) {
     if (is_resolved_node_unknown(caller, parent_id, name)) co_return refuse_removal(caller, entry);

@@ -75,6 +75,53 @@ TEST_F(FileSystemTest, RenameWaitsUntilTheKernelTimeoutHasStartedAndElapsed) {
   EXPECT_FALSE(timeouts_->has_late_entries());
 }
 
+class BusyMountTest : public FileSystemTest {
+ protected:
+  // Returns the number of lookups of new directories, one every 100 us, that precede the first timeout.
+  int count_lookups_until_timeout() {
+    for (int lookup_count = 0; lookup_count < 100'000; ++lookup_count) {
+      if (lookup_count % 200 == 0) create_directory();
+      if (lookup(name_).timeout != 0ns) return lookup_count;
+      cluster_.get_simulator().run_for(100us);
+    }
+    return -1;
+  }
+
+  void create_directory() {
+    name_ = "run" + std::to_string(++directory_count_);
+    ASSERT_OK(cluster_.run_task(other_.create({kRootId, name_}, {proto::FILE_TYPE_DIRECTORY, 0755})));
+  }
+
+  std::string name_;
+  int directory_count_ = 0;
+};
+
+TEST_F(BusyMountTest, RemovalOfANewDirectoryWaitsForItsTimeoutAndSuspendsFurtherOnes) {
+  ASSERT_GE(count_lookups_until_timeout(), 4000);
+  const Duration timeout = lookup(name_).timeout;
+  ASSERT_EQ(timeout, 20ms);
+  const Instant wake_up_time = get_time();
+  timeouts_->observe_request(make_caller().thread_id);
+  ASSERT_OK(cluster_.run_task(other_.remove_directory({kRootId, name_})));
+  EXPECT_GT(get_time(), wake_up_time + timeout);
+  EXPECT_GE(count_lookups_until_timeout(), 2000);
+}
+
+TEST_F(BusyMountTest, DirectoryIsNotCachedWhileItsEntriesAreRemoved) {
+  ASSERT_GT(count_lookups_until_timeout(), 0);
+  const NodeEntry directory = lookup(name_);
+  ASSERT_GT(directory.timeout, 0ns);
+  ASSERT_OK(cluster_.run_task(file_system_.create_node(make_caller(), directory.node_id, "file", {})));
+  ASSERT_OK(cluster_.run_task(file_system_.unlink(make_caller(), directory.node_id, "file")));
+  EXPECT_EQ(lookup(name_).timeout, 0ns);
+}
+
+TEST_F(BusyMountTest, NewDirectoryIsNotCachedAfterAnIdlePeriod) {
+  ASSERT_GT(count_lookups_until_timeout(), 0);
+  cluster_.get_simulator().run_for(10s);
+  EXPECT_GE(count_lookups_until_timeout(), 4000);
+}
+
 TEST_F(FileSystemTest, EntryIsNotCachedBecauseOfEarlierUse) {
   ASSERT_GT(lookup_directory_repeatedly().timeout, 0ns);
   cluster_.get_simulator().run_for(500ms);
