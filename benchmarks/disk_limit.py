@@ -14,6 +14,16 @@ FILE_BYTES = 5 << 19
 HUGE_PAGE_BYTES = 2 << 20
 THREAD_COUNT = 32
 REPLICA_COUNT = 3
+# The indexes of fields in the kernel's statistics of a block device. A sector has 512 bytes.
+DEVICE_FIELDS = {"read_count": 0, "read_sectors": 2, "write_count": 4, "write_sectors": 6, "busy_ms": 9,
+                 "discard_count": 11, "discard_sectors": 13, "flush_count": 15}
+
+
+def read_device_counters(directory: Path) -> dict[str, int]:
+    """Returns the counters of the block device that holds `directory`."""
+    device = directory.stat().st_dev
+    fields = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()
+    return {name: int(fields[index]) for name, index in DEVICE_FIELDS.items()}
 
 
 def allocate_content(page_advice: int) -> memoryview:

@@ -8,11 +8,11 @@ import time
 from argparse import Namespace
 from collections.abc import Callable
 
-from disk_limit import measure_disk_limit, measure_sustained_limit, measure_move_rate
+from disk_limit import measure_disk_limit, measure_sustained_limit, measure_move_rate, read_device_counters
 from load import (UNLIMITED_SECONDS, Load, run_bench, sleep_until_next_second, start_bench, start_posix_load,
                   start_together, summarize_report, summarize_window)
 from local_cluster import (ExperimentError, Json, LocalCluster, get_cpu_seconds, get_peak_memory_bytes,
-                           get_steal_seconds, start_cluster)
+                           get_steal_seconds, start_cluster, wait_until)
 from rebalance import sample_rebalance, summarize_migration
 
 POSIX_MOUNT_COUNT = 4
@@ -24,6 +24,7 @@ IDLE_SECONDS = 4
 AFTER_SECONDS = 3
 # The operations in progress at the kill then belong to the same second of the timeline as the kill.
 KILL_DELAY_SECONDS = 0.2
+REMOVAL_TIMEOUT_SECONDS = 600
 
 
 def start_fresh_cluster(arguments: Namespace, mount_count: int = 0) -> contextlib.AbstractContextManager[LocalCluster]:
@@ -72,6 +73,16 @@ def grow_cluster(cluster: LocalCluster, server_count: int, start_time: float) ->
     return migration | {"stolen_core_count": (get_steal_seconds() - initial_steal_seconds) / migration["seconds"]}
 
 
+def grow_and_observe_disk(cluster: LocalCluster, server_count: int, start_time: float) -> Json:
+    """Like grow_cluster, with the device's work, and with the time until the old copies are removed too."""
+    initial_counters = read_device_counters(cluster.directory)
+    migration = grow_cluster(cluster, server_count, start_time)
+    device = {name: count - initial_counters[name] for name, count in read_device_counters(cluster.directory).items()}
+    wait_until(lambda: "unreferenced_blob_file" not in cluster.check_file_system()["pending"],
+               "the removal of the old copies", REMOVAL_TIMEOUT_SECONDS)
+    return migration | {"device": device, "seconds_with_removals": time.time() - start_time}
+
+
 def run_growth(arguments: Namespace) -> Json:
     """Adds servers under an open loop: p99 before, during and after the rebalance, migration rates, the share moved."""
     with start_fresh_cluster(arguments) as cluster, contextlib.ExitStack() as stack:
@@ -93,7 +104,8 @@ def run_growth(arguments: Namespace) -> Json:
         steady_time = sleep_until_next_second() + arguments.warmup
         time.sleep(IDLE_SECONDS if is_idle else arguments.warmup + arguments.seconds - 0.5)
         add_time = sleep_until_next_second()
-        migration = grow_cluster(cluster, arguments.added_servers, add_time)
+        grow = grow_and_observe_disk if arguments.measure_disk else grow_cluster
+        migration = grow(cluster, arguments.added_servers, add_time)
         end_time = sleep_until_next_second()
         time.sleep(0 if is_idle else AFTER_SECONDS)
         for load in loads.values():
