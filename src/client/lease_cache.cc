@@ -13,7 +13,9 @@ constexpr size_t kReleaseConcurrency = 256;
 
 LeaseCache::LeaseCache(Session& session) : session_(session) {
   session.get_rpc().register_handler(kRecallLeaseMethod, [this](proto::RecallLeaseRequest request, IncomingCall call) {
-    tasks_.spawn(handle_recall(FileId{request.directory_id()}, std::move(call)));
+    const FileId directory_id{request.directory_id()};
+    tasks_.spawn(request.announces_change() ? handle_change(directory_id, std::move(call))
+                                            : handle_recall(directory_id, std::move(call)));
   });
 }
 
@@ -149,6 +151,11 @@ Task<> LeaseCache::handle_recall(FileId directory_id, IncomingCall call) {
       records_.erase(current);
     }
   }
+  call.send_reply(proto::RecallLeaseReply());
+}
+
+Task<> LeaseCache::handle_change(FileId directory_id, IncomingCall call) {
+  if (const auto& hook = session_.get_options().on_directory_change) co_await hook(directory_id);
   call.send_reply(proto::RecallLeaseReply());
 }
 

@@ -45,6 +45,7 @@ class LeaseCache {
   Task<> renew_lease(FileId directory_id, EntryName name, Instant deadline);
   Task<> release_lease(FileId directory_id);
   Task<> handle_recall(FileId directory_id, IncomingCall call);
+  Task<> handle_change(FileId directory_id, IncomingCall call);
 
   Session& session_;
   bool is_releasing_ = false;

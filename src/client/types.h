@@ -122,6 +122,9 @@ struct ClientOptions {
   // Called when a lease is recalled, after find_lease has stopped returning it. The recall is acknowledged when the
   // task finishes. The task may run while this client's own rename, rmdir or chmod of that directory waits for it.
   std::function<Task<>(DirectoryLease lease)> on_lease_recall;
+  // Called after another client's rename or removal of a directory for which get_directory_name got no lease. That
+  // operation returns when the task finishes, or after 300 ms.
+  std::function<Task<>(FileId directory_id)> on_directory_change;
 };
 
 }  // namespace hlfs

@@ -39,9 +39,9 @@ class MountedFileSystem {
  public:
   MountedFileSystem(Client& client, KernelCache& kernel_cache, FileSystemOptions options);
 
-  // Returns a ClientOptions::on_lease_recall that waits until no cached entry relies on the lease. The client exists
-  // before and after this object, so the hook reads `file_system`, which is null at those times.
-  static std::function<Task<>(DirectoryLease)> make_recall_hook(MountedFileSystem* const& file_system);
+  // Sets the hooks through which other clients' changes of directories wait for the kernel's entries. The client exists
+  // before and after this object, so they read `file_system`, which is null at those times.
+  static void set_client_hooks(ClientOptions& options, MountedFileSystem* const& file_system);
 
   // Call if the kernel can map files that were opened to bypass the page cache (Linux 6.6).
   void enable_uncached_reads() { are_uncached_reads_enabled_ = true; }

@@ -27,9 +27,12 @@ Task<Result<NodeVisibility>> authorize_special_file(Runtime& runtime, const Call
 MountedFileSystem::MountedFileSystem(Client& client, KernelCache& kernel_cache, FileSystemOptions options)
     : client_(client), kernel_cache_(kernel_cache), options_(options) {}
 
-std::function<Task<>(DirectoryLease)> MountedFileSystem::make_recall_hook(MountedFileSystem* const& file_system) {
-  return [&file_system](DirectoryLease lease) -> Task<> {
-    if (file_system != nullptr) file_system->paths_.start_checks();
+void MountedFileSystem::set_client_hooks(ClientOptions& options, MountedFileSystem* const& file_system) {
+  options.on_directory_change = [&file_system](FileId directory_id) -> Task<> {
+    if (file_system != nullptr) co_await file_system->paths_.wait_for_change(directory_id);
+  };
+  options.on_lease_recall = [&file_system](DirectoryLease lease) -> Task<> {
+    if (file_system != nullptr) file_system->paths_.handle_recall(get_file_id(lease.attributes));
     while (file_system != nullptr) {
       const Duration delay = file_system->entry_timeouts_.get_recall_delay(get_file_id(lease.attributes));
       if (delay == 0ns) break;

@@ -165,9 +165,8 @@ Status run_mount(const MountOptions& options, const Callback& on_mounted) {
   if (error) return make_system_error(error.value(), fmt::format("mount point {}", options.mount_point));
 
   MountedFileSystem* file_system = nullptr;
-  const ClientOptions client_options{.connect_timeout = options.connect_timeout,
-                                     .uses_read_leases = true,
-                                     .on_lease_recall = MountedFileSystem::make_recall_hook(file_system)};
+  ClientOptions client_options{.connect_timeout = options.connect_timeout, .uses_read_leases = true};
+  MountedFileSystem::set_client_hooks(client_options, file_system);
   const TlsNetworkOptions network_options{.uses_control_thread = !options.disables_busy_polling &&
                                                                  get_processor_count() >= kControlThreadProcessorCount};
   HLFS_TRY_ASSIGN(const auto thread, ClientThread::connect(options.config_path, client_options, network_options));

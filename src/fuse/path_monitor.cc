@@ -36,7 +36,7 @@ PathMonitor::PathMonitor(Client& client, NodeTable& nodes, KernelCache& kernel_c
 
 void PathMonitor::watch_directory(NodeId node_id) {
   watches_[node_id].expiry = get_time() + kWatchDuration;
-  start_checks(node_id);
+  for (const Node* node : get_path(node_id)) start_check(*node);
 }
 
 void PathMonitor::watch_working_directory(Node& node) {
@@ -48,6 +48,8 @@ void PathMonitor::observe_open(NodeId node_id, uint32_t thread_id) {
   Watch& watch = watches_[node_id];
   ++watch.handle_count;
   watch.opener_thread_id = thread_id;
+  // Most descriptors are closed before a lease expires, so they cause no request.
+  for (const Node* node : get_path(node_id)) std::ignore = is_confirmed(*node);
 }
 
 void PathMonitor::observe_release(NodeId node_id) {
@@ -55,19 +57,54 @@ void PathMonitor::observe_release(NodeId node_id) {
   if (--watch.handle_count == 0 && watch.expiry < get_time()) watches_.erase(node_id);
 }
 
-void PathMonitor::start_checks() {
-  for (const auto& [node_id, watch] : watches_) start_checks(node_id);
+void PathMonitor::handle_recall(FileId directory_id) {
+  for (const auto& [watched_id, watch] : watches_) {
+    for (const Node* node : get_path(watched_id)) {
+      if (node->file_id == directory_id) start_check(*node);
+    }
+  }
 }
 
-void PathMonitor::start_checks(NodeId watched_id) {
-  for (const Node* node = nodes_.find_node(watched_id); node != nullptr; node = nodes_.find_node(node->parent_id)) {
-    if (is_confirmed(*node) || checks_.contains(node->id)) continue;
-    tasks_.spawn(run_check(node->id, checks_[node->id] = std::make_shared<Check>()));
+void PathMonitor::start_checks() {
+  confirmed_until_ = Instant::max();
+  for (const auto& [watched_id, watch] : watches_) {
+    for (const Node* node : get_path(watched_id)) start_check(*node);
+  }
+}
+
+void PathMonitor::start_check(const Node& node) {
+  if (checks_.contains(node.id) || is_confirmed(node)) return;
+  tasks_.spawn(run_check(node.id, checks_[node.id] = std::make_shared<Check>()));
+}
+
+std::vector<const Node*> PathMonitor::get_path(NodeId node_id) {
+  std::vector<const Node*> path;
+  for (const Node* node = nodes_.find_node(node_id); node != nullptr; node = nodes_.find_node(node->parent_id)) {
+    path.push_back(node);
+  }
+  return path;
+}
+
+Task<> PathMonitor::wait_for_change(FileId directory_id) {
+  const Instant deadline = get_time() + kAttemptTimeout;
+  for (const auto checks = checks_; const auto& [node_id, check] : checks) {
+    const Node* node = nodes_.find_node(node_id);
+    if (node == nullptr || node->file_id != directory_id) continue;
+    check->poll_requested.notify_all();
+    while (!check->is_finished && get_time() < deadline)
+      co_await wait_with_timeout(runtime_, check->attempt_finished, deadline - get_time());
   }
 }
 
 bool PathMonitor::is_confirmed(const Node& node) {
-  return node.id == kRootNodeId || node.is_deleted || client_.find_leased_id(node.name, get_time()) == node.file_id;
+  if (node.id == kRootNodeId || node.is_deleted) return true;
+  const std::optional<DirectoryLease> lease = client_.find_lease(node.name, get_time());
+  if (!lease || lease->attributes.file_id() != node.file_id) return false;
+  if (lease->expiry < confirmed_until_) {
+    confirmed_until_ = lease->expiry;
+    expiry_timer_.start(confirmed_until_ - get_time(), [this] { start_checks(); });
+  }
+  return true;
 }
 
 // The home grants no lease between a recall and the decision of the change.
@@ -83,7 +120,7 @@ Task<> PathMonitor::run_check(NodeId node_id, std::shared_ptr<Check> check) {
     }
     const Duration interval = std::min((get_time() - start_time) / kAgePerPollInterval, kMaximumPollInterval);
     const Node* node = nodes_.find_node(node_id);
-    if (node == nullptr || is_confirmed(*node) || (interval == kMaximumPollInterval && !is_watched(node_id))) break;
+    if (node == nullptr || is_confirmed(*node) || !is_watched(node_id)) break;
     co_await wait_with_timeout(runtime_, check->poll_requested, kMinimumPollInterval + interval);
   }
   if (const Node* node = nodes_.find_node(node_id); node != nullptr && node->is_deleted)
@@ -122,6 +159,7 @@ bool PathMonitor::observe_request(const Node& node) {
     const auto watch = watches_.find(node.id);
     if (watch == watches_.end() || watch->second.expiry < get_time() + kWatchDuration / 2) watch_directory(node.id);
   }
+  if (get_time() >= confirmed_until_) start_checks();
   return !checks_.empty() || !pending_refusals_.empty();
 }
 
@@ -167,7 +205,7 @@ Task<bool> PathMonitor::wait_for_repairs(uint32_t thread_id, NodeId node_id) {
 }
 
 bool PathMonitor::is_within(NodeId node_id, NodeId ancestor_id) {
-  return node_id == ancestor_id || std::ranges::count(nodes_.get_ancestor_ids(node_id), ancestor_id) != 0;
+  return std::ranges::count(get_path(node_id), ancestor_id, &Node::id) != 0;
 }
 
 bool PathMonitor::is_watched(NodeId node_id) {

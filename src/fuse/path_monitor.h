@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "fuse/path_repair.h"
 
@@ -20,8 +21,9 @@ class PathMonitor {
   void watch_working_directory(Node& node);
   void observe_open(NodeId node_id, uint32_t thread_id);
   void observe_release(NodeId node_id);
-  // Starts a check for every monitored name without a lease. Call when a lease is recalled.
-  void start_checks();
+  void handle_recall(FileId directory_id);
+  // Waits briefly until the kernel's tree reflects the rename or removal of a directory.
+  Task<> wait_for_change(FileId directory_id);
   // The kernel drops an entry after any failed revalidation, and getcwd then fails. Undoes that for a working
   // directory.
   void restore_entry(const Node& node);
@@ -55,13 +57,18 @@ class PathMonitor {
     Instant expiry;
   };
 
-  void start_checks(NodeId watched_id);
+  // Starts a check for every monitored name without a lease.
+  void start_checks();
+  void start_check(const Node& node);
+  // Returns the node and its ancestors.
+  std::vector<const Node*> get_path(NodeId node_id);
   Task<> run_check(NodeId node_id, std::shared_ptr<Check> check);
   // Asks the directory's home, and returns whether the node is outdated.
   Task<bool> detect_move(NodeId node_id, Check& check);
   bool take_pending_refusal(uint32_t thread_id, NodeId node_id);
   // Returns whether the thread holds a directory outside `node_id` whose parent was outdated.
   Task<bool> wait_for_repairs(uint32_t thread_id, NodeId node_id);
+  // Whether a lease confirms the node's name. Schedules the checks for its expiry.
   bool is_confirmed(const Node& node);
   bool is_within(NodeId node_id, NodeId ancestor_id);
   bool is_watched(NodeId node_id);
@@ -78,6 +85,8 @@ class PathMonitor {
   std::map<NodeId, Watch> watches_;
   std::map<NodeId, std::shared_ptr<Check>> checks_;
   std::map<uint32_t, PendingRefusal> pending_refusals_;  // By thread id.
+  Instant confirmed_until_ = Instant::max();
+  Timer expiry_timer_{runtime_};
   TaskScope tasks_;
 };
 

@@ -35,19 +35,23 @@ std::optional<Inode> find_inode_to_read(Request& request, FileId file_id) {
   return Inode::find(request.rows, file_id);
 }
 
+void reply_with_name(Shard& shard, Request& request, FileId directory_id) {
+  request.rows.scan_prefix(make_file_key(directory_id, FileRow::kName), [&](std::string_view key, std::string_view) {
+    request.reply.add_values(parse_name_key(key).name);
+    return false;
+  });
+  if (request.reply.lease_ms() == 0)
+    shard.leases.add_observer(directory_id, request.message.client_id(), request.call.get_channel());
+}
+
 void reply_with_inode(Shard& shard, Request& request, Inode& inode, const proto::ReadOptions& options) {
   if (!request.rows.ignores_pending_writes()) offer_read_lease(shard, request, inode.get_attributes());
   if (inode.is_directory()) {
     inode.record_entry_change(options.own_change_time());
-    if (options.wants_name()) {
-      request.rows.scan_prefix(make_file_key(inode.get_id(), FileRow::kName), [&](std::string_view key, auto) {
-        request.reply.add_values(parse_name_key(key).name);
-        return false;
-      });
-    }
     if (options.wants_lease() && inode.has_name()) {
       request.reply.set_lease_ms(grant_directory_lease(shard, request, inode.get_id()));
     }
+    if (options.wants_name()) reply_with_name(shard, request, inode.get_id());
   } else if (options.content_limit() > 0 && inode.get_attributes().size() <= options.content_limit()) {
     if (std::optional<Buffer> content = read_inline_content(request.rows, inode)) {
       request.reply.set_has_content(true);

@@ -31,6 +31,12 @@ bool is_foreground_request(const Request& request) {
   return request.call.get_role() < Role::kServer && !request.message.has_get_report() && !request.message.has_ping();
 }
 
+// Returns 0 for every other request.
+FileId get_renamed_or_removed_id(const Request& request) {
+  if (request.reply.has_error()) return {};
+  return FileId{request.message.has_rename() ? request.message.rename().file_id() : request.message.remove().file_id()};
+}
+
 // A request that has failed inside this shard has had no effect, whatever became of the shard's own requests.
 Error make_definite_error(Error error) {
   if (is_outcome_unknown(error.code) || error.code == ErrorCode::kUnreachable || error.code == ErrorCode::kNotLeader) {
@@ -107,6 +113,9 @@ class ShardService::Implementation {
     if (is_foreground_request(request)) limits.monitor.record_request(start_time + latency);
     statistics_.record_latency(request.message.operation_case(), latency);
     if (request.reply.has_error()) statistics_.record_error(static_cast<ErrorCode>(request.reply.error().code()));
+    if (const FileId file_id = get_renamed_or_removed_id(request); shard_.leases.has_observers(file_id)) {
+      co_await shard_.leases.announce_change(file_id, request.message.client_id());
+    }
     request.reply.set_shard(shard_.id);
     request.reply.set_map_version(shard_.router.get_maps().get_map()->version());
     request.reply.set_log_index(shard_.leadership.get_applied_index());

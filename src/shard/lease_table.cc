@@ -4,6 +4,12 @@
 #include "routing/methods.h"
 
 namespace hlfs {
+namespace {
+
+// The change is durable by then, and an observer that misses the announcement polls.
+constexpr Duration kAnnouncementTimeout = 300ms;
+
+}  // namespace
 
 LeaseTable::LeaseTable(Runtime& runtime, RpcEndpoint& rpc, const Leadership& leadership, Duration lease_duration,
                        bool may_have_inherited_leases)
@@ -24,7 +30,7 @@ Duration LeaseTable::grant(FileId directory_id, uint64_t client_id, const Channe
   Directory& directory = directories_[directory_id];
   if (directory.revocation_count > 0) return 0s;
   directory.leases_by_client[client_id] = {channel, now + lease_duration_};
-  if (!expiry_timer_.is_running()) expiry_timer_.start(lease_duration_, [this] { drop_expired_leases(); });
+  schedule_expiry();
   return duration;
 }
 
@@ -34,6 +40,34 @@ void LeaseTable::release(FileId directory_id, uint64_t client_id) {
   }
 }
 
+void LeaseTable::add_observer(FileId directory_id, uint64_t client_id, const ChannelHandle& channel) {
+  observers_[directory_id][client_id] = {channel, runtime_.get_time() + lease_duration_};
+  schedule_expiry();
+}
+
+Task<> LeaseTable::announce_change(FileId directory_id, uint64_t client_id) {
+  const auto observers = observers_.extract(directory_id);
+  if (observers.empty()) co_return;
+  TaskScope calls;
+  for (const auto& [observer_id, observer] : observers.mapped()) {
+    if (observer_id != client_id) calls.spawn(notify_observer(directory_id, observer.channel.lock()));
+  }
+  co_await calls.wait_until_empty();
+}
+
+Task<> LeaseTable::notify_observer(FileId directory_id, ChannelHandle channel) {
+  if (!channel) co_return;
+  count_event<"lease.change_announced">();
+  proto::RecallLeaseRequest request;
+  request.set_directory_id(directory_id);
+  request.set_announces_change(true);
+  std::ignore = co_await rpc_.call(channel, kRecallLeaseMethod, request, {.timeout = kAnnouncementTimeout});
+}
+
+void LeaseTable::schedule_expiry() {
+  if (!expiry_timer_.is_running()) expiry_timer_.start(lease_duration_, [this] { drop_expired_leases(); });
+}
+
 void LeaseTable::drop_expired_leases() {
   const Instant now = runtime_.get_time();
   for (auto directory = directories_.begin(); directory != directories_.end();) {
@@ -41,7 +75,11 @@ void LeaseTable::drop_expired_leases() {
     const bool is_unused = directory->second.leases_by_client.empty() && directory->second.revocation_count == 0;
     directory = is_unused ? directories_.erase(directory) : std::next(directory);
   }
-  if (!directories_.empty()) expiry_timer_.start(lease_duration_, [this] { drop_expired_leases(); });
+  for (auto directory = observers_.begin(); directory != observers_.end();) {
+    std::erase_if(directory->second, [now](const auto& item) { return item.second.expiry <= now; });
+    directory = directory->second.empty() ? observers_.erase(directory) : std::next(directory);
+  }
+  if (!directories_.empty() || !observers_.empty()) schedule_expiry();
 }
 
 Task<> LeaseTable::recall_lease(FileId directory_id, uint64_t client_id, Lease lease) {

@@ -25,6 +25,12 @@ class LeaseTable {
   // Recalls the directory's leases, or waits until they expire. None is granted until the guard is destroyed.
   Task<ScopeGuard> revoke(FileId directory_id);
 
+  // For a client that has read the directory's name without a lease, and so expects it to change.
+  void add_observer(FileId directory_id, uint64_t client_id, const ChannelHandle& channel);
+  bool has_observers(FileId directory_id) const { return !observers_.empty() && observers_.contains(directory_id); }
+  // After the rename or removal by `client_id`: waits briefly until the other observers have reacted to it.
+  Task<> announce_change(FileId directory_id, uint64_t client_id);
+
  private:
   struct Lease {
     std::weak_ptr<Channel> channel;
@@ -36,6 +42,8 @@ class LeaseTable {
   };
 
   Task<> recall_lease(FileId directory_id, uint64_t client_id, Lease lease);
+  Task<> notify_observer(FileId directory_id, ChannelHandle channel);
+  void schedule_expiry();
   void drop_expired_leases();
 
   Runtime& runtime_;
@@ -44,6 +52,7 @@ class LeaseTable {
   Duration lease_duration_;
   Instant inherited_expiry_;
   boost::unordered_map<FileId, Directory> directories_;
+  boost::unordered_map<FileId, std::map<uint64_t, Lease>> observers_;  // By directory and client.
   Timer expiry_timer_;
 };
 

@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from local_cluster import wait_until
+from local_cluster import pause_processes
 from mount_support import expect_errno, get_working_directory, rename_with_io_uring
 
 
@@ -84,9 +84,9 @@ def test_getcwd_follows_other_mounts(directories, monkeypatch, idle_seconds):
     for source, target, expected in [("x/y/z", "x/y/w", "x/y/w"), ("x/y", "other/v", "other/v/w"),
                                      ("other", "x/other", "x/other/v/w")]:
         os.rename(second / source, second / target)
-        wait_until(lambda: get_working_directory() == first / expected)
+        assert get_working_directory() == first / expected
     os.rmdir(second / "x/other/v/w")
-    wait_until(lambda: get_working_directory() is None)
+    assert get_working_directory() is None
 
 
 @pytest.mark.parametrize("has_entries", [False, True])
@@ -110,6 +110,16 @@ def test_parent_is_current_directly_after_a_move(directories, monkeypatch, is_wo
             assert os.stat("../name" if has_entries else "..", dir_fd=descriptor).st_ino == file_ids[target]
 
 
+def test_parent_is_current_after_a_move_during_a_pause_of_the_mount(mounted_cluster, directories, monkeypatch):
+    first, second = directories
+    (second / "x/y").mkdir(parents=True)
+    monkeypatch.chdir(first / "x/y")
+    for source, target in [("x/y", "y"), ("y", "x/y")]:
+        with pause_processes(mounted_cluster.get_mount_pid(0)):
+            os.rename(second / source, second / target)
+        assert os.stat("..").st_ino == os.stat((second / target).parent).st_ino
+
+
 def test_unlink_in_the_parent_spares_the_former_parent(directories, monkeypatch):
     first, second = directories
     (second / "x/y").mkdir(parents=True)
@@ -117,7 +127,7 @@ def test_unlink_in_the_parent_spares_the_former_parent(directories, monkeypatch)
     monkeypatch.chdir(first / "x/y")
     os.stat("../file")
     os.rename(second / "x/y", second / "y")
-    assert call_for_errno(os.unlink, "../file") in ("ENOENT", "ESTALE")
+    expect_errno(errno.ENOENT, os.unlink, "../file")
     assert (second / "x/file").exists()
 
 

@@ -28,7 +28,7 @@ class FileSystemTest : public testing::Test {
   SimulatedClusterOptions make_options() {
     SimulatedClusterOptions options;
     options.server.shard.directory_lease_duration = ShardOptions().directory_lease_duration;
-    options.client.on_lease_recall = MountedFileSystem::make_recall_hook(active_file_system_);
+    MountedFileSystem::set_client_hooks(options.client, active_file_system_);
     return options;
   }
 

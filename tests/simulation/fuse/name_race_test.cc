@@ -20,7 +20,7 @@ class NameRaceTest : public testing::Test {
 
   SimulatedClusterOptions make_options() {
     SimulatedClusterOptions options;
-    options.client.on_lease_recall = MountedFileSystem::make_recall_hook(active_file_system_);
+    MountedFileSystem::set_client_hooks(options.client, active_file_system_);
     return options;
   }
 
@@ -309,6 +309,16 @@ TEST_F(NameRaceTest, OutdatedParentIsRefusedUntilTheEntryHasMoved) {
   cluster_.get_simulator().run_for(1s);
   EXPECT_EQ(stat_parent(), 0);
   EXPECT_EQ(resolve_name("moved"), kernel_cache_.working_directory_id);
+}
+
+TEST_F(NameRaceTest, RemoteRenameReturnsAfterTheEntryHasMoved) {
+  const ExpectedEvents events{"lease.change_announced"};
+  create_remotely("run");
+  const NodeId node_id = resolve_name("run");
+  ASSERT_OK(cluster_.run_task(file_system_.check_access(make_caller(), node_id, X_OK)));
+  kernel_cache_.resolve_names = [this](std::vector<std::string> names) { return resolve_for_repair(names.at(0)); };
+  rename_remotely("run", "done");
+  EXPECT_EQ(resolve_name("done"), node_id);
 }
 
 TEST_F(NameRaceTest, EntryOfAWorkingDirectoryIsRestoredAfterADeniedLookup) {
