@@ -29,8 +29,13 @@ bool affects_only_change_time(const AttributeChanges& changes, const Attributes&
 }  // namespace
 
 Task<Result<Attributes>> MountedFileSystem::get_attributes(Caller caller, NodeId node_id) {
-  threads_.take_state(caller.thread_id);
   const Node& node = nodes_.get_node(node_id);
+  // The kernel's own permission checks send this request in the middle of a system call, and chdir sends no other.
+  if (!caller.is_checked_by_kernel) {
+    threads_.take_state(caller.thread_id);
+  } else if (node.type == proto::FILE_TYPE_DIRECTORY && caller.thread_id != 0) {
+    paths_.observe_possible_chdir(caller.thread_id);
+  }
   if (paths_.observe_request(node)) HLFS_CO_TRY(co_await paths_.check_request(caller.thread_id, node));
   Result<Attributes> attributes = co_await client_.get_attributes(node.file_id);
   if (attributes && is_directory(*attributes) && node.parent_id != 0 &&
@@ -73,7 +78,7 @@ Task<Result<Attributes>> MountedFileSystem::set_attributes(Caller caller, NodeId
 Task<Status> MountedFileSystem::check_access(Caller caller, NodeId node_id, int access_mask) {
   Node& node = nodes_.get_node(node_id);
   // chdir sends this request.
-  if (access_mask == X_OK && node.type == proto::FILE_TYPE_DIRECTORY) paths_.watch_working_directory(node);
+  if (access_mask == X_OK && node.type == proto::FILE_TYPE_DIRECTORY) paths_.watch_working_directory(node_id);
   if (paths_.observe_request(node)) HLFS_CO_TRY(co_await paths_.check_request(caller.thread_id, node));
   if (access_mask == F_OK) co_return {};
   HLFS_CO_TRY_ASSIGN(const Attributes file, co_await get_permission_attributes(node));

@@ -39,9 +39,12 @@ void PathMonitor::watch_directory(NodeId node_id) {
   for (const Node* node : get_path(node_id)) start_check(*node);
 }
 
-void PathMonitor::watch_working_directory(Node& node) {
-  node.is_working_directory = true;
-  watch_directory(node.id);
+void PathMonitor::watch_working_directory(NodeId node_id) {
+  Node* node = nodes_.find_node(node_id);
+  if (node == nullptr) return;
+  node->is_working_directory = true;
+  watch_directory(node_id);
+  restore_entry(*node);
 }
 
 void PathMonitor::observe_open(NodeId node_id, uint32_t thread_id) {
@@ -58,6 +61,7 @@ void PathMonitor::observe_release(NodeId node_id) {
 }
 
 void PathMonitor::handle_recall(FileId directory_id) {
+  check_threads();
   for (const auto& [watched_id, watch] : watches_) {
     for (const Node* node : get_path(watched_id)) {
       if (node->file_id == directory_id) start_check(*node);
@@ -112,6 +116,7 @@ Task<> PathMonitor::run_check(NodeId node_id, std::shared_ptr<Check> check) {
   const Instant start_time = get_time();
   while (true) {
     if (co_await detect_move(node_id, *check)) {
+      check_threads();
       if (co_await repair_.move_entry(node_id)) {
         for (int count = 0; count < kDrainTimerCount; ++count) co_await sleep_for(runtime_, kDrainInterval);
         break;
@@ -222,6 +227,12 @@ bool PathMonitor::is_held_by(uint32_t thread_id, NodeId node_id) {
          is_within(kernel_cache_.get_working_directory(thread_id), node_id);
 }
 
+void PathMonitor::check_threads() {
+  for (const uint32_t thread_id : std::exchange(unchecked_thread_ids_, {})) {
+    watch_working_directory(kernel_cache_.get_working_directory(thread_id));
+  }
+}
+
 Task<> PathMonitor::maintain_watches() {
   while (true) {
     co_await sleep_for(runtime_, kMaintenanceInterval);
@@ -232,6 +243,7 @@ Task<> PathMonitor::maintain_watches() {
       if (Node* node = nodes_.find_node(element.first)) node->is_working_directory = false;
       return element.second.handle_count == 0;
     });
+    check_threads();
     start_checks();
   }
 }
@@ -241,10 +253,7 @@ Task<> PathMonitor::follow_working_directories() {
     co_await sleep_for(runtime_, kProcessScanInterval);
     for (const std::vector<NodeId> node_ids = co_await kernel_cache_.list_working_directories();
          const NodeId node_id : node_ids) {
-      Node* node = nodes_.find_node(node_id);
-      if (node == nullptr || node_id == kRootNodeId) continue;
-      watch_working_directory(*node);
-      restore_entry(*node);
+      watch_working_directory(node_id);
     }
   }
 }

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "fuse/path_repair.h"
@@ -18,7 +19,8 @@ class PathMonitor {
 
   // Monitors the path of a directory for a few seconds, and for as long as it is open or a working directory.
   void watch_directory(NodeId node_id);
-  void watch_working_directory(Node& node);
+  void watch_working_directory(NodeId node_id);
+  void observe_possible_chdir(uint32_t thread_id) { unchecked_thread_ids_.insert(thread_id); }
   void observe_open(NodeId node_id, uint32_t thread_id);
   void observe_release(NodeId node_id);
   void handle_recall(FileId directory_id);
@@ -73,6 +75,7 @@ class PathMonitor {
   bool is_within(NodeId node_id, NodeId ancestor_id);
   bool is_watched(NodeId node_id);
   bool is_held_by(uint32_t thread_id, NodeId node_id);
+  void check_threads();
   Task<> maintain_watches();
   Task<> follow_working_directories();
   Instant get_time() { return runtime_.get_time(); }
@@ -85,6 +88,7 @@ class PathMonitor {
   std::map<NodeId, Watch> watches_;
   std::map<NodeId, std::shared_ptr<Check>> checks_;
   std::map<uint32_t, PendingRefusal> pending_refusals_;  // By thread id.
+  std::set<uint32_t> unchecked_thread_ids_;              // Their working directories may have changed.
   Instant confirmed_until_ = Instant::max();
   Timer expiry_timer_{runtime_};
   TaskScope tasks_;

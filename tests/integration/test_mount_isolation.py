@@ -136,25 +136,43 @@ def test_caller_outside_the_pid_namespace_of_the_mount(mounted_cluster, director
         run_test([tmp_path / str(index) / directories[0].name for index in range(2)])
 
 
-def test_kernel_checks_the_groups_of_a_caller_outside_the_pid_namespace(mounted_cluster, directories, tmp_path):
+def test_kernel_checks_a_caller_outside_the_pid_namespace(mounted_cluster, directories, tmp_path):
     create_file(directories[0] / "file", 0o640)
+    os.mkfifo(directories[0] / "fifo", 0o644)
     with mount_in_pid_namespace(mounted_cluster, tmp_path):
         with contextlib.chdir(tmp_path / directories[0].name):
             with switch_user(OTHER):
                 expect_errno(errno.EACCES, os.open, "file", os.O_RDONLY)
+                os.close(os.open("fifo", os.O_RDONLY | os.O_NONBLOCK))
+                expect_errno(errno.EACCES, open_with_openat2, "fifo", os.O_RDWR)
             with switch_user(OTHER, [PROJECT_GROUP]):
                 os.close(os.open("file", os.O_RDONLY))
 
 
+@contextlib.contextmanager
+def mount_with_options(cluster, mount_point, options):
+    run_command(HLFS_BINARY, "--config", cluster.client_config, "mount", "-o", options, mount_point)
+    try:
+        yield
+    finally:
+        run_command("umount", "--lazy", mount_point)
+
+
 def test_kernel_checks_each_access_to_a_device(mounted_cluster, directories, tmp_path):
     os.mknod(directories[0] / "null", stat.S_IFCHR | 0o604, os.stat("/dev/null").st_rdev)
-    run_command(HLFS_BINARY, "--config", mounted_cluster.client_config, "mount", "-o", "dev", tmp_path)
-    try:
+    with mount_with_options(mounted_cluster, tmp_path, "dev"):
         with contextlib.chdir(tmp_path / directories[0].name), switch_user(OTHER):
             os.close(open_with_openat2("null", os.O_RDONLY))
             expect_errno(errno.EACCES, open_with_openat2, "null", os.O_WRONLY)
-    finally:
-        run_command("umount", "--lazy", tmp_path)
+
+
+@pytest.mark.parametrize("run_test", [
+    lambda directories, monkeypatch: moved_directories.test_getcwd_follows_other_mounts(directories, monkeypatch, 0),
+    lambda directories, _: coherence.test_names_of_a_large_file_share_the_page_cache(directories[::-1]),
+])
+def test_mount_with_default_permissions(mounted_cluster, directories, tmp_path, monkeypatch, run_test):
+    with mount_with_options(mounted_cluster, tmp_path, "default_permissions"), contextlib.chdir("/"):
+        run_test([tmp_path / directories[0].name, directories[1]], monkeypatch)
 
 
 def test_caller_in_a_nested_pid_namespace_has_its_groups(directories):

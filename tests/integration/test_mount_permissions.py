@@ -2,6 +2,7 @@
 import contextlib
 import errno
 import os
+import pathlib
 import socket
 import stat
 
@@ -34,6 +35,14 @@ def enter_directory(directories, monkeypatch):
     """Tests use relative paths, because the ancestors of the mount point belong to root."""
     directories[0].chmod(0o777)
     monkeypatch.chdir(directories[0])
+
+
+@pytest.fixture
+def require_checks_by_the_mount(mounted_cluster):
+    mounts = [line.split() for line in pathlib.Path("/proc/self/mounts").read_text().splitlines()]
+    options = next(fields[3] for fields in mounts if fields[1] == str(mounted_cluster.get_mount(0)))
+    if "default_permissions" in options:
+        pytest.skip("in a container the kernel checks permissions")
 
 
 def create_file(path, mode, user_id=OWNER, group_id=PROJECT_GROUP):
@@ -123,6 +132,7 @@ def test_only_the_owner_changes_attributes():
         os.chown("file", -1, 3001)
 
 
+@pytest.mark.usefixtures("require_checks_by_the_mount")
 @pytest.mark.parametrize("open_file", [os.open, open_with_openat2, open_with_io_uring])
 @pytest.mark.parametrize("mode", [0o600, 0o604, 0o602, 0o606])
 def test_fifo_of_another_user_requires_both_permissions(mode, open_file):
@@ -148,6 +158,7 @@ def test_mode_of_a_fifo_applies_to_its_owner():
         os.chmod("fifo", 0o600)
 
 
+@pytest.mark.usefixtures("require_checks_by_the_mount")
 def test_path_descriptor_does_not_reach_a_protected_socket():
     with socket.socket(socket.AF_UNIX) as server, socket.socket(socket.AF_UNIX) as client:
         server.bind("socket")
