@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cli/commands.h"
+#include "production/interrupt_affinity.h"
 
 // jemalloc's options. A thread's cache holds the allocations of a whole batch of messages, and the background thread
 // returns unused memory. Huge pages (MALLOC_CONF=thp:always in the environment) save a tenth of a saturated server's
@@ -47,5 +48,6 @@ void register_commands(hlfs::Command root) {
 
 int main(int argument_count, char** arguments) {
   reserve_descriptors();
+  hlfs::avoid_disk_interrupt_processor();
   return hlfs::Command::run_program(argument_count, arguments, register_commands);
 }
