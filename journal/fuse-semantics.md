@@ -38,7 +38,7 @@ name. A's kernel marked D as deleted (`S_DEAD`), and descriptors of D gave `ENOE
 |---|---|---|
 | Replaced or removed directory | Marked as deleted for good | Its file id is a precondition |
 | Renamed directory | `getcwd` gives a path that it never had | Its file id is a precondition |
-| Replaced or unlinked file | The cached link count drops, which only `linkat` of a descriptor uses; `fstat` corrects it | A precondition if the file is open, and only in the first attempt: writers that replace one name must never get `ESTALE` |
+| Replaced or unlinked file | The cached link count drops, which only `linkat` of a descriptor uses; `fstat` corrects it | A precondition in the first attempt. At first only open files had one, which missed `O_PATH` descriptors. Writers that replace one name get no `ESTALE`, because the replaced file is deleted |
 | Renamed file, or a target that was missing | The next lookup corrects the entry | No precondition |
 
 The client checks the source's id, which the request names anyway. The coordinator checks the target's id while both
@@ -56,12 +56,61 @@ so the mount links the name with its file id as a precondition. After the refusa
 
 The expected ids come from the calling thread's last two lookups, because another thread's lookup can change the node
 table before the request arrives. The node table is used when the thread has no such lookup: the kernel had cached the
-entry, the caller is in another PID namespace, or `default_permissions` put a `GETATTR` in between. In those cases a
-lookup by another thread within the same window can still hide the move.
+entry, or the caller is in another PID namespace. Another thread's lookup could hide the move in those cases. So the table
+remembers each directory that has lost its name while the kernel still holds it, and such a name is refused once.
+
+Reporting a link count that is one too high in lookups would also have protected `linkat`. It was rejected, because the
+kernel sends `IN_DELETE_SELF` only at a count of 0.
+
+## Moved working directories
+
+`getcwd` and `..` follow the dentries' parents and send no request: `fuse_dentry_operations` has no `d_weak_revalidate`, and
+`fuse_permission` allows the search. After mount B had moved `/x/y` to `/y`, `rm ../file` in `y` on mount A removed `/x/file`.
+GlusterFS 10.3 behaves the same: at once, and after 3 s and a listing, `getcwd` gave `/x/y`, `..` was `/x`, and `mv /x .` gave
+`EINVAL`. This kernel has no NFS client to compare with.
+
+No notification moves a dentry, but `d_splice_alias` does if a lookup returns the directory's inode under another name.
+
+| Option | Result |
+|---|---|
+| One node per directory, so that every lookup repairs | Rejected. `__d_unalias` only tries `s_vfs_rename_mutex`, so any lookup could give `ESTALE` during a rename, and shortcut 1 returns |
+| Invalidate the outdated entry | Rejected. `d_invalidate` keeps `d_parent`, so `..` and the rename check stay wrong |
+| `default_permissions`, whose `GETATTR` precedes every `..` | Exact for `..`, but it doubles the requests. Used where that option is set anyway |
+| Poll every directory node | Rejected: 100 requests per second from each of 3,000 mounts exceed the design's load |
+| **A thread of the mount resolves the new path, and only its lookup returns the old node** | Chosen. It repeats the attempt when the kernel refuses |
+
+It took three steps, each for what the previous one left:
+
+1. **Learning of the move.** The mount holds the leases of the directories that processes reach without a lookup, and of their
+   ancestors. `chdir` sends `ACCESS` and `opendir` a request of its own; a request long after the node's lookup reveals an
+   `O_PATH` descriptor. Nothing reports the end of a working directory, so `/proc/*/cwd` is read every 2 s;
+   `name_to_handle_at` gives the node id without a request. After a recall the mount polls the home for the directory's name.
+2. **Refusing an outdated `..`.** Until the repair, a request of the holder outside the moved tree waits and gets `ESTALE`. The
+   kernel ignores that error in a revalidation and would detach the mounts below the entry, so the next request of that path
+   gets it. The first version refused the thread's next request of any kind, and failed a `mknod` after an unrelated `O_PATH` open.
+3. **Delaying the acknowledgment.** `getcwd` cannot be refused. The home therefore tells the polling clients of the committed
+   rename, and replies when they have repaired their trees.
+
+The last wait must be bounded, for any FUSE server. If two mounts each move the other's working directory, each kernel holds
+its `s_vfs_rename_mutex` until the reply, and each repair needs that mutex. With only the limit of 250 ms such renames took
+520 ms; a mount with a directory rename of its own now gives up after 20 ms.
+
+Each process below moves its working directory through the other mount and then calls `getcwd` and `stat("..")`, for 4 s, with
+4 servers on a busy machine. No `..` named the former parent.
+
+| Processes | Other renames between directories on that mount | Moves | Outdated `getcwd` | `..` refused |
+|---|---|---|---|---|
+| 1 | None | 166 | 0 | 0 |
+| 1 | 4 threads with pauses of 20 ms | 49 | 1 | 1 |
+| 1 | 8 threads without pauses | 119 | 1 | 1 |
+| 4 on each mount | The moves of the others | 265 | 144 | 147 |
+
+Not built: the repairing thread could call `rename`, answered by the mount alone, and so queue for the mutex instead of trying it.
+An idle `O_PATH` descriptor is visible only in `/proc/*/fd`, which is too large to read periodically.
 
 ## Former ancestors
 
-Mount B moves `/x/y` to `/y`. On mount A, `mv /x .` in `y` failed with `EINVAL`. `rename` in `fs/namei.c` takes `trap` from
+While the tree is not repaired, renames need more. Mount B moves `/x/y` to `/y`. On mount A, `mv /x .` in `y` failed with `EINVAL`. `rename` in `fs/namei.c` takes `trap` from
 `lock_rename`, which follows the dentries' parents, then looks up both names, and fails without a request if the source
 (`EINVAL`) or the target (`ENOTEMPTY`) is `trap`. It compares dentries, so a private node for `x` passes, and the servers decide.
 
@@ -77,20 +126,19 @@ and only for a lookup that finds a directory or nothing below a cached or just r
 
 | Option | Result |
 |---|---|
-| Replace `x`'s node for good | Rejected: `mv file /x/` from `y` sends the same lookups, and `getcwd` in `x` would then fail for good. With a private node it fails until `x` is next resolved. For that reason a lookup that finds a file is never refused, which leaves a wrong error code for a rename that fails anyway |
+| Replace `x`'s node for good | Rejected: `mv file /x/` from `y` sends the same lookups, and `getcwd` in `x` would then fail for good. With a private node it fails until `x` is next resolved |
 | Refuse every lookup that matches the pattern | Built first, and wrong: `mkdir`, `mknod`, `symlink` and `link` return the `ESTALE` of their last component without a repetition. The directed tests passed; a random comparison with a local file system failed in 11 of 12 seeds |
-| **Also read `/proc/TID/syscall` once the path is known to be outdated** | Chosen. The random comparison then found three more errors, all in tracking the repetition |
-| Detect the rename by the lock on `x`'s parent, with a notification that blocks | Not built. It needs no thread id, but a slow operation in that parent would give `mkdir` an `ESTALE` |
-| Repair the tree: return `y`'s old node for `/y` | Not built. `__d_unalias` only tries `s_vfs_rename_mutex`, so it fails inside every rename between directories, and any lookup could give `ESTALE` during another thread's rename |
+| Also read `/proc/TID/syscall` once the path is known to be outdated | Built second. The random comparison then found three more errors, all in tracking the repetition. It missed io_uring, 32-bit programs, thread id 0 and mounts under Yama |
+| **Detect the rename by the lock on `x`'s parent** | Chosen. `fuse_reverse_inval_entry` takes that lock, so a notification that blocks for 200 ms shows it. If another call holds the lock for that long, a `mkdir` gets `ESTALE`, which is a refusal |
 
-`getcwd` and `..` cannot be corrected this way: they follow the dentries' parents and send no request at all
-(`fuse_dentry_operations` has no `d_weak_revalidate`), and no notification moves a dentry.
+A lookup that finds a file is checked only directly after one that found another directory, to keep `stat` cheap.
 
 ## Callers without a thread id
 
 The kernel translates the caller's id into the mount's PID namespace. A container below it thus has valid ids, and only a
 mount that itself runs in a container sees 0. Refusals are keyed by name for those callers, and the fixes for `link` use no
-thread history. What remains needs `/proc` or the order of one thread's requests; [posix.md](../docs/posix.md#containers) lists it.
+thread history. Their groups are known only to the kernel, so such a mount sets `default_permissions`. It cannot wait for the
+first such caller, because the option is fixed at mount time.
 
 ## Page cache
 
@@ -107,12 +155,22 @@ group's bits and the others' bits give different answers. The cost is that `fuse
 and a FIFO, device or socket has no `OPEN` request in which to check it. Its lookup is the only request, and refusing that
 would fail `stat` and `unlink` too. So if the caller lacks a permission, the mount reads the system call and its flags from
 `/proc/TID/syscall`. That gives the right error but no protection, because reopening an `O_PATH` descriptor sends no request.
-A caller without any permission therefore gets a private node, which is another pipe. One who may read or write needs the
-real inode, and only `default_permissions` can then refuse the other direction.
+A caller who lacks a permission therefore gets a private node, which is another pipe, and every call that could return a
+descriptor of a FIFO is refused. At first a caller with one permission got the real inode. But the pipe belongs to the inode, so
+no server can then stop the other direction; the refusal costs two pjdfstest checks. An unmapped owner makes the kernel refuse
+writes, but for every user of that inode. The owner is exempt, because `chmod` would give the same access. Devices need `-o dev`, which
+sets `default_permissions`.
 
 The sticky bit's check reads the file's owner by name. A later reading of the code found that the removal then had no
 precondition, so it could remove another user's file that a second mount had renamed to that name in between. A simulated
 sweep over the timing reproduced it. The checked file's id is now a precondition, and a mismatch repeats the check.
+
+## Record locks and read-only descriptors
+
+POSIX releases a process's locks when it closes any descriptor of the file. Only `FLUSH` names the closing process, and
+`OPEN` decides whether it is sent. Sending it always costs 0.3 requests per operation ([fuse-caching.md](fuse-caching.md)).
+Releasing the opener's locks at `RELEASE` was rejected: a child's later `close` would release a lock that its parent still relies on.
+So a descriptor that predates the first lock releases too little, which never breaks mutual exclusion.
 
 ## Mounts by other users
 

@@ -118,10 +118,7 @@ Task<Status> MountedFileSystem::rename(Caller caller, NodeId parent_id, std::str
   const EntryName target{new_parent.file_id, new_name};
   Node* source = find_resolved_node(caller, parent_id, name);
   const NodeId source_node_id = source == nullptr ? 0 : source->id;
-  if (source != nullptr) source->is_being_renamed = true;
-  const ScopeGuard completion([this, source_node_id] {
-    if (Node* node = nodes_.find_node(source_node_id)) node->is_being_renamed = false;
-  });
+  const ScopeGuard registration = paths_.register_rename(source);
   RenamePreconditions preconditions;
   if (!refused_calls_.take_refusal(caller.thread_id, Refusal::Kind::kRemoval, target)) {
     // The kernel would give a directory that another mount has moved a path that it never had.

@@ -57,7 +57,7 @@ struct Node : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost
   bool has_subdirectory = false;                // A lookup in this directory has found one.
   bool is_private = false;
   bool is_working_directory = false;
-  bool is_being_renamed = false;  // Through this mount.
+  bool is_being_renamed = false;  // A directory, through this mount.
   bool is_deleted = false;        // As far as the PathMonitor has found.
   bool is_name_missing = false;   // The kernel has dropped the entry of `name`.
   bool expects_create = false;    // This mount has created the directory or an entry in it.

@@ -17,12 +17,15 @@ constexpr Duration kResolutionDuration = 200ms;
 constexpr int kAgePerPollInterval = 8;
 constexpr Duration kMinimumPollInterval = 200us;
 constexpr Duration kMaximumPollInterval = 1s;
+constexpr Duration kRetryInterval = 1ms;
 // For the requests that the kernel had queued before it moved the entry. The loop reads them between two timers.
 constexpr int kDrainTimerCount = 3;
 constexpr Duration kDrainInterval = 1ms;
 // The request itself may hold a lock that the repair waits for.
 constexpr Duration kAttemptTimeout = 250ms;
-// A process must not lose its absolute paths if the repair keeps failing.
+// A directory's rename through this mount may itself wait for the other mount's repair, and block this one's.
+constexpr Duration kMutualWaitTimeout = 20ms;
+// A process must not lose its absolute paths if the repair keeps failing, as it does without the mount point.
 constexpr Duration kMaximumRefusalDuration = 5s;
 constexpr Duration kPendingRefusalTimeout = 100ms;
 
@@ -60,6 +63,18 @@ void PathMonitor::observe_release(NodeId node_id) {
   if (--watch.handle_count == 0 && watch.expiry < get_time()) watches_.erase(node_id);
 }
 
+ScopeGuard PathMonitor::register_rename(Node* source) {
+  ++rename_count_;
+  if (source == nullptr || source->type != proto::FILE_TYPE_DIRECTORY) return ScopeGuard([this] { --rename_count_; });
+  ++directory_rename_count_;
+  source->is_being_renamed = true;
+  return ScopeGuard([this, node_id = source->id] {
+    --rename_count_;
+    --directory_rename_count_;
+    if (Node* node = nodes_.find_node(node_id)) node->is_being_renamed = false;
+  });
+}
+
 void PathMonitor::handle_recall(FileId directory_id) {
   check_threads();
   for (const auto& [watched_id, watch] : watches_) {
@@ -90,13 +105,14 @@ std::vector<const Node*> PathMonitor::get_path(NodeId node_id) {
 }
 
 Task<> PathMonitor::wait_for_change(FileId directory_id) {
-  const Instant deadline = get_time() + kAttemptTimeout;
+  const Instant start_time = get_time();
   for (const auto checks = checks_; const auto& [node_id, check] : checks) {
     const Node* node = nodes_.find_node(node_id);
     if (node == nullptr || node->file_id != directory_id) continue;
     check->poll_requested.notify_all();
-    while (!check->is_finished && get_time() < deadline)
-      co_await wait_with_timeout(runtime_, check->attempt_finished, deadline - get_time());
+    while (!check->is_finished &&
+           get_time() < start_time + (directory_rename_count_ == 0 ? kAttemptTimeout : kMutualWaitTimeout))
+      co_await wait_with_timeout(runtime_, check->attempt_finished, kMutualWaitTimeout);
   }
 }
 
@@ -123,7 +139,9 @@ Task<> PathMonitor::run_check(NodeId node_id, std::shared_ptr<Check> check) {
       }
       check->attempt_finished.notify_all();
     }
-    const Duration interval = std::min((get_time() - start_time) / kAgePerPollInterval, kMaximumPollInterval);
+    const Duration age = get_time() - start_time;
+    const Duration interval =
+        std::min(age / kAgePerPollInterval, is_repair_expected(*check) ? kRetryInterval : kMaximumPollInterval);
     const Node* node = nodes_.find_node(node_id);
     if (node == nullptr || is_confirmed(*node) || !is_watched(node_id)) break;
     co_await wait_with_timeout(runtime_, check->poll_requested, kMinimumPollInterval + interval);
@@ -199,7 +217,7 @@ Task<bool> PathMonitor::wait_for_repairs(uint32_t thread_id, NodeId node_id) {
       const bool is_outside = !is_within(node_id, checked_id);
       if (is_outside ? !is_held_by(thread_id, checked_id) : !watches_.contains(node_id)) continue;
       if (!check->detected_at) co_await detect_move(checked_id, *check);
-      if (!check->detected_at || get_time() > *check->detected_at + kMaximumRefusalDuration) continue;
+      if (!is_repair_expected(*check)) continue;
       may_be_wrong |= is_outside && check->has_other_parent;
       check->poll_requested.notify_all();
       if (!check->is_finished) co_await wait_with_timeout(runtime_, check->attempt_finished, kAttemptTimeout);
@@ -207,6 +225,10 @@ Task<bool> PathMonitor::wait_for_repairs(uint32_t thread_id, NodeId node_id) {
     }
   }
   co_return may_be_wrong;
+}
+
+bool PathMonitor::is_repair_expected(const Check& check) {
+  return check.detected_at && (rename_count_ != 0 || get_time() < *check.detected_at + kMaximumRefusalDuration);
 }
 
 bool PathMonitor::is_within(NodeId node_id, NodeId ancestor_id) {

@@ -23,6 +23,8 @@ class PathMonitor {
   void observe_possible_chdir(uint32_t thread_id) { unchecked_thread_ids_.insert(thread_id); }
   void observe_open(NodeId node_id, uint32_t thread_id);
   void observe_release(NodeId node_id);
+  // For the duration of a rename through this mount, which holds kernel locks. `source` may be null.
+  ScopeGuard register_rename(Node* source);
   void handle_recall(FileId directory_id);
   // Waits briefly until the kernel's tree reflects the rename or removal of a directory.
   Task<> wait_for_change(FileId directory_id);
@@ -72,6 +74,8 @@ class PathMonitor {
   Task<bool> wait_for_repairs(uint32_t thread_id, NodeId node_id);
   // Whether a lease confirms the node's name. Schedules the checks for its expiry.
   bool is_confirmed(const Node& node);
+  // Whether the repair of a detected move can still be expected to succeed.
+  bool is_repair_expected(const Check& check);
   bool is_within(NodeId node_id, NodeId ancestor_id);
   bool is_watched(NodeId node_id);
   bool is_held_by(uint32_t thread_id, NodeId node_id);
@@ -89,6 +93,8 @@ class PathMonitor {
   std::map<NodeId, std::shared_ptr<Check>> checks_;
   std::map<uint32_t, PendingRefusal> pending_refusals_;  // By thread id.
   std::set<uint32_t> unchecked_thread_ids_;              // Their working directories may have changed.
+  size_t rename_count_ = 0;
+  size_t directory_rename_count_ = 0;
   Instant confirmed_until_ = Instant::max();
   Timer expiry_timer_{runtime_};
   TaskScope tasks_;

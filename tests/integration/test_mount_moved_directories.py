@@ -1,4 +1,5 @@
 """Calls by a process whose directory another mount has moved, so that the kernel's tree above it is outdated."""
+import concurrent.futures
 import contextlib
 import errno
 import itertools
@@ -118,6 +119,28 @@ def test_parent_is_current_after_a_move_during_a_pause_of_the_mount(mounted_clus
         with pause_processes(mounted_cluster.get_mount_pid(0)):
             os.rename(second / source, second / target)
         assert os.stat("..").st_ino == os.stat((second / target).parent).st_ino
+
+
+def test_parent_is_never_outdated_while_mounts_move_the_directories_of_each_other(directories):
+    """Each mount's rename holds the kernel lock that its repair needs, so ".." may be refused."""
+    def move_directory(own, other):
+        (own / "a/run").mkdir(parents=True)
+        (own / "b").mkdir()
+        file_ids = {name: os.stat(own / name).st_ino for name in "ab"}
+        descriptor = os.open(own / "a/run", os.O_RDONLY)
+        try:
+            for source, target in ["ab", "ba"] * 10:
+                os.rename(other / source / "run", other / target / "run")
+                try:
+                    assert os.stat("..", dir_fd=descriptor).st_ino == file_ids[target]
+                except OSError as error:
+                    assert error.errno == errno.ESTALE
+        finally:
+            os.close(descriptor)
+
+    with concurrent.futures.ThreadPoolExecutor(4) as executor:
+        list(executor.map(move_directory, *([directories[(index + offset) % 2] / str(index) for index in range(4)]
+                                            for offset in range(2))))
 
 
 def test_unlink_in_the_parent_spares_the_former_parent(directories, monkeypatch):
