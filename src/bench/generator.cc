@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "bench/random_source.h"
-#include "common/event_counter.h"
 
 namespace hlfs::bench {
 namespace {
@@ -59,7 +58,6 @@ IntervalStatistics& Generator::get_interval(Duration offset) {
 void Generator::record_operation(Operation operation, uint64_t byte_count, Duration scheduled_offset,
                                  bool has_succeeded) {
   const Duration end_offset = get_elapsed_time();
-  trace("OP", (end_offset - scheduled_offset) / 1us, trace_wait / 1us, operation);
   const auto add_sample = [&](LatencyHistogram& histogram) {
     has_succeeded ? histogram.add_latency(end_offset - scheduled_offset) : histogram.add_misses(1);
   };

@@ -78,7 +78,6 @@ class Generator {
   // Times are offsets from the start of the measurement.
   Duration get_elapsed_time() { return runtime_.get_time() - start_instant_; }
   Duration get_end_offset() const { return Duration(shared_.end_time - start_time_); }
-  Duration trace_wait;
   void record_operation(Operation operation, uint64_t byte_count, Duration scheduled_offset, bool has_succeeded);
   // Its type is not known, so it is a miss in every class.
   void record_unissued_operation(Duration scheduled_offset);

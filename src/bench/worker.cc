@@ -76,7 +76,6 @@ Task<> Worker::begin_operation(Operation operation, uint64_t byte_count) {
     const Duration offset = options_.rate == 0 ? now : get_next_scheduled_offset();
     if (offset <= now) {
       scheduled_offset_ = offset;
-      trace_wait_ = now - offset;
       ++issued_count_;
       co_return;
     }
@@ -86,7 +85,6 @@ Task<> Worker::begin_operation(Operation operation, uint64_t byte_count) {
 
 bool Worker::finish_operation(const std::string& path, const Error* error) {
   setup_permit_ = {};
-  generator_.trace_wait = trace_wait_;
   if (scheduled_offset_) generator_.record_operation(operation_, byte_count_, *scheduled_offset_, error == nullptr);
   if (error == nullptr) return true;
   const std::string kind = fmt::format("{}:{}", kOperationNames[operation_], get_error_name(error->code));

@@ -83,7 +83,6 @@ class Worker {
   RandomSource random_;
 
  private:
-  Duration trace_wait_;
   Duration get_next_scheduled_offset() const;
   void count_unissued_operations();
   void check_range(const char* kind, const std::string& path, int64_t actual, int64_t minimum, int64_t maximum);

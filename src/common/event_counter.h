@@ -10,16 +10,12 @@
 
 namespace hlfs {
 
-int64_t trace_now();
-void trace(const char* name, int64_t a = 0, int64_t b = 0, int64_t c = 0);
 class EventCounter {
  public:
   // Registers the counter. `name` and the counter must have static storage duration.
   explicit EventCounter(const char* name) noexcept;
 
-  void increment();
-  int64_t last_ = 0;
-  uint64_t last_count_ = 0;
+  void increment() { count_.fetch_add(1, std::memory_order_relaxed); }
 
  private:
   friend std::map<std::string, uint64_t> get_event_counts();

@@ -5,7 +5,6 @@
 #include <cerrno>
 
 #include "common/check.h"
-#include "common/event_counter.h"
 #include "production/posix_file_system.h"
 
 namespace hlfs {
@@ -53,7 +52,6 @@ void AsyncWriter::finish_write(int64_t result) {
   blocks_.reset();
   const Completion on_finished = std::exchange(on_finished_, {});
   if (result == static_cast<int64_t>(size_)) return on_finished(Status());
-  trace("AIOFALLBACK");
   if (result >= 0 || result == -EAGAIN || result == -EOPNOTSUPP) return on_finished(std::nullopt);
   // The error may be that of the sync, which a repetition could hide.
   on_finished(make_error(ErrorCode::kIoError, "cannot write the log: {}",

@@ -12,7 +12,6 @@
 #include <vector>
 
 #include "common/check.h"
-#include "common/event_counter.h"
 #include "production/busy_poll_policy.h"
 #include "production/event_descriptor.h"
 #include "production/poller.h"
@@ -54,16 +53,11 @@ void record_signal(int /*signal_number*/) {
 
 struct EventLoop::State {
   void run_until(const std::function<bool()>& predicate) {
-    int64_t t0 = trace_now(), c0 = 0;
     while (true) {
       run_ready_coroutines();
       run_flush_hooks();
       if (predicate()) return;
-      if (int64_t d = trace_now() - t0; d > 2000)
-        trace("LOOP", d, read_clock(CLOCK_THREAD_CPUTIME_ID) / 1us - c0, gettid() == getpid());
       wait_for_events();
-      t0 = trace_now();
-      c0 = read_clock(CLOCK_THREAD_CPUTIME_ID) / 1us;
       poller.dispatch_events();
       run_posted_callbacks();
       run_expired_timers();
@@ -75,8 +69,7 @@ struct EventLoop::State {
     const Instant deadline = timers.get_first_deadline();
     record_period(start_time, 1);
     if (deadline <= start_time) return poller.wait_for_events(0s);
-    Duration pd = poll_policy.get_poll_duration(start_time);
-    if (!poll_for_events(start_time, std::min(deadline, start_time + pd))) {
+    if (!poll_for_events(start_time, std::min(deadline, start_time + poll_policy.get_poll_duration(start_time)))) {
       sleep_until_event(deadline);
     }
     const Instant end_time = read_time();
@@ -98,7 +91,6 @@ struct EventLoop::State {
       sched_yield();
       const Instant previous_time = std::exchange(now, read_time());
       poll_policy.record_yield(previous_time, now);
-      if (now - previous_time > 2ms) trace("YIELD", (now - previous_time) / 1us);
     }
     return false;
   }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <vector>
-#include "common/event_counter.h"
 
 namespace hlfs {
 namespace {
@@ -92,8 +91,6 @@ void Throttle::start_batch() {
 
 void Throttle::finish_batch(Instant start_time, size_t cost) {
   --batch_count_;
-  trace(settings_.maximum_window == 2 ? "HBATCH" : "MBATCH", (runtime_.get_time() - start_time) / 1us, cost,
-        window_ * 1000);
   last_batch_end_time_ = runtime_.get_time();
   last_batch_duration_ = (last_batch_end_time_ - start_time) * cost / settings_.batch_size;
   schedule_batches();

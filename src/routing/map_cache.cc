@@ -1,6 +1,5 @@
 #include "routing/map_cache.h"
 
-#include "common/event_counter.h"
 #include "routing/methods.h"
 
 namespace hlfs {
@@ -23,7 +22,6 @@ const proto::LayoutTable* MapCache::find_table(LayoutEpoch epoch) const {
 void MapCache::install_map(proto::ClusterMap map) {
   if (map.version() <= map_->version()) return;
   map_ = std::make_shared<const proto::ClusterMap>(std::move(map));
-  trace("MAP", map_->version(), map_->tables_size());
   changed_.notify_all();
 }
 

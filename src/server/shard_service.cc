@@ -103,13 +103,11 @@ class ShardService::Implementation {
         finish_execution(request, co_await dispatch_request(request));
       }
     }
-    const Instant mid_time = shard_.runtime.get_time();
     if (request.rows.get_dependency() > shard_.leadership.get_applied_index()) {
       co_await request.rows.wait_until_committed(request.urgency);
     }
     if (!request.is_recorded && !shard_.leadership.has_lease()) co_await shard_.leadership.wait_for_lease();
     const Duration latency = shard_.runtime.get_time() - start_time;
-    if (latency > 4ms) trace("REQ", latency / 1us, (mid_time - start_time) / 1us, request.message.operation_case());
     RebalanceLimits& limits = rebalancer_.get_limits();
     if (is_measured) limits.record_mutation(latency);
     if (is_foreground_request(request)) limits.monitor.record_request(start_time + latency);

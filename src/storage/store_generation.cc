@@ -61,12 +61,7 @@ Status StoreGeneration::State::open_current(FileSystem& files) {
 
 Task<Result<std::shared_ptr<StoreGeneration>>> StoreGeneration::open_current(Disk& disk, std::string directory) {
   auto generation = std::make_shared<StoreGeneration>(disk, std::move(directory));
-  HLFS_CO_TRY(co_await generation->run_job([](State& state, FileSystem& files) {
-    auto t0 = trace_now();
-    auto s = state.open_current(files);
-    trace("DBOPEN", trace_now() - t0);
-    return s;
-  }));
+  HLFS_CO_TRY(co_await generation->run_job([](State& state, FileSystem& files) { return state.open_current(files); }));
   co_return generation;
 }
 
@@ -134,12 +129,7 @@ Task<Result<std::shared_ptr<const TableCache>>> StoreGeneration::write_buffer(
 }
 
 Task<Status> StoreGeneration::flush_database() {
-  return run_job([](State& state, FileSystem&) {
-    auto t0 = trace_now();
-    auto s = state.database->flush();
-    trace("FLUSH", trace_now() - t0);
-    return s;
-  });
+  return run_job([](State& state, FileSystem&) { return state.database->flush(); });
 }
 
 Task<Status> StoreGeneration::make_current() {

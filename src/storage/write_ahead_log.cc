@@ -133,7 +133,6 @@ class SegmentedLog final : public WriteAheadLog {
 
   Task<> write_batch(PendingBatch batch, std::shared_ptr<File> file, size_t offset) {
     const LogBatchHeader header = batch.header;
-    const int64_t t0 = trace_now();
     const size_t payload_bytes = batch.payload.size();
     batch.payload.insert(0, view_bytes(seal_log_batch(header, batch.payload)));
     const Status status =
@@ -145,7 +144,6 @@ class SegmentedLog final : public WriteAheadLog {
       co_return;
     }
     count_event<"log.synced">();
-    trace("SYNC", trace_now() - t0, payload_bytes);
     state_.last_batch = header;
     pending_bytes_ -= payload_bytes;
     is_writing_ = false;
@@ -207,10 +205,7 @@ class SegmentedLog final : public WriteAheadLog {
       const auto create_segment = [file_number, size = choose_segment_bytes()](FileSystem& files) {
         return create_log_segment(files, file_number, size);
       };
-      const int64_t t0 = trace_now();
-      const size_t sz = choose_segment_bytes();
       auto segment = co_await disk_.run_job(DiskQueue::kMetadata, get_log_segment_path(file_number), create_segment);
-      trace("SEG", trace_now() - t0, sz);
       if (segment) {
         state_.last_file_number = file_number;
         state_.spare_segments.push_back(std::move(*segment));
