@@ -268,9 +268,10 @@ Task<Result<Attributes>> Client::set_attributes(FileId file_id, AttributeChanges
   HLFS_CO_TRY(co_await state_->files.flush_file(file_id));
   request.set_file_id(file_id);
   request.set_requires_lock(changes_size && file && file->get_locks().holds_lock());
-  ShardCall call = state_->session.make_call(Delivery::kExactlyOnce);
-  *call.request.mutable_set_attributes() = std::move(request);
-  HLFS_CO_TRY_ASSIGN(proto::ShardReply reply, co_await state_->session.change_leased_file(file_id, call));
+  proto::ShardRequest change;
+  *change.mutable_set_attributes() = std::move(request);
+  HLFS_CO_TRY_ASSIGN(proto::ShardReply reply,
+                     co_await state_->session.change_file(file_id, std::move(change), /*renews_lease=*/true));
   state_->files.observe_attributes(reply.attributes());
   co_return std::move(*reply.mutable_attributes());
 }

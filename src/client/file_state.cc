@@ -148,20 +148,16 @@ void FileState::send_sealed_writes() {
 Task<> FileState::send_write(std::shared_ptr<FileState> /*self*/, const PendingWrite& write) {
   // A read lease on the result of any earlier write would have to be recalled for the next one.
   const bool is_last_write = writes_.get_write_count() == 1 && write.get_size() < kTransferBlockBytes;
-  ShardCall call = is_last_write ? session_.make_call(Delivery::kExactlyOnce) : session_.make_change_call({file_id_});
-  call.lane = select_lane(write.data.size());
-  call.payload = write.data;
-  proto::Write& request = *call.request.mutable_write();
+  proto::ShardRequest change;
+  proto::Write& request = *change.mutable_write();
   request.set_file_id(file_id_);
   request.set_offset(write.offset.value_or(0));
   request.set_is_append(!write.offset);
   request.set_requires_lock(write.requires_lock);
   const std::optional<LaterChanges> later = std::exchange(later_changes_, {});
   if (later) *request.mutable_later_changes() = later->changes;
-  Task<ShardResult> task =
-      is_last_write ? session_.change_leased_file(file_id_, call) : session_.get_router().call_home(file_id_, call);
   ++sent_write_count_;
-  const ShardResult reply = co_await task;
+  const ShardResult reply = co_await session_.change_file(file_id_, std::move(change), is_last_write, write.data);
   --sent_write_count_;
   if (later) later->result.set_value(reply.map([](const proto::ShardReply& value) { return value.attributes(); }));
   if (reply) {

@@ -8,6 +8,13 @@
 
 namespace hlfs {
 
+// The largest payload that travels on the control lane.
+inline constexpr size_t kControlPayloadBytes = 64 << 10;
+
+constexpr Lane select_lane(size_t payload_bytes) {
+  return payload_bytes > kControlPayloadBytes ? Lane::kBulk : Lane::kControl;
+}
+
 // What every part of a client shares: its options and its route to the shards.
 class Session {
  public:
@@ -32,10 +39,15 @@ class Session {
     read_cache_.release_leases(call.request, file_ids);
     return call;
   }
-  // Sends a change of the file to its home, and replaces the file's read lease by one on the result.
-  Task<ShardResult> change_leased_file(FileId file_id, ShardCall& call) {
+  // Sends a change of the file to its home. With `renews_lease`, a read lease on the result replaces the current one.
+  Task<ShardResult> change_file(FileId file_id, proto::ShardRequest request, bool renews_lease, Buffer payload = {}) {
+    ShardCall call = make_call(Delivery::kExactlyOnce);
+    call.request = std::move(request);
+    call.lane = select_lane(payload.size());
+    call.payload = std::move(payload);
     EntryName name = read_cache_.get_last_name(file_id);
     read_cache_.release_leases(call.request, {file_id});
+    if (!renews_lease) co_return co_await router_.call_home(file_id, call);
     const ReadLeaseTicket ticket = read_cache_.request_lease(call.request, options_.single_file_lease_duration);
     if (!name.name.empty()) *call.request.mutable_read_lease()->mutable_name() = make_reference(name);
     ShardResult reply = co_await router_.call_home(file_id, call);
@@ -76,13 +88,6 @@ class Session {
   Timer map_refresh_timer_;
   TaskScope background_tasks_;
 };
-
-// The largest payload that travels on the control lane.
-inline constexpr size_t kControlPayloadBytes = 64 << 10;
-
-constexpr Lane select_lane(size_t payload_bytes) {
-  return payload_bytes > kControlPayloadBytes ? Lane::kBulk : Lane::kControl;
-}
 
 // Paces the restarts of an operation whose premise, a file id or a snapshot, was outdated.
 class RestartLimit {
