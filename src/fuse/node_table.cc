@@ -22,9 +22,14 @@ Node* NodeTable::find_node(NodeId id) {
   return position == nodes_.end() ? nullptr : position->second.get();
 }
 
+NodeTable::ChildTable& NodeTable::select_table(NodeId parent_id, const std::string& name) {
+  return children_[(parent_id + std::hash<std::string>()(name)) % children_.size()];
+}
+
 Node* NodeTable::find_child(NodeId parent_id, const std::string& name) {
-  const auto position = children_.find({parent_id, name});
-  return position == children_.end() ? nullptr : position->second;
+  const ChildTable& table = select_table(parent_id, name);
+  const auto position = table.find({parent_id, name});
+  return position == table.end() ? nullptr : position->second;
 }
 
 Node* NodeTable::find_entry(NodeId parent_id, const std::string& name) {
@@ -84,7 +89,7 @@ Node& NodeTable::add_lookup(NodeId parent_id, EntryName name, const Attributes& 
                                              .is_private = visibility == NodeVisibility::kPrivate});
     node = &get_node(id);
   }
-  children_[{parent_id, node->name.name}] = node;
+  select_table(parent_id, node->name.name)[{parent_id, node->name.name}] = node;
   ++node->lookup_count;
   // A revalidation that returns another node only drops the entry, and the kernel looks up the name again.
   node->is_name_missing = node->is_private && is_revalidation;
@@ -95,12 +100,13 @@ Node& NodeTable::add_lookup(NodeId parent_id, EntryName name, const Attributes& 
 void NodeTable::detach_node(const Node& node) {
   if (node.type == proto::FILE_TYPE_DIRECTORY)
     displaced_directories_.erase({{node.parent_id, node.name.name}, node.id});
-  const auto position = children_.find({node.parent_id, node.name.name});
-  if (position == children_.end() || position->second != &node) return;
+  ChildTable& table = select_table(node.parent_id, node.name.name);
+  const auto position = table.find({node.parent_id, node.name.name});
+  if (position == table.end() || position->second != &node) return;
   if (Node* public_node = node.is_private ? find_public_child(node.parent_id, node.name.name) : nullptr) {
     position->second = public_node;
   } else {
-    children_.erase(position);
+    table.erase(position);
   }
 }
 
@@ -123,7 +129,7 @@ void NodeTable::move_node(Node& node, const Node& new_parent, const std::string&
   node.name = {new_parent.file_id, new_name};
   node.is_private = false;
   node.is_name_missing = false;
-  children_[{new_parent.id, new_name}] = &node;
+  select_table(new_parent.id, new_name)[{new_parent.id, new_name}] = &node;
 }
 
 void NodeTable::mark_as_missing(NodeId parent_id, const std::string& name) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/intrusive/list.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
@@ -97,7 +98,9 @@ class NodeTable {
 
  private:
   using ChildKey = std::pair<NodeId, std::string>;
+  using ChildTable = boost::unordered_flat_map<ChildKey, Node*>;
 
+  ChildTable& select_table(NodeId parent_id, const std::string& name);
   Node& add_lookup(NodeId parent_id, EntryName name, const Attributes& file, NodeVisibility visibility);
   void detach_node(const Node& node);
   void mark_as_used(Node& node);
@@ -105,7 +108,8 @@ class NodeTable {
   NodeId next_id_ = kRootNodeId + 1;
   boost::intrusive::list<Node, boost::intrusive::constant_time_size<false>> nodes_by_use_;
   boost::unordered_flat_map<NodeId, std::unique_ptr<Node>> nodes_;
-  boost::unordered_flat_map<ChildKey, Node*> children_;
+  // By the hash of the key. One table with all names would stall the mount for 55 ms when it doubles.
+  std::array<ChildTable, 64> children_;
   std::set<std::pair<ChildKey, NodeId>> displaced_directories_;  // Another file has taken their name.
 };
 
