@@ -70,19 +70,27 @@ void ContentCache::complete_segment(const Key& key, Buffer data) {
   segment.data.set_value(std::move(data));
   segment.lru_position = lru_keys_.insert(lru_keys_.end(), key);
   cached_bytes_ += segment.length + kSegmentOverheadBytes;
-  while (cached_bytes_ > session_.get_options().content_cache_bytes) {
-    const auto oldest = segments_.find(lru_keys_.front());
-    cached_bytes_ -= oldest->second.length + kSegmentOverheadBytes;
-    segments_.erase(oldest);
-    lru_keys_.pop_front();
-  }
+  while (cached_bytes_ > session_.get_options().content_cache_bytes) remove_segment(lru_keys_.front());
 }
 
-// Makes the segment the next one to be evicted.
-void ContentCache::demote_segment(const Key& key) {
-  const Segment* segment = find_segment(key);
-  if (segment != nullptr && segment->data.is_ready())
-    lru_keys_.splice(lru_keys_.begin(), lru_keys_, segment->lru_position);
+// The segment must be complete.
+void ContentCache::remove_segment(const Key& key) {
+  const auto position = segments_.find(key);
+  cached_bytes_ -= position->second.length + kSegmentOverheadBytes;
+  lru_keys_.erase(position->second.lru_position);
+  segments_.erase(position);
+}
+
+// Removes a segment that has been read completely and is unlikely to be read again, so that its memory is reused. A
+// scan of a file that cannot fit would otherwise evict every hot file.
+void ContentCache::record_read(const Key& key, uint64_t byte_count, const Attributes& file) {
+  const ClientOptions& options = session_.get_options();
+  const bool is_retained = options.retains_read_content || file.link_count() > 1 || file.size() <= kControlPayloadBytes;
+  if (is_retained && file.size() <= options.content_cache_bytes) return;
+  Segment* segment = find_segment(key);
+  if (segment == nullptr || !segment->data.is_ready()) return;
+  segment->read_bytes += byte_count;
+  if (segment->read_bytes >= segment->length) remove_segment(segment->key);
 }
 
 void ContentCache::insert_whole_file(const Attributes& attributes, Buffer content) {
@@ -121,9 +129,7 @@ Task<Result<std::optional<BufferList>>> ContentCache::read_range(const Attribute
     if (!data) co_return std::nullopt;
     const uint64_t piece_begin = std::max(begin, segment.key.offset);
     pieces.push_back(data->get_slice(piece_begin - segment.key.offset, end - piece_begin));
-    // A scan of a file that cannot fit would otherwise evict every hot file.
-    const bool is_consumed = segment.key.offset + segment.length <= end;
-    if (is_consumed && attributes.size() > session_.get_options().content_cache_bytes) demote_segment(segment.key);
+    record_read(segment.key, pieces.back().size(), attributes);
     window.pop_front();
   }
   co_return pieces;

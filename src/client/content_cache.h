@@ -43,13 +43,15 @@ class ContentCache {
     uint64_t length;
     Future<Result<std::optional<Buffer>>> data;  // nullopt if the version is outdated.
     std::list<Key>::iterator lru_position;       // Valid once `data` is ready.
+    uint64_t read_bytes = 0;
   };
 
   Segment* find_segment(const Key& key);
   Segment get_or_fetch_segment(Key key, uint64_t end);
   void start_readahead(Key key, uint64_t end, uint64_t file_size);
   Task<> fetch_segment(Segment segment);
-  void demote_segment(const Key& key);
+  void record_read(const Key& key, uint64_t byte_count, const Attributes& file);
+  void remove_segment(const Key& key);
   void complete_segment(const Key& key, Buffer data);
 
   Session& session_;

@@ -118,6 +118,9 @@ struct ClientOptions {
   size_t write_buffer_bytes = 256 << 20;  // For all files together. Writers wait beyond it.
   Duration write_back_delay = 1s;         // Buffered data is sent after this long, even without a flush.
   size_t content_cache_bytes = 256 << 20;
+  // If false, content leaves the cache once it is read, unless its file is small or has several names. For a caller
+  // with a cache of its own.
+  bool retains_read_content = true;
   size_t readahead_bytes = 32 << 20;  // The largest window of one sequential reader.
   // Called when a lease is recalled, after find_lease has stopped returning it. The recall is acknowledged when the
   // task finishes. The task may run while this client's own rename, rmdir or chmod of that directory waits for it.

@@ -12,6 +12,10 @@ namespace {
 constexpr int kExecuteFlag = 040;
 // Up to this size, reading past the page cache takes fewer requests than filling it.
 constexpr uint64_t kMaximumUncachedFileBytes = 16 << 10;
+// The first open of a file in this range bypasses the page cache if large reads are expected: each then takes one
+// request and one copy. The limit bounds the cost of small reads after a wrong prediction.
+constexpr uint64_t kMinimumStreamedFileBytes = 4 * ReadSizePredictor::kLargeReadBytes;
+constexpr uint64_t kMaximumStreamedFileBytes = 8 << 20;
 // From this size, the names of a file share one page cache, at the cost of a second path resolution per open.
 constexpr uint64_t kMinimumSharedFileBytes = 1 << 20;
 // A lookup does not tell whether an open follows. If it has fetched the content, the open needs no round trip.
@@ -95,14 +99,15 @@ Task<Result<Attributes>> MountedFileSystem::get_handle_attributes(FileHandle& ha
   co_return attributes;
 }
 
-Task<Result<Buffer>> MountedFileSystem::read(FileHandle& handle, uint64_t offset, size_t length) {
+Task<Result<BufferList>> MountedFileSystem::read(FileHandle& handle, uint64_t offset, size_t length) {
   confirm_page_cache(handle);
+  const uint64_t size = handle.file->get_cached_attributes().size();
+  if (!std::exchange(handle.has_read, true) && size >= kMinimumStreamedFileBytes) read_sizes_.record_first_read(length);
   if (is_size_recent(handle)) {
-    const uint64_t size = handle.file->get_cached_attributes().size();
-    if (offset >= size) co_return Buffer();
+    if (offset >= size) co_return BufferList();
     length = std::min(length, size - offset);
   }
-  co_return co_await handle.file->read(offset, length);
+  co_return co_await handle.file->read_buffers(offset, length);
 }
 
 Task<Status> MountedFileSystem::write(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags) {
@@ -174,7 +179,7 @@ Task<Status> MountedFileSystem::release_file(FileHandle& handle) {
   if (usage.has_used_locks) handle_closed_.notify_all();
   if (--usage.handle_count == 0) usages_.erase(file_id);
   --handle.node.handle_count;
-  handle.node.page_cache_handle_count -= !handle.bypasses_page_cache;
+  handle.node.page_cache_handle_count -= handle.may_cache_pages();
   handles_.erase(&handle);
   co_return status;
 }
@@ -194,6 +199,19 @@ Task<Status> MountedFileSystem::remove_privileges(const Caller& caller, OpenFile
   co_return {};
 }
 
+bool MountedFileSystem::should_bypass_page_cache(const Node& node, const Attributes& file, int flags) const {
+  if ((flags & O_ACCMODE) == O_WRONLY) return true;
+  if (!are_uncached_reads_enabled_) return false;
+  // The kernel would cache appended data at the offset that it assumes, but the home assigns the offset.
+  if ((flags & O_APPEND) != 0) return true;
+  if (is_for_writing(flags)) return false;
+  if (file.size() <= kMaximumUncachedFileBytes) return true;
+  const bool is_first_open = !node.page_cache || node.page_cache->data_version != file.data_version();
+  return is_first_open && file.link_count() == 1 && get_access_mask(flags) == R_OK &&
+         read_sizes_.expects_large_reads() && file.size() >= kMinimumStreamedFileBytes &&
+         file.size() <= kMaximumStreamedFileBytes;
+}
+
 FileHandle* MountedFileSystem::add_handle(Node& node, std::unique_ptr<OpenFile> file, int flags) {
   const Attributes attributes = file->get_cached_attributes();
   auto handle = std::make_unique<FileHandle>(FileHandle{node, std::move(file), get_time(), is_for_writing(flags)});
@@ -202,12 +220,9 @@ FileHandle* MountedFileSystem::add_handle(Node& node, std::unique_ptr<OpenFile> 
   usage.writer_count += handle->is_writable;
   handle->needs_flush = handle->is_writable || usage.has_used_locks;
 
-  // The kernel would cache appended data at the offset that it assumes, but the home assigns the offset.
-  const bool is_small_read = !handle->is_writable && attributes.size() <= kMaximumUncachedFileBytes;
-  handle->bypasses_page_cache =
-      (flags & O_ACCMODE) == O_WRONLY || (are_uncached_reads_enabled_ && (is_small_read || (flags & O_APPEND) != 0));
+  handle->bypasses_page_cache = should_bypass_page_cache(node, attributes, flags);
   ++node.handle_count;
-  node.page_cache_handle_count += !handle->bypasses_page_cache;
+  node.page_cache_handle_count += handle->may_cache_pages();
 
   // Buffered writes are not reflected in data_version.
   if (usage.writer_count != 0) {

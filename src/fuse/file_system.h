@@ -16,6 +16,7 @@
 #include "fuse/node_table.h"
 #include "fuse/path_monitor.h"
 #include "fuse/permissions.h"
+#include "fuse/read_size_predictor.h"
 #include "fuse/refused_calls.h"
 #include "fuse/thread_history.h"
 
@@ -84,7 +85,7 @@ class MountedFileSystem {
   Task<Result<CreatedFile>> create_file(Caller caller, NodeId parent_id, std::string name, NewFile file, int flags);
   // For the kernel's check of the size at the end of the file. The result may be up to kSizeTimeout old.
   Task<Result<Attributes>> get_handle_attributes(FileHandle& handle);
-  Task<Result<Buffer>> read(FileHandle& handle, uint64_t offset, size_t length);
+  Task<Result<BufferList>> read(FileHandle& handle, uint64_t offset, size_t length);
   Task<Status> write(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags);
   // `mode` is that of fallocate(2).
   Task<Status> allocate(Caller caller, FileHandle& handle, int mode, uint64_t offset, uint64_t length);
@@ -134,6 +135,7 @@ class MountedFileSystem {
 
   Task<Status> prepare_existing_file(const Caller& caller, OpenFile& file, int flags);
   Task<Status> remove_privileges(const Caller& caller, OpenFile& file);
+  bool should_bypass_page_cache(const Node& node, const Attributes& file, int flags) const;
   FileHandle* add_handle(Node& node, std::unique_ptr<OpenFile> file, int flags);
   bool is_size_recent(const FileHandle& handle) { return get_time() < handle.validated_at + kSizeTimeout; }
   Instant get_time() { return client_.get_runtime().get_time(); }
@@ -143,6 +145,7 @@ class MountedFileSystem {
   FileSystemOptions options_;
   bool are_uncached_reads_enabled_ = false;
   int prefetching_lookup_count_ = 0;  // This many more lookups of files also fetch their content, if it is small.
+  ReadSizePredictor read_sizes_;
   NodeTable nodes_;
   EntryTimeouts entry_timeouts_{client_, nodes_};
   ThreadHistory threads_;

@@ -165,7 +165,8 @@ Status run_mount(const MountOptions& options, const Callback& on_mounted) {
   if (error) return make_system_error(error.value(), fmt::format("mount point {}", options.mount_point));
 
   MountedFileSystem* file_system = nullptr;
-  ClientOptions client_options{.connect_timeout = options.connect_timeout, .uses_read_leases = true};
+  ClientOptions client_options{
+      .connect_timeout = options.connect_timeout, .uses_read_leases = true, .retains_read_content = false};
   MountedFileSystem::set_client_hooks(client_options, file_system);
   const TlsNetworkOptions network_options{.uses_control_thread = !options.disables_busy_polling &&
                                                                  get_processor_count() >= kControlThreadProcessorCount};

@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <iterator>
 #include <tuple>
 
@@ -21,6 +20,13 @@ constexpr size_t kBusyReplyCount = 2;
 
 }  // namespace
 
+std::vector<iovec> to_io_vectors(const BufferList& buffers) {
+  std::vector<iovec> parts;
+  parts.reserve(buffers.size() + 1);
+  for (const Buffer& buffer : buffers) parts.push_back({const_cast<char*>(buffer.data()), buffer.size()});
+  return parts;
+}
+
 ReplyWriter::ReplyWriter(EventLoop& loop, int descriptor, bool may_poll) : loop_(loop), descriptor_(descriptor) {
   flush_hook_.callback = [this] { write_replies(batch_); };
   if (may_poll && has_spare_processors()) thread_ = std::jthread([this] { run_thread(); });
@@ -33,8 +39,8 @@ ReplyWriter::~ReplyWriter() {
   has_work_.notify_one();
 }
 
-void ReplyWriter::write_reply(std::span<const iovec> parts, const Buffer& content) {
-  if (content.size() > kMaximumQueuedBytes && thread_.joinable()) return submit_content(parts.front(), content);
+void ReplyWriter::write_reply(std::span<const iovec> parts, const BufferList& content) {
+  if (count_bytes(content) > kMaximumQueuedBytes && thread_.joinable()) return submit_content(parts.front(), content);
   size_t size = 0;
   for (const iovec& part : parts) size += part.iov_len;
   if (size > kMaximumQueuedBytes || !thread_.joinable()) {
@@ -56,13 +62,13 @@ void ReplyWriter::write_replies(std::vector<std::string>& replies) const {
   replies.clear();
 }
 
-void ReplyWriter::submit_content(const iovec& header, const Buffer& content) {
+void ReplyWriter::submit_content(const iovec& header, const BufferList& content) {
   if (content_threads_.size() < kContentThreadCount) content_threads_.emplace_back();
   std::string header_bytes(static_cast<const char*>(header.iov_base), header.iov_len);
   content_threads_[content_reply_count_++ % kContentThreadCount].get_loop().post(
       [descriptor = descriptor_, header_bytes = std::move(header_bytes), content]() mutable {
-        const std::array<iovec, 2> parts{
-            {{header_bytes.data(), header_bytes.size()}, {const_cast<char*>(content.data()), content.size()}}};
+        std::vector<iovec> parts = to_io_vectors(content);
+        parts.insert(parts.begin(), {header_bytes.data(), header_bytes.size()});
         std::ignore = writev(descriptor, parts.data(), parts.size());
       });
 }

@@ -11,11 +11,13 @@
 #include <thread>
 #include <vector>
 
-#include "common/buffer.h"
+#include "client/buffer_list.h"
 #include "production/event_loop.h"
 #include "production/loop_thread.h"
 
 namespace hlfs {
+
+std::vector<iovec> to_io_vectors(const BufferList& buffers);
 
 // Writes replies to /dev/fuse. Each write wakes a caller, which is a third of a busy loop's work, so under load a
 // second thread writes them. Waking that thread would cost as much as the write, so it polls for a moment before it
@@ -29,12 +31,12 @@ class ReplyWriter {
   ~ReplyWriter();
 
   // For the loop's thread. A write fails only if the connection has ended, which the next read reports.
-  // `content` is empty, or owns the part after the header.
-  void write_reply(std::span<const iovec> parts, const Buffer& content);
+  // `content` is empty, or owns the parts after the header.
+  void write_reply(std::span<const iovec> parts, const BufferList& content);
 
  private:
   void write_replies(std::vector<std::string>& replies) const;
-  void submit_content(const iovec& header, const Buffer& content);
+  void submit_content(const iovec& header, const BufferList& content);
   void submit_batch();
   void run_thread();
 

@@ -9,6 +9,7 @@
 #include "client/file_mode.h"
 #include "common/event_counter.h"
 #include "fuse/conversions.h"
+#include "fuse/reply_writer.h"
 #include "production/process_status.h"
 #include "runtime/synchronization.h"
 
@@ -126,11 +127,12 @@ void send_kernel_attributes(fuse_req_t request, const Attributes& attributes) {
   fuse_reply_attr(request, &status, 0);
 }
 
-void send_content(fuse_req_t request, const Buffer& content) {
+void send_content(fuse_req_t request, BufferList& content) {
+  const std::vector<iovec> parts = to_io_vectors(content);
   RequestContext& context = get_context(request);
-  context.reply_content = content;
-  fuse_reply_buf(request, content.data(), content.size());
-  context.reply_content = {};
+  context.reply_content = std::move(content);
+  fuse_reply_iov(request, parts.data(), parts.size());
+  context.reply_content.clear();
 }
 
 // A `buffer_size` of 0 asks for the size of the value.

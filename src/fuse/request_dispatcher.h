@@ -11,7 +11,7 @@ struct RequestContext {
   MountedFileSystem& file_system;
   NodeId current_node_id = 0;            // Of the request that is being dispatched.
   bool has_default_permissions = false;  // The mount option.
-  Buffer reply_content;                  // Owns the bytes of the READ reply that is being sent.
+  BufferList reply_content;              // Owns the bytes of the READ reply that is being sent.
   // Destroying an unfinished request answers it with ENOTCONN.
   TaskScope requests;
 };

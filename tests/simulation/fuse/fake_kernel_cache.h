@@ -13,7 +13,10 @@ class FakeKernelCache final : public KernelCache {
  public:
   static constexpr uint32_t kResolvingThreadId = 1;
 
-  Task<> invalidate_pages(NodeId, uint64_t, uint64_t) override { co_return; }
+  Task<> invalidate_pages(NodeId node_id, uint64_t, uint64_t) override {
+    nodes_with_dropped_pages.insert(node_id);
+    co_return;
+  }
   void invalidate_attributes(NodeId node_id) override { invalidated_node_ids.push_back(node_id); }
   Task<> invalidate_entries(std::vector<std::pair<NodeId, std::string>> entries) override {
     for (const auto& [parent_id, name] : entries) invalidated_names.insert(name);
@@ -34,6 +37,7 @@ class FakeKernelCache final : public KernelCache {
 
   std::vector<NodeId> invalidated_node_ids;
   std::set<std::string> invalidated_names;
+  std::set<NodeId> nodes_with_dropped_pages;
   std::set<NodeId> locked_node_ids;
   std::function<Task<bool>(std::vector<std::string>)> resolve_names;
   NodeId working_directory_id = 0;

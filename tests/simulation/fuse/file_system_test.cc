@@ -29,6 +29,7 @@ class FileSystemTest : public testing::Test {
     SimulatedClusterOptions options;
     options.server.shard.directory_lease_duration = ShardOptions().directory_lease_duration;
     MountedFileSystem::set_client_hooks(options.client, active_file_system_);
+    options.client.retains_read_content = false;
     return options;
   }
 
@@ -174,6 +175,67 @@ TEST_F(FileSystemTest, PageCacheIsKeptOnlyAfterAnOpenIsKnownToHaveDroppedIt) {
   EXPECT_TRUE(open_file()->keeps_page_cache);
   ASSERT_OK(cluster_.run_task(other_.set_attributes(first_handle->node.file_id, {.size = 1})));
   EXPECT_FALSE(open_file()->keeps_page_cache);
+}
+
+class LargeReadTest : public FileSystemTest {
+ protected:
+  static constexpr size_t kFileBytes = 1 << 20;
+
+  NodeId create_large_file() {
+    const std::string name = "large" + std::to_string(++file_count_);
+    EXPECT_OK(cluster_.run_task(other_.create({kRootId, name}, {}, Buffer(std::string(kFileBytes, 'x')))));
+    return lookup(name).node_id;
+  }
+
+  FileHandle& open_file(NodeId node_id) {
+    return *cluster_.run_task(file_system_.open_file(make_caller(), node_id, O_RDONLY)).value();
+  }
+
+  std::string read_content(FileHandle& handle, size_t length) {
+    return std::string(concatenate_buffers(cluster_.run_task(file_system_.read(handle, 0, length)).value()).get_view());
+  }
+
+  void read_large_files() {
+    file_system_.enable_uncached_reads();
+    EXPECT_FALSE(open_file(create_large_file()).bypasses_page_cache);
+    for (int count = 0; count < 16; ++count) read_content(open_file(create_large_file()), 128 << 10);
+  }
+
+  int file_count_ = 0;
+};
+
+TEST_F(LargeReadTest, OnlyTheFirstOpenBypassesThePageCacheAndASmallReadEndsThat) {
+  read_large_files();
+  const NodeId node_id = create_large_file();
+  FileHandle& handle = open_file(node_id);
+  EXPECT_TRUE(handle.bypasses_page_cache);
+  EXPECT_FALSE(open_file(node_id).bypasses_page_cache);
+  EXPECT_EQ(read_content(handle, 4), "xxxx");
+  EXPECT_FALSE(open_file(create_large_file()).bypasses_page_cache);
+}
+
+TEST_F(LargeReadTest, LockDropsTheMappedPagesOfADescriptorThatBypassesThePageCache) {
+  read_large_files();
+  for (const NodeId node_id : {lookup("file").node_id, create_large_file()}) {
+    FileHandle& handle = open_file(node_id);
+    ASSERT_TRUE(handle.bypasses_page_cache);
+    ASSERT_OK(cluster_.run_task(other_.set_attributes(handle.node.file_id, {.size = 1})));
+    ASSERT_OK(cluster_.run_task(file_system_.change_lock(handle, {proto::LOCK_MODE_SHARED}, {})));
+    EXPECT_TRUE(kernel_cache_.nodes_with_dropped_pages.contains(node_id));
+  }
+}
+
+TEST_F(LargeReadTest, ContentStaysInTheClientOnlyIfTheFileHasSeveralNames) {
+  FileHandle& handle = open_file(create_large_file());
+  const auto count_fetches_of_two_reads = [&] {
+    const uint64_t initial_count = get_event_counts().at("client.content_fetched");
+    for (int count = 0; count < 2; ++count)
+      EXPECT_TRUE(read_content(handle, kFileBytes) == std::string(kFileBytes, 'x'));
+    return get_event_counts().at("client.content_fetched") - initial_count;
+  };
+  EXPECT_EQ(count_fetches_of_two_reads(), 2);
+  ASSERT_OK(cluster_.run_task(file_system_.link(make_caller(), handle.node.id, kRootNodeId, "link")));
+  EXPECT_EQ(count_fetches_of_two_reads(), 1);
 }
 
 TEST_F(FileSystemTest, ListingOutlivesTheSnapshotsOfTheServers) {
