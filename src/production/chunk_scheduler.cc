@@ -2,15 +2,12 @@
 
 #include <sys/mman.h>
 
-#include <algorithm>
 #include <thread>
 
 namespace hlfs {
 
 // After this long without a chunk, the pacer's averages are outdated and it starts again.
 constexpr Duration kIdleDuration = 100ms;
-// With a window of one chunk, this allows 170 MB/s on a device whose queue takes 3 ms.
-constexpr size_t kMinimumRateLimitedChunkBytes = 512 << 10;
 
 ChunkScheduler::ChunkScheduler() {
   for (HugePage& page : std::span(pages_.get(), WritePacer::kMaximumWindow)) {
@@ -33,8 +30,7 @@ ChunkScheduler::Slot::Slot(ChunkScheduler& scheduler, bool is_rate_limited) : sc
     return ticket == scheduler.admitted_count_ && used_count < scheduler.pacer_.get_window();
   });
   ++scheduler.admitted_count_;
-  const size_t minimum_bytes = is_rate_limited ? kMinimumRateLimitedChunkBytes : 0;
-  buffer_ = {scheduler.free_buffers_.back(), std::max(scheduler.pacer_.get_chunk_bytes(), minimum_bytes)};
+  buffer_ = {scheduler.free_buffers_.back(), scheduler.pacer_.get_chunk_bytes(is_rate_limited)};
   scheduler.free_buffers_.pop_back();
   const Duration delay = is_rate_limited ? 0s : scheduler.pacer_.get_delay();
   const bool has_room = scheduler.pacer_.get_window() > 1;

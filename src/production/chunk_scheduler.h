@@ -24,7 +24,7 @@ class ChunkScheduler {
   class Slot {
    public:
     // Blocks until the window has room and the pacer's delay has passed. Threads enter in the order of their calls.
-    // A transfer that `is_rate_limited` elsewhere has no delay, and larger chunks.
+    // A transfer that `is_rate_limited` elsewhere has no delay.
     explicit Slot(ChunkScheduler& scheduler, bool is_rate_limited = false);
     Slot(const Slot&) = delete;
     Slot& operator=(const Slot&) = delete;

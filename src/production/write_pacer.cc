@@ -19,6 +19,9 @@ constexpr Duration kAlwaysCountedLatency = 8ms;
 constexpr Duration kMaximumDelay = 8ms;
 constexpr double kMaximumMutationsPerSample = 2;
 constexpr int kSamplesPerAverage = 16;
+// Beyond this latency, one small chunk at a time is less than 175 MB/s, about three replicas of the minimum rate of
+// moves.
+constexpr Duration kLongQueueLatency = 1500us;
 
 }  // namespace
 
@@ -30,9 +33,10 @@ Duration WritePacer::get_target_latency() const {
          std::chrono::duration_cast<Duration>(std::pow(1 - weight, 2) * (kMaximumTarget - kMinimumTarget));
 }
 
-size_t WritePacer::get_chunk_bytes() const {
+size_t WritePacer::get_chunk_bytes(bool is_rate_limited) const {
   const Duration target = get_target_latency();
-  if (average_latency_ >= target) return kSmallChunkBytes;
+  if (average_latency_ >= target)
+    return kSmallChunkBytes * (is_rate_limited && average_latency_ > kLongQueueLatency ? 2 : 1);
   return std::min(kLargeChunkBytes, kSmallChunkBytes * std::lround(to_seconds(target) / to_seconds(kMinimumTarget)));
 }
 

@@ -23,7 +23,8 @@ class WritePacer {
 
   // Returns the largest size of the next chunk, which is proportional to the target up to kLargeChunkBytes. Large
   // chunks cost the device less, but lengthen its queue.
-  size_t get_chunk_bytes() const;
+  // A transfer that `is_rate_limited` by its sender keeps that rate in a long queue with larger chunks.
+  size_t get_chunk_bytes(bool is_rate_limited = false) const;
   // Returns how many chunks may be in progress, including those in their delay. At least 1.
   size_t get_window() const;
   // Returns how long a chunk waits between entering the window and its write.

@@ -7,7 +7,9 @@ namespace hlfs {
 namespace {
 
 constexpr Duration kAdjustmentInterval = 100ms;
-// After this long without a transfer, the rate starts at its minimum again.
+// After this long without a transfer, the rate starts again at a share of its minimum: the first second of a growth has
+// the highest latency by itself.
+constexpr double kInitialShare = 0.5;
 constexpr Duration kRestartInterval = 10s;
 // The transfers may catch up this much after a time without requests.
 constexpr Duration kBurstDuration = 100ms;
@@ -55,7 +57,10 @@ void TransferRateLimiter::adjust_rate() {
   const auto slow_count = static_cast<double>(std::exchange(slow_mutation_count_, 0));
   const bool was_limiting = std::exchange(has_delayed_transfers_, false);
   if (std::exchange(last_adjustment_time_, now) + kRestartInterval < now) {
-    bytes_per_second_ = minimum_bytes_per_second_;
+    bytes_per_second_ = kInitialShare * minimum_bytes_per_second_;
+    next_start_time_ = now;
+  } else if (bytes_per_second_ < minimum_bytes_per_second_) {
+    bytes_per_second_ = std::min(bytes_per_second_ * kIncreaseFactor, minimum_bytes_per_second_);
   } else if (slow_count > kMaximumSlowShare * mutation_count) {
     bytes_per_second_ = std::max(bytes_per_second_ * kDecreaseFactor, minimum_bytes_per_second_);
   } else if (was_limiting) {

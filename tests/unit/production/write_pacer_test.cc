@@ -97,6 +97,17 @@ TEST(WritePacerTest, ChunksAreLargeOnlyWithoutMutationsAndBelowTheTargetLatency)
   EXPECT_EQ(settle_chunk_bytes(100us, 4), WritePacer::kSmallChunkBytes);
 }
 
+TEST(WritePacerTest, RateLimitedChunksAreLargerOnlyInALongQueue) {
+  WritePacer pacer;
+  const auto settle_chunk_bytes = [&](Duration latency) {
+    for (int sample = 0; sample < 200; ++sample) pacer.record_chunk(WritePacer::kSmallChunkBytes, latency, 4);
+    return pacer.get_chunk_bytes(/*is_rate_limited=*/true);
+  };
+  EXPECT_EQ(settle_chunk_bytes(1200us), WritePacer::kSmallChunkBytes);
+  EXPECT_EQ(settle_chunk_bytes(3ms), 2 * WritePacer::kSmallChunkBytes);
+  EXPECT_EQ(pacer.get_chunk_bytes(), WritePacer::kSmallChunkBytes);
+}
+
 TEST(WritePacerTest, AWriterThatIsNotPacedCausesABoundedDelay) {
   WritePacer pacer;
   for (int sample = 0; sample < 200; ++sample) pacer.record_chunk(WritePacer::kSmallChunkBytes, 1s, 1000);
