@@ -41,7 +41,8 @@ def measure_case(case: str, options: argparse.Namespace) -> Json:
         with start_cluster(options.program, Path("/var/tmp"), server_count=12, mount_count=4) as cluster:
             return {"read": measure_mount_reads(cluster.list_mounts(), options.read_files)}
     result = run_experiment("growth", "--rate", options.rate if case == "loaded-migration" else 0, "--workers", 128,
-                            "--seconds", 3, "--preload", options.archive_files, "--preload-size", "1M-4M")
+                            "--seconds", 3, "--preload", options.archive_files, "--preload-size", "1M-4M",
+                            "--settle", options.settle)
     figures = {key: result["migration"][key] for key in ("seconds", "mb_per_second", "middle_mb_per_second")}
     return figures | {f"{key}_p50_p99": get_quantiles(result[key]) for key in ("before", "during") if key in result}
 
@@ -55,6 +56,7 @@ def main() -> None:
     parser.add_argument("--read-files", type=int, default=768, help="files of 1-4 MiB for mount-reads")
     parser.add_argument("--peer-mounts", type=Path, nargs="+", help="run mount-reads on these mounts instead of hlfs")
     parser.add_argument("--archive-files", type=int, default=3072, help="files of 1-4 MiB before a migration")
+    parser.add_argument("--settle", type=float, default=30, help="seconds between the preload and a migration")
     parser.add_argument("--rate", type=float, default=10000, help="operations per second during loaded-migration")
     options = parser.parse_args()
     for case in options.cases:

@@ -99,6 +99,7 @@ def run_growth(arguments: Namespace) -> Json:
         for load in loads.values():
             load.wait_until_ready()
         cluster.run_command("rebalance", "wait")
+        time.sleep(arguments.settle)
         for load in loads.values():
             load.start_measurement()
         steady_time = sleep_until_next_second() + arguments.warmup
@@ -120,7 +121,10 @@ def run_growth(arguments: Namespace) -> Json:
         result["fsck"] = cluster.check_file_system()
         if arguments.measure_disk:
             # While the archive exists, because the disk's speed depends on how much was written before.
-            result["disk"] = {"move_mb_per_second": measure_move_rate(arguments.directory)}
+            time.sleep(arguments.settle / 2)
+            sustained_rate = measure_sustained_limit(arguments.directory, migration["moved_bytes"])
+            result["disk"] = {"sustained_mb_per_second": sustained_rate,
+                              "move_mb_per_second": measure_move_rate(arguments.directory)}
             result["disk"] |= measure_disk_limit(arguments.directory, seconds=2)
     return result | {"migration": migration, "moved_share": compute_moved_share(result["pipeline"])}
 

@@ -46,6 +46,8 @@ def build_parser() -> argparse.ArgumentParser:
         subparser.add_argument("--added-servers", type=int, default=4, help="servers to add")
         subparser.add_argument("--preload", type=int, default=200000, help="files in the archive")
     mount_growth.add_argument("--posix-load", type=Path, required=True, help="the load generator")
+    growth.add_argument("--settle", type=float, default=0,
+                        help="seconds between the preload and the load, for a disk whose write cache the preload fills")
     growth.add_argument("--measure-disk", action="store_true", help="measure the limits of the disk afterwards")
     growth.add_argument("--preload-size", default="4K", help="size of an archived file, such as 1M-4M")
     growth.add_argument("--bulk-delete", type=int, default=0, help="files that a second process deletes meanwhile")
