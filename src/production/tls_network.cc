@@ -43,7 +43,7 @@ class Transport {
   Transport(EventLoop& loop, const Credentials& credentials, TlsNetworkOptions options)
       : loop_(loop), context_(credentials), options_(options) {
     HLFS_CHECK(options.bulk_thread_count > 0 && options.maximum_handshake_count > 0);
-    if (options.send_thread_utilization) sender_.emplace(loop, *options.send_thread_utilization);
+    if (options.socket_thread_utilization) socket_thread_.emplace(loop, *options.socket_thread_utilization);
     if (!options.uses_control_thread) return;
     EventLoop& control_loop = control_thread_.emplace().get_loop();
     control_loop.post([&control_loop] { control_loop.enable_busy_polling(); });
@@ -64,7 +64,7 @@ class Transport {
   std::unique_ptr<Connection> make_connection(const std::shared_ptr<TlsStream>& stream, EventLoop& stream_loop,
                                               Callback start_stream) {
     if (&stream_loop != &loop_) return make_bulk_connection(loop_, stream_loop, stream, std::move(start_stream));
-    if (sender_) stream->set_sender(*sender_);
+    if (socket_thread_) stream->set_socket_thread(*socket_thread_);
     start_stream();
     return std::make_unique<ControlConnection>(stream);
   }
@@ -77,7 +77,7 @@ class Transport {
   EventLoop& loop_;
   TlsContext context_;
   TlsNetworkOptions options_;
-  std::optional<SocketSender> sender_;
+  std::optional<SocketThread> socket_thread_;
   size_t bulk_connection_count_ = 0;
   std::optional<LoopThread> control_thread_;
   std::deque<LoopThread> bulk_threads_;

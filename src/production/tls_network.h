@@ -18,8 +18,8 @@ struct TlsNetworkOptions {
   // once it reaches handshake_eviction_age.
   size_t maximum_handshake_count = 512;
   Duration handshake_eviction_age = 1s;
-  // From this utilization of the loop on, a second thread calls send() for the control lane.
-  std::optional<double> send_thread_utilization;
+  // From this utilization of the loop on, a second thread runs TLS and the socket calls of the control lane.
+  std::optional<double> socket_thread_utilization;
   // Threads for the bulk lane. They start with its first connections.
   size_t bulk_thread_count = get_default_bulk_thread_count();
   // Runs the control lane on a thread that polls, which gives a busy mount a tenth more throughput for one more

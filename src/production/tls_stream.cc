@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <cerrno>
+#include <vector>
 
 #include "common/event_counter.h"
 
@@ -14,6 +15,8 @@ constexpr size_t kTransferBytes = 256 << 10;
 constexpr size_t kRecordBytes = 16 << 10;
 // After this many full transfers, the other connections of the thread run.
 constexpr int kTransfersPerFlush = 4;
+// The loop polls before it runs completions, so with one job a busy stream would be read in every other iteration.
+constexpr int kMaximumReadJobCount = 2;
 
 // All streams of a thread share these buffers, so that an idle connection has none.
 struct ReceiveBuffers {
@@ -60,8 +63,9 @@ void TlsStream::attach(EventLoop& loop) {
 
 void TlsStream::send(Message message) {
   if (is_closed_) return;
-  writer_.append(std::move(message));
-  queued_bytes_.store(writer_.get_size(), std::memory_order_relaxed);
+  const size_t queued_bytes = get_queued_bytes() + kFrameHeaderBytes + message.get_size();
+  queued_frames_.append(std::move(message));
+  queued_bytes_.store(queued_bytes, std::memory_order_relaxed);
   if (is_established_ && !is_waiting_for_writable_) loop_->schedule_flush(flush_hook_);
 }
 
@@ -71,10 +75,21 @@ void TlsStream::set_reading(bool is_reading) {
 }
 
 void TlsStream::close() {
-  if (watch_ && !is_handshake_step_running_) std::ignore = flush();
-  is_closed_ = true;
+  if (std::exchange(is_closed_, true)) return;
+  const bool may_write = watch_ && !is_handshake_step_running_;
   detach();
-  if (!is_send_running_) socket_ = {};
+  if (has_jobs()) {
+    count_event<"network.closed_during_job">();
+    const auto close_socket = [this] {
+      finish_transfers();
+      return true;
+    };
+    socket_thread_->run_job(close_socket, [self = shared_from_this()](bool) {});
+  } else if (may_write) {
+    finish_transfers();
+  } else {
+    socket_ = {};
+  }
 }
 
 void TlsStream::watch_socket() {
@@ -92,29 +107,32 @@ void TlsStream::detach() {
 }
 
 void TlsStream::handle_readable() {
-  if (!unprocessed_input_.empty()) return handle_input(std::exchange(unprocessed_input_, {}));
-  auto& buffer = get_receive_buffers().ciphertext;
-  const ssize_t byte_count =
-      recv(socket_.get_value(), buffer.data(), is_established_ ? buffer.size() : kRecordBytes, 0);
-  if (byte_count > 0) return handle_input({buffer.data(), static_cast<size_t>(byte_count)});
-  if (byte_count == 0) return fail({ErrorCode::kInterrupted, "closed by the peer"});
-  if (errno != EAGAIN) fail({ErrorCode::kInterrupted, std::generic_category().message(errno)});
+  if (!is_established_) {
+    const Result<std::string_view> input = receive_bytes(kRecordBytes);
+    if (!input) return fail(input.error());
+    if (!input->empty()) start_handshake_step(*input);
+  } else if (should_use_job()) {
+    read_job_count_ < kMaximumReadJobCount ? start_read_job() : set_reading(false);
+  } else if (const Status status = read_messages(std::bind_front(&TlsStream::deliver_message, this)); !status) {
+    fail(status.error());
+  }
 }
 
 void TlsStream::handle_writable() {
   if (!is_established_) return start_handshake_step({});
-  if (is_send_running_) return;
-  const bool is_offloaded = sender_ != nullptr && !is_waiting_for_writable_ && sender_->is_recommended();
-  if (const Status status = is_offloaded ? start_offloaded_send() : flush(); !status) fail(status.error());
-}
-
-void TlsStream::handle_input(std::string_view input) {
-  if (!is_established_) return start_handshake_step(input);
-  if (const Status status = receive_messages(input); !status) {
-    count_event<"network.malformed_frame_received">();
-    spdlog::warn("closing the connection with {}: {}", peer_address_, status.error().message);
-    fail(status.error());
-  }
+  if (is_write_job_running_) return;
+  // A read job never uses writer_.
+  if (writer_.get_size() == 0) std::swap(writer_, queued_frames_);
+  if (writer_.get_size() == 0 && !is_waiting_for_writable_) return;
+  if (!should_use_job()) return finish_write(write_frames());
+  count_event<"network.write_job_started">();
+  is_write_job_running_ = true;
+  set_waiting_for_writable(false);
+  socket_thread_->run_job([this] { return write_frames(); },
+                          [self = shared_from_this()](const Result<bool>& is_complete) {
+                            self->is_write_job_running_ = false;
+                            if (!self->is_closed_) self->finish_write(is_complete);
+                          });
 }
 
 void TlsStream::start_handshake_step(std::string_view input) {
@@ -143,7 +161,9 @@ void TlsStream::finish_handshake_step(const Result<bool>& is_authenticated) {
     count_event<"network.handshake_failed">();
     return fail(is_authenticated.error());
   }
-  if (const Status status = flush(); !status) return fail(status.error());
+  const Result<bool> is_complete = write_frames();
+  if (!is_complete) return fail(is_complete.error());
+  set_waiting_for_writable(!*is_complete);
   if (!*is_authenticated) return;
   is_established_ = true;
   const Callback on_established = std::exchange(handlers_.on_established, {});
@@ -154,80 +174,111 @@ void TlsStream::finish_handshake_step(const Result<bool>& is_authenticated) {
   timer_->cancel();
   loop_->schedule_flush(flush_hook_);
   if (on_established) on_established();
-  handle_input(std::exchange(unprocessed_input_, {}));
+  if (!is_closed_ && !unprocessed_input_.empty()) handle_readable();
 }
 
-Status TlsStream::receive_messages(std::string_view input) {
-  auto& buffer = get_receive_buffers().plaintext;
-  while (!is_closed_) {
-    HLFS_TRY_ASSIGN(const size_t byte_count, session_.decrypt(input, buffer));
-    if (byte_count == 0) break;
-    for (std::string_view plaintext(buffer.data(), byte_count); !plaintext.empty() && !is_closed_;) {
-      HLFS_TRY_ASSIGN(std::optional<Message> message, parser_.parse(plaintext));
-      if (!message) break;
-      handlers_.on_message(std::move(*message));
-      run_ready_coroutines();
-    }
-  }
-  return {};
+void TlsStream::start_read_job() {
+  count_event<"network.read_job_started">();
+  ++read_job_count_;
+  using Outcome = std::pair<std::vector<Message>, Status>;
+  const auto collect_messages = [this] {
+    Outcome outcome;
+    outcome.second = read_messages([&](Message message) {
+      outcome.first.push_back(std::move(message));
+      return true;
+    });
+    return outcome;
+  };
+  socket_thread_->run_job(collect_messages, [self = shared_from_this()](Outcome outcome) {
+    --self->read_job_count_;
+    self->set_reading(true);
+    for (Message& message : outcome.first) self->deliver_message(std::move(message));
+    if (!outcome.second) self->fail(outcome.second.error());
+  });
 }
 
-Status TlsStream::encrypt_queued_bytes() {
-  while (is_established_ && writer_.get_size() > 0 && session_.get_output().size() < kTransferBytes / 2) {
-    const std::string_view plaintext = writer_.get_next_bytes().substr(0, kTransferBytes);
-    HLFS_TRY(session_.encrypt(plaintext));
-    writer_.consume(plaintext.size());
-  }
-  queued_bytes_.store(writer_.get_size(), std::memory_order_relaxed);
-  return {};
+// Returns whether the stream is still open.
+bool TlsStream::deliver_message(Message message) {
+  if (is_closed_) return false;
+  handlers_.on_message(std::move(message));
+  run_ready_coroutines();
+  return !is_closed_;
 }
 
-Status TlsStream::flush() {
-  std::string& output = session_.get_output();
-  for (int transfer_count = 0; transfer_count < kTransfersPerFlush; ++transfer_count) {
-    HLFS_TRY(encrypt_queued_bytes());
-    if (output.empty() || is_send_running_) break;
-    if (const int error_number = send_available_bytes(socket_.get_value(), output)) {
-      return make_system_error(error_number, "send");
-    }
-    if (!output.empty()) break;
-  }
-  set_waiting_for_writable(!output.empty() || (is_established_ && writer_.get_size() > 0));
-  if (!is_waiting_for_writable_) clear_and_shrink(output);
-  return {};
-}
-
-Status TlsStream::start_offloaded_send() {
-  HLFS_TRY(encrypt_queued_bytes());
-  if (session_.get_output().empty()) return {};
-  is_send_running_ = true;
-  sender_->start_send({shared_from_this(), socket_.get_value(), std::exchange(session_.get_output(), {})});
-  return {};
-}
-
-void TlsStream::finish_send(std::string unsent_bytes, int error_number) {
-  is_send_running_ = false;
-  const bool is_socket_full = !unsent_bytes.empty();
-  std::string& output = session_.get_output();
-  output = std::move(unsent_bytes.append(output));
-  if (is_closed_) {
-    send_available_bytes(socket_.get_value(), output);
-    socket_ = {};
-  } else if (error_number != 0) {
-    fail(make_system_error(error_number, "send").value());
-  } else if (is_socket_full) {
-    count_event<"network.offloaded_send_incomplete">();
-    set_waiting_for_writable(true);
-  } else if (!output.empty() || writer_.get_size() > 0) {
-    loop_->schedule_flush(flush_hook_);
-  } else {
-    clear_and_shrink(output);
-  }
+void TlsStream::finish_write(const Result<bool>& is_complete) {
+  if (!is_complete) return fail(is_complete.error());
+  queued_bytes_.store(writer_.get_size() + queued_frames_.get_size(), std::memory_order_relaxed);
+  set_waiting_for_writable(!*is_complete);
+  if (*is_complete && queued_frames_.get_size() > 0) loop_->schedule_flush(flush_hook_);
 }
 
 void TlsStream::set_waiting_for_writable(bool is_waiting) {
   is_waiting_for_writable_ = is_waiting;
   watch_->set_interest(is_reading_, is_waiting_for_writable_);
+}
+
+// The result is empty if no byte is available, and valid until the thread's next call.
+Result<std::string_view> TlsStream::receive_bytes(size_t maximum_bytes) {
+  char* const buffer = get_receive_buffers().ciphertext.data();
+  const ssize_t byte_count = recv(socket_.get_value(), buffer, maximum_bytes, 0);
+  if (byte_count > 0) return std::string_view(buffer, byte_count);
+  if (byte_count == 0) return make_error(ErrorCode::kInterrupted, "closed by the peer");
+  if (errno == EAGAIN) return std::string_view();
+  return make_error(ErrorCode::kInterrupted, "{}", std::generic_category().message(errno));
+}
+
+Status TlsStream::read_messages(const MessageConsumer& consumer) {
+  HLFS_TRY(read_status_);
+  const std::string earlier_input = std::exchange(unprocessed_input_, {});
+  Result<std::string_view> input = earlier_input;
+  if (earlier_input.empty()) input = receive_bytes(kTransferBytes);
+  if (!input) return read_status_ = Failure(input.error());
+  if (Status status = decode_messages(*input, consumer); !status) {
+    count_event<"network.malformed_frame_received">();
+    spdlog::warn("closing the connection with {}: {}", peer_address_, status.error().message);
+    return read_status_ = std::move(status);
+  }
+  return {};
+}
+
+Status TlsStream::decode_messages(std::string_view input, const MessageConsumer& consumer) {
+  auto& buffer = get_receive_buffers().plaintext;
+  while (true) {
+    HLFS_TRY_ASSIGN(const size_t byte_count, session_.decrypt(input, buffer));
+    if (byte_count == 0) return {};
+    for (std::string_view plaintext(buffer.data(), byte_count); !plaintext.empty();) {
+      HLFS_TRY_ASSIGN(std::optional<Message> message, parser_.parse(plaintext));
+      if (message && !consumer(std::move(*message))) return {};
+    }
+  }
+}
+
+Result<bool> TlsStream::write_frames() {
+  std::string& output = session_.get_output();
+  for (int transfer_count = 0; transfer_count < kTransfersPerFlush; ++transfer_count) {
+    while (writer_.get_size() > 0 && output.size() < kTransferBytes / 2) {
+      const std::string_view plaintext = writer_.get_next_bytes().substr(0, kTransferBytes);
+      HLFS_TRY(session_.encrypt(plaintext));
+      writer_.consume(plaintext.size());
+    }
+    if (output.empty()) break;
+    const ssize_t byte_count = ::send(socket_.get_value(), output.data(), output.size(), MSG_NOSIGNAL);
+    if (byte_count < 0 && errno != EAGAIN) return make_system_error(errno, "send");
+    if (byte_count > 0) output.erase(0, byte_count);
+    if (output.empty()) continue;
+    count_event<"network.socket_full">();
+    return false;
+  }
+  clear_and_shrink(output);
+  return writer_.get_size() == 0;
+}
+
+void TlsStream::finish_transfers() {
+  if (write_frames().value_or(false) && is_established_) {
+    writer_ = std::move(queued_frames_);
+    std::ignore = write_frames();
+  }
+  socket_ = {};
 }
 
 void TlsStream::fail(Error cause) {

@@ -2,20 +2,21 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
 
 #include "production/event_loop.h"
 #include "production/frame.h"
-#include "production/socket_sender.h"
+#include "production/socket_thread.h"
 #include "production/tcp_socket.h"
 #include "production/tls_session.h"
 
 namespace hlfs {
 
 // Used by one thread at a time: that of the loop to which it is attached.
-class TlsStream final : public SocketSend::Owner, public std::enable_shared_from_this<TlsStream> {
+class TlsStream : public std::enable_shared_from_this<TlsStream> {
  public:
   // The initiator passes its lane, and the acceptor nullopt.
   TlsStream(const TlsContext& context, std::optional<Lane> lane, Address peer_address);
@@ -29,8 +30,8 @@ class TlsStream final : public SocketSend::Owner, public std::enable_shared_from
   // Resumes an accepted stream after on_established.
   void attach(EventLoop& loop);
 
-  // `sender` belongs to the stream's loop, and outlives close().
-  void set_sender(SocketSender& sender) { sender_ = &sender; }
+  // `thread` belongs to the stream's loop, and outlives close().
+  void set_socket_thread(SocketThread& thread) { socket_thread_ = &thread; }
 
   void send(Message message);
   void set_reading(bool is_reading);
@@ -43,41 +44,58 @@ class TlsStream final : public SocketSend::Owner, public std::enable_shared_from
   Lane get_lane() const { return session_.get_lane(); }
 
  private:
+  // Returns false to end the reading.
+  using MessageConsumer = std::function<bool(Message)>;
+
   void watch_socket();
   void detach();
   void handle_readable();
   void handle_writable();
-  void handle_input(std::string_view input);
   void start_handshake_step(std::string_view input);
   Result<bool> run_handshake_step();
   void finish_handshake_step(const Result<bool>& is_authenticated);
-  Status receive_messages(std::string_view input);
-  Status encrypt_queued_bytes();
-  Status flush();
-  Status start_offloaded_send();
-  void finish_send(std::string unsent_bytes, int error_number) override;
+  bool has_jobs() const { return is_write_job_running_ || read_job_count_ > 0; }
+  bool should_use_job() const { return socket_thread_ != nullptr && (has_jobs() || socket_thread_->is_recommended()); }
+  void start_read_job();
+  bool deliver_message(Message message);
+  void finish_write(const Result<bool>& is_complete);
   void set_waiting_for_writable(bool is_waiting);
   void fail(Error cause);
 
+  // These use only the members of the transfer state, and so may run in a job.
+  Result<std::string_view> receive_bytes(size_t maximum_bytes);
+  Status read_messages(const MessageConsumer& consumer);
+  Status decode_messages(std::string_view input, const MessageConsumer& consumer);
+  // Returns false if bytes remain to be sent.
+  Result<bool> write_frames();
+  // Sends what the socket accepts at once, and closes it.
+  void finish_transfers();
+
+  // The transfer state. It belongs to the handshake thread during a handshake step, and to the socket thread while
+  // has_jobs() holds.
   TlsSession session_;
-  Address peer_address_;
-  bool is_initiator_;
+  FileDescriptor socket_;
+  std::string unprocessed_input_;  // For a handshake step, or left over from the last one.
+  FrameParser parser_;
+  Status read_status_;  // After a failure, nothing more is read.
+  FrameWriter writer_;
+
+  const Address peer_address_;
+  const bool is_initiator_;
   bool is_established_ = false;
-  bool is_handshake_step_running_ = false;  // The handshake thread owns session_ and unprocessed_input_.
-  bool is_send_running_ = false;            // The send thread writes to socket_, which must stay open.
+  bool is_handshake_step_running_ = false;
+  bool is_write_job_running_ = false;
+  int read_job_count_ = 0;
   bool is_closed_ = false;
   bool is_reading_ = true;
   bool is_waiting_for_writable_;
-  FrameParser parser_;
-  FrameWriter writer_;
+  FrameWriter queued_frames_;  // They follow those of writer_. After close(), a part of the transfer state.
   std::atomic<size_t> queued_bytes_ = 0;
-  std::string unprocessed_input_;  // For a handshake step, or left over from the last one.
   Connection::Handlers handlers_;
-  FileDescriptor socket_;
 
   EventLoop* loop_ = nullptr;
   EventLoop* handshake_loop_ = nullptr;
-  SocketSender* sender_ = nullptr;
+  SocketThread* socket_thread_ = nullptr;
   std::unique_ptr<DescriptorWatch> watch_;
   std::optional<Timer> timer_;
   FlushHook flush_hook_;

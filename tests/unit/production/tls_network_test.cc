@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <random>
+#include <thread>
 
 #include "common/event_counter.h"
 #include "production/frame.h"
@@ -301,8 +302,8 @@ TEST_P(TlsNetworkTest, CallsBeyondQueueLimitAreRefusedAndOthersSucceed) {
   EXPECT_EQ(loop_.run_task(call_with_text(client, address, kEcho, "4", options)), "4");
 }
 
-// The client's network always uses its send thread.
-class SendThreadTest : public TlsNetworkTest {
+// The client's network always uses its socket thread.
+class SocketThreadTest : public TlsNetworkTest {
  protected:
   void SetUp() override {
     ASSERT_TRUE(wait_until([&] { return outgoing_.is_established && !listener_.accepted.empty(); }));
@@ -319,14 +320,14 @@ class SendThreadTest : public TlsNetworkTest {
     ASSERT_TRUE(wait_until([&] { return has_run; }));
   }
 
-  TlsNetwork network_{loop_, client_credentials_, {.handshake_timeout = kTestTimeout, .send_thread_utilization = 0}};
+  TlsNetwork network_{loop_, client_credentials_, {.handshake_timeout = kTestTimeout, .socket_thread_utilization = 0}};
   RecordedConnection outgoing_{network_.connect(address_, GetParam())};
 };
 
-INSTANTIATE_TEST_SUITE_P(ControlLane, SendThreadTest, testing::Values(Lane::kControl));
+INSTANTIATE_TEST_SUITE_P(ControlLane, SocketThreadTest, testing::Values(Lane::kControl));
 
-TEST_P(SendThreadTest, MessagesQueuedDuringASendArriveBeforeTheClose) {
-  const ExpectedEvents events{"network.send_batch_offloaded"};
+TEST_P(SocketThreadTest, MessagesQueuedDuringASendArriveBeforeTheClose) {
+  const ExpectedEvents events{"network.write_job_started", "network.closed_during_job"};
   outgoing_.connection->send({"first"});
   run_during_send([&] {
     outgoing_.connection->send({"second"});
@@ -337,14 +338,14 @@ TEST_P(SendThreadTest, MessagesQueuedDuringASendArriveBeforeTheClose) {
   EXPECT_EQ(listener_.accepted[0].close_cause->code, ErrorCode::kInterrupted);
 }
 
-TEST_P(SendThreadTest, MessageQueuedDuringASendNeedsNoFurtherEvent) {
+TEST_P(SocketThreadTest, MessageQueuedDuringASendNeedsNoFurtherEvent) {
   outgoing_.connection->send({"first"});
   run_during_send([&] { outgoing_.connection->send({"second"}); });
   ASSERT_TRUE(wait_until([&] { return listener_.accepted[0].bodies.size() == 2; }));
   EXPECT_THAT(listener_.accepted[0].bodies, ElementsAre("first", "second"));
 }
 
-TEST_P(SendThreadTest, CloseByThePeerDuringASendIsReported) {
+TEST_P(SocketThreadTest, CloseByThePeerDuringASendIsReported) {
   outgoing_.connection->send({"first"});
   run_during_send([&] {
     listener_.accepted.clear();
@@ -353,7 +354,52 @@ TEST_P(SendThreadTest, CloseByThePeerDuringASendIsReported) {
   EXPECT_TRUE(wait_until([&] { return outgoing_.close_cause.has_value(); }));
 }
 
-TEST_P(SendThreadTest, FullSocketKeepsTheOrderOfMessages) {
+TEST_P(SocketThreadTest, MessagesAreDeliveredBeforeTheClose) {
+  const ExpectedEvents events{"network.read_job_started"};
+  for (const char* body : {"first", "second"}) listener_.accepted[0].connection->send({body});
+  listener_.accepted.clear();
+  ASSERT_TRUE(wait_until([&] { return outgoing_.close_cause.has_value(); }));
+  EXPECT_THAT(outgoing_.bodies, ElementsAre("first", "second"));
+}
+
+TEST_P(SocketThreadTest, HandlerMayDestroyItsConnection) {
+  int message_count = 0;
+  outgoing_.connection->set_handlers({.on_message = [&](const Message&) {
+    outgoing_.connection.reset();
+    ++message_count;
+  }});
+  for (int index = 0; index < 10; ++index) listener_.accepted[0].connection->send({"body"});
+  ASSERT_TRUE(wait_until([&] { return listener_.accepted[0].close_cause.has_value(); }));
+  EXPECT_EQ(message_count, 1);
+}
+
+TEST_P(SocketThreadTest, OrderIsKeptWhileTheUtilizationCrossesTheThreshold) {
+  const ExpectedEvents events{"network.read_job_started", "network.write_job_started"};
+  constexpr double kThreshold = 0.5;
+  TlsNetwork network(loop_, server_credentials_,
+                     {.handshake_timeout = kTestTimeout, .socket_thread_utilization = kThreshold});
+  const RecordedListener echo(network, kLoopback);
+  const RecordedConnection outgoing(network.connect(echo.listener->get_address(), Lane::kControl));
+  ASSERT_TRUE(wait_until([&] { return !echo.accepted.empty(); }));
+  Connection& incoming = *echo.accepted[0].connection;
+  incoming.set_handlers(
+      {.on_message = [&](Message message) { incoming.send(std::move(message)); }, .on_closed = [](const Error&) {}});
+  std::vector<std::string> bodies;
+  for (int phase = 0; phase < 6; ++phase) {
+    const bool is_busy = phase % 2 == 0;
+    for (int matching_count = 0; matching_count < 20;) {
+      outgoing.connection->send(
+          {bodies.emplace_back(fmt::format("{:{}}", bodies.size(), bodies.size() * 97 % 20'000 + 1))});
+      if (is_busy) std::this_thread::sleep_for(1ms);
+      loop_.run_task(sleep_for(loop_, is_busy ? 0ms : 5ms));
+      matching_count += int{(loop_.get_utilization() >= kThreshold) == is_busy};
+    }
+  }
+  ASSERT_TRUE(wait_until([&] { return outgoing.bodies.size() == bodies.size(); }));
+  EXPECT_TRUE(outgoing.bodies == bodies);
+}
+
+TEST_P(SocketThreadTest, FullSocketKeepsTheOrderOfMessages) {
   // The receiver has its own loop, so it reads only when the test runs that loop.
   EventLoop receiver_loop;
   TlsNetwork receiver_network(receiver_loop, server_credentials_, {.handshake_timeout = kTestTimeout});
@@ -368,7 +414,7 @@ TEST_P(SendThreadTest, FullSocketKeepsTheOrderOfMessages) {
   ASSERT_TRUE(receive_until([&] { return outgoing.is_established && !receiver.accepted.empty(); }));
 
   const Buffer payload = generate_payload(100'000);
-  const uint64_t initial_count = get_event_counts()["network.offloaded_send_incomplete"];
+  const uint64_t initial_count = get_event_counts()["network.socket_full"];
   std::vector<std::string> bodies;
   const auto send_message = [&] {
     outgoing.connection->send({bodies.emplace_back(std::to_string(bodies.size())), payload});
@@ -376,7 +422,7 @@ TEST_P(SendThreadTest, FullSocketKeepsTheOrderOfMessages) {
   ASSERT_TRUE(wait_until([&] {
     send_message();
     run_during_send(send_message);
-    return get_event_counts()["network.offloaded_send_incomplete"] > initial_count;
+    return get_event_counts()["network.socket_full"] > initial_count;
   }));
   ASSERT_TRUE(receive_until([&] { return receiver.accepted[0].bodies.size() == bodies.size(); }));
   EXPECT_EQ(receiver.accepted[0].bodies, bodies);
