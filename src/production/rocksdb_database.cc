@@ -28,6 +28,7 @@ constexpr size_t kBlockCacheBytes = 512 << 20;
 constexpr size_t kMemtableBytes = 32 << 20;
 constexpr size_t kTotalMemtableBytes = 256 << 20;
 constexpr int kLevel0CompactionTrigger = 8;
+constexpr size_t kPrefixBytes = 9;          // A table id and a file id.
 constexpr size_t kBatchOverheadBytes = 16;  // For each change.
 constexpr size_t kFlushMarginBytes = 1 << 20;
 constexpr int64_t kDeletionBytesPerSecond = 64 << 20;
@@ -95,6 +96,8 @@ rocksdb::Options make_shared_options() {
   options.create_if_missing = true;
   options.write_buffer_size = kMemtableBytes;
   options.max_write_buffer_number = 3;
+  // The rows of one file, or the entries of one directory, are in few table files; a scan skips the others.
+  options.prefix_extractor.reset(rocksdb::NewFixedPrefixTransform(kPrefixBytes));
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.02;
   options.allow_concurrent_memtable_write = false;
@@ -154,6 +157,16 @@ class CompactionPacer {
   double recent_bytes_ = 0;
 };
 
+// True only if all keys with begin <= key < end share their first kPrefixBytes.
+bool has_one_prefix(std::string_view begin, std::string_view end) {
+  if (begin.size() < kPrefixBytes) return false;
+  std::string prefix(begin.substr(0, kPrefixBytes));
+  if (end.starts_with(prefix)) return true;
+  if (prefix.back() == '\xff') return false;
+  ++prefix.back();
+  return end == prefix;
+}
+
 struct Instance {
   std::filesystem::path directory;
   std::unique_ptr<rocksdb::DB> database;
@@ -188,6 +201,7 @@ class RocksDbReader : public Interface {
     const rocksdb::Slice upper_bound(end);
     rocksdb::ReadOptions options = options_;
     options.iterate_upper_bound = &upper_bound;
+    options.total_order_seek = !has_one_prefix(begin, end);
     const std::unique_ptr<rocksdb::Iterator> iterator(instance_->database->NewIterator(options));
     iterator->Seek(begin);
     while (iterator->Valid() && visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) {

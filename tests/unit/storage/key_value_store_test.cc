@@ -253,6 +253,30 @@ TEST(RocksDbStoreDeathTest, CorruptBlockEndsProcessAndFailsNextOpen) {
   EXPECT_OK(open_store(machine));
 }
 
+TEST(RocksDbStoreTest, ScansWithinAndAcrossPrefixesFindTheRowsOfEveryFile) {
+  PosixMachine machine;
+  ASSERT_OK_AND_ASSIGN(auto store, open_store(machine, {.resident_table_bytes = 0}));
+  Rows expected;
+  std::vector<std::string> bounds = {"F", "F1234568", "G"};
+  // Each prefix of 9 bytes has its own table file. In the first round, the last one is still in the buffer.
+  for (const std::string prefix : {"F1234567a", "F1234567c", "F1234567\xff", "F1234568a", "F1234567b"}) {
+    ASSERT_OK(machine.run_task(store->flush()));
+    for (const std::string& key : {prefix, prefix + "1", prefix + "2"}) {
+      put_row(*store, key, expected[key] = key);
+      bounds.push_back(key);
+    }
+  }
+  for (int round = 0; round < 2; ++round) {
+    for (const std::string& begin : bounds) {
+      for (const std::string& end : bounds) {
+        const std::vector<Row> rows(expected.lower_bound(begin), expected.lower_bound(std::max(begin, end)));
+        ASSERT_EQ(scan_rows(*store, begin, end), rows) << begin << " to " << end;
+      }
+    }
+    ASSERT_OK(machine.run_task(store->flush()));
+  }
+}
+
 TEST(RocksDbStoreTest, FlushSucceedsOnceFullDiskHasSpace) {
   PosixMachine machine;
   if (mount("tmpfs", machine.directory.c_str(), "tmpfs", 0, "size=16m") != 0) GTEST_SKIP() << "cannot mount a tmpfs";
