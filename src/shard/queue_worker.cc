@@ -3,7 +3,8 @@
 namespace hlfs {
 namespace {
 
-constexpr size_t kPageSize = 64;
+// The items of a page can all run in one loop iteration, and the deletion of an orphan takes 40 us.
+constexpr size_t kPageSize = 16;
 constexpr int kSamplesPerDelay = 64;
 constexpr Duration kBlockedPassInterval = 200ms;
 constexpr Duration kBlockedReasonLifetime = 10s;
