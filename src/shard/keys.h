@@ -89,6 +89,12 @@ std::string make_staged_key(const proto::TransactionId& transaction_id);
 std::string make_commit_key(const proto::TransactionId& transaction_id);
 std::string make_client_record_key(uint64_t client_id, uint32_t slot);
 
+// Whether the table holds records of transactions. Each is written twice, and read only by a query or a recovery.
+inline bool is_transaction_table(uint8_t table_id) {
+  return table_id == kIntentPrefix[0] || table_id == kMarkerPrefix[0] || table_id == kStagedPrefix[0] ||
+         table_id == kCommitPrefix[0];
+}
+
 // Returns the first key after all keys that start with `prefix`.
 std::string make_prefix_end(std::string_view prefix);
 // Returns the first key after `key`.

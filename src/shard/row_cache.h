@@ -25,7 +25,8 @@ struct RowVersion {
 };
 
 // One hash table holds the rows with pending (not yet applied) writes, and as many other rows and absences as fit in
-// `capacity_bytes`. Every write passes through it, so what it holds is always current.
+// `capacity_bytes`. Every write passes through it, so what it holds is always current. The writes of
+// transaction records enter the table only when such a record is read, and leave it once they are applied.
 class RowCache {
  private:
   using AutoUnlink = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
@@ -55,11 +56,11 @@ class RowCache {
 
   explicit RowCache(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
-  static bool is_cacheable(const std::optional<std::string>& value) { return !value || value->size() <= (5 << 10); }
+  static bool is_cacheable(std::string_view key, const std::optional<std::string>& value);
 
   // A result without a pending write is valid until the next insertion.
   const RowVersion* find_row(std::string_view key);
-  // Requires that find_row(key) is nullptr, and is_cacheable(value).
+  // Requires that find_row(key) is nullptr, and is_cacheable(key, value).
   const RowVersion& insert_applied_row(std::string_view key, std::optional<std::string> value);
   // Writes are added in the order of their indexes.
   void add_pending_write(std::string key, RowVersion version);
@@ -75,14 +76,26 @@ class RowCache {
   using RowList =
       boost::intrusive::list<Row, boost::intrusive::member_hook<Row, decltype(Row::eviction_hook), Hook>, NoSize>;
 
+  // With the hash, the growth of the table reads no row.
+  struct Slot {
+    size_t hash;
+    std::unique_ptr<Row> row;
+  };
+
   struct KeyFunctions {
     using is_transparent = void;
     static std::string_view get_key(std::string_view key) { return key; }
-    static std::string_view get_key(const std::unique_ptr<Row>& row) { return row->key; }
-    size_t operator()(const auto& key) const { return std::hash<std::string_view>()(get_key(key)); }
+    static std::string_view get_key(const Slot& slot) { return slot.row->key; }
+    size_t operator()(std::string_view key) const { return std::hash<std::string_view>()(key); }
+    size_t operator()(const Slot& slot) const { return slot.hash; }
     bool operator()(const auto& left, const auto& right) const { return get_key(left) == get_key(right); }
   };
 
+  using PendingWrites = std::deque<std::pair<LogIndex, Row*>>;  // In the order of their indexes.
+
+  void insert_pending_write(PendingWrites& writes, std::string key, RowVersion version);
+  void insert_record_writes();
+  void release_writes(PendingWrites& writes, LogIndex applied_index);
   Row& insert_row(std::string key);
   void set_value(Row& row, std::optional<std::string> value);
   void erase_row(const Row& row);
@@ -91,9 +104,11 @@ class RowCache {
   size_t capacity_bytes_;
   size_t memory_bytes_ = 0;
   size_t recent_read_count_ = 0;
-  boost::unordered_flat_set<std::unique_ptr<Row>, KeyFunctions, KeyFunctions> rows_;
+  boost::unordered_flat_set<Slot, KeyFunctions, KeyFunctions> rows_;
   RowList<&Row::eviction_hook> eviction_order_;  // Oldest first. May lack pending rows.
-  std::deque<std::pair<LogIndex, Row*>> pending_writes_;
+  PendingWrites pending_writes_;
+  PendingWrites inserted_record_writes_;
+  std::deque<std::pair<std::string, RowVersion>> later_record_writes_;  // They follow inserted_record_writes_.
   // By table id. Most of them are never scanned, and so never sorted.
   std::array<RowList<&Row::unsorted_hook>, 256> unsorted_rows_;
   SortedRows sorted_rows_;

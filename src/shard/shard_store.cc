@@ -69,7 +69,7 @@ const std::optional<std::string>& Batch::read_row(std::string_view key, LogIndex
     return row->value;
   }
   std::optional<std::string> value = store_.leadership_.get_rows().get(key);
-  if (!RowCache::is_cacheable(value)) return store_.uncached_row_ = std::move(value);
+  if (!RowCache::is_cacheable(key, value)) return store_.uncached_row_ = std::move(value);
   return store_.cache_.insert_applied_row(key, std::move(value)).value;
 }
 

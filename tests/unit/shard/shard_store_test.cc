@@ -92,6 +92,26 @@ TEST_F(ShardStoreTest, ScanDependsOnlyOnRowsThatItReaches) {
   EXPECT_EQ(batch.get_dependency(), erase_index);
 }
 
+TEST_F(ShardStoreTest, TransactionRecordsAreCurrentWhetherOrNotEarlierWritesWereRead) {
+  const std::string key = std::string(kIntentPrefix) + "1";
+  EXPECT_EQ(read_row(key), std::nullopt);
+  const LogIndex put_index = propose_row(key, "intent");
+  EXPECT_EQ(read_row(key), "intent");
+  EXPECT_EQ(get_read_dependency(key), put_index);
+  // No read sees this deletion while it is pending.
+  propose_row(key, std::nullopt);
+  leadership_.apply_all_entries();
+  propose_row("a", "releases the applied writes");
+  EXPECT_EQ(read_row(key), std::nullopt);
+
+  const LogIndex second_index = propose_row(key, "second");
+  Batch batch(store_);
+  Rows rows;
+  batch.scan_prefix(kIntentPrefix, make_collector(rows));
+  EXPECT_THAT(rows, ElementsAre(Pair(key, "second")));
+  EXPECT_EQ(batch.get_dependency(), second_index);
+}
+
 TEST_F(ShardStoreTest, RangeSnapshotIgnoresLaterWrites) {
   leadership_.rows.values = {{"a", "1"}, {"b", "2"}};
   const LogIndex index = propose_row("c", "3");
