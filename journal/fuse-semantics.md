@@ -191,6 +191,8 @@ file locks end on any signal, without the lock.
   the last 17, one server was added and one drained about once a minute, which moved the four files more than 30 times.
 - Both were repeated after the changes above, with the servers on tmpfs. 16 fsx processes with 62,500 operations each ran
   clean in 6 minutes, while 16 servers were replaced one by one and the files moved at least 99 times; so did fsck.
+- After the repair of moved directories, pjdfstest failed the 4 checks of link counts and the 2 of one-way FIFOs. A 32-bit
+  program's rename of a former ancestor went from `EINVAL` to success, and its open of a protected FIFO from success to `EACCES`.
 - The integration tests were first run on ext4. There, `link` of a name that is being replaced fails with `ENOENT`, and
   Snakemake reruns a workflow whose output is a hard link of an input unless that input is `ancient`.
 
