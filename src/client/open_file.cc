@@ -2,8 +2,6 @@
 
 #include "client/file_state.h"
 
-#include "common/mount_experiment.h"
-
 namespace hlfs {
 namespace {
 
@@ -46,7 +44,7 @@ uint64_t OpenFile::update_readahead(uint64_t offset, size_t length) {
   const uint64_t distance = std::max(offset, next_read_offset_) - std::min(offset, next_read_offset_);
   const bool is_sequential = is_unchanged && distance <= std::min(sequential_bytes_, kTransferBlockBytes) / 2;
   uint64_t window = is_sequential && sequential_bytes_ >= kSequentialThresholdBytes ? 4 * sequential_bytes_ : 0;
-  if (SWITCH("FIRST", 1) && offset == 0 && length >= kLargeFirstReadBytes) window = 4 * std::min(length, window_limit);
+  if (offset == 0 && length >= kLargeFirstReadBytes) window = 4 * std::min(length, window_limit);
   const bool starts_stream = is_sequential || offset == 0;
   sequential_bytes_ = starts_stream ? std::min(sequential_bytes_ + std::min(length, window_limit), window_limit) : 0;
   next_read_offset_ = offset + length;

@@ -5,8 +5,6 @@
 #include "common/event_counter.h"
 #include "fuse/file_system.h"
 
-#include "common/mount_experiment.h"
-
 namespace hlfs {
 namespace {
 
@@ -209,7 +207,7 @@ bool MountedFileSystem::should_bypass_page_cache(const Node& node, const Attribu
   if (is_for_writing(flags)) return false;
   if (file.size() <= kMaximumUncachedFileBytes) return true;
   const bool is_first_open = !node.page_cache || node.page_cache->data_version != file.data_version();
-  return SWITCH("DIRECT", 1) && is_first_open && file.link_count() == 1 && get_access_mask(flags) == R_OK &&
+  return is_first_open && file.link_count() == 1 && get_access_mask(flags) == R_OK &&
          read_sizes_.expects_large_reads() && file.size() >= kMinimumStreamedFileBytes &&
          file.size() <= kMaximumStreamedFileBytes;
 }

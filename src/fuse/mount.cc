@@ -18,8 +18,6 @@
 #include "library/client_thread.h"
 #include "production/processor_budget.h"
 
-#include "common/mount_experiment.h"
-
 namespace hlfs {
 namespace {
 
@@ -170,14 +168,8 @@ Status run_mount(const MountOptions& options, const Callback& on_mounted) {
   ClientOptions client_options{
       .connect_timeout = options.connect_timeout, .uses_read_leases = true, .retains_read_content = false};
   MountedFileSystem::set_client_hooks(client_options, file_system);
-  std::ignore = nice(-SWITCH("NICE", 0));
-  client_options.single_file_lease_duration = SWITCH("LEASE", 20) * 1ms;
-  client_options.retains_read_content = SWITCH("RETAIN", 0);
-  const TlsNetworkOptions network_options{
-      .socket_thread_utilization = SWITCH("SEND", 0) ? std::optional(0.5) : std::nullopt,
-      .bulk_thread_count = static_cast<size_t>(SWITCH("BULK", 6)),
-      .uses_control_thread = !SWITCH("SEND", 0) && !options.disables_busy_polling &&
-                             get_processor_count() >= kControlThreadProcessorCount};
+  const TlsNetworkOptions network_options{.uses_control_thread = !options.disables_busy_polling &&
+                                                                 get_processor_count() >= kControlThreadProcessorCount};
   HLFS_TRY_ASSIGN(const auto thread, ClientThread::connect(options.config_path, client_options, network_options));
   return thread->run([&] { return serve_mount(*thread, resolved_options, on_mounted, file_system); });
 }

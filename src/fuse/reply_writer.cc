@@ -9,8 +9,6 @@
 #include "production/busy_poll_policy.h"
 #include "production/processor_budget.h"
 
-#include "common/mount_experiment.h"
-
 namespace hlfs {
 namespace {
 
@@ -30,14 +28,7 @@ std::vector<iovec> to_io_vectors(const BufferList& buffers) {
 }
 
 ReplyWriter::ReplyWriter(EventLoop& loop, int descriptor, bool may_poll) : loop_(loop), descriptor_(descriptor) {
-  flush_hook_.callback = [this] {
-    while (is_thread_awake_ && has_queued_replies_ && !batch_.empty()) {
-      std::ignore = write(descriptor_, batch_.front().data(), batch_.front().size());
-      batch_.erase(batch_.begin());
-    }
-    if (is_thread_awake_ && !batch_.empty()) submit_batch();
-    write_replies(batch_);
-  };
+  flush_hook_.callback = [this] { write_replies(batch_); };
   if (may_poll && has_spare_processors()) thread_ = std::jthread([this] { run_thread(); });
 }
 
@@ -59,9 +50,7 @@ void ReplyWriter::write_reply(std::span<const iovec> parts, const BufferList& co
   std::string& reply = batch_.emplace_back();
   reply.reserve(size);
   for (const iovec& part : parts) reply.append(static_cast<const char*>(part.iov_base), part.iov_len);
-  if (SWITCH("SPILL", 0) && has_queued_replies_) {
-    loop_.schedule_flush(flush_hook_);
-  } else if (is_thread_awake_ || batch_.size() >= kBusyReplyCount) {
+  if (is_thread_awake_ || batch_.size() >= kBusyReplyCount) {
     submit_batch();
   } else {
     loop_.schedule_flush(flush_hook_);
@@ -99,10 +88,7 @@ void ReplyWriter::run_thread() {
   std::vector<std::string> replies;
   while (true) {
     const Instant deadline = std::chrono::steady_clock::now() + kBusyPollLimit;
-    while (!has_queued_replies_ && std::chrono::steady_clock::now() < deadline) {
-      for (int count = 0; count < SWITCH("PAUSE", 0) && !has_queued_replies_; ++count) __builtin_ia32_pause();
-      if (!has_queued_replies_) std::this_thread::yield();
-    }
+    while (!has_queued_replies_ && std::chrono::steady_clock::now() < deadline) std::this_thread::yield();
     {
       std::unique_lock lock(mutex_);
       if (queue_.empty()) is_thread_awake_ = false;

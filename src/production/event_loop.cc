@@ -17,8 +17,6 @@
 #include "production/poller.h"
 #include "runtime/timer_queue.h"
 
-#include "common/mount_experiment.h"
-
 namespace hlfs {
 namespace {
 
@@ -90,8 +88,6 @@ struct EventLoop::State {
     while (now < deadline) {
       poller.wait_for_events(0s);
       if (poller.has_events() || has_posted_callbacks) return true;
-      for (int count = 0; count < SWITCH("PAUSE", 0) && !has_posted_callbacks; ++count) __builtin_ia32_pause();
-      if (has_posted_callbacks) return true;
       sched_yield();
       const Instant previous_time = std::exchange(now, read_time());
       poll_policy.record_yield(previous_time, now);
