@@ -121,6 +121,8 @@ of 8-10; the cause was not isolated. Commit `eb90984` has the switches for these
   with one small chunk, also after 100 ms without writes. That alone did not lower it; the clients also connect then.
 - The cost: while mutations are frequent, a disk that needs more than 1.25 ms for 256 KiB is left partly idle.
 
+The maximum target has since become 32 ms: see [blob-moves.md](blob-moves.md).
+
 ## Reads through mounts
 
 The first load generator used Python threads, and measured 1,900-2,000 MB/s for both hlfs and GlusterFS while the mounts

@@ -114,7 +114,8 @@ The drain takes 19.5 s instead of 457, with a p99 of 1.6 → 5.9 ms instead of 5
 An idle migration of 1-4 MiB files reached 432 MB/s, against 156-287 before; the causes of that gain were not separated. With
 3,072 files, all 64 transfers were in progress throughout and took 0.7 s each, the servers used 3 cores, and the disk read one byte and
 discarded three for every three that it wrote. A script that does only this I/O reaches 554 MB/s where plain writes reach 881, so 70% of the
-write limit is beyond this disk. Delaying the deletions would only move their cost past the end of a short benchmark.
+write limit is beyond this disk. Delaying the deletions would only move their cost past the end of a short benchmark. [blob-moves.md](blob-moves.md) has the
+later analysis, and the pacing that replaced this one.
 
 ### Open
 

@@ -11,7 +11,7 @@ namespace hlfs {
 
 // A file system that discards freed blocks makes a removal cost the device up to as much as the write did. So files
 // wait until the disk has no blob transfers, and are then removed one at a time. Nothing waits if space is short. The
-// queue is in memory only: after a restart, the sweep finds the files again. See journal/blob-removal.md.
+// queue is in memory only: after a restart, the sweep finds the files again. See journal/blob-moves.md.
 class BlobRemover {
  public:
   BlobRemover(const ReplicaContext& context, BlobStore& store) : context_(context), store_(store) {}

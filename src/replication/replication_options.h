@@ -41,7 +41,7 @@ struct ReplicationOptions {
   Duration upload_sweep_interval = 5s;
   // The files of deleted blobs are removed once the disk has had no blob transfer for `removal_idle_duration`, and at
   // the latest after `maximum_removal_delay`.
-  Duration removal_idle_duration = 1s;
+  Duration removal_idle_duration = 5s;
   Duration maximum_removal_delay = 10min;
 
   Duration scrub_interval = 24h;       // Between the end of one pass over a replica's blobs and the start of the next.
