@@ -6,15 +6,25 @@
 namespace hlfs {
 namespace {
 
-// The samples span at least 5 s, so that one stall does not set the baseline.
+// The samples span at least 5 s. The baseline is the median over blocks of them, so that neither a stall nor a burst of
+// load raises it: a window would then grow until every second was as slow as that one.
 constexpr size_t kSampleCount = 1024;
+constexpr size_t kBlockSampleCount = 128;
 constexpr Duration kSampleInterval = 5ms;
+// With one such sample per adjustment of a window, a lasting increase becomes the baseline after about 10 s.
+constexpr int kThrottledSampleWeight = 5;
 constexpr Duration kFreezeDuration = 1s;
 constexpr Duration kIdleTimeout = 2s;
 // Under a load of large files, a shard of a large cluster gets only a few small mutations per second.
 constexpr Duration kFeedbackTimeout = 5s;
 // A shard that stays at a minimum window for this many adjustments is slower than its sources for reasons of its own.
 constexpr size_t kMinimumThrottledSampleCount = 50;
+
+Duration compute_percentile(std::vector<Duration> latencies, int percent) {
+  const auto position = latencies.begin() + std::ssize(latencies) * percent / 100;
+  std::ranges::nth_element(latencies, position);
+  return *position;
+}
 
 }  // namespace
 
@@ -41,15 +51,20 @@ void ForegroundMonitor::sample_latest_latency() {
   samples_.push_back(latest_latency_);
   if (++new_sample_count_ <= samples_.size() / 32) return;
   new_sample_count_ = 0;
-  std::vector<Duration> latencies(samples_.begin(), samples_.end());
-  const auto percentile = latencies.begin() + std::ssize(latencies) * 9 / 10;
-  std::ranges::nth_element(latencies, percentile);
-  percentile_ = *percentile;
+  const size_t block_count = std::max<size_t>(samples_.size() / kBlockSampleCount, 1);
+  const auto get_block_start = [&](size_t index) {
+    return samples_.begin() + static_cast<ptrdiff_t>(index * samples_.size() / block_count);
+  };
+  std::vector<Duration> percentiles(block_count);
+  for (size_t index = 0; index < block_count; ++index) {
+    percentiles[index] = compute_percentile({get_block_start(index), get_block_start(index + 1)}, 90);
+  }
+  percentile_ = compute_percentile(std::move(percentiles), 50);
 }
 
 void ForegroundMonitor::sample_throttled_latency() {
   ++throttled_sample_count_;
-  sample_latest_latency();
+  for (int index = 0; index < kThrottledSampleWeight; ++index) sample_latest_latency();
 }
 
 void ForegroundMonitor::freeze_baseline() { next_sample_time_ = shard_.runtime.get_time() + kFreezeDuration; }

@@ -7,7 +7,7 @@
 namespace hlfs {
 
 // Observes the clients' requests on one shard, and estimates a baseline for the latency of their mutations: the 90th
-// percentile without rebalance work.
+// percentile of a typical second without rebalance work.
 class ForegroundMonitor {
  public:
   explicit ForegroundMonitor(Shard& shard);

@@ -127,6 +127,16 @@ TEST_F(ThrottleTest, LastingLatencyIncreaseBecomesNewBaseline) {
   EXPECT_NEAR(measure_window(), kMaximumWindow, 0.1);
 }
 
+TEST_F(ThrottleTest, BurstDoesNotRaiseBaseline) {
+  tasks_.spawn(run_mutations(500us));
+  simulator_.run_for(5s);
+  foreground_latency_ = 50ms;
+  simulator_.run_for(1s);
+  foreground_latency_ = 1ms;
+  simulator_.run_for(1s);
+  EXPECT_EQ(monitor_.get_baseline(), 1ms);
+}
+
 TEST_F(ThrottleTest, LatencyBelowAbsoluteThresholdIsNeverSlow) {
   tasks_.spawn(run_mutations(500us));
   simulator_.run_for(6s);
