@@ -115,8 +115,8 @@ the faults and the results. `rebalance limit` kept the first rebalance running t
 power loss of all servers, their counters showed 41,021 parallel commits, 11 recovered decisions, 3,338 recalled read leases
 and 59 that were waited out. One server's log thread had made only 58 writes, so the log did use AIO.
 
-Under the limit of 0.15 MiB/s, the moves came in bursts, with a pause of over 20 s. The likely cause: a move waits at most 10 s
-for the limit, and later moves then wait for those bytes. The run before `baseline` had failover stalls of 0.99, 1.44 and 1.32 s.
+Under the limit of 0.15 MiB/s, the moves came in bursts, with a pause of over 20 s. A move waited at most 10 s
+for the limit, and later moves then waited for those bytes ([since fixed](rebalance-pacing.md#moves-that-stopped)). The run before `baseline` had failover stalls of 0.99, 1.44 and 1.32 s.
 
 The power loss of these machines keeps direct writes too, so no test has cut the power of a real device's cache.
 

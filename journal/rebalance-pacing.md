@@ -122,6 +122,7 @@ later analysis, and the pacing that replaced this one.
 At 50,000 operations per second the p99 target is still missed, at 500-600 files per second. A first run there had the windows at
 0.03 and 0.06, near their minimum. Not tried: lower minimum windows, which the rate target of 320 would permit; batches of 8, which
 stall the protocol thread for less; and new servers that are already running when they join.
+[rebalance-latency.md](rebalance-latency.md) has the later profile, which found other causes.
 
 ### Three runs instead of one
 
@@ -130,3 +131,18 @@ runs of each case ([performance.md](../docs/performance.md), [performance-data.m
 p99 target held in six of nine, and large files moved at 168-333 MB/s idle and 111-188 under load. The code of the rebalance was the
 same. The later runs had no `taskset` and, with small files, half the archive, so the first second is a larger share of
 "during". Neither difference has been measured by itself.
+
+## Moves that stopped
+
+Each was reproduced in the simulator before it was changed.
+
+- **An unreachable birth shard.** Its prepare failed the whole batch, and the failure was charged to the destination, so none
+  of 40 unaffected files moved. Retrying each file alone would lock all 16 for a second timeout. A move now first needs a ping
+  of its birth shard that is at most 2 s old, without a lock and outside the window. A shard that fails within those 2 s still costs one batch.
+- **A low bandwidth limit.** Up to 64 moves passed the limit's gate with 0 bytes each, timed out together on their first request,
+  and left their bytes as a debt: a pause of 61 s at one file per second. The timeout protects staged rows, which a first request does
+  not have, so it now has none. A file with several requests can still exceed a limit of under 16 MiB per 10 s, and the debt follows.
+- **A slow destination.** It compared its latency only with its sources', and stayed at the minimum window. After 50 adjustments at
+  that minimum, its own latency now counts if it is higher. `simulated_growth --servers 24 --added-servers 8 --clients 8
+  --workers 400 --rate 2000 --preload 6000 --preload-bytes 20000 --slow-servers 3` took 65 s and then 21, against 4 s without slow servers. The
+  p99 stayed at 38 ms, and the p99.9 rose from 50 to 156. This fits the tail at 160 servers, but was not repeated there.

@@ -72,7 +72,8 @@ measured them only together, with everything else between the two commits, and o
 ## Open
 
 - **The tail of a migration.** In one run 95% of the files took 52 s and the rest 45 s. In the other, three shards had 41
-  files left after 179 s, at 2 files per second. The cause was not examined; slow machines at the minimum rate are likely.
+  files left after 179 s, at 2 files per second. Slow machines at the minimum window reproduce it in the
+  simulator ([rebalance-pacing.md](rebalance-pacing.md#moves-that-stopped)); the fix has not run on separate machines.
 - **Throughput per server still falls with the server count**, to about 60%, although messages per operation hardly rise.
   A connection probably carries fewer messages per packet.
 - **A bulk upload can starve on the slowest server.** 3,000 workers wrote files of 1-4 MiB in a closed loop. In one of four
