@@ -5,8 +5,8 @@
 #include <array>
 #include <condition_variable>
 #include <deque>
+#include <future>
 #include <mutex>
-#include <thread>
 #include <vector>
 
 #include "production/async_writer.h"
@@ -15,7 +15,10 @@
 namespace hlfs {
 namespace {
 
-// Starts a thread whenever work finds none idle, up to a limit. The destructor drops the work that has not started.
+constexpr Duration kIdleThreadTimeout = 3s;
+
+// Starts a thread whenever work finds none idle, up to a limit. A thread that stays idle ends, which returns its
+// allocator cache of up to several MiB. The destructor drops the work that has not started.
 class WorkerPool {
  public:
   WorkerPool(const char* thread_name, size_t thread_limit) : thread_name_(thread_name), thread_limit_(thread_limit) {}
@@ -27,7 +30,7 @@ class WorkerPool {
       is_stopping_ = true;
     }
     work_available_.notify_all();
-    for (std::thread& thread : threads_) thread.join();
+    threads_.clear();
   }
 
   void submit_work(Callback work) {
@@ -35,9 +38,13 @@ class WorkerPool {
     {
       const std::lock_guard lock(mutex_);
       queue_.push_back(std::move(work));
-      needs_thread = queue_.size() + busy_count_ > threads_.size() && threads_.size() < thread_limit_;
+      needs_thread = queue_.size() + busy_count_ > thread_count_ && thread_count_ < thread_limit_;
+      if (needs_thread) ++thread_count_;
     }
-    if (needs_thread) threads_.emplace_back([this] { run_worker(); });
+    if (needs_thread) {
+      std::erase_if(threads_, [](const auto& thread) { return thread.wait_for(0s) == std::future_status::ready; });
+      threads_.push_back(std::async(std::launch::async, [this] { run_worker(); }));
+    }
     work_available_.notify_one();
   }
 
@@ -46,8 +53,11 @@ class WorkerPool {
     pthread_setname_np(pthread_self(), thread_name_);
     std::unique_lock lock(mutex_);
     while (true) {
-      work_available_.wait(lock, [this] { return is_stopping_ || !queue_.empty(); });
-      if (is_stopping_) return;
+      work_available_.wait_for(lock, kIdleThreadTimeout, [this] { return is_stopping_ || !queue_.empty(); });
+      if (is_stopping_ || queue_.empty()) {
+        --thread_count_;
+        return;
+      }
       Callback work = std::move(queue_.front());
       queue_.pop_front();
       ++busy_count_;
@@ -60,10 +70,11 @@ class WorkerPool {
 
   const char* const thread_name_;
   const size_t thread_limit_;
-  std::vector<std::thread> threads_;  // Used by the submitting thread only.
+  std::vector<std::future<void>> threads_;  // Used by the submitting thread only. Each destructor joins.
   std::mutex mutex_;
   std::condition_variable work_available_;
   std::deque<Callback> queue_;
+  size_t thread_count_ = 0;
   size_t busy_count_ = 0;
   bool is_stopping_ = false;
 };
