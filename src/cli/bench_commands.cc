@@ -11,7 +11,6 @@
 #include "bench/report_json.h"
 #include "bench/workloads.h"
 #include "cli/commands.h"
-#include "common/experiment.h"
 #include "config/config.h"
 #include "production/tls_network.h"
 
@@ -84,8 +83,7 @@ bench::BenchHooks build_hooks(const BenchArguments& arguments) {
 void run_generator_thread(bench::Bench& run, size_t index, const Config& config, const ClientOptions& client_options,
                           uint32_t client_count) {
   EventLoop loop;
-  TlsNetwork network(loop, config.credentials,
-                     {.socket_thread_utilization = KNOB("HLFS_CLIENT_UTILIZATION", 200) / 100.0});
+  TlsNetwork network(loop, config.credentials);
   std::deque<Client> clients;
   std::vector<Client*> client_pointers(client_count);
   for (Client*& pointer : client_pointers)

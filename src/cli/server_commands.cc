@@ -3,7 +3,6 @@
 
 #include "cli/admin_session.h"
 #include "cli/commands.h"
-#include "common/experiment.h"
 #include "config/address_list.h"
 #include "monitoring/http_server.h"
 #include "monitoring/metrics_format.h"
@@ -73,7 +72,7 @@ Status run_server(const std::string& config_path, const RunOptions& options) {
   Future<bool> termination_request;
   loop.handle_termination_signals([&] { termination_request.set_value(true); });
   TlsNetworkOptions network_options;
-  if (has_spare_processors()) network_options.socket_thread_utilization = KNOB("HLFS_SEND_UTILIZATION", 90) / 100.0;
+  if (has_spare_processors()) network_options.socket_thread = SocketThreadThresholds{};
   TlsNetwork network(loop, config.credentials, network_options);
   HLFS_TRY_ASSIGN(const std::unique_ptr<Disk> disk, open_posix_disk(config.data_directory, loop));
   Status status;

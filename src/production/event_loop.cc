@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/check.h"
+#include "common/experiment.h"
 #include "production/busy_poll_policy.h"
 #include "production/event_descriptor.h"
 #include "production/poller.h"
@@ -21,7 +22,7 @@ namespace hlfs {
 namespace {
 
 constexpr Duration kMaximumDelay = 24h * 365;
-constexpr Duration kUtilizationWindow = 20ms;
+constexpr Duration kSaturationWindow = 20ms;
 
 Duration read_clock(clockid_t clock_id) {
   timespec time{};
@@ -67,9 +68,10 @@ struct EventLoop::State {
   void wait_for_events() {
     const Instant start_time = read_time();
     const Instant deadline = timers.get_first_deadline();
-    record_period(start_time, 1);
+    record_period(start_time, start_time - period_start_time >= KNOB("HLFS_LONG_US", 500) * 1us ? 1 : 0);
     if (deadline <= start_time) return poller.wait_for_events(0s);
-    if (!poll_for_events(start_time, std::min(deadline, start_time + poll_policy.get_poll_duration(start_time)))) {
+    if ((KNOB("HLFS_NO_POLL", 0) && saturation > 0.5) ||
+        !poll_for_events(start_time, std::min(deadline, start_time + poll_policy.get_poll_duration(start_time)))) {
       sleep_until_event(deadline);
     }
     const Instant end_time = read_time();
@@ -78,9 +80,9 @@ struct EventLoop::State {
   }
 
   // Adds the time since the previous call to the moving average.
-  void record_period(Instant end_time, double period_utilization) {
+  void record_period(Instant end_time, double period_saturation) {
     const std::chrono::duration<double> duration = end_time - std::exchange(period_start_time, end_time);
-    utilization += (period_utilization - utilization) * (duration / (duration + kUtilizationWindow));
+    saturation += (period_saturation - saturation) * (duration / (duration + kSaturationWindow));
   }
 
   // Returns false if nothing has happened by `deadline`.
@@ -140,7 +142,7 @@ struct EventLoop::State {
   Poller poller;
   BusyPollPolicy poll_policy;
   Instant period_start_time = read_time();
-  double utilization = 0;
+  double saturation = 0;
   std::mt19937_64 random_generator = create_random_generator();
   TimerQueue<Callback> timers;
   boost::intrusive::list<FlushHook, boost::intrusive::constant_time_size<false>> flush_hooks;
@@ -201,7 +203,7 @@ void EventLoop::enable_busy_polling() { state_->poll_policy = BusyPollPolicy(kBu
 
 void EventLoop::expect_event() { state_->poll_policy.expect_event(read_time()); }
 
-double EventLoop::get_utilization() const { return state_->utilization; }
+double EventLoop::get_saturation() const { return state_->saturation; }
 
 void EventLoop::schedule_flush(FlushHook& hook) {
   if (!hook.is_linked()) state_->flush_hooks.push_back(hook);

@@ -50,8 +50,9 @@ class EventLoop final : public Runtime {
   void enable_busy_polling();
   // With busy polling, the loop also polls for a moment from now on, because a completion or a reply is due.
   void expect_event();
-  // The share of the last few milliseconds, from 0 to 1, in which the loop was neither polling nor sleeping.
-  double get_utilization() const;
+  // The share of the last few milliseconds, from 0 to 1, that the loop spent in long iterations. At half of its peak
+  // throughput a loop is rarely idle either, but its batches of events are small.
+  double get_saturation() const;
   // Calls hook.callback once before the loop waits again. Does nothing if `hook` is already scheduled.
   void schedule_flush(FlushHook& hook);
   // Calls `callback` from the loop on every SIGTERM and SIGINT. For one loop per process.

@@ -19,7 +19,6 @@
 #include <fstream>
 
 #include "common/event_counter.h"
-#include "common/experiment.h"
 
 namespace hlfs {
 namespace {
@@ -106,10 +105,10 @@ rocksdb::Options make_shared_options() {
   options.level_compaction_dynamic_level_bytes = true;
   options.compression = rocksdb::kLZ4Compression;
   // Every file of level 0 spans all tables, so its compaction rewrites the whole next level.
-  options.level0_file_num_compaction_trigger = KNOB("HLFS_OLD_COMPACTION", 0) ? 4 : kLevel0CompactionTrigger;
+  options.level0_file_num_compaction_trigger = kLevel0CompactionTrigger;
   // Only a bulk deletion triggers a compaction. Ordinary load leaves several thousand adjacent tombstones in each file.
   options.table_properties_collector_factories.push_back(rocksdb::NewCompactOnDeletionCollectorFactory(
-      KNOB("HLFS_OLD_COMPACTION", 0) ? 4096 : 32768, KNOB("HLFS_OLD_COMPACTION", 0) ? 2048 : 30000));
+      /*sliding_window_size=*/32768, /*deletion_trigger=*/30000));
   // Spreads the writeback of a new file, which would otherwise delay log syncs.
   options.bytes_per_sync = 256 << 10;
   // Otherwise the protocol thread deletes the files that its iterator was the last to use.

@@ -8,6 +8,7 @@
 
 #include "production/event_loop.h"
 #include "production/loop_thread.h"
+#include "production/tls_network.h"
 
 namespace hlfs {
 
@@ -15,10 +16,11 @@ namespace hlfs {
 // thread starts with the first job, and the destructor waits for all jobs.
 class SocketThread {
  public:
-  SocketThread(EventLoop& loop, double minimum_utilization) : loop_(loop), minimum_utilization_(minimum_utilization) {}
+  SocketThread(EventLoop& loop, SocketThreadThresholds thresholds) : loop_(loop), thresholds_(thresholds) {}
 
   // Whether the loop is so busy that a job is worth its latency.
-  bool is_recommended() const { return loop_.get_utilization() >= minimum_utilization_; }
+  bool should_write() const { return loop_.get_saturation() >= thresholds_.write; }
+  bool should_read() const { return loop_.get_saturation() >= thresholds_.read; }
 
   // Runs `job` on the thread, then `on_finished(result of job)` on the loop, which also destroys it. Both happen in
   // the order of the calls.
@@ -32,7 +34,7 @@ class SocketThread {
 
  private:
   EventLoop& loop_;
-  double minimum_utilization_;
+  SocketThreadThresholds thresholds_;
   std::optional<LoopThread> thread_;
 };
 

@@ -43,7 +43,7 @@ class Transport {
   Transport(EventLoop& loop, const Credentials& credentials, TlsNetworkOptions options)
       : loop_(loop), context_(credentials), options_(options) {
     HLFS_CHECK(options.bulk_thread_count > 0 && options.maximum_handshake_count > 0);
-    if (options.socket_thread_utilization) socket_thread_.emplace(loop, *options.socket_thread_utilization);
+    if (options.socket_thread) socket_thread_.emplace(loop, *options.socket_thread);
     if (!options.uses_control_thread) return;
     EventLoop& control_loop = control_thread_.emplace().get_loop();
     control_loop.post([&control_loop] { control_loop.enable_busy_polling(); });

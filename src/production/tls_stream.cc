@@ -111,7 +111,7 @@ void TlsStream::handle_readable() {
     const Result<std::string_view> input = receive_bytes(kRecordBytes);
     if (!input) return fail(input.error());
     if (!input->empty()) start_handshake_step(*input);
-  } else if (should_use_job()) {
+  } else if (should_read_in_job()) {
     read_job_count_ < kMaximumReadJobCount ? start_read_job() : set_reading(false);
   } else if (const Status status = read_messages(std::bind_front(&TlsStream::deliver_message, this)); !status) {
     fail(status.error());
@@ -124,7 +124,7 @@ void TlsStream::handle_writable() {
   // A read job never uses writer_.
   if (writer_.get_size() == 0) std::swap(writer_, queued_frames_);
   if (writer_.get_size() == 0 && !is_waiting_for_writable_) return;
-  if (!should_use_job()) return finish_write(write_frames());
+  if (!should_write_in_job()) return finish_write(write_frames());
   count_event<"network.write_job_started">();
   is_write_job_running_ = true;
   set_waiting_for_writable(false);

@@ -55,7 +55,10 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   Result<bool> run_handshake_step();
   void finish_handshake_step(const Result<bool>& is_authenticated);
   bool has_jobs() const { return is_write_job_running_ || read_job_count_ > 0; }
-  bool should_use_job() const { return socket_thread_ != nullptr && (has_jobs() || socket_thread_->is_recommended()); }
+  bool should_read_in_job() const { return has_jobs() || (socket_thread_ != nullptr && socket_thread_->should_read()); }
+  bool should_write_in_job() const {
+    return has_jobs() || (socket_thread_ != nullptr && socket_thread_->should_write());
+  }
   void start_read_job();
   bool deliver_message(Message message);
   void finish_write(const Result<bool>& is_complete);

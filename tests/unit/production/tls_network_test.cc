@@ -320,7 +320,8 @@ class SocketThreadTest : public TlsNetworkTest {
     ASSERT_TRUE(wait_until([&] { return has_run; }));
   }
 
-  TlsNetwork network_{loop_, client_credentials_, {.handshake_timeout = kTestTimeout, .socket_thread_utilization = 0}};
+  TlsNetwork network_{
+      loop_, client_credentials_, {.handshake_timeout = kTestTimeout, .socket_thread = SocketThreadThresholds{0, 0}}};
   RecordedConnection outgoing_{network_.connect(address_, GetParam())};
 };
 
@@ -373,11 +374,12 @@ TEST_P(SocketThreadTest, HandlerMayDestroyItsConnection) {
   EXPECT_EQ(message_count, 1);
 }
 
-TEST_P(SocketThreadTest, OrderIsKeptWhileTheUtilizationCrossesTheThreshold) {
+TEST_P(SocketThreadTest, OrderIsKeptWhileTheSaturationCrossesTheThreshold) {
   const ExpectedEvents events{"network.read_job_started", "network.write_job_started"};
   constexpr double kThreshold = 0.5;
-  TlsNetwork network(loop_, server_credentials_,
-                     {.handshake_timeout = kTestTimeout, .socket_thread_utilization = kThreshold});
+  TlsNetwork network(
+      loop_, server_credentials_,
+      {.handshake_timeout = kTestTimeout, .socket_thread = SocketThreadThresholds{kThreshold / 2, kThreshold}});
   const RecordedListener echo(network, kLoopback);
   const RecordedConnection outgoing(network.connect(echo.listener->get_address(), Lane::kControl));
   ASSERT_TRUE(wait_until([&] { return !echo.accepted.empty(); }));
@@ -392,7 +394,7 @@ TEST_P(SocketThreadTest, OrderIsKeptWhileTheUtilizationCrossesTheThreshold) {
           {bodies.emplace_back(fmt::format("{:{}}", bodies.size(), bodies.size() * 97 % 20'000 + 1))});
       if (is_busy) std::this_thread::sleep_for(1ms);
       loop_.run_task(sleep_for(loop_, is_busy ? 0ms : 5ms));
-      matching_count += int{(loop_.get_utilization() >= kThreshold) == is_busy};
+      matching_count += int{is_busy ? loop_.get_saturation() >= kThreshold : loop_.get_saturation() < kThreshold / 2};
     }
   }
   ASSERT_TRUE(wait_until([&] { return outgoing.bodies.size() == bodies.size(); }));
