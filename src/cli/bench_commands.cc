@@ -28,7 +28,7 @@ struct BenchArguments {
   std::string large_size = "1M-4M";
   std::optional<std::string> reference_size;
   std::optional<std::string> preload_size;
-  uint32_t thread_count = std::clamp(get_processor_count() / 4, 1U, 8U);
+  uint32_t thread_count = std::clamp((get_processor_count() + 1) / 4, 1U, 8U);
   uint32_t clients_per_thread = 2;
   uint32_t content_cache_mib = 64;
   std::string ready_file;
