@@ -133,23 +133,23 @@ def run_mount_growth(arguments: Namespace) -> Json:
     """Adds servers under an open loop on 4 mounts. Each period has its own process, whose report has no timeline."""
     with start_fresh_cluster(arguments, POSIX_MOUNT_COUNT) as cluster, contextlib.ExitStack() as stack:
         archive = stack.enter_context(start_bench(cluster, "--seconds", 0, "--preload", arguments.preload))
-        warmup, before, during = loads = [stack.enter_context(start_posix_load(
+        loads = {name: stack.enter_context(start_posix_load(
             arguments.posix_load, cluster.list_mounts(), "--seconds", UNLIMITED_SECONDS, "--threads", arguments.workers,
-            "--rate", arguments.rate, *arguments.load_options)) for _ in range(3)]
+            "--rate", arguments.rate, *arguments.load_options))
+            for name in ("warmup", "before", "during", "after")}
         start_together(archive)
-        for load in loads:
+        for load in loads.values():
             load.wait_until_ready()
         cluster.run_command("rebalance", "wait")
-        for load, seconds in ((warmup, arguments.warmup), (before, arguments.seconds)):
-            load.start_measurement()
-            time.sleep(seconds)
-            load.stop_measurement()
-        during.start_measurement()
+        loads["warmup"].measure_for(arguments.warmup)
+        loads["before"].measure_for(arguments.seconds)
+        loads["during"].start_measurement()
         migration = grow_cluster(cluster, arguments.added_servers, time.time())
-        during.stop_measurement()
-        _, before_report, during_report = (summarize_report(load.collect_report()) for load in loads)
-        result = {"moved_share": compute_moved_share(archive.collect_report()), "fsck": cluster.check_file_system()}
-    return result | {"before": before_report, "during": during_report, "migration": migration}
+        loads["during"].stop_measurement()
+        loads["after"].measure_for(AFTER_SECONDS)
+        result: Json = {name: summarize_report(load.collect_report()) for name, load in loads.items()}
+        result |= {"moved_share": compute_moved_share(archive.collect_report()), "fsck": cluster.check_file_system()}
+    return result | {"migration": migration}
 
 
 def run_data(arguments: Namespace) -> Json:

@@ -38,6 +38,11 @@ class Load:
     def stop_measurement(self) -> None:
         (self.directory / "stop").touch()
 
+    def measure_for(self, seconds: float) -> None:
+        self.start_measurement()
+        time.sleep(seconds)
+        self.stop_measurement()
+
     def collect_report(self, allows_problems: bool = False) -> Json:
         """Starts the final verification. Raises after an error or a wrong answer, unless `allows_problems`."""
         (self.directory / "verify").touch()
