@@ -88,6 +88,8 @@ It took three steps, each for what the previous one left:
 2. **Refusing an outdated `..`.** Until the repair, a request of the holder outside the moved tree waits and gets `ESTALE`. The
    kernel ignores that error in a revalidation and would detach the mounts below the entry, so the next request of that path
    gets it. The first version refused the thread's next request of any kind, and failed a `mknod` after an unrelated `O_PATH` open.
+   The second still refused absolute paths: an audit had 41 false errors in 104 moves. The mount now reads the call's arguments
+   from `/proc` and refuses only those with `..`.
 3. **Delaying the acknowledgment.** `getcwd` cannot be refused. The home therefore tells the polling clients of the committed
    rename, and replies when they have repaired their trees.
 

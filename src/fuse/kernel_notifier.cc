@@ -7,6 +7,7 @@
 #include <climits>
 
 #include "fuse/mount_paths.h"
+#include "fuse/system_call.h"
 
 namespace hlfs {
 
@@ -72,6 +73,12 @@ Task<bool> KernelNotifier::resolve_path(std::vector<std::string> names) {
 
 NodeId KernelNotifier::get_working_directory(uint32_t thread_id) const {
   return find_working_directory(device_, std::to_string(thread_id));
+}
+
+Task<std::optional<bool>> KernelNotifier::uses_parent_component(uint32_t thread_id) {
+  const auto result = std::make_shared<std::optional<bool>>();
+  co_await run_on_thread([result, thread_id](fuse_session*) { *result = read_parent_component(thread_id); });
+  co_return *result;
 }
 
 Task<std::vector<NodeId>> KernelNotifier::list_working_directories() {

@@ -88,6 +88,7 @@ Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_i
         ancestor_check_.limit_timeout(directory, entry_timeouts_.grant_timeout(caller.thread_id, directory));
   } else {
     thread.resolved_node_id = entry.node_id;
+    if (has_parent_component(entry.attributes.symlink_target())) paths_.observe_parent_link(caller.thread_id);
     if (prefetching_lookup_count_ > 0) --prefetching_lookup_count_;
   }
   co_return entry;
@@ -99,6 +100,7 @@ Task<Result<NodeEntry>> MountedFileSystem::lookup_for_repair(const Node& parent,
     nodes_.mark_as_missing(parent.id, name);
     co_return Failure(file.error());
   }
+  nodes_.get_node(parent.id).has_subdirectory = true;
   Node* node = path_repair_.find_moved_node(parent, name, *file);
   if (node == nullptr) co_return add_entry(parent, name, std::move(*file));
   ++node->lookup_count;

@@ -110,7 +110,10 @@ ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count,
   auto& session = static_cast<KernelSession&>(*static_cast<RequestContext*>(context));
   const auto& header = *static_cast<const fuse_out_header*>(parts[0].iov_base);
   const bool is_notification = header.unique == 0;  // From a thread of the KernelNotifier.
-  if (is_notification) return writev(descriptor, parts, part_count);
+  if (is_notification) {
+    std::ignore = writev(descriptor, parts, part_count);  // libfuse would log the expected errors.
+    return header.len;
+  }
   if (!session.is_initialized_ && part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
     const auto& request = *reinterpret_cast<fuse_init_in*>(static_cast<fuse_in_header*>(session.buffer_.mem) + 1);
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);

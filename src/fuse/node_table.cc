@@ -126,6 +126,7 @@ void NodeTable::move_node(Node& node, const Node& new_parent, const std::string&
   // The kernel never creates a cycle, so it has moved another node of that name.
   if (node.id == new_parent.id || std::ranges::count(get_ancestor_ids(new_parent.id), node.id) != 0) return;
   node.parent_id = new_parent.id;
+  if (node.type == proto::FILE_TYPE_DIRECTORY) get_node(new_parent.id).has_subdirectory = true;
   node.name = {new_parent.file_id, new_name};
   node.is_private = false;
   node.is_name_missing = false;

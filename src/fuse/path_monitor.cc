@@ -25,8 +25,8 @@ constexpr Duration kDrainInterval = 1ms;
 constexpr Duration kAttemptTimeout = 250ms;
 // A directory's rename through this mount may itself wait for the other mount's repair, and block this one's.
 constexpr Duration kMutualWaitTimeout = 20ms;
-// A process must not lose its absolute paths if the repair keeps failing, as it does without the mount point.
-constexpr Duration kMaximumRefusalDuration = 5s;
+// Afterwards no request waits for the repair, and only calls that are known to contain ".." are refused.
+constexpr Duration kRepairTimeout = 5s;
 constexpr Duration kPendingRefusalTimeout = 100ms;
 
 }  // namespace
@@ -64,12 +64,10 @@ void PathMonitor::observe_release(NodeId node_id) {
 }
 
 ScopeGuard PathMonitor::register_rename(Node* source) {
-  ++rename_count_;
-  if (source == nullptr || source->type != proto::FILE_TYPE_DIRECTORY) return ScopeGuard([this] { --rename_count_; });
+  if (source == nullptr || source->type != proto::FILE_TYPE_DIRECTORY) return {};
   ++directory_rename_count_;
   source->is_being_renamed = true;
   return ScopeGuard([this, node_id = source->id] {
-    --rename_count_;
     --directory_rename_count_;
     if (Node* node = nodes_.find_node(node_id)) node->is_being_renamed = false;
   });
@@ -77,15 +75,15 @@ ScopeGuard PathMonitor::register_rename(Node* source) {
 
 void PathMonitor::handle_recall(FileId directory_id) {
   check_threads();
-  for (const auto& [watched_id, watch] : watches_) {
-    for (const Node* node : get_path(watched_id)) {
-      if (node->file_id == directory_id) start_check(*node);
-    }
+  auto position = confirmed_nodes_.lower_bound({directory_id, 0});
+  for (; position != confirmed_nodes_.end() && position->first == directory_id; ++position) {
+    if (const Node* node = nodes_.find_node(position->second); node != nullptr && is_watched(*node)) start_check(*node);
   }
 }
 
 void PathMonitor::start_checks() {
   confirmed_until_ = Instant::max();
+  confirmed_nodes_.clear();
   for (const auto& [watched_id, watch] : watches_) {
     for (const Node* node : get_path(watched_id)) start_check(*node);
   }
@@ -120,6 +118,7 @@ bool PathMonitor::is_confirmed(const Node& node) {
   if (node.id == kRootNodeId || node.is_deleted) return true;
   const std::optional<DirectoryLease> lease = client_.find_lease(node.name, get_time());
   if (!lease || lease->attributes.file_id() != node.file_id) return false;
+  confirmed_nodes_.emplace(node.file_id, node.id);
   if (lease->expiry < confirmed_until_) {
     confirmed_until_ = lease->expiry;
     expiry_timer_.start(confirmed_until_ - get_time(), [this] { start_checks(); });
@@ -143,7 +142,7 @@ Task<> PathMonitor::run_check(NodeId node_id, std::shared_ptr<Check> check) {
     const Duration interval =
         std::min(age / kAgePerPollInterval, is_repair_expected(*check) ? kRetryInterval : kMaximumPollInterval);
     const Node* node = nodes_.find_node(node_id);
-    if (node == nullptr || is_confirmed(*node) || !is_watched(node_id)) break;
+    if (node == nullptr || is_confirmed(*node) || !is_watched(*node)) break;
     co_await wait_with_timeout(runtime_, check->poll_requested, kMinimumPollInterval + interval);
   }
   if (const Node* node = nodes_.find_node(node_id); node != nullptr && node->is_deleted)
@@ -151,7 +150,10 @@ Task<> PathMonitor::run_check(NodeId node_id, std::shared_ptr<Check> check) {
   checks_.erase(node_id);
   check->is_finished = true;
   check->attempt_finished.notify_all();
-  if (check->detected_at) start_checks();
+  // The node may have other ancestors now.
+  if (const Node* node = nodes_.find_node(node_id); node != nullptr && (check->detected_at || is_confirmed(*node))) {
+    for (const Node* ancestor : get_path(node_id)) start_check(*ancestor);
+  }
 }
 
 Task<bool> PathMonitor::detect_move(NodeId node_id, Check& check) {
@@ -213,12 +215,18 @@ bool PathMonitor::take_pending_refusal(uint32_t thread_id, NodeId node_id) {
 Task<bool> PathMonitor::wait_for_repairs(uint32_t thread_id, NodeId node_id) {
   bool may_be_wrong = false;
   for (bool has_finished_repair = true; std::exchange(has_finished_repair, false);) {
-    for (const auto checks = checks_; const auto& [checked_id, check] : checks) {
+    for (const auto checks = find_held_checks(thread_id, node_id); const auto& [checked_id, check] : checks) {
       const bool is_outside = !is_within(node_id, checked_id);
-      if (is_outside ? !is_held_by(thread_id, checked_id) : !watches_.contains(node_id)) continue;
+      std::optional<bool> uses_parent = parent_link_times_.contains(thread_id);
+      if (is_outside && !*uses_parent) {
+        const auto result =
+            co_await run_with_timeout(runtime_, kAttemptTimeout, kernel_cache_.uses_parent_component(thread_id));
+        uses_parent = result.value_or(std::nullopt);
+        if (!uses_parent.value_or(true)) continue;
+      }
       if (!check->detected_at) co_await detect_move(checked_id, *check);
+      may_be_wrong |= is_outside && check->has_other_parent && uses_parent.value_or(is_repair_expected(*check));
       if (!is_repair_expected(*check)) continue;
-      may_be_wrong |= is_outside && check->has_other_parent;
       check->poll_requested.notify_all();
       if (!check->is_finished) co_await wait_with_timeout(runtime_, check->attempt_finished, kAttemptTimeout);
       has_finished_repair |= check->is_finished;  // The directory may have been moved again.
@@ -227,26 +235,35 @@ Task<bool> PathMonitor::wait_for_repairs(uint32_t thread_id, NodeId node_id) {
   co_return may_be_wrong;
 }
 
+PathMonitor::Checks PathMonitor::find_held_checks(uint32_t thread_id, NodeId node_id) {
+  Checks checks;
+  const auto add_checks = [&](NodeId held_id) {
+    for (const Node* node : get_path(held_id)) {
+      if (const auto check = checks_.find(node->id); check != checks_.end()) checks.insert(*check);
+    }
+  };
+  if (watches_.contains(node_id)) add_checks(node_id);
+  if (thread_id == 0 || checks_.empty()) return checks;
+  add_checks(kernel_cache_.get_working_directory(thread_id));
+  for (const auto& [watched_id, watch] : watches_) {
+    if (watch.handle_count != 0 && watch.opener_thread_id == thread_id) add_checks(watched_id);
+  }
+  return checks;
+}
+
 bool PathMonitor::is_repair_expected(const Check& check) {
-  return check.detected_at && (rename_count_ != 0 || get_time() < *check.detected_at + kMaximumRefusalDuration);
+  return check.detected_at && get_time() < *check.detected_at + kRepairTimeout;
 }
 
 bool PathMonitor::is_within(NodeId node_id, NodeId ancestor_id) {
-  return std::ranges::count(get_path(node_id), ancestor_id, &Node::id) != 0;
+  const Node* node = nodes_.find_node(node_id);
+  while (node != nullptr && node->id != ancestor_id) node = nodes_.find_node(node->parent_id);
+  return node != nullptr;
 }
 
-bool PathMonitor::is_watched(NodeId node_id) {
-  return std::ranges::any_of(watches_, [&](const auto& element) { return is_within(element.first, node_id); });
-}
-
-bool PathMonitor::is_held_by(uint32_t thread_id, NodeId node_id) {
-  if (thread_id == 0) return false;
-  const auto is_opened_within = [&](const auto& element) {
-    const auto& [watched_id, watch] = element;
-    return watch.handle_count != 0 && watch.opener_thread_id == thread_id && is_within(watched_id, node_id);
-  };
-  return std::ranges::any_of(watches_, is_opened_within) ||
-         is_within(kernel_cache_.get_working_directory(thread_id), node_id);
+bool PathMonitor::is_watched(const Node& node) {
+  const auto is_below = [&](const auto& element) { return is_within(element.first, node.id); };
+  return watches_.contains(node.id) || (node.has_subdirectory && std::ranges::any_of(watches_, is_below));
 }
 
 void PathMonitor::check_threads() {
@@ -260,6 +277,8 @@ Task<> PathMonitor::maintain_watches() {
     co_await sleep_for(runtime_, kMaintenanceInterval);
     const Instant now = get_time();
     std::erase_if(pending_refusals_, [now](const auto& element) { return element.second.expiry <= now; });
+    std::erase_if(parent_link_times_,
+                  [now](const auto& element) { return element.second + kMaintenanceInterval < now; });
     std::erase_if(watches_, [&](const auto& element) {
       if (now <= element.second.expiry) return false;
       if (Node* node = nodes_.find_node(element.first)) node->is_working_directory = false;

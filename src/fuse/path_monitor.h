@@ -21,6 +21,8 @@ class PathMonitor {
   void watch_directory(NodeId node_id);
   void watch_working_directory(NodeId node_id);
   void observe_possible_chdir(uint32_t thread_id) { unchecked_thread_ids_.insert(thread_id); }
+  // For the lookup of a symbolic link whose target contains "..".
+  void observe_parent_link(uint32_t thread_id) { parent_link_times_[thread_id] = get_time(); }
   void observe_open(NodeId node_id, uint32_t thread_id);
   void observe_release(NodeId node_id);
   // For the duration of a rename through this mount, which holds kernel locks. `source` may be null.
@@ -55,6 +57,8 @@ class PathMonitor {
     Notifier attempt_finished;
   };
 
+  using Checks = std::map<NodeId, std::shared_ptr<Check>>;
+
   struct PendingRefusal {
     NodeId parent_id = 0;
     NodeId child_id = 0;
@@ -77,8 +81,9 @@ class PathMonitor {
   // Whether the repair of a detected move can still be expected to succeed.
   bool is_repair_expected(const Check& check);
   bool is_within(NodeId node_id, NodeId ancestor_id);
-  bool is_watched(NodeId node_id);
-  bool is_held_by(uint32_t thread_id, NodeId node_id);
+  bool is_watched(const Node& node);
+  // Returns the checks on the paths of `node_id` and of the directories that the thread holds.
+  Checks find_held_checks(uint32_t thread_id, NodeId node_id);
   void check_threads();
   Task<> maintain_watches();
   Task<> follow_working_directories();
@@ -90,10 +95,11 @@ class PathMonitor {
   KernelCache& kernel_cache_;
   PathRepair& repair_;
   std::map<NodeId, Watch> watches_;
-  std::map<NodeId, std::shared_ptr<Check>> checks_;
+  Checks checks_;
+  std::set<std::pair<FileId, NodeId>> confirmed_nodes_;  // Since the latest start_checks.
+  std::map<uint32_t, Instant> parent_link_times_;        // By thread id.
   std::map<uint32_t, PendingRefusal> pending_refusals_;  // By thread id.
   std::set<uint32_t> unchecked_thread_ids_;              // Their working directories may have changed.
-  size_t rename_count_ = 0;
   size_t directory_rename_count_ = 0;
   Instant confirmed_until_ = Instant::max();
   Timer expiry_timer_{runtime_};

@@ -4,7 +4,9 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
+#include <climits>
 #include <fstream>
 #include <sstream>
 #include <string>
@@ -23,16 +25,25 @@ int get_open_mask(uint64_t flags) {
   return (flags & O_ACCMODE) == O_RDONLY && (flags & O_TRUNC) == 0 ? R_OK : R_OK | W_OK;
 }
 
-}  // namespace
+using Arguments = std::array<uint64_t, 4>;  // No call has a path after these.
 
-std::optional<SystemCall> read_system_call(uint32_t thread_id) {
-  std::string line;
-  std::getline(std::ifstream("/proc/" + std::to_string(thread_id) + "/syscall"), line);
-  if (line == "running") return std::nullopt;
-  int number = 0;
-  std::array<uint64_t, 3> arguments{};
-  if (!(std::istringstream(line) >> number >> std::hex >> arguments[0] >> arguments[1] >> arguments[2]))
-    return SystemCall();
+// Takes every argument that points to readable memory for a path.
+std::optional<bool> find_parent_component(uint32_t thread_id, int number, Arguments arguments) {
+  if (number < 0 || number == SYS_io_uring_enter || number == SYS_io_uring_setup) return std::nullopt;
+#ifdef SYS_symlink
+  if (number == SYS_symlink) arguments[0] = 0;
+#endif
+  if (number == SYS_symlinkat) arguments[0] = 0;  // The link's target is not resolved.
+  const int descriptor = open(("/proc/" + std::to_string(thread_id) + "/mem").c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return std::nullopt;
+  const ScopeGuard closing([descriptor] { close(descriptor); });
+  return std::ranges::any_of(arguments, [descriptor](uint64_t address) {
+    std::array<char, PATH_MAX + 1> path{};
+    return pread(descriptor, path.data(), PATH_MAX, address) > 0 && has_parent_component(path.data());
+  });
+}
+
+SystemCall classify_call(int number, const Arguments& arguments) {
   switch (number) {
 #ifdef SYS_open
     case SYS_open:
@@ -61,6 +72,39 @@ std::optional<SystemCall> read_system_call(uint32_t thread_id) {
     default:
       return SystemCall{.may_open = number < 0};
   }
+}
+
+// Returns the call's number, which is -1 if it is unknown, or nothing if the thread has not blocked yet.
+std::optional<std::pair<int, Arguments>> read_arguments(uint32_t thread_id) {
+  std::string line;
+  std::getline(std::ifstream("/proc/" + std::to_string(thread_id) + "/syscall"), line);
+  if (line == "running") return std::nullopt;
+  int number = 0;
+  Arguments arguments{};
+  if (!(std::istringstream(line) >> number >> std::hex >> arguments[0] >> arguments[1] >> arguments[2] >> arguments[3]))
+    number = -1;
+  return std::pair(number, arguments);
+}
+
+}  // namespace
+
+std::optional<SystemCall> read_system_call(uint32_t thread_id) {
+  const auto call = read_arguments(thread_id);
+  if (!call) return std::nullopt;
+  return classify_call(call->first, call->second);
+}
+
+bool has_parent_component(std::string_view path) {
+  return path == ".." || path.starts_with("../") || path.ends_with("/..") ||
+         path.find("/../") != std::string_view::npos;
+}
+
+std::optional<bool> read_parent_component(uint32_t thread_id) {
+  for (int count = 0; count < kMaximumPollCount; ++count) {
+    if (const auto call = read_arguments(thread_id)) return find_parent_component(thread_id, call->first, call->second);
+    usleep(20);
+  }
+  return std::nullopt;
 }
 
 Task<SystemCall> wait_for_system_call(Runtime& runtime, SystemCallReader reader, uint32_t thread_id) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string_view>
 
 #include "runtime/runtime.h"
 #include "runtime/task.h"
@@ -15,6 +16,11 @@ struct SystemCall {
   bool has_unknown_flags = false;  // It does so with an access mode that is not among its arguments.
   int access_mask = 0;             // What an open or a connection needs to the last component of its path.
 };
+
+bool has_parent_component(std::string_view path);
+// Returns whether a path in the thread's system call contains "..", or nothing if the arguments are unreadable. May
+// block on a page of the mount.
+std::optional<bool> read_parent_component(uint32_t thread_id);
 
 // Returns nothing if the thread has not blocked yet.
 using SystemCallReader = std::optional<SystemCall> (*)(uint32_t thread_id);

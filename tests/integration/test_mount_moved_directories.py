@@ -143,6 +143,23 @@ def test_parent_is_never_outdated_while_mounts_move_the_directories_of_each_othe
                                             for offset in range(2))))
 
 
+def test_absolute_paths_are_not_refused_during_moves_of_the_working_directory(directories, monkeypatch):
+    def move_directory():
+        for source, target in ["ab", "ba"] * 20:
+            os.rename(second / source / "run", second / target / "run")
+
+    first, second = directories
+    (second / "a/run").mkdir(parents=True)
+    (second / "b").mkdir()
+    monkeypatch.chdir(first / "a/run")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        moves = executor.submit(move_directory)
+        while not moves.done():
+            os.symlink("target", first / "link")
+            os.unlink(first / "link")
+        moves.result()
+
+
 def test_unlink_in_the_parent_spares_the_former_parent(directories, monkeypatch):
     first, second = directories
     (second / "x/y").mkdir(parents=True)
