@@ -1,8 +1,5 @@
 #include "replication/state_machine.h"
 
-#include <google/protobuf/io/coded_stream.h>
-#include <google/protobuf/wire_format_lite.h>
-
 #include <optional>
 #include <string>
 #include <utility>
@@ -11,24 +8,6 @@
 #include "replication/blob_rows.h"
 
 namespace hlfs {
-namespace {
-
-// If `message` starts with the length-delimited field `field_number`, removes that and returns its content.
-std::optional<std::string_view> take_field(std::string_view& message, int field_number) {
-  using google::protobuf::internal::WireFormatLite;
-  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(message.data()),
-                                               static_cast<int>(message.size()));
-  uint32_t size = 0;
-  if (!input.ExpectTag(WireFormatLite::MakeTag(field_number, WireFormatLite::WIRETYPE_LENGTH_DELIMITED)) ||
-      !input.ReadVarint32(&size) || size > message.size() - input.CurrentPosition()) {
-    return std::nullopt;
-  }
-  const std::string_view content = message.substr(input.CurrentPosition(), size);
-  message.remove_prefix(input.CurrentPosition() + size);
-  return content;
-}
-
-}  // namespace
 
 proto::BlobId BlobKey::to_id() const {
   proto::BlobId id;
@@ -54,18 +33,6 @@ Result<StateMachine> StateMachine::create(std::shared_ptr<KeyValueStore> store) 
   return machine;
 }
 
-// Sets changes_ to the row writes, as views of `bytes`, and command_ to the other fields. Protobuf serializes fields
-// in the order of their numbers, so the writes come first.
-bool StateMachine::parse_command(std::string_view bytes) {
-  changes_.clear();
-  while (std::optional<std::string_view> write = take_field(bytes, proto::Command::kWritesFieldNumber)) {
-    const std::optional<std::string_view> key = take_field(*write, proto::RowWrite::kKeyFieldNumber);
-    changes_.push_back({key.value_or(""), take_field(*write, proto::RowWrite::kValueFieldNumber)});
-    if (!write->empty()) return false;
-  }
-  return command_.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) && command_.writes().empty();
-}
-
 // Returns whether the state has changed.
 bool StateMachine::update_state(const proto::LogEntry& entry) {
   const bool starts_term = entry.term() != state_.applied_term();
@@ -81,7 +48,12 @@ bool StateMachine::update_state(const proto::LogEntry& entry) {
 
 const proto::Command& StateMachine::apply_entry(const proto::LogEntry& entry) {
   const LogIndex index = store_->get_applied_index() + 1;
-  HLFS_CHECK(parse_command(entry.command()), "the command at index={} is malformed", index);
+  HLFS_CHECK(command_.ParseFromString(entry.command()), "the command at index={} is malformed", index);
+  changes_.clear();
+  for (const proto::RowWrite& write : command_.writes()) {
+    changes_.push_back(
+        {write.key(), write.has_value() ? std::optional<std::string_view>(write.value()) : std::nullopt});
+  }
   // Owns the bytes of the remaining changes. The reservation keeps their addresses stable.
   std::vector<std::string> strings;
   const bool changes_state = update_state(entry);

@@ -37,7 +37,7 @@ class StateMachine {
   // Fails with kUnknownVersion or kCorruption if the state row of `store` is not usable.
   static Result<StateMachine> create(std::shared_ptr<KeyValueStore> store);
 
-  // Applies the entry after get_applied(). The result lacks the row writes, and is valid until the next call.
+  // Applies the entry after get_applied(). The result is valid until the next call.
   const proto::Command& apply_entry(const proto::LogEntry& entry);
   // A snapshot with this state has replaced the rows.
   void adopt_state(const proto::ReplicaState& state) { state_ = state; }
@@ -53,7 +53,6 @@ class StateMachine {
  private:
   StateMachine() = default;
 
-  bool parse_command(std::string_view bytes);
   bool update_state(const proto::LogEntry& entry);
 
   std::shared_ptr<KeyValueStore> store_;
