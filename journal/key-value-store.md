@@ -47,6 +47,29 @@ are added; they were measured only together.
 - A scan from a prefix of one or two bytes remembers its first live key. The first version kept one such key per table,
   which helps only the first of the queues that share a table.
 
+## Compactions
+
+At the peak of the pipeline mix, 12 servers wrote 690 MB/s for 120 MB/s of replicated file content, and compactions took
+20 us per operation. Four clusters of 3 servers ran side by side for 24 s, at 18,700 to 20,700 operations per second each:
+
+| Variant | Compactions, us per operation | Written, MB/s | Resident, MiB |
+|---|---|---|---|
+| A compaction at 2,048 tombstones among 4,096 rows, or at 4 files in level 0 | 29.0 | 176 | 697 |
+| No trigger by tombstones | 8.8 | 114 | 596 |
+| The same, at 8 files (chosen) | 4.5 | 98 | 525 |
+| No trigger by tombstones, and values from 1 KiB in RocksDB's blob files | 2.9 | 87 | 195 |
+
+Ordinary load met the tombstone trigger, and each such compaction rewrote all inline content of the next level, because a
+file of level 0 spans every table. The trigger is now 30,000 among 32,768, which a bulk deletion still meets. Blob files were
+not chosen: each flush adds one, every one of them needs a descriptor, and deleted content is freed only with the oldest files.
+
+The background job's lookups of deleted keys read blocks of inline content into the block cache. They now stop at the
+filters and the cache (`may_contain`), and keep a tombstone when in doubt. A scan of one file or directory skips table files
+by a filter of their first 9 bytes, which was not measured by itself.
+
+With 12 servers, the new triggers and `may_contain` cut the compactions from 23-26 to 2-3 us per operation. The peak stayed the
+same (110,069 and 108,534 before, 113,034 and 108,018 after), because the protocol threads limit it.
+
 ## RocksDB 7.8.3 on a full disk
 
 A test on a small tmpfs found two defects.

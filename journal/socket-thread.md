@@ -4,11 +4,10 @@ At the library's peak the 12 protocol threads were saturated while 9 of 32 proce
 thread, a third of that to wake the receiver, `recv` 5% and TLS 7%. A permanent network thread had been rejected
 ([log-latency.md](log-latency.md)): it polls, and adds two handoffs to every message at any load.
 
-So a server passes this work to a second thread only while its event loop is saturated: from a utilization of 90%, averaged
-over 20 ms and without the time spent polling. Below that no job starts, and the thread sleeps or does not exist. A machine
-with fewer than 8 processors never uses it. The loop keeps `epoll`. A ready socket becomes a **read job** (`recv`, decrypt,
-parse frames), and the frames of one iteration a **write job** (encrypt, `send`). The loop executes the previous
-jobs' messages meanwhile.
+So a server passes this work to a second thread only while its event loop is saturated. The **saturation** is the share of
+the last 20 ms that went to iterations of at least 500 us. From 50%, the frames of one iteration become a **write job**
+(encrypt, `send`). From 90%, a ready socket also becomes a **read job** (`recv`, decrypt, parse frames), while the loop keeps
+`epoll`. Below that the thread sleeps or does not exist, and a machine with fewer than 8 processors never uses it.
 
 RESULTS
 
@@ -18,7 +17,7 @@ The protocol sees the same `Connection`: each direction delivers a prefix of wha
 
 - **One owner.** The TLS session, the parser, the socket and the frames being written are a stream's transfer state. Only the
   loop counts jobs, and it touches that state only at a count of zero; with a job outstanding, further work becomes a job
-  too, whatever the utilization. A read job never uses the outgoing frames, so the loop may refill those while no write job
+  too, whatever the saturation. A read job never uses the outgoing frames, so the loop may refill those while no write job
   runs. Both handoffs pass through the mutex of `EventLoop::post`.
 - **Order.** One thread runs the jobs in the order of their submission, and the loop runs their completions in that order. A
   read on the loop needs a count of zero, so every earlier message has been delivered. New frames wait in a second queue,
@@ -31,5 +30,5 @@ The protocol sees the same `Connection`: each direction delivers a prefix of wha
 - **Bounds.** A connection has at most two reads of 256 KiB undelivered. Queued bytes include those of a write job.
 - **Leases** are checked before a reply is queued, and a message could always be delayed after that.
 
-`SocketThreadTest` covers a close from either side during a job, a full socket, and a utilization that crosses the threshold
+`SocketThreadTest` covers a close from either side during a job, a full socket, and a saturation that crosses the threshold
 in both directions. It passes under ThreadSanitizer.
