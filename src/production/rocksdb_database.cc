@@ -201,6 +201,8 @@ class RocksDbReader : public Interface {
     rocksdb::ReadOptions options = options_;
     options.iterate_upper_bound = &upper_bound;
     options.total_order_seek = !has_one_prefix(begin, end);
+    // The scan of a whole table passes the blocks of its deleted rows too, which nothing reads again.
+    options.fill_cache = begin.size() > 1;
     const std::unique_ptr<rocksdb::Iterator> iterator(instance_->database->NewIterator(options));
     iterator->Seek(begin);
     while (iterator->Valid() && visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) {
