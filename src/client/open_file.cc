@@ -7,8 +7,6 @@ namespace {
 
 // A reader that does not start at offset 0 counts as sequential after this many contiguous bytes.
 constexpr uint64_t kSequentialThresholdBytes = 128 << 10;
-// A read of this length at offset 0 is followed by readahead at once.
-constexpr uint64_t kLargeFirstReadBytes = kTransferBlockBytes / 2;
 
 Status validate_lock(const FileLock& lock) {
   if (lock.first_offset <= lock.last_offset) return {};
@@ -43,8 +41,7 @@ uint64_t OpenFile::update_readahead(uint64_t offset, size_t length) {
   // The kernel's own readahead delivers the reads of a stream slightly out of order.
   const uint64_t distance = std::max(offset, next_read_offset_) - std::min(offset, next_read_offset_);
   const bool is_sequential = is_unchanged && distance <= std::min(sequential_bytes_, kTransferBlockBytes) / 2;
-  uint64_t window = is_sequential && sequential_bytes_ >= kSequentialThresholdBytes ? 4 * sequential_bytes_ : 0;
-  if (offset == 0 && length >= kLargeFirstReadBytes) window = 4 * std::min(length, window_limit);
+  const uint64_t window = is_sequential && sequential_bytes_ >= kSequentialThresholdBytes ? 4 * sequential_bytes_ : 0;
   const bool starts_stream = is_sequential || offset == 0;
   sequential_bytes_ = starts_stream ? std::min(sequential_bytes_ + std::min(length, window_limit), window_limit) : 0;
   next_read_offset_ = offset + length;

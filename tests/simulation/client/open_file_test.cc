@@ -117,12 +117,6 @@ TEST_F(OpenFileTest, ScanReadsAheadAndKeepsHotFilesCached) {
   EXPECT_EQ(count_new_events("client.content_fetched"), fetch_count);
 }
 
-TEST_F(OpenFileTest, LargeFirstReadStartsReadahead) {
-  ASSERT_OK(run_task(first_file_->truncate(2 * kTransferBlockBytes)));
-  ASSERT_OK(run_task(first_file_->read(0, kTransferBlockBytes / 2)));
-  EXPECT_EQ(count_new_events("client.content_fetched"), 2);
-}
-
 TEST_F(OpenFileTest, ReadNeverMixesCachedAndNewerContent) {
   ASSERT_OK(run_task(first_file_->write(0, Buffer(std::string(100'000, 'a')))));
   EXPECT_EQ(describe_content(run_task(first_file_->read(0, 1))), "a");
