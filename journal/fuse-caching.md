@@ -38,7 +38,8 @@ The remaining assumption is that a caller that sends no further request wakes up
 A timeout delays the next change of the directory, so only directories in continuous use get one. The first version
 counted all lookups since the node was created. `rm -rf` of a tree of 1,178 entries that had just been listed then took
 5.8-6.0 s, waiting at the directories; with only consecutive lookups counted it took 2.1 s (one run, on a busy machine).
-Run directories stay uncached, which leaves 1.1 requests per operation.
+Run directories stayed uncached, which left 1.1 requests per operation until
+[short timeouts](mount-throughput.md#short-timeouts-for-new-directories).
 
 A thread that has passed through 32 directories without changing anything gets 20 ms for every directory. `ls -lR` of 801
 entries then sends 889 lookups instead of 2,711. `rm -r` and `tar` never qualify, because each change resets the count.

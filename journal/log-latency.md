@@ -93,7 +93,8 @@ With these changes, parallel commit, read leases and [less CPU per operation](cp
 38,200 operations per second, against 16,100 to 17,100 for the tag `baseline`.
 
 Not tried: short kernel timeouts for run directories, which would save an estimated tenth of the FUSE requests and delay
-their next rename by 40 ms, and a comparison of the network thread on a quiet host.
+their next rename by 40 ms, and a comparison of the network thread on a quiet host. [mount-throughput.md](mount-throughput.md)
+has since adopted both.
 
 ## Stalls
 

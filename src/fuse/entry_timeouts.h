@@ -2,7 +2,7 @@
 //
 // Nothing is ever invalidated, because that takes the parent's lock in the kernel, which a rename or rmdir holds while
 // it waits for the recall. A recall instead waits until the kernel's timeouts have elapsed. journal/fuse-caching.md
-// has the measurements and the alternatives.
+// and journal/mount-throughput.md have the measurements and the alternatives.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
