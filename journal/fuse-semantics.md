@@ -108,6 +108,7 @@ Each process below moves its working directory through the other mount and then 
 | 4 on each mount | The moves of the others | 265 | 144 | 147 |
 
 Not built: the repairing thread could call `rename`, answered by the mount alone, and so queue for the mutex instead of trying it.
+The first version scanned every watch at each request and recall, which left 26 `stat` calls per second during 1,000 repairs.
 An idle `O_PATH` descriptor is visible only in `/proc/*/fd`, which is too large to read periodically.
 
 ## Former ancestors

@@ -41,7 +41,7 @@ Task<Result<Attributes>> MountedFileSystem::get_attributes(Caller caller, NodeId
   if (attributes && is_directory(*attributes) && node.parent_id != 0 &&
       attributes->parent_id() != node.name.directory_id) {
     paths_.watch_directory(node_id);
-    HLFS_CO_TRY(co_await paths_.check_request(caller.thread_id, node));
+    co_await paths_.wait_for_change(node.file_id);
   }
   // With a stored link count of 0 the kernel fails a link without a request, even if its source was only replaced.
   if (attributes && attributes->link_count() == 0) kernel_cache_.invalidate_attributes(node_id);

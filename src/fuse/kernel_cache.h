@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -32,8 +31,8 @@ class KernelCache {
   virtual bool is_resolving_thread(uint32_t thread_id) const = 0;
   // Returns 0 if the thread's working directory is elsewhere or unknown.
   virtual NodeId get_working_directory(uint32_t thread_id) const = 0;
-  // Whether a path in the thread's current system call contains "..", if that is known.
-  virtual Task<std::optional<bool>> uses_parent_component(uint32_t thread_id) = 0;
+  // Whether a path in the thread's current system call contains "..". False if it cannot be read.
+  virtual Task<bool> uses_parent_component(uint32_t thread_id) = 0;
   // Returns the nodes that are the working directory of a visible process.
   virtual Task<std::vector<NodeId>> list_working_directories() = 0;
 };

@@ -75,8 +75,8 @@ NodeId KernelNotifier::get_working_directory(uint32_t thread_id) const {
   return find_working_directory(device_, std::to_string(thread_id));
 }
 
-Task<std::optional<bool>> KernelNotifier::uses_parent_component(uint32_t thread_id) {
-  const auto result = std::make_shared<std::optional<bool>>();
+Task<bool> KernelNotifier::uses_parent_component(uint32_t thread_id) {
+  const auto result = std::make_shared<bool>();
   co_await run_on_thread([result, thread_id](fuse_session*) { *result = read_parent_component(thread_id); });
   co_return *result;
 }

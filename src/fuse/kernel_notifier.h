@@ -28,7 +28,7 @@ class KernelNotifier final : public KernelCache {
   Task<bool> resolve_path(std::vector<std::string> names) override;
   bool is_resolving_thread(uint32_t thread_id) const override { return thread_id != 0 && thread_id == resolver_id_; }
   NodeId get_working_directory(uint32_t thread_id) const override;
-  Task<std::optional<bool>> uses_parent_component(uint32_t thread_id) override;
+  Task<bool> uses_parent_component(uint32_t thread_id) override;
   Task<std::vector<NodeId>> list_working_directories() override;
 
  private:

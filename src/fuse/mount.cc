@@ -127,6 +127,14 @@ ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count,
   return header.len;
 }
 
+// The notifier's threads wait for requests, which may wait for an unreachable cluster.
+Task<> cancel_requests_periodically(Runtime& runtime, KernelSession& session) {
+  while (true) {
+    co_await sleep_for(runtime, 2s);
+    session.requests.cancel_all();
+  }
+}
+
 // `active_file_system` is set while the kernel may have cached entries.
 Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, const Callback& on_mounted,
                          MountedFileSystem*& active_file_system) {
@@ -152,6 +160,8 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
   });
   on_mounted();
   co_await is_stopping.take_value();
+  TaskScope cancellation;
+  cancellation.spawn(cancel_requests_periodically(loop, session));
   co_await notifier.stop();
   co_return {};
 }

@@ -9,6 +9,8 @@ namespace {
 
 // A lease is renewed if it was used during its latest second.
 constexpr Duration kMaintenanceInterval = 500ms;
+// Bounds the time that the scans at the expiries of leases take.
+constexpr Duration kScanIntervalPerWatch = 50us;
 constexpr Duration kProcessScanInterval = 2s;
 constexpr Duration kWatchDuration = 5s;
 // Longer than an entry's timeout, so a later request has reached the directory through a reference.
@@ -25,7 +27,7 @@ constexpr Duration kDrainInterval = 1ms;
 constexpr Duration kAttemptTimeout = 250ms;
 // A directory's rename through this mount may itself wait for the other mount's repair, and block this one's.
 constexpr Duration kMutualWaitTimeout = 20ms;
-// Afterwards no request waits for the repair, and only calls that are known to contain ".." are refused.
+// Afterwards no request waits for the repair.
 constexpr Duration kRepairTimeout = 5s;
 constexpr Duration kPendingRefusalTimeout = 100ms;
 
@@ -38,7 +40,7 @@ PathMonitor::PathMonitor(Client& client, NodeTable& nodes, KernelCache& kernel_c
 }
 
 void PathMonitor::watch_directory(NodeId node_id) {
-  watches_[node_id].expiry = get_time() + kWatchDuration;
+  watches_[node_id] = get_time() + kWatchDuration;
   for (const Node* node : get_path(node_id)) start_check(*node);
 }
 
@@ -51,16 +53,17 @@ void PathMonitor::watch_working_directory(NodeId node_id) {
 }
 
 void PathMonitor::observe_open(NodeId node_id, uint32_t thread_id) {
-  Watch& watch = watches_[node_id];
-  ++watch.handle_count;
-  watch.opener_thread_id = thread_id;
+  OpenDirectory& directory = open_directories_[node_id];
+  directory = {directory.handle_count + 1, thread_id};
+  watches_.try_emplace(node_id, Instant::min());
   // Most descriptors are closed before a lease expires, so they cause no request.
   for (const Node* node : get_path(node_id)) std::ignore = is_confirmed(*node);
 }
 
 void PathMonitor::observe_release(NodeId node_id) {
-  Watch& watch = watches_.at(node_id);
-  if (--watch.handle_count == 0 && watch.expiry < get_time()) watches_.erase(node_id);
+  if (--open_directories_.at(node_id).handle_count != 0) return;
+  open_directories_.erase(node_id);
+  if (watches_.at(node_id) < get_time()) watches_.erase(node_id);
 }
 
 ScopeGuard PathMonitor::register_rename(Node* source) {
@@ -84,7 +87,7 @@ void PathMonitor::handle_recall(FileId directory_id) {
 void PathMonitor::start_checks() {
   confirmed_until_ = Instant::max();
   confirmed_nodes_.clear();
-  for (const auto& [watched_id, watch] : watches_) {
+  for (const auto& [watched_id, expiry] : watches_) {
     for (const Node* node : get_path(watched_id)) start_check(*node);
   }
 }
@@ -106,7 +109,8 @@ Task<> PathMonitor::wait_for_change(FileId directory_id) {
   const Instant start_time = get_time();
   for (const auto checks = checks_; const auto& [node_id, check] : checks) {
     const Node* node = nodes_.find_node(node_id);
-    if (node == nullptr || node->file_id != directory_id) continue;
+    if (node == nullptr || node->file_id != directory_id || (check->detected_at && !is_repair_expected(*check)))
+      continue;
     check->poll_requested.notify_all();
     while (!check->is_finished &&
            get_time() < start_time + (directory_rename_count_ == 0 ? kAttemptTimeout : kMutualWaitTimeout))
@@ -119,8 +123,9 @@ bool PathMonitor::is_confirmed(const Node& node) {
   const std::optional<DirectoryLease> lease = client_.find_lease(node.name, get_time());
   if (!lease || lease->attributes.file_id() != node.file_id) return false;
   confirmed_nodes_.emplace(node.file_id, node.id);
-  if (lease->expiry < confirmed_until_) {
-    confirmed_until_ = lease->expiry;
+  const Instant deadline = std::max(lease->expiry, get_time() + std::ssize(watches_) * kScanIntervalPerWatch);
+  if (deadline < confirmed_until_) {
+    confirmed_until_ = deadline;
     expiry_timer_.start(confirmed_until_ - get_time(), [this] { start_checks(); });
   }
   return true;
@@ -182,7 +187,7 @@ bool PathMonitor::observe_request(const Node& node) {
       get_time() > node.resolved_at + kResolutionDuration) {
     // The maintenance keeps the leases of an existing watch.
     const auto watch = watches_.find(node.id);
-    if (watch == watches_.end() || watch->second.expiry < get_time() + kWatchDuration / 2) watch_directory(node.id);
+    if (watch == watches_.end() || watch->second < get_time() + kWatchDuration / 2) watch_directory(node.id);
   }
   if (get_time() >= confirmed_until_) start_checks();
   return !checks_.empty() || !pending_refusals_.empty();
@@ -213,19 +218,15 @@ bool PathMonitor::take_pending_refusal(uint32_t thread_id, NodeId node_id) {
 }
 
 Task<bool> PathMonitor::wait_for_repairs(uint32_t thread_id, NodeId node_id) {
+  Checks checks = find_held_checks(thread_id, node_id);
+  if (checks.empty() || !co_await uses_parent(thread_id)) co_return false;
   bool may_be_wrong = false;
-  for (bool has_finished_repair = true; std::exchange(has_finished_repair, false);) {
-    for (const auto checks = find_held_checks(thread_id, node_id); const auto& [checked_id, check] : checks) {
+  for (bool has_finished_repair = true; std::exchange(has_finished_repair, false);
+       checks = find_held_checks(thread_id, node_id)) {
+    for (const auto& [checked_id, check] : checks) {
       const bool is_outside = !is_within(node_id, checked_id);
-      std::optional<bool> uses_parent = parent_link_times_.contains(thread_id);
-      if (is_outside && !*uses_parent) {
-        const auto result =
-            co_await run_with_timeout(runtime_, kAttemptTimeout, kernel_cache_.uses_parent_component(thread_id));
-        uses_parent = result.value_or(std::nullopt);
-        if (!uses_parent.value_or(true)) continue;
-      }
       if (!check->detected_at) co_await detect_move(checked_id, *check);
-      may_be_wrong |= is_outside && check->has_other_parent && uses_parent.value_or(is_repair_expected(*check));
+      may_be_wrong |= is_outside && check->has_other_parent;
       if (!is_repair_expected(*check)) continue;
       check->poll_requested.notify_all();
       if (!check->is_finished) co_await wait_with_timeout(runtime_, check->attempt_finished, kAttemptTimeout);
@@ -233,6 +234,14 @@ Task<bool> PathMonitor::wait_for_repairs(uint32_t thread_id, NodeId node_id) {
     }
   }
   co_return may_be_wrong;
+}
+
+// Thread id 0 is never refused, but under default_permissions its GETATTR may precede "..".
+Task<bool> PathMonitor::uses_parent(uint32_t thread_id) {
+  if (thread_id == 0 || parent_link_times_.erase(thread_id) != 0) co_return true;
+  const auto result =
+      co_await run_with_timeout(runtime_, kAttemptTimeout, kernel_cache_.uses_parent_component(thread_id));
+  co_return result.value_or(false);
 }
 
 PathMonitor::Checks PathMonitor::find_held_checks(uint32_t thread_id, NodeId node_id) {
@@ -245,8 +254,8 @@ PathMonitor::Checks PathMonitor::find_held_checks(uint32_t thread_id, NodeId nod
   if (watches_.contains(node_id)) add_checks(node_id);
   if (thread_id == 0 || checks_.empty()) return checks;
   add_checks(kernel_cache_.get_working_directory(thread_id));
-  for (const auto& [watched_id, watch] : watches_) {
-    if (watch.handle_count != 0 && watch.opener_thread_id == thread_id) add_checks(watched_id);
+  for (const auto& [open_id, directory] : open_directories_) {
+    if (directory.thread_id == thread_id) add_checks(open_id);
   }
   return checks;
 }
@@ -280,9 +289,9 @@ Task<> PathMonitor::maintain_watches() {
     std::erase_if(parent_link_times_,
                   [now](const auto& element) { return element.second + kMaintenanceInterval < now; });
     std::erase_if(watches_, [&](const auto& element) {
-      if (now <= element.second.expiry) return false;
+      if (now <= element.second) return false;
       if (Node* node = nodes_.find_node(element.first)) node->is_working_directory = false;
-      return element.second.handle_count == 0;
+      return !open_directories_.contains(element.first);
     });
     check_threads();
     start_checks();

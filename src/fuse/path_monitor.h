@@ -22,7 +22,9 @@ class PathMonitor {
   void watch_working_directory(NodeId node_id);
   void observe_possible_chdir(uint32_t thread_id) { unchecked_thread_ids_.insert(thread_id); }
   // For the lookup of a symbolic link whose target contains "..".
-  void observe_parent_link(uint32_t thread_id) { parent_link_times_[thread_id] = get_time(); }
+  void observe_parent_link(uint32_t thread_id) {
+    if (!checks_.empty()) parent_link_times_[thread_id] = get_time();
+  }
   void observe_open(NodeId node_id, uint32_t thread_id);
   void observe_release(NodeId node_id);
   // For the duration of a rename through this mount, which holds kernel locks. `source` may be null.
@@ -36,16 +38,16 @@ class PathMonitor {
 
   // Call for a request that follows a path resolution. Returns whether it must pass check_request.
   bool observe_request(const Node& node);
-  // Waits for the repair of a moved directory that the caller holds. Fails with ESTALE, so that the kernel resolves the
-  // path again, if an outdated ".." may have led to `node`. The kernel ignores the error of a revalidation, so for the
-  // lookup of an entry that it has, `revalidated_id`, the next request of that path resolution fails instead.
+  // For a call with "..", waits for the repair of a moved directory that the caller holds. Fails with ESTALE, so that
+  // the kernel resolves the path again, if an outdated ".." may have led to `node`. The kernel ignores the error of a
+  // revalidation, so for the lookup of an entry that it has, `revalidated_id`, the next request of that path resolution
+  // fails instead.
   Task<Status> check_request(uint32_t thread_id, const Node& node, NodeId revalidated_id = 0);
 
  private:
-  struct Watch {
-    Instant expiry = Instant::min();
+  struct OpenDirectory {
     uint32_t handle_count = 0;
-    uint32_t opener_thread_id = 0;
+    uint32_t thread_id = 0;  // Of the latest open.
   };
 
   // Of a node whose name no lease confirms.
@@ -82,6 +84,7 @@ class PathMonitor {
   bool is_repair_expected(const Check& check);
   bool is_within(NodeId node_id, NodeId ancestor_id);
   bool is_watched(const Node& node);
+  Task<bool> uses_parent(uint32_t thread_id);
   // Returns the checks on the paths of `node_id` and of the directories that the thread holds.
   Checks find_held_checks(uint32_t thread_id, NodeId node_id);
   void check_threads();
@@ -94,7 +97,8 @@ class PathMonitor {
   NodeTable& nodes_;
   KernelCache& kernel_cache_;
   PathRepair& repair_;
-  std::map<NodeId, Watch> watches_;
+  std::map<NodeId, Instant> watches_;  // Their expiries, which do not apply to open directories.
+  std::map<NodeId, OpenDirectory> open_directories_;
   Checks checks_;
   std::set<std::pair<FileId, NodeId>> confirmed_nodes_;  // Since the latest start_checks.
   std::map<uint32_t, Instant> parent_link_times_;        // By thread id.

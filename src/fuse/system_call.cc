@@ -28,14 +28,14 @@ int get_open_mask(uint64_t flags) {
 using Arguments = std::array<uint64_t, 4>;  // No call has a path after these.
 
 // Takes every argument that points to readable memory for a path.
-std::optional<bool> find_parent_component(uint32_t thread_id, int number, Arguments arguments) {
-  if (number < 0 || number == SYS_io_uring_enter || number == SYS_io_uring_setup) return std::nullopt;
+bool find_parent_component(uint32_t thread_id, int number, Arguments arguments) {
+  if (number < 0 || number == SYS_io_uring_enter || number == SYS_io_uring_setup) return false;
 #ifdef SYS_symlink
   if (number == SYS_symlink) arguments[0] = 0;
 #endif
   if (number == SYS_symlinkat) arguments[0] = 0;  // The link's target is not resolved.
   const int descriptor = open(("/proc/" + std::to_string(thread_id) + "/mem").c_str(), O_RDONLY | O_CLOEXEC);
-  if (descriptor < 0) return std::nullopt;
+  if (descriptor < 0) return false;
   const ScopeGuard closing([descriptor] { close(descriptor); });
   return std::ranges::any_of(arguments, [descriptor](uint64_t address) {
     std::array<char, PATH_MAX + 1> path{};
@@ -99,12 +99,12 @@ bool has_parent_component(std::string_view path) {
          path.find("/../") != std::string_view::npos;
 }
 
-std::optional<bool> read_parent_component(uint32_t thread_id) {
+bool read_parent_component(uint32_t thread_id) {
   for (int count = 0; count < kMaximumPollCount; ++count) {
     if (const auto call = read_arguments(thread_id)) return find_parent_component(thread_id, call->first, call->second);
     usleep(20);
   }
-  return std::nullopt;
+  return false;
 }
 
 Task<SystemCall> wait_for_system_call(Runtime& runtime, SystemCallReader reader, uint32_t thread_id) {

@@ -18,9 +18,9 @@ struct SystemCall {
 };
 
 bool has_parent_component(std::string_view path);
-// Returns whether a path in the thread's system call contains "..", or nothing if the arguments are unreadable. May
+// Returns whether a path in the thread's system call contains "..", or false if the arguments are unreadable. May
 // block on a page of the mount.
-std::optional<bool> read_parent_component(uint32_t thread_id);
+bool read_parent_component(uint32_t thread_id);
 
 // Returns nothing if the thread has not blocked yet.
 using SystemCallReader = std::optional<SystemCall> (*)(uint32_t thread_id);

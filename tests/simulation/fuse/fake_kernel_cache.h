@@ -33,7 +33,7 @@ class FakeKernelCache final : public KernelCache {
   }
   bool is_resolving_thread(uint32_t thread_id) const override { return thread_id == kResolvingThreadId; }
   NodeId get_working_directory(uint32_t) const override { return working_directory_id; }
-  Task<std::optional<bool>> uses_parent_component(uint32_t) override { co_return true; }
+  Task<bool> uses_parent_component(uint32_t) override { co_return true; }
   Task<std::vector<NodeId>> list_working_directories() override { co_return std::vector{working_directory_id}; }
 
   std::vector<NodeId> invalidated_node_ids;
