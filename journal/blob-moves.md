@@ -32,7 +32,7 @@ development disk, so that host only caches the data. The inference is that a hos
 pages; the host itself cannot be observed. The development disk held 1,170-1,610 MB/s for 31 GB.
 
 **That was the main cause.** The archive is 15 GB, and the migration began 4 s after it. With one binary, a migration right after
-the preload ran at 139 MB/s, with the device 97% busy and writing 430 MB/s. Half a minute later it ran at 406 and 412 MB/s. The limit
+the preload ran at 139 MB/s, with the device 97% busy and writing 430 MB/s. Later runs of the same archive reached 406 MB/s with cached reads, and 412 with immediate removals. The limit
 had been measured later, in the fast state. The benchmark was wrong, and `--settle` now waits after the preload.
 
 It had a second error: `rebalance status` takes 0.5 s, so the end was seen up to 0.6 s late, in a run of 3-4 s. The last
@@ -105,6 +105,20 @@ destination. That rate rises only while the mutations keep their latency, and th
 So the new pacing gains nothing on a disk with time to spare. On a saturated one it holds the rate, and the clients pay for that:
 180 MB/s take 55% of the development disk, and the logs must make larger batches in the rest. `hlfs rebalance limit` chooses the latency
 instead. After these runs, chunks became 256 KiB while the queue is below 1.5 ms, and the rate starts at half for 0.7 s.
+
+## Result
+
+`dc87f4c` on the quiet machine, from 18 s after the preload, in this order. 1.42 GB move, and the limit afterwards was 798 MB/s.
+
+| Run | Whole, MB/s | Middle, MB/s | Device busy | p99 before → during, ms | Stolen cores |
+|---|---|---|---|---|---|
+| Idle | 598 (75%) | 628 | 2.08 of 2.37 s | | 0.1 |
+| 23,000 operations/s | 202 | 272 | Throughout | 6.5 → 14.6 | 2.2 |
+| The same | 167 | 198 | Throughout | 7.2 → 58 | 7.2 |
+| Idle, without hard links | 460 (58%) | 491 | 2.57 of 3.08 s | | 0.1 |
+
+Both idle runs gave the device the same work, and no blob was discarded during the last. It followed 15 GB of other writes, and the
+device took a quarter longer. The 0.3-0.5 s without disk work are mostly the start of the new servers.
 
 ## Not adopted
 
