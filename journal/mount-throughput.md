@@ -38,7 +38,7 @@ A second series (`ce84f6e`, new clusters, 2.5 s) had one round in which the host
 | `nice -10` for the mounts | 38.4 (0.7), 30.2 (2.6), 28.3 (3.1) |
 | The loop writes replies that the thread is behind with | 40.2 (0.5), 35.6 (1.6), 27.5 (3.2) |
 
-None was adopted. The rate follows the stolen processors: the first one costs about a sixth.
+None was adopted. The rate follows the stolen processors: each costs about a tenth.
 
 ## Short timeouts for new directories
 
@@ -66,14 +66,15 @@ One run of 167 operations at 43,400 operations per second takes a thread 246 ms:
 | FUSE requests outside the mount's handlers: queues, the reply's write, the caller's wakeup and system call | 680 | 0.11 ms | 76 ms |
 
 - **Processors.** The 12 servers and the 12 threads of the mounts poll, which takes 24 of 32; the load takes 3, and 4 are idle. A
-  fourth polling thread per mount loses a tenth. At 24 processors, 540 µs per operation needs 44,400 operations per second.
+  fourth polling thread per mount loses a seventh. At 24 processors, 540 µs per operation needs 44,400 operations per second.
 - **Wakeups.** `guest_halt_poll_ns` is 0 on this machine, so every reply wakes a halted processor through the host. That is 70% of
   the cost of a reply's write, and the reason why stolen time costs so much. FUSE over io_uring is disabled.
 - **The p99** is the tail of `create`, a tenth of the operations: two serial log writes and seven FUSE requests, 3.7 ms at the median.
 
 The loop's user time has no large part. Without its polling it is protobuf 14%, the FUSE layer 13%, the node table 10%, passing
 work between threads 10%, leases and hints 9%, routing and RPC 9%, the allocator 7%, the content cache 6% and `memmove` 4%. The
-guess that it was far above the need was wrong: with the sockets gone, the loop polls for about half of its time.
+guess that it was far above the need was wrong: without the sockets, the loop polled for two thirds of its time at about
+20,000 operations per second, where this profile was taken.
 
 Not built:
 
