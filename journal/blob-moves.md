@@ -120,6 +120,14 @@ instead. After these runs, chunks became 256 KiB while the queue is below 1.5 ms
 Both idle runs gave the device the same work, and no blob was discarded during the last. It followed 15 GB of other writes, and the
 device took a quarter longer. The 0.3-0.5 s without disk work are mostly the start of the new servers.
 
+On the development machine, one run each with real removals, and the corrected benchmark:
+
+| Version | Whole, MB/s | Middle, MB/s | Limit for the same bytes | Migration, s | Until the space is back, s | Stolen cores |
+|---|---|---|---|---|---|---|
+| `38ddd52`, before | 221 | 241 | 455 | 6.3 | 6.9 | 1.3 |
+| Removals after 1 s | 230 | 281 | 430 | 5.5 | 6.7 | 0.5 |
+| Removals after 5 s | 262 | 306 | 403 | 5.3 | 10.7 | 0.1 |
+
 ## Not adopted
 
 - **Log writes from a huge page**: 3-20 µs less for a write of 16-64 KiB and nothing for 4 KiB, for 2 MiB in each server.
