@@ -63,7 +63,9 @@ A server at the peak has 262 MiB resident instead of 211. A new one has 36 MiB i
 per second on four servers it had 114 instead of 86, and 75 s later 68 instead of 90 (one run). The binary grows from 28 to
 39 MB, and a security update of RocksDB, protobuf or jemalloc needs a rebuild. OpenSSL stays a shared library.
 
-## What limits it now
+## What limited it then
+
+[socket-thread.md](socket-thread.md) and [key-value-store.md](key-value-store.md#compactions) continue this work.
 
 Shares of the protocol threads at `878306b`, 113,000 operations per second under `perf`:
 

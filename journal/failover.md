@@ -52,3 +52,22 @@ plateau is still there.
 | Postpone applying the entries of its third replica | It would pass a 6 s measurement, until the 64 MiB backlog is full, and then stall |
 | Several shards per server, with different followers | By the same model it takes three. Each shard's batches shrink, and transactions span more shards |
 | A protocol thread per replica | This removes the limit where cores are spare, but the log, the connections and the simulator assume one thread per server |
+
+## With a socket thread
+
+The same kill under 1,024 workers, 4.2 s into a run, on an otherwise idle machine; one run each, in thousands of operations
+per second. [socket-thread.md](socket-thread.md) describes the variants.
+
+| Variant | The four seconds before | The second of the kill and the next | The four seconds from 1.8 s after it | Ratio of the means |
+|---|---|---|---|---|
+| No second thread | 110, 129, 118, 106 | 46, 47 | 76, 97, 77, 92 | 74% |
+| `send` on a second thread | 112, 131, 114, 100 | 46, 70 | 95, 102, 92, 98 | 85% |
+| TLS and `recv` too (another machine) | 122, 134, 131, 117 | 50, 68 | 121, 94, 114, 99 | 85% |
+
+The plateau rises from 86,000 to 107,000. In the last run the second from 1.8 s has 96% of the earlier mean, which meets the
+benchmark's criterion, but the mean of those seconds does not. What remains cannot leave the thread: with all sockets elsewhere,
+the protocol threads need 61 to 63 us of user time per operation. By the profile about nine tenths of that is a leader's work, so a
+thread with two shards takes about 10 us of every operation, and one processor ends near 100,000 to 110,000 operations per second.
+90% of 126,000 needs a second protocol thread, which was not built.
+
+The lease wait is unchanged. It ends 2.1 s after the kill, and so does not decide the 3 s target.

@@ -12,7 +12,6 @@
 #include <vector>
 
 #include "common/check.h"
-#include "common/experiment.h"
 #include "production/busy_poll_policy.h"
 #include "production/event_descriptor.h"
 #include "production/poller.h"
@@ -23,6 +22,9 @@ namespace {
 
 constexpr Duration kMaximumDelay = 24h * 365;
 constexpr Duration kSaturationWindow = 20ms;
+constexpr Duration kLongIteration = 500us;
+// Above this, a wakeup is cheap beside the iteration that follows it, and other threads need the processor.
+constexpr double kMaximumPollingSaturation = 0.5;
 
 Duration read_clock(clockid_t clock_id) {
   timespec time{};
@@ -68,9 +70,9 @@ struct EventLoop::State {
   void wait_for_events() {
     const Instant start_time = read_time();
     const Instant deadline = timers.get_first_deadline();
-    record_period(start_time, start_time - period_start_time >= KNOB("HLFS_LONG_US", 500) * 1us ? 1 : 0);
+    record_period(start_time, start_time - period_start_time >= kLongIteration ? 1 : 0);
     if (deadline <= start_time) return poller.wait_for_events(0s);
-    if ((KNOB("HLFS_NO_POLL", 0) && saturation > 0.5) ||
+    if (saturation > kMaximumPollingSaturation ||
         !poll_for_events(start_time, std::min(deadline, start_time + poll_policy.get_poll_duration(start_time)))) {
       sleep_until_event(deadline);
     }
