@@ -52,8 +52,12 @@ is detected as before. `BusyMountTest` checks that another client's `rmdir` wait
 two ticks of this kernel are 8: `jiffies` lag while the host stops the processor that updates them.
 
 **Cost.** `tar` changes each directory just after it has filled it, and would wait 40 ms every time. So every repeated lookup
-earns 10 µs, every wait of a recall is deducted, and timeouts need a balance of 40 ms. Credit expires at the rate of 500 lookups per
+earns 40 µs, every wait of a recall is deducted, and timeouts need a balance of 40 ms. Credit expires at the rate of 1,250 lookups per
 second, so a mount that is not busy never starts. An `unlink` in a directory ends its timeouts, so they are over at the `rmdir`.
+
+That holds while the 24 removals of a run take 40 ms, as on the disk. With the servers on tmpfs they are faster and `rmdir` waits; the
+first credit of 10 µs then covered timeouts for under a tenth of the lookups. On the disk its balance grew, but needed 0.6 s to start.
+The second series ran with that credit; 40 µs has not been timed on a quiet host.
 
 ## What limits it now
 

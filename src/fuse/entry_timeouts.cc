@@ -24,11 +24,11 @@ constexpr Duration kMinimumTimeout = 20ms;
 // The kernel rounds a timeout up to a jiffy (at most 10 ms), and the entry is valid during its last jiffy.
 constexpr Duration kRoundingMargin = 20ms;
 // On a busy mount, any directory that is looked up again within kMaximumRepeatInterval gets kMinimumTimeout. Each such
-// lookup allows recalls to wait for kCreditPerLookup, a tenth of what a request costs its caller. The credit expires at
-// the rate of 500 lookups per second.
+// lookup allows recalls to wait for kCreditPerLookup, a third of what a request costs its caller. The credit expires at
+// the rate of 1,250 lookups per second.
 constexpr Duration kMaximumRepeatInterval = 50ms;
-constexpr Duration kCreditPerLookup = 10us;
-constexpr int kTimePerExpiredCredit = 200;
+constexpr Duration kCreditPerLookup = 40us;
+constexpr int kTimePerExpiredCredit = 20;
 constexpr Duration kMinimumDelayBudget = kMinimumTimeout + kRoundingMargin;
 constexpr Duration kMaximumDelayBudget = 5 * kMinimumDelayBudget;
 // Ticks measure the time for which this process has been running. A thread that sends no further request, as after

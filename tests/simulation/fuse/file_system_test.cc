@@ -98,14 +98,14 @@ class BusyMountTest : public FileSystemTest {
 };
 
 TEST_F(BusyMountTest, RemovalOfANewDirectoryWaitsForItsTimeoutAndSuspendsFurtherOnes) {
-  ASSERT_GE(count_lookups_until_timeout(), 4000);
+  ASSERT_GE(count_lookups_until_timeout(), 1000);
   const Duration timeout = lookup(name_).timeout;
   ASSERT_EQ(timeout, 20ms);
   const Instant wake_up_time = get_time();
   timeouts_->observe_request(make_caller().thread_id);
   ASSERT_OK(cluster_.run_task(other_.remove_directory({kRootId, name_})));
   EXPECT_GT(get_time(), wake_up_time + timeout);
-  EXPECT_GE(count_lookups_until_timeout(), 2000);
+  EXPECT_GE(count_lookups_until_timeout(), 500);
 }
 
 TEST_F(BusyMountTest, DirectoryIsNotCachedWhileItsEntriesAreRemoved) {
@@ -120,7 +120,7 @@ TEST_F(BusyMountTest, DirectoryIsNotCachedWhileItsEntriesAreRemoved) {
 TEST_F(BusyMountTest, NewDirectoryIsNotCachedAfterAnIdlePeriod) {
   ASSERT_GT(count_lookups_until_timeout(), 0);
   cluster_.get_simulator().run_for(10s);
-  EXPECT_GE(count_lookups_until_timeout(), 4000);
+  EXPECT_GE(count_lookups_until_timeout(), 1000);
 }
 
 TEST_F(FileSystemTest, EntryIsNotCachedBecauseOfEarlierUse) {
