@@ -158,6 +158,7 @@ class MountedFileSystem {
   boost::unordered_flat_map<DirectoryStream*, std::unique_ptr<DirectoryStream>> streams_;
   Notifier handle_closed_;
   TaskScope eviction_;
+  TaskScope change_waits_;  // Of the client's hook, which may outlive this object.
 };
 
 }  // namespace hlfs

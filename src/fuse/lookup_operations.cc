@@ -22,6 +22,12 @@ Task<Result<NodeVisibility>> authorize_special_file(Runtime& runtime, const Call
   co_return NodeVisibility::kPrivate;
 }
 
+// Sets `is_finished` when `task` finishes or is canceled.
+Task<> signal_end(Task<> task, Future<bool> is_finished) {
+  const ScopeGuard on_end([is_finished] { is_finished.set_value(true); });
+  co_await task;
+}
+
 }  // namespace
 
 MountedFileSystem::MountedFileSystem(Client& client, KernelCache& kernel_cache, FileSystemOptions options)
@@ -29,7 +35,10 @@ MountedFileSystem::MountedFileSystem(Client& client, KernelCache& kernel_cache, 
 
 void MountedFileSystem::set_client_hooks(ClientOptions& options, MountedFileSystem* const& file_system) {
   options.on_directory_change = [&file_system](FileId directory_id) -> Task<> {
-    if (file_system != nullptr) co_await file_system->paths_.wait_for_change(directory_id);
+    if (file_system == nullptr) co_return;
+    const Future<bool> is_finished;
+    file_system->change_waits_.spawn(signal_end(file_system->paths_.wait_for_change(directory_id), is_finished));
+    co_await is_finished.take_value();
   };
   options.on_lease_recall = [&file_system](DirectoryLease lease) -> Task<> {
     if (file_system != nullptr) file_system->paths_.handle_recall(get_file_id(lease.attributes));

@@ -321,6 +321,26 @@ TEST_F(NameRaceTest, RemoteRenameReturnsAfterTheEntryHasMoved) {
   EXPECT_EQ(resolve_name("done"), node_id);
 }
 
+TEST_F(NameRaceTest, UnmountEndsTheWaitOfARemoteRename) {
+  const ExpectedEvents events{"lease.change_announced"};
+  create_remotely("run");
+  auto mount =
+      std::make_unique<MountedFileSystem>(cluster_.add_client().get_client(), kernel_cache_, FileSystemOptions{});
+  active_file_system_ = mount.get();
+  ASSERT_OK_AND_ASSIGN(const NodeEntry entry, cluster_.run_task(mount->lookup(make_caller(), kRootNodeId, "run")));
+  ASSERT_OK(cluster_.run_task(mount->check_access(make_caller(), entry.node_id, X_OK)));
+  std::optional<Result<Attributes>> renamed;
+  TaskScope scope;
+  scope.spawn(store_result(other_.rename({kRootId, "run"}, {kRootId, "done"}), renamed));
+  cluster_.get_simulator().run_for(100ms);
+  ASSERT_FALSE(renamed);  // The kernel refuses the repair.
+  active_file_system_ = nullptr;
+  mount.reset();
+  cluster_.get_simulator().run_for(50ms);
+  ASSERT_TRUE(renamed);
+  EXPECT_OK(*renamed);
+}
+
 TEST_F(NameRaceTest, EntryOfAWorkingDirectoryIsRestoredAfterADeniedLookup) {
   const ExpectedEvents events{"fuse.entry_restored"};
   create_remotely("run");
