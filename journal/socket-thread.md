@@ -73,7 +73,8 @@ Huge pages for the heap gave 124,689 against 121,373 and 122,647, so they stay o
 After 10 s at 4,000 operations per second and 75 s without load, four servers had 56 to 72 MiB resident. jemalloc's statistics
 showed 15 MB in the caches of idle threads, and 16 MB of RocksDB blocks: a reload of a resident table had passed the blocks
 of deleted inline content. A disk thread now ends after 3 s without work (48 to 74 MiB), and a scan of a whole table does not fill
-the block cache (45 to 57 MiB, of which 21 are the shared code).
+the block cache (45 to 57 MiB, of which 21 are the shared code). A thread ends only if it finds the queue empty, and lowers
+the thread count under the same lock, so the next job starts another.
 
 ## Why it is correct
 

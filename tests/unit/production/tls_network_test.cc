@@ -393,7 +393,7 @@ TEST_P(SocketThreadTest, OrderIsKeptWhileTheSaturationCrossesTheThreshold) {
       outgoing.connection->send(
           {bodies.emplace_back(fmt::format("{:{}}", bodies.size(), bodies.size() * 97 % 20'000 + 1))});
       if (is_busy) std::this_thread::sleep_for(1ms);
-      loop_.run_task(sleep_for(loop_, is_busy ? 0ms : 5ms));
+      loop_.run_task(sleep_for(loop_, is_busy ? 0ms : 10ms));
       matching_count += int{is_busy ? loop_.get_saturation() >= kThreshold : loop_.get_saturation() < kThreshold / 2};
     }
   }
@@ -422,8 +422,11 @@ TEST_P(SocketThreadTest, FullSocketKeepsTheOrderOfMessages) {
     outgoing.connection->send({bodies.emplace_back(std::to_string(bodies.size())), payload});
   };
   ASSERT_TRUE(wait_until([&] {
-    send_message();
-    run_during_send(send_message);
+    // A job with a backlog ends after a few transfers, and then waits for a writable socket without filling it.
+    if (outgoing.connection->get_queued_bytes() == 0) {
+      send_message();
+      run_during_send(send_message);
+    }
     return get_event_counts()["network.socket_full"] > initial_count;
   }));
   ASSERT_TRUE(receive_until([&] { return receiver.accepted[0].bodies.size() == bodies.size(); }));

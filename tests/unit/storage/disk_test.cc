@@ -124,5 +124,18 @@ TEST(SimulatedDiskTest, RestoresOldImageAndReportsCorruption) {
   }
 }
 
+TEST(PosixDiskTest, JobRunsAfterTheIdleThreadHasEnded) {
+  PosixMachine machine;
+  const auto get_job_thread_id = [&] {
+    return machine.run_task(machine.get_disk().run_job(DiskQueue::kLog, "key", [](FileSystem&) { return gettid(); }));
+  };
+  const pid_t first_thread_id = get_job_thread_id();
+  for (int poll_count = 0; std::filesystem::exists(fmt::format("/proc/self/task/{}", first_thread_id)); ++poll_count) {
+    ASSERT_LT(poll_count, 600) << "the idle thread does not end";
+    machine.run_task(sleep_for(machine.loop, 100ms));
+  }
+  EXPECT_NE(get_job_thread_id(), first_thread_id);
+}
+
 }  // namespace
 }  // namespace hlfs
