@@ -89,7 +89,7 @@ It took three steps, each for what the previous one left:
    kernel ignores that error in a revalidation and would detach the mounts below the entry, so the next request of that path
    gets it. The first version refused the thread's next request of any kind, and failed a `mknod` after an unrelated `O_PATH` open.
    The second still refused absolute paths: an audit had 41 false errors in 104 moves. The mount now reads the call's arguments
-   from `/proc` and refuses only those with `..`.
+   from `/proc` and refuses only relative paths with `..`. Counting every argument and every link with `..` still failed `tar` and `cp -a`.
 3. **Delaying the acknowledgment.** `getcwd` cannot be refused. The home therefore tells the polling clients of the committed
    rename, and replies when they have repaired their trees.
 

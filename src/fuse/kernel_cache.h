@@ -31,7 +31,7 @@ class KernelCache {
   virtual bool is_resolving_thread(uint32_t thread_id) const = 0;
   // Returns 0 if the thread's working directory is elsewhere or unknown.
   virtual NodeId get_working_directory(uint32_t thread_id) const = 0;
-  // Whether a path in the thread's current system call contains "..". False if it cannot be read.
+  // Whether a relative path in the thread's current system call contains "..". False if it cannot be read.
   virtual Task<bool> uses_parent_component(uint32_t thread_id) = 0;
   // Returns the nodes that are the working directory of a visible process.
   virtual Task<std::vector<NodeId>> list_working_directories() = 0;

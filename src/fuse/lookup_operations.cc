@@ -97,7 +97,8 @@ Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_i
         ancestor_check_.limit_timeout(directory, entry_timeouts_.grant_timeout(caller.thread_id, directory));
   } else {
     thread.resolved_node_id = entry.node_id;
-    if (has_parent_component(entry.attributes.symlink_target())) paths_.observe_parent_link(caller.thread_id);
+    if (has_parent_component(entry.attributes.symlink_target()))
+      paths_.observe_parent_link(caller.thread_id, parent_id);
     if (prefetching_lookup_count_ > 0) --prefetching_lookup_count_;
   }
   co_return entry;

@@ -52,6 +52,13 @@ void PathMonitor::watch_working_directory(NodeId node_id) {
   restore_entry(*node);
 }
 
+// Only a link below a moved directory can pass its outdated "..".
+void PathMonitor::observe_parent_link(uint32_t thread_id, NodeId directory_id) {
+  const auto is_checked = [this](const Node* node) { return checks_.contains(node->id); };
+  if (!checks_.empty() && std::ranges::any_of(get_path(directory_id), is_checked))
+    parent_link_times_[thread_id] = get_time();
+}
+
 void PathMonitor::observe_open(NodeId node_id, uint32_t thread_id) {
   OpenDirectory& directory = open_directories_[node_id];
   directory = {directory.handle_count + 1, thread_id};

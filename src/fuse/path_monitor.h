@@ -21,10 +21,8 @@ class PathMonitor {
   void watch_directory(NodeId node_id);
   void watch_working_directory(NodeId node_id);
   void observe_possible_chdir(uint32_t thread_id) { unchecked_thread_ids_.insert(thread_id); }
-  // For the lookup of a symbolic link whose target contains "..".
-  void observe_parent_link(uint32_t thread_id) {
-    if (!checks_.empty()) parent_link_times_[thread_id] = get_time();
-  }
+  // For the lookup of a symbolic link in `directory_id` whose target contains "..".
+  void observe_parent_link(uint32_t thread_id, NodeId directory_id);
   void observe_open(NodeId node_id, uint32_t thread_id);
   void observe_release(NodeId node_id);
   // For the duration of a rename through this mount, which holds kernel locks. `source` may be null.

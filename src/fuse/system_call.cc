@@ -10,6 +10,7 @@
 #include <fstream>
 #include <sstream>
 #include <string>
+#include <vector>
 
 #include "runtime/synchronization.h"
 
@@ -25,21 +26,45 @@ int get_open_mask(uint64_t flags) {
   return (flags & O_ACCMODE) == O_RDONLY && (flags & O_TRUNC) == 0 ? R_OK : R_OK | W_OK;
 }
 
-using Arguments = std::array<uint64_t, 4>;  // No call has a path after these.
+using Arguments = std::array<uint64_t, 4>;     // No call has a path after these.
+constexpr uint64_t kMinimumAddress = 1 << 20;  // Descriptors are below the default of fs.nr_open.
 
-// Takes every argument that points to readable memory for a path.
-bool find_parent_component(uint32_t thread_id, int number, Arguments arguments) {
-  if (number < 0 || number == SYS_io_uring_enter || number == SYS_io_uring_setup) return false;
+// Any other absolute path reaches each directory by a lookup, and so has no outdated "..".
+bool may_start_in_held_directory(std::string_view path) {
+  return !path.starts_with('/') || path.starts_with("/proc/") || path.starts_with("/dev/fd/");
+}
+
+// Other arguments may point to buffers and link targets, which can also contain "..".
+std::vector<uint64_t> get_path_addresses(int number, const Arguments& arguments) {
+  switch (number) {
 #ifdef SYS_symlink
-  if (number == SYS_symlink) arguments[0] = 0;
+    case SYS_link:
+    case SYS_rename:
+      return {arguments[0], arguments[1]};
+    case SYS_symlink:
+      return {arguments[1]};
 #endif
-  if (number == SYS_symlinkat) arguments[0] = 0;  // The link's target is not resolved.
+    case SYS_linkat:
+    case SYS_renameat:
+    case SYS_renameat2:
+      return {arguments[1], arguments[3]};
+    case SYS_symlinkat:
+      return {arguments[2]};
+    default:
+      const bool starts_with_descriptor = arguments[0] < kMinimumAddress || static_cast<int>(arguments[0]) == AT_FDCWD;
+      return {arguments[starts_with_descriptor ? 1 : 0]};
+  }
+}
+
+bool find_parent_component(uint32_t thread_id, int number, const Arguments& arguments) {
+  if (number < 0 || number == SYS_io_uring_enter || number == SYS_io_uring_setup) return false;
   const int descriptor = open(("/proc/" + std::to_string(thread_id) + "/mem").c_str(), O_RDONLY | O_CLOEXEC);
   if (descriptor < 0) return false;
   const ScopeGuard closing([descriptor] { close(descriptor); });
-  return std::ranges::any_of(arguments, [descriptor](uint64_t address) {
+  return std::ranges::any_of(get_path_addresses(number, arguments), [descriptor](uint64_t address) {
     std::array<char, PATH_MAX + 1> path{};
-    return pread(descriptor, path.data(), PATH_MAX, address) > 0 && has_parent_component(path.data());
+    return pread(descriptor, path.data(), PATH_MAX, address) > 0 && may_start_in_held_directory(path.data()) &&
+           has_parent_component(path.data());
   });
 }
 

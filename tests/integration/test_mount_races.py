@@ -1,6 +1,7 @@
 """Concurrent calls that succeed on a local file system. The mount's own refusals must not reach their callers."""
 import concurrent.futures
 import contextlib
+import errno
 import mmap
 import os
 import random
@@ -12,7 +13,7 @@ import time
 import pytest
 
 from local_cluster import kill_process, pause_processes, wait_until
-from mount_support import MIB, requires_fuse
+from mount_support import MIB, expect_errno, requires_fuse
 
 pytestmark = requires_fuse
 
@@ -98,6 +99,34 @@ def test_mount_exits_during_repairs(start_cluster, signal_number, is_reachable):
         with pause_processes(*([] if is_reachable else [cluster.get_server_pid(0)])):
             time.sleep(0.1)  # Until a repair waits for the server.
             kill_process(cluster.get_mount_pid(0), signal_number)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a bind mount requires root")
+def test_late_mount_refuses_only_paths_through_the_outdated_parent(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(1, 2)
+    second = cluster.get_mount(1)
+    for name in ("a/run", "b", "other/links"):
+        (second / name).mkdir(parents=True)
+    for name in ("a/file", "other/file"):
+        (second / name).touch()
+    for name in ("a/run/link", "other/links/link"):
+        (second / name).symlink_to("../file")
+    subprocess.run(["mount", "--bind", cluster.get_mount(0), tmp_path], check=True)
+    try:
+        subprocess.run(["umount", cluster.get_mount(0)], check=True)  # No repair succeeds without the mount point.
+        monkeypatch.chdir(tmp_path / "a/run")
+        os.rename(second / "a/run", second / "b/run")
+        for path in ("../file", "link", "/proc/self/cwd/../file"):
+            expect_errno(errno.ESTALE, os.stat, path)
+        for path in ("other/links/link", "other/links/../file"):
+            os.stat(tmp_path / path)
+        for call in (os.link, os.rename, os.symlink):
+            expect_errno(errno.ESTALE, call, tmp_path / "other/file", "../new")
+        os.setxattr(tmp_path / "other/file", "user.path", b"../file")
+        subprocess.run(["cp", "-a", tmp_path / "other", tmp_path / "copy"], check=True)
+    finally:
+        os.chdir("/")
+        subprocess.run(["umount", "--lazy", tmp_path], check=True)
 
 
 def read_through_mapping(path):
