@@ -19,7 +19,7 @@ call stacks for the same intervals. Each figure is one run with that tracing, on
 | All servers replace their map file at the same instant, twice per growth | 12-16 discards in the device's queue. The log writes of all servers took 11-18 ms, and the p99 of those 50 ms was 18-28 ms | A map that changes no local group is stored at a random time within 1 s (`ec60a52`) | No log write above 5 ms at either map |
 | All shards start their first handoff batch at the same instant | 192 directories within 50 ms, with a p50 of 5.6 ms instead of 1.4 | A random delay of up to 400 ms | 16-71 directories per 50 ms. Measured only together with the previous row |
 | A protocol thread runs on the processor that takes the disk's 45,000 interrupts per second. The scheduler does not see that load, and a thread that never sleeps stays | At 65,000 operations per second, 31 of 39 iterations above 8 ms were in series on one server at a time, with the block softirq in their stacks. One series raised the p99 of its second to 39 ms | `hlfs` removes that processor from its affinity (`cff2432`), also as `hlfs bench` | No series; 13 iterations above 8 ms in as long a profile, none above 11 |
-| One slow second or a burst sets the throttle's baseline | The move window grew to 0.32, eight times its minimum, while the p99 of a second rose from 20 to 81 ms | The baseline is the median over eight blocks of samples | See the last section |
+| One slow second or a burst sets the throttle's baseline | The move window grew to 0.32, eight times its minimum, while the p99 of a second rose from 20 to 81 ms | The baseline is the median over eight blocks of samples | Not shown; see the last section |
 
 A program that uses the library has its own descriptor table and affinity, and can have the first and the fourth stall.
 
@@ -56,3 +56,31 @@ A program that uses the library has its own descriptor table and affinity, and c
 
 A steady period of 5 s has one burst, and the host's speed changes from second to second, so 10 s are the better control. The
 experiment now fails if the bulk delete ends before the rebalance. Its windows are otherwise unchanged.
+
+## Runs after the changes
+
+One run each on two other machines of the same kind, with `--seconds 5 --preload 20000`, and 384 or 1,024 workers. The first group is at
+`f0e73a3`, with the tracing and without the new baseline; the second is at `c00adfa`. No completed run had an error.
+
+| Load | Stolen processors | p99 before → during → after, ms | Share of the limit: all, mutations | Files per second |
+|---|---|---|---|---|
+| 23,000/s | 0.0 | 5.2 → 5.4 → 4.9 | 62%, 65% | 1,251 |
+| 23,000/s, bursts of 2 times | 3.9 | 9.6 → 17.7 → 6.2 | **115%, 125%** | 507 |
+| 65,000/s | 1.1 | 23 → 31 → 10 | 91%, 93% | 677 |
+| 65,000/s, bulk delete | 0.1 | 108 → 49 → 14 | 30%, 32% | 1,397 |
+| 65,000/s, bursts of 1.5 times | 1.4 | 299 → 170 → 99 | 38%, 40% | 618 |
+| 23,000/s, mounts, 256 threads | 2.7 | 101 → 305 | **201%, 243%** | 347 |
+| Second group | | | | |
+| 23,000/s, bulk delete | 2.3 | 8.1 → 12.3 → 8.8 | 94%, 90% | 626 |
+| 23,000/s, bursts of 2 times | 3.6 | 13 → 41 → 24 | **205%, 207%** | 488 |
+| 65,000/s | About 2.8 | No result within the timeout of 58 s | | |
+| 65,000/s, bulk delete | About 1 | No result: the 70,000 files were deleted before the rebalance ended | | |
+| 65,000/s, bursts of 1.5 times | 2.1 | 369 → 516 → 56 | 93%, 90% | 351 |
+| 20,000/s, mounts, 128 threads | 1.8 | 58 → 300 → 124 | **341%, 1,186%** | 358 |
+
+So the target does not hold in every run. Where the steady p99 is above 100 ms, the machine was overloaded before the join and the
+verdict means little. The new baseline has a unit test, but no run shows its gain, and none with bursts had a quiet host.
+
+The mounts also missed with 0.1 stolen processors (61 → 232 ms, 128 threads), so the host does not explain them. Sixteen servers
+without a rebalance already exceed their limit (124 ms against 88). The rest has no profile. Next: a generator whose threads start
+at random points of their cycle, and a trace of lease recalls and of the mounts' loops.
