@@ -7,6 +7,7 @@
 
 #include "config/config.h"
 #include "production/loop_thread.h"
+#include "production/tls_network.h"
 
 namespace hlfs {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "client/path_client.h"
 #include "production/event_loop.h"
-#include "production/tls_network.h"
+#include "production/tls_network_options.h"
 #include "runtime/synchronization.h"
 
 namespace hlfs {
