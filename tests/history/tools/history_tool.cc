@@ -39,12 +39,22 @@ Task<> run_worker(RecordingClient& client, RandomWorkload& workload, const Recor
   }
 }
 
+// The directory change of a killed recorder can wait for the lease of another one, and then take effect between a
+// listing and a lookup. The failed lookup is in the history, so the check fails unless such a change explains it.
+Task<Status> read_final_tree(RecordingClient& client, FileId directory_id, WorkloadOptions options) {
+  constexpr int kMaximumAttemptCount = 5;
+  for (int attempt_count = 1;; ++attempt_count) {
+    const Status status = co_await read_tree(client, directory_id, options);
+    if (!has_error(status, ErrorCode::kNotFound) || attempt_count == kMaximumAttemptCount) co_return status;
+  }
+}
+
 // The groups use different files, so each has a RecordingClient of its own.
 Task<Status> run_group(Client& client, Recorder& recorder, int group_index, const RecordOptions& options) {
   RecordingClient recording_client(client, recorder);
   const EntryName name{kRootId, fmt::format("{}-{}", options.directory_prefix, group_index)};
   HLFS_CO_TRY_ASSIGN(const FileId directory_id, co_await find_or_create_directory(recording_client, name));
-  if (options.reads_tree) co_return co_await read_tree(recording_client, directory_id, options.workload);
+  if (options.reads_tree) co_return co_await read_final_tree(recording_client, directory_id, options.workload);
   RandomWorkload workload(client.get_runtime(), directory_id, options.workload);
   TaskScope workers;
   for (int index = 0; index < options.worker_count; ++index) {
