@@ -15,7 +15,7 @@ from mount_support import expect_errno, get_working_directory, rename_with_io_ur
 
 
 @contextlib.contextmanager
-def move_open_directory(directories, path, new_path="moved", flags=os.O_RDONLY):
+def move_open_directory(directories, path, new_path="moved", flags=os.O_PATH):
     """Yields a descriptor of `path` on the first mount, after the second one has renamed it to `new_path`.
 
     With O_PATH in `flags`, the mount does not know of the descriptor, and so has not repaired the kernel's tree.
