@@ -29,6 +29,8 @@ constexpr Duration kAttemptTimeout = 250ms;
 constexpr Duration kMutualWaitTimeout = 20ms;
 // Afterwards no request waits for the repair.
 constexpr Duration kRepairTimeout = 5s;
+// A caller that has no processor may take this long to block after its request, or to send the next one.
+constexpr Duration kCallerTimeout = 5s;
 constexpr Duration kPendingRefusalTimeout = 100ms;
 
 }  // namespace
@@ -202,11 +204,14 @@ bool PathMonitor::observe_request(const Node& node) {
 
 Task<Status> PathMonitor::check_request(uint32_t thread_id, const Node& node, NodeId revalidated_id) {
   if (kernel_cache_.is_resolving_thread(thread_id)) co_return {};
-  bool is_refused = take_pending_refusal(thread_id, node.id);
+  const std::optional<PendingRefusal> refusal = take_pending_refusal(thread_id, node.id);
+  // The refused call may have ended without a request, so a late request may belong to another one.
+  bool is_refused = refusal && get_time() < refusal->time + kPendingRefusalTimeout;
+  if (refusal && !is_refused) is_refused = co_await uses_parent(thread_id);
   if (node.type == proto::FILE_TYPE_DIRECTORY) is_refused |= co_await wait_for_repairs(thread_id, node.id);
   if (!is_refused) co_return {};
   if (const Node* child = nodes_.find_node(revalidated_id)) {
-    pending_refusals_[thread_id] = {node.id, child->id, get_time() + kPendingRefusalTimeout};
+    pending_refusals_[thread_id] = {node.id, child->id, get_time()};
     if (child->type != proto::FILE_TYPE_SYMLINK) co_return {};
     // A link leads elsewhere without a request. The error drops its entry, and a plain lookup follows.
     nodes_.mark_as_missing(node.id, child->name.name);
@@ -215,13 +220,13 @@ Task<Status> PathMonitor::check_request(uint32_t thread_id, const Node& node, No
   co_return make_error(ErrorCode::kUnexpectedFile);
 }
 
-bool PathMonitor::take_pending_refusal(uint32_t thread_id, NodeId node_id) {
+std::optional<PathMonitor::PendingRefusal> PathMonitor::take_pending_refusal(uint32_t thread_id, NodeId node_id) {
   const auto position = pending_refusals_.find(thread_id);
-  if (position == pending_refusals_.end()) return false;
+  if (position == pending_refusals_.end()) return std::nullopt;
   const PendingRefusal refusal = position->second;
-  if (node_id != refusal.parent_id && !is_within(node_id, refusal.child_id)) return false;
+  if (node_id != refusal.parent_id && !is_within(node_id, refusal.child_id)) return std::nullopt;
   pending_refusals_.erase(position);
-  return get_time() < refusal.expiry;
+  return refusal;
 }
 
 Task<bool> PathMonitor::wait_for_repairs(uint32_t thread_id, NodeId node_id) {
@@ -247,8 +252,8 @@ Task<bool> PathMonitor::wait_for_repairs(uint32_t thread_id, NodeId node_id) {
 Task<bool> PathMonitor::uses_parent(uint32_t thread_id) {
   if (thread_id == 0 || parent_link_times_.erase(thread_id) != 0) co_return true;
   const auto result =
-      co_await run_with_timeout(runtime_, kAttemptTimeout, kernel_cache_.uses_parent_component(thread_id));
-  co_return result.value_or(false);
+      co_await run_with_timeout(runtime_, kCallerTimeout, kernel_cache_.uses_parent_component(thread_id));
+  co_return result.value_or(true);
 }
 
 PathMonitor::Checks PathMonitor::find_held_checks(uint32_t thread_id, NodeId node_id) {
@@ -292,7 +297,8 @@ Task<> PathMonitor::maintain_watches() {
   while (true) {
     co_await sleep_for(runtime_, kMaintenanceInterval);
     const Instant now = get_time();
-    std::erase_if(pending_refusals_, [now](const auto& element) { return element.second.expiry <= now; });
+    std::erase_if(pending_refusals_,
+                  [now](const auto& element) { return element.second.time + kCallerTimeout <= now; });
     std::erase_if(parent_link_times_,
                   [now](const auto& element) { return element.second + kMaintenanceInterval < now; });
     std::erase_if(watches_, [&](const auto& element) {

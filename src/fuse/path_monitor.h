@@ -62,7 +62,7 @@ class PathMonitor {
   struct PendingRefusal {
     NodeId parent_id = 0;
     NodeId child_id = 0;
-    Instant expiry;
+    Instant time;
   };
 
   // Starts a check for every monitored name without a lease.
@@ -73,7 +73,7 @@ class PathMonitor {
   Task<> run_check(NodeId node_id, std::shared_ptr<Check> check);
   // Asks the directory's home, and returns whether the node is outdated.
   Task<bool> detect_move(NodeId node_id, Check& check);
-  bool take_pending_refusal(uint32_t thread_id, NodeId node_id);
+  std::optional<PendingRefusal> take_pending_refusal(uint32_t thread_id, NodeId node_id);
   // Returns whether the thread holds a directory outside `node_id` whose parent was outdated.
   Task<bool> wait_for_repairs(uint32_t thread_id, NodeId node_id);
   // Whether a lease confirms the node's name. Schedules the checks for its expiry.

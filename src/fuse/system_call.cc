@@ -127,9 +127,9 @@ bool has_parent_component(std::string_view path) {
 bool read_parent_component(uint32_t thread_id) {
   for (int count = 0; count < kMaximumPollCount; ++count) {
     if (const auto call = read_arguments(thread_id)) return find_parent_component(thread_id, call->first, call->second);
-    usleep(20);
+    usleep(20 + count / 10);
   }
-  return false;
+  return true;
 }
 
 Task<SystemCall> wait_for_system_call(Runtime& runtime, SystemCallReader reader, uint32_t thread_id) {

@@ -19,7 +19,7 @@ struct SystemCall {
 
 bool has_parent_component(std::string_view path);
 // Returns whether a relative path in the thread's system call contains "..", or false if the arguments are unreadable.
-// May block on a page of the mount.
+// Returns true if the thread does not block within a second. May block on a page of the mount.
 bool read_parent_component(uint32_t thread_id);
 
 // Returns nothing if the thread has not blocked yet.

@@ -311,6 +311,20 @@ TEST_F(NameRaceTest, OutdatedParentIsRefusedUntilTheEntryHasMoved) {
   EXPECT_EQ(resolve_name("moved"), kernel_cache_.working_directory_id);
 }
 
+TEST_F(NameRaceTest, OutdatedParentIsRefusedIfTheCallerIsDelayedAfterARevalidation) {
+  const FileId parent_id{create_remotely("x")};
+  ASSERT_OK(cluster_.run_task(other_.create({parent_id, "y"}, {proto::FILE_TYPE_DIRECTORY})));
+  ASSERT_OK(cluster_.run_task(other_.create({parent_id, "file"}, {proto::FILE_TYPE_REGULAR})));
+  const NodeId parent_node_id = resolve_name("x");
+  const NodeId file_node_id = resolve_name("file", kThreadId, parent_node_id);
+  kernel_cache_.working_directory_id = resolve_name("y", kThreadId, parent_node_id);
+  ASSERT_OK(cluster_.run_task(file_system_.check_access(make_caller(), kernel_cache_.working_directory_id, X_OK)));
+  ASSERT_OK(cluster_.run_task(other_.rename({parent_id, "y"}, {kRootId, "moved"})));
+  EXPECT_EQ(resolve_name("file", kThreadId, parent_node_id), file_node_id);
+  cluster_.get_simulator().run_for(1s);
+  EXPECT_EQ(get_error_number(cluster_.run_task(file_system_.get_attributes(make_caller(), file_node_id))), ESTALE);
+}
+
 TEST_F(NameRaceTest, RemoteRenameReturnsAfterTheEntryHasMoved) {
   const ExpectedEvents events{"lease.change_announced"};
   create_remotely("run");
