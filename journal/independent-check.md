@@ -141,3 +141,50 @@ On two cores, `test_narrow_directories_widen_during_faults_while_33_servers_grow
 at 0, although its 225 creates had succeeded, which a narrow directory does not allow. Twelve instrumented runs on two cores filled
 only one or two directories each and counted 1 to 3 widenings, so a kill of their home can erase all of them. The test now reads
 the layout of every filled directory instead.
+
+## Third check
+
+Repeated by a third model that had written none of the code, after `38ddd52` was followed by the mount's path monitor, 20 ms
+entry timeouts for new directories, reads past the page cache, network and socket threads, deferred blob removal, staggered
+map writes and new compaction settings. It used the mount as ordinary programs do, on local clusters on tmpfs and four cores.
+
+| Promise | Check |
+|---|---|
+| `getcwd` and `..` follow a remote move, and no other call notices it | Processes work in directories that another mount moves: 2,000 at once, beside renames, after a pause, without the mount point, as another user, in a PID namespace, and with a real-time process that takes their processor |
+| Racing writers get only the errors of a local file system | Nine processes on three mounts replace, rotate, link and remove three names |
+| SIGTERM, SIGKILL and `umount` end a mount | Each during repairs; the signals also with paused servers |
+| Content is current on every open, also past the page cache | Random writes against `read`, mappings, `sendfile` and `cp` on two mounts |
+| A cached new directory is renamed atomically | Renames from either mount after 3 to 400 lookups |
+| The socket thread changes no answer | The 27 fault tests with its threshold at 0, because their load never reaches it |
+
+### Findings
+
+All but the last are in the path monitor, and all are fixed. None lost data. `test_mount_races.py` keeps most of the cases,
+and the mount cases also ran clean under ASan and UBSan.
+
+| Finding | Measured |
+|---|---|
+| A process whose working directory had moved got `ESTALE` on absolute paths | 41 failures in 104 moves; over 500 in 93 moves beside other renames. Now 0 |
+| Without its mount point, a mount refused those paths whenever a rename was running | 31% of the creates. Now 0 |
+| After that fix, any link with `..` or a buffer that contained `..` still caused a refusal | `tar` and `cp -a` failed on a late mount |
+| A caller that had no processor for 100 ms got the former parent. Seen first under emulation | 4 wrong answers after 28 late repairs. Now 0 after 195 |
+| Each request scanned all watches for each pending repair | With 1,000 moved directories, 26 instead of 12,000 `stat` calls per second for every process. Now 5,500 in the first second |
+| SIGTERM waited for a repair that waited for an unreachable cluster | Over 60 s. Now 4 to 6 s |
+| `get_processor_count` ignored the affinity mask, so a confined process started its polling threads | 32 under `taskset -c 1` |
+
+Two costs remain. When two mounts keep moving each other's working directories, `getcwd` is late after about 40% of the
+moves, and `..` is refused as often. Directly after a process has entered 8,000 directories, `rm -rf` of them took 6.0 to 7.8 s
+instead of 4.7 to 5.0 s.
+
+### Changed tests
+
+No mutation patch, no `test_faults_*.py`, no recorder and no line of the checker has changed.
+
+| Test | Verdict |
+|---|---|
+| `history_tool record --read-tree` | As strict. It repeats the final read if a killed recorder's rename takes effect during it. The failed lookup stays in the checked history |
+| `MoveThatWaitsTooLongForAdmissionIsRepeated` | The same assertions, with larger log segments. With the old setting it misses only its counter, and every read is right |
+| `KeepsRowsWhenCompactionFindsNoSpace` | The same 16 MB and the same counter, in eight files instead of four |
+| `FilesCauseNoRefusal` | A moved file now causes one refusal, which the kernel repeats. The racing writers saw none |
+| The tests of former ancestors | They had become weaker, because the mount now repairs the tree above their descriptor. They use `O_PATH` now, and pass |
+| The FIFO and PID namespace tests | Stricter. The FIFO and socket cases of the mount's own check are skipped where the kernel checks permissions |
