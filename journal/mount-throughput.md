@@ -17,7 +17,7 @@ margin to 8 ms beside the short timeouts and had no minimum for their budget.
 | Before | 34.8, 36.1, 36.4, 33.5, 34.4 | 5.9-7.4 | 557-635 |
 | Short timeouts for new directories | 35.3, 38.5, 38.9, 36.0, 39.9 | 5.3-7.1 | 513-607 |
 | A thread for TLS and the sockets | 38.4, 34.6, 41.0 | 6.4-9.0 | 585-698 |
-| **Both** | 40.0, 43.4, 43.6, 42.1, 42.1 | 6.1-6.6 | 552-599 |
+| Both | 40.0, 43.4, 43.6, 42.1, 42.1 | 6.1-6.6 | 552-599 |
 | Both, and two reply threads | 39.3, 35.6, 34.8 | 7.5-10.3 | 639-728 |
 | Both, and the loop writes replies that the thread is behind with | 43.5, 37.2 | 5.9, 7.6 | 552, 654 |
 | Short timeouts, and the loop writes such replies | 36.5, 38.3, 40.1 | 5.5-6.3 | 520-584 |
@@ -39,6 +39,19 @@ A second series (`ce84f6e`, new clusters, 2.5 s) had one round in which the host
 | The loop writes replies that the thread is behind with | 40.2 (0.5), 35.6 (1.6), 27.5 (3.2) |
 
 None was adopted. The rate follows the stolen processors: each costs about a tenth.
+
+## The network thread was removed again
+
+A comparison of the finished code, with runs of 8 s on new clusters, on a faster machine whose host took under 0.1 processors:
+
+| | Thousand operations/s | p99, ms | CPU µs per operation | p99 during a growth at 22,000/s, ms |
+|---|---|---|---|---|
+| `38ddd52`, before both changes | 47.9, 48.7, 46.6 | 5.8, 5.4, 6.4 | 427, 425, 441 | |
+| With the thread (`4cac4ce` adds it) | 53.3, 51.9, 52.2 | 6.8, 5.7, 5.6 | 426, 463, 455 | 147, 319 |
+| **Without it** | 49.1, 49.4, 51.0 | 6.3, 5.1, 5.0 | 399, 419, 405 | 21, 83 |
+
+It gains 6% of throughput, and loses in the other three columns. With 16 servers, 28 polling threads leave too few processors for
+the callers. The profile in "What limits it now" still has the thread.
 
 ## Short timeouts for new directories
 

@@ -15,8 +15,7 @@ install(TARGETS hlfs_shared EXPORT hlfs-targets INCLUDES DESTINATION include/hlf
 list(TRANSFORM public_components PREPEND ${PROJECT_SOURCE_DIR}/src/ OUTPUT_VARIABLE header_directories)
 install(DIRECTORY ${header_directories} ${PROJECT_BINARY_DIR}/generated/proto
   DESTINATION include/hlfs FILES_MATCHING PATTERN *.h)
-install(FILES ../src/production/event_loop.h ../src/production/processor_budget.h
-  ../src/production/tls_network_options.h DESTINATION include/hlfs/production)
+install(FILES ../src/production/event_loop.h DESTINATION include/hlfs/production)
 install(EXPORT hlfs-targets NAMESPACE hlfs:: DESTINATION lib/cmake/hlfs)
 write_basic_package_version_file(hlfs-config-version.cmake COMPATIBILITY SameMinorVersion)
 install(FILES hlfs-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/hlfs-config-version.cmake DESTINATION lib/cmake/hlfs)

@@ -16,15 +16,12 @@
 #include "fuse/reply_writer.h"
 #include "fuse/request_dispatcher.h"
 #include "library/client_thread.h"
-#include "production/processor_budget.h"
 
 namespace hlfs {
 namespace {
 
 // Requests that are read before the loop handles other events and sends the batched messages.
 constexpr int kRequestsPerEvent = 32;
-// With fewer processors, a third polling thread would take them from the callers.
-constexpr unsigned kControlThreadProcessorCount = 16;
 // FUSE_DIRECT_IO_ALLOW_MMAP of protocol 7.39, within `flags2`.
 constexpr uint32_t kDirectIoAllowsMmap = 1U << (36 - 32);
 
@@ -181,9 +178,7 @@ Status run_mount(const MountOptions& options, const Callback& on_mounted) {
   ClientOptions client_options{
       .connect_timeout = options.connect_timeout, .uses_read_leases = true, .retains_read_content = false};
   MountedFileSystem::set_client_hooks(client_options, file_system);
-  const TlsNetworkOptions network_options{.uses_control_thread = !options.disables_busy_polling &&
-                                                                 get_processor_count() >= kControlThreadProcessorCount};
-  HLFS_TRY_ASSIGN(const auto thread, ClientThread::connect(options.config_path, client_options, network_options));
+  HLFS_TRY_ASSIGN(const auto thread, ClientThread::connect(options.config_path, client_options));
   return thread->run([&] { return serve_mount(*thread, resolved_options, on_mounted, file_system); });
 }
 

@@ -14,9 +14,8 @@ namespace {
 
 // Created, used and destroyed on the thread of its loop.
 struct LoopClient {
-  LoopClient(EventLoop& loop, const Config& config, ClientOptions options, TlsNetworkOptions network_options)
-      : network(loop, config.credentials, network_options),
-        client(loop, network, config.addresses, std::move(options)) {}
+  LoopClient(EventLoop& loop, const Config& config, ClientOptions options)
+      : network(loop, config.credentials), client(loop, network, config.addresses, std::move(options)) {}
 
   TlsNetwork network;
   Client client;
@@ -40,12 +39,10 @@ struct ClientThread::State {
 
 ClientThread::ClientThread(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
-Result<std::unique_ptr<ClientThread>> ClientThread::connect(const std::string& config_path, ClientOptions options,
-                                                            TlsNetworkOptions network_options) {
+Result<std::unique_ptr<ClientThread>> ClientThread::connect(const std::string& config_path, ClientOptions options) {
   HLFS_TRY_ASSIGN(const Config config, read_client_config(config_path));
   std::unique_ptr<ClientThread> thread(new ClientThread(std::make_unique<State>()));
-  thread->get_loop().post(
-      [&] { thread->state_->loop_client.emplace(thread->get_loop(), config, std::move(options), network_options); });
+  thread->get_loop().post([&] { thread->state_->loop_client.emplace(thread->get_loop(), config, std::move(options)); });
   HLFS_TRY(thread->run([&] { return thread->get_client().connect(); }));
   return thread;
 }

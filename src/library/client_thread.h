@@ -9,7 +9,6 @@
 
 #include "client/path_client.h"
 #include "production/event_loop.h"
-#include "production/tls_network_options.h"
 #include "runtime/synchronization.h"
 
 namespace hlfs {
@@ -18,8 +17,7 @@ namespace hlfs {
 class ClientThread {
  public:
   // Connects to the cluster of the configuration file; an empty `config_path` selects $HLFS_CONFIG.
-  static Result<std::unique_ptr<ClientThread>> connect(const std::string& config_path, ClientOptions options = {},
-                                                       TlsNetworkOptions network_options = {});
+  static Result<std::unique_ptr<ClientThread>> connect(const std::string& config_path, ClientOptions options = {});
   // Cancels the unfinished tasks, runs Client::shut_down and joins the thread.
   ~ClientThread();
 

@@ -81,7 +81,6 @@ class BulkConnection final : public Connection {
     relay_->io_loop.post([stream = stream_, relay = relay_, message = std::move(message), size]() mutable {
       stream->send(std::move(message));
       relay->posted_bytes -= size;
-      relay->io_loop.expect_event();
     });
   }
   size_t get_queued_bytes() const override { return relay_->posted_bytes + stream_->get_queued_bytes(); }

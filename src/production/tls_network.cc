@@ -44,9 +44,6 @@ class Transport {
       : loop_(loop), context_(credentials), options_(options) {
     HLFS_CHECK(options.bulk_thread_count > 0 && options.maximum_handshake_count > 0);
     if (options.socket_thread) socket_thread_.emplace(loop, *options.socket_thread);
-    if (!options.uses_control_thread) return;
-    EventLoop& control_loop = control_thread_.emplace().get_loop();
-    control_loop.post([&control_loop] { control_loop.enable_busy_polling(); });
   }
 
   EventLoop& get_loop() const { return loop_; }
@@ -55,7 +52,7 @@ class Transport {
 
   // Returns the loop that runs the stream of a new connection.
   EventLoop& select_loop(Lane lane) {
-    if (lane == Lane::kControl) return control_thread_ ? control_thread_->get_loop() : loop_;
+    if (lane == Lane::kControl) return loop_;
     if (bulk_threads_.size() < options_.bulk_thread_count) bulk_threads_.emplace_back();
     return bulk_threads_[bulk_connection_count_++ % bulk_threads_.size()].get_loop();
   }
@@ -79,7 +76,6 @@ class Transport {
   TlsNetworkOptions options_;
   std::optional<SocketThread> socket_thread_;
   size_t bulk_connection_count_ = 0;
-  std::optional<LoopThread> control_thread_;
   std::deque<LoopThread> bulk_threads_;
   std::optional<LoopThread> handshake_thread_;
   std::optional<LoopThread> resolver_thread_;  // Posts to the bulk threads, so it ends before them.
@@ -190,7 +186,7 @@ std::unique_ptr<Connection> TlsNetwork::connect(const Address& address, Lane lan
   const Duration timeout = state_->get_options().handshake_timeout;
   const bool is_host_name = has_error(socket_address, ErrorCode::kUnreachable);
   EventLoop* const stream_loop = &state_->select_loop(lane);
-  EventLoop* const handshake_loop = stream_loop == &state_->get_loop() ? &state_->get_handshake_loop() : nullptr;
+  EventLoop* const handshake_loop = lane == Lane::kControl ? &state_->get_handshake_loop() : nullptr;
   auto connection = state_->make_connection(stream, *stream_loop, [=] {
     stream->start(*stream_loop, handshake_loop, timeout);
     if (!is_host_name) stream->set_socket(socket_address.and_then(start_connecting));

@@ -145,16 +145,6 @@ TEST_P(TlsNetworkTest, MessagesOfAllSizesArriveIntactAndInOrder) {
   if (GetParam() == Lane::kBulk) EXPECT_GT(get_event_counts().at("network.bulk_reading_paused"), 0);
 }
 
-TEST_P(TlsNetworkTest, NetworkWithControlThreadExchangesMessagesInOrder) {
-  TlsNetwork network(loop_, client_credentials_, {.uses_control_thread = true});
-  const RecordedConnection outgoing(network.connect(address_, GetParam()));
-  for (const char* body : {"first", "second"}) outgoing.connection->send({body});
-  ASSERT_TRUE(wait_until([&] { return !listener_.accepted.empty() && listener_.accepted[0].bodies.size() == 2; }));
-  for (const std::string& body : listener_.accepted[0].bodies) listener_.accepted[0].connection->send({body});
-  ASSERT_TRUE(wait_until([&] { return outgoing.bodies.size() == 2; }));
-  EXPECT_THAT(outgoing.bodies, ElementsAre("first", "second"));
-}
-
 TEST_P(TlsNetworkTest, HandlerMayDestroyItsConnection) {
   std::unique_ptr<Connection> outgoing = client_network_.connect(address_, GetParam());
   int message_count = 0;
@@ -170,11 +160,9 @@ TEST_P(TlsNetworkTest, HandlerMayDestroyItsConnection) {
 
 TEST_P(TlsNetworkTest, ConnectionMayBeDestroyedDuringHandshake) {
   for (Duration delay = 0s; delay < 4ms; delay += 50us) {
-    for (const bool uses_control_thread : {false, true}) {
-      TlsNetwork network(loop_, client_credentials_, {.uses_control_thread = uses_control_thread});
-      const RecordedConnection outgoing(network.connect(address_, GetParam()));
-      loop_.run_task(sleep_for(loop_, delay));
-    }
+    TlsNetwork network(loop_, client_credentials_);
+    const RecordedConnection outgoing(network.connect(address_, GetParam()));
+    loop_.run_task(sleep_for(loop_, delay));
   }
   expect_connection_succeeds(address_);
 }
