@@ -28,6 +28,7 @@ struct BenchArguments {
   std::string large_size = "1M-4M";
   std::optional<std::string> reference_size;
   std::optional<std::string> preload_size;
+  // The processor count excludes the one that takes the disk's interrupts.
   uint32_t thread_count = std::clamp((get_processor_count() + 1) / 4, 1U, 8U);
   uint32_t clients_per_thread = 2;
   uint32_t content_cache_mib = 64;

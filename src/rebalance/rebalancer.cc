@@ -52,7 +52,7 @@ void Rebalancer::adopt_newest_table() {
   const LayoutEpoch epoch = shard_.router.get_maps().get_newest_epoch();
   if (epoch <= adopted_epoch_) return;
   adopted_epoch_ = epoch;
-  limits_.handoffs.delay_batches(Duration(shard_.runtime.generate_random() % kMaximumStartDelay.count()));
+  limits_.handoffs.delay_batches(shard_.runtime.generate_delay(kMaximumStartDelay));
   Batch rows(shard_.store);
   update_shard_state(rows, [epoch](proto::ShardState& state) {
     state.set_adopted_epoch(epoch);

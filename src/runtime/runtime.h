@@ -31,7 +31,9 @@ class Runtime {
   virtual void cancel_timer(TimerId timer_id) = 0;
 
   // Returns a duration in [duration / 2, duration].
-  Duration add_jitter(Duration duration) { return duration - Duration(generate_random() % (duration.count() / 2 + 1)); }
+  Duration add_jitter(Duration duration) { return duration - generate_delay(duration / 2 + Duration(1)); }
+  // Returns a random duration below `limit`, which must be positive.
+  Duration generate_delay(Duration limit) { return Duration(generate_random() % limit.count()); }
 };
 
 // A restartable timer that its destructor cancels.

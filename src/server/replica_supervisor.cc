@@ -76,7 +76,7 @@ bool ReplicaSupervisor::are_own_groups_stored() const {
 // share a device would stall all of its log writes for 10-18 ms (journal/rebalance-latency.md).
 Task<> ReplicaSupervisor::wait_until_store_is_due() {
   if (maps_.get_map()->version() == stored_map_->version() || stored_map_->tables().empty()) co_return;
-  const Instant due_time = runtime_.get_time() + Duration(runtime_.generate_random() % kMaximumStoreDelay.count());
+  const Instant due_time = runtime_.get_time() + runtime_.generate_delay(kMaximumStoreDelay);
   while (runtime_.get_time() < due_time && are_own_groups_stored()) {
     co_await maps_.wait_for_change(due_time - runtime_.get_time());
   }
