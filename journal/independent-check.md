@@ -176,6 +176,24 @@ Two costs remain. When two mounts keep moving each other's working directories, 
 moves, and `..` is refused as often. Directly after a process has entered 8,000 directories, `rm -rf` of them took 6.0 to 7.8 s
 instead of 4.7 to 5.0 s.
 
+### The final commit
+
+All 27 fault tests passed at `9a11946`, on tmpfs and six cores. That commit then ran for 6 minutes on 16 server and 4 client
+machines; [docs/scale.md](../docs/scale.md#faults-during-the-move) has the faults and the results. A limit of 0.03 MiB/s kept the
+first rebalance running through all of its faults. Between the two power losses of all servers, their counters showed 57,490
+parallel commits, 31 recovered decisions, 1,975 recalled read leases and 60 announced directory changes.
+
+- In the second failover trial, one unaffected shard stalled for 214 ms, and the other twelve for at most 68 ms. The probe
+  keeps only the maximum, so that stall cannot be assigned to a fault.
+- Three processes moved their own working directories through a second mount, 278 times. No `..` named the former parent and no
+  other call failed, but `getcwd` was late 191 times and `..` was refused 204 times.
+- Renames of directories between parents took a median of 2.1 s through the library and 2.4 s through a mount, with about 100
+  recorder workers making them. A mount's other renames between directories wait behind them in the kernel, so the mount
+  recorder made only 14,133 of the operations. On one machine with 64 such workers, their median was 17 ms, and 15 ms at `38ddd52`.
+- These machines and six cores are too few to start the mount's network thread, so the nine tests of processes, leases and
+  partitions were repeated on 18 cores, and passed. The servers' socket thread met faults only before its final trigger, in the run
+  with the threshold at 0.
+
 ### Changed tests
 
 No mutation patch, no `test_faults_*.py`, no recorder and no line of the checker has changed.
