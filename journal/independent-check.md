@@ -188,9 +188,9 @@ parallel commits, 31 recovered decisions, 1,975 recalled read leases and 60 anno
 - Three processes moved their own working directories through a second mount, 278 times. No `..` named the former parent and no
   other call failed, but `getcwd` was late 191 times and `..` was refused 204 times.
 - Renames of directories between parents took a median of 2.1 s through the library and 2.4 s through a mount, with about 100
-  recorder workers making them. A mount's other renames between directories wait behind them in the kernel, so the mount
+  recorder workers making them; each takes the one lock on shard 0. A mount's other renames between directories wait behind them in the kernel, so the mount
   recorder made only 14,133 of the operations. On one machine with 64 such workers, their median was 17 ms, and 15 ms at `38ddd52`.
-- These machines and six cores are too few to start the mount's network thread, so the nine tests of processes, leases and
+- These machines and six cores are too few to start the mount's reply thread, so the nine tests of processes, leases and
   partitions were repeated on 18 cores, and passed. The servers' socket thread met faults only before its final trigger, in the run
   with the threshold at 0.
 
