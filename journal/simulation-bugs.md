@@ -18,6 +18,16 @@ also has a directed test, and `tests/simulation/campaign/regression_seeds.txt` k
 Every one needs a membership change or a lost server together with a second fault. 120,000 seeds, spread over several
 commits, found no wrong answer in the namespace, transaction or rebalance code. The last 40,000 of them all passed.
 
+### A write of an earlier lock
+
+Seed 70665 of a later campaign set the locked counter back from 12 to 9. A client's write of 9 timed out while its blob waited
+for a majority. The client unlocked, others counted on, and it locked again. The write then committed, because the home checked only
+that its client held a lock. Several earlier campaigns of 100,000 seeds had missed this.
+
+Each lock now stores when its client went from no lock to one, by that client's clock, and an older request is refused. That needs no
+new field in the requests, since each carries the time of its first attempt. A token in each write would also cover a lock request
+that is itself abandoned and arrives after the later lock's release, just before the write; it was not built.
+
 ## In the tests
 
 | Seeds | Cause |

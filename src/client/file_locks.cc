@@ -41,14 +41,17 @@ Failure FileState::make_lock_lost_error() const {
 }
 
 Task<Status> FileState::acquire_lock(FileLock lock, uint64_t handle_id, bool may_wait) {
-  // A conversion to a shared lock admits readers, which must see the writes.
-  co_await wait_for_writes();
-  while (!locks_.is_lost()) {
+  while (true) {
+    const uint64_t unlock_count = locks_.get_unlock_count();
+    // A conversion to a shared lock admits readers, which must see the writes.
+    co_await wait_for_writes();
+    if (locks_.is_lost()) co_return make_lock_lost_error();
+    // The home would refuse the unfinished writes of another owner that has just unlocked.
+    if (unlock_count != locks_.get_unlock_count()) continue;
     ShardCall call = make_lock_call(session_, file_id_, lock, Delivery::kExactlyOnce);
     call.request.mutable_change_lock()->set_may_wait(may_wait);
     // Otherwise the new lock would hide the loss of the earlier ones.
     call.request.mutable_change_lock()->set_requires_lock(locks_.holds_lock());
-    const uint64_t unlock_count = locks_.get_unlock_count();
     locks_.record_request(lock, handle_id);
     const ShardResult reply = co_await session_.get_router().call_home(file_id_, call);
     if (reply) {
@@ -59,7 +62,6 @@ Task<Status> FileState::acquire_lock(FileLock lock, uint64_t handle_id, bool may
     if (reply.error().code != ErrorCode::kLockLost) co_return Failure(reply.error());
     if (unlock_count == locks_.get_unlock_count()) mark_locks_lost();
   }
-  co_return make_lock_lost_error();
 }
 
 Task<Status> FileState::release_lock(FileLock lock) {

@@ -10,15 +10,33 @@ namespace {
 constexpr Duration kMaximumWait = 1s;
 constexpr int kMaximumLockCount = 8192;
 
-bool has_client(const proto::FileLocks& locks, uint64_t client_id) {
-  return std::ranges::any_of(locks.locks(), [&](const proto::FileLock& lock) { return lock.client_id() == client_id; });
+// Returns nothing if the client has no lock.
+std::optional<Timestamp> find_start_time(const proto::FileLocks& locks, uint64_t client_id) {
+  const auto lock = std::ranges::find(locks.locks(), client_id, &proto::FileLock::client_id);
+  if (lock == locks.locks().end()) return std::nullopt;
+  return lock->start_time();
+}
+
+// Applies the request's lock or unlock. Only a lock by a client that relies on no other one advances the start time.
+proto::FileLocks change_lock(const proto::FileLocks& locks, const proto::ShardRequest& request) {
+  const proto::ChangeLock& message = request.change_lock();
+  Timestamp start_time = find_start_time(locks, request.client_id()).value_or(0);
+  if (message.lock().mode() != proto::LOCK_MODE_UNLOCKED && !message.requires_lock())
+    start_time = std::max(start_time, request.priority());
+  proto::FileLocks result = apply_lock(locks, message.lock());
+  for (proto::FileLock& lock : *result.mutable_locks()) {
+    if (lock.client_id() == request.client_id()) lock.set_start_time(start_time);
+  }
+  return result;
 }
 
 }  // namespace
 
 Status check_holds_lock(Request& request, FileId file_id) {
   const auto locks = request.rows.get_or_default<proto::FileLocks>(make_file_key(file_id, FileRow::kLocks));
-  if (has_client(locks, request.message.client_id())) return {};
+  const std::optional<Timestamp> start_time = find_start_time(locks, request.message.client_id());
+  if (start_time && *start_time <= request.message.priority()) return {};
+  if (start_time) count_event<"file_lock.earlier_request_refused">();
   return make_error(ErrorCode::kLockLost, "the lock on file_id={} timed out and another client took it", file_id);
 }
 
@@ -60,11 +78,11 @@ Task<Status> FileLockService::handle_change_lock(Request& request) {
       continue;
     }
     if (conflict) *request.reply.mutable_lock() = std::move(*conflict);
-    if (!message.is_test()) locks = apply_lock(locks, requested);
+    if (!message.is_test()) locks = change_lock(locks, request.message);
     if (locks.locks_size() > kMaximumLockCount) {
       co_return make_error(ErrorCode::kNoSpace, "a file can have {} locks", kMaximumLockCount);
     }
-    request.reply.set_holds_lock(has_client(locks, requested.client_id()));
+    request.reply.set_holds_lock(find_start_time(locks, requested.client_id()).has_value());
     *request.reply.mutable_attributes() = inode.get_attributes();
     if (message.is_test()) co_return Status{};
     locks.locks().empty() ? request.rows.erase(key) : request.rows.put(key, locks);

@@ -21,7 +21,8 @@ class FileLockService {
   Notifier locks_changed_;
 };
 
-// Fails with kLockLost unless the request's client holds a lock on the file.
+// Fails with kLockLost unless the request's client has held a lock on the file since the request's first attempt.
+// A write that the client has given up can still be running when it locks the file again.
 Status check_holds_lock(Request& request, FileId file_id);
 
 }  // namespace hlfs

@@ -1,3 +1,4 @@
+#include "common/event_counter.h"
 #include "simulation/client/client_fixture.h"
 
 namespace hlfs {
@@ -179,6 +180,34 @@ TEST_F(OpenFileTest, WriteUnderALostLockFailsAndChangesNothing) {
   ASSERT_OK(run_task(first_file_->release_locks(0, false)));
   ASSERT_OK(run_task(first_file_->write(0, Buffer("later"))));
   EXPECT_OK(run_task(first_file_->close()));
+}
+
+TEST_F(OpenFileTest, AbandonedWriteOfAnEarlierLockFailsUnderTheNextLock) {
+  Router& router = first_.get_client().get_router();
+  const auto make_write = [&](const char* content) {
+    ShardCall call{.deadline = first_.get_client().get_runtime().get_time() + 1min,
+                   .delivery = Delivery::kExactlyOnce,
+                   .payload = Buffer(content)};
+    call.request.set_priority(router.get_clock().generate_timestamp());
+    call.request.mutable_write()->set_file_id(first_file_->get_file_id());
+    call.request.mutable_write()->set_requires_lock(true);
+    return call;
+  };
+  ASSERT_OK(run_task(first_file_->change_lock({})));
+  ShardCall abandoned_write = make_write("stale");
+  ASSERT_OK(run_task(first_file_->release_locks(0, false)));
+
+  ASSERT_OK(run_task(first_file_->change_lock({.last_offset = 9})));
+  ShardCall delayed_write = make_write("valid");
+  // Neither a further lock nor the release of the first one outdates a write.
+  ASSERT_OK(run_task(first_file_->change_lock({.owner = 2, .first_offset = 10})));
+  ASSERT_OK(run_task(first_file_->release_locks(0, false)));
+  EXPECT_OK(run_task(router.call_home(first_file_->get_file_id(), delayed_write)));
+
+  const uint64_t refusal_count = get_event_counts().at("file_lock.earlier_request_refused");
+  EXPECT_ERROR(run_task(router.call_home(first_file_->get_file_id(), abandoned_write)), ErrorCode::kLockLost);
+  EXPECT_GT(get_event_counts().at("file_lock.earlier_request_refused"), refusal_count);
+  EXPECT_EQ(read_file(second_, "/file"), "valid");
 }
 
 }  // namespace
