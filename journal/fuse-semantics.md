@@ -136,6 +136,12 @@ and only for a lookup that finds a directory or nothing below a cached or just r
 
 A lookup that finds a file is checked only directly after one that found another directory, to keep `stat` cheap.
 
+The lock check introduced an `EINVAL`, which one CI run found. An existing target is looked up twice, and the first check takes
+200 ms, which is the whole margin of a cached source. If the source's entry was about to expire, the second lookup no longer
+counted it as possible. That lookup now inherits the start time of the first. With short entry timeouts and 12 busy loops on 4
+cores, 32 of 148 renames failed before and 0 of 139 afterwards. The margin still assumes that the mount receives the first
+lookup within 200 ms of the entry's expiry.
+
 ## Callers without a thread id
 
 The kernel translates the caller's id into the mount's PID namespace. A container below it thus has valid ids, and only a

@@ -24,6 +24,10 @@ bool AncestorCheck::follows_other_directory(const TargetLookup& lookup) {
 }
 
 Task<Result<NodeVisibility>> AncestorCheck::check_lookup(TargetLookup lookup) {
+  if (const Instant* start_time = revalidation_start_times_.find(lookup.thread_id)) {
+    lookup.start_time = *start_time;
+    revalidation_start_times_.erase(lookup.thread_id);
+  }
   if (refused_calls_.take_refusal(lookup.thread_id, Refusal::Kind::kLookup, lookup.name)) {
     // No second repetition is left, neither for the target if this is the source, nor for the RENAME request.
     std::ignore = refused_calls_.add_refusal(lookup.thread_id, {Refusal::Kind::kRemoval, std::move(lookup.name)});
@@ -46,7 +50,10 @@ Task<Result<NodeVisibility>> AncestorCheck::check_lookup(TargetLookup lookup) {
 
 Task<Result<NodeVisibility>> AncestorCheck::refuse_lookup(TargetLookup lookup, std::vector<NodeId> source_ids) {
   // The kernel ignores the error of a revalidation. Any other node ends that, and a plain lookup follows.
-  if (nodes_.find_entry(lookup.parent_id, lookup.name.name) != nullptr) co_return NodeVisibility::kPrivate;
+  if (nodes_.find_entry(lookup.parent_id, lookup.name.name) != nullptr) {
+    revalidation_start_times_.insert(lookup.thread_id, lookup.start_time);
+    co_return NodeVisibility::kPrivate;
+  }
   count_event<"fuse.source_is_former_ancestor">();
   co_await wait_until_uncached(source_ids);
   co_return refused_calls_.add_refusal(lookup.thread_id,

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/client.h"
+#include "common/hint_cache.h"
 #include "fuse/kernel_cache.h"
 #include "fuse/node_table.h"
 #include "fuse/refused_calls.h"
@@ -56,6 +57,9 @@ class AncestorCheck {
   NodeTable& nodes_;
   KernelCache& kernel_cache_;
   RefusedCalls& refused_calls_;
+  // By thread id, of a revalidation that refuse_lookup has ended. The source was resolved before that, and its entry
+  // may have expired when the plain lookup arrives.
+  HintCache<uint32_t, Instant> revalidation_start_times_{256};
   TaskScope lease_request_;
 };
 

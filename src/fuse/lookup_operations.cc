@@ -54,6 +54,7 @@ void MountedFileSystem::set_client_hooks(ClientOptions& options, MountedFileSyst
 Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_id, std::string name) {
   const Node& parent = nodes_.get_node(parent_id);
   if (kernel_cache_.is_resolving_thread(caller.thread_id)) co_return co_await lookup_for_repair(parent, name);
+  const Instant start_time = get_time();
   if (paths_.observe_request(parent)) {
     const Node* node = nodes_.find_entry(parent_id, name);
     HLFS_CO_TRY(co_await paths_.check_request(caller.thread_id, parent, node == nullptr ? 0 : node->id));
@@ -61,7 +62,7 @@ Task<Result<NodeEntry>> MountedFileSystem::lookup(Caller caller, NodeId parent_i
   TargetLookup target{.thread_id = caller.thread_id,
                       .parent_id = parent_id,
                       .name = {parent.file_id, name},
-                      .start_time = get_time(),
+                      .start_time = start_time,
                       .previous = threads_.get_recent_lookups(caller.thread_id).get_previous_lookup(parent_id, name)};
   if (target.previous.node_id == parent_id) entry_timeouts_.observe_traversal(caller.thread_id);
   Result<Attributes> file = co_await find_entry(caller, parent, name);

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import itertools
 import os
+import pathlib
 import random
 import subprocess
 import time
@@ -51,6 +52,34 @@ def test_former_ancestor_moves_into_the_directory(directories, path, ancestor, h
         os.rename(first / ancestor, "target", dst_dir_fd=descriptor)
         assert os.stat("target", dir_fd=descriptor).st_ino == file_id
     assert os.stat(second / "moved/target").st_ino == file_id and not (first / ancestor).exists()
+
+
+def is_waiting_for_directory_lock(mount_pid):
+    """Whether a thread of the mount is blocked in the notification that detects the lock of a rename."""
+    return any(path.read_text() == "fuse_reverse_inval_entry"
+               for path in pathlib.Path(f"/proc/{mount_pid}/task").glob("*/wchan"))
+
+
+def test_cached_former_ancestor_expires_between_the_lookups_of_the_target(mounted_cluster, directories):
+    """The kernel looks up an existing target twice. The source's entry timeout elapses during the first lookup."""
+    first, second = directories
+    mount_pid = mounted_cluster.get_mount_pid(0)
+
+    def rename_cached_ancestor():
+        resolve_continuously(first / "x")
+        os.rename(first / "x", "target", dst_dir_fd=descriptor)
+
+    (second / "x/y/target").mkdir(parents=True)
+    file_id = os.stat(second / "x").st_ino
+    os.stat(first / "x/y/target")
+    with move_open_directory(directories, "x/y") as descriptor, concurrent.futures.ThreadPoolExecutor() as executor:
+        rename = executor.submit(rename_cached_ancestor)
+        while not rename.done() and not is_waiting_for_directory_lock(mount_pid):
+            time.sleep(0.01)
+        with pause_processes(mount_pid):
+            time.sleep(0.5)
+        rename.result()
+    assert os.stat(second / "moved/target").st_ino == file_id
 
 
 @pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_PATH])
