@@ -176,10 +176,10 @@ Two costs remain. When two mounts keep moving each other's working directories, 
 moves, and `..` is refused as often. Directly after a process has entered 8,000 directories, `rm -rf` of them took 6.0 to 7.8 s
 instead of 4.7 to 5.0 s.
 
-### The final commit
+### Separate machines at `9a11946`
 
 All 27 fault tests passed at `9a11946`, on tmpfs and six cores. That commit then ran for 6 minutes on 16 server and 4 client
-machines; [docs/scale.md](../docs/scale.md#faults-during-the-move) has the faults and the results. A limit of 0.03 MiB/s kept the
+machines; its 672,848 recorded operations were linearizable, also through a shrink with 20 random faults, and failovers took 1.09 to 1.36 s. A limit of 0.03 MiB/s kept the
 first rebalance running through all of its faults. Between the two power losses of all servers, their counters showed 57,490
 parallel commits, 31 recovered decisions, 1,975 recalled read leases and 60 announced directory changes.
 
@@ -206,3 +206,23 @@ No mutation patch, no `test_faults_*.py`, no recorder and no line of the checker
 | `FilesCauseNoRefusal` | A moved file now causes one refusal, which the kernel repeats. The racing writers saw none |
 | The tests of former ancestors | They had become weaker, because the mount now repairs the tree above their descriptor. They use `O_PATH` now, and pass |
 | The FIFO and PID namespace tests | Stricter. The FIFO and socket cases of the mount's own check are skipped where the kernel checks permissions |
+
+## Fourth check
+
+A fourth model that had written none of the code read `f96fb98` and `9aa8a34`, then ran `9aa8a34` for 7 minutes on 16 server and 4
+client machines. [docs/scale.md](../docs/scale.md#faults-during-the-move) has the faults and the results. The rebalance ran
+through all faults. The shrink was not repeated. The first two power losses fell into the probe's setup, so two more were measured.
+
+### A waiting lock request hides a loss
+
+Found by reading, then reproduced on 7 of 16 files; the defect is older than `f96fb98`. The random faults did not reach it.
+
+1. Two owners on one mount wait for a lock. The client holds none, so neither request has `requires_lock`.
+2. One is granted, and the mount is partitioned for 16 s before the other's wait of 1 s ends.
+3. The lock expires. Another machine locks, writes and unlocks.
+4. The second request is resent unchanged and granted, with its old priority as the start time. The first owner's write and
+   `fsync` then succeed and overwrite the newer data.
+
+Two more were found by reading and not reproduced. The home checks a write against the client's locks as a whole, so a write that
+timed out still passes while the client keeps another range locked. A truncation by a process that holds no lock can fail with `EIO`
+if another owner's unlock overtakes it; three threads per machine that truncated and locked one file through all faults saw no error.
