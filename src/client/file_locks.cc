@@ -40,7 +40,9 @@ Failure FileState::make_lock_lost_error() const {
                     file_id_);
 }
 
-Task<Status> FileState::acquire_lock(FileLock lock, uint64_t handle_id, bool may_wait) {
+Task<Status> FileState::acquire_lock(FileLock lock, uint64_t handle_id) {
+  // Beside another owner's grant, this request would keep an outdated `requires_lock` for as long as it is repeated.
+  const ScopeGuard guard = co_await lock_request_mutex_.acquire();
   while (true) {
     const uint64_t unlock_count = locks_.get_unlock_count();
     // A conversion to a shared lock admits readers, which must see the writes.
@@ -49,7 +51,6 @@ Task<Status> FileState::acquire_lock(FileLock lock, uint64_t handle_id, bool may
     // The home would refuse the unfinished writes of another owner that has just unlocked.
     if (unlock_count != locks_.get_unlock_count()) continue;
     ShardCall call = make_lock_call(session_, file_id_, lock, Delivery::kExactlyOnce);
-    call.request.mutable_change_lock()->set_may_wait(may_wait);
     // Otherwise the new lock would hide the loss of the earlier ones.
     call.request.mutable_change_lock()->set_requires_lock(locks_.holds_lock());
     locks_.record_request(lock, handle_id);
@@ -81,9 +82,10 @@ Task<Status> FileState::release_handle_locks(uint64_t handle_id) {
   co_return Status();
 }
 
-Task<Result<std::optional<FileLock>>> FileState::find_conflicting_lock(FileLock lock) {
+Task<Result<std::optional<FileLock>>> FileState::find_conflicting_lock(FileLock lock, bool may_wait) {
   ShardCall call = make_lock_call(session_, file_id_, lock, Delivery::kIdempotent);
   call.request.mutable_change_lock()->set_is_test(true);
+  call.request.mutable_change_lock()->set_may_wait(may_wait);
   HLFS_CO_TRY_ASSIGN(const proto::ShardReply reply, co_await session_.get_router().call_home(file_id_, call));
   if (reply.lock().mode() == proto::LOCK_MODE_UNLOCKED) co_return std::nullopt;
   co_return decode_lock(reply.lock());

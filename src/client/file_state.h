@@ -43,11 +43,11 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Status take_error_since(uint64_t& reported_count) const;
 
   const HeldLocks& get_locks() const { return locks_; }
-  // With `may_wait`, the home waits for up to a second before it answers kWouldBlock.
-  Task<Status> acquire_lock(FileLock lock, uint64_t handle_id, bool may_wait);
+  Task<Status> acquire_lock(FileLock lock, uint64_t handle_id);
   Task<Status> release_lock(FileLock lock);
   Task<Status> release_handle_locks(uint64_t handle_id);
-  Task<Result<std::optional<FileLock>>> find_conflicting_lock(FileLock lock);
+  // With `may_wait`, the home waits for up to a second before it reports a conflict.
+  Task<Result<std::optional<FileLock>>> find_conflicting_lock(FileLock lock, bool may_wait);
 
  private:
   // Attribute changes that wait for the next write request.
@@ -78,6 +78,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
   uint64_t error_count_ = 0;
   std::optional<Error> last_error_;
   HeldLocks locks_;
+  Semaphore lock_request_mutex_{1};
   Timer write_back_timer_;
   Timer renewal_timer_;
 };

@@ -112,7 +112,7 @@ Task<Result<uint64_t>> OpenFile::seek(uint64_t offset, SeekTarget target) {
 
 Task<Status> OpenFile::change_lock(FileLock lock) {
   HLFS_CO_TRY(validate_lock(lock));
-  if (lock.mode != proto::LOCK_MODE_UNLOCKED) co_return co_await file_->acquire_lock(lock, handle_id_, false);
+  if (lock.mode != proto::LOCK_MODE_UNLOCKED) co_return co_await file_->acquire_lock(lock, handle_id_);
   // Applications ignore the result of an unlock, so a write error is also left for the next write, flush or close.
   uint64_t error_count = file_->get_error_count();
   HLFS_CO_TRY(co_await file_->release_lock(lock));
@@ -122,18 +122,18 @@ Task<Status> OpenFile::change_lock(FileLock lock) {
 Task<Status> OpenFile::wait_for_lock(FileLock lock, std::function<bool()> is_canceled) {
   if (lock.mode == proto::LOCK_MODE_UNLOCKED) co_return co_await change_lock(lock);
   HLFS_CO_TRY(validate_lock(lock));
-  Backoff backoff(file_->get_session().get_runtime(), 100us, 10ms);
   while (!is_canceled || !is_canceled()) {
-    const Status status = co_await file_->acquire_lock(lock, handle_id_, true);
+    const Status status = co_await file_->acquire_lock(lock, handle_id_);
     if (!has_error(status, ErrorCode::kWouldBlock)) co_return status;
-    co_await backoff.wait();
+    // Unlike a waiting acquisition, this delays no other owner's request.
+    HLFS_CO_TRY(co_await file_->find_conflicting_lock(lock, /*may_wait=*/true));
   }
   co_return make_error(ErrorCode::kCanceled);
 }
 
 Task<Result<std::optional<FileLock>>> OpenFile::find_conflicting_lock(FileLock lock) {
   HLFS_CO_TRY(validate_lock(lock));
-  co_return co_await file_->find_conflicting_lock(lock);
+  co_return co_await file_->find_conflicting_lock(lock, /*may_wait=*/false);
 }
 
 Task<Status> OpenFile::release_locks(uint64_t owner, bool is_flock) {

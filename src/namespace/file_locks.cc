@@ -71,12 +71,11 @@ Task<Status> FileLockService::handle_change_lock(Request& request) {
     shard_.handles.renew(file_id, requested.client_id());
     auto locks = request.rows.get_or_default<proto::FileLocks>(key);
     std::optional<proto::FileLock> conflict = find_conflict(file_id, locks, requested);
-    if (conflict && !message.is_test()) {
-      const Duration remaining_time = deadline - shard_.runtime.get_time();
-      if (remaining_time <= 0s) co_return make_error(ErrorCode::kWouldBlock);
+    if (const Duration remaining_time = deadline - shard_.runtime.get_time(); conflict && remaining_time > 0s) {
       co_await wait_with_timeout(shard_.runtime, locks_changed_, remaining_time);
       continue;
     }
+    if (conflict && !message.is_test()) co_return make_error(ErrorCode::kWouldBlock);
     if (conflict) *request.reply.mutable_lock() = std::move(*conflict);
     if (!message.is_test()) locks = change_lock(locks, request.message);
     if (locks.locks_size() > kMaximumLockCount) {

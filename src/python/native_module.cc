@@ -149,7 +149,7 @@ Status remove_recursively(const BlockingClient& client, const std::string& path)
   return thread.run([&] { return remove_tree(thread.get_paths(), path, removed_count); });
 }
 
-// Returns false if the lock is not free now, or with `may_wait` within about a second.
+// Returns false if the lock is not free now; with `may_wait`, only once it is free or after about a second.
 Result<bool> try_flock(BlockingFile& file, int mode, uint64_t owner, bool may_wait) {
   const FileLock lock{.mode = static_cast<proto::LockMode>(mode),
                       .owner = owner,

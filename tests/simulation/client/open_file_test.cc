@@ -1,4 +1,3 @@
-#include "common/event_counter.h"
 #include "simulation/client/client_fixture.h"
 
 namespace hlfs {
@@ -182,6 +181,32 @@ TEST_F(OpenFileTest, WriteUnderALostLockFailsAndChangesNothing) {
   EXPECT_OK(run_task(first_file_->close()));
 }
 
+TEST_F(OpenFileTest, WaitOfAnotherOwnerDoesNotHideALostLock) {
+  const FileLock contended{.owner = 2, .first_offset = 10};
+  const auto wait_for_lock = [](OpenFile& file, FileLock lock) -> Task<> {
+    std::ignore = co_await file.wait_for_lock(lock);
+  };
+  // The duration of the partition decides whether a renewal or the repeated request arrives first.
+  for (Duration duration = 0s; duration < 2s; duration += 100ms) {
+    ASSERT_OK(run_task(second_file_->change_lock(contended)));
+    TaskScope waiter;
+    waiter.spawn(wait_for_lock(*first_file_, contended));
+    ASSERT_OK(run_task(first_file_->change_lock({.last_offset = 9})));
+    simulator_.get_network().isolate(first_machine_.get_process());
+    ASSERT_OK(run_task(second_file_->wait_for_lock({.last_offset = 9})));
+    ASSERT_OK(run_task(second_file_->write(0, Buffer("valid"))));
+    for (const uint64_t owner : {0, 2}) ASSERT_OK(run_task(second_file_->release_locks(owner, false)));
+    simulator_.run_for(duration);
+    simulator_.get_network().heal(first_machine_.get_process());
+    run_task(waiter.wait_until_empty());
+
+    const Status status = run_task(first_file_->write(0, Buffer("stale")));
+    EXPECT_ERROR(status ? run_task(first_file_->flush()) : status, ErrorCode::kLockLost);
+    ASSERT_EQ(read_file(second_, "/file"), "valid");
+    for (const uint64_t owner : {0, 2}) ASSERT_OK(run_task(first_file_->release_locks(owner, false)));
+  }
+}
+
 TEST_F(OpenFileTest, AbandonedWriteOfAnEarlierLockFailsUnderTheNextLock) {
   Router& router = first_.get_client().get_router();
   const auto make_write = [&](const char* content) {
@@ -204,9 +229,8 @@ TEST_F(OpenFileTest, AbandonedWriteOfAnEarlierLockFailsUnderTheNextLock) {
   ASSERT_OK(run_task(first_file_->release_locks(0, false)));
   EXPECT_OK(run_task(router.call_home(first_file_->get_file_id(), delayed_write)));
 
-  const uint64_t refusal_count = get_event_counts().at("file_lock.earlier_request_refused");
   EXPECT_ERROR(run_task(router.call_home(first_file_->get_file_id(), abandoned_write)), ErrorCode::kLockLost);
-  EXPECT_GT(get_event_counts().at("file_lock.earlier_request_refused"), refusal_count);
+  EXPECT_EQ(count_new_events("file_lock.earlier_request_refused"), 1);
   EXPECT_EQ(read_file(second_, "/file"), "valid");
 }
 
