@@ -143,3 +143,9 @@ Files of 1-4 MiB reached 802-895 MB/s on the quiet machine, between limits of 1,
 machine they reached 494 of 482-504, and 408-435 of 497. A stream of 2 GB reached 706 of 868, and one of 1.3 GB 447 of 504, with the device
 96-98% busy. Three copies of 10 GiB are 32 GB, more than twice what the quiet disk takes at its high speed. No writer can hold the
 limit of a 3 s run that long; the limit for the same bytes is the one to compare with.
+
+## Three runs of the finished code
+
+[performance-data.md](../docs/performance-data.md) has them. The idle migration reached 50-67% of the limit instead of the 58-75%
+above: the rates were the same, and the limit was measured at 842-924 MB/s instead of 798. Before the corrections of the benchmark and
+these changes, the published runs had 168-333 MB/s idle and 111-188 under load, with a p99 of 16-20 ms.
