@@ -71,3 +71,6 @@ thread with two shards takes about 10 us of every operation, and one processor e
 90% of 126,000 needs a second protocol thread, which was not built.
 
 The lease wait is unchanged. It ends 2.1 s after the kill, and so does not decide the 3 s target.
+
+On a faster machine the finished code had 156,000 and 162,000 operations per second before the kill, and 100,000 and 113,000 afterwards.
+The plateau was the predicted one, so a higher peak lowers the ratio.
