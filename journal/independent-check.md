@@ -223,6 +223,32 @@ Found by reading, then reproduced on 7 of 16 files; the defect is older than `f9
 4. The second request is resent unchanged and granted, with its old priority as the start time. The first owner's write and
    `fsync` then succeed and overwrite the newer data.
 
+`52180bc` fixes it. A client sends one lock request of a file at a time, so no grant can outdate another request's `requires_lock`.
+Waiting is now a test request, which grants nothing.
+
 Two more were found by reading and not reproduced. The home checks a write against the client's locks as a whole, so a write that
 timed out still passes while the client keeps another range locked. A truncation by a process that holds no lock can fail with `EIO`
 if another owner's unlock overtakes it; three threads per machine that truncated and locked one file through all faults saw no error.
+`52180bc` changes neither.
+
+## Fifth check
+
+A fifth model that had written none of the code read `52180bc` and ran it on 16 server and 4 client machines.
+
+The reproduction was rewritten: on 48 files, two owners on one mount wait, and the holder unlocks one file every 50 ms around the
+start of a partition of 16 s. A mount of `9aa8a34` ran beside it as a control, against the same servers.
+
+| Mount | Files granted before the partition | Stale writes that succeeded |
+|---|---|---|
+| `9aa8a34` | 29 | 5 |
+| `52180bc` | 31 | 0; the write and the second owner's `flock` both failed with `EIO` |
+
+A first version of the test detected nothing on the control, because the second owner unlocked before the first one wrote.
+
+[docs/scale.md](../docs/scale.md#faults-during-the-move) has the fault run, which found no wrong answer. A first attempt was
+discarded unchecked, because the move had finished by the first fault. The second limited it to 0.03 MiB/s per server until the last fault.
+
+Reading found no hang, busy loop, false error or new stale write. **Waiting is less fair than before.** The home used to grant
+a waiting request at the unlock. Now the waiter needs another round trip and races with a holder that locks again at once. Against
+a holder that kept the lock for 10 ms in a loop, the longest wait in one trial of 9 s was 160 ms, and 35 ms with mounts of `9aa8a34`. A waiter
+with a much longer round trip than the holder could starve; that was not tested.
