@@ -84,3 +84,18 @@ verdict means little. The new baseline has a unit test, but no run shows its gai
 The mounts also missed with 0.1 stolen processors (61 → 232 ms, 128 threads), so the host does not explain them. Sixteen servers
 without a rebalance already exceed their limit (124 ms against 88). The rest has no profile. Next: a generator whose threads start
 at random points of their cycle, and a trace of lease recalls and of the mounts' loops.
+
+## Mounts: not the disk
+
+With 64 threads and without the mounts' network thread ([mount-throughput.md](mount-throughput.md)), the miss is smaller but remains.
+The guess was the flush queue, which 16 logs share. One steady run of 5 s each, at 22,000 operations per second, did not support it:
+
+| Servers | p99 on the disk, ms | Device busy | Idle processors | p99 on tmpfs, ms |
+|---|---|---|---|---|
+| 12 | 12.4 | 55% | 10 | 4.5 |
+| 16 | 11.6 | 59% | 9 | 5.8 |
+
+Growths at `52180bc` on tmpfs, at 25,000 operations per second, disproved it. The p99 before, during and after was 4.6, 10.2 and 6.4 ms,
+and 7.5, 20.5 and 9.5 ms; a third run with 2.1 stolen processors had 11.6, 296 and 24 ms. So the rebalance itself delays mounts more than
+the library. Half the load does not remove that: at 11,000 per second on the disk, the overall p99 was 88% of its limit and the worst
+kind of mutation 199%. Not yet traced: a handoff or move of a directory recalls leases, and a mount's recall waits for the kernel's entry timeouts.
