@@ -1,6 +1,7 @@
 BUILD_DIRECTORY := build/release
+TEST_JOB_COUNT := $$((($$(nproc) + 1) / 2))
 
-.PHONY: build build-all configure demo fixture installed-files package lint test format clean
+.PHONY: build build-all configure demo fixture installed-files package lint test test-debian-kernel test-sanitizers format clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --target hlfs
@@ -32,8 +33,20 @@ fixture: installed-files
 lint: build-all
 	scripts/lint
 
-test: lint
-	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $$((($$(nproc) + 1) / 2))
+test: lint test-sanitizers
+	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $(TEST_JOB_COUNT) --exclude-regex '^debian_kernel'
+
+test-debian-kernel: build-all
+	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $(TEST_JOB_COUNT) --tests-regex '^debian_kernel'
+
+test-sanitizers: build-all
+	cmake --preset sanitize
+	cmake --build build/sanitize
+	scripts/test-sanitizers --parallel $$(nproc) --label-exclude integration \
+	  --exclude-regex '^Large|^simulation_campaign|^simulated_growth|^FaultSimulationTest'
+	scripts/test-sanitizers --parallel $(TEST_JOB_COUNT) \
+	  --tests-regex '^integration.test_(mount_|file_commands|history|operator_commands)' \
+	  --exclude-regex 'pipelines|stopped_clocks'
 
 format:
 	find benchmarks src tests -name '*.cc' -o -name '*.h' | xargs clang-format-19 -i

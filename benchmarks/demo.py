@@ -101,7 +101,7 @@ def run_demo(cluster: LocalCluster, file_count: int, rate: int) -> list[tuple[st
         ("move", f"{migration['moved_file_count']} files, {migration['moved_bytes'] / 1e6:.0f} MB in "
                  f"{migration['seconds']:.0f} s"),
         ("share of files moved", f"{moved_share:.1%} ({report['moved_file_count']} of {report['tracked_file_count']} "
-                                 "loaded files; 25% is expected)"),
+                                 "loaded files; 25% on average, in whole directories of 16 files)"),
         ("fsck", f"clean: {fsck['file_count']} files, {fsck['name_count']} names, {fsck['pointer_count']} pointers, "
                  f"{fsck['misplaced_count']} misplaced, {fsck['violation_count']} violations")]
 

@@ -9,26 +9,33 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 Json = dict[str, Any]
 
 DEFAULT_PROGRAM = Path(__file__).resolve().parent.parent / "build/release/bin/hlfs"
+DEFAULT_PORT = 7460
 POLL_SECONDS = 0.02
+MOUNT_TIMEOUT_SECONDS = 600
 
 
 class ExperimentError(Exception):
     """A command has failed, or a result is wrong."""
 
 
-def wait_until(predicate: Callable[[], bool], description: str, timeout_seconds: float) -> None:
+def wait_until(predicate: Callable[[], bool], description: str, timeout_seconds: float,
+               poll_seconds: float = POLL_SECONDS) -> None:
     deadline = time.monotonic() + timeout_seconds
     while not predicate():
         if time.monotonic() > deadline:
             raise ExperimentError(f"timeout after {timeout_seconds} s: {description}")
-        time.sleep(POLL_SECONDS)
+        time.sleep(poll_seconds)
+
+
+def list_server_addresses(hosts: Iterable[str], servers_per_host: int) -> list[str]:
+    return [f"{host}:{DEFAULT_PORT + index}" if index else host for host in hosts for index in range(servers_per_host)]
 
 
 def get_cpu_seconds(process_ids: Iterable[int]) -> float:
@@ -65,6 +72,15 @@ class Cluster:
     def query_json(self, *arguments: object) -> Json:
         return json.loads(self.run_command(*arguments, "--json"))
 
+    def create_cluster(self, servers: Sequence[str]) -> None:
+        self.run_command("cluster", "create", *servers)
+
+    def join_servers(self, servers: Sequence[str]) -> None:
+        self.run_command("cluster", "join", *servers)
+
+    def query_rebalance(self) -> Json:
+        return self.query_json("rebalance", "status")
+
     def check_file_system(self, *options: str) -> Json:
         """Waits for the rebalance, and raises unless fsck is clean."""
         self.run_command("rebalance", "wait", "--timeout", 1800)
@@ -98,13 +114,59 @@ class LocalCluster(Cluster):
 
 
 @contextlib.contextmanager
-def ignore_interrupts() -> Iterator[None]:
-    handlers = {number: signal.signal(number, signal.SIG_IGN) for number in (signal.SIGINT, signal.SIGTERM)}
+def replace_interrupt_handlers(handler: signal.Handlers | Callable[[int, object], None]) -> Iterator[None]:
+    handlers = {number: signal.signal(number, handler) for number in (signal.SIGINT, signal.SIGTERM)}
     try:
         yield
     finally:
-        for number, handler in handlers.items():
-            signal.signal(number, handler)
+        for number, previous_handler in handlers.items():
+            signal.signal(number, previous_handler)
+
+
+@contextlib.contextmanager
+def start_process(command: Iterable[object], stdout: IO[bytes] | None = None, stderr: IO[bytes] | None = None,
+                  stop_seconds: float = 10) -> Iterator[subprocess.Popen[bytes]]:
+    """On exit, sends SIGTERM, and SIGKILL after `stop_seconds`. Ctrl-C does not reach the process directly."""
+    arguments = [str(word) for word in command]
+    deferred_signals: list[int] = []
+    # An exception within Popen() would leave the process running.
+    with replace_interrupt_handlers(lambda number, _: deferred_signals.append(number)):
+        process = subprocess.Popen(arguments, stdout=stdout, stderr=stderr, start_new_session=True)
+    try:
+        for number in deferred_signals:
+            signal.raise_signal(number)
+        yield process
+    finally:
+        with replace_interrupt_handlers(signal.SIG_IGN):
+            process.terminate()
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(stop_seconds)
+            process.kill()
+            # A process that waits for a FUSE reply exits only when the mount ends.
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(stop_seconds)
+
+
+@contextlib.contextmanager
+def start_mount_process(command: Iterable[object], mount_point: Path) -> Iterator[subprocess.Popen[bytes]]:
+    """Creates `mount_point`, and waits until `command` has mounted it."""
+    mount_point.mkdir(exist_ok=True)
+    with contextlib.ExitStack() as stack:
+        # A process that was killed has not unmounted.
+        stack.callback(lambda: subprocess.run(["umount", "--lazy", "--quiet", mount_point]))
+        process = stack.enter_context(start_process(command))
+        wait_until(lambda: process.poll() is not None or mount_point.is_mount(), f"the mount at {mount_point}",
+                   MOUNT_TIMEOUT_SECONDS)
+        if process.returncode is not None:
+            raise ExperimentError(f"the mount at {mount_point} exited with status {process.returncode}")
+        yield process
+
+
+def start_mount(program: Path, config_path: Path,
+                mount_point: Path) -> contextlib.AbstractContextManager[subprocess.Popen[bytes]]:
+    """Waits for the cluster if it does not exist yet."""
+    return start_mount_process([program, "--config", config_path, "mount", "--foreground", "--wait",
+                                MOUNT_TIMEOUT_SECONDS, mount_point], mount_point)
 
 
 def print_logged_problems(directory: Path) -> None:
@@ -126,7 +188,7 @@ def start_cluster(program: Path, parent_directory: Path, server_count: int,
         print_logged_problems(cluster.directory)
         raise
     finally:
-        with ignore_interrupts():
+        with replace_interrupt_handlers(signal.SIG_IGN):
             if cluster.directory.exists():
                 cluster.run_command("cluster", "stop", cluster.directory)
             shutil.rmtree(cluster.work_directory)

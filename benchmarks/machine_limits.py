@@ -7,14 +7,17 @@ import os
 import socket
 import statistics
 import tempfile
+import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from local_cluster import Json, run_main
 
 SAMPLE_COUNT = 1000
 TRANSFER_SECONDS = 3
+BARRIER_TIMEOUT_SECONDS = 600
 BLOCK_BYTES = 1 << 20
 DISK_BLOCK_COUNT = 256
 
@@ -29,14 +32,23 @@ def sample_latency(operation: Callable[[], object]) -> Json:
     return {"p50_ms": statistics.median(milliseconds), "p99_ms": statistics.quantiles(milliseconds, n=100)[98]}
 
 
-def answer_measurement(host: str, port: int) -> None:
-    """Accepts one connection, echoes SAMPLE_COUNT bytes and discards the rest."""
-    with socket.create_server((host, port)) as listener, listener.accept()[0] as connection:
-        for _ in range(SAMPLE_COUNT):
+def answer_measurements(host: str, port: int, sender_count: int) -> Json:
+    """Echoes SAMPLE_COUNT bytes to each sender, then receives from all at once and returns their total rate."""
+    start_times: list[float] = []
+    barrier = threading.Barrier(sender_count, lambda: start_times.append(time.monotonic()))
+
+    def answer_sender(connection: socket.socket) -> int:
+        with connection:
+            for _ in range(SAMPLE_COUNT - 1):
+                connection.sendall(connection.recv(1))
+            barrier.wait(BARRIER_TIMEOUT_SECONDS)
             connection.sendall(connection.recv(1))
-        block = bytearray(BLOCK_BYTES)
-        while connection.recv_into(block) > 0:
-            pass
+            block = bytearray(BLOCK_BYTES)
+            return sum(iter(lambda: connection.recv_into(block), 0))
+
+    with socket.create_server((host, port)) as listener, ThreadPoolExecutor(sender_count) as executor:
+        byte_count = sum(executor.map(answer_sender, (listener.accept()[0] for _ in range(sender_count))))
+    return {"received_mb_per_second": byte_count / (time.monotonic() - start_times[0]) / 1e6}
 
 
 def measure_network(host: str, port: int) -> Json:
@@ -75,10 +87,11 @@ def main() -> None:
     parser.add_argument("action", choices=["answer", "measure"], help="start `answer` first, on the other machine")
     parser.add_argument("host", help="the address of the machine that answers")
     parser.add_argument("--port", type=int, default=7459)
+    parser.add_argument("--senders", type=int, default=1, help="for `answer`: the number of machines that measure")
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"), help="a directory on the disk to measure")
     arguments = parser.parse_args()
     if arguments.action == "answer":
-        answer_measurement(arguments.host, arguments.port)
+        print(json.dumps(answer_measurements(arguments.host, arguments.port, arguments.senders)))
     else:
         print(json.dumps(measure_network(arguments.host, arguments.port) | measure_disk(arguments.directory)))
 

@@ -38,19 +38,26 @@ def sample_rebalance(cluster: Cluster, on_sample: Callable[[Json], None] = lambd
     return samples
 
 
+def get_transferred_bytes(sample: Json) -> int:
+    return sample["moved_bytes"] + sample.get("precopied_bytes", 0)
+
+
+def find_progress_time(samples: list[Json], start_time: float, share: float) -> float:
+    """Returns when a positive `share` of the last sample's moved bytes had moved, interpolated between the samples."""
+    points = [(0, start_time)] + [(get_transferred_bytes(sample), sample["unix_time"]) for sample in samples]
+    byte_count = share * points[-1][0]
+    (low_bytes, low_time), (high_bytes, high_time) = next(
+        pair for pair in zip(points, points[1:]) if pair[1][0] >= byte_count)
+    return low_time + (high_time - low_time) * (byte_count - low_bytes) / (high_bytes - low_bytes)
+
+
 def compute_middle_rate(samples: list[Json], start_time: float) -> float | None:
-    """Returns the MB/s between 10% and 90% of the moved bytes, interpolated between the samples."""
-    points = [(0, start_time)] + [(sample["moved_bytes"], sample["unix_time"]) for sample in samples]
-    total_bytes = points[-1][0]
+    """Returns the MB/s between 10% and 90% of the moved bytes."""
+    total_bytes = samples[-1]["moved_bytes"]
     if total_bytes == 0:
         return None
-
-    def find_time(byte_count: float) -> float:
-        (low_bytes, low_time), (high_bytes, high_time) = next(
-            pair for pair in zip(points, points[1:]) if pair[1][0] >= byte_count)
-        return low_time + (high_time - low_time) * (byte_count - low_bytes) / (high_bytes - low_bytes)
-
-    return 0.8 * total_bytes / (find_time(0.9 * total_bytes) - find_time(0.1 * total_bytes)) / 1e6
+    seconds = find_progress_time(samples, start_time, 0.9) - find_progress_time(samples, start_time, 0.1)
+    return 0.8 * total_bytes / seconds / 1e6
 
 
 def summarize_migration(samples: list[Json], start_time: float) -> Json:

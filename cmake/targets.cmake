@@ -7,13 +7,27 @@ function(hlfs_link_statically target shared_library static_libraries)
     "$<IF:$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>,${static_libraries},${shared_library}>")
 endfunction()
 
+# Lets `target` and its dependents include the headers of the current directory as "NAME/FILE.h". The include directory
+# holds only a link, so an include of a component that is not a dependency does not compile.
+function(hlfs_export_headers target name)
+  set(include_directory ${CMAKE_CURRENT_BINARY_DIR}/include)
+  file(MAKE_DIRECTORY ${include_directory})
+  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${include_directory}/${name} SYMBOLIC)
+  target_include_directories(${target} PUBLIC ${include_directory})
+endfunction()
+
 # Defines the static library hlfs_NAME from the sources of the current directory. The remaining arguments are its
 # dependencies.
 function(hlfs_add_library name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cc$")
   add_library(hlfs_${name} STATIC ${sources})
-  target_include_directories(hlfs_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  hlfs_export_headers(hlfs_${name} ${name})
+  foreach(dependency IN LISTS ARGN)
+    if(dependency MATCHES "^hlfs_" AND NOT TARGET ${dependency})
+      message(FATAL_ERROR "hlfs_${name} depends on ${dependency}, which is not in an earlier layer")
+    endif()
+  endforeach()
   target_link_libraries(hlfs_${name} PUBLIC ${ARGN})
 endfunction()
 

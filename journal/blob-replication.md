@@ -60,6 +60,6 @@ from other work. Each command writes three of a million rows. These are lower bo
 | 16 | 22,917 | 588 us | 26 us | 16 us |
 | 256 | 52,565 | 3.7 ms | 14 us | 8 us |
 
-The profile is led by thread wakeups in the kernel, the row buffer and `malloc`; no function of `src/raft` or
-`src/replication` reaches 0.5%. On the shared disk, while other work saturated it, the same benchmark gave 190, 1,456
+The profile is led by thread wakeups in the kernel, the row buffer and `malloc`; no function of `src/store/raft` or
+`src/store/replication` reaches 0.5%. On the shared disk, while other work saturated it, the same benchmark gave 190, 1,456
 and 16,640 commands/s. An idle server with one replica used 0.3 to 0.4% of a core.

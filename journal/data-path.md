@@ -1,7 +1,7 @@
 # The data path
 
 32 virtual cores, one virtio disk with ext4, 12 servers. Other work shared the machine, at a load average of 30 to 50, so
-each figure here is one run unless several are listed. [performance-data.md](../docs/performance-data.md) has the
+each figure here is one run unless several are listed. [figures-large-files.md](figures-large-files.md) has the
 repeated runs.
 
 ## Roofline
@@ -121,17 +121,51 @@ of 8-10; the cause was not isolated. Commit `eb90984` has the switches for these
   with one small chunk, also after 100 ms without writes. That alone did not lower it; the clients also connect then.
 - The cost: while mutations are frequent, a disk that needs more than 1.25 ms for 256 KiB is left partly idle.
 
-The maximum target has since become 32 ms: see [blob-moves.md](blob-moves.md).
+The maximum target has since become 32 ms: see [rebalance-pacing.md](rebalance-pacing.md#part-4-moving-large-files).
+
+## The pipeline mix with large files
+
+An operation of the mix writes 0.75 MB in three copies, and reads 0.78 MB. Twice GlusterFS's 1,300 operations per second needs 1.96 GB/s. The
+disk stored 2.3-2.5 GB/s of whole files, so the bytes alone would allow about 3,200.
+
+The CPU profile is flat: copies 12%, checksums 3%, and no other function above 7%. Servers and mounts use 13 of 32 cores, polling
+included. The device's counters showed the first limit instead: for 5.3 GB of writes it also read 2.4 GB, because blobs are written
+past the page cache, and the mix reads new files. GlusterFS reads those from memory.
+
+Three alternating runs of 4 s on an idle machine, with 32 threads and without link-time optimization. All variants have gathered replies.
+
+| Variant | Operations per second | p99, ms | Read p50, ms | Create p99, ms | Device reads, GB |
+|---|---|---|---|---|---|
+| Before | 1,736, 1,601, 1,570 | 95, 137, 136 | 18-19 | 254-376 | 2.4-2.6 |
+| **A cache of the latest 256 MiB of blobs** | 2,012, 1,783, 1,567 | 103, 142, 152 | 12-13 | 183-430 | 0.2-0.5 |
+| **Also early readahead, and one follower first** | 1,912, 1,822, 1,802 | 117, 128, 131 | 10-11 | 434-552 | 0.2-0.4 |
+| The cache, early readahead, and a pacer that ignores mutations | 1,807, 1,752, 1,728 | 120, 123, 130 | 11-12 | 139-152 | 0.2-0.4 |
+| Also whole files instead of requests of 1 MiB | 1,754, 1,776, 1,764 | 126, 119, 121 | 11-12 | 138-154 | 0.3-0.4 |
+| Early readahead, and writes through the page cache instead of the cache | 1,516, 1,680, 1,679 | 143, 131, 123 | 13-14 | 154-301 | 0.1 |
+
+- **Early readahead.** A read of over 512 KiB at offset 0 fetches the rest of the first block at once, not with the next read.
+- **Gathered replies.** A read that spanned blobs cleared and copied up to 4 MiB on the leader's protocol thread. The frame writer now takes the
+  parts. Its gain was not measured alone.
+- The creates' p99 comes from the pacer. Probably a server with many mutations yields a disk that its neighbors then take, which needs a shared disk.
+
+With all changes and link-time optimization, three runs of 6 s alternated with GlusterFS on each of two machines.
+hlfs had one shard per server on the first, and eight on the second. The first one's host withheld processors in most runs, and so did the second's in the first pair.
+
+| Machine | hlfs, operations per second | p99, ms | GlusterFS | p99, ms |
+|---|---|---|---|---|
+| First | 1,038, 1,675, 1,309 | 151, 144, 158 | 974, 1,105, 1,242 | 143, 131, 133 |
+| Second | 1,408, 1,738, 1,776 | 118, 143, 143 | 650, 1,242, 1,218 | 276, 124, 124 |
+
+The second machine's medians give 1.43 times the throughput at 1.15 times the p99, so both targets are **missed**. The p99.9 was 185-602 ms, against 161-425.
+
+**The remaining limit is the device's request rate.** It is busy for nearly the whole run at 1.5 GB/s, with 9,000 writes and 1,300 flushes per
+second. Most of those writes are small: logs and file system metadata. With 17-128 KiB it is as busy at 33,000 writes per second and 0.38 GB/s.
+
+Half of GlusterFS's p99 would be 60 ms. In a closed loop of 32 threads at 2,600 operations per second, an operation takes 12 ms on average. A tenth are
+creates, which wait for the disk, so their mean alone exceeds 60 ms unless the others take over 7 ms.
 
 ## Reads through mounts
 
 The first load generator used Python threads, and measured 1,900-2,000 MB/s for both hlfs and GlusterFS while the mounts
 were half idle. With processes hlfs reached 3,100-3,800, and each mount's loop was busy with the kernel's copy of READ
 replies. Three threads now write those: 3,302 → 4,069 MB/s side by side. An earlier run of the new code alone gave 3,112.
-
-## Migration under load
-
-With 3,200 directories and 15,000 operations per second, no file moved in the first 18 s of 35. The throttle was near its
-minimum rate, and directory handoffs took its turns. The mean was 30 MB/s and the last 3 s reached 140 MB/s. A migration
-rate therefore depends on the directories per archived byte. That throttle has been replaced, and handoffs are now batched:
-see [rebalance-pacing.md](rebalance-pacing.md#third-attempt-batches-under-a-duty-cycle).

@@ -14,9 +14,10 @@ clocks can step.
   the latest one that the client has seen from that shard. Its record would have a higher index, so "no record, and the stamp
   is not below the expired index" proves that it has not executed.
 
-A client's first request to a shard has stamp 0 and is refused once records have expired there; the refusal carries the
-index. If that request was a repeat, the client uses its own monotonic clock: records live 20 minutes, so within 10 minutes of
-the first copy none of its own can have expired, and it starts a new attempt.
+A request with an older stamp is refused; the refusal carries the index. If that request was a repeat, its outcome is
+unknown. To keep this rare, a client first pings a shard that has not answered it for 5 minutes. The first version had no
+ping, and started a new attempt if its own clock showed less than 10 minutes since the first copy. A client whose clock had
+stopped then appended twice ([stopped-clocks.md](stopped-clocks.md)).
 
 Records are keyed by slot, as in NFSv4.1 sessions, so a client has as many rows as it has concurrent mutations, and each
 request overwrites one row instead of adding one and deleting another.

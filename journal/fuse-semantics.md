@@ -1,5 +1,8 @@
 # The mount's nodes and permissions
 
+This is the first design. [fuse-nodes.md](fuse-nodes.md) replaces its node per name, [fuse-paths.md](fuse-paths.md) its rules
+for finding held directories, and [fuse-permissions.md](fuse-permissions.md) its privileges and its detection of fatal signals.
+
 ## Problem
 
 The kernel does part of every operation itself, from the inodes that lookups gave it. Three of its shortcuts give wrong

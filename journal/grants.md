@@ -18,7 +18,7 @@ to answer does take it, so a polling loop costs one round trip.
 ## Options
 
 Commit `8274295` has all of them behind environment variables; it was measured before a rebase. 120 server machines and 30
-client machines with 2 cores each (see [docs/scale.md](../docs/scale.md)). The variants alternated, each on a new cluster,
+client machines with 2 cores each (see [figures-scale.md](figures-scale.md)). The variants alternated, each on a new cluster,
 three times: first 9 s of the pipeline mix with 4 KiB files and 3,000 workers at 20,000 operations per second, then 6 s of a
 closed loop with 10,200 workers. Messages are those that servers receive.
 
@@ -92,6 +92,8 @@ directory too. Files that already exist by then stay where they are.
 even out, and a directory of 20 files is expected to use all of its servers.
 
 ## Open
+
+[small-directories.md](small-directories.md) has since replaced the four partitions.
 
 - A hot file that was among the first of its directory shares four servers with the other early files for good.
 - Directories that were created while the cluster had at most 32 shards stay wide.

@@ -110,7 +110,7 @@ All 27 tests passed at `1afe561`, on tmpfs and six cores. At `30b9274`, 19 of th
 
 ### Separate machines
 
-Commit `96ff362` ran for 7 minutes on 16 server and 4 client machines; [docs/scale.md](../docs/scale.md#faults-during-the-move) has
+Commit `96ff362` ran for 7 minutes on 16 server and 4 client machines; [figures-scale.md](figures-scale.md#faults-during-the-move) has
 the faults and the results. `rebalance limit` kept the first rebalance running through all of its faults. After the second
 power loss of all servers, their counters showed 41,021 parallel commits, 11 recovered decisions, 3,338 recalled read leases
 and 59 that were waited out. One server's log thread had made only 58 writes, so the log did use AIO.
@@ -210,7 +210,7 @@ No mutation patch, no `test_faults_*.py`, no recorder and no line of the checker
 ## Fourth check
 
 A fourth model that had written none of the code read `f96fb98` and `9aa8a34`, then ran `9aa8a34` for 7 minutes on 16 server and 4
-client machines. [docs/scale.md](../docs/scale.md#faults-during-the-move) has the faults and the results. The rebalance ran
+client machines. [figures-scale.md](figures-scale.md#faults-during-the-move) has the faults and the results. The rebalance ran
 through all faults. The shrink was not repeated. The first two power losses fell into the probe's setup, so two more were measured.
 
 ### A waiting lock request hides a loss
@@ -245,10 +245,95 @@ start of a partition of 16 s. A mount of `9aa8a34` ran beside it as a control, a
 
 A first version of the test detected nothing on the control, because the second owner unlocked before the first one wrote.
 
-[docs/scale.md](../docs/scale.md#faults-during-the-move) has the fault run, which found no wrong answer. A first attempt was
+[figures-scale.md](figures-scale.md#faults-during-the-move) has the fault run, which found no wrong answer. A first attempt was
 discarded unchecked, because the move had finished by the first fault. The second limited it to 0.03 MiB/s per server until the last fault.
 
 Reading found no hang, busy loop, false error or new stale write. **Waiting is less fair than before.** The home used to grant
 a waiting request at the unlock. Now the waiter needs another round trip and races with a holder that locks again at once. Against
 a holder that kept the lock for 10 ms in a loop, the longest wait in one trial of 9 s was 160 ms, and 35 ms with mounts of `9aa8a34`. A waiter
 with a much longer round trip than the holder could starve; that was not tested.
+
+## Sixth check
+
+A sixth model that had written none of the code checked the mount after `48b9100` was followed by one kernel inode per file,
+leased paths, mapped writes with byte masks, lock queues and held inodes. It used local clusters on tmpfs, Linux 7.3, ext4 as the
+reference, and a machine with a load average of 50 to 200 on 32 cores.
+
+| Promise | Check |
+|---|---|
+| P1 to P5, also when the clocks of a machine stop | `test_faults_mounts.py`: the recorded load on three mounts, while two servers join, each mount stops together with a server, and a server is killed. Run with wide and with default directories |
+| Names, link counts and held inodes are as on a local file system | `test_mount_reference.py`: random calls on two mounts and on ext4, through symbolic links and descriptors of moved or removed directories |
+| Unlocking flushes, and locking revalidates | The same, for five open modes, two hard links, mappings, `sendfile`, holes and truncations |
+| Locks exclude, and none outlives `close` | The same, for `flock` and open file description locks. All three sequences also run through the faults above |
+| Content is visible after `close`, and mappings keep each other's bytes | `test_mount_concurrent_content.py`: growing files beside `stat`, `open`, `link` and `chmod`; six writers of one page; a log with a mapped header; SQLite's rollback journals |
+| No lease or earlier lookup gives an outdated answer | `test_mount_failed_calls.py`: the call after one that the kernel has failed by itself |
+
+### Findings
+
+No history showed a lost name or lost content.
+
+| Finding | Result |
+|---|---|
+| SIGBUS, a short `sendfile`, and zeros in place of appended data | [Four causes](kernel-file-size.md) are fixed. A race within the kernel remains |
+| Two holders of a shared `flock` that both converted it waited forever | A conversion that conflicts releases the shared lock, as in Linux |
+| After a `rename` that failed with `EXDEV`, `mkdirat` got `ESTALE`, and with `default_permissions` `fstat` was outdated | The mount reads the system call again at the parent of the last component. That adds a read of `/proc` to a mutation |
+| After `ENOTDIR`, a `stat` of `/proc/self/fd/N` with the same registers returned the earlier attributes | The lookup of a file that the kernel knows is reused only if the path ends with it. That adds a read of the path |
+| `rename`, `link` and `rmdir` returned a false `ESTALE` in 5 of 10 fault tests | None in the same tests after `1b5fd41`, which limits the refusals for a blocked drop of an entry |
+
+Permissions, signals, directory times, admission and operator input got no new test. Only three of the new cases ran on Linux 6.1, and passed.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `test_faults_leases.py` | Weaker: a round could end after one pause. It requires ten waited-out leases again |
+| `LeasedDirectoryResolvesWithOneClockCheck` | As strict for the new rule: exactly one request, which is the clock check |
+| `StickyBitProtects*` | The same step and assertions, over a range that includes the former one |
+| `UncommittedAbortScenario` | As strict since `4ace61a`, which asserts that no lease survives |
+| `test_killed_mount_of_a_user_exits_during_an_invalidation` | As strict. It needs `O_RDWR` to cause the invalidation, and still waits for the blocked thread |
+| `test_mount_moved_directories.py` | Stricter. The case that accepted `ESTALE` now needs the right answer within 30 s. The cases with cached entries went with that feature |
+| The eviction tests | As strict. They observe a new node id, and a held name must now stay. One simulated wait grew from 3 to 5 s |
+| Read leases and entry timeouts | Removed with their features. The traversal recorder still checks that `stat` and listings are current, and the one unrelated test was moved |
+
+## Seventh check
+
+A seventh model that had written none of the code checked what followed `3c0bcf4`: eight shards per server, blob directories, the
+precopy, protocol threads, follower reads, predicted operands and the second design of the kernel's file size. It used local clusters
+on tmpfs and Linux 7.3, at load averages of 30 to 190 on 32 cores.
+
+| Promise | Check |
+|---|---|
+| P1 to P5 through a growth with a precopy | Three runs of the recorded load on three mounts, while 4 servers with three blob disks and three protocol threads grow to 5. Of 560 linked files of 3 MiB, some are rewritten; 24 readers share one changing file. A disk fails, another is emptied, one and all servers are killed, and mounts stop together with servers. The thresholds were the defaults; each run counted at least 29 claimed precopies, 694 follower reads, 44 parallel phases and 381 restored blobs |
+| Threads and follower reads change no answer | 25 fault tests on a build without those thresholds or that of the precopy. Most did not wait for 5% of moving files, which a limited precopy prevents |
+| A prediction changes no result | 32,000 random calls of three users on two mounts, compared with ext4; 14 calls after each of 10 changes during a pause with stopped clocks; racing changes beside `stat`, `read` and `execve` |
+| Size updates do not deadlock | 56,000 mixed appends, truncations, mapped stores and changes of names on one file. None failed or took 0.9 s |
+
+### Findings
+
+No history showed a lost name or lost content.
+
+| Finding | Result |
+|---|---|
+| After a pause in which `d` was replaced, `rename("d/a", "d/b")` moved the file of the former `d` | Another thread had removed the entry from the node table, so only the revalidation was refused, and the kernel's plain lookup succeeded. Fixed in `c569fb4`. This or the next error occurred in 4 of 16 runs, and then in none of 36 |
+| After that pause, a user's rename of a directory got a false `EACCES` | Its permission check preceded the check of the leases. Fixed |
+| `unlink` of a replaced name that had been a mount point got `EBUSY` | Fixed: no prediction for a node that a mount or `O_PATH` may hold |
+| `EROFS` instead of `EEXIST` in a directory that is bound read-only onto itself | Documented. Where two errors apply, about 3% of the random calls also got another one than on ext4 |
+| **A reader got 100 zeros in place of an append of the same mount** | **Open.** On two cores, 2 of 46,083 nonempty reads. On three, none of 59,217 with `SCHED_FIFO` readers, and none of 20,787 at nice 19. That fits the [window in `filemap_read`](kernel-file-size.md#the-second-design), but does not prove it |
+
+By reading, the first fix leaves one window: the refused name occurs twice in the paths, or they contain `..`, and its entry is
+removed between the kernel's start of the revalidation and the mount's receipt of it.
+
+On eight cores, 89 tests of faults, references and concurrent content passed at `c569fb4`. At `5cc15c1`, which only removes a server's
+assertion, 88 passed, and `test_reader_of_a_growing_file_sees_no_zeros` found the zeros above.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `test_mount_concurrent_content.py` | Stricter: it no longer tolerates outdated results |
+| `test_names_and_held_inodes` | Accepts a second error in one case, after it has verified the conditions of both |
+| `test_faults_resources.py` | Had been confined to one shard per server. Since `adc38b7` it runs with eight too |
+| `test_faults_network.py`, `test_restarts.py`, `test_leader_that_cannot_store_blobs_blocks_no_write` | As strict, with shard ids in place of server ids |
+| `RoundTripTest` | As strict for predictions. It no longer counts a create without `O_EXCL` |
+| `BulkOverloadTest`, `WriteOrderTest`, `OrphanRelayTest` | As strict or stricter. One counter has moved to a test of its own |
+| The mutation patches | The same mutations |

@@ -83,3 +83,11 @@ A test on a small tmpfs found two defects.
 
 A new generation directory and one atomic pointer file work for both engines and in bounded memory. Ingesting SST files
 would be faster, but RocksDB fixed a corruption in ingestion only in 7.10.
+
+## The rate limiter
+
+RocksDB 7.8's `GenericRateLimiter` lets one waiter keep the timer for all, and can lose the wakeup of the next one (upstream pull
+request 11763), which blocks a flush. Debian's build also asserts that a request is no larger than the current burst, which fails when
+the rate is lowered between the sizing of a request and its arrival. A constant rate would avoid only the assertion.
+`CompactionRateLimiter` replaces it: each request reserves an interval and sleeps by itself. It has no priorities. A flush shares
+the rate with a compaction, and the limit is lifted anyway once a second memtable waits.

@@ -11,3 +11,18 @@
   back as a new, empty file system.
 - **Return.** A start waits up to 10 s beyond the first service for all replicas to recover. Under the restart rule, a
   server that is killed before its peers have probed it blocks their shards.
+
+## The emulated guest on a busy machine
+
+At a load average of about 100 on 32 cores, servers in the Linux 6.1 guest exceeded their connection timeouts. One run each of
+`test_mount_directory_times.py`:
+
+| QEMU options | Test time in the guest | Real time, with the boot |
+|---|---|---|
+| `-smp 4` | 183 s | Over 224 s |
+| `-smp 1 -cpu Westmere` | 151 s | 184 s |
+| `-smp 1 -icount shift=0,sleep=off` | 6 s | 153 s |
+| `-smp 2 -icount shift=0,sleep=off` | No output | Stopped after 240 s |
+
+The runner uses one processor and `shift=1`, which halves the real time of tests with a fixed duration. One processor exposes fewer
+races, so `GUEST_CPU_COUNT` remains for an idle machine.

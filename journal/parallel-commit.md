@@ -22,13 +22,13 @@ The first three were rejected on paper.
 1. The coordinator locks the names that the operation uses, and checks its own preconditions.
 2. It sends the prepares, and at the same time logs a staged record: its own actions, the list of (shard, step) of the
    intents, and the request id.
-3. When the record and all intents are durable, it checks its leader lease, applies its actions in a deferred entry, and
+3. When the record and all intents are durable, it applies its actions in a deferred entry, and
    sends the reply and the resolves at once.
 4. A participant applies its intents and keeps a commit marker. A later prepare of the same coordinator tells it which
    decisions are durable, and erases those markers in its own entry. After 3 s without one, the participant asks.
 
 The messages and the entries that force a sync are the same as before. There is one more deferred entry. Anything unexpected
-(a redirect, a file to replace, no lease, a local action that has to wait) falls back to the serial commit, which is the
+(a redirect, a file to replace, a local action that has to wait) falls back to the serial commit, which is the
 same code without step 2, so moves and handoffs use one mechanism with it.
 
 ## Safety argument
@@ -39,18 +39,18 @@ decision before revealing it.
 
 | Claim | Reason | Deliberate bug |
 |---|---|---|
-| A revealed commit is never aborted | The coordinator saw completeness and then its lease. A later leader serves only after that lease, so each of its queries finds the intent. A late prepare therefore needs no fence: it can complete a transaction only for a coordinator without a lease, which logs its decision, and that entry never commits | `decide-without-lease` |
+| A revealed commit is never aborted | The coordinator saw completeness. A participant that tells a later leader of a missing intent logs a fence first, so that intent never exists | `ignore-term-fence` |
 | Completeness lasts until the decision is durable | The marker replaces the intents in one entry, and stays until then | `skip-commit-marker` |
 | A revealed abort is never committed | After a refusal, a redirect or a result, a listed intent can never count, because a prepare is sent at most once. After a timeout it might, so that abort is logged first | `reveal-unlogged-abort`, `recovery-ignores-result` |
 | The coordinator's actions can always be applied | The locks are held from the check to the decision, and a new leader restores them. They exclude moves, the replacement of the file, and other changes of the same names. A link's shared lock on its source keeps the file from losing its last name | |
 | Reads need not wait for a staged record in its own term | The linearization point is the decision in memory. Before it, the participants block reads and nobody has been told | |
 | They must wait in a later term | The earlier leader may have answered. The inode stays locked until the recovered decision is committed | `recovery-unlocks-early` |
-| Client caches stay coherent | A lock on a name recalls the file's read leases and prevents new ones. A lease that is granted after a commit shows the state that a recovery would produce. After an abort that a recovery could overturn, the locks stay until its entry is committed | `abort-unlocks-early`, `recovery-abort-unlocks-early` |
+| Client caches stay coherent | A lock on a name recalls the file's read leases and prevents new ones. A lease that is granted after a commit shows the state that a recovery would produce. After an abort that a recovery could overturn, the locks stay until its entry is committed | `abort-unlocks-early` |
 | Exactly once | The recovery holds the request's slot and writes its client record | |
 | A recovery repeats the revealed link counts and change times | Both depend on the order of a file's changes. Recovery uses log order, so only the oldest undecided transaction of a file reveals an unlogged decision. Every other change of the inode is an entry on which the reply depends | `reveal-out-of-order` |
 
-The first claim makes the clock-rate assumption of the leases matter for mutations too, and not only for reads. The
-alternative is a logged fence at the participant, with its own garbage collection.
+The first claim originally rested on the leader's lease instead of a fence. That lost a file when the leader's clock
+stopped ([stopped-clocks.md](stopped-clocks.md)).
 
 A transaction that is ready before its predecessor waits until that one has taken twice its own time, and then commits
 serially. So an unreachable holder costs the other links of a hot file one more log write, and never blocks them.

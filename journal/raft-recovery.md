@@ -28,7 +28,9 @@ the replica votes for a candidate that lacks them, or the leader counts an ackno
 | Require the most complete log of any answer | The leader sends before it syncs. An entry that only a learner stored could be matched by no candidate (1 of 4,000 seeds) | Only voters' logs count. To keep that safe, nothing commits by a new voter's acknowledgment before it stores its promotion |
 | The leader reports its whole durable log | A leader that died right after answering blocked the election because of entries that were never committed, and the status did not name it | The leader reports its commit index. In the remaining case the status names it and the override applies |
 | An empty log is a valid answer from any voter | An old disk with the configuration {A, B} met a B that had since been removed, deleted and added again. The two formed a second group and lost acknowledged writes (3 of 10,000 seeds, all with two voters) | Probe replies carry the map's settled placement version, and an older configuration ends no recovery |
+| A configuration with the settled version is current | Every step of a move has the move's version. A voter was cut off at the first step; the removed member deleted its replica and was added again; the leader lost its disk. The recreated member ended its recovery against the first step and elected that voter, which lost acknowledged writes (1 of 3,200 seeds) | A configuration records whether it has a leaving member, and is then obsolete at its own version |
 | A stale leader may act on an older placement | It could re-add a member whose replica was being deleted (found by reasoning) | The placement's version is logged in the configuration |
+| A forced recovery adds 1,000 to the term | A second one from the same old disks led in term 1,002 after term 1,006. A participant had fenced a term in between, and refused every prepare of that shard. Ids of blobs and transactions could repeat too (review, `ForcedRecoveryExceedsTheFencedTermOfAnEarlierOne`) | The term also rises to the wall clock's milliseconds. Asking every shard for its fences would fail while one is down |
 
 ## An old disk from the time of one voter
 
@@ -41,6 +43,27 @@ reaches, with a client that knows only that server, looks exactly like a cluster
 | A sole voter waits one lease period after a restart | Any member that can reach it | 0.9 s per restart of a one-server cluster |
 | A sole server refuses a request with a newer map version | Clients that know the grown cluster, during a partition | One comparison per request |
 | A sole leader discards its rows at an append of its own or a later term, or at a map with a later settled placement | The end of the partition | None |
+
+These rules left a reproducible loss: behind a partition, a new `hlfs` command listed old names and had a `mkdir` acknowledged.
+Only state outside the data directory can distinguish the two cases.
+
+| Option | Result |
+|---|---|
+| A sole server asks every `address` of `server.conf` | Rejected. `cluster join` does not update that file, and a real one-server cluster whose file lists planned servers would never restart |
+| Clients compare their address list with the map | Rejected. It does not cover a client that was configured before the join |
+| The operator confirms each start of a one-server cluster | Rejected. It breaks unattended restarts |
+| The server appends a flag to `server.conf` | Rejected. The file is read-only under systemd, shared by local servers, and overwritten by configuration management |
+| A separate witness file with a map version | Chosen |
+
+The order is: store the map that names the new servers, write its version to the witness, add a learner. A crash at any point leaves
+a current disk at or above the witness, so it restarts. A disk below the witness gets no placement, and a sole voter without a
+placement stays in recovery. A disk at the witness can still have a log without learners, so a sole voter also awaits every
+member of its placement. A flag instead of a version is not enough: with two joins, the second server can be promoted while the
+first is cut off, and a disk from between the joins would await only the first.
+
+Disks from the time of two or three voters need no witness. Every change needs one of the voters that they name, whose log leads
+to the next configuration, and a deleted replica does not answer. `IsolatedOldDiskNeverServes` covers 1, 2 and 3 initial servers,
+each also with all members replaced. The three rules above stay, for a machine that is restored together with its witness.
 
 The third rule cannot compare logs: both leaders may have used the same term, so equal positions prove nothing.
 

@@ -1,5 +1,7 @@
 # Read leases
 
+Read leases were removed later: [stopped-client-clocks.md](stopped-client-clocks.md).
+
 ## Problem
 
 `stat` and `open` through a mount are two FUSE requests, and each asked a server. A listing took three rounds and 26

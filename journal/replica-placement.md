@@ -30,3 +30,20 @@ average server and then refilled that server, three moves instead of two. Overlo
 A server is replaced only while fewer than a third of the servers are silent and three others remain. A larger outage
 is more likely a rack or a partition than lost disks, and rebuilding it could fill the rest. A draining shard keeps its
 live members until it is empty, so its files are copied once, to their new shards.
+
+## Free space
+
+A shard is a third of a server's data, so at 81% no server has space for a fourth replica. The planner ignored that, and 12% of
+the writes failed after the loss of one of 24 servers. It now estimates each replica's bytes and inodes from its leader's report,
+and subtracts the copies in progress from the free space.
+
+| If no server has space | Result |
+|---|---|
+| Drop the member and continue with two | Not built: a server that is being removed, or that returns, would delete the third copy |
+| Keep the member, set `lacks_space`, and replan in each round | Chosen. The drain of the lost server's own shard frees one replica on each of its two followers |
+
+Those followers can already be members of the blocked shards. So the planner counts a blocked replica against the server that would
+get it, and balancing then moves another replica from there to a follower. While the rebalance is paused, nothing frees space.
+
+`rebalance plan` used to put each new server in its own domain and to count only files. It now runs the planner with the given
+domains. Three servers in one new rack move five or six replicas, because their shards need six followers in other racks.

@@ -1,6 +1,6 @@
 # Scale
 
-What broke on separate machines, and what was changed. [docs/scale.md](../docs/scale.md) has the current figures and the
+What broke on separate machines, and what was changed. [figures-scale.md](figures-scale.md) has the figures and the
 hardware. Every figure here is one run. The machines differ by a factor of two and from start to start, so only large
 differences mean anything.
 

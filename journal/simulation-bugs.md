@@ -103,3 +103,10 @@ caught. It had only ever been caught by chance, so `RepairThatArrivesAfterTheNex
 
 A profile of 100 seeds is flat: no function has more than 4%, and the allocator has about 15% in total. Nothing was
 optimized, since 0.14 CPU seconds per seed fits 100,000 seeds in 8 minutes on 32 cores.
+
+## Assertions that a deposed leader violates
+
+An assertion may relate only the rows of one shard. "A new name is not in the name set yet" also relies on the holder's answer, and
+aborted 3 of about 75,000 seeds (49429, 67614, 74480). In the two that were replayed, the shard had a second leader, and the deposed
+one had not noticed it. Its log entry never commits, and both seeds pass without the assertion, which was removed. So was "a batch
+depends only on earlier entries": after its term has ended, a service's destructors get the same index for each proposal.

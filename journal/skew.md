@@ -1,6 +1,6 @@
 # Skewed loads
 
-[performance-data.md](../docs/performance-data.md) has the figures. Other work shared the machine.
+[figures-large-files.md](figures-large-files.md) has the figures. Other work shared the machine.
 
 ## Controls
 

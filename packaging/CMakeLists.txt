@@ -1,4 +1,4 @@
-# What `cmake --install` and the Debian package contain. src/python installs the Python package.
+# What `cmake --install` and the Debian package contain. src/clients/python installs the Python package.
 include(CMakePackageConfigHelpers)
 
 # libhlfs.so: the client library and the components that its headers include.
@@ -12,12 +12,12 @@ set_target_properties(hlfs_shared PROPERTIES
   OUTPUT_NAME hlfs EXPORT_NAME hlfs SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
 
 install(TARGETS hlfs_shared EXPORT hlfs-targets INCLUDES DESTINATION include/hlfs)
-list(TRANSFORM public_components PREPEND ${PROJECT_SOURCE_DIR}/src/ OUTPUT_VARIABLE header_directories)
+list(TRANSFORM public_components REPLACE ".+" "$<TARGET_PROPERTY:hlfs_\\0,SOURCE_DIR>" OUTPUT_VARIABLE header_directories)
 install(DIRECTORY ${header_directories} ${PROJECT_BINARY_DIR}/generated/proto
   DESTINATION include/hlfs FILES_MATCHING PATTERN *.h)
-install(FILES ../src/production/event_loop.h DESTINATION include/hlfs/production)
+install(FILES ../src/platform/event_loop/event_loop.h DESTINATION include/hlfs/event_loop)
 install(EXPORT hlfs-targets NAMESPACE hlfs:: DESTINATION lib/cmake/hlfs)
-write_basic_package_version_file(hlfs-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(hlfs-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES hlfs-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/hlfs-config-version.cmake DESTINATION lib/cmake/hlfs)
 
 add_custom_command(OUTPUT hlfs.bash COMMAND hlfs completion > hlfs.bash DEPENDS hlfs)
@@ -29,7 +29,7 @@ install(FILES hlfs-server@.service DESTINATION lib/systemd/system)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME hlfs.conf)
 install(FILES prometheus-alerts.yml DESTINATION share/hlfs)
 install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/hlfs)
-install(DIRECTORY ../docs ../journal DESTINATION share/doc/hlfs)
+install(DIRECTORY ../docs DESTINATION share/doc/hlfs)
 # The binary contains these libraries.
 foreach(library jemalloc protobuf rocksdb)
   install(FILES /usr/share/doc/lib${library}-dev/copyright DESTINATION share/doc/hlfs/licenses RENAME ${library})

@@ -16,6 +16,11 @@ groups:
         expr: hlfs_replica_damaged_blobs > 0
         labels: {severity: critical}
         annotations: {summary: "Shard {{ $labels.shard }} has content without a good copy. Run hlfs fsck."}
+      - alert: HlfsDiskFailed
+        expr: hlfs_directory_failed > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The blob directory {{ $labels.directory }} is unavailable. Run hlfs status."}
       - alert: HlfsServerDown
         expr: up{job="hlfs"} == 0
         for: 2m

@@ -10,9 +10,10 @@
 #include <thread>
 
 #include "common/check.h"
-#include "production/posix_disk.h"
-#include "production/tls_network.h"
+#include "disk/posix_disk.h"
+#include "network/tls_network.h"
 #include "replication/replica_host.h"
+#include "storage/disk_set.h"
 
 namespace hlfs {
 namespace {
@@ -36,7 +37,9 @@ struct Server {
   TlsNetwork network;
   RpcEndpoint rpc;
   std::unique_ptr<Disk> disk;
+  DiskSet disks{loop, *disk};
   Address address;
+  PartitionScheduler partitions{loop, {}};
   std::unique_ptr<ReplicaHost> host;
 };
 
@@ -103,7 +106,7 @@ void run_benchmark(const std::filesystem::path& directory) {
   const auto start_host = [&](ServerId id) {
     Server& server = *servers.at(id);
     server.host =
-        server.loop.run_task(ReplicaHost::open(server.loop, server.rpc, *server.disk, id, {}, handlers)).value();
+        server.loop.run_task(ReplicaHost::open(server.partitions, server.rpc, server.disks, id, {}, handlers)).value();
     HLFS_CHECK(server.host->start_replica(kShard, {{ServerId{0}, ServerId{1}, ServerId{2}}}, StartMode::kBootstrap));
   };
   std::vector<std::jthread> threads;

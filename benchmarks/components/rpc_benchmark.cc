@@ -8,8 +8,8 @@
 #include <fstream>
 #include <thread>
 
-#include "production/tls_network.h"
-#include "simulation/simulator.h"
+#include "network/tls_network.h"
+#include "simulator/simulator.h"
 #include "support/echo_method.h"
 
 namespace hlfs {

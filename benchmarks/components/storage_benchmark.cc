@@ -9,9 +9,9 @@
 
 #include "common/check.h"
 #include "common/checksum.h"
-#include "production/event_loop.h"
-#include "production/posix_disk.h"
-#include "production/rocksdb_database.h"
+#include "disk/posix_disk.h"
+#include "disk/rocksdb_database.h"
+#include "event_loop/event_loop.h"
 #include "storage/blob_store.h"
 #include "storage/fixed_layout.h"
 #include "storage/key_value_store.h"
@@ -64,7 +64,8 @@ class Benchmark {
 
   // Syncs records of 200 bytes on a fixed schedule, while `writer_count` coroutines put blobs of `blob_bytes`.
   void measure_log_and_blobs(int writer_count, size_t blob_bytes) {
-    const auto blobs = loop_.run_task(BlobStore::open(*disk_, "blobs")).value();
+    const DiskSet disks(loop_, *disk_);
+    const auto blobs = std::make_unique<BlobStore>(disks, "blobs");
     const auto log = loop_.run_task(WriteAheadLog::open(loop_, *disk_, [](LogSequence, std::string_view) {})).value();
     uint64_t blob_count = 0;
     TaskScope writers;

@@ -16,7 +16,7 @@ if TYPE_CHECKING:
 
 # The values of hlfs.proto.LockMode.
 _LOCK_MODES = {fcntl.LOCK_UN: 0, fcntl.LOCK_SH: 1, fcntl.LOCK_EX: 2}
-_BUFFER_BYTES = 128 << 10
+BUFFER_BYTES = 128 << 10
 
 
 class File(io.RawIOBase):
@@ -145,5 +145,5 @@ def open_file(
     if buffering == 0:
         return raw
     buffer_type = io.BufferedRandom if "+" in letters else io.BufferedReader if "r" in letters else io.BufferedWriter
-    buffered = buffer_type(raw, buffering if buffering > 1 else _BUFFER_BYTES)
+    buffered = buffer_type(raw, buffering if buffering > 1 else BUFFER_BYTES)
     return buffered if is_binary else io.TextIOWrapper(buffered, line_buffering=buffering == 1, **text_options)

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import concurrent.futures
+import contextlib
 import datetime
+import errno
 import os
 import posixpath
 import shutil
@@ -14,6 +16,7 @@ from typing import IO, Any, Callable
 import fsspec
 
 from .client import Client, make_temporary_path
+from .filesystem_file import open_filesystem_file
 
 _TYPE_NAMES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory", stat.S_IFLNK: "link"}
 _BLOCK_BYTES = 4 << 20
@@ -67,6 +70,7 @@ class HlfsFileSystem(fsspec.AbstractFileSystem):
         details.update(type=_TYPE_NAMES.get(stat.S_IFMT(status.st_mode), "other"), size=status.st_size)
         details.update(mode=status.st_mode, uid=status.st_uid, gid=status.st_gid, ino=status.st_ino)
         details.update(nlink=status.st_nlink, mtime=status.st_mtime, mtime_ns=status.st_mtime_ns)
+        details.update(created=status.st_ctime)  # As in fsspec's local file system on Linux.
         return details
 
     def info(self, path: str, **options: Any) -> dict[str, Any]:
@@ -92,6 +96,15 @@ class HlfsFileSystem(fsspec.AbstractFileSystem):
     def exists(self, path: str, **options: Any) -> bool:
         return self.client.exists(self._strip_protocol(path))
 
+    def lexists(self, path: str, **options: Any) -> bool:
+        return self.exists(path) or self.islink(path)
+
+    def islink(self, path: str) -> bool:
+        try:
+            return stat.S_ISLNK(self.client.lstat(self._strip_protocol(path)).st_mode)
+        except (FileNotFoundError, NotADirectoryError):
+            return False
+
     def isdir(self, path: str) -> bool:
         return self.client.isdir(self._strip_protocol(path))
 
@@ -100,6 +113,12 @@ class HlfsFileSystem(fsspec.AbstractFileSystem):
 
     def modified(self, path: str) -> datetime.datetime:
         return datetime.datetime.fromtimestamp(self.info(path)["mtime"], datetime.timezone.utc)
+
+    def created(self, path: str) -> datetime.datetime:
+        return datetime.datetime.fromtimestamp(self.info(path)["created"], datetime.timezone.utc)
+
+    def chmod(self, path: str, mode: int) -> None:
+        self.client.chmod(self._strip_protocol(path), mode)
 
     def mkdir(self, path: str, create_parents: bool = True, **options: Any) -> None:
         if create_parents:
@@ -132,10 +151,17 @@ class HlfsFileSystem(fsspec.AbstractFileSystem):
         for match in sorted({match for pattern in patterns for match in self._expand_pattern(pattern)}, reverse=True):
             (self.client.rmtree if recursive else self.client.unlink)(match)
 
-    def mv(self, path1: str, path2: str, **options: Any) -> None:
+    def mv(self, path1: Any, path2: Any, **options: Any) -> None:
         """One atomic rename for each match of `path1`, into `path2` if that is a directory."""
-        sources = self._expand_pattern(path1)
+        if isinstance(path2, list):
+            for source, target in list(zip(path1, path2, strict=True)):
+                self.mv(source, target)
+            return
+        patterns = path1 if isinstance(path1, list) else [path1]
+        sources = [match for pattern in patterns for match in self._expand_pattern(pattern)]
         target = self._prepare_target(path2)
+        if sources == [target]:
+            return
         is_directory = len(sources) > 1 or str(path2).endswith("/") or self.isdir(target)
         for source in sources:
             self.client.rename(source, posixpath.join(target, posixpath.basename(source)) if is_directory else target)
@@ -191,31 +217,46 @@ class HlfsFileSystem(fsspec.AbstractFileSystem):
             future.result()
 
     def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **options: Any) -> None:
+        if mode not in ("overwrite", "create"):
+            raise ValueError(f"mode={mode!r}, expected 'overwrite' or 'create'")
         if self._intrans:
-            super().pipe_file(path, value)
+            with self.open(path, "xb" if mode == "create" else "wb") as file:
+                file.write(value)
         else:
             self.client.write_bytes(self._prepare_target(path), value, exclusive=mode == "create")
 
     def _open(self, path: str, mode: str = "rb", *, autocommit: bool = True, **options: Any) -> Any:
         if "r" in mode:
-            return self.client.open(self._strip_protocol(path), mode)
+            return open_filesystem_file(self, self._strip_protocol(path), mode)
         path = self._prepare_target(path)
-        return self.client.open(path, mode) if autocommit else self._open_uncommitted(path, mode)
+        return open_filesystem_file(self, path, mode) if autocommit else self._open_uncommitted(path, mode)
 
     def _open_uncommitted(self, path: str, mode: str) -> IO[bytes]:
         """For an fsspec transaction: writes under a temporary name, which commit() renames."""
         if "a" in mode:
             raise ValueError("a transaction cannot append to a file")
+        if "x" in mode and self.lexists(path):
+            raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
         temporary_path = make_temporary_path(path)
-        file: Any = self.client.open(temporary_path, mode.replace("w", "x"))
+        file = open_filesystem_file(self, temporary_path, mode.replace("w", "x"))
 
         def commit_file() -> None:
-            file.close()
-            self.client.rename(temporary_path, path, replace="x" not in mode)
+            try:
+                file.close()
+                self.client.rename(temporary_path, path, replace="x" not in mode)
+            except OSError:
+                # Otherwise fsspec 2022 stays in the transaction, and never commits any later write.
+                self._intrans = False
+                for pending_file in [file, *self.transaction.files]:
+                    pending_file.discard()
+                raise
+            file.path = path
 
         def discard_file() -> None:
-            file.close()
-            self.client.unlink(temporary_path)
+            with contextlib.suppress(OSError):
+                file.close()
+            with contextlib.suppress(FileNotFoundError):
+                self.client.unlink(temporary_path)
 
         file.commit, file.discard = commit_file, discard_file
         return file

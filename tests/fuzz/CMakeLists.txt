@@ -1,5 +1,5 @@
 # Builds each NAME_fuzzer.cc as a libFuzzer program, which ctest runs briefly with a fixed seed. For every
-# #include "COMPONENT/FILE.h" in it, the program links hlfs_COMPONENT and compiles src/COMPONENT/FILE.cc again with
+# #include "COMPONENT/FILE.h" in it, the program links hlfs_COMPONENT and compiles COMPONENT/FILE.cc again with
 # coverage instrumentation. The sanitize preset adds ASan and UBSan.
 file(GLOB fuzzer_files CONFIGURE_DEPENDS *_fuzzer.cc)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${fuzzer_files})
@@ -12,8 +12,9 @@ foreach(fuzzer_file IN LISTS fuzzer_files)
   foreach(include_line IN LISTS include_lines)
     string(REGEX MATCH "\"(([a-z_]+)/.+)\\.h\"" header ${include_line})
     target_link_libraries(${fuzzer} PRIVATE hlfs_${CMAKE_MATCH_2})
-    if(EXISTS ${PROJECT_SOURCE_DIR}/src/${CMAKE_MATCH_1}.cc)
-      target_sources(${fuzzer} PRIVATE ${PROJECT_SOURCE_DIR}/src/${CMAKE_MATCH_1}.cc)
+    get_target_property(component_directory hlfs_${CMAKE_MATCH_2} SOURCE_DIR)
+    if(EXISTS ${component_directory}/../${CMAKE_MATCH_1}.cc)
+      target_sources(${fuzzer} PRIVATE ${component_directory}/../${CMAKE_MATCH_1}.cc)
     endif()
   endforeach()
   add_test(NAME ${fuzzer} COMMAND ${fuzzer} -seed=1 -runs=50000 -timeout=60)

@@ -2,7 +2,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "common/check.h"
-#include "production/frame.h"
+#include "network/frame.h"
 #include "rpc/rpc_message.h"
 
 namespace hlfs {
@@ -36,6 +36,8 @@ size_t check_stream(std::string_view stream, size_t chunk_size) {
     Result<std::optional<Message>> message = parser.parse(chunk);
     if (!message) break;
     remaining.remove_prefix(offered_size - chunk.size());
+    // The bytes of a dropped payload cannot be encoded again.
+    if (*message && (*message)->is_payload_droppable && (*message)->payload.empty()) break;
     if (*message) writer.append(std::move(**message));
   }
   const std::string accepted_bytes = take_bytes(writer);
@@ -52,7 +54,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   // Valid frames come first, because random bytes rarely have a valid checksum.
   hlfs::FrameWriter writer;
   while (provider.ConsumeBool()) {
-    hlfs::Message message{provider.ConsumeRandomLengthString(), hlfs::Buffer(provider.ConsumeRandomLengthString())};
+    hlfs::Message message{provider.ConsumeRandomLengthString(), hlfs::Buffer(provider.ConsumeRandomLengthString()),
+                          provider.ConsumeBool()};
+    message.is_payload_droppable &= !message.payload.empty();
     hlfs::check_rpc_body(message.body);
     writer.append(std::move(message));
   }

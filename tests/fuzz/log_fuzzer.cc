@@ -5,8 +5,8 @@
 #include <array>
 
 #include "common/check.h"
-#include "simulation/simulated_drive.h"
-#include "simulation/simulator.h"
+#include "simulator/simulated_drive.h"
+#include "simulator/simulator.h"
 #include "storage/fixed_layout.h"
 #include "storage/log_format.h"
 #include "storage/log_segments.h"

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "history/conflicts.h"
+#include "history/directory_times.h"
 
 namespace hlfs::history {
 namespace {
@@ -240,7 +241,11 @@ class Checker : private State {
 }  // namespace
 
 CheckResult check_history(const History& history, CheckOptions options) {
-  return Checker(history, options).check_steps();
+  CheckResult result = Checker(history, options).check_steps();
+  if (result.verdict != Verdict::kLinearizable) return result;
+  result.counterexample = find_wrong_directory_time(history, options.clock_error);
+  if (!result.counterexample.empty()) result.verdict = Verdict::kNotLinearizable;
+  return result;
 }
 
 }  // namespace hlfs::history

@@ -65,6 +65,23 @@ class CheckerTest : public testing::Test {
   int64_t time_ = 0;
 };
 
+TEST_F(CheckerTest, DirectoryTimesChangeIfAndOnlyIfAnEntryDoes) {
+  const auto read_times = [](int modify_time, int change_time) {
+    const std::string fields = fmt::format("type: FILE_TYPE_DIRECTORY link_count: 1 modify_time: {} change_time: {}",
+                                           modify_time, change_time);
+    return "kind: GET_ATTRIBUTES file_id: 1 " + return_file(1, fields.c_str());
+  };
+  add_next(read_times(5, 5));
+  EXPECT_TRUE(permits_next(read_times(5, 5)));
+  EXPECT_FALSE(permits_next(read_times(6, 5)));
+  EXPECT_FALSE(permits_next(read_times(5, 6)));
+  add_next(create("a") + return_file(7));
+  EXPECT_TRUE(permits_next(read_times(6, 6)));
+  EXPECT_FALSE(permits_next(read_times(5, 6)));
+  EXPECT_FALSE(permits_next(read_times(6, 5)));
+  EXPECT_FALSE(permits_next(read_times(6, 4)));
+}
+
 TEST_F(CheckerTest, RejectsFalseNotFoundAndWrongIdentity) {
   add_next(create("a") + return_file(7));
   EXPECT_TRUE(permits_next(lookup("a") + return_file(7)));

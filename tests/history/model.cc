@@ -113,7 +113,7 @@ class Model::Transition {
     return false;
   }
 
-  // The times of a directory may lag, and are not checked.
+  // history/directory_times.h checks the times of a directory.
   bool matches_outcome(const FileState& file) const {
     const ObservedFile& observed = operation_.outcome().file();
     if (observed.has_type() && observed.type() != file.type) return false;

@@ -1,12 +1,33 @@
 # One ctest entry for each pytest file. Debian's Python packages are visible only to Debian's interpreter.
+set(pytest /usr/bin/python3 -B -m pytest -q -p no:cacheprovider)
 file(GLOB test_files CONFIGURE_DEPENDS test_*.py)
 foreach(test_file IN LISTS test_files)
   cmake_path(GET test_file STEM name)
-  add_test(NAME integration.${name} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${test_file})
+  add_test(NAME integration.${name} COMMAND ${pytest} ${test_file})
   set_tests_properties(integration.${name} PROPERTIES
     ENVIRONMENT "HLFS_BINARY=$<TARGET_FILE:hlfs>"
     LABELS integration
     PROCESSORS 2
     TIMEOUT 1200
   )
+  # The pipelines take too long under emulation.
+  if(name MATCHES "^test_mount_" AND NOT name STREQUAL "test_mount_pipelines")
+    add_test(NAME debian_kernel.${name}
+      COMMAND ${PROJECT_SOURCE_DIR}/scripts/run-on-debian-kernel ${pytest} -m "not native_only" ${test_file})
+    set_tests_properties(debian_kernel.${name} PROPERTIES
+      ENVIRONMENT "HLFS_BINARY=$<TARGET_FILE:hlfs>;HLFS_WIDE_DIRECTORIES=0"
+      LABELS integration
+      TIMEOUT 7200
+    )
+  endif()
 endforeach()
+
+# Programs without a sanitizer's runtime load this library too.
+add_library(stopped_clocks MODULE stopped_clocks.cc)
+target_compile_options(stopped_clocks PRIVATE -fno-sanitize=all)
+target_link_options(stopped_clocks PRIVATE -fno-sanitize=all)
+set_target_properties(stopped_clocks PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+
+# test_installation.py builds this program against the installed files. This target gives it a compile command for lint.
+add_library(consumer OBJECT EXCLUDE_FROM_ALL consumer/consumer.cc)
+target_link_libraries(consumer PRIVATE hlfs_library)

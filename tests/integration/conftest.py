@@ -1,11 +1,38 @@
 """Fixtures with real processes. For another scope, use local_cluster.create_local_cluster in a fixture of your own."""
 import contextlib
+import ctypes
 import os
+import subprocess
 import tempfile
 
 import pytest
 
 from local_cluster import create_local_cluster
+from stopped_clocks import pause_machine  # noqa: F401
+
+CLONE_NEWNS = 0x20000
+
+# Most tests have small directories, whose operations must span shards. HLFS_WIDE_DIRECTORIES=0 overrides this.
+os.environ.setdefault("HLFS_WIDE_DIRECTORIES", "1")
+
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "native_only: makes too many calls for emulation or sanitizers")
+    # Otherwise the mount namespace of a concurrent test would copy this one's mounts, and keep them after an unmount.
+    if ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0:
+        subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport():
+    """In CI, a skipped test or file fails."""
+    report = (yield).get_result()
+    if report.skipped and os.environ.get("CI"):
+        report.outcome = "failed"
+        report.longrepr = f"skipped although CI is set: {report.longrepr}"
+
+
+pytest_make_collect_report = pytest_runtest_makereport
 
 
 @pytest.fixture
@@ -13,6 +40,12 @@ def start_cluster():
     """Returns a function (server_count, mount_count=0) that starts a LocalCluster for this test."""
     with contextlib.ExitStack() as stack:
         yield lambda *arguments, **options: stack.enter_context(create_local_cluster(*arguments, **options))
+
+
+@pytest.fixture
+def narrow_directories(monkeypatch):
+    """The servers that this test starts create narrow directories, as they do by default."""
+    monkeypatch.delenv("HLFS_WIDE_DIRECTORIES")
 
 
 @pytest.fixture(scope="module")

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""Generates or verifies tests/fixtures/format-1.tar.xz: a killed cluster of four servers, with keys of its own.
+"""Generates or verifies tests/fixtures/format-N.tar.xz: a killed cluster of four servers, with keys of its own.
 
-Regenerate it with `make fixture`, but only before a release: afterwards it stands for the disks of the users.
+`make fixture` regenerates the newest. Do that only before its release: afterwards it stands for the users' disks.
 """
 import argparse
 import os
@@ -14,7 +14,7 @@ from local_cluster import REPOSITORY, LocalCluster, create_local_cluster, import
 
 hlfs = import_hlfs()
 
-ARCHIVE = REPOSITORY / "tests/fixtures/format-1.tar.xz"
+NEWEST_ARCHIVE = REPOSITORY / "tests/fixtures/format-2.tar.xz"
 SERVER_COUNT = 4
 # The rows of the first tree are in RocksDB, and those of the second only in the log.
 FLUSHED_ROOT, LOGGED_ROOT = b"/flushed", b"/logged"
@@ -76,14 +76,21 @@ def remove_owner(member):
 
 
 def generate_fixture():
+    # The first servers create wide directories, so that files move. The added one creates narrow ones.
+    os.environ["HLFS_WIDE_DIRECTORIES"] = "1"
     with create_local_cluster(SERVER_COUNT - 1) as cluster, hlfs.Client(cluster.client_config) as client:
         write_tree(client, FLUSHED_ROOT)
+        del os.environ["HLFS_WIDE_DIRECTORIES"]
         cluster.add_servers(1)
         cluster.wait_for_rebalance()
         earlier_table_files = list_table_files(cluster)
         # A replica without changes would skip its periodic flush, and do it at the first write to LOGGED_ROOT.
         time.sleep(10)
-        write_tree(client, b"/removed")
+        client.mkdir(b"/removed")
+        for index in range(100):  # A directory uses only one shard of each server.
+            client.mkdir(f"/removed/{index}")
+            for name in range(8):
+                client.write_bytes(f"/removed/{index}/{name}", b"")
         client.rmtree(b"/removed")
         time.sleep(FLUSH_INTERVAL_SECONDS)
         table_files = list_table_files(cluster)
@@ -102,14 +109,19 @@ def generate_fixture():
                  *map(cluster.get_data_directory, range(SERVER_COUNT))]
         for info_log in cluster.directory.glob("server/*/replicas/*/rows/*/LOG*"):
             info_log.unlink()
-        with tarfile.open(ARCHIVE, "w:xz") as archive:
+        with tarfile.open(NEWEST_ARCHIVE, "w:xz") as archive:
             for path in paths:
                 archive.add(path, path.relative_to(cluster.directory), filter=remove_owner)
 
 
+def double_shard_count(cluster):
+    old_shards = cluster.run_json("status")["servers"][1]["shards"]
+    cluster.run("cluster", "set", "--shards-per-server", 2 * len(old_shards))
+    cluster.wait_for_rebalance()
+    assert cluster.run_json("status")["servers"][1]["shards"][:-len(old_shards)] == old_shards
+
+
 def verify_fixture(directory):
-    with tarfile.open(ARCHIVE) as archive:
-        archive.extractall(directory)
     cluster = LocalCluster(directory)
     try:
         cluster.start()
@@ -123,7 +135,11 @@ def verify_fixture(directory):
             assert SERVER_COUNT - 1 in homes, "no file has moved to the server that joined later"
             write_tree(client, b"/new")
             verify_tree(client, b"/new")
-        cluster.wait_for_rebalance()
+            cluster.wait_for_rebalance()
+            assert cluster.run_json("fsck")["file_count"] == 3 * (len(CONTENTS) + 2)
+            double_shard_count(cluster)
+            for root in (FLUSHED_ROOT, LOGGED_ROOT, b"/new"):
+                verify_tree(client, root)
         assert cluster.run_json("fsck")["file_count"] == 3 * (len(CONTENTS) + 2)
     finally:
         cluster.stop()
@@ -131,7 +147,7 @@ def verify_fixture(directory):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--verify", metavar="EMPTY_DIRECTORY", type=pathlib.Path, help="verify instead of generating")
+    parser.add_argument("--verify", metavar="DIRECTORY", type=pathlib.Path, help="verify an extracted archive")
     if directory := parser.parse_args().verify:
         verify_fixture(directory)
     else:

@@ -68,6 +68,7 @@ class LocalCluster:
         self.directory = directory
         self.admin_config = directory / "admin.conf"
         self.client_config = directory / "client.conf"
+        self.server_options: dict[int, list[Any]] = {}  # Further arguments for start_server(), by server id.
 
     def run(self, *arguments: Any, **options: Any) -> subprocess.CompletedProcess:
         """Runs a command with the administrator's configuration."""
@@ -103,14 +104,17 @@ class LocalCluster:
     def get_mount_pid(self, index: int) -> int:
         return int((self.directory / "mount" / f"{index}.pid").read_text())
 
+    def get_server_address(self, server_id: int) -> str:
+        return re.findall(r"^address = (.*)$", self.admin_config.read_text(), re.MULTILINE)[server_id]
+
     def kill_server(self, server_id: int) -> None:
         kill_process(self.get_server_pid(server_id))
 
     def start_server(self, server_id: int, *wrapper_command: str) -> subprocess.Popen:
         """Starts one server as `cluster start` does, without starting the others or waiting for them."""
-        address = re.findall(r"^address = (.*)$", self.admin_config.read_text(), re.MULTILINE)[server_id]
         command = [*wrapper_command, HLFS_BINARY, "--config", str(self.directory / "server.conf"), "server", "run",
-                   "--listen", address, "--data-directory", str(self.get_data_directory(server_id))]
+                   *self.server_options.get(server_id, []), "--listen", self.get_server_address(server_id),
+                   "--data-directory", str(self.get_data_directory(server_id))]  # `cluster stop` needs this last.
         with open(self.directory / "log" / f"server-{server_id}.log", "a") as log_file:
             process = subprocess.Popen(command, stdout=log_file, stderr=log_file)
         (self.directory / "server" / f"{server_id}.pid").write_text(f"{process.pid}\n")
@@ -122,12 +126,14 @@ class LocalCluster:
 
 
 @contextlib.contextmanager
-def create_local_cluster(server_count: int, mount_count: int = 0) -> Iterator[LocalCluster]:
+def create_local_cluster(server_count: int, mount_count: int = 0,
+                         shards_per_server: int | None = None) -> Iterator[LocalCluster]:
     """Yields a running cluster under $TMPDIR, then stops and deletes it."""
     cluster = LocalCluster(pathlib.Path(tempfile.mkdtemp(prefix="hlfs-test-")))
     cluster.directory.chmod(0o755)
     try:
-        cluster.start("--servers", server_count, "--mounts", mount_count)
+        shard_options = ["--shards-per-server", shards_per_server] if shards_per_server else []
+        cluster.start("--servers", server_count, "--mounts", mount_count, *shard_options)
         yield cluster
     finally:
         for log_file in sorted(cluster.directory.glob("log/*")):

@@ -4,6 +4,7 @@ import mmap
 import os
 import pathlib
 import struct
+import time
 
 import pytest
 
@@ -28,6 +29,27 @@ def get_working_directory():
     """Returns None where getcwd fails. Unlike os.getcwd, this never falls back to a search through ".."."""
     path = os.readlink("/proc/self/cwd")
     return None if path.endswith(" (deleted)") else pathlib.Path(path)
+
+
+def get_node_id(path):
+    """Returns bytes that identify the kernel's inode. A mount never gives two inodes the same id."""
+    handle = ctypes.create_string_buffer(struct.pack("I", 128), 8 + 128)
+    if LIBC.name_to_handle_at(AT_FDCWD, os.fsencode(path), handle, ctypes.byref(ctypes.c_int()), 0) != 0:
+        raise OSError(ctypes.get_errno(), f"name_to_handle_at failed for {path}")
+    return handle.raw
+
+
+def create_files_until_eviction(directory):
+    """For a mount with --max-inodes below 200. A lookup postpones a file's eviction, so each is tried once."""
+    node_ids = {}
+    for index in range(400):
+        os.mknod(directory / str(index))
+        node_ids[directory / str(index)] = get_node_id(directory / str(index))
+    for path, node_id in node_ids.items():
+        if get_node_id(path) != node_id:
+            return
+        time.sleep(0.5)
+    pytest.fail(f"none of {len(node_ids)} inodes was evicted")
 
 
 def call_kernel(number, *arguments):

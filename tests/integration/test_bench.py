@@ -84,4 +84,5 @@ def test_interrupted_demo_cleans_up(tmp_path):
         demo.send_signal(signal.SIGTERM)
         demo.stdout.read()
     assert demo.returncode == 130
+    assert str(tmp_path) not in subprocess.check_output(["ps", "-eww", "-o", "args"], errors="replace")
     assert not list(tmp_path.iterdir())

@@ -1,25 +1,19 @@
 """Data directories are emptied, rolled back, corrupted and filled, and lose power, under fault_support's load."""
 import contextlib
 import errno
-import fcntl
 import itertools
 import os
-import pathlib
 import shutil
-import struct
-import subprocess
 import threading
 
 import pytest
 
-from fault_support import ROUND_COUNT, iterate_rounds, run_checked_load, skip_unless_command_succeeds
+from fault_support import ROUND_COUNT, iterate_rounds, run_checked_load
 from local_cluster import kill_process, pause_processes, wait_until
+from loop_disk import LoopDisk
 from mount_support import requires_fuse
 
 pytestmark = requires_fuse
-
-EXT4_IOC_SHUTDOWN = 0x8004587d
-EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
 
 def corrupt_files(paths, interval):
@@ -87,38 +81,12 @@ def test_damaged_directory_causes_no_error(start_cluster, tmp_path, damage_direc
 
 def test_leader_that_cannot_store_blobs_blocks_no_write(start_cluster):
     cluster = start_cluster(3)
-    shutil.rmtree(cluster.get_data_directory(1) / "replicas/1/blobs")
+    for shard in cluster.run_json("status")["servers"][1]["shards"]:
+        (cluster.get_data_directory(1) / f"replicas/{shard}/blobs").write_text("not a directory")
     report = cluster.run_json("bench", "--workload", "create", "--file-size", "64K", "--operations", 100,
                               "--workers", 4, "--seconds", 200)
     assert report["error_count"] == 0
     assert "REPLICA_BLOCKED" in cluster.get_problem_codes()
-
-
-class LoopDisk:
-    """An ext4 file system in an image file."""
-
-    def __init__(self, image, mount_point, size):
-        self.image = image
-        self.mount_point = mount_point
-        with open(image, "wb") as image_file:
-            image_file.truncate(size)
-        subprocess.run(["mkfs.ext4", "-q", "-m", "0", "-b", "4096", "-d", mount_point, image], check=True)
-
-    def mount(self):
-        skip_unless_command_succeeds("mount", "-o", "loop", self.image, self.mount_point)
-
-    def unmount(self):
-        subprocess.run(["umount", "--lazy", self.mount_point], check=True)
-
-    def get_flush_count(self):
-        device = self.mount_point.stat().st_dev
-        return int(pathlib.Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()[15])
-
-    def cut_power(self):
-        """Drops everything that has not been synced, and fails all later calls."""
-        descriptor = os.open(self.mount_point, os.O_RDONLY)
-        fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
-        os.close(descriptor)
 
 
 @pytest.fixture

@@ -1,4 +1,4 @@
-"""Mounts hold read leases while leaders change and while they are paused, under fault_support's load."""
+"""Mounts hold directory leases while leaders change and while they are paused, under fault_support's load."""
 import random
 import signal
 import time
@@ -10,23 +10,23 @@ from mount_support import requires_fuse
 pytestmark = requires_fuse
 
 
-def test_paused_mount_does_not_use_its_expired_read_leases(start_cluster, tmp_path):
+def test_paused_mount_does_not_use_its_expired_leases(start_cluster, tmp_path):
     def pause_mount_and_check_counter():
         with pause_processes(cluster.get_mount_pid(random.randrange(2))):
-            time.sleep(random.choice([0.03, 0.12, 0.3, 1.5]))  # A read lease lasts 0.1 s.
+            time.sleep(random.choice([0.03, 0.12, 0.3, 1.5, 2.5]))  # A lease lasts 2 s.
         time.sleep(0.3)
-        return count_events(cluster, "read_lease.waited_out") >= expected_count
+        return count_events(cluster, "lease.waited_out") >= expected_count
 
     cluster = start_cluster(4, 2)
     with run_checked_load(cluster, tmp_path) as load:
         load.start_rebalance(lambda: cluster.add_servers(2))
         for _ in iterate_rounds():
-            expected_count = count_events(cluster, "read_lease.waited_out") + 10
+            expected_count = count_events(cluster, "lease.waited_out") + 10
             load.wait_until(pause_mount_and_check_counter)
-        assert count_events(cluster, "read_lease.recalled") > 0
+        assert count_events(cluster, "lease.recalled") > 0
 
 
-def test_new_leader_waits_for_the_read_leases_of_its_predecessor(start_cluster, tmp_path):
+def test_new_leader_waits_for_the_leases_of_its_predecessor(start_cluster, tmp_path):
     """After SIGTERM the successor serves at once, so the leases that it inherits are still valid."""
     cluster = start_cluster(4, 2)
     with run_checked_load(cluster, tmp_path) as load:
@@ -37,5 +37,5 @@ def test_new_leader_waits_for_the_read_leases_of_its_predecessor(start_cluster, 
                 load.wait_for_progress()
                 cluster.start_server(server_id)
                 cluster.wait_until_healthy()
-        assert count_events(cluster, "read_lease.inherited_lease_waited_out") > 0
+        assert count_events(cluster, "lease.inherited_lease_waited_out") > 0
         assert count_events(cluster, "transaction.committed_in_parallel") > 0

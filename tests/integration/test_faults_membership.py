@@ -4,6 +4,8 @@ import signal
 import threading
 import time
 
+import pytest
+
 from fault_support import iterate_rounds, run_checked_load
 from local_cluster import kill_process, pause_processes
 from mount_support import requires_fuse
@@ -28,6 +30,7 @@ def test_16_servers_shrink_to_12_and_restart_one_by_one(start_cluster, tmp_path)
                 cluster.wait_until_healthy()
 
 
+@pytest.mark.usefixtures("narrow_directories")
 def test_narrow_directories_widen_during_faults_while_33_servers_grow_to_36(start_cluster, tmp_path):
     def fill_directories():
         """Returns the paths of the filled directories."""
@@ -64,7 +67,7 @@ def test_narrow_directories_widen_during_faults_while_33_servers_grow_to_36(star
         filled_paths = filling.result()
         cluster.run("rebalance", "limit", 0)
         # The layouts are durable, whereas a killed server loses its event counters.
-        assert count_layout_servers("/filled-0") <= 4
+        assert count_layout_servers("/filled-0") == 1
         assert min(map(count_layout_servers, filled_paths)) >= 33
 
 

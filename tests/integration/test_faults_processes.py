@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from fault_support import iterate_rounds, run_checked_load
+from fault_support import count_events, iterate_rounds, run_checked_load
 from local_cluster import kill_process, pause_processes, wait_until
 from mount_support import requires_fuse
 
@@ -43,6 +43,49 @@ def test_server_fault_causes_no_error(start_cluster, tmp_path, inject_fault):
         load.start_rebalance(lambda: cluster.add_servers(2))
         for _ in iterate_rounds():
             inject_fault(cluster, load)
+
+
+def test_servers_with_parallel_shards_survive_pauses_and_a_kill(start_cluster, tmp_path):
+    cluster = start_cluster(3, 0)
+
+    def restart_with_threads(server_id):
+        cluster.server_options[server_id] = ["--protocol-threads", "4"]
+        cluster.kill_server(server_id)
+        cluster.start_server(server_id)
+        cluster.wait_until_healthy()
+
+    def run_parallel_phase():
+        initial_count = count_events(cluster, "runtime.parallel_phase_started")
+        with pause_processes(cluster.get_server_pid(0)):
+            time.sleep(0.3)  # The workers' requests accumulate in its sockets.
+        return bench.done() or count_events(cluster, "runtime.parallel_phase_started") > initial_count
+
+    restart_with_threads(0)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        bench = executor.submit(cluster.run_json, "bench", "--workers", 192, "--threads", 2, "--seconds", 86400,
+                                "--file-size", 64, "--keep-runs", 0, "--timeout", 300, "--ready-file",
+                                tmp_path / "ready", "--stop-file", tmp_path / "stop")
+        try:
+            wait_until(lambda: bench.done() or (tmp_path / "ready").exists())
+            wait_until(run_parallel_phase)
+            restart_with_threads(0)
+            wait_until(run_parallel_phase)
+        finally:
+            (tmp_path / "stop").touch()
+    assert bench.result()["error_count"] == bench.result()["wrong_answer_count"] == 0
+    cluster.wait_for_rebalance()
+    cluster.run("fsck")
+
+
+def test_server_pause_with_stopped_clocks_causes_no_error(pause_machine, start_cluster, tmp_path):
+    cluster = start_cluster(4, 2)
+    with run_checked_load(cluster, tmp_path) as load:
+        load.start_rebalance(lambda: cluster.add_servers(2))
+        for _ in iterate_rounds():
+            for server_id in (5, 0):
+                with pause_machine(cluster.get_server_pid(server_id)):
+                    time.sleep(3)  # Longer than the leases of a leader and of a directory.
+                load.wait_for_progress()
 
 
 def test_paused_mount_misses_layout_changes_and_lease_recalls(start_cluster, tmp_path):

@@ -1,9 +1,17 @@
 import pathlib
 import subprocess
 import sys
+import tarfile
+
+import pytest
+
+from local_cluster import REPOSITORY
 
 
-def test_current_program_reads_format_version_1(tmp_path):
+@pytest.mark.parametrize("version", [1, 2])
+def test_current_program_reads_format_version(tmp_path, version):
+    with tarfile.open(REPOSITORY / f"tests/fixtures/format-{version}.tar.xz") as archive:
+        archive.extractall(tmp_path)
     # A server keeps its address for life. In a new network namespace, the fixture's ports are always free.
     script = pathlib.Path(__file__).with_name("format_fixture.py")
     subprocess.run(["unshare", "--net", "--map-root-user", "sh", "-c", '/bin/ip link set lo up && exec "$@"', "sh",

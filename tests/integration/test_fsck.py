@@ -3,7 +3,7 @@ import json
 
 import pytest
 
-from local_cluster import run_hlfs
+from local_cluster import run_hlfs, wait_until
 
 BLOB_FILE_BYTES = 300_000
 
@@ -17,6 +17,7 @@ def cluster(start_cluster, tmp_path):
     cluster.run("ln", "/file", "/link")
     cluster.wait_for_rebalance()
     cluster.wait_until_healthy()
+    wait_until(lambda: "blob_copy" not in run_fsck(cluster, "--verify-content")[1]["pending"])
     return cluster
 
 

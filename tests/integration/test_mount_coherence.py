@@ -35,6 +35,7 @@ def test_neither_positive_nor_negative_entries_outlive_a_rename(directories):
 
 
 @pytest.mark.parametrize("renaming_mount", [0, 1])
+@pytest.mark.native_only
 def test_frequently_resolved_directory_is_renamed_atomically(directories, renaming_mount):
     observer, renamer = directories[0], directories[renaming_mount]
     (renamer / "0/run").mkdir(parents=True)

@@ -27,7 +27,7 @@ AS_NOBODY = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-group
 # Unlocking invalidates the page that the read has locked.
 READ_AND_UNLOCK = """
 import fcntl, os, sys, threading
-reader, writer = os.open(sys.argv[1], os.O_RDONLY), os.open(sys.argv[1], os.O_WRONLY)
+reader, writer = os.open(sys.argv[1], os.O_RDONLY), os.open(sys.argv[1], os.O_RDWR)
 input("opened\\n")
 threading.Thread(target=os.read, args=(reader, 1)).start()
 input()
@@ -119,14 +119,15 @@ def mount_in_pid_namespace(cluster, mount_point):
 
 @pytest.mark.parametrize("run_test", [
     coherence.test_replaced_name_is_always_readable_and_linkable,
+    lambda directories: coherence.test_exactly_one_of_two_equal_renames_succeeds(directories, os.mknod),
     coherence.test_directory_that_is_moved_during_a_rename_onto_it_stays_usable,
     lambda directories: coherence.test_link_of_a_descriptor_follows_the_file(directories, os.O_PATH, True),
     lambda directories: moved_directories.test_former_ancestor_is_replaced_from_the_directory(
-        directories, "x/y", "x", is_cached=False),
+        directories, "x/y", "x"),
     lambda directories: moved_directories.test_former_ancestor_is_renamed_by_any_system_call(
         directories, os.rename, os.O_PATH),
     lambda directories: moved_directories.test_former_ancestor_moves_into_the_directory(
-        directories, "x/a/b/y", "x", has_target=True, is_cached=False),
+        directories, "x/a/b/y", "x", has_target=True),
     lambda directories: moved_directories.test_parent_is_current_directly_after_a_move(
         directories, None, is_working_directory=False, has_entries=True),
 ])
@@ -150,8 +151,8 @@ def test_kernel_checks_a_caller_outside_the_pid_namespace(mounted_cluster, direc
 
 
 @contextlib.contextmanager
-def mount_with_options(cluster, mount_point, options):
-    run_command(HLFS_BINARY, "--config", cluster.client_config, "mount", "-o", options, mount_point)
+def mount_with_options(cluster, mount_point, options, *arguments):
+    run_command(HLFS_BINARY, "--config", cluster.client_config, "mount", "-o", options, *arguments, mount_point)
     try:
         yield
     finally:

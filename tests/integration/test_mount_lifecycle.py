@@ -9,9 +9,8 @@ import time
 
 import pytest
 
-from local_cluster import (HLFS_BINARY, REPOSITORY, create_local_cluster, kill_process, pause_processes, run_hlfs,
-                           wait_until)
-from mount_support import expect_errno
+from local_cluster import HLFS_BINARY, REPOSITORY, create_local_cluster, kill_process, pause_processes, run_hlfs
+from mount_support import create_files_until_eviction, expect_errno
 
 MOUNT_TABLE = pathlib.Path("/proc/self/mounts")
 HELPER_ENVIRONMENT = {"PATH": f"{os.path.dirname(HLFS_BINARY)}:{os.environ['PATH']}"}
@@ -93,6 +92,7 @@ def test_write_fails_after_a_paused_mount_has_lost_its_lock(mounted_cluster, dir
     os.close(descriptor)
 
 
+@pytest.mark.native_only
 def test_paused_mount_does_not_resolve_a_renamed_directory(mounted_cluster, directories):
     paused, other = directories
     (other / "old/run").mkdir(parents=True)
@@ -132,10 +132,9 @@ def test_old_inodes_are_evicted(mounted_cluster, directories, mount_point, monke
     mounted_cluster.run("mount", "--max-inodes", 100, mount_point)
     directory = mount_point / directories[0].name
     monkeypatch.chdir(directory)
-    os.mknod("oldest")
-    descriptor = os.open("oldest", os.O_PATH)
-    for index in range(1000):
-        os.mknod(str(index))
-    wait_until(lambda: os.readlink(f"/proc/self/fd/{descriptor}").endswith(" (deleted)"))
+    os.mknod("held")
+    descriptor = os.open("held", os.O_PATH)
+    create_files_until_eviction(directory)
+    assert os.readlink(f"/proc/self/fd/{descriptor}") == str(directory / "held")
     os.close(descriptor)
-    assert os.getcwd() == str(directory) and os.path.exists("oldest")
+    assert os.getcwd() == str(directory) and os.path.exists("0")

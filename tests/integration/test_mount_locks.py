@@ -86,3 +86,27 @@ def test_signal_interrupts_the_wait_for_a_lock(files):
     signal.signal(signal.SIGALRM, previous_handler)
     fcntl.flock(first, fcntl.LOCK_UN)
     assert try_lock(fcntl.flock, first)
+
+
+def lock_description(file, mode):
+    assert mode == EXCLUSIVE
+    fcntl.fcntl(file, fcntl.F_OFD_SETLK, FLOCK_STRUCTURE.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0))
+
+
+@pytest.mark.parametrize("lock_function", [*LOCK_FUNCTIONS, lock_description])
+def test_no_lock_outlives_close(directories, lock_function):
+    for index in range(100):
+        with open(directories[index // 2 % 2] / "file", "ab") as file:
+            lock_function(file, EXCLUSIVE)
+
+
+def test_lock_outlives_the_close_of_a_duplicate(files):
+    fcntl.flock(files[0], EXCLUSIVE)
+    os.close(os.dup(files[0].fileno()))
+    assert not try_lock(fcntl.flock, files[1])
+
+
+def test_closing_a_descriptor_that_predates_the_lock_releases_it(files):
+    with open(files[0].name, "rb"):
+        fcntl.lockf(files[0], EXCLUSIVE)
+    assert try_lock(fcntl.lockf, files[1])

@@ -4,7 +4,6 @@ import contextlib
 import errno
 import itertools
 import os
-import pathlib
 import random
 import subprocess
 import time
@@ -17,10 +16,7 @@ from mount_support import expect_errno, get_working_directory, rename_with_io_ur
 
 @contextlib.contextmanager
 def move_open_directory(directories, path, new_path="moved", flags=os.O_PATH):
-    """Yields a descriptor of `path` on the first mount, after the second one has renamed it to `new_path`.
-
-    With O_PATH in `flags`, the mount does not know of the descriptor, and so has not repaired the kernel's tree.
-    """
+    """Yields a descriptor of `path` on the first mount, after the second one has renamed it to `new_path`."""
     first, second = directories
     (second / path).mkdir(parents=True, exist_ok=True)
     descriptor = os.open(first / path, flags)
@@ -31,55 +27,27 @@ def move_open_directory(directories, path, new_path="moved", flags=os.O_PATH):
         os.close(descriptor)
 
 
-def resolve_continuously(path):
-    """Makes the kernel cache the directories of `path`."""
-    deadline = time.monotonic() + 2
-    while time.monotonic() < deadline:
-        os.stat(path)
+def repeat_while_refused(function, *arguments, **options):
+    deadline = time.monotonic() + 30
+    while True:
+        try:
+            return function(*arguments, **options)
+        except OSError as error:
+            assert error.errno == errno.ESTALE and time.monotonic() < deadline
+        time.sleep(0.01)
 
 
-@pytest.mark.parametrize("is_cached", [False, True])
 @pytest.mark.parametrize("has_target", [False, True])
 @pytest.mark.parametrize("path, ancestor", [("x/y", "x"), ("x/a/b/y", "x"), ("x/a/b/y", "x/a")])
-def test_former_ancestor_moves_into_the_directory(directories, path, ancestor, has_target, is_cached):
+def test_former_ancestor_moves_into_the_directory(directories, path, ancestor, has_target):
     first, second = directories
     with move_open_directory(directories, path) as descriptor:
         file_id = os.stat(second / ancestor).st_ino
         if has_target:
             os.mkdir("target", dir_fd=descriptor)
-        if is_cached:
-            resolve_continuously(first / ancestor)
         os.rename(first / ancestor, "target", dst_dir_fd=descriptor)
         assert os.stat("target", dir_fd=descriptor).st_ino == file_id
     assert os.stat(second / "moved/target").st_ino == file_id and not (first / ancestor).exists()
-
-
-def is_waiting_for_directory_lock(mount_pid):
-    """Whether a thread of the mount is blocked in the notification that detects the lock of a rename."""
-    return any(path.read_text() == "fuse_reverse_inval_entry"
-               for path in pathlib.Path(f"/proc/{mount_pid}/task").glob("*/wchan"))
-
-
-def test_cached_former_ancestor_expires_between_the_lookups_of_the_target(mounted_cluster, directories):
-    """The kernel looks up an existing target twice. The source's entry timeout elapses during the first lookup."""
-    first, second = directories
-    mount_pid = mounted_cluster.get_mount_pid(0)
-
-    def rename_cached_ancestor():
-        resolve_continuously(first / "x")
-        os.rename(first / "x", "target", dst_dir_fd=descriptor)
-
-    (second / "x/y/target").mkdir(parents=True)
-    file_id = os.stat(second / "x").st_ino
-    os.stat(first / "x/y/target")
-    with move_open_directory(directories, "x/y") as descriptor, concurrent.futures.ThreadPoolExecutor() as executor:
-        rename = executor.submit(rename_cached_ancestor)
-        while not rename.done() and not is_waiting_for_directory_lock(mount_pid):
-            time.sleep(0.01)
-        with pause_processes(mount_pid):
-            time.sleep(0.5)
-        rename.result()
-    assert os.stat(second / "moved/target").st_ino == file_id
 
 
 @pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_PATH])
@@ -151,7 +119,7 @@ def test_parent_is_current_after_a_move_during_a_pause_of_the_mount(mounted_clus
 
 
 def test_parent_is_never_outdated_while_mounts_move_the_directories_of_each_other(directories):
-    """Each mount's rename holds the kernel lock that its repair needs, so ".." may be refused."""
+    """Each mount's rename holds the kernel lock that its repair needs, so ".." may be refused for a moment."""
     def move_directory(own, other):
         (own / "a/run").mkdir(parents=True)
         (own / "b").mkdir()
@@ -160,10 +128,7 @@ def test_parent_is_never_outdated_while_mounts_move_the_directories_of_each_othe
         try:
             for source, target in ["ab", "ba"] * 10:
                 os.rename(other / source / "run", other / target / "run")
-                try:
-                    assert os.stat("..", dir_fd=descriptor).st_ino == file_ids[target]
-                except OSError as error:
-                    assert error.errno == errno.ESTALE
+                assert repeat_while_refused(os.stat, "..", dir_fd=descriptor).st_ino == file_ids[target]
         finally:
             os.close(descriptor)
 
@@ -200,10 +165,28 @@ def test_unlink_in_the_parent_spares_the_former_parent(directories, monkeypatch)
     assert (second / "x/file").exists()
 
 
-def test_request_in_a_directory_repairs_the_parent_of_a_path_descriptor(directories):
-    with move_open_directory(directories, "x/y", flags=os.O_PATH) as descriptor:
-        os.fstat(descriptor)
-        assert os.path.samestat(os.stat("..", dir_fd=descriptor), os.stat(directories[0]))
+@pytest.mark.parametrize("idle_seconds", [0, 6])  # The longer time exceeds the reference that the lookup counts as.
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_parent_of_an_idle_path_descriptor_is_current(mounted_cluster, directories, idle_seconds, is_paused):
+    first, second = directories
+    (second / "old/run/step").mkdir(parents=True)
+    (second / "new").mkdir()
+    for name in ("old", "new"):
+        (first / name / "file").touch()
+    descriptor = os.open(first / "old/run/step", os.O_PATH)
+    try:
+        time.sleep(idle_seconds)
+        with pause_processes(*[mounted_cluster.get_mount_pid(0)] * is_paused):
+            os.rename(second / "old/run", second / "new/run")
+        if is_paused:  # The call holds a lock that the repair needs.
+            repeat_while_refused(os.unlink, "../../file", dir_fd=descriptor)
+        else:
+            os.unlink("../../file", dir_fd=descriptor)
+        assert (os.listdir(second / "old"), os.listdir(second / "new")) == (["file"], ["run"])
+        assert os.stat("../..", dir_fd=descriptor).st_ino == os.stat(second / "new").st_ino
+        assert os.readlink(f"/proc/self/fd/{descriptor}") == str(first / "new/run/step")
+    finally:
+        os.close(descriptor)
 
 
 def test_repair_leaves_the_entry_to_a_working_directory(directories):
@@ -230,14 +213,11 @@ def test_former_ancestor_moves_below_the_working_directory(directories, monkeypa
     assert os.listdir(second / "y/z/a/b") == ["x"]
 
 
-@pytest.mark.parametrize("is_cached", [False, True])
 @pytest.mark.parametrize("path, ancestor", [("x/y", "x"), ("x/a/b/y", "x/a/b")])
-def test_former_ancestor_is_replaced_from_the_directory(directories, path, ancestor, is_cached):
+def test_former_ancestor_is_replaced_from_the_directory(directories, path, ancestor):
     first, second = directories
     (second / path / "source/child").mkdir(parents=True)
     with move_open_directory(directories, path) as descriptor:
-        if is_cached:
-            resolve_continuously(f"/proc/self/fd/{descriptor}/source/child")
         os.rename("source", first / ancestor, src_dir_fd=descriptor)
     assert os.listdir(second / ancestor) == ["child"] and os.listdir(second / "moved") == []
 
@@ -257,14 +237,11 @@ def test_former_ancestor_is_not_moved_into_a_removed_directory(directories):
         expect_errno(errno.ENOENT, lambda: os.rename(first / "x", "target", dst_dir_fd=descriptor))
 
 
-@pytest.mark.parametrize("is_cached", [False, True])
-def test_other_calls_in_the_directory_do_not_affect_the_former_ancestor(directories, monkeypatch, is_cached):
+def test_other_calls_in_the_directory_do_not_affect_the_former_ancestor(directories, monkeypatch):
     first, second = directories
     (second / "x/y/a/b/c").mkdir(parents=True)
     monkeypatch.chdir(first / "x")
     with move_open_directory(directories, "x/y") as descriptor:
-        if is_cached:
-            resolve_continuously(first / "x")
         for _ in range(3):
             os.close(os.open(first / "x", os.O_PATH))
             os.mknod("file", dir_fd=descriptor)
@@ -287,6 +264,28 @@ def test_rename_of_an_entry_to_itself_keeps_it_usable(directories):
     assert os.listdir(second / "moved/entry") == ["child"]
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="a bind mount requires root")
+@pytest.mark.parametrize("run_test", [
+    lambda directories: test_former_ancestor_moves_into_the_directory(directories, "x/a/b/y", "x/a", has_target=True),
+    lambda directories: test_former_ancestor_is_renamed_by_any_system_call(directories, os.rename, os.O_PATH),
+    lambda directories: test_former_ancestor_is_replaced_from_the_directory(directories, "x/y", "x"),
+    lambda directories: test_rename_between_a_file_and_a_former_ancestor_has_the_right_error(directories, False, 0),
+    test_both_paths_of_a_rename_pass_former_ancestors,
+    test_rename_of_an_entry_to_itself_keeps_it_usable,
+])
+def test_mount_that_cannot_repair_its_tree(mounted_cluster, directories, tmp_path, run_test):
+    original, alias = tmp_path / "original", tmp_path / "alias"
+    for mount_point in (original, alias):
+        mount_point.mkdir()
+    mounted_cluster.run("mount", original)
+    subprocess.run(["mount", "--bind", original, alias], check=True)
+    try:
+        subprocess.run(["umount", original], check=True)  # No repair succeeds without the mount point.
+        run_test([alias / directories[0].name, directories[1]])
+    finally:
+        subprocess.run(["umount", "--lazy", alias], check=True)
+
+
 def call_for_errno(function, *arguments, **options):
     try:
         function(*arguments, **options)
@@ -296,6 +295,7 @@ def call_for_errno(function, *arguments, **options):
 
 
 @pytest.mark.parametrize("seed", [10, 15])
+@pytest.mark.native_only
 def test_random_calls_on_open_directories_match_a_local_file_system(directories, tmp_path, seed):
     generator = random.Random(seed)
     # For each mount, pairs of descriptors: of a directory on the mount, and of its counterpart in tmp_path.

@@ -69,6 +69,7 @@ def test_supplementary_group_selects_the_group_bits():
     assert os.stat("file").st_size == 7
 
 
+@pytest.mark.native_only
 def test_search_permission_is_revoked_at_once_by_another_mount(directories):
     os.makedirs("parent/child")
     with switch_user(OTHER):
@@ -93,6 +94,17 @@ def test_changing_entries_requires_write_permission():
         expect_errno(errno.EACCES, os.link, "outside", "directory/new")
         expect_errno(errno.EACCES, os.rename, "outside", "directory/new")
         expect_errno(errno.EACCES, os.rename, "directory/file", "new")
+
+
+def test_directory_needs_write_permission_to_get_another_parent():
+    os.chmod(".", 0o777)
+    with switch_user(OWNER):
+        os.makedirs("work/run")
+        os.chmod("work/run", 0o555)
+        expect_errno(errno.EACCES, os.rename, "work/run", "run")
+        os.rename("work/run", "work/final")
+        os.chmod("work/final", 0o755)
+        os.rename("work/final", "run")
 
 
 def test_sticky_directory_protects_files_of_other_users():

@@ -80,8 +80,8 @@ def source_tree(tmp_path):
     tree = tmp_path / "tree"
     run_program("cp", "-r", SOURCE_DIRECTORY, tree)
     (tree / "large").write_bytes(random.Random(1).randbytes(9 * MIB))
-    os.link(tree / "large", tree / "common/hard_link")
-    os.symlink("../large", tree / "common/symbolic_link")
+    os.link(tree / "large", tree / "base/hard_link")
+    os.symlink("../large", tree / "base/symbolic_link")
     os.setxattr(tree / "large", "user.sample", b"NA12878")
     return tree
 
@@ -175,8 +175,8 @@ def test_two_sqlite_writers_lose_no_row(directories, rebalance):
 def test_fio_verifies_random_writes_from_the_other_mount(directories, rebalance):
     def run_fio(directory, *options):
         output = run_program("fio", "--output-format=json", "--size=8m", "--numjobs=4", "--rw=randwrite", "--bs=16k",
-                             "--verify=crc32c", "--verify_state_save=0", *options, "--name=pwrite", "--name=mmap",
-                             "--ioengine=mmap", cwd=directory)
+                             "--verify=crc32c", "--verify_state_save=0", "--disk_util=0", *options, "--name=pwrite",
+                             "--name=mmap", "--ioengine=mmap", cwd=directory)
         return [job["read"]["io_bytes"] for job in json.loads(output)["jobs"]]
 
     run_fio(directories[0], "--create_only=1")

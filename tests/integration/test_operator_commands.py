@@ -3,10 +3,10 @@ import contextlib
 import json
 import os
 import re
-import socket
 import subprocess
 
 from local_cluster import HLFS_BINARY, run_hlfs, wait_until
+from separate_servers import reserve_address
 
 FILE_COUNT = 300
 
@@ -127,13 +127,6 @@ def test_recover_unblocks_the_shards_after_a_total_power_loss(start_cluster, tmp
         check_files(cluster, tmp_path)
 
 
-def reserve_address(stack):
-    reservation = stack.enter_context(socket.socket())
-    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    reservation.bind(("127.0.0.1", 0))
-    return f"127.0.0.1:{reservation.getsockname()[1]}"
-
-
 def test_servers_start_one_by_one_from_an_address_file(tmp_path):
     with contextlib.ExitStack() as stack:
         addresses = [reserve_address(stack) for _ in range(4)]
@@ -151,3 +144,19 @@ def test_servers_start_one_by_one_from_an_address_file(tmp_path):
         servers = json.loads(run_hlfs(*admin, "status", "--json", "--wait", 120).stdout)["servers"]
         assert [server["failure_domain"] for server in servers] == ["rack0", "rack1", "rack2", "rack3"]
         assert servers[3]["weight"] == 7
+
+
+def test_shards_per_server_only_grow_and_status_names_a_dead_server_once(start_cluster):
+    cluster = start_cluster(3, shards_per_server=1)
+    cluster.run("cluster", "set", "--shards-per-server", 3)
+    for count, message in ((0, "not between 1 and 32"), (33, "not between 1 and 32"), (4, "multiple of the present 3")):
+        assert message in cluster.run("cluster", "set", "--shards-per-server", count, check=False).stderr
+    restart = cluster.run("cluster", "start", cluster.directory, "--shards-per-server", 2, check=False)
+    assert "has 3 shards per server, not 2" in restart.stderr
+    cluster.wait_for_rebalance()
+    cluster.wait_until_healthy()
+    assert cluster.run("status").stdout.split()[-1] == "2,7-8"
+    cluster.kill_server(2)
+    expected_cause = "the map group, shards 0, 1, 2 and 6 more: continuing without server 2"
+    wait_until(lambda: expected_cause in [problem["cause"] for problem in cluster.run_json("status")["problems"]])
+    wait_until(lambda: sum(server["led_shard_count"] for server in cluster.run_json("status")["servers"]) == 9)

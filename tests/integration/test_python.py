@@ -222,6 +222,44 @@ def test_fsspec_operations(filesystem, directory, tmp_path):
     assert pickle.loads(pickle.dumps(filesystem)).ls(directory) == [f"{directory}/moved"]
 
 
+FSSPEC_OPERATIONS = {
+    "read_block": lambda filesystem, root: filesystem.read_block(f"{root}/file", 1, 3, delimiter=b"\n"),
+    "tail": lambda filesystem, root: (filesystem.tail(f"{root}/file", 3), filesystem.tail(f"{root}/file", 300)),
+    "size": lambda filesystem, root: [filesystem.open(f"{root}/file", mode).size for mode in ("rb", "r+b", "ab")],
+    "pickle": lambda filesystem, root: pickle.loads(pickle.dumps(filesystem.open(f"{root}/file"))).read(),
+    "blockcache": lambda filesystem, root: fsspec.filesystem("blockcache", fs=filesystem).open(f"{root}/file").read(),
+    "islink": lambda filesystem, root: [filesystem.islink(f"{root}/{name}") for name in ("file", "dangling", "none")],
+    "lexists": lambda filesystem, root: [filesystem.lexists(f"{root}/{name}") for name in ("dangling", "file/none")],
+    "created": lambda filesystem, root: type(filesystem.created(f"{root}/file")),
+    "chmod": lambda filesystem, root: filesystem.chmod(f"{root}/file", 0) or filesystem.info(f"{root}/file")["mode"],
+    "mv": lambda filesystem, root: filesystem.mv([f"{root}/file"], [f"{root}/new"]) or filesystem.cat(f"{root}/new"),
+}
+
+
+@pytest.mark.parametrize("name", FSSPEC_OPERATIONS)
+def test_fsspec_operation_matches_local_file_system(filesystem, directory, tmp_path, name):
+    results = []
+    for compared_filesystem, root in ((filesystem, directory), (fsspec.filesystem("file"), str(tmp_path))):
+        compared_filesystem.pipe_file(f"{root}/file", b"ab\ncd\nef")
+        compared_filesystem.symlink(f"{root}/none", f"{root}/dangling")
+        results.append(FSSPEC_OPERATIONS[name](compared_filesystem, root))
+    assert results[0] == results[1]
+
+
+def test_fsspec_exclusive_write_in_transaction_never_overwrites(filesystem, client, directory):
+    with pytest.raises(FileExistsError), filesystem.transaction:
+        filesystem.pipe_file(f"{directory}/file", b"second", mode="create")
+        filesystem.pipe_file(f"{directory}/discarded", b"data")
+        client.write_bytes(f"{directory}/file", b"first")
+    filesystem.pipe_file(f"{directory}/later", b"data")
+    with pytest.raises(FileExistsError), filesystem.transaction:
+        filesystem.pipe_file(f"{directory}/discarded", b"data")
+        filesystem.pipe_file(f"{directory}/file", b"third", mode="create")
+    with pytest.raises(ValueError):
+        filesystem.pipe_file(f"{directory}/file", b"fourth", mode="xb")
+    assert filesystem.cat(filesystem.ls(directory)) == {f"{directory}/file": b"first", f"{directory}/later": b"data"}
+
+
 def test_fsspec_transaction_publishes_only_on_success(filesystem, directory):
     with pytest.raises(KeyError), filesystem.transaction:
         filesystem.pipe_file(f"{directory}/discarded", b"data")

@@ -1,7 +1,7 @@
 """Records traversals and changes of the same trees until SIGTERM: traversal_recorder.py HISTORY_FILE MOUNT...
 
-The files of mount_recorder.py change too often to get read leases. Here a file or directory changes about once in two
-seconds, so most changes must recall a lease that another mount has taken for a traversal like `ls -lR`.
+A file or directory changes about once in two seconds, so most changes of a directory must recall a lease that another
+mount has taken for a traversal like `ls -lR`.
 """
 import contextlib
 import itertools

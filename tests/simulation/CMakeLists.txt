@@ -1,4 +1,4 @@
-hlfs_add_library(simulated_cluster hlfs_admin hlfs_fsck hlfs_server hlfs_simulation hlfs_workload)
+hlfs_add_library(simulated_cluster hlfs_admin hlfs_fsck hlfs_daemon hlfs_simulator hlfs_workload)
 add_subdirectory(bench)
 add_subdirectory(campaign)
 add_subdirectory(client)

@@ -2,8 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster_map/map_queries.h"
+#include "cluster_map/status_queries.h"
 #include "fsck/fsck.h"
 #include "history/checker.h"
+#include "runtime/parallel_phase.h"
 #include "simulation/simulation_log.h"
 
 namespace hlfs {
@@ -18,6 +21,17 @@ void require_success(const Status& status, std::string_view action) {
 Status add_context(Status status, std::string_view context) {
   if (status) return status;
   return make_error(status.error().code, "{}: {}", context, describe_error(status.error()));
+}
+
+bool is_restoring_blobs(const proto::ClusterMap& map, SimulatedServer& server) {
+  if (!server.is_running()) return false;
+  const proto::ServerStatus status = server.find_server()->get_status(/*includes_reports=*/false);
+  // A server that was down during its removal keeps replicas that no leader contacts.
+  const proto::ServerRecord* record = status.has_server_id() ? find_server(map, status.server_id()) : nullptr;
+  if (record != nullptr && is_removed(*record)) return false;
+  const auto is_unavailable = [](const proto::DiskStatus& disk) { return !disk.failure().empty(); };
+  return status.disks_size() > 1 && (std::ranges::any_of(status.disks(), is_unavailable) ||
+                                     std::ranges::any_of(status.replicas(), may_lack_blobs));
 }
 
 }  // namespace
@@ -43,7 +57,7 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
       admin_process_(simulator_.add_process("admin", {.role = Role::kAdministrator})) {
   std::vector<ServerSpecification> servers = start_servers(options_.server_count);
   admin_ = std::make_unique<AdminClient>(admin_process_, admin_process_.get_network(), get_addresses());
-  require_success(run_task(admin_->create_cluster(std::move(servers))), "create_cluster");
+  require_success(run_task(admin_->create_cluster(std::move(servers), options_.shards_per_server)), "create_cluster");
 }
 
 std::vector<ServerSpecification> SimulatedCluster::start_servers(size_t count) {
@@ -53,10 +67,11 @@ std::vector<ServerSpecification> SimulatedCluster::start_servers(size_t count) {
     SimulatedProcess& process =
         simulator_.add_process(fmt::format("server{}", index), simulator_.generate_process_options(Role::kServer));
     ServerOptions options = options_.server;
+    options.shard.creates_wide_directories = options_.creates_wide_directories;
     options.shard.step_hook = [this, index](std::string_view step, ShardId shard, FileId file_id) {
       return run_step_hook({step, shard, file_id, index});
     };
-    servers_.emplace_back(process, std::move(options), options_.drive);
+    servers_.emplace_back(process, std::move(options), options_.drive, options_.blob_drives);
     specifications.push_back({.address = process.get_address(), .weight = 1});
   }
   return specifications;
@@ -72,7 +87,17 @@ std::vector<Address> SimulatedCluster::get_addresses() {
 Task<> SimulatedCluster::run_step_hook(ProtocolStep step) {
   spdlog::debug("simulation: shard {} reaches {} for file {}", step.shard, step.name, step.file_id);
   if (!step_hook_) co_return;
-  const StepHook hook = step_hook_;
+  std::optional<Task<>> task = call_step_hook(step_hook_, step);
+  // The hook uses the simulator, also when the end of a term cancels it.
+  const ScopeGuard destroy_task([&task] {
+    const SharedStateLock lock;
+    task.reset();
+  });
+  co_await *task;
+}
+
+Task<> SimulatedCluster::call_step_hook(StepHook hook, ProtocolStep step) {
+  co_await leave_parallel_phase();
   co_await hook(step);
   SimulatedProcess& process = servers_[step.server_index].get_process();
   if (process.is_paused()) co_await sleep_for(process, 0s);
@@ -89,7 +114,13 @@ void SimulatedCluster::destroy_server(size_t index) {
 }
 
 void SimulatedCluster::corrupt_files(size_t index, std::string_view substring, size_t count) {
-  for (; count > 0; --count) has_corrupted_files_ |= servers_.at(index).get_drive().corrupt_random_file(substring);
+  SimulatedDriveSet& drives = servers_.at(index).get_drives();
+  const bool uses_blob_drives = drives.get_blob_drive_count() > 0 && substring == "blob";
+  for (; count > 0; --count) {
+    SimulatedDrive& drive =
+        uses_blob_drives ? drives.get_blob_drive(count % drives.get_blob_drive_count()) : drives.get_primary();
+    has_corrupted_files_ |= drive.corrupt_random_file(substring);
+  }
 }
 
 SimulatedClient& SimulatedCluster::start_client(ClientOptions options) {
@@ -113,6 +144,9 @@ void SimulatedCluster::heal_faults() {
   for (size_t index = 0; index < servers_.size(); ++index) {
     SimulatedServer& server = servers_[index];
     server.get_drive().get_options() = options_.drive;
+    for (size_t drive = 0; drive < options_.blob_drives.size(); ++drive) {
+      server.get_drives().get_blob_drive(drive).get_options() = options_.blob_drives[drive];
+    }
     if (server.get_process().is_paused()) server.get_process().resume();
     if (std::ranges::count(destroyed_indexes_, index) == 0) server.start();
   }
@@ -136,6 +170,9 @@ Result<FsckReport> SimulatedCluster::run_fsck(bool verify_content) {
 Result<std::string> SimulatedCluster::describe_remaining_work() {
   HLFS_TRY_ASSIGN(const ClusterMapHandle map, fetch_map());
   HLFS_TRY(add_context(run_task(admin_->wait_for_rebalance(kConvergenceTimeout)), "the rebalance did not finish"));
+  if (std::ranges::any_of(servers_, [&](SimulatedServer& server) { return is_restoring_blobs(*map, server); })) {
+    return "a server lacks a blob disk or its blobs";
+  }
   // Without verify_content a corrupt copy counts as present, so injected corruption excuses no violation here.
   const Result<FsckReport> presence_result = has_corrupted_files_ ? run_fsck(/*verify_content=*/false) : FsckReport();
   const Result<FsckReport> result = run_fsck();

@@ -27,11 +27,15 @@ ServerOptions make_simulation_server_options();
 struct SimulatedClusterOptions {
   uint64_t seed = 1;
   size_t server_count = 4;
+  uint32_t shards_per_server = 1;  // With 1, shard N is that of server N.
   ServerOptions server = make_simulation_server_options();
   ClientOptions client{.operation_timeout = 2min, .handle_renewal_interval = 500ms};
   DriveOptions drive;
+  std::vector<DriveOptions> blob_drives;  // Of each server. Without any, the blobs are on `drive`.
   NetworkOptions network;
   history::WorkloadOptions workload;  // Tells the final check which parts of the files to read.
+  // Replaces ShardOptions::creates_wide_directories. Tests have small directories, and need them to span shards.
+  bool creates_wide_directories = true;
 };
 
 struct ProtocolStep {
@@ -103,6 +107,7 @@ class SimulatedCluster {
   std::vector<ServerSpecification> start_servers(size_t count);
   std::vector<Address> get_addresses();
   Task<> run_step_hook(ProtocolStep step);
+  Task<> call_step_hook(StepHook hook, ProtocolStep step);
   Result<std::string> describe_remaining_work();
 
   SimulatedClusterOptions options_;

@@ -4,10 +4,11 @@
 
 namespace hlfs {
 
-SimulatedServer::SimulatedServer(SimulatedProcess& process, ServerOptions options, DriveOptions drive_options)
+SimulatedServer::SimulatedServer(SimulatedProcess& process, ServerOptions options, DriveOptions drive_options,
+                                 const std::vector<DriveOptions>& blob_drive_options)
     : process_(process),
       options_(std::move(options)),
-      drive_(process.get_simulator().generate_random(), drive_options),
+      drives_(process.get_simulator().generate_random(), drive_options, blob_drive_options),
       restart_timer_(process.get_simulator()) {
   options_.listen_address = process.get_address();
   options_.on_failure = [this](Error error) { handle_failure(std::move(error)); };
@@ -15,21 +16,36 @@ SimulatedServer::SimulatedServer(SimulatedProcess& process, ServerOptions option
 }
 
 void SimulatedServer::start() {
+  if (is_stopping_) crash();
   if (is_running()) return;
   spdlog::info("simulation: {} starts", process_.get_name());
   restart_timer_.cancel();
   if (process_.is_crashed()) process_.restart();
-  disk_ = drive_.open_disk(process_);
-  server_ = std::make_unique<Server>(process_, process_.get_network(), *disk_, options_);
+  server_ =
+      std::make_unique<Server>(process_, process_.get_network(), drives_.open_disks(process_), witness_, options_);
+}
+
+void SimulatedServer::request_stop() {
+  if (!is_running() || process_.is_paused() || server_->find_replica_host() == nullptr) return;
+  spdlog::info("simulation: {} stops", process_.get_name());
+  is_stopping_ = true;
+  stop_task_.spawn(prepare_stop_and_exit());
+}
+
+Task<> SimulatedServer::prepare_stop_and_exit() {
+  co_await server_->find_replica_host()->prepare_stop();
+  restart_timer_.start(0s, [this] { crash(); });
 }
 
 void SimulatedServer::crash(CrashMode mode) {
   spdlog::info("simulation: {} {}", process_.get_name(), mode == CrashMode::kPowerLoss ? "loses power" : "crashes");
   restart_timer_.cancel();
   if (is_running()) process_.crash(mode);
+  is_stopping_ = false;
+  stop_task_.cancel_all();
   server_.reset();
-  disk_.reset();
-  if (mode == CrashMode::kPowerLoss) drive_.lose_power();
+  drives_.close_disks();
+  if (mode == CrashMode::kPowerLoss) drives_.lose_power();
 }
 
 void SimulatedServer::handle_failure(Error error) {

@@ -6,21 +6,38 @@
 #include <vector>
 
 #include "client/client.h"
+#include "daemon/server.h"
 #include "history/workload/recording_client.h"
-#include "server/server.h"
-#include "simulation/simulated_drive.h"
-#include "simulation/simulator.h"
+#include "simulator/simulated_drive_set.h"
+#include "simulator/simulator.h"
 
 namespace hlfs {
+
+// Outlives crashes, and the wiping or restoring of the drive.
+class SimulatedWitness final : public MapWitness {
+ public:
+  Result<uint64_t> read_version(ServerId /*server*/) override { return version; }
+  Status write_version(ServerId /*server*/, uint64_t map_version) override {
+    if (map_version > maximum_writable_version) return make_error(ErrorCode::kIoError, "injected witness error");
+    version = map_version;
+    return {};
+  }
+
+  uint64_t version = 0;
+  uint64_t maximum_writable_version = UINT64_MAX;
+};
 
 // None of the methods may be called from this server's own coroutines, such as a step hook.
 class SimulatedServer {
  public:
   // Starts the server. If it fails, it exits and starts again after a delay, as under a service manager.
-  SimulatedServer(SimulatedProcess& process, ServerOptions options, DriveOptions drive_options);
+  SimulatedServer(SimulatedProcess& process, ServerOptions options, DriveOptions drive_options,
+                  const std::vector<DriveOptions>& blob_drive_options = {});
 
-  // Does nothing if the server is running.
+  // Does nothing if the server is running, unless it is stopping: that process is killed first.
   void start();
+  // Exits as on SIGTERM, in the background. Does nothing if the server is paused or has no replicas yet.
+  void request_stop();
   // With kPowerLoss the drive drops or tears unsynced writes, also if the server is not running.
   void crash(CrashMode mode = CrashMode::kProcessExit);
 
@@ -29,20 +46,25 @@ class SimulatedServer {
   Server* find_server() { return server_.get(); }
   SimulatedProcess& get_process() { return process_; }
   // Wipe it or restore an image only while the server is not running.
-  SimulatedDrive& get_drive() { return drive_; }
+  SimulatedDrive& get_drive() { return drives_.get_primary(); }
+  SimulatedDriveSet& get_drives() { return drives_; }
+  SimulatedWitness& get_witness() { return witness_; }
   // The causes of the exits that no call of crash() requested.
   const std::vector<Error>& get_failures() const { return failures_; }
 
  private:
   void handle_failure(Error error);
+  Task<> prepare_stop_and_exit();
 
   SimulatedProcess& process_;
   ServerOptions options_;
-  SimulatedDrive drive_;
+  SimulatedDriveSet drives_;
+  SimulatedWitness witness_;
   std::vector<Error> failures_;
   Timer restart_timer_;
-  std::unique_ptr<Disk> disk_;
   std::unique_ptr<Server> server_;
+  bool is_stopping_ = false;
+  TaskScope stop_task_;
 };
 
 class SimulatedClient {

@@ -3,7 +3,7 @@
 
 #include <spdlog/common.h>
 
-#include "simulation/simulator.h"
+#include "simulator/simulator.h"
 
 namespace hlfs {
 

@@ -33,3 +33,10 @@ testing::AssertionResult check_failure(const Result<T>& result, ErrorCode expect
 // NOLINTEND(bugprone-macro-parentheses)
 #define ASSERT_OK_AND_ASSIGN(target, ...) \
   HLFS_ASSERT_OK_AND_ASSIGN(HLFS_CONCATENATE(asserted_result_, __COUNTER__), target, __VA_ARGS__)
+
+// For a test that lacks a privilege. In CI it fails instead.
+#define SKIP_OUTSIDE_CI(reason)                        \
+  do {                                                 \
+    ASSERT_EQ(std::getenv("CI"), nullptr) << (reason); \
+    GTEST_SKIP() << (reason);                          \
+  } while (false)

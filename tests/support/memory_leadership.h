@@ -54,9 +54,12 @@ class MemoryLeadership final : public Leadership {
     while (applied_index_ < index) co_await applied_.wait();
   }
   bool has_lease() const override { return true; }
-  Task<> wait_for_lease() override { co_return; }
+  Task<> confirm_term() override { co_return; }
+  bool is_rebuilding_on(ServerId /*member*/) const override { return false; }
+  bool has_majority_with(ServerId /*follower*/) const override { return true; }
+  std::optional<ServerId> select_reading_follower() override { return std::nullopt; }
   Instant get_contact_time() const override { return {}; }
-  Instant get_predecessor_contact_time() const override { return {}; }
+  Instant get_predecessor_contact_time() const override { return predecessor_contact_time; }
   bool is_overloaded() const override { return false; }
   bool is_full() const override { return false; }
   Task<Result<Upload>> upload_blob(Buffer /*content*/, bool /*is_move*/) override {
@@ -69,6 +72,7 @@ class MemoryLeadership final : public Leadership {
 
   MemoryRows rows;
   std::vector<proto::Command> commands{2};  // By log index. Entry 1 starts the term.
+  Instant predecessor_contact_time;
 
  private:
   LogIndex applied_index_ = 1;

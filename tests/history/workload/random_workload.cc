@@ -129,8 +129,10 @@ Operation RandomWorkload::generate_operation(Action action) {
       break;
   }
   if (action == Action::kSetAttributes && generate_below(3) == 0) {
+    if (generate_below(3) == 0) return make_set_modify_time(select_directory(), generate_below(kSeedCount));
     return make_set_mode(select_directory(), generate_below(010000));
   }
+  if (action == Action::kGetAttributes && generate_below(2) == 0) return make_get_attributes(select_directory());
   const KnownName* known = select_known_name(proto::FILE_TYPE_REGULAR);
   if (known == nullptr || known->type != proto::FILE_TYPE_REGULAR) return make_lookup(name);
   return generate_file_operation(action, known->file_id);

@@ -43,6 +43,15 @@ Buffer generate_data(const Operation& operation) {
   return Buffer(generate_content(operation.seed(), operation.length()));
 }
 
+Task<Result<Attributes>> lookup_with_lease(Client& client, const EntryName& name, LookupOptions options) {
+  LeaseUse use;
+  if (const DirectoryLease* lease = client.use_lease(name, use)) {
+    Attributes attributes = lease->attributes;
+    if (co_await client.confirm_leases(use)) co_return attributes;
+  }
+  co_return co_await client.lookup(name, options);
+}
+
 }  // namespace
 
 // Strictly increasing, so that an operation that starts in the instant in which another returns follows it.
@@ -97,7 +106,7 @@ Task<Result<Outcome>> RecordingClient::send_request(const Operation& operation) 
     case LOOKUP: {
       const uint64_t bits = get_runtime().generate_random();
       const LookupOptions options{.expects_create = bits % 4 == 0, .expects_read = bits / 4 % 2 == 0};
-      co_return make_outcome(co_await client_.lookup(name, options));
+      co_return make_outcome(co_await lookup_with_lease(client_, name, options));
     }
     case CREATE:
       co_return make_outcome(co_await client_.create(name, describe_new_file(operation), generate_data(operation)));

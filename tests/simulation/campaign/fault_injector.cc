@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "cluster_map/map_queries.h"
 #include "common/event_counter.h"
 
 namespace hlfs {
@@ -11,10 +12,20 @@ namespace {
 
 constexpr size_t kMaximumServerCount = 10;
 constexpr size_t kMaximumCrashedClientCount = 2;
-constexpr size_t kReplicaCount = 3;
+constexpr Duration kStopDuration = 500ms;  // Typical. An earlier start kills the stopping server.
 constexpr Duration kAdministratorTimeout = 5min;
+constexpr Duration kMaximumMachinePause = 4s;
+constexpr Duration kDiskDetectionDelay = 1s;  // Until the status shows that a blob disk was replaced.
 
 uint64_t get_server_failure_count() { return get_event_counts().at("cluster.server_failed"); }
+
+bool has_undecided_transaction(SimulatedServer& simulated_server, ShardId shard) {
+  Server* server = simulated_server.find_server();
+  return server != nullptr &&
+         std::ranges::any_of(server->get_status(/*includes_reports=*/true).reports(), [shard](const auto& report) {
+           return report.shard() == shard && report.intent_count() > 0;
+         });
+}
 
 }  // namespace
 
@@ -36,6 +47,7 @@ void FaultInjector::schedule_fault(size_t server_index) { fault_tasks_.spawn(inj
 Status FaultInjector::heal_faults() {
   fault_tasks_.cancel_all();
   cluster_.heal_faults();
+  if (!configuration_.cluster.blob_drives.empty()) simulator_.run_for(kDiskDetectionDelay);
   if (lost_server_) HLFS_TRY(unblock_groups());
   cluster_.run_task(administrator_tasks_.wait_until_empty());
   return membership_status_;
@@ -76,6 +88,8 @@ Task<> FaultInjector::inject_fault(Fault fault, size_t server_index) {
   switch (fault) {
     case Fault::kCrash:
       co_return co_await crash_servers(indexes, CrashMode::kProcessExit);
+    case Fault::kCleanStop:
+      co_return co_await stop_and_restart_server(server_index);
     case Fault::kClusterPowerLoss:
       indexes.resize(cluster_.get_server_count());
       std::iota(indexes.begin(), indexes.end(), 0);
@@ -84,6 +98,9 @@ Task<> FaultInjector::inject_fault(Fault fault, size_t server_index) {
       co_return co_await crash_servers(indexes, CrashMode::kPowerLoss);
     case Fault::kPause:
       co_return co_await pause_process(server.get_process());
+    case Fault::kMachinePause:
+      if (simulator_.generate_boolean(0.5)) co_return co_await depose_leader(server_index);
+      co_return co_await pause_machine(server.get_process());
     case Fault::kIsolation:
       co_return co_await isolate_process(server.get_process());
     case Fault::kPartition:
@@ -98,22 +115,29 @@ Task<> FaultInjector::inject_fault(Fault fault, size_t server_index) {
     case Fault::kSlowDisk:
     case Fault::kFullDisk:
     case Fault::kDiskErrors:
-      co_return co_await degrade_drive(fault, server.get_drive());
+      co_return co_await degrade_drive(fault, select_drive(server));
     case Fault::kCorruptBlob:
     case Fault::kCorruptFile:
     case Fault::kEmptyDisk:
     case Fault::kOldDisk:
     case Fault::kLostServer:
+    case Fault::kBlobDiskReplacement:
       co_return co_await damage_drive(fault, server_index);
+    case Fault::kBlobDiskOutage:
+      co_return co_await interrupt_blob_drive(server);
+    case Fault::kInterruptedPromotion:
+      co_return co_await interrupt_promotion(server_index);
     case Fault::kClientCrash:
       co_return crash_client();
     case Fault::kClientPause:
+      if (simulator_.generate_boolean(0.5)) co_return co_await pause_client_machine(select_client().get_process());
       co_return co_await pause_process(select_client().get_process());
     case Fault::kClientIsolation:
       co_return co_await isolate_process(select_client().get_process());
     case Fault::kServerAddition:
     case Fault::kServerRemoval:
     case Fault::kRebalancePause:
+    case Fault::kShardAddition:
       co_return administrator_tasks_.spawn(change_membership(fault, server_index));
   }
 }
@@ -148,6 +172,93 @@ Task<> FaultInjector::pause_process(SimulatedProcess& process) {
   process.pause();
   co_await wait_for_fault_duration();
   if (process.is_paused()) process.resume();
+}
+
+// Stops the clocks of one machine at a time. Its links to the other servers fail one by one before the pause, and
+// return in the same order, so that it can complete old requests before it learns of a successor.
+Task<> FaultInjector::pause_machine(SimulatedProcess& server) {
+  if (std::exchange(has_stopped_clocks_, true)) co_return;
+  SimulatedNetwork& network = cluster_.get_network();
+  std::vector<SimulatedProcess*> peers;
+  const size_t link_count = simulator_.generate_boolean(0.75) ? cluster_.get_server_count() : 0;
+  for (size_t offset = 0, first_index = select_server(); offset < link_count; ++offset) {
+    SimulatedProcess& peer = cluster_.get_server((first_index + offset) % link_count).get_process();
+    if (&peer == &server) continue;
+    network.partition_one_way(server, *peers.emplace_back(&peer));
+    co_await sleep_for(simulator_, simulator_.generate_duration(0s, peers.size() == 1 ? 300ms : 10ms));
+  }
+  for (const SimulatedProcess* peer : peers) network.partition_one_way(*peer, server);
+  server.pause(PauseMode::kStoppedClocks);
+  co_await sleep_for(simulator_, simulator_.generate_duration(0s, kMaximumMachinePause));
+  if (server.is_paused()) server.resume();
+  has_stopped_clocks_ = false;
+  for (const SimulatedProcess* peer : peers) {
+    network.heal(server, *peer);
+    co_await sleep_for(simulator_, simulator_.generate_duration(0s, 300ms));
+  }
+}
+
+// Stops the clocks of a shard's preferred leader while it waits for the servers without a replica of that shard. After
+// an election it hears only from these, and answers clients that were paused too and so have not found its successor.
+Task<> FaultInjector::depose_leader(size_t server_index) {
+  Server* server = cluster_.get_server(server_index).find_server();
+  if (server == nullptr || has_stopped_clocks_) co_return;
+  const proto::ServerStatus status = server->get_status(/*includes_reports=*/false);
+  const std::vector<std::vector<ShardId>> shards = list_shards_by_server(*server->get_maps().get_map());
+  if (server_index >= shards.size()) co_return;
+  const size_t shard_count = shards[server_index].size();
+  const ShardId shard = shards[server_index][shard_count == 1 ? 0 : simulator_.generate_random() % shard_count];
+  const proto::ReplicaStatus* replica = find_replica(&status, shard);
+  if (replica == nullptr || !replica->is_serving()) co_return;
+  has_stopped_clocks_ = true;
+  SimulatedNetwork& network = cluster_.get_network();
+  SimulatedProcess& leader = cluster_.get_server(server_index).get_process();
+  std::vector<SimulatedProcess*> voters;
+  std::vector<SimulatedProcess*> other_servers;
+  for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
+    if (index == server_index) continue;
+    const bool is_voter = std::ranges::count(replica->voters(), index) > 0;
+    (is_voter ? voters : other_servers).push_back(&cluster_.get_server(index).get_process());
+  }
+  for (const SimulatedProcess* peer : other_servers) network.partition(leader, *peer);
+  const Instant deadline = simulator_.get_time() + kMaximumMachinePause;
+  while (simulator_.get_time() < deadline && !has_undecided_transaction(cluster_.get_server(server_index), shard)) {
+    co_await sleep_for(simulator_, 10ms);
+  }
+  co_await sleep_for(simulator_, simulator_.generate_duration(10ms, 100ms));
+
+  for (const SimulatedProcess* peer : voters) network.partition(leader, *peer);
+  leader.pause(PauseMode::kStoppedClocks);
+  std::vector<SimulatedProcess*> paused_processes{&leader};
+  for (SimulatedClient* client : load_.get_clients()) {
+    if (simulator_.generate_boolean(0.75)) paused_processes.emplace_back(&client->get_process())->pause();
+  }
+  co_await sleep_for(simulator_, simulator_.generate_duration(1500ms, kMaximumMachinePause));
+
+  for (const SimulatedProcess* peer : other_servers) network.heal(leader, *peer);
+  for (SimulatedProcess* process : paused_processes) {
+    if (process->is_paused()) process->resume();
+  }
+  has_stopped_clocks_ = false;
+  co_await sleep_for(simulator_, simulator_.generate_duration(100ms, 700ms));
+  for (const SimulatedProcess* peer : voters) network.heal(leader, *peer);
+}
+
+Task<> FaultInjector::stop_and_restart_server(size_t index) {
+  cluster_.get_server(index).request_stop();
+  co_await sleep_for(simulator_, kStopDuration);
+  co_await wait_for_fault_duration();
+  if (index != lost_server_) cluster_.get_server(index).start();
+}
+
+// Half of the time the connections end during the pause, so that the recalls of the client's leases never arrive.
+Task<> FaultInjector::pause_client_machine(SimulatedProcess& client) {
+  if (client.is_crashed() || client.is_paused() || std::exchange(has_stopped_clocks_, true)) co_return;
+  client.pause(PauseMode::kStoppedClocks);
+  if (simulator_.generate_boolean(0.5)) cluster_.get_network().reset_connections(client);
+  co_await sleep_for(simulator_, simulator_.generate_duration(0s, kMaximumMachinePause));
+  if (client.is_paused()) client.resume();
+  has_stopped_clocks_ = false;
 }
 
 Task<> FaultInjector::isolate_process(SimulatedProcess& process) {
@@ -197,6 +308,50 @@ Task<> FaultInjector::degrade_drive(Fault fault, SimulatedDrive& drive) {
   options = configuration_.cluster.drive;
 }
 
+SimulatedDrive& FaultInjector::select_drive(SimulatedServer& server) {
+  SimulatedDriveSet& drives = server.get_drives();
+  const size_t index = simulator_.generate_random() % (drives.get_blob_drive_count() + 1);
+  return index == 0 ? drives.get_primary() : drives.get_blob_drive(index - 1);
+}
+
+// The disk returns with its content, so any number of disks may be out at once.
+Task<> FaultInjector::interrupt_blob_drive(SimulatedServer& server) {
+  SimulatedDriveSet& drives = server.get_drives();
+  DriveOptions& options =
+      drives.get_blob_drive(simulator_.generate_random() % drives.get_blob_drive_count()).get_options();
+  const int64_t kind = simulator_.generate_integer(0, 2);
+  if (kind == 0) options.is_hung = true;
+  if (kind == 1) options.is_mounted = false;
+  if (kind == 2) options.error_probability = 1;
+  co_await wait_for_fault_duration();
+  co_await wait_for_fault_duration();
+  options = configuration_.cluster.drive;
+}
+
+// The disk becomes empty or old, or changes its path with another one. Or a duplicate of another disk, of this server
+// or of any other, is at its path for a while.
+Task<> FaultInjector::replace_blob_drive(SimulatedServer& server) {
+  const ScopeGuard lock = co_await blob_drive_mutex_.acquire();
+  const auto select_blob_drive = [this](SimulatedServer& owner) -> SimulatedDrive& {
+    return owner.get_drives().get_blob_drive(simulator_.generate_random() % owner.get_drives().get_blob_drive_count());
+  };
+  SimulatedDrive& drive = select_blob_drive(server);
+  const std::shared_ptr<const DriveImage> image = drive.save_image();
+  const int64_t kind = simulator_.generate_integer(0, 4);
+  if (kind == 0) co_return drive.replace_device();
+  if (kind == 1) {
+    SimulatedDrive& other = select_blob_drive(server);
+    drive.replace_device(other.save_image().get());
+    co_return other.replace_device(image.get());
+  }
+  if (kind >= 3) {
+    SimulatedServer& owner = kind == 3 ? server : cluster_.get_server(select_server());
+    drive.replace_device(select_blob_drive(owner).save_image().get());
+  }
+  const ScopeGuard restore_device([&drive, image] { drive.replace_device(image.get()); });
+  co_await wait_for_fault_duration();
+}
+
 bool FaultInjector::may_damage_drive(Fault fault, size_t server_index) {
   const ClusterMapHandle map = cluster_.get_admin().get_maps().get_map();
   if (lost_server_ || std::cmp_greater_equal(server_index, map->servers_size())) return false;
@@ -221,17 +376,49 @@ Task<> FaultInjector::damage_drive(Fault fault, size_t server_index) {
     lost_server_ = server_index;
     co_return cluster_.destroy_server(server_index);
   }
-  server.crash(CrashMode::kPowerLoss);
-  if (fault == Fault::kCorruptFile)
-    cluster_.corrupt_files(server_index, simulator_.generate_boolean(0.5) ? "log" : "", 1);
-  if (fault == Fault::kEmptyDisk) drive.wipe();
-  if (fault == Fault::kOldDisk) drive.restore_image(*old_images_[server_index]);
-  co_await wait_for_fault_duration();
-  if (server_index == lost_server_) co_return;
-  server.start();
+  if (fault == Fault::kBlobDiskReplacement) {
+    co_await replace_blob_drive(server);
+    co_await sleep_for(simulator_, kDiskDetectionDelay + configuration_.maximum_fault_duration);
+  } else {
+    server.crash(CrashMode::kPowerLoss);
+    if (fault == Fault::kCorruptFile)
+      cluster_.corrupt_files(server_index, simulator_.generate_boolean(0.5) ? "log" : "", 1);
+    if (fault == Fault::kEmptyDisk) drive.wipe();
+    if (fault == Fault::kOldDisk) drive.restore_image(*old_images_[server_index]);
+    co_await wait_for_fault_duration();
+    if (server_index == lost_server_) co_return;
+    server.start();
+  }
   if (has_latent_damage_) co_return;
   const Status status = co_await cluster_.get_admin().wait_until_healthy(kAdministratorTimeout);
   if (status && damage_count == damage_count_) damaged_server_.reset();
+}
+
+// One follower is excluded and returns, the other is cut off near that promotion, and the leader then loses its disk
+// while only the follower that was cut off can answer it.
+Task<> FaultInjector::interrupt_promotion(size_t server_index) {
+  Server* server = cluster_.get_server(server_index).find_server();
+  if (server == nullptr || is_interrupting_promotion_) co_return;
+  const proto::ServerStatus status = server->get_status(/*includes_reports=*/false);
+  const auto replica = std::ranges::find(status.replicas(), 2, &proto::ReplicaStatus::followers_size);
+  if (replica == status.replicas().end()) co_return;
+  is_interrupting_promotion_ = true;
+  SimulatedNetwork& network = cluster_.get_network();
+  SimulatedProcess& learner = cluster_.get_server(replica->followers(0).server()).get_process();
+  SimulatedProcess& voter = cluster_.get_server(replica->followers(1).server()).get_process();
+  network.isolate(learner);
+  co_await sleep_for(simulator_, configuration_.cluster.server.replication.raft.exclusion_delay + 300ms);
+  network.heal(learner);
+  co_await sleep_for(simulator_, simulator_.generate_duration(0s, 200ms));
+  network.isolate(voter);
+  co_await sleep_for(simulator_, simulator_.generate_duration(200ms, 1s));
+  count_event<"campaign.promotion_interrupted">();
+  network.heal(voter);
+  network.isolate(learner);
+  fault_tasks_.spawn(damage_drive(Fault::kEmptyDisk, server_index));
+  co_await sleep_for(simulator_, 3s);
+  network.heal(learner);
+  is_interrupting_promotion_ = false;
 }
 
 void FaultInjector::crash_client() {
@@ -279,6 +466,11 @@ Task<Status> FaultInjector::send_membership_change(Fault fault, size_t server_in
     co_return is_expected_refusal(status) ? Status() : status;
   }
   proto::ChangeClusterRequest request;
+  if (fault == Fault::kShardAddition) {
+    count_event<"campaign.shards_added">();
+    request.set_shards_per_server(2 * configuration_.cluster.shards_per_server);
+    co_return co_await admin.change_cluster(request, kAdministratorTimeout);
+  }
   request.set_is_paused(true);
   HLFS_CO_TRY(co_await admin.change_cluster(request, kAdministratorTimeout));
   co_await wait_for_fault_duration();

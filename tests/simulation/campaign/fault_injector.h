@@ -35,12 +35,20 @@ class FaultInjector {
 
   Task<> crash_servers(std::vector<size_t> indexes, CrashMode mode);
   Task<> pause_process(SimulatedProcess& process);
+  Task<> pause_machine(SimulatedProcess& server);
+  Task<> depose_leader(size_t server_index);
+  Task<> pause_client_machine(SimulatedProcess& client);
+  Task<> stop_and_restart_server(size_t index);
   Task<> isolate_process(SimulatedProcess& process);
   Task<> partition_process(SimulatedProcess& process, bool is_one_way);
   Task<> delay_messages();
   Task<> degrade_drive(Fault fault, SimulatedDrive& drive);
   bool may_damage_drive(Fault fault, size_t server_index);
   Task<> damage_drive(Fault fault, size_t server_index);
+  SimulatedDrive& select_drive(SimulatedServer& server);
+  Task<> interrupt_blob_drive(SimulatedServer& server);
+  Task<> replace_blob_drive(SimulatedServer& server);
+  Task<> interrupt_promotion(size_t server_index);
   void crash_client();
   bool is_expected_refusal(const Status& status) const;
   Task<> change_membership(Fault fault, size_t server_index);
@@ -58,8 +66,11 @@ class FaultInjector {
   size_t crashed_client_count_ = 0;
   std::optional<size_t> damaged_server_;
   size_t damage_count_ = 0;
+  Semaphore blob_drive_mutex_{1};
   bool has_latent_damage_ = false;  // The status does not show a corrupt block that nothing has read yet.
   bool has_injected_disk_faults_ = false;
+  bool has_stopped_clocks_ = false;
+  bool is_interrupting_promotion_ = false;
   Status membership_status_;
   Semaphore membership_mutex_{1};
   TaskScope administrator_tasks_;

@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "simulator/simulated_threads.h"
+
 namespace hlfs {
 namespace {
 
@@ -94,13 +96,40 @@ RunConfiguration generate_configuration(uint64_t seed) {
   if (generator.generate_one_in(10)) replication.maximum_uncommitted_bytes = 1 << 10;
   if (generator.generate_one_in(10)) replication.raft.maximum_inflight_bytes = 1 << 10;
   if (generator.generate_one_in(10)) cluster.client.write_buffer_bytes = cluster.client.content_cache_bytes = 1;
-  cluster.server.shard.wide_layout_shard_count = generator.select_value<size_t>({0, 4, 32, 32});
+  cluster.creates_wide_directories = generator.select_value({false, false, true, true});
   cluster.server.shard.widening_entry_count = generator.select_value<size_t>({1, 1, 2, 16});
-  if (cluster.server.shard.widening_entry_count == 16) cluster.server.shard.widening_file_bytes = 100;
-  cluster.client.uses_read_leases = generator.generate_one_in(2);
-  cluster.server.shard.read_lease_duration = generator.select_value<Duration>({20ms, 100ms, 100ms, 500ms});
-  cluster.client.single_file_lease_duration = generator.select_value<Duration>({20ms, 500ms});
+  if (cluster.server.shard.widening_entry_count == 16) cluster.server.shard.widening_bytes = 100;
   if (generator.generate_one_in(5)) replication.maximum_backlog_bytes = 1 << 10;
+  if (!configuration.faults.empty() && generator.generate_one_in(3)) {
+    configuration.faults.insert(configuration.faults.end(), 3, Fault::kMachinePause);
+  }
+  replication.raft.exclusion_delay = generator.select_value<Duration>({300ms, 1s, 5s});
+  if (!configuration.faults.empty() && generator.generate_one_in(3)) configuration.faults.push_back(Fault::kCleanStop);
+  if (!configuration.faults.empty() && generator.generate_one_in(4)) {
+    configuration.faults.push_back(Fault::kInterruptedPromotion);
+  }
+  FlowOptions& flow = cluster.server.flow;
+  if (generator.generate_one_in(4)) flow.transfer_budget_bytes = generator.select_value<size_t>({1, 1 << 10});
+  if (generator.generate_one_in(4)) flow.metadata_slot_count = flow.metadata_batch_count = 2;
+  cluster.server.shard.hot_request_count = generator.select_value<size_t>({2, 8, 32, 1024});
+  cluster.blob_drives.assign(generator.select_value<size_t>({0, 0, 0, 1, 2, 4}), cluster.drive);
+  if (!cluster.blob_drives.empty() && !configuration.faults.empty()) {
+    for (const Fault fault : {Fault::kBlobDiskOutage, Fault::kBlobDiskReplacement}) {
+      configuration.faults.insert(configuration.faults.end(), generator.select_value<size_t>({0, 1, 3}), fault);
+    }
+  }
+  if (generator.generate_one_in(3)) cluster.shards_per_server = generator.select_value<uint32_t>({2, 2, 2, 3, 4, 8});
+  if (cluster.shards_per_server <= 2 && !configuration.faults.empty() && generator.generate_one_in(8)) {
+    configuration.faults.push_back(Fault::kShardAddition);
+  }
+  if (generator.generate_one_in(3)) cluster.server.cluster.minimum_precopy_bytes = 0;
+  if (generator.generate_one_in(2)) {
+    cluster.server.partitions = {.partition_count = generator.select_value<size_t>({2, 32}),
+                                 .minimum_parallel_event_count = generator.select_value<size_t>({0, 0, 2}),
+                                 .run_jobs = run_jobs_in_order};
+    cluster.network.delivery_interval = generator.select_value<Duration>({1ns, 1ms, 3ms});
+  }
+  if (generator.generate_one_in(4)) replication.recent_blob_bytes = 8 << 10;
   return configuration;
 }
 
@@ -112,12 +141,13 @@ std::string describe_configuration(const RunConfiguration& configuration) {
   for (const Fault fault : configuration.faults) faults.push_back(static_cast<int>(fault));
   return fmt::format(
       "servers={}+{} clients={}x{} duration={}s faults={} archive_file_count={} batch_row_count={} "
-      "listing_page_size={} inline_write_bytes={} lease={}s operation_timeout={}s replacement_timeout={}s",
+      "listing_page_size={} inline_write_bytes={} lease={}s operation_timeout={}s replacement_timeout={}s "
+      "blob_disks={} shards_per_server={}",
       cluster.server_count, configuration.added_server_count, configuration.client_count,
       configuration.workers_per_client, to_seconds(configuration.duration), faults, configuration.archive_file_count,
       shard.batch_row_count, shard.listing_page_size, shard.inline_write_bytes,
       to_seconds(shard.directory_lease_duration), to_seconds(cluster.client.operation_timeout),
-      to_seconds(cluster.server.cluster.replacement_timeout));
+      to_seconds(cluster.server.cluster.replacement_timeout), cluster.blob_drives.size(), cluster.shards_per_server);
 }
 
 }  // namespace hlfs

@@ -34,6 +34,12 @@ enum class Fault : uint8_t {
   kServerAddition,
   kServerRemoval,
   kRebalancePause,
+  kMachinePause,
+  kCleanStop,
+  kInterruptedPromotion,
+  kBlobDiskOutage,
+  kBlobDiskReplacement,
+  kShardAddition,
 };
 
 struct RunConfiguration {

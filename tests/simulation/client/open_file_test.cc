@@ -53,6 +53,17 @@ TEST_F(OpenFileTest, RandomOperationsMatchAModelThroughACrash) {
   EXPECT_TRUE(read_file(second_, "/file") == model);
 }
 
+TEST_F(OpenFileTest, AttributeChangeTravelsWithABufferedWrite) {
+  ASSERT_OK(run_task(first_file_->write(0, Buffer("content"))));
+  ASSERT_OK(
+      run_task(first_.get_client().set_attributes(first_file_->get_file_id(), {.mode = 0600, .modify_time = 12345})));
+  EXPECT_EQ(count_new_events("client.attributes_sent_with_write"), 1);
+  ASSERT_OK_AND_ASSIGN(const Attributes attributes, run_task(second_.get_attributes("/file")));
+  EXPECT_EQ(attributes.size(), 7);
+  EXPECT_EQ(attributes.mode(), 0600);
+  EXPECT_EQ(attributes.modify_time(), 12345);
+}
+
 TEST_F(OpenFileTest, RenameLinkAndStatFlushBufferedData) {
   ASSERT_OK(run_task(first_file_->append(Buffer("a"))));
   EXPECT_EQ(read_file(second_, "/file"), "");

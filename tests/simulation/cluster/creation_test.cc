@@ -1,7 +1,7 @@
 // The creation of groups happens once, and completes despite faults.
 #include <gmock/gmock.h>
 
-#include "cluster/map_queries.h"
+#include "cluster_map/map_queries.h"
 #include "common/event_counter.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
@@ -43,7 +43,7 @@ TEST(CreationTest, RepeatedCreationCompletesAfterPowerLossAtAnyTime) {
     {
       std::optional<Status> first_result;
       TaskScope first_attempt;
-      first_attempt.spawn(store_result(machines.add_admin().create_cluster(machines.specifications), first_result));
+      first_attempt.spawn(store_result(machines.add_admin().create_cluster(machines.specifications, 2), first_result));
       simulator.run_for(simulator.generate_duration(0s, 300ms));
     }
     for (SimulatedServer& server : machines.servers) {
@@ -55,7 +55,7 @@ TEST(CreationTest, RepeatedCreationCompletesAfterPowerLossAtAnyTime) {
       server.start();
     }
     AdminClient& admin = machines.add_admin();
-    ASSERT_OK(simulator.run_task(admin.create_cluster(machines.specifications)));
+    ASSERT_OK(simulator.run_task(admin.create_cluster(machines.specifications, 2)));
     ASSERT_OK(simulator.run_task(admin.wait_until_healthy(1min)));
     EXPECT_EQ(admin.get_maps().get_newest_epoch(), 1);
   }
@@ -101,7 +101,7 @@ TEST(CreationTest, EmptyMembersNeverCreateTheMapGroupAgain) {
     machines.servers[index].get_drive().wipe();
   }
   for (SimulatedServer& server : machines.servers) server.start();
-  EXPECT_ERROR(machines.simulator.run_task(machines.add_admin().create_cluster(machines.specifications, 30s)),
+  EXPECT_ERROR(machines.simulator.run_task(machines.add_admin().create_cluster(machines.specifications, {}, 30s)),
                ErrorCode::kTimeout);
   for (size_t index = 0; index < 3; ++index) {
     EXPECT_EQ(get_replica_status(machines.servers[index], kMapShard)->last_index(), 0);
@@ -137,11 +137,31 @@ TEST(CreationTest, DataDirectoryOfAnUnknownFormatIsRefused) {
   SimulatedDrive drive(1);
   const std::unique_ptr<Disk> disk = drive.open_disk(process);
   proto::ServerIdentity identity;
-  identity.set_format_version(2);
+  identity.set_format_version(3);
   ASSERT_OK(simulator.run_task(disk->write_state_file("identity", identity.SerializeAsString())));
-  Server server(process, process.get_network(), *disk, {.listen_address = process.get_address()});
+  SimulatedWitness witness;
+  DiskSet disks(process, *disk);
+  Server server(process, process.get_network(), disks, witness, {.listen_address = process.get_address()});
   EXPECT_ERROR(simulator.run_task(server.wait_until_started()), ErrorCode::kUnknownVersion);
   EXPECT_THAT(drive.list_paths(), testing::ElementsAre("identity"));
+}
+
+TEST(CreationTest, DataDirectoryOfFormatOneGetsTheCurrentVersion) {
+  Simulator simulator(1);
+  SimulatedProcess& process = simulator.add_process("server");
+  SimulatedDrive drive(1);
+  const std::unique_ptr<Disk> disk = drive.open_disk(process);
+  proto::ServerIdentity identity;
+  identity.set_format_version(1);
+  identity.set_server_id(7);
+  ASSERT_OK(simulator.run_task(disk->write_state_file("identity", identity.SerializeAsString())));
+  SimulatedWitness witness;
+  DiskSet disks(process, *disk);
+  Server server(process, process.get_network(), disks, witness, {.listen_address = process.get_address()});
+  ASSERT_OK(simulator.run_task(server.wait_until_started()));
+  ASSERT_TRUE(identity.ParseFromString(simulator.run_task(disk->read_state_file("identity")).value()));
+  EXPECT_EQ(identity.format_version(), 2U);
+  EXPECT_EQ(identity.server_id(), 7U);
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 // Map distribution, replacement, removal and forced recovery.
 #include <gmock/gmock.h>
 
-#include "cluster/map_queries.h"
+#include "cluster_map/map_queries.h"
 #include "history/workload/operations.h"
 #include "simulation/background_load.h"
 #include "support/assertions.h"
@@ -93,6 +93,49 @@ TEST(ReplacementTest, FailedServerIsDrainedAndIsUsedAgainWhenItReturns) {
   }
 }
 
+TEST(ReplacementTest, ServerWithoutABlobDiskIsReplacedUntilItHasOne) {
+  SimulatedClusterOptions options = make_options(5);
+  options.blob_drives.resize(1);
+  SimulatedCluster cluster(options);
+  create_files(cluster);
+  SimulatedDrive& drive = cluster.get_server(0).get_drives().get_blob_drive(0);
+  drive.get_options().error_probability = 1;
+  cluster.get_simulator().run_for(30s);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().wait_for_rebalance(1min))) << cluster.describe_state();
+  EXPECT_EQ(get_status(cluster).servers[0].state, "failed");
+  EXPECT_EQ(get_status(cluster).servers[0].file_count, 0);
+  EXPECT_THAT(get_status(cluster), has_problem("DISK_FAILED"));
+
+  drive.replace_device();
+  cluster.heal_faults();
+  cluster.get_simulator().run_for(30s);
+  ASSERT_OK(cluster.check_final_state());
+  EXPECT_GT(get_status(cluster).servers[0].file_count, 0);
+}
+
+TEST(ReplacementTest, ShardDrainsAlthoughItsRebuildLacksSpaceForTheNextBlob) {
+  SimulatedCluster cluster(make_options(6));
+  Simulator& simulator = cluster.get_simulator();
+  Client& client = cluster.add_client().get_client();
+  const Buffer content(std::string(1 << 20, 'x'));
+  for (int index = 0; index < 30; ++index)
+    ASSERT_OK(cluster.run_task(client.create({kRootId, std::to_string(index)}, {}, content)));
+  ASSERT_GT(get_status(cluster).servers[5].file_count, 0);
+  const proto::ShardRecord old_shard = cluster.fetch_map().value()->shards(5);
+  cluster.get_server(5).crash(CrashMode::kPowerLoss);
+  const MapCache& maps = cluster.get_server(0).find_server()->get_maps();
+  ASSERT_TRUE(simulator.run_until([&] { return maps.get_map()->shards(5).is_moving(); }, 1min));
+  const uint32_t new_member = maps.get_map()->shards(5).members(2);
+  ASSERT_FALSE(contains_id(old_shard.members(), new_member));
+  SimulatedDrive& drive = cluster.get_server(new_member).get_drive();
+  // A tenth of the capacity is the reserve.
+  drive.get_options().capacity_bytes = (drive.get_used_bytes() + content.size() / 2) * 10 / 9;
+
+  simulator.run_for(1min);
+  EXPECT_EQ(get_status(cluster).servers[5].file_count, 0) << cluster.describe_state();
+  ASSERT_OK(cluster.check_convergence());
+}
+
 TEST(ReplacementTest, NothingMovesWhileManyServersAreDown) {
   SimulatedCluster cluster(make_options(9));
   create_files(cluster);
@@ -176,6 +219,7 @@ TEST(RecoveryTest, DiskFromTheTimeOfOneServerGivesNoOutdatedAnswer) {
 
     server.crash();
     server.get_drive().restore_image(*old_image);
+    server.get_witness().version = 0;  // The whole machine is restored.
     for (size_t peer = 1; is_partitioned && peer < 3; ++peer)
       cluster.get_network().partition(server.get_process(), cluster.get_server(peer).get_process());
     server.start();

@@ -17,6 +17,16 @@ class FakeKernelCache final : public KernelCache {
     nodes_with_dropped_pages.insert(node_id);
     co_return;
   }
+  bool has_runnable_invalidation() const override { return false; }
+  Task<> raise_size(NodeId, uint64_t size) override {
+    raised_sizes.push_back(size);
+    co_return;
+  }
+  Task<std::optional<uint64_t>> read_size(NodeAddress) override { co_return cached_size; }
+  bool has_queued_requests() const override {
+    ++queue_poll_count;
+    return queued_request_count != 0;
+  }
   void invalidate_attributes(NodeId node_id) override { invalidated_node_ids.push_back(node_id); }
   Task<> invalidate_entries(std::vector<std::pair<NodeId, std::string>> entries) override {
     for (const auto& [parent_id, name] : entries) invalidated_names.insert(name);
@@ -31,17 +41,23 @@ class FakeKernelCache final : public KernelCache {
     if (!resolve_names) co_return false;
     co_return co_await resolve_names(std::move(names));
   }
-  bool is_resolving_thread(uint32_t thread_id) const override { return thread_id == kResolvingThreadId; }
-  NodeId get_working_directory(uint32_t) const override { return working_directory_id; }
-  Task<bool> uses_parent_component(uint32_t) override { co_return true; }
-  Task<std::vector<NodeId>> list_working_directories() override { co_return std::vector{working_directory_id}; }
+  Task<bool> send_locked_request(NodeAddress) override { co_return true; }
+  Task<> refresh_attributes(NodeAddress address) override {
+    refreshed_node_ids.push_back(address.node_id);
+    co_return;
+  }
+  bool is_own_thread(uint32_t thread_id) const override { return thread_id == kResolvingThreadId; }
 
   std::vector<NodeId> invalidated_node_ids;
   std::set<std::string> invalidated_names;
+  int queued_request_count = 0;
+  mutable int queue_poll_count = 0;
   std::set<NodeId> nodes_with_dropped_pages;
+  std::vector<uint64_t> raised_sizes;
+  std::optional<uint64_t> cached_size;
   std::set<NodeId> locked_node_ids;
   std::function<Task<bool>(std::vector<std::string>)> resolve_names;
-  NodeId working_directory_id = 0;
+  std::vector<NodeId> refreshed_node_ids;
 
  private:
   Notifier completion_;  // Is never notified.

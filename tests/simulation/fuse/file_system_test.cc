@@ -2,8 +2,10 @@
 #include "fuse/file_system.h"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 
 #include "simulation/fuse/fake_kernel_cache.h"
+#include "simulation/fuse/fake_process_inspector.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
 #include "support/expected_events.h"
@@ -11,15 +13,12 @@
 namespace hlfs {
 namespace {
 
-Caller make_caller(uint32_t user_id = 0) {
-  return {.user_id = user_id, .thread_id = 100, .has_supplementary_group = [](uint32_t) { return false; }};
-}
+Caller make_caller(uint32_t user_id = 0) { return {.user_id = user_id, .thread_id = 100}; }
 
 class FileSystemTest : public testing::Test {
  protected:
   void SetUp() override {
     active_file_system_ = &file_system_;
-    timeouts_ = &file_system_.get_entry_timeouts();
     ASSERT_OK(cluster_.run_task(other_.set_attributes(kRootId, {.mode = 0777})));
     ASSERT_OK(cluster_.run_task(other_.create({kRootId, "directory"}, {proto::FILE_TYPE_DIRECTORY, 0755})));
     ASSERT_OK(cluster_.run_task(other_.create({kRootId, "file"}, {}, Buffer("content"))));
@@ -34,127 +33,23 @@ class FileSystemTest : public testing::Test {
   }
 
   NodeEntry lookup(const std::string& name) {
-    timeouts_->observe_request(make_caller().thread_id);
-    return cluster_.run_task(file_system_.lookup(make_caller(), kRootNodeId, name)).value();
+    return cluster_.run_task(file_system_.get_name_lookup().lookup(make_caller(), kRootNodeId, name)).value();
   }
-
-  NodeEntry lookup_directory_repeatedly() {
-    for (int count = 0; count < 300; ++count) {
-      lookup("directory");
-      cluster_.get_simulator().run_for(10ms);
-    }
-    return lookup("directory");
-  }
-
-  Task<Result<Attributes>> rename_directory() { return other_.rename({kRootId, "directory"}, {kRootId, "renamed"}); }
-  Instant get_time() { return cluster_.get_simulator().get_time(); }
 
   MountedFileSystem* active_file_system_ = nullptr;
-  EntryTimeouts* timeouts_ = nullptr;
   SimulatedCluster cluster_{make_options()};
   SimulatedClient& mount_ = cluster_.add_client();
   Client& other_ = cluster_.add_client().get_client();
   FakeKernelCache kernel_cache_;
-  MountedFileSystem file_system_{mount_.get_client(), kernel_cache_, {}};
+  FakeProcessInspector processes_;
+  MountedFileSystem file_system_{mount_.get_client(), kernel_cache_, processes_, {}};
 };
-
-TEST_F(FileSystemTest, RenameWaitsUntilTheKernelTimeoutHasStartedAndElapsed) {
-  EXPECT_EQ(lookup("directory").timeout, 0ns);
-  const Duration timeout = lookup_directory_repeatedly().timeout;
-  ASSERT_GT(timeout, 0ns);
-
-  std::optional<Result<Attributes>> renamed;
-  TaskScope scope;
-  scope.spawn(store_result(rename_directory(), renamed));
-  cluster_.get_simulator().run_for(300ms);
-  EXPECT_FALSE(renamed);
-  const Instant wake_up_time = get_time();
-  timeouts_->observe_request(make_caller().thread_id);
-  cluster_.run_task(scope.wait_until_empty());
-  EXPECT_OK(*renamed);
-  EXPECT_GT(get_time(), wake_up_time + timeout);
-  EXPECT_FALSE(timeouts_->has_late_entries());
-}
-
-class BusyMountTest : public FileSystemTest {
- protected:
-  // Returns the number of lookups of new directories, one every 100 us, that precede the first timeout.
-  int count_lookups_until_timeout() {
-    for (int lookup_count = 0; lookup_count < 100'000; ++lookup_count) {
-      if (lookup_count % 200 == 0) create_directory();
-      if (lookup(name_).timeout != 0ns) return lookup_count;
-      cluster_.get_simulator().run_for(100us);
-    }
-    return -1;
-  }
-
-  void create_directory() {
-    name_ = "run" + std::to_string(++directory_count_);
-    ASSERT_OK(cluster_.run_task(other_.create({kRootId, name_}, {proto::FILE_TYPE_DIRECTORY, 0755})));
-  }
-
-  std::string name_;
-  int directory_count_ = 0;
-};
-
-TEST_F(BusyMountTest, RemovalOfANewDirectoryWaitsForItsTimeoutAndSuspendsFurtherOnes) {
-  ASSERT_GE(count_lookups_until_timeout(), 1000);
-  const Duration timeout = lookup(name_).timeout;
-  ASSERT_EQ(timeout, 20ms);
-  const Instant wake_up_time = get_time();
-  timeouts_->observe_request(make_caller().thread_id);
-  ASSERT_OK(cluster_.run_task(other_.remove_directory({kRootId, name_})));
-  EXPECT_GT(get_time(), wake_up_time + timeout);
-  EXPECT_GE(count_lookups_until_timeout(), 500);
-}
-
-TEST_F(BusyMountTest, DirectoryIsNotCachedWhileItsEntriesAreRemoved) {
-  ASSERT_GT(count_lookups_until_timeout(), 0);
-  const NodeEntry directory = lookup(name_);
-  ASSERT_GT(directory.timeout, 0ns);
-  ASSERT_OK(cluster_.run_task(file_system_.create_node(make_caller(), directory.node_id, "file", {})));
-  ASSERT_OK(cluster_.run_task(file_system_.unlink(make_caller(), directory.node_id, "file")));
-  EXPECT_EQ(lookup(name_).timeout, 0ns);
-}
-
-TEST_F(BusyMountTest, NewDirectoryIsNotCachedAfterAnIdlePeriod) {
-  ASSERT_GT(count_lookups_until_timeout(), 0);
-  cluster_.get_simulator().run_for(10s);
-  EXPECT_GE(count_lookups_until_timeout(), 1000);
-}
-
-TEST_F(FileSystemTest, EntryIsNotCachedBecauseOfEarlierUse) {
-  ASSERT_GT(lookup_directory_repeatedly().timeout, 0ns);
-  cluster_.get_simulator().run_for(500ms);
-  EXPECT_EQ(lookup("directory").timeout, 0ns);
-}
-
-TEST_F(FileSystemTest, EntryIsNotCachedIfItsParentDeniesSearchToAnyone) {
-  ASSERT_OK(cluster_.run_task(other_.set_attributes(kRootId, {.mode = 0750})));
-  EXPECT_EQ(lookup_directory_repeatedly().timeout, 0ns);
-}
-
-TEST_F(FileSystemTest, EntryWhoseTimeoutStartsAfterAPauseIsRefused) {
-  const ExpectedEvents events{"fuse.late_entry_refused"};
-  const NodeEntry entry = lookup_directory_repeatedly();
-  ASSERT_GT(entry.timeout, 0ns);
-  mount_.get_process().pause();
-  ASSERT_OK(cluster_.run_task(rename_directory()));
-  mount_.get_process().resume();
-
-  timeouts_->observe_request(make_caller().thread_id);
-  cluster_.get_simulator().run_for(entry.timeout);
-  ASSERT_TRUE(timeouts_->has_late_entries());
-  EXPECT_ERROR(cluster_.run_task(timeouts_->verify_path(entry.node_id)), ErrorCode::kFileDeleted);
-  EXPECT_OK(cluster_.run_task(timeouts_->verify_path(lookup("renamed").node_id)));
-  cluster_.get_simulator().run_for(1s);
-  EXPECT_FALSE(timeouts_->has_late_entries());
-}
 
 TEST_F(FileSystemTest, CreateThatLosesARaceChecksAndTruncatesTheExistingFile) {
   const ExpectedEvents events{"fuse.create_lost_race"};
   const auto create_file = [this](uint32_t user_id, int flags) {
-    return cluster_.run_task(file_system_.create_file(make_caller(user_id), kRootNodeId, "file", {}, O_WRONLY | flags));
+    return cluster_.run_task(file_system_.get_open_operations().create_file(make_caller(user_id), kRootNodeId, "file",
+                                                                            {}, O_WRONLY | flags));
   };
   EXPECT_ERROR(create_file(0, O_EXCL), ErrorCode::kExists);
   EXPECT_ERROR(create_file(1000, O_TRUNC), ErrorCode::kAccessDenied);
@@ -164,16 +59,32 @@ TEST_F(FileSystemTest, CreateThatLosesARaceChecksAndTruncatesTheExistingFile) {
   EXPECT_EQ(file.entry.attributes.size(), 0);
 }
 
+// The notification that drops the entry of the deleted file never gets the lock of the directory.
+TEST_F(FileSystemTest, BlockedDropOfAnEntryRefusesOnlyALookupThatTheKernelRepeats) {
+  lookup("file");
+  ASSERT_OK(cluster_.run_task(other_.unlink({kRootId, "file"})));
+  ASSERT_OK(cluster_.run_task(other_.create({kRootId, "file"}, {})));
+  ASSERT_TRUE(
+      cluster_.get_simulator().run_until([this] { return kernel_cache_.invalidated_names.contains("file"); }, 1min));
+  const auto lookup_in_call = [this](int call_number) {
+    processes_.call = {call_number};
+    return cluster_.run_task(file_system_.get_name_lookup().lookup(make_caller(), kRootNodeId, "file"));
+  };
+  for (const int call_number : {SYS_mkdirat, SYS_mkdirat, SYS_openat}) EXPECT_OK(lookup_in_call(call_number));
+  EXPECT_ERROR(lookup_in_call(SYS_openat), ErrorCode::kFileDeleted);
+  EXPECT_OK(lookup_in_call(SYS_openat));
+}
+
 TEST_F(FileSystemTest, PageCacheIsKeptOnlyAfterAnOpenIsKnownToHaveDroppedIt) {
   const NodeId node_id = lookup("file").node_id;
   const auto open_file = [&] {
-    return cluster_.run_task(file_system_.open_file(make_caller(), node_id, O_RDONLY)).value();
+    return cluster_.run_task(file_system_.get_open_operations().open_file(make_caller(), node_id, O_RDONLY)).value();
   };
   FileHandle* first_handle = open_file();
   EXPECT_FALSE(open_file()->keeps_page_cache);
-  ASSERT_OK(cluster_.run_task(file_system_.read(*first_handle, 0, 1)));
+  ASSERT_OK(cluster_.run_task(file_system_.get_open_files().read(*first_handle, 0, 1)));
   EXPECT_TRUE(open_file()->keeps_page_cache);
-  ASSERT_OK(cluster_.run_task(other_.set_attributes(first_handle->node.file_id, {.size = 1})));
+  ASSERT_OK(cluster_.run_task(other_.set_attributes(first_handle->open_node.node.file_id, {.size = 1})));
   EXPECT_FALSE(open_file()->keeps_page_cache);
 }
 
@@ -188,15 +99,17 @@ class LargeReadTest : public FileSystemTest {
   }
 
   FileHandle& open_file(NodeId node_id) {
-    return *cluster_.run_task(file_system_.open_file(make_caller(), node_id, O_RDONLY)).value();
+    return *cluster_.run_task(file_system_.get_open_operations().open_file(make_caller(), node_id, O_RDONLY)).value();
   }
 
   std::string read_content(FileHandle& handle, size_t length) {
-    return std::string(concatenate_buffers(cluster_.run_task(file_system_.read(handle, 0, length)).value()).get_view());
+    return std::string(
+        concatenate_buffers(cluster_.run_task(file_system_.get_open_files().read(handle, 0, length)).value())
+            .get_view());
   }
 
   void read_large_files() {
-    file_system_.enable_uncached_reads();
+    file_system_.get_open_files().enable_uncached_reads();
     EXPECT_FALSE(open_file(create_large_file()).bypasses_page_cache);
     for (int count = 0; count < 16; ++count) read_content(open_file(create_large_file()), 128 << 10);
   }
@@ -219,8 +132,8 @@ TEST_F(LargeReadTest, LockDropsTheMappedPagesOfADescriptorThatBypassesThePageCac
   for (const NodeId node_id : {lookup("file").node_id, create_large_file()}) {
     FileHandle& handle = open_file(node_id);
     ASSERT_TRUE(handle.bypasses_page_cache);
-    ASSERT_OK(cluster_.run_task(other_.set_attributes(handle.node.file_id, {.size = 1})));
-    ASSERT_OK(cluster_.run_task(file_system_.change_lock(handle, {proto::LOCK_MODE_SHARED}, {})));
+    ASSERT_OK(cluster_.run_task(other_.set_attributes(handle.open_node.node.file_id, {.size = 1})));
+    ASSERT_OK(cluster_.run_task(file_system_.get_open_files().change_lock(handle, {proto::LOCK_MODE_SHARED}, {})));
     EXPECT_TRUE(kernel_cache_.nodes_with_dropped_pages.contains(node_id));
   }
 }
@@ -234,7 +147,8 @@ TEST_F(LargeReadTest, ContentStaysInTheClientOnlyIfTheFileHasSeveralNames) {
     return get_event_counts().at("client.content_fetched") - initial_count;
   };
   EXPECT_EQ(count_fetches_of_two_reads(), 2);
-  ASSERT_OK(cluster_.run_task(file_system_.link(make_caller(), handle.node.id, kRootNodeId, "link")));
+  ASSERT_OK(cluster_.run_task(
+      file_system_.get_name_changes().link(make_caller(), handle.open_node.node.id, kRootNodeId, "link")));
   EXPECT_EQ(count_fetches_of_two_reads(), 1);
 }
 
@@ -251,34 +165,18 @@ TEST_F(FileSystemTest, ListingOutlivesTheSnapshotsOfTheServers) {
   EXPECT_EQ(entry_count, kFileCount + 2);
 }
 
-TEST_F(FileSystemTest, NamesOfALargeFileAreOpenedThroughOneNode) {
-  const ExpectedEvents events{"fuse.open_redirected_to_shared_node"};
-  const NodeEntry file = lookup("file");
-  ASSERT_OK(cluster_.run_task(other_.set_attributes(FileId{file.attributes.file_id()}, {.size = 1 << 20})));
-  ASSERT_OK(cluster_.run_task(file_system_.link(make_caller(), file.node_id, kRootNodeId, "link")));
-  std::set<NodeId> opened_node_ids;
-  for (const char* name : {"file", "link"}) {
-    EXPECT_ERROR(cluster_.run_task(file_system_.open_file(make_caller(), lookup(name).node_id, O_RDONLY)),
-                 ErrorCode::kFileDeleted);
-    const NodeId node_id = lookup(name).node_id;
-    EXPECT_OK(cluster_.run_task(file_system_.open_file(make_caller(), node_id, O_RDONLY)));
-    opened_node_ids.insert(node_id);
-  }
-  EXPECT_EQ(opened_node_ids.size(), 1);
-}
-
 // The owner of the directory replaces the caller's file at every time between the permission check and the removal.
 TEST_F(FileSystemTest, StickyBitProtectsAFileThatReplacesTheCheckedOne) {
   constexpr uint32_t kUserId = 1000;
   ASSERT_OK(cluster_.run_task(other_.set_attributes(kRootId, {.mode = 01777})));
   const Caller caller = make_caller(kUserId);
   const std::vector<std::function<Task<Status>()>> removals = {
-      [&] { return file_system_.unlink(caller, kRootNodeId, "name"); },
-      [&] { return file_system_.rename(caller, kRootNodeId, "name", kRootNodeId, "moved", 0); },
-      [&] { return file_system_.rename(caller, kRootNodeId, "own", kRootNodeId, "name", 0); }};
+      [&] { return file_system_.get_name_changes().unlink(caller, kRootNodeId, "name"); },
+      [&] { return file_system_.get_name_changes().rename(caller, kRootNodeId, "name", kRootNodeId, "moved", 0); },
+      [&] { return file_system_.get_name_changes().rename(caller, kRootNodeId, "own", kRootNodeId, "name", 0); }};
   for (const auto& start_removal : removals) {
     std::set<bool> outcomes;
-    for (Duration delay = 0ns; delay < 10ms; delay += 100us) {
+    for (Duration delay = 0ns; delay < 18ms; delay += 100us) {
       for (const char* name : {"name", "own"}) {
         std::ignore = cluster_.run_task(other_.unlink({kRootId, name}));
         ASSERT_OK(cluster_.run_task(other_.create({kRootId, name}, {.user_id = kUserId})));
@@ -289,7 +187,7 @@ TEST_F(FileSystemTest, StickyBitProtectsAFileThatReplacesTheCheckedOne) {
         co_return co_await start_removal();
       };
       const auto replace_file = [&]() -> Task<Status> {
-        co_await sleep_for(other_.get_runtime(), 2ms);
+        co_await sleep_for(other_.get_runtime(), 10ms);
         HLFS_CO_TRY(co_await other_.rename({kRootId, "new"}, {kRootId, "name"}));
         co_return {};
       };
@@ -308,21 +206,21 @@ TEST_F(FileSystemTest, StickyBitProtectsAFileThatReplacesTheCheckedOne) {
 }
 
 TEST_F(FileSystemTest, EvictionToALimitOfZeroEndsWithTheLastNode) {
-  MountedFileSystem file_system(mount_.get_client(), kernel_cache_, {.maximum_node_count = 0});
-  ASSERT_OK_AND_ASSIGN(const NodeEntry entry,
-                       cluster_.run_task(file_system.lookup(make_caller(), kRootNodeId, "directory")));
-  file_system.forget(entry.node_id, 1);
+  MountedFileSystem file_system(mount_.get_client(), kernel_cache_, processes_, {.maximum_node_count = 0});
+  ASSERT_OK_AND_ASSIGN(const NodeEntry entry, cluster_.run_task(file_system.get_name_lookup().lookup(
+                                                  make_caller(), kRootNodeId, "directory")));
+  file_system.get_state().nodes.forget_lookups(entry.node_id, 1);
   cluster_.get_simulator().run_for(3s);
   EXPECT_TRUE(kernel_cache_.invalidated_names.empty());
 }
 
 TEST_F(FileSystemTest, EvictionSkipsAnExistingDirectory) {
   const ExpectedEvents events{"fuse.node_evicted"};
-  MountedFileSystem file_system(mount_.get_client(), kernel_cache_, {.maximum_node_count = 1});
+  MountedFileSystem file_system(mount_.get_client(), kernel_cache_, processes_, {.maximum_node_count = 1});
   for (const char* name : {"directory", "file"}) {
-    ASSERT_OK(cluster_.run_task(file_system.lookup(make_caller(), kRootNodeId, name)));
+    ASSERT_OK(cluster_.run_task(file_system.get_name_lookup().lookup(make_caller(), kRootNodeId, name)));
   }
-  cluster_.get_simulator().run_for(3s);
+  cluster_.get_simulator().run_for(5s);
   EXPECT_EQ(kernel_cache_.invalidated_names, std::set<std::string>{"file"});
 }
 
@@ -330,7 +228,10 @@ TEST_F(FileSystemTest, RedundantChangeIsSkippedOnlyDirectlyAfterAnotherChange) {
   const ExpectedEvents events{"fuse.redundant_change_skipped"};
   const NodeId node_id = lookup("file").node_id;
   const auto get_change_time_after = [&](const AttributeChanges& changes) {
-    return cluster_.run_task(file_system_.set_attributes(make_caller(), node_id, changes, false)).value().change_time();
+    return cluster_
+        .run_task(file_system_.get_attribute_operations().set_attributes(make_caller(), node_id, changes, false))
+        .value()
+        .change_time();
   };
   cluster_.get_simulator().run_for(1s);
   const Timestamp first_time = get_change_time_after({.modify_time = 1});
@@ -339,18 +240,6 @@ TEST_F(FileSystemTest, RedundantChangeIsSkippedOnlyDirectlyAfterAnotherChange) {
   EXPECT_GT(second_time, first_time);
   cluster_.get_simulator().run_for(10ms);
   EXPECT_GT(get_change_time_after({.user_id = 1}), second_time);
-}
-
-TEST_F(FileSystemTest, EntryIsCachedForAThreadThatOnlyReadsPaths) {
-  for (int count = 0; count < 32; ++count) {
-    const NodeEntry directory = lookup("directory");
-    ASSERT_EQ(directory.timeout, 0ns);
-    EXPECT_ERROR(cluster_.run_task(file_system_.lookup(make_caller(), directory.node_id, "name")),
-                 ErrorCode::kNotFound);
-  }
-  EXPECT_GT(lookup("directory").timeout, 0ns);
-  ASSERT_OK(cluster_.run_task(file_system_.unlink(make_caller(), kRootNodeId, "file")));
-  EXPECT_EQ(lookup("directory").timeout, 0ns);
 }
 
 }  // namespace

@@ -1,10 +1,13 @@
 // Another mount changes a name between the kernel's lookup and its request.
+#include <fcntl.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cerrno>
 
 #include "fuse/file_system.h"
 #include "simulation/fuse/fake_kernel_cache.h"
+#include "simulation/fuse/fake_process_inspector.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
 #include "support/expected_events.h"
@@ -47,22 +50,25 @@ class NameRaceTest : public testing::Test {
 
   void lookup_names(const std::vector<std::string>& names, uint32_t thread_id = kThreadId) {
     for (const std::string& name : names) {
-      std::ignore = cluster_.run_task(file_system_.lookup(make_caller(thread_id), kRootNodeId, name));
+      std::ignore = cluster_.run_task(file_system_.get_name_lookup().lookup(make_caller(thread_id), kRootNodeId, name));
     }
   }
 
   NodeId resolve_name(const std::string& name, uint32_t thread_id = kThreadId, NodeId parent_id = kRootNodeId) {
-    return cluster_.run_task(file_system_.lookup(make_caller(thread_id), parent_id, name)).value().node_id;
+    return cluster_.run_task(file_system_.get_name_lookup().lookup(make_caller(thread_id), parent_id, name))
+        .value()
+        .node_id;
   }
 
   Task<bool> resolve_for_repair(std::string name) {
     const Caller caller = make_caller(FakeKernelCache::kResolvingThreadId);
-    co_return (co_await file_system_.lookup(caller, kRootNodeId, std::move(name))).has_value();
+    co_return (co_await file_system_.get_name_lookup().lookup(caller, kRootNodeId, std::move(name))).has_value();
   }
 
   int link_node(NodeId node_id, const std::string& name, uint32_t thread_id) {
     lookup_names({name}, thread_id);
-    return get_error_number(cluster_.run_task(file_system_.link(make_caller(thread_id), node_id, kRootNodeId, name)));
+    return get_error_number(
+        cluster_.run_task(file_system_.get_name_changes().link(make_caller(thread_id), node_id, kRootNodeId, name)));
   }
 
   uint64_t replace_remotely(const std::string& name, proto::FileType type) {
@@ -72,19 +78,21 @@ class NameRaceTest : public testing::Test {
   }
 
   int rename_source(uint32_t thread_id = kThreadId) {
-    return get_error_number(cluster_.run_task(
-        file_system_.rename(make_caller(thread_id), kRootNodeId, "source", kRootNodeId, "target", 0)));
+    return get_error_number(cluster_.run_task(file_system_.get_name_changes().rename(
+        make_caller(thread_id), kRootNodeId, "source", kRootNodeId, "target", 0)));
   }
 
   int remove_target() {
-    return get_error_number(cluster_.run_task(file_system_.remove_directory(make_caller(), kRootNodeId, "target")));
+    return get_error_number(
+        cluster_.run_task(file_system_.get_name_changes().remove_directory(make_caller(), kRootNodeId, "target")));
   }
 
   MountedFileSystem* active_file_system_ = nullptr;
   SimulatedCluster cluster_{make_options()};
   FakeKernelCache kernel_cache_;
+  FakeProcessInspector processes_;
   Client& other_ = cluster_.add_client().get_client();
-  MountedFileSystem file_system_{cluster_.add_client().get_client(), kernel_cache_, {}};
+  MountedFileSystem file_system_{cluster_.add_client().get_client(), kernel_cache_, processes_, {}};
 };
 
 TEST_F(NameRaceTest, RenameIsRefusedIfTheTargetDirectoryWasMoved) {
@@ -222,7 +230,8 @@ TEST_F(NameRaceTest, RepeatedRemovalSurvivesASecondMove) {
 
 TEST_F(NameRaceTest, KernelDoesNotDecrementTheLinkCountOfAFileThatWasMoved) {
   const auto unlink_target = [this] {
-    return get_error_number(cluster_.run_task(file_system_.unlink(make_caller(), kRootNodeId, "target")));
+    return get_error_number(
+        cluster_.run_task(file_system_.get_name_changes().unlink(make_caller(), kRootNodeId, "target")));
   };
   for (const bool is_rename : {false, true}) {
     create_remotely("target", proto::FILE_TYPE_REGULAR);
@@ -262,12 +271,93 @@ TEST_F(NameRaceTest, RepetitionTellsTheLinkOfANameFromThatOfADescriptor) {
 TEST_F(NameRaceTest, KernelDoesNotStoreALinkCountOfZero) {
   create_remotely("latest", proto::FILE_TYPE_REGULAR);
   const NodeId node_id = resolve_name("latest");
-  ASSERT_OK(cluster_.run_task(file_system_.get_attributes(make_caller(), node_id)));
+  ASSERT_OK(cluster_.run_task(file_system_.get_attribute_operations().get_attributes(make_caller(), node_id)));
   EXPECT_TRUE(kernel_cache_.invalidated_node_ids.empty());
   replace_remotely("latest", proto::FILE_TYPE_REGULAR);
-  ASSERT_OK_AND_ASSIGN(const Attributes file, cluster_.run_task(file_system_.get_attributes(make_caller(), node_id)));
+  ASSERT_OK_AND_ASSIGN(const Attributes file, cluster_.run_task(file_system_.get_attribute_operations().get_attributes(
+                                                  make_caller(), node_id)));
   EXPECT_EQ(file.link_count(), 0);
   EXPECT_EQ(kernel_cache_.invalidated_node_ids, std::vector{node_id});
+}
+
+class HardLinkRaceTest : public NameRaceTest {
+ protected:
+  void link_remotely() { ASSERT_OK(cluster_.run_task(other_.link({kRootId, "source"}, {kRootId, "target"}))); }
+
+  void unlink_source() {
+    ASSERT_OK(cluster_.run_task(file_system_.get_name_changes().unlink(make_caller(), kRootNodeId, "source")));
+  }
+
+  uint32_t lookup_link_count(uint32_t thread_id) {
+    return cluster_.run_task(file_system_.get_name_lookup().lookup(make_caller(thread_id), kRootNodeId, "target"))
+        .value()
+        .attributes.link_count();
+  }
+
+  const uint64_t file_id_ = create_remotely("source", proto::FILE_TYPE_REGULAR);
+};
+
+TEST_F(HardLinkRaceTest, LookupCountsARemovedNameUntilTheKernelHasDecrementedTheCount) {
+  const ExpectedEvents events{"fuse.removed_name_counted"};
+  link_remotely();
+  const NodeId node_id = resolve_name("source");
+  unlink_source();
+  kernel_cache_.locked_node_ids = {kRootNodeId};
+  cluster_.get_simulator().run_for(1s);
+  EXPECT_EQ(lookup_link_count(kThreadId + 1), 2);
+  ASSERT_OK_AND_ASSIGN(const Attributes file, cluster_.run_task(file_system_.get_attribute_operations().get_attributes(
+                                                  make_caller(kThreadId + 1), node_id)));
+  EXPECT_EQ(file.link_count(), 1);
+  EXPECT_EQ(kernel_cache_.invalidated_node_ids, std::vector{node_id});
+  EXPECT_EQ(lookup_link_count(kThreadId), 1);
+  EXPECT_TRUE(kernel_cache_.refreshed_node_ids.empty());
+}
+
+TEST_F(HardLinkRaceTest, RemovalEndsWhenTheParentIsUnlocked) {
+  link_remotely();
+  resolve_name("source");
+  unlink_source();
+  cluster_.get_simulator().run_for(1ms);
+  EXPECT_EQ(lookup_link_count(kThreadId + 1), 1);
+}
+
+TEST_F(HardLinkRaceTest, CountIsRefreshedIfTheKernelHasRemovedWhatItTookForTheLastName) {
+  const ExpectedEvents events{"fuse.link_count_refreshed"};
+  const NodeId node_id = resolve_name("source");
+  link_remotely();
+  unlink_source();
+  EXPECT_EQ(resolve_name("target", kThreadId + 1), node_id);
+  EXPECT_EQ(kernel_cache_.refreshed_node_ids, std::vector{node_id});
+}
+
+TEST_F(HardLinkRaceTest, RenameGetsTwoNodesIfItsSourceWasRenamedToItsTarget) {
+  const ExpectedEvents events{"fuse.source_renamed_to_target", "fuse.private_open_refused"};
+  for (const uint32_t thread_id : {kThreadId, 0U}) {
+    const NodeId public_id = resolve_name("source", thread_id);
+    rename_remotely("source", "target");
+    const NodeId private_id = resolve_name("target", thread_id);
+    ASSERT_NE(private_id, public_id);
+    EXPECT_EQ(get_error_number(cluster_.run_task(
+                  file_system_.get_open_operations().open_file(make_caller(thread_id), private_id, O_RDONLY))),
+              ESTALE);
+    EXPECT_EQ(resolve_name("target", thread_id), public_id);
+    rename_remotely("target", "source");
+    lookup_names({"target"}, kThreadId + 1);
+    cluster_.get_simulator().run_for(1s);
+  }
+}
+
+TEST_F(HardLinkRaceTest, RenameBetweenTwoNamesOfAFileGetsOneNode) {
+  link_remotely();
+  processes_.call = {SYS_renameat2};
+  EXPECT_EQ(resolve_name("source"), resolve_name("target"));
+}
+
+TEST_F(HardLinkRaceTest, OtherCallGetsThePublicNodeOfARenamedFile) {
+  processes_.call = {SYS_openat};
+  const NodeId node_id = resolve_name("source");
+  rename_remotely("source", "target");
+  EXPECT_EQ(resolve_name("target"), node_id);
 }
 
 TEST_F(NameRaceTest, FormerAncestorGetsAPrivateNode) {
@@ -283,8 +373,9 @@ TEST_F(NameRaceTest, FormerAncestorGetsAPrivateNode) {
   kernel_cache_.locked_node_ids = {kRootNodeId, moved_id};
   for (const int expected_error : {ESTALE, ENOENT}) {
     EXPECT_EQ(resolve_name("x") == public_id, expected_error == ESTALE);
-    EXPECT_EQ(get_error_number(cluster_.run_task(file_system_.lookup(make_caller(), moved_id, "target"))),
-              expected_error);
+    EXPECT_EQ(
+        get_error_number(cluster_.run_task(file_system_.get_name_lookup().lookup(make_caller(), moved_id, "target"))),
+        expected_error);
   }
   resolve_name("child", kThreadId, moved_id);
   EXPECT_NE(resolve_name("x"), public_id);
@@ -296,10 +387,13 @@ TEST_F(NameRaceTest, OutdatedParentIsRefusedUntilTheEntryHasMoved) {
   const FileId parent_id{create_remotely("x")};
   ASSERT_OK(cluster_.run_task(other_.create({parent_id, "y"}, {proto::FILE_TYPE_DIRECTORY})));
   const NodeId parent_node_id = resolve_name("x");
-  kernel_cache_.working_directory_id = resolve_name("y", kThreadId, parent_node_id);
-  ASSERT_OK(cluster_.run_task(file_system_.check_access(make_caller(), kernel_cache_.working_directory_id, X_OK)));
+  const NodeId working_directory_id = resolve_name("y", kThreadId, parent_node_id);
+  processes_.references = {{working_directory_id, ReferenceLevel::kWorkingDirectory}};
+  ASSERT_OK(cluster_.run_task(
+      file_system_.get_attribute_operations().check_access(make_caller(), working_directory_id, X_OK)));
   const auto stat_parent = [&] {
-    return get_error_number(cluster_.run_task(file_system_.get_attributes(make_caller(), parent_node_id)));
+    return get_error_number(
+        cluster_.run_task(file_system_.get_attribute_operations().get_attributes(make_caller(), parent_node_id)));
   };
   ASSERT_OK(cluster_.run_task(other_.rename({parent_id, "y"}, {kRootId, "moved"})));
   EXPECT_EQ(stat_parent(), ESTALE);
@@ -308,7 +402,7 @@ TEST_F(NameRaceTest, OutdatedParentIsRefusedUntilTheEntryHasMoved) {
   kernel_cache_.resolve_names = [this](std::vector<std::string> names) { return resolve_for_repair(names.at(0)); };
   cluster_.get_simulator().run_for(1s);
   EXPECT_EQ(stat_parent(), 0);
-  EXPECT_EQ(resolve_name("moved"), kernel_cache_.working_directory_id);
+  EXPECT_EQ(resolve_name("moved"), working_directory_id);
 }
 
 TEST_F(NameRaceTest, OutdatedParentIsRefusedIfTheCallerIsDelayedAfterARevalidation) {
@@ -317,19 +411,23 @@ TEST_F(NameRaceTest, OutdatedParentIsRefusedIfTheCallerIsDelayedAfterARevalidati
   ASSERT_OK(cluster_.run_task(other_.create({parent_id, "file"}, {proto::FILE_TYPE_REGULAR})));
   const NodeId parent_node_id = resolve_name("x");
   const NodeId file_node_id = resolve_name("file", kThreadId, parent_node_id);
-  kernel_cache_.working_directory_id = resolve_name("y", kThreadId, parent_node_id);
-  ASSERT_OK(cluster_.run_task(file_system_.check_access(make_caller(), kernel_cache_.working_directory_id, X_OK)));
+  const NodeId working_directory_id = resolve_name("y", kThreadId, parent_node_id);
+  processes_.references = {{working_directory_id, ReferenceLevel::kWorkingDirectory}};
+  ASSERT_OK(cluster_.run_task(
+      file_system_.get_attribute_operations().check_access(make_caller(), working_directory_id, X_OK)));
   ASSERT_OK(cluster_.run_task(other_.rename({parent_id, "y"}, {kRootId, "moved"})));
   EXPECT_EQ(resolve_name("file", kThreadId, parent_node_id), file_node_id);
   cluster_.get_simulator().run_for(1s);
-  EXPECT_EQ(get_error_number(cluster_.run_task(file_system_.get_attributes(make_caller(), file_node_id))), ESTALE);
+  EXPECT_EQ(get_error_number(
+                cluster_.run_task(file_system_.get_attribute_operations().get_attributes(make_caller(), file_node_id))),
+            ESTALE);
 }
 
 TEST_F(NameRaceTest, RemoteRenameReturnsAfterTheEntryHasMoved) {
   const ExpectedEvents events{"lease.change_announced"};
   create_remotely("run");
   const NodeId node_id = resolve_name("run");
-  ASSERT_OK(cluster_.run_task(file_system_.check_access(make_caller(), node_id, X_OK)));
+  ASSERT_OK(cluster_.run_task(file_system_.get_attribute_operations().check_access(make_caller(), node_id, X_OK)));
   kernel_cache_.resolve_names = [this](std::vector<std::string> names) { return resolve_for_repair(names.at(0)); };
   rename_remotely("run", "done");
   EXPECT_EQ(resolve_name("done"), node_id);
@@ -338,11 +436,12 @@ TEST_F(NameRaceTest, RemoteRenameReturnsAfterTheEntryHasMoved) {
 TEST_F(NameRaceTest, UnmountEndsTheWaitOfARemoteRename) {
   const ExpectedEvents events{"lease.change_announced"};
   create_remotely("run");
-  auto mount =
-      std::make_unique<MountedFileSystem>(cluster_.add_client().get_client(), kernel_cache_, FileSystemOptions{});
+  auto mount = std::make_unique<MountedFileSystem>(cluster_.add_client().get_client(), kernel_cache_, processes_,
+                                                   FileSystemOptions{});
   active_file_system_ = mount.get();
-  ASSERT_OK_AND_ASSIGN(const NodeEntry entry, cluster_.run_task(mount->lookup(make_caller(), kRootNodeId, "run")));
-  ASSERT_OK(cluster_.run_task(mount->check_access(make_caller(), entry.node_id, X_OK)));
+  ASSERT_OK_AND_ASSIGN(const NodeEntry entry,
+                       cluster_.run_task(mount->get_name_lookup().lookup(make_caller(), kRootNodeId, "run")));
+  ASSERT_OK(cluster_.run_task(mount->get_attribute_operations().check_access(make_caller(), entry.node_id, X_OK)));
   std::optional<Result<Attributes>> renamed;
   TaskScope scope;
   scope.spawn(store_result(other_.rename({kRootId, "run"}, {kRootId, "done"}), renamed));
@@ -355,17 +454,44 @@ TEST_F(NameRaceTest, UnmountEndsTheWaitOfARemoteRename) {
   EXPECT_OK(*renamed);
 }
 
+TEST_F(NameRaceTest, DeniedLookupKeepsTheEntryOfAMountPoint) {
+  const ExpectedEvents events{"fuse.mount_point_kept"};
+  ASSERT_OK(cluster_.run_task(other_.set_attributes(kRootId, {.mode = 0700})));
+  processes_.mount_points = {{"mounted"}};
+  for (const auto& [name, expected_error] : {std::pair("mounted", ENOMEM), std::pair("other", EACCES)}) {
+    create_remotely(name);
+    resolve_name(name);
+    EXPECT_EQ(
+        get_error_number(cluster_.run_task(file_system_.get_name_lookup().lookup({.user_id = 1}, kRootNodeId, name))),
+        expected_error);
+  }
+}
+
+TEST_F(NameRaceTest, DirectoryIsMonitoredOnlyWhileScansFindAReference) {
+  for (const char* name : {"held", "unused"}) create_remotely(name);
+  const NodeId held_id = resolve_name("held");
+  resolve_name("unused");
+  processes_.references = {{held_id}};
+  MountState& mount = file_system_.get_state();
+  EXPECT_EQ(mount.references.list_directories().size(), 2);
+  cluster_.get_simulator().run_for(10s);
+  EXPECT_EQ(mount.references.list_directories(), std::vector{&mount.nodes.get_node(held_id)});
+}
+
 TEST_F(NameRaceTest, EntryOfAWorkingDirectoryIsRestoredAfterADeniedLookup) {
   const ExpectedEvents events{"fuse.entry_restored"};
   create_remotely("run");
   ASSERT_OK(cluster_.run_task(other_.set_attributes(kRootId, {.mode = 0700})));
-  ASSERT_OK(cluster_.run_task(file_system_.check_access(make_caller(), resolve_name("run"), X_OK)));
+  ASSERT_OK(cluster_.run_task(
+      file_system_.get_attribute_operations().check_access(make_caller(), resolve_name("run"), X_OK)));
   std::vector<std::string> resolved_names;
   kernel_cache_.resolve_names = [&](std::vector<std::string> names) {
     resolved_names = std::move(names);
     return resolve_for_repair(resolved_names.at(0));
   };
-  EXPECT_EQ(get_error_number(cluster_.run_task(file_system_.lookup({.user_id = 1}, kRootNodeId, "run"))), EACCES);
+  EXPECT_EQ(
+      get_error_number(cluster_.run_task(file_system_.get_name_lookup().lookup({.user_id = 1}, kRootNodeId, "run"))),
+      EACCES);
   cluster_.get_simulator().run_for(10ms);
   EXPECT_EQ(resolved_names, std::vector<std::string>{"run"});
 }

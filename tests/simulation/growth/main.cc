@@ -1,6 +1,7 @@
 // Grows a simulated cluster with the production options under the pipeline mix. The simulator models network and disk
-// delays but no CPU time, so the latencies show the protocol's round trips and waits alone.
+// delays, so the latencies show the protocol's round trips and waits alone. CPU time is measured, but delays nothing.
 #include <CLI/CLI.hpp>
+#include <unordered_map>
 
 #include "bench/bench.h"
 #include "common/event_counter.h"
@@ -18,6 +19,7 @@ struct GrowthOptions {
   uint64_t seed = 1;
   size_t server_count = 750;
   size_t added_server_count = 250;
+  uint32_t shards_per_server = 8;
   size_t client_count = 100;
   size_t slow_server_count = 0;
   ShardOptions shard;
@@ -30,9 +32,18 @@ struct GrowthOptions {
                             .preload_count = 160'000};
 };
 
+struct CpuUsage {
+  Duration total{};
+  Duration longest_event{};
+};
+
 struct Checkpoint {
   int64_t unix_second = 0;
   std::map<std::string, uint64_t> event_counts;
+  std::vector<CpuUsage> server_usages;  // Since the previous checkpoint.
+  uint64_t map_version = 0;
+  uint64_t sent_bytes = 0;
+  size_t connection_count = 0;
 };
 
 class GrowthRun {
@@ -41,10 +52,16 @@ class GrowthRun {
       : options_(options),
         cluster_({.seed = options.seed,
                   .server_count = options.server_count,
-                  .server = {.cluster_id = 1, .shard = options.shard}}),
+                  .shards_per_server = options.shards_per_server,
+                  .server = {.cluster_id = 1, .shard = options.shard},
+                  .creates_wide_directories = options.shard.creates_wide_directories}),
         coordinator_(cluster_.get_simulator().add_process("coordinator", {.role = Role::kClient})) {}
 
   Status execute() {
+    cluster_.get_simulator().set_cpu_observer([this](const SimulatedProcess& process, Duration duration) {
+      CpuUsage& usage = cpu_usages_[&process];
+      usage = {usage.total + duration, std::max(usage.longest_event, duration)};
+    });
     HLFS_TRY_ASSIGN(bench_, bench::Bench::create(options_.bench, options_.client_count));
     for (size_t index = 0; index < options_.client_count; ++index) start_generator(index);
     bench::BenchHooks hooks;
@@ -79,7 +96,15 @@ class GrowthRun {
   Task<Checkpoint> wait_for_next_second() {
     const int64_t second = coordinator_.get_wall_time() / kNanosecondsPerSecond + 1;
     co_await sleep_for(coordinator_, Duration(second * kNanosecondsPerSecond - coordinator_.get_wall_time()));
-    co_return Checkpoint{second, get_event_counts()};
+    Checkpoint checkpoint{.unix_second = second,
+                          .event_counts = get_event_counts(),
+                          .map_version = cluster_.get_server(0).find_server()->get_maps().get_map()->version(),
+                          .sent_bytes = cluster_.get_network().get_sent_bytes(),
+                          .connection_count = cluster_.get_network().get_connection_count()};
+    for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
+      checkpoint.server_usages.push_back(std::exchange(cpu_usages_[&cluster_.get_server(index).get_process()], {}));
+    }
+    co_return checkpoint;
   }
 
   Task<Status> grow_cluster() {
@@ -111,9 +136,29 @@ class GrowthRun {
     };
     fmt::print("{}: {:.2f} messages and {:.2f} log writes per operation\n{}\n", name,
                count_per_operation("rpc.message_received"), count_per_operation("log.synced"), describe_report(report));
+    print_costs(begin, end);
+  }
+
+  static void print_costs(const Checkpoint& begin, const Checkpoint& end) {
+    std::vector<CpuUsage> usages = end.server_usages;
+    const auto seconds = static_cast<double>(end.unix_second - begin.unix_second);
+    const auto server_count = static_cast<double>(usages.size());
+    const auto describe_servers = [&usages](Duration CpuUsage::* field, double factor) {
+      std::ranges::sort(usages, {}, field);
+      return fmt::format("median {:.1f}, maximum {:.1f}", to_seconds(usages[usages.size() / 2].*field) * factor,
+                         to_seconds(usages.back().*field) * factor);
+    };
+    fmt::print("a server's CPU time, % of a core: {}; its longest event, ms: {}\n",
+               describe_servers(&CpuUsage::total, 100 / seconds), describe_servers(&CpuUsage::longest_event, 1000));
+    fmt::print("{:.0f} kB/s and {:.0f} connections per server; {} map versions; {} elections\n\n",
+               static_cast<double>(end.sent_bytes - begin.sent_bytes) / 1000 / seconds / server_count,
+               static_cast<double>(end.connection_count) / server_count, end.map_version - begin.map_version,
+               end.event_counts.at("raft.leader_elected") - begin.event_counts.at("raft.leader_elected"));
+    std::fflush(stdout);
   }
 
   GrowthOptions options_;
+  std::unordered_map<const SimulatedProcess*, CpuUsage> cpu_usages_;
   SimulatedCluster cluster_;
   SimulatedProcess& coordinator_;
   std::deque<Client> clients_;
@@ -133,6 +178,7 @@ int run_command(int argument_count, char** arguments) {
   application.add_option("--seed", options.seed);
   application.add_option("--servers", options.server_count)->check(CLI::PositiveNumber);
   application.add_option("--added-servers", options.added_server_count)->check(CLI::PositiveNumber);
+  application.add_option("--shards-per-server", options.shards_per_server)->check(CLI::PositiveNumber);
   application.add_option("--clients", options.client_count)->check(CLI::PositiveNumber);
   application.add_option("--workers", options.bench.worker_count);
   application.add_option("--rate", options.bench.rate, "Operations per simulated second");
@@ -140,7 +186,7 @@ int run_command(int argument_count, char** arguments) {
   application.add_option("--preload-bytes", options.bench.preload_size.minimum, "The size of an archived file");
   application.add_option("--slow-servers", options.slow_server_count, "Added servers with a 100 times slower disk");
   application.add_option("--grant-all-shards", options.shard.grant_all_shard_count);
-  application.add_option("--wide-layout-shards", options.shard.wide_layout_shard_count);
+  application.add_flag("--wide-directories", options.shard.creates_wide_directories);
   CLI11_PARSE(application, argument_count, arguments);
   options.bench.preload_size.maximum = options.bench.preload_size.minimum;
 

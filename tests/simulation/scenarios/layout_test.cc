@@ -188,6 +188,12 @@ TEST_P(OperationScenario, InterruptedRenameOrUnlinkLeavesNoBlockingEntry) {
     expect_success(make_link(temporary, report));
     expect_name(report, later_id, 2);
     finish_rebalance();
+    // If the leadership returned during the next operation, a recovery would commit that without reaching the step.
+    const auto leads_home = [this] {
+      ReplicaHost* host = cluster_.get_server(2).find_server()->find_replica_host();
+      return host != nullptr && host->find_service(ShardId{2}).has_value();
+    };
+    ASSERT_TRUE(simulator_.run_until(leads_home, 1min));
   }
 }
 

@@ -63,7 +63,7 @@ TEST_P(LongDelayScenario, RepairThatArrivesAfterTheNextMoveChangesNoEntry) {
   const auto read_entry = [&] {
     ShardCall lookup = router.make_call(1min);
     *lookup.request.mutable_lookup()->mutable_name() = name;
-    return cluster_.run_task(router.call_holder(name, lookup)).value().entry();
+    return cluster_.run_task(router.call_holder(name, lookup)).value().lookup().entry();
   };
   const proto::Entry old_entry = read_entry();
   expect_success(make_unlink(original));
@@ -107,7 +107,7 @@ TEST_P(LongDelayScenario, AppendOfClientPausedPastItsRecordIsNotRepeated) {
   const PendingOutcome outcome = start_operation(other_client_, make_append(file_id, 10, 1));
   const uint64_t sync_count = get_event_count("log.synced");
   ASSERT_TRUE(simulator_.run_until([&] { return get_event_count("log.synced") > sync_count; }, 1s));
-  other_client_.get_process().pause();
+  other_client_.get_process().pause(PauseMode::kStoppedClocks);
   cluster_.get_network().reset_connections(other_client_.get_process());
   const uint64_t expiry_count = get_event_count("client_record.expired");
   simulator_.run_for(2 * kClientRecordLifetime + 1min);
@@ -123,9 +123,20 @@ TEST_P(LongDelayScenario, AppendOfClientPausedPastItsRecordIsNotRepeated) {
 TEST_P(LongDelayScenario, FirstMutationOfClientIsRetriedAfterRecordsExpired) {
   const ExpectedEvents events{"client_record.old_request_refused"};
   const FileId file_id = create_file(find_name_on(ShardId{1}, "file"));
+  // By its own clock, the client's log index of the shard stays recent.
+  client_.get_process().pause(PauseMode::kStoppedClocks);
   simulator_.run_for(2 * kClientRecordLifetime + 1min);
-  EXPECT_OK(cluster_.execute(cluster_.add_client(), make_link(file_id, find_name_on(ShardId{1}, "link"))));
-  EXPECT_EQ(expect_success(make_get_attributes(file_id)).file().link_count(), 2);
+  client_.get_process().resume();
+  expect_success(make_link(file_id, find_name_on(ShardId{1}, "link")));
+
+  // A new client loses the reply to its first mutation.
+  SimulatedClient& new_client = cluster_.add_client();
+  cluster_.set_step_hook([&](ProtocolStep step) -> Task<> {
+    if (step.name == "operation.prepared") cluster_.get_network().reset_connections(new_client.get_process());
+    co_return;
+  });
+  EXPECT_OK(cluster_.execute(new_client, make_link(file_id, find_name_on(ShardId{2}, "link"))));
+  EXPECT_EQ(expect_success(make_get_attributes(file_id)).file().link_count(), 3);
 }
 
 // The log never waits for a new segment, so a leader with slow disk jobs keeps its leadership.
@@ -155,6 +166,9 @@ TEST_P(SlowDiskScenario, MoveThatWaitsTooLongForAdmissionIsRepeated) {
   start_rebalance();
   simulator_.run_for(2min);
   cluster_.heal_faults();
+  // The fault lasts until the running jobs end, and one can take 20 times job_latency.
+  SimulatedServer& server = cluster_.get_server(kNewShard);
+  simulator_.run_for(server.get_drive().get_last_job_end_time() - server.get_process().get_time());
   finish_rebalance();
   for (const FileId file_id : file_ids) EXPECT_EQ(expect_success(make_read(file_id, 0, 2000)).length(), 1000);
 }

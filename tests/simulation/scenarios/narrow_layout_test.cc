@@ -9,22 +9,28 @@ namespace hlfs::history {
 namespace {
 
 constexpr size_t kWideningEntryCount = 4;
-constexpr uint64_t kWideningFileBytes = 100'000;
+constexpr uint64_t kWideningBytes = 100'000;
+constexpr size_t kHotRequestCount = 20;
 
 class NarrowScenario : public Scenario {
  protected:
-  explicit NarrowScenario(size_t batch_row_count = ShardOptions().batch_row_count)
+  explicit NarrowScenario(size_t batch_row_count = ShardOptions().batch_row_count, size_t hot_request_count = SIZE_MAX,
+                          uint64_t widening_bytes = kWideningBytes)
       : Scenario({.server_count = 8,
                   .server = {.cluster_id = 1,
-                             .shard = {.wide_layout_shard_count = 0,
-                                       .widening_entry_count = kWideningEntryCount,
-                                       .widening_file_bytes = kWideningFileBytes,
-                                       .batch_row_count = batch_row_count}}}) {}
+                             .shard = {.widening_entry_count = kWideningEntryCount,
+                                       .widening_bytes = widening_bytes,
+                                       .hot_request_count = hot_request_count,
+                                       .batch_row_count = batch_row_count}},
+                  .creates_wide_directories = false}) {}
 
   EntryName get_name(size_t index) const { return {directory_id_, fmt::format("file{}", index)}; }
   size_t count_narrow_buckets() {
     return BucketSet(cluster_.run_task(client_.get_client().get_attributes(directory_id_)).value().narrow_buckets())
         .get_bucket_count();
+  }
+  Bucket get_anchor(FileId directory_id) {
+    return cluster_.run_task(client_.get_client().get_attributes(directory_id)).value().anchor_bucket();
   }
   // Also expects that every file is on the holder of its name.
   size_t count_holders(size_t file_count) {
@@ -44,29 +50,90 @@ class NarrowScenario : public Scenario {
     while_running();
     for (const PendingOutcome& outcome : outcomes) EXPECT_OK(wait_for_outcome(outcome));
   }
+  // Makes the directory hot.
+  void look_up_files_concurrently(size_t file_count, const std::function<void()>& while_running = [] {}) {
+    std::vector<PendingOutcome> outcomes;
+    while (outcomes.size() < file_count * kHotRequestCount) {
+      outcomes.push_back(start_operation(client_, make_lookup(get_name(outcomes.size() % file_count))));
+    }
+    while_running();
+    for (const PendingOutcome& outcome : outcomes) EXPECT_OK(wait_for_outcome(outcome));
+  }
 };
 
 TEST_P(NarrowScenario, DirectoryIsNarrowUntilAHolderReachesTheLimit) {
   size_t file_count = 0;
   while (file_count < kWideningEntryCount) create_file(get_name(file_count++));
   EXPECT_EQ(count_narrow_buckets(), kBucketCount);
-  // One more entry than this exceeds the limit on some holder.
-  while (file_count <= kNarrowWidth * kWideningEntryCount) create_file(get_name(file_count++));
+  EXPECT_EQ(count_holders(file_count), 1);
+  create_file(get_name(file_count++));
   simulator_.run_for(1s);
   EXPECT_LE(count_narrow_buckets(), file_count);
   while (file_count < 100) create_file(get_name(file_count++));
   EXPECT_EQ(count_holders(file_count), 8);
 }
 
-TEST_P(NarrowScenario, LargeFileWidensItsDirectory) {
-  const FileId file_id = create_file(get_name(0), kWideningFileBytes - 2);
-  expect_success(make_append(file_id, 1, 1));
+TEST_P(NarrowScenario, NextFileAfterTheByteLimitWidensTheDirectory) {
+  const FileId file_id = create_file(get_name(9), kWideningBytes - 1000);
+  create_file(get_name(1));
+  expect_success(make_append(file_id, 2000, 1));
+  expect_success(make_rename(get_name(9), get_name(0)));
   simulator_.run_for(1s);
   EXPECT_EQ(count_narrow_buckets(), kBucketCount);
-  expect_success(make_append(file_id, 1, 2));
+  EXPECT_EQ(count_holders(2), 1);
+  create_file(get_name(2));
   simulator_.run_for(1s);
-  EXPECT_EQ(count_narrow_buckets(), 1);
-  EXPECT_EQ(count_holders(1), 1);
+  EXPECT_LE(count_narrow_buckets(), 3);
+}
+
+TEST_P(NarrowScenario, DirectoryWithShortLivedFilesWidens) {
+  std::set<ShardId> holders;
+  for (size_t index = 0; index < 150; ++index) {
+    create_file(get_name(index));
+    holders.insert(locate_file(get_name(index)).holder);
+    if (index < 8 * kWideningEntryCount) EXPECT_EQ(holders.size(), 1);
+    expect_success(make_unlink(get_name(index)));
+  }
+  EXPECT_EQ(holders.size(), 8);
+}
+
+TEST_P(NarrowScenario, OnlyTheFirstTwoSubdirectoriesInheritTheAnchor) {
+  const auto expect_own_anchor = [&](const EntryName& name) {
+    EXPECT_EQ(get_anchor(create_directory(name)), get_bucket(hash_name(name.directory_id, name.name)));
+  };
+  const FileId first_id = create_directory(get_name(0));
+  EXPECT_EQ(get_anchor(first_id), get_anchor(directory_id_));
+  const FileId deepest_id = create_directory({create_directory({first_id, "nested"}), "nested"});
+  EXPECT_EQ(get_anchor(deepest_id), get_anchor(directory_id_));
+  expect_own_anchor({deepest_id, "nested"});
+  expect_success(make_rename(get_name(0), {kRootId, "published"}));
+  EXPECT_EQ(get_anchor(create_directory(get_name(1))), get_anchor(directory_id_));
+  expect_own_anchor(get_name(2));
+  const FileId third_id{locate_file(get_name(2)).attributes.file_id()};
+  EXPECT_EQ(get_anchor(create_directory({third_id, "nested"})), get_anchor(third_id));
+}
+
+TEST_P(NarrowScenario, GrowthMovesAProportionalShareOfDirectoriesToTheNewServers) {
+  std::vector<std::pair<EntryName, ShardId>> files;
+  std::map<ShardId, int> file_counts;
+  for (size_t index = 0; index < 300; ++index) {
+    const EntryName name{create_directory(get_name(index)), "file"};
+    create_file(name);
+    ++file_counts[files.emplace_back(name, locate_file(name).home).second];
+  }
+  EXPECT_EQ(file_counts.size(), 8);
+  // The tolerances are four standard deviations.
+  for (const auto& [shard, file_count] : file_counts) EXPECT_NEAR(file_count, 37.5, 23) << shard;
+  start_rebalance(2);
+  finish_rebalance();
+  int moved_count = 0;
+  for (const auto& [name, old_home] : files) {
+    const ShardId home = locate_file(name).home;
+    if (home == old_home) continue;
+    EXPECT_GE(home, 8U);
+    ++moved_count;
+  }
+  EXPECT_NEAR(moved_count, 60, 28);
 }
 
 TEST_P(NarrowScenario, ConcurrentCreatesKeepFewNarrowBucketsAndMoveNoFile) {
@@ -76,7 +143,7 @@ TEST_P(NarrowScenario, ConcurrentCreatesKeepFewNarrowBucketsAndMoveNoFile) {
     if (is_forced()) EXPECT_FALSE(step.name.starts_with("move.")) << step.name;
   };
   create_files_concurrently(200);
-  EXPECT_LE(count_narrow_buckets(), 2 * kWideningEntryCount * kNarrowWidth);
+  EXPECT_LE(count_narrow_buckets(), 2 * kWideningEntryCount);
   finish_rebalance();
   EXPECT_EQ(count_holders(200), 8);
 }
@@ -106,6 +173,84 @@ INSTANTIATE_TEST_SUITE_P(, NarrowScenario,
                                          Timing{.step = "widening.prepared"}, Timing{.step = "widening.committed"}),
                          get_timing_name);
 
+class RenamingDirectoryScenario : public NarrowScenario {
+ protected:
+  RenamingDirectoryScenario() : NarrowScenario(ShardOptions().batch_row_count, kHotRequestCount, 1 << 30) {}
+
+  void publish_files(size_t begin_index, size_t end_index, size_t file_bytes) {
+    for (size_t index = begin_index; index < end_index; ++index) {
+      create_file(get_name(1000 + index), file_bytes);
+      expect_success(make_rename(get_name(1000 + index), get_name(index)));
+    }
+    simulator_.run_for(1s);
+  }
+};
+
+TEST_P(RenamingDirectoryScenario, RenamesOfLargeFilesPostponeTheWidening) {
+  constexpr size_t kEntryLimit = 16 * kWideningEntryCount;
+  publish_files(0, kEntryLimit - 1, 400'000);
+  EXPECT_EQ(count_narrow_buckets(), kBucketCount);
+  publish_files(kEntryLimit - 1, kEntryLimit + 1, 400'000);
+  EXPECT_LE(count_narrow_buckets(), kEntryLimit + 2);
+}
+
+TEST_P(RenamingDirectoryScenario, RenamesOfSmallFilesDoNot) {
+  publish_files(0, kWideningEntryCount + 1, 20'000);
+  EXPECT_LT(count_narrow_buckets(), kBucketCount);
+}
+
+TEST_P(RenamingDirectoryScenario, ReadersStillWidenTheDirectory) {
+  publish_files(0, 2 * kWideningEntryCount, 400'000);
+  for (size_t index = 0; index < 300; ++index) expect_success(make_lookup(get_name(index % (2 * kWideningEntryCount))));
+  simulator_.run_for(1s);
+  EXPECT_EQ(count_narrow_buckets(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(, RenamingDirectoryScenario, testing::Values(Timing{.step = "widening.committed"}),
+                         get_timing_name);
+
+// A handoff takes two entries, so the narrow buckets leave in several transactions.
+class HotDirectoryScenario : public NarrowScenario {
+ protected:
+  HotDirectoryScenario() : NarrowScenario(2, kHotRequestCount) {}
+};
+
+TEST_P(HotDirectoryScenario, HotDirectorySpreadsItsFilesAcrossAPowerLoss) {
+  create_files_concurrently(kWideningEntryCount + 1);
+  simulator_.run_for(1s);
+  hold_step({directory_id_});
+  look_up_files_concurrently(kWideningEntryCount, [this] {
+    wait_for_step(10ms);
+    interrupt_server(get_held_server());
+  });
+  for (size_t batch_index = 0; batch_index <= kWideningEntryCount; ++batch_index) {
+    look_up_files_concurrently(kWideningEntryCount + 1);
+    simulator_.run_for(1s);
+  }
+  finish_rebalance();
+  EXPECT_EQ(count_narrow_buckets(), 0);
+  EXPECT_GT(count_holders(kWideningEntryCount), 1);
+}
+
+TEST_P(HotDirectoryScenario, HotFilesLeaveAShardThatHasOtherLinksToThem) {
+  const FileId subdirectory_id = create_directory({directory_id_, "links"});  // It inherits the anchor.
+  for (size_t index = 0; index < kWideningEntryCount - 1; ++index) {
+    create_file(get_name(index));
+    expect_success(make_link(get_name(index), {subdirectory_id, std::to_string(index)}));
+  }
+  for (size_t batch_index = 0; batch_index < kWideningEntryCount; ++batch_index) {
+    look_up_files_concurrently(kWideningEntryCount - 1);
+    simulator_.run_for(1s);
+  }
+  finish_rebalance();
+  EXPECT_GT(count_holders(kWideningEntryCount - 1), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(, HotDirectoryScenario,
+                         testing::Values(Timing{.seed = 1}, Timing{.seed = 2, .has_lazy_grants = true},
+                                         Timing{.step = "widening.prepared"}, Timing{.step = "widening.committed"}),
+                         get_timing_name);
+
 // Each transaction of a handoff ends with the bucket of its first entry.
 class SingleEntryHandoffScenario : public NarrowScenario {
  protected:
@@ -115,21 +260,19 @@ class SingleEntryHandoffScenario : public NarrowScenario {
 INSTANTIATE_TEST_SUITE_P(, SingleEntryHandoffScenario, testing::Values(Timing{.step = "forced"}), get_timing_name);
 
 TEST_P(SingleEntryHandoffScenario, HolderWithoutEmptyBucketTakesEntriesAfterTheWidening) {
-  // The new owner of a partition adopts only its first bucket.
-  std::vector<EntryName> names;
-  for (Bucket bucket = 0; bucket < kBucketCount; bucket += kBucketCount / kNarrowWidth) {
-    create_file(names.emplace_back(find_name(directory_id_, "first", [bucket](const EntryName& name) {
-      return get_bucket(hash_name(name.directory_id, name.name)) == bucket;
-    })));
-  }
-  start_rebalance(8);
+  // The new owner of the anchor adopts only the first bucket.
+  const EntryName name = find_name(directory_id_, "first", [](const EntryName& candidate) {
+    return get_bucket(hash_name(candidate.directory_id, candidate.name)) == 0;
+  });
+  create_file(name);
+  const ShardId old_holder = locate_file(name).holder;
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin().remove_servers({ServerId{old_holder}})));
   finish_rebalance();
+  ASSERT_NE(locate_file(name).holder, old_holder);
   const ExpectedEvents events{"widening.committed"};
-  for (const EntryName& name : names) {
-    // These temporary names share the bucket of `name`.
-    for (size_t index = 0; index < 2 * kWideningEntryCount; ++index) {
-      create_file({directory_id_, fmt::format(".{}.a{:05}", name.name, index)});
-    }
+  // These temporary names share the bucket of `name`.
+  for (size_t index = 0; index < 2 * kWideningEntryCount; ++index) {
+    create_file({directory_id_, fmt::format(".{}.a{:05}", name.name, index)});
   }
 }
 

@@ -1,4 +1,4 @@
-// The recovery of staged transactions. Every test also ends with a check of its history and with fsck.
+// The recovery of provisional transactions. Every test also ends with a check of its history and with fsck.
 #include "shard/shard.h"
 #include "simulation/scenarios/scenario.h"
 #include "support/expected_events.h"
@@ -14,8 +14,7 @@ class ParallelCommitScenario : public Scenario {
  protected:
   explicit ParallelCommitScenario(SimulatedClusterOptions options = {}) : Scenario(std::move(options)) {
     // The only server without a replica of kHome, so that its faults leave the coordinator's log alone.
-    const ClusterMapHandle map = cluster_.fetch_map().value();
-    while (std::ranges::count(map->shards(kHome).members(), holder_.value) > 0) holder_ = ShardId{holder_ + 1};
+    holder_ = find_server_without_replica(kHome);
     target_ = find_name_on(holder_, "target");
     // Acquires the holder's grant and opens the connections.
     expect_success(make_link(source_, target_));
@@ -23,6 +22,12 @@ class ParallelCommitScenario : public Scenario {
     simulator_.run_for(5s);
   }
 
+  ShardId find_server_without_replica(ShardId shard) {
+    const ClusterMapHandle map = cluster_.fetch_map().value();
+    uint32_t server = 0;
+    while (std::ranges::count(map->shards(shard).members(), server) > 0) ++server;
+    return ShardId{server};
+  }
   SimulatedProcess& get_process(ShardId shard) { return cluster_.get_server(shard).get_process(); }
   void wait_for_event(const std::string& name) {
     const uint64_t count = get_event_count(name);
@@ -152,14 +157,14 @@ TEST_P(ParallelCommitScenario, AbortAfterTimeoutIsLoggedBeforeItIsRevealed) {
 }
 
 TEST_P(ParallelCommitScenario, DeposedCoordinatorDoesNotCommitWithLateIntent) {
-  const ExpectedEvents events{"transaction.decision_logged_without_lease"};
+  const ExpectedEvents events{"transaction.fenced_prepare_refused"};
   SimulatedNetwork& network = cluster_.get_network();
   start_link_with_delayed_prepare();
   // After its pause, the coordinator hears from the participant, but not from its successor.
   for (uint32_t shard = 0; shard < kNewShard; ++shard) {
     if (shard != kHome && shard != holder_) network.partition(get_process(ShardId{shard}), get_process(kHome));
   }
-  get_process(kHome).pause();
+  get_process(kHome).pause(PauseMode::kStoppedClocks);
   wait_for_event("transaction.recovery_aborted");
   network.heal(get_process(kHome), get_process(holder_));
   simulator_.run_for(150ms);
@@ -167,6 +172,55 @@ TEST_P(ParallelCommitScenario, DeposedCoordinatorDoesNotCommitWithLateIntent) {
   simulator_.run_for(1s);
   network.heal_all();
   expect_name(source_, file_id_, 1);
+}
+
+TEST_P(ParallelCommitScenario, RenameOnAPausedMachineLeavesTheFileOneName) {
+  const ExpectedEvents events{"transaction.fenced_prepare_refused"};
+  SimulatedNetwork& network = cluster_.get_network();
+  expect_success(make_rename(source_, target_));
+  network.get_options().reset_after_partition_probability = 0;
+  network.partition_one_way(get_process(kHome), get_process(holder_));
+  const PendingOutcome rename = start_operation(client_, make_rename(target_, source_));
+  simulator_.run_for(20ms);
+  for (uint32_t shard = 0; shard < kNewShard; ++shard) {
+    if (shard != kHome && shard != holder_) network.partition(get_process(ShardId{shard}), get_process(kHome));
+  }
+  const std::vector machine{&get_process(kHome), &client_.get_process()};
+  for (SimulatedProcess* process : machine) process->pause(PauseMode::kStoppedClocks);
+  wait_for_event("transaction.recovery_aborted");
+  simulator_.run_for(100ms);
+  network.heal(get_process(kHome), get_process(holder_));
+  for (SimulatedProcess* process : machine) process->resume();
+  EXPECT_OK(wait_for_outcome(rename));
+  network.heal_all();
+  simulator_.run_for(5s);
+  expect_name(source_, file_id_, 1);
+}
+
+TEST_P(ParallelCommitScenario, FenceSurvivesAPowerLossOfTheParticipant) {
+  SimulatedProcess& process = simulator_.add_process("coordinator");
+  Client coordinator(process, process.get_network(), {get_process(kHome).get_address()}, {});
+  ASSERT_OK(cluster_.run_task(coordinator.connect()));
+  Router& router = coordinator.get_router();
+  proto::TransactionId transaction_id;
+  transaction_id.set_coordinator(kNewShard);
+  transaction_id.set_term(7);
+  ShardCall query = router.make_call(1min);
+  *query.request.mutable_query_intent()->mutable_transaction_id() = transaction_id;
+  ASSERT_OK(cluster_.run_task(router.call_shard(holder_, query)));
+  for (size_t index = 0; index < kNewShard; ++index) interrupt_server(cluster_.get_server(index));
+  simulator_.run_for(10s);
+
+  for (const Term term : {6, 7}) {
+    const ExpectedEvents events{"transaction.fenced_prepare_refused"};
+    transaction_id.set_term(term);
+    ShardCall prepare = router.make_call(5s);
+    proto::Intent& intent = *prepare.request.mutable_prepare()->mutable_intent();
+    *intent.mutable_transaction_id() = transaction_id;
+    *intent.mutable_action()->mutable_put_entry()->mutable_name() =
+        router.make_name_reference(target_.directory_id, target_.name);
+    EXPECT_FALSE(cluster_.run_task(router.call_shard(holder_, prepare)).has_value());
+  }
 }
 
 // A recovery would query that shard forever, with the file locked.
@@ -187,6 +241,125 @@ TEST_P(ParallelCommitScenario, LinkWithHintToUnknownShardLeavesTheFileReadable) 
   expect_name(source_, file_id_, 1);
 }
 
+// A deposed leader completes a request with another shard's answer, which its successor's changes have affected. The
+// request arrived while that leader was current, so its attestation is valid.
+class DeposedLeaderScenario : public ParallelCommitScenario {
+ protected:
+  DeposedLeaderScenario() { network_.get_options().reset_after_partition_probability = 0; }
+
+  // Lets the request of `client_` arrive at the leader of `shard`, and then pauses the machine of both.
+  void pause_leader_and_client(ShardId shard = kHome) {
+    simulator_.run_for(20ms);
+    for (uint32_t index = 0; index < kNewShard; ++index) {
+      if (index != shard) network_.partition(get_process(ShardId{index}), get_process(shard));
+    }
+    get_process(shard).pause(PauseMode::kStoppedClocks);
+    client_.get_process().pause(PauseMode::kStoppedClocks);
+  }
+  // The leader hears from `peer`, which has no replica of `shard`, and answers before it learns of its successor.
+  void resume_leader_and_client(ShardId peer, ShardId shard = kHome) {
+    network_.heal(get_process(shard), get_process(peer));
+    get_process(shard).resume();
+    simulator_.run_for(600ms);
+    client_.get_process().resume();
+    network_.heal_all();
+  }
+  bool has_role(proto::ReplicaRole role) {
+    Server* server = cluster_.get_server(kHome).find_server();
+    return server != nullptr && std::ranges::any_of(server->get_status(false).replicas(), [=](const auto& replica) {
+             return replica.shard() == kHome && replica.role() == role;
+           });
+  }
+
+  SimulatedNetwork& network_ = cluster_.get_network();
+  SimulatedProcess& leader_ = get_process(kHome);
+};
+
+INSTANTIATE_TEST_SUITE_P(, DeposedLeaderScenario, testing::Values(Timing{.step = "forced"}), get_timing_name);
+
+// The coordinator has deleted its commit record, and therefore reports an abort.
+TEST_P(DeposedLeaderScenario, ParticipantDoesNotHideAnAcknowledgedLink) {
+  create_file(target_);
+  const EntryName name = find_name_on(kHome, "link");
+  cluster_.set_step_hook([this](ProtocolStep step) -> Task<> {
+    if (step.name == "operation.prepared") network_.partition(get_process(holder_), leader_);
+    co_return;
+  });
+  ASSERT_OK(execute_other(make_link(target_, name)));
+  cluster_.set_step_hook([](ProtocolStep /*step*/) -> Task<> { co_return; });
+  const PendingOutcome lookup = start_operation(client_, make_lookup(name));
+  pause_leader_and_client();
+  simulator_.run_for(15s);
+  network_.reset_connections(get_process(holder_));  // Drops the resolve.
+  resume_leader_and_client(holder_);
+  EXPECT_OK(wait_for_outcome(lookup));
+}
+
+// The participant has deleted its commit marker, and therefore reports a missing intent.
+TEST_P(DeposedLeaderScenario, RecoveryDoesNotHideAnAcknowledgedLink) {
+  expect_success(make_link(source_, target_));
+  for (size_t index = 0; index < kNewShard; ++index) cluster_.get_server(index).crash();
+  for (size_t index = 0; index < kNewShard; ++index) cluster_.get_server(index).start();
+  ASSERT_TRUE(simulator_.run_until([this] { return has_role(proto::REPLICA_LEADER); }, 1s));
+  network_.partition(leader_, get_process(holder_));
+  const PendingOutcome read = start_operation(client_, make_get_attributes(file_id_));
+  wait_for_event("lock.waited");
+  pause_leader_and_client();
+  simulator_.run_for(15s);
+  const ExpectedEvents events{"transaction.recovery_aborted"};
+  resume_leader_and_client(holder_);
+  EXPECT_EQ(wait_for_outcome(read).value_or(Outcome()).file().link_count(), 2);
+}
+
+// The source and the target never exist at the same time, so kExists would be wrong.
+TEST_P(DeposedLeaderScenario, LinkDoesNotCombineAnOldSourceWithANewTarget) {
+  // A client that has cached the source's file id would repeat the link after any error.
+  const EntryName source = find_name_on(kHome, "uncached");
+  ASSERT_OK(execute_other(make_create(source)));
+  network_.partition(leader_, get_process(holder_));
+  const PendingOutcome link = start_operation(client_, make_link(source, target_));
+  pause_leader_and_client();
+  ASSERT_OK(execute_other(make_unlink(source)));
+  ASSERT_OK(execute_other(make_create(target_)));
+  resume_leader_and_client(holder_);
+  EXPECT_ERROR(wait_for_outcome(link), ErrorCode::kNotFound);
+}
+
+// The directory's home reports buckets whose entries it has handed off to the successor.
+TEST_P(DeposedLeaderScenario, HolderDoesNotHideANameThatWasHandedOff) {
+  std::vector<EntryName> names;  // Indexed by the home of their directory.
+  for (uint32_t shard = 0; shard < kNewShard; ++shard) {
+    const FileId directory_id = create_directory(find_name_on(ShardId{shard}, "directory"));
+    ASSERT_OK(execute_other(make_create(names.emplace_back(find_name_on(kNewShard, "file", directory_id)))));
+  }
+  const Future<bool> resumption;
+  bool is_rebalancing = false;
+  cluster_.set_step_hook([&](ProtocolStep /*step*/) -> Task<> {
+    is_rebalancing = true;
+    co_await resumption.get_value();
+  });
+  start_rebalance();
+  ASSERT_TRUE(simulator_.run_until([&] { return is_rebalancing; }, 1min));
+  expect_name(source_, file_id_, 1);  // Updates the client's map.
+  simulator_.run_for(500ms);
+  const ShardId home = find_server_without_replica(kNewShard);
+  network_.partition(get_process(kNewShard), get_process(home));
+  Router& router = client_.get_client().get_router();
+  ShardCall call = router.make_call(10min);
+  *call.request.mutable_lookup()->mutable_name() =
+      router.make_name_reference(names[home].directory_id, names[home].name);
+  std::optional<ShardResult> reply;
+  client_.get_tasks().spawn(store_result(router.call_shard(kNewShard, call), reply));
+  pause_leader_and_client(kNewShard);
+  resumption.set_value(true);
+  simulator_.run_for(10s);
+  resume_leader_and_client(home, kNewShard);
+  ASSERT_TRUE(simulator_.run_until([&] { return reply.has_value(); }, 1min));
+  EXPECT_OK(*reply);
+  cluster_.set_step_hook([](ProtocolStep /*step*/) -> Task<> { co_return; });
+  finish_rebalance();
+}
+
 // A later leader commits a transaction whose abort was only proposed, so the locks must prevent leases until then.
 class UncommittedAbortScenario : public ParallelCommitScenario {
  protected:
@@ -196,19 +369,17 @@ class UncommittedAbortScenario : public ParallelCommitScenario {
   static SimulatedClusterOptions make_options() {
     SimulatedClusterOptions options;
     options.server.shard.directory_lease_duration = 2s;
-    options.server.shard.read_lease_duration = options.client.single_file_lease_duration = 2s;
-    options.client.uses_read_leases = true;
     return options;
   }
 
-  // Starts `operation`, whose prepare succeeds but times out. The coordinator has lost its followers, but not its
-  // lease.
+  // Starts `operation`, whose prepare succeeds but times out. The coordinator has just lost its followers, which
+  // still attest its term.
   PendingOutcome start_operation_with_uncommitted_abort(Operation operation) {
     SimulatedNetwork& network = cluster_.get_network();
     network.get_options().reset_after_partition_probability = 0;
     network.partition_one_way(get_process(holder_), get_process(kHome));
     PendingOutcome outcome = start_operation(other_client_, std::move(operation));
-    simulator_.run_for(kPeerTimeout - 300ms);
+    simulator_.run_for(kPeerTimeout - 100ms);
     for (uint32_t shard = 0; shard < kNewShard; ++shard) {
       if (shard != kHome) network.partition(get_process(ShardId{shard}), get_process(kHome));
     }
@@ -234,6 +405,17 @@ class UncommittedAbortScenario : public ParallelCommitScenario {
 
 INSTANTIATE_TEST_SUITE_P(, UncommittedAbortScenario, testing::Values(Timing{.step = "forced"}), get_timing_name);
 
+TEST_P(UncommittedAbortScenario, RenamedDirectoryIsNotCached) {
+  const EntryName name = find_name_on(kHome, "directory");
+  const FileId renamed_id = create_directory(name);
+  simulator_.run_for(15s);  // The leases expire.
+  const PendingOutcome rename = start_operation_with_uncommitted_abort(make_rename(name, target_));
+  expect_success(make_lookup(name));
+  commit_in_recovery(rename);
+  EXPECT_FALSE(client_.get_client().find_lease(name, client_.get_process().get_time()));
+  expect_name(target_, renamed_id, 1);
+}
+
 TEST_P(UncommittedAbortScenario, RemovedDirectoryIsNotCached) {
   const EntryName name = find_name_on(kHome, "directory");
   const EntryName child = find_name_on(holder_, "child", create_directory(name));
@@ -243,6 +425,8 @@ TEST_P(UncommittedAbortScenario, RemovedDirectoryIsNotCached) {
   const PendingOutcome removal = start_operation_with_uncommitted_abort(make_remove_directory(name));
   expect_success(make_lookup(name));
   commit_in_recovery(removal);
+  // The lookup below asks a server in any case, but a path through `name` would use the lease.
+  EXPECT_FALSE(client_.get_client().find_lease(name, client_.get_process().get_time()));
   EXPECT_TRUE(has_error(execute(make_lookup(name)), ErrorCode::kNotFound));
 }
 
@@ -253,7 +437,8 @@ TEST_P(UncommittedAbortScenario, OldLinkCountIsNotCached) {
   expect_name(source_, file_id_, 2);
 }
 
-TEST_P(UncommittedAbortScenario, AbortOfRecoveryIsOverturnedByLateIntent) {
+TEST_P(UncommittedAbortScenario, AbortOfRecoveryIsNotOverturnedByLatePrepare) {
+  const ExpectedEvents events{"transaction.fenced_prepare_refused"};
   SimulatedNetwork& network = cluster_.get_network();
   start_link_with_delayed_prepare();
   get_process(kHome).pause();
@@ -266,10 +451,10 @@ TEST_P(UncommittedAbortScenario, AbortOfRecoveryIsOverturnedByLateIntent) {
   network.heal(get_process(kHome), get_process(holder_));
   get_process(kHome).resume();
   const PendingOutcome read = start_operation(client_, make_lookup(source_));
-  wait_for_event("transaction.recovery_committed");
+  wait_for_event("transaction.recovery_aborted");
   EXPECT_OK(wait_for_outcome(read));
-  EXPECT_OK(cluster_.execute(cluster_.add_client(), make_lookup(target_)));
-  expect_name(source_, file_id_, 2);
+  EXPECT_TRUE(has_error(cluster_.execute(cluster_.add_client(), make_lookup(target_)), ErrorCode::kNotFound));
+  expect_name(source_, file_id_, 1);
 }
 
 }  // namespace

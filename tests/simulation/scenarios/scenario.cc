@@ -47,8 +47,8 @@ Scenario::Scenario(SimulatedClusterOptions options)
       other_client_(cluster_.add_client()),
       directory_id_(create_directory({kRootId, "scenario"})),
       old_table_(cluster_.fetch_map().value()->tables(0)) {
-  ShardWeights weights;
-  for (uint32_t shard = 0; shard <= kNewShard; ++shard) weights[ShardId{shard}] = 1;
+  ServerWeights weights;
+  for (uint32_t server = 0; server <= kNewShard; ++server) weights[ServerId{server}] = 1;
   new_table_ = create_next_table(old_table_, weights);
   cluster_.set_step_hook([this](ProtocolStep step) { return handle_step(step); });
   if (is_forced()) return;

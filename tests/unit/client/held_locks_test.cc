@@ -7,7 +7,7 @@ namespace {
 
 TEST(HeldLocksTest, LockIsHeldUntilItsLastByteIsUnlocked) {
   HeldLocks locks;
-  locks.record_grant({.first_offset = 10, .last_offset = 30}, 1);
+  locks.record_lock({.first_offset = 10, .last_offset = 30}, 1);
   locks.remove_range({.first_offset = 11, .last_offset = 29});
   locks.remove_range({.first_offset = 0, .last_offset = 10});
   EXPECT_TRUE(locks.holds_lock());
@@ -17,8 +17,8 @@ TEST(HeldLocksTest, LockIsHeldUntilItsLastByteIsUnlocked) {
 
 TEST(HeldLocksTest, LossLastsUntilEveryOwnerHasUnlocked) {
   HeldLocks locks;
-  locks.record_grant({.owner = 1}, 1);
-  locks.record_grant({.owner = 1, .is_flock = true}, 1);
+  locks.record_lock({.owner = 1}, 1);
+  locks.record_lock({.owner = 1, .is_flock = true}, 1);
   locks.mark_lost();
   locks.remove_range({.owner = 1});
   EXPECT_TRUE(locks.is_lost());
@@ -36,8 +36,8 @@ TEST(HeldLocksTest, RequestWithUnknownOutcomeIsUnlockedAtClose) {
 
 TEST(HeldLocksTest, LockBelongsToTheHandleThatLastTookIt) {
   HeldLocks locks;
-  locks.record_grant({.owner = 7}, 1);
-  locks.record_grant({.owner = 7}, 2);
+  locks.record_lock({.owner = 7}, 1);
+  locks.record_lock({.owner = 7}, 2);
   EXPECT_TRUE(locks.list_unlocks(1).empty());
   EXPECT_EQ(locks.list_unlocks(2).size(), 1);
 }

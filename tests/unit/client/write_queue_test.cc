@@ -12,7 +12,7 @@ namespace {
 
 void add_all(WriteQueue& queue, std::optional<uint64_t> offset, Buffer data) {
   while (!data.empty()) {
-    const size_t length = queue.add_write(offset, data, false);
+    const size_t length = queue.add_write(offset, data, {});
     data = data.get_slice(length);
     if (offset) *offset += length;
   }
@@ -29,7 +29,7 @@ TEST(WriteQueueTest, SequentialWritesBecomeAlignedBlocks) {
   const Buffer piece(std::string(1'000'000, 'x'));
   for (int index = 0; index < 9; ++index) add_all(queue, index * piece.size(), piece);
 
-  const std::vector<const PendingWrite*> writes = queue.take_sendable_writes();
+  const std::vector<const PendingWrite*> writes = queue.take_sendable_writes(/*file_size=*/0);
   ASSERT_EQ(writes.size(), 2);
   EXPECT_EQ(writes[1]->offset, kTransferBlockBytes);
   EXPECT_EQ(writes[1]->data.size(), kTransferBlockBytes);
@@ -41,7 +41,7 @@ TEST(WriteQueueTest, WholeBlockIsNotCopied) {
   WriteQueue queue;
   const Buffer block(std::string(kTransferBlockBytes, 'x'));
   add_all(queue, 0, block);
-  EXPECT_EQ(queue.take_sendable_writes().at(0)->data.data(), block.data());
+  EXPECT_EQ(queue.take_sendable_writes(/*file_size=*/0).at(0)->data.data(), block.data());
 }
 
 TEST(WriteQueueTest, AppendIsNotSplitAcrossRequests) {
@@ -50,10 +50,21 @@ TEST(WriteQueueTest, AppendIsNotSplitAcrossRequests) {
   add_all(queue, std::nullopt, Buffer("record"));
   queue.seal_writes();
 
-  const std::vector<const PendingWrite*> first_writes = queue.take_sendable_writes();
+  const std::vector<const PendingWrite*> first_writes = queue.take_sendable_writes(/*file_size=*/0);
   ASSERT_EQ(first_writes.size(), 1);
   queue.remove_write(first_writes[0]->sequence);
-  EXPECT_EQ(queue.take_sendable_writes().at(0)->data.get_view(), "record");
+  EXPECT_EQ(queue.take_sendable_writes(/*file_size=*/0).at(0)->data.get_view(), "record");
+}
+
+TEST(WriteQueueTest, SizeThatIncludesAnUnansweredAppendDoesNotCountItTwice) {
+  WriteQueue queue;
+  add_all(queue, std::nullopt, Buffer("first"));
+  queue.seal_writes();
+  ASSERT_EQ(queue.take_sendable_writes(/*file_size=*/100).size(), 1);
+  add_all(queue, std::nullopt, Buffer("second"));
+
+  EXPECT_EQ(queue.compute_final_size(100), 111);
+  EXPECT_EQ(queue.compute_final_size(105), 111);
 }
 
 TEST(WriteQueueTest, AnyCompletionOrderGivesTheContentOfProgramOrder) {
@@ -72,7 +83,7 @@ TEST(WriteQueueTest, AnyCompletionOrderGivesTheContentOfProgramOrder) {
         add_all(queue, offset, Buffer(data));
       }
       if (generator() % 10 == 0) queue.seal_writes();
-      std::ranges::copy(queue.take_sendable_writes(), std::back_inserter(sent_writes));
+      std::ranges::copy(queue.take_sendable_writes(file.size()), std::back_inserter(sent_writes));
       std::ranges::shuffle(sent_writes, generator);
       for (; !sent_writes.empty() && generator() % 2 == 0; sent_writes.pop_back()) {
         apply_write(file, sent_writes.back()->offset, sent_writes.back()->data.get_view());

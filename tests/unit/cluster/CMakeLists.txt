@@ -1,1 +1,1 @@
-hlfs_add_test(cluster hlfs_cluster)
+hlfs_add_test(cluster hlfs_map_service)

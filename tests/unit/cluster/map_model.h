@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "cluster/map_changes.h"
-#include "cluster/map_progress.h"
-#include "cluster/map_queries.h"
+#include "cluster_map/map_changes.h"
+#include "cluster_map/map_queries.h"
+#include "map_service/map_progress.h"
 
 namespace hlfs {
 
@@ -17,15 +17,16 @@ class MapModel {
   static constexpr uint64_t kWeight = 100;
 
   // Server N is in domain N % domain_count.
-  explicit MapModel(size_t server_count, size_t domain_count = 1) : domain_count_(domain_count) {
-    map = *create_initial_map(make_servers(server_count, kWeight));
+  explicit MapModel(size_t server_count, size_t domain_count = 1, uint32_t shards_per_server = 1)
+      : domain_count_(domain_count) {
+    map = *create_initial_map(make_servers(server_count, kWeight), shards_per_server);
     advance_until_settled();
   }
 
   Status apply(const proto::ChangeClusterRequest& request) {
     proto::ClusterMap next = map;
     next.set_version(map.version() + 1);
-    HLFS_TRY(apply_change(next, request));
+    HLFS_TRY(apply_change(next, request, make_observations(make_statuses()).statuses));
     map = next;
     return {};
   }
@@ -47,6 +48,7 @@ class MapModel {
     for (proto::ServerStatus& status : statuses) {
       status.set_map_version(map.version());
       status.set_capacity_bytes(capacity_bytes);
+      status.set_available_bytes(capacity_bytes);
     }
     for (const proto::ShardRecord* group : list_groups(map)) {
       const auto is_up = [this](uint32_t id) { return !downtimes.contains(id); };
@@ -64,14 +66,18 @@ class MapModel {
     return statuses;
   }
 
-  void advance(const std::vector<proto::ServerStatus>& statuses) {
+  Observations make_observations(const std::vector<proto::ServerStatus>& statuses) const {
     Observations observations;
     for (uint32_t id = 0; id < statuses.size(); ++id) {
       observations.statuses.push_back(downtimes.contains(id) ? nullptr : &statuses[id]);
       observations.downtimes.push_back(downtimes.contains(id) ? downtimes.at(id) : 0s);
     }
+    return observations;
+  }
+
+  void advance(const std::vector<proto::ServerStatus>& statuses) {
     map.set_version(map.version() + 1);
-    advance_map(map, observations, {});
+    advance_map(map, make_observations(statuses), {});
   }
 
   void advance_until_settled() {

@@ -77,6 +77,17 @@ TEST(AddressListTest, ReadsDomainsAndWeights) {
                                    ServerSpecification{"c:7460", "r2"}));
 }
 
+TEST(AddressListTest, EveryNumberIsDecimal) {
+  ASSERT_OK_AND_ASSIGN(const auto servers, parse_address_list("192.168.001.010:0100 weight=010\n010.node", "list"));
+  EXPECT_THAT(servers,
+              ElementsAre(ServerSpecification{"192.168.001.10:100", "", 10}, ServerSpecification{"010.node:7460"}));
+  for (const char* host : {"10.1", "7460", "0xa.0.0.1", "10.0.0.256", "10.0.0.1.7460", "10.0..1"}) {
+    EXPECT_THAT(get_message(parse_address(host)), HasSubstr("four decimal numbers")) << host;
+  }
+  EXPECT_THAT(get_message(parse_address_list("a weight=0x10", "list")), HasSubstr("not a positive integer"));
+  EXPECT_THAT(get_message(parse_address_list("a weight=1 weight=2", "list")), HasSubstr("weight is set twice"));
+}
+
 TEST(AddressListTest, RefusesAmbiguousLines) {
   for (const char* line : {"a:7460", "b c", "b weight=1.5", "b weight=1,000", "b weight=0", "b weight=-1",
                            "b domain=", "b:65536", "::1", "http://b", ":1"}) {

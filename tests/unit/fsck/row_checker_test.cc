@@ -66,7 +66,7 @@ class TestRows {
     proto::LayoutTable& table = *map.add_tables();
     for (const uint32_t shard : {0, 1}) {
       table.add_run_starts(shard * kHalf);
-      table.add_run_shards(shard);
+      table.add_run_owners(shard);
     }
     add_directory(kRootId, kRootId);
     add_directory(kDirectory, kRootId);
@@ -245,8 +245,8 @@ TEST(RowCheckerTest, QueuedCleanupIsPending) {
   rows.shards[1][make_queue_key(kUnpublishedTimeQueue, 0, kDirectory)] = "";
   const FsckReport report = rows.check_rows();
   EXPECT_TRUE(report.is_clean()) << describe_report(report);
-  EXPECT_THAT(report.pending_counts, ElementsAre(Pair("commit_record", 1), Pair("orphan", 1), Pair("residue", 1),
-                                                 Pair("tombstone", 1), Pair("unpublished_time", 1)));
+  EXPECT_THAT(report.pending_counts,
+              ElementsAre(Pair("commit_record", 1), Pair("orphan", 1), Pair("residue", 1), Pair("tombstone", 1)));
 }
 
 struct Corruption {

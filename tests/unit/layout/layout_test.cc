@@ -1,14 +1,16 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "layout/layout_table.h"
 #include "support/assertions.h"
 
 namespace hlfs {
 namespace {
 
-ShardWeights make_equal_weights(uint32_t shard_count) {
-  ShardWeights weights;
-  for (uint32_t shard = 0; shard < shard_count; ++shard) weights[ShardId{shard}] = 1;
+ServerWeights make_equal_weights(uint32_t server_count) {
+  ServerWeights weights;
+  for (uint32_t server = 0; server < server_count; ++server) weights[ServerId{server}] = 1;
   return weights;
 }
 
@@ -27,9 +29,24 @@ TEST(LayoutTableTest, GrowthMovesTheMinimumAndOnlyToNewShards) {
   }
 }
 
+TEST(LayoutTableTest, NewShardGetsItsShareFromManySources) {
+  const proto::LayoutTable before = create_next_table({}, make_equal_weights(120));
+  const proto::LayoutTable after = create_next_table(before, make_equal_weights(160));
+  std::map<ShardId, std::set<ShardId>> sources;
+  for (Bucket bucket = 0; bucket < kBucketCount; ++bucket) {
+    sources[find_owner(after, bucket)].insert(find_owner(before, bucket));
+  }
+  for (uint32_t shard = 120; shard < 160; ++shard) {
+    EXPECT_GE(sources[ShardId{shard}].size(), 12);
+    EXPECT_NEAR(get_owned_buckets(after, ShardId{shard}).get_bucket_count(), kBucketCount / 160.0, 1);
+  }
+  EXPECT_EQ(before.run_owners_size(), 120);
+  EXPECT_LT(after.run_owners_size(), 800);
+}
+
 TEST(LayoutTableTest, SharesFollowWeights) {
   const proto::LayoutTable table = create_next_table(create_next_table({}, make_equal_weights(3)),
-                                                     {{ShardId{0}, 0}, {ShardId{1}, 1}, {ShardId{2}, 3}});
+                                                     {{ServerId{0}, 0}, {ServerId{1}, 1}, {ServerId{2}, 3}});
   EXPECT_TRUE(get_owned_buckets(table, ShardId{0}).empty());
   EXPECT_EQ(get_owned_buckets(table, ShardId{1}).get_bucket_count(), kBucketCount / 4);
   EXPECT_EQ(get_owned_buckets(table, ShardId{2}).get_bucket_count(), kBucketCount / 4 * 3);

@@ -1,1 +1,1 @@
-hlfs_add_test(namespace hlfs_namespace hlfs_simulation)
+hlfs_add_test(namespace hlfs_namespace hlfs_simulator)

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "simulation/simulator.h"
+#include "simulator/simulator.h"
 #include "support/memory_leadership.h"
 
 namespace hlfs {
@@ -13,6 +13,7 @@ proto::Extent make_blob_extent(uint32_t offset, uint32_t length, uint64_t sequen
   extent.set_offset(offset);
   extent.set_length(length);
   extent.mutable_blob()->mutable_id()->set_sequence(sequence);
+  extent.mutable_blob()->set_size(length);
   return extent;
 }
 
@@ -37,7 +38,7 @@ TEST(ExtentsTest, SaveDeletesBlobWithItsLastExtent) {
   Batch rows(store);
   const auto list_deleted_blobs = [&](const proto::Block& old_block, const proto::Block& new_block) {
     save_block(rows, "block", old_block, new_block);
-    rows.commit();
+    rows.propose_writes();
     std::vector<uint64_t> sequences;
     for (const proto::BlobId& id : leadership.commands.back().deleted_blobs()) sequences.push_back(id.sequence());
     return sequences;

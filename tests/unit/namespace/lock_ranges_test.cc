@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "simulation/simulator.h"
+#include "simulator/simulator.h"
 
 namespace hlfs {
 namespace {

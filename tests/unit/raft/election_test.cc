@@ -43,6 +43,39 @@ TEST(RaftElectionTest, SuccessorLearnsLastContactOfPredecessorFromItsVoter) {
   EXPECT_EQ(group.get_node(1).get_predecessor_contact_time(), contact_time);
 }
 
+TEST(RaftElectionTest, OnlyRepliesToLaterHeartbeatsConfirmARound) {
+  ScriptedGroup group(3);
+  RaftNode& leader = group.get_node(0);
+  group.should_hold = [](const proto::RaftMessage& message) { return message.has_append_reply(); };
+  const uint64_t first_round = leader.request_confirmation();
+  EXPECT_EQ(leader.request_confirmation(), first_round);
+  group.run_until_idle();
+  EXPECT_LT(leader.get_confirmed_round(), first_round);
+
+  const uint64_t second_round = leader.request_confirmation();
+  group.members[0].is_isolated = true;
+  group.deliver_held_messages();
+  EXPECT_EQ(leader.get_confirmed_round(), first_round);
+  group.members[0].is_isolated = false;
+  group.run_for(group.options.heartbeat_interval);
+  EXPECT_EQ(leader.get_confirmed_round(), second_round);
+}
+
+TEST(RaftElectionTest, OnlyAFollowerWithARecentAppendAttestsItsTerm) {
+  ScriptedGroup group(3);
+  EXPECT_EQ(group.get_node(0).attest_term(group.now), std::nullopt);
+  EXPECT_EQ(group.restart_node(2).attest_term(group.now), std::nullopt);
+  group.run_for(2s);
+  group.members[0].is_isolated = true;
+  group.run_for(group.options.heartbeat_interval);
+  const Instant attestation_time = group.now;
+  EXPECT_EQ(group.get_node(2).attest_term(group.now), group.get_node(0).get_term());
+  group.run_for(2 * group.options.heartbeat_interval);
+  EXPECT_EQ(group.get_node(2).attest_term(group.now), std::nullopt);
+  group.elect_leader(1);
+  EXPECT_EQ(group.get_node(1).get_predecessor_contact_time(), attestation_time);
+}
+
 TEST(RaftElectionTest, StallOfAllProcessesCausesNoElection) {
   ScriptedGroup group(3);
   const Term term = group.get_node(0).get_term();

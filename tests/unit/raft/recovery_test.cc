@@ -173,6 +173,18 @@ TEST(RaftRecoveryTest, DiskOfFormerSoleVoterCatchesUpWithoutLeading) {
   EXPECT_EQ(group.members[0].disk.log.get_entry(index).command(), "acknowledged");
 }
 
+TEST(RaftRecoveryTest, SoleVoterAwaitsItsPlacementAndEveryMemberOfIt) {
+  ScriptedGroup group(1);
+  const RaftNode::DurableState old_disk = grow_from_sole_voter(group);
+  group.members[0].is_isolated = true;
+  RaftNode& node = group.members[0].node.emplace(ServerId{0}, group.options, old_disk, /*seed=*/100, group.now);
+  group.run_for(1min);
+  ASSERT_TRUE(node.is_recovering());
+  group.set_placement({1, 0, 2}, 1);
+  group.run_for(1min);
+  EXPECT_THAT(node.get_status(group.now).unanswered_voters(), ElementsAre(1, 2));
+}
+
 TEST(RaftRecoveryTest, FormerSoleVoterThatLedInIsolationAbandonsItsLog) {
   for (const bool learns_from_map : {false, true}) {
     const ExpectedEvents events{"raft.obsolete_sole_voter_detected"};
@@ -229,9 +241,37 @@ TEST(RaftRecoveryTest, LeaderThatDiesAfterAnsweringBlocksOnlyForCommittedEntries
     group.run_for(5s);
     EXPECT_EQ(group.get_node(1).get_leader().has_value(), !is_committed);
     EXPECT_EQ(group.get_node(1).get_status(group.now).unanswered_voters_size(), is_committed ? 1 : 0);
-    group.get_node(1).force_recovery(group.now);
+    group.get_node(1).force_recovery({ServerId{0}}, group.now);
     EXPECT_NE(group.wait_for_leader(), 0);
   }
+}
+
+TEST(RaftRecoveryTest, RecreatedMemberDoesNotRecoverFromAStepOfTheMoveThatRemovedIt) {
+  ScriptedGroup group(3);
+  group.restart_node(3);
+  group.members[3].is_isolated = true;
+  group.set_placement({0, 1, 3}, 1);
+  group.run_for(500ms);
+  ASSERT_EQ(group.get_node(1).get_status(group.now).learners_size(), 1);
+  group.members[1].is_isolated = true;
+  group.members[3].is_isolated = false;
+  group.run_for(3s);
+  ASSERT_FALSE(contains_id(group.get_node(0).get_status(group.now).voters(), 2U));
+  const LogIndex index = group.propose(0, "acknowledged");
+  group.run_until_idle();
+  ASSERT_EQ(group.get_node(0).get_commit_index(), index);
+
+  // Server 2 deletes its replica and is added again, and server 0 loses its disk.
+  group.members[3].is_isolated = true;
+  group.members[1].is_isolated = false;
+  for (const uint32_t id : {0, 2}) {
+    group.members[id].disk = {};
+    group.restart_node(id).set_placement({ServerId{0}, ServerId{2}, ServerId{3}}, 2, /*settled_version=*/1);
+  }
+  group.run_for(5s);
+  ASSERT_EQ(group.get_node(1).get_leader(), std::nullopt);
+  group.members[3].is_isolated = false;
+  EXPECT_EQ(group.get_node(group.wait_for_leader()).get_log().get_entry(index).command(), "acknowledged");
 }
 
 TEST(RaftRecoveryTest, ForcedRecoveryServesAndReturningVoterDetectsDivergence) {
@@ -243,7 +283,9 @@ TEST(RaftRecoveryTest, ForcedRecoveryServesAndReturningVoterDetectsDivergence) {
   group.members[0].is_isolated = true;
   group.members[2].is_isolated = false;
   group.members[1].disk = old_disk;
-  group.restart_node(1).force_recovery(group.now);
+  group.restart_node(1);
+  group.run_until_idle();
+  ASSERT_TRUE(group.get_node(1).force_recovery({ServerId{0}}, group.now));
   group.wait_for_leader();
   group.members[0].is_isolated = false;
   group.run_for(1s);

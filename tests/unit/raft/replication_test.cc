@@ -158,6 +158,47 @@ TEST(RaftReplicationTest, DuplicatedAndReorderedMessagesChangeNothing) {
   }
 }
 
+// Returns the heartbeats that `messages` contains for server 1, and clears it.
+std::vector<Instant> take_heartbeat_times(std::vector<proto::RaftMessage>& messages) {
+  std::vector<Instant> times;
+  for (const proto::RaftMessage& message : std::exchange(messages, {})) {
+    if (message.receiver() != 1 || !message.append().is_heartbeat()) continue;
+    times.emplace_back(Duration(message.append().sent_at_ns()));
+  }
+  return times;
+}
+
+TEST(RaftReplicationTest, OnlyAnsweredAppendsReplaceHeartbeats) {
+  ScriptedGroup group(3);
+  for (const bool is_disk_stalled : {false, true}) {
+    group.members[1].is_disk_stalled = group.members[2].is_disk_stalled = is_disk_stalled;
+    group.delivered_messages.clear();
+    for (int index = 0; index < 30; ++index) {
+      group.propose(0, "command");
+      group.run_for(100ms);
+      ASSERT_TRUE(group.get_node(0).has_lease(group.now));
+    }
+    EXPECT_EQ(take_heartbeat_times(group.delivered_messages).size(), is_disk_stalled ? 20 : 0);
+  }
+}
+
+TEST(RaftReplicationTest, IdleGroupsSendHeartbeatsAtTheSameTicksAndKeepAttesting) {
+  std::vector<std::vector<Instant>> times;
+  for (const Duration proposal_delay : {0ms, 50ms, 200ms}) {
+    ScriptedGroup group(3);
+    group.run_for(proposal_delay);
+    group.propose(0, "command");
+    group.run_for(1s - proposal_delay);
+    group.delivered_messages.clear();
+    for (const Instant end = group.now + 3s; group.now < end; group.run_for(group.options.tick_interval)) {
+      ASSERT_TRUE(group.get_node(1).attest_term(group.now + group.options.tick_interval));
+    }
+    times.push_back(take_heartbeat_times(group.delivered_messages));
+    EXPECT_EQ(times.back().size(), 10);
+    EXPECT_EQ(times.back(), times.front());
+  }
+}
+
 TEST(RaftReplicationTest, CompactionKeepsEntriesForLaggingFollowerUpToLimit) {
   ScriptedGroup group(3);
   RaftNode& leader = group.get_node(0);

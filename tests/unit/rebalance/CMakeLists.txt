@@ -1,1 +1,1 @@
-hlfs_add_test(rebalance hlfs_rebalance hlfs_simulation)
+hlfs_add_test(rebalance hlfs_rebalance hlfs_simulator)

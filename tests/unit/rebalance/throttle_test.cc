@@ -2,7 +2,7 @@
 
 #include "rebalance/batcher.h"
 #include "rebalance/rebalance_limits.h"
-#include "simulation/simulator.h"
+#include "simulator/simulator.h"
 #include "support/assertions.h"
 #include "support/memory_leadership.h"
 
@@ -30,7 +30,6 @@ class ThrottleTest : public testing::Test {
       co_await sleep_for(process_, interval);
       monitor_.record_mutation(foreground_latency_);
       throttle_.record_mutation(foreground_latency_);
-      rate_limiter_.record_mutation(foreground_latency_);
     }
   }
   Task<> run_reads() {
@@ -39,27 +38,11 @@ class ThrottleTest : public testing::Test {
       co_await sleep_for(process_, 100ms);
     }
   }
-  Task<> report_source_baseline(Duration baseline) {
-    while (true) {
-      monitor_.record_source_baseline(baseline);
-      co_await sleep_for(process_, 100ms);
-    }
-  }
   // Returns the mean number of batches in progress during the next 4 s, for steps of 10 ms.
   double measure_window() {
     step_count_ = 0;
     simulator_.run_for(4s);
     return static_cast<double>(step_count_) / kBatchSize / 400;
-  }
-  // Returns the bytes per second of the next 4 s, for one sender that could reach 1,000,000.
-  double measure_transfer_rate() {
-    const Instant end_time = simulator_.get_time() + 4s;
-    double byte_count = 0;
-    for (; simulator_.get_time() < end_time; byte_count += 1000) {
-      simulator_.run_task(rate_limiter_.admit_transfer(1000, /*is_continuation=*/false));
-      simulator_.run_for(1ms);
-    }
-    return byte_count / 4;
   }
   void set_bandwidth_limit(uint64_t bytes_per_second) {
     proto::ClusterMap map = *maps_.get_map();
@@ -80,7 +63,7 @@ class ThrottleTest : public testing::Test {
   Router router_{process_, rpc_, maps_};
   MemoryLeadership leadership_;
   ShardOptions options_;
-  Shard shard_{leadership_, rpc_, router_, options_};
+  Shard shard_{leadership_, router_, options_};
   ForegroundMonitor monitor_{shard_};
   Throttle throttle_{process_,
                      monitor_,
@@ -91,7 +74,6 @@ class ThrottleTest : public testing::Test {
                       .latency_factor = 1.25,
                       .minimum_slow_latency = 3ms}};
   BandwidthLimiter bandwidth_{shard_};
-  TransferRateLimiter rate_limiter_{process_, monitor_, /*minimum_bytes_per_second=*/100'000};
   Duration foreground_latency_ = 1ms;
   size_t step_count_ = 0;
   TaskScope tasks_;
@@ -127,6 +109,34 @@ TEST_F(ThrottleTest, LastingLatencyIncreaseBecomesNewBaseline) {
   EXPECT_NEAR(measure_window(), kMaximumWindow, 0.1);
 }
 
+TEST_F(ThrottleTest, NetworkLatencyDoesNotLengthenThePauses) {
+  foreground_latency_ = 4500us;
+  tasks_.spawn(run_mutations(500us));
+  simulator_.run_for(6s);
+  foreground_latency_ = 50ms;
+  start_steps();
+  // A third of each batch is charged, so it is followed by a pause of 3 times its duration instead of 9.
+  EXPECT_NEAR(measure_window(), 0.25, 0.01);
+}
+
+TEST_F(ThrottleTest, BaselineOfAnEndedLoadIsReplacedDuringTheRebalance) {
+  foreground_latency_ = 50ms;
+  tasks_.spawn(run_mutations(500us));
+  simulator_.run_for(6s);
+  start_steps();
+  simulator_.run_for(10s);
+  // From here on, only a window above 1 raises the latency.
+  int slow_count = 0;
+  for (int index = 0; index < 600; ++index) {
+    simulator_.run_for(100ms);
+    const bool is_slow = std::exchange(step_count_, 0) > 10 * kBatchSize;
+    foreground_latency_ = is_slow ? 50ms : 1ms;
+    slow_count += is_slow && index >= 300;
+  }
+  EXPECT_EQ(monitor_.get_baseline(), 1ms);
+  EXPECT_LT(slow_count, 50);
+}
+
 TEST_F(ThrottleTest, BurstDoesNotRaiseBaseline) {
   tasks_.spawn(run_mutations(500us));
   simulator_.run_for(5s);
@@ -135,6 +145,20 @@ TEST_F(ThrottleTest, BurstDoesNotRaiseBaseline) {
   foreground_latency_ = 1ms;
   simulator_.run_for(1s);
   EXPECT_EQ(monitor_.get_baseline(), 1ms);
+}
+
+TEST_F(ThrottleTest, OverloadKeepsWindowAtMinimumAndLeavesBaselineUnchanged) {
+  tasks_.spawn(run_mutations(500us));
+  simulator_.run_for(6s);
+  foreground_latency_ = 50ms;
+  start_steps();
+  for (int index = 0; index < 400; ++index) {
+    monitor_.record_overload();
+    simulator_.run_for(100ms);
+  }
+  EXPECT_EQ(monitor_.get_baseline(), 1ms);
+  foreground_latency_ = 5ms;
+  EXPECT_NEAR(measure_window(), kMinimumWindow, 0.01);
 }
 
 TEST_F(ThrottleTest, LatencyBelowAbsoluteThresholdIsNeverSlow) {
@@ -162,24 +186,6 @@ TEST_F(ThrottleTest, WindowGrowsGraduallyUnderReadsAlone) {
   EXPECT_NEAR(measure_window(), kMaximumWindow, 0.1);
 }
 
-TEST_F(ThrottleTest, NewShardComparesWithBaselineOfSources) {
-  monitor_.record_source_baseline(1ms);
-  EXPECT_FALSE(monitor_.is_idle());
-  foreground_latency_ = 50ms;
-  tasks_.spawn(run_mutations(500us));
-  start_steps();
-  EXPECT_NEAR(measure_window(), kMinimumWindow, 0.01);
-}
-
-TEST_F(ThrottleTest, ShardThatIsAlwaysSlowerThanItsSourcesLeavesMinimumWindow) {
-  tasks_.spawn(report_source_baseline(1ms));
-  foreground_latency_ = 50ms;
-  tasks_.spawn(run_mutations(500us));
-  start_steps();
-  simulator_.run_for(20s);
-  EXPECT_NEAR(measure_window(), kMaximumWindow, 0.1);
-}
-
 TEST_F(ThrottleTest, StalledBatchLeavesWindowAfterTimeout) {
   start_steps(1h);
   simulator_.run_for(500ms);
@@ -188,50 +194,17 @@ TEST_F(ThrottleTest, StalledBatchLeavesWindowAfterTimeout) {
   EXPECT_EQ(step_count_, 5 * kBatchSize);
 }
 
-TEST_F(ThrottleTest, UnusedWindowDecaysToRestingWindow) {
-  Throttle throttle(process_, monitor_,
-                    {.batch_size = 1,
-                     .minimum_window = 0.1,
-                     .maximum_window = 8,
-                     .batch_timeout = 1h,
-                     .latency_factor = 1.25,
-                     .minimum_slow_latency = 3ms,
-                     .resting_window = 2});
+TEST_F(ThrottleTest, UnusedWindowDecaysToMinimumWindow) {
   tasks_.spawn(run_reads());
-  std::vector<ScopeGuard> admissions;
-  const auto admit_step_within = [&](Duration timeout) {
-    std::optional<ScopeGuard> admission =
-        simulator_.run_task(run_with_timeout(process_, timeout, throttle.admit_step()));
-    if (admission) admissions.push_back(std::move(*admission));
-    return admission.has_value();
-  };
   for (int round = 0; round < 2; ++round) {
-    while (admit_step_within(1ms)) continue;
-    EXPECT_EQ(admissions.size(), 2);
-    while (admit_step_within(5s)) continue;
-    EXPECT_EQ(admissions.size(), 8);
-    admissions.clear();
+    TaskScope steps;
+    for (size_t index = 0; index < 5 * kBatchSize; ++index) steps.spawn(run_steps(10ms));
+    EXPECT_LT(measure_window(), 0.5);
+    simulator_.run_for(10s);
+    EXPECT_NEAR(measure_window(), kMaximumWindow, 0.1);
+    steps.cancel_all();
     simulator_.run_for(1min);
   }
-}
-
-TEST_F(ThrottleTest, TransferRateIsUnlimitedWithoutForegroundRequests) {
-  EXPECT_NEAR(measure_transfer_rate(), 1e6, 1e4);
-}
-
-TEST_F(ThrottleTest, TransferRateExceedsItsMinimumOnlyWhileLatencyIsUsual) {
-  tasks_.spawn(run_mutations(500us));
-  simulator_.run_for(6s);
-  const auto settle_rate = [&](Duration latency) {
-    foreground_latency_ = latency;
-    monitor_.record_source_baseline(1ms);
-    measure_transfer_rate();
-    monitor_.record_source_baseline(1ms);
-    return measure_transfer_rate();
-  };
-  EXPECT_NEAR(settle_rate(5ms), 1e5, 1e3);
-  EXPECT_NEAR(settle_rate(1ms), 1e6, 1e4);
-  EXPECT_NEAR(settle_rate(5ms), 1e5, 1e3);
 }
 
 TEST_F(ThrottleTest, BatcherLimitsBatchSizeAndSharesResult) {

@@ -1,2 +1,2 @@
-hlfs_add_test(replication hlfs_replication hlfs_simulation)
+hlfs_add_test(replication hlfs_replication hlfs_simulator)
 target_sources(replication_test PRIVATE checked_service.cc replica_cluster.cc)

@@ -118,9 +118,11 @@ Task<> CheckedService::run_random_operation() {
     command.add_writes()->set_key(key);
     propose_command(std::move(command), Urgency::kDeferred);
   } else if (choice < 70) {
-    co_await leadership_.wait_for_lease();
+    const uint64_t applied_count = history_.get_applied_count();
     const uint64_t count = read_chain_head(leadership_.get_rows()).count;
-    if (leadership_.has_lease()) EXPECT_GE(count, history_.get_applied_count()) << "a stale read under a lease";
+    if (leadership_.has_lease()) EXPECT_GE(count, applied_count) << "a stale read under a lease";
+    co_await leadership_.confirm_term();
+    EXPECT_GE(count, applied_count) << "a stale read was confirmed";
   } else if (choice < 82) {
     co_await add_blob(number % 6000);
   } else if (choice < 85) {

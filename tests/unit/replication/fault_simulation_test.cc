@@ -3,12 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <numeric>
 #include <random>
 
 #include "common/event_counter.h"
 #include "replica_cluster.h"
+#include "support/seed_range.h"
 
 namespace hlfs {
 namespace {
@@ -25,6 +25,8 @@ ReplicaClusterOptions generate_options(uint64_t seed) {
   options.replication.snapshot_chunk_bytes = 200 << random() % 8;
   // Without a scrub, nothing hides a blob that replication has left out.
   if (random() % 2 == 0) options.replication.scrub_start_delay = 24h;
+  options.replication.raft.exclusion_delay = std::array<Duration, 3>{300ms, 1s, 5s}[random() % 3];
+  if (random() % 3 == 0) options.blob_drives.resize(1 + random() % 3);
   return options;
 }
 
@@ -77,6 +79,11 @@ class FaultSimulation {
                                                       : simulator_.generate_integer(0, options_.server_count - 1);
   }
   uint32_t pick_shard() { return simulator_.generate_integer(0, options_.group_count - 1); }
+  // Returns a drive that has blobs.
+  SimulatedDrive& pick_blob_drive(ReplicaCluster::Server& server) {
+    if (options_.blob_drives.empty()) return server.drive;
+    return server.drives.get_blob_drive(simulator_.generate_random() % options_.blob_drives.size());
+  }
   CrashMode pick_crash_mode() {
     return simulator_.generate_boolean(0.6) ? CrashMode::kPowerLoss : CrashMode::kProcessExit;
   }
@@ -90,6 +97,8 @@ class FaultSimulation {
     for (uint32_t id = 0; id < options_.server_count; ++id) {
       ReplicaCluster::Server& server = cluster_.get_server(id);
       server.drive.get_options() = {};
+      for (size_t index = 0; index < options_.blob_drives.size(); ++index)
+        server.drives.get_blob_drive(index).get_options() = {};
       if (server.process.is_paused()) server.process.resume();
     }
     start_servers();
@@ -120,7 +129,7 @@ class FaultSimulation {
     } else if (kind < 7 && images_.contains(server.id)) {
       server.drive.restore_image(*images_.at(server.id));
     } else if (kind == 9 && options_.replication.scrub_start_delay < 1min) {
-      damage_->may_include_blobs |= server.drive.corrupt_random_file("/blobs/");
+      damage_->may_include_blobs |= pick_blob_drive(server).corrupt_random_file("/blobs/");
     } else {
       server.drive.corrupt_random_file(simulator_.generate_boolean(0.5) ? "log/" : "/rows/");
     }
@@ -141,7 +150,7 @@ class FaultSimulation {
   void inject_fault() {
     ReplicaCluster::Server& server = cluster_.get_server(pick_server());
     ReplicaCluster::Server& other = cluster_.get_server(pick_server());
-    const int64_t choice = simulator_.generate_integer(0, 99);
+    const int64_t choice = simulator_.generate_integer(0, options_.blob_drives.empty() ? 107 : 119);
     spdlog::info("time={:.3f} fault={} server={} other={}", to_seconds(simulator_.get_time().time_since_epoch()),
                  choice, server.id, other.id);
     if (choice < 27) {
@@ -170,8 +179,19 @@ class FaultSimulation {
       server.drive.get_options().capacity_bytes = server.drive.get_used_bytes() * 11 / 10;
     } else if (choice < 97) {
       server.drive.get_options().error_probability = 0.01;
-    } else {
+    } else if (choice < 100) {
       server.drive.get_options().log_latency = simulator_.generate_duration(1ms, 300ms);
+    } else if (choice < 106) {
+      cluster_.stop_server(server.id);
+    } else if (choice < 108) {
+      for (uint32_t id = 0; id < options_.server_count; ++id) {
+        SimulatedDrive& drive = pick_blob_drive(cluster_.get_server(id));
+        if (id != server.id) drive.get_options().capacity_bytes = drive.get_used_bytes() * 11 / 10;
+      }
+    } else if (choice < 114) {
+      pick_blob_drive(server).get_options().is_hung = true;
+    } else {
+      pick_blob_drive(server).get_options().is_mounted = false;
     }
   }
 
@@ -182,26 +202,23 @@ class FaultSimulation {
   std::map<uint32_t, std::shared_ptr<const DriveImage>> images_;
 };
 
-uint64_t get_setting(const char* name, uint64_t default_value) {
-  const char* text = std::getenv(name);
-  return text == nullptr ? default_value : std::stoull(text);
-}
-
 TEST(FaultSimulationTest, GroupsStaySafeAndConverge) {
-  const uint64_t first_seed = get_setting("HLFS_FIRST_SEED", 1);
-  const uint64_t seed_count = get_setting("HLFS_SEED_COUNT", 200);
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+  const std::vector<uint64_t> seeds = list_seeds(200);
+  for (const uint64_t seed : seeds) {
     std::printf("seed=%lu\n", seed);
     std::fflush(stdout);
     FaultSimulation(seed).run_faults();
     ASSERT_FALSE(HasFailure()) << "seed=" << seed;
   }
-  if (seed_count < 200) return;
+  if (seeds.size() < 200) return;
   for (const auto& [name, count] : get_event_counts()) {
     // Only an operator causes these.
-    if (name == "raft.recovery_forced" || name == "replication.diverged_replica_discarded") continue;
+    if (name == "raft.recovery_forced" || name == "raft.promotion_forced") continue;
+    if (name == "replication.diverged_replica_discarded") continue;
     // These faults restore no disk of a sole voter, because an isolated one cannot detect that.
     if (name == "raft.obsolete_sole_voter_detected") continue;
+    // BlobDiskTest covers this.
+    if (name == "replication.orphaned_blobs_removed") continue;
     if (name.starts_with("raft.") || name.starts_with("replication.")) EXPECT_GT(count, 0) << name;
   }
 }

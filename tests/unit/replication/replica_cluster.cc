@@ -41,7 +41,8 @@ ReplicaCluster::ReplicaCluster(const ReplicaClusterOptions& options)
   for (uint32_t id = 0; id < options.server_count; ++id) {
     SimulatedProcess& process =
         simulator_.add_process(fmt::format("server{}", id), simulator_.generate_process_options(Role::kServer));
-    servers_.emplace_back(new Server{ServerId{id}, process, SimulatedDrive(simulator_.generate_random())});
+    servers_.emplace_back(
+        new Server{ServerId{id}, process, SimulatedDriveSet(simulator_.generate_random(), {}, options.blob_drives)});
   }
   for (uint32_t id = 0; id < options.server_count; ++id) start_server(id);
 }
@@ -52,10 +53,11 @@ ReplicaCluster::~ReplicaCluster() {
 
 void ReplicaCluster::start_server(uint32_t id) {
   Server& server = get_server(id);
+  if (server.is_stopping) crash_server(id);
   if (server.is_running()) return;
   if (server.process.is_crashed()) server.process.restart();
   server.fatal_error.reset();
-  server.disk = server.drive.open_disk(server.process);
+  server.disks = &server.drives.open_disks(server.process);
   server.rpc = std::make_unique<RpcEndpoint>(server.process, server.process.get_network());
   server.tasks.spawn(run_server(server));
 }
@@ -63,12 +65,26 @@ void ReplicaCluster::start_server(uint32_t id) {
 void ReplicaCluster::crash_server(uint32_t id, CrashMode mode) {
   Server& server = get_server(id);
   if (!server.is_running()) return;
+  server.is_stopping = false;
   server.process.crash(mode);
   server.tasks.cancel_all();
   server.host.reset();
+  server.partitions.reset();
   server.rpc.reset();
-  server.disk.reset();
-  if (mode == CrashMode::kPowerLoss) server.drive.lose_power();
+  server.disks = nullptr;
+  server.drives.close_disks();
+  if (mode == CrashMode::kPowerLoss) server.drives.lose_power();
+}
+
+void ReplicaCluster::stop_server(uint32_t id) {
+  Server& server = get_server(id);
+  if (server.host && !server.process.is_paused()) server.tasks.spawn(prepare_stop_and_exit(server));
+}
+
+Task<> ReplicaCluster::prepare_stop_and_exit(Server& server) {
+  server.is_stopping = true;
+  co_await server.host->prepare_stop();
+  tasks_.spawn(exit_server(server.id, server.process.get_incarnation()));
 }
 
 Task<> ReplicaCluster::exit_server(uint32_t id, uint32_t incarnation) {
@@ -99,8 +115,11 @@ ReplicaHostHandlers ReplicaCluster::make_handlers(Server& server) {
 }
 
 Task<> ReplicaCluster::run_server(Server& server) {
-  auto host = co_await ReplicaHost::open(server.process, *server.rpc, *server.disk, server.id, options_.replication,
-                                         make_handlers(server));
+  const Status status = co_await server.disks->open_blob_disks({.server_id = server.id});
+  if (!status) co_return make_handlers(server).on_fatal_error(status.error());
+  server.partitions = std::make_unique<PartitionScheduler>(server.process, PartitionOptions());
+  auto host = co_await ReplicaHost::open(*server.partitions, *server.rpc, *server.disks, server.id,
+                                         options_.replication, make_handlers(server));
   if (!host) co_return make_handlers(server).on_fatal_error(host.error());
   server.host = std::move(*host);
   EXPECT_TRUE(server.rpc->listen(server.process.get_address()));
@@ -161,7 +180,7 @@ std::optional<uint32_t> ReplicaCluster::find_leader(uint32_t shard) {
 }
 
 size_t ReplicaCluster::count_blob_files(uint32_t server, uint32_t shard) {
-  return get_server(server).drive.list_paths(fmt::format("replicas/{}/blobs/", shard)).size();
+  return get_server(server).drives.list_paths(fmt::format("replicas/{}/blobs/", shard)).size();
 }
 
 std::string ReplicaCluster::find_blob_difference(uint32_t server, uint32_t shard) {
@@ -170,12 +189,11 @@ std::string ReplicaCluster::find_blob_difference(uint32_t server, uint32_t shard
   if (count_blob_files(server, shard) != blobs.size()) {
     return fmt::format("server {} has {} files for {} blobs", server, count_blob_files(server, shard), blobs.size());
   }
-  std::vector<Task<Result<uint32_t>>> checks;
+  std::vector<Task<Status>> checks;
   checks.reserve(blobs.size());
-  for (const proto::BlobReference& blob : blobs)
-    checks.push_back(host.find_blobs(ShardId{shard})->verify_blob(blob.id()));
-  for (const Result<uint32_t>& size : simulator_.run_task(wait_for_all(std::move(checks)))) {
-    if (!size) return fmt::format("server {}: {}", server, describe_error(size.error()));
+  for (const proto::BlobReference& blob : blobs) checks.push_back(host.find_blobs(ShardId{shard})->verify_blob(blob));
+  for (const Status& status : simulator_.run_task(wait_for_all(std::move(checks)))) {
+    if (!status) return fmt::format("server {}: {}", server, describe_error(status.error()));
   }
   return {};
 }
@@ -190,7 +208,10 @@ std::string ReplicaCluster::find_difference(uint32_t shard) {
     if (!server->host) continue;
     const KeyValueReader* rows = server->host->find_rows(ShardId{shard});
     if (std::ranges::count(members, server->id) == 0) {
-      if (server->drive.list_paths(fmt::format("replicas/{}/", shard)).empty()) continue;
+      // A server without any replica cannot tell that its map is current, so it keeps the blobs of a returned disk.
+      const std::string prefix = fmt::format("replicas/{}/", shard);
+      const bool has_replicas = !server->host->list_replicas().empty();
+      if ((has_replicas ? server->drives.list_paths(prefix) : server->drive.list_paths(prefix)).empty()) continue;
       return fmt::format("server {} still has files", server->id);
     }
     if (rows == nullptr || get_status(server->id, shard)->applied_index() != status.last_index() ||

@@ -9,8 +9,8 @@
 
 #include "checked_service.h"
 #include "replication/replica_host.h"
-#include "simulation/simulated_drive.h"
-#include "simulation/simulator.h"
+#include "simulator/simulated_drive_set.h"
+#include "simulator/simulator.h"
 
 namespace hlfs {
 
@@ -21,6 +21,7 @@ struct ReplicaClusterOptions {
   uint32_t group_size = 3;  // Group N starts on servers N, N + 1, ...
   bool runs_random_operations = false;
   ReplicationOptions replication = make_simulation_replication_options();
+  std::vector<DriveOptions> blob_drives;  // Of each server.
 };
 
 class ReplicaCluster {
@@ -28,15 +29,18 @@ class ReplicaCluster {
   struct Server {
     ServerId id;
     SimulatedProcess& process;
-    SimulatedDrive drive;
+    SimulatedDriveSet drives;
+    SimulatedDrive& drive = drives.get_primary();
     uint64_t map_version = 0;
+    bool is_stopping = false;
     std::optional<Error> fatal_error;  // Of the last process, which has exited.
-    std::unique_ptr<Disk> disk;
+    DiskSet* disks = nullptr;
     std::unique_ptr<RpcEndpoint> rpc;
+    std::unique_ptr<PartitionScheduler> partitions;
     std::unique_ptr<ReplicaHost> host;
     TaskScope tasks;
 
-    bool is_running() const { return disk != nullptr; }
+    bool is_running() const { return disks != nullptr; }
   };
 
   explicit ReplicaCluster(const ReplicaClusterOptions& options);
@@ -58,6 +62,8 @@ class ReplicaCluster {
 
   void start_server(uint32_t id);
   void crash_server(uint32_t id, CrashMode mode = CrashMode::kProcessExit);
+  // Makes the server exit as on SIGTERM, in the background. start_server() kills a process that is still stopping.
+  void stop_server(uint32_t id);
   void move_group(uint32_t shard, const std::vector<uint32_t>& members);
   void set_random_operations(bool is_enabled) { options_.runs_random_operations = is_enabled; }
 
@@ -73,6 +79,7 @@ class ReplicaCluster {
   };
 
   Task<> run_server(Server& server);
+  Task<> prepare_stop_and_exit(Server& server);
   Task<> exit_server(uint32_t id, uint32_t incarnation);
   ReplicaHostHandlers make_handlers(Server& server);
   void apply_map(Server& server);

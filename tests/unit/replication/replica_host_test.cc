@@ -78,7 +78,8 @@ TEST_F(ReplicaHostTest, StatusNamesUnansweredVoterAndOverrideEndsWait) {
   EXPECT_FALSE(cluster_->find_leader());
   EXPECT_THAT(cluster_->get_status(0)->unanswered_voters(), ElementsAre(2));
   EXPECT_THAT(cluster_->get_status(0)->blocked_reason(), HasSubstr("server 2"));
-  for (const uint32_t id : {0, 1}) ASSERT_OK(cluster_->get_server(id).host->force_recovery(ShardId{0}));
+  for (const uint32_t id : {0, 1})
+    ASSERT_TRUE(cluster_->get_server(id).host->force_recovery(ShardId{0}, {ServerId{2}}));
   EXPECT_EQ(read_chain_head(wait_for_service().get_leadership().get_rows()).count, 3);
 }
 
@@ -95,7 +96,8 @@ TEST_F(ReplicaHostTest, ReplicaThatContradictsForcedRecoveryIsRebuilt) {
   cluster_->get_history().forget_after(0);
   for (const uint32_t id : {1, 2}) cluster_->start_server(id);
   get_simulator().run_for(1s);
-  for (const uint32_t id : {1, 2}) ASSERT_OK(cluster_->get_server(id).host->force_recovery(ShardId{0}));
+  for (const uint32_t id : {1, 2})
+    ASSERT_TRUE(cluster_->get_server(id).host->force_recovery(ShardId{0}, {ServerId{0}}));
   wait_for_service();
   const uint64_t discard_count = get_event_count("diverged_replica_discarded");
   cluster_->start_server(0);
@@ -107,7 +109,7 @@ TEST_F(ReplicaHostTest, ReplicaThatContradictsForcedRecoveryIsRebuilt) {
 
 TEST_F(ReplicaHostTest, DeferredEntriesShareMessagesOfNextImmediateEntry) {
   ReplicaClusterOptions options;
-  options.replication.raft = {.heartbeat_interval = 10s, .lease_duration = 60s};
+  options.replication.raft = {.heartbeat_interval = 5s, .lease_duration = 60s};
   start_cluster(options);
   CheckedService& service = wait_for_service();
   const uint64_t message_count = cluster_->get_network().get_message_count();
@@ -265,7 +267,7 @@ TEST_F(ReplicaHostTest, ScrubContinuesAcrossRestartsAndThenStartsAgain) {
   ReplicaClusterOptions options;
   options.replication.scrub_interval = 24h;
   options.replication.scrub_cursor_interval = 2s;
-  options.replication.scrub_bytes_per_second = 64 << 10;  // One small blob per second.
+  options.replication.minimum_scrub_bytes_per_second = 512 << 10;  // One small blob per second.
   start_cluster(options);
   for (int index = 0; index < kBlobCount; ++index) ASSERT_OK(add_blob());
   ASSERT_EQ(cluster_->wait_for_convergence(), "");
@@ -387,6 +389,7 @@ TEST_F(ReplicaHostTest, VoterIsNotRemovedWhileRegisteredUploadNeedsIt) {
 TEST_F(ReplicaHostTest, FullFollowerDoesNotStopGroupAndFullGroupStillDeletes) {
   start_cluster();
   ASSERT_OK_AND_ASSIGN(const proto::BlobReference large_blob, add_blob(kMaximumBlobBytes));
+  ASSERT_EQ(cluster_->wait_for_convergence(), "");
   fill_drive(2);
   ASSERT_OK(add_blob());
   get_simulator().run_for(3s);
@@ -399,6 +402,15 @@ TEST_F(ReplicaHostTest, FullFollowerDoesNotStopGroupAndFullGroupStillDeletes) {
   delete_blob(large_blob);
   EXPECT_EQ(cluster_->wait_for_convergence(), "");
   EXPECT_OK(add_blob());
+}
+
+TEST_F(ReplicaHostTest, FullFollowerBesideAPausedOneIsNoLackOfSpace) {
+  start_cluster();
+  ASSERT_OK(add_blob());
+  fill_drive(2);
+  cluster_->get_server(1).process.pause();
+  get_simulator().run_for(2s);
+  EXPECT_ERROR(add_blob(), ErrorCode::kUnreachable);
 }
 
 TEST_F(ReplicaHostTest, FullFollowersThatLackDifferentBlobsStillCommit) {

@@ -1,1 +1,1 @@
-hlfs_add_test(routing hlfs_routing hlfs_simulation)
+hlfs_add_test(routing hlfs_routing hlfs_simulator)

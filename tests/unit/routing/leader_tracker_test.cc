@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "routing/methods.h"
-#include "simulation/simulator.h"
+#include "simulator/simulator.h"
 #include "support/assertions.h"
 
 namespace hlfs {

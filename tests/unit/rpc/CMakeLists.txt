@@ -1,1 +1,1 @@
-hlfs_add_test(rpc hlfs_rpc hlfs_simulation)
+hlfs_add_test(rpc hlfs_rpc hlfs_simulator)

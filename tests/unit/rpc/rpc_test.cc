@@ -2,61 +2,15 @@
 
 #include <gmock/gmock.h>
 
-#include <deque>
-
 #include "rpc/rpc_message.h"
-#include "simulation/simulator.h"
-#include "support/assertions.h"
-#include "support/echo_method.h"
 #include "support/expected_events.h"
+#include "unit/rpc/rpc_fixture.h"
 
 namespace hlfs {
 namespace {
 
 using testing::ElementsAre;
 using testing::HasSubstr;
-using CallResult = std::optional<Result<std::string>>;
-
-// The server keeps these calls in held_calls_.
-constexpr TextMethod kHold{2, Role::kClient};
-constexpr TextMethod kAdministratorEcho{3, Role::kAdministrator};
-
-class RpcTest : public testing::Test {
- protected:
-  RpcTest() { start_server(); }
-
-  void start_server(RpcOptions options = {}) {
-    server_.emplace(server_process_, server_process_.get_network(), options);
-    ASSERT_OK(server_->listen(address_));
-    server_->register_handler(kEcho, echo_request);
-    server_->register_handler(kAdministratorEcho, echo_request);
-    server_->register_handler(kHold, [this](const Text& request, IncomingCall call) {
-      received_values_.push_back(request.value());
-      held_calls_.push_back(std::move(call));
-    });
-  }
-  void start_client(RpcOptions options) { client_.emplace(client_process_, client_process_.get_network(), options); }
-
-  Result<std::string> call(TextMethod method, CallOptions options = {}) {
-    return simulator_.run_task(call_with_text(*client_, address_, method, "value", options));
-  }
-  CallResult& start_call(TextMethod method, std::string value, CallOptions options = {}) {
-    scope_.spawn(store_result(call_with_text(*client_, address_, method, value, options), results_.emplace_back()));
-    return results_.back();
-  }
-
-  Simulator simulator_{1, {.reset_after_partition_probability = 0}};
-  SimulatedNetwork& network_ = simulator_.get_network();
-  SimulatedProcess& server_process_ = simulator_.add_process("server");
-  SimulatedProcess& client_process_ = simulator_.add_process("client", {.role = Role::kClient});
-  const Address address_ = server_process_.get_address();
-  std::vector<std::string> received_values_;
-  std::vector<IncomingCall> held_calls_;
-  std::optional<RpcEndpoint> server_;
-  std::optional<RpcEndpoint> client_{std::in_place, client_process_, client_process_.get_network()};
-  std::deque<CallResult> results_;
-  TaskScope scope_;
-};
 
 TEST_F(RpcTest, CallsShareOneConnectionPerLane) {
   EXPECT_EQ(call(kEcho), "value");
@@ -67,6 +21,23 @@ TEST_F(RpcTest, CallsShareOneConnectionPerLane) {
   EXPECT_OK(call(kEcho, {.lane = Lane::kBulk, .payload = payload, .reply_payload = &reply_payload}));
   EXPECT_TRUE(reply_payload.get_view() == payload.get_view());
   EXPECT_EQ(network_.get_connection_count(), 2);
+}
+
+TEST_F(RpcTest, ClosedPortCountsAsRefusalAndPartitionDoesNot) {
+  server_.reset();
+  EXPECT_ERROR(call(kEcho), ErrorCode::kUnreachable);
+  EXPECT_TRUE(client_->is_refusing_connections(address_));
+  start_server();
+  start_call(kEcho, "value");
+  EXPECT_TRUE(client_->is_refusing_connections(address_));
+  EXPECT_OK(call(kEcho));
+  EXPECT_FALSE(client_->is_refusing_connections(address_));
+
+  network_.isolate(server_process_);
+  for (const Instant end = simulator_.get_time() + 1min; simulator_.get_time() < end;) {
+    ASSERT_FALSE(call(kEcho));
+    ASSERT_FALSE(client_->is_refusing_connections(address_));
+  }
 }
 
 TEST_F(RpcTest, ConcurrentBulkCallsOpenMoreConnectionsUpToTheMaximum) {
@@ -283,7 +254,7 @@ TEST_F(RpcTest, RepliesToPeerThatDoesNotReadAreBounded) {
 TEST_F(RpcTest, UnknownVersionClosesConnection) {
   const ExpectedEvents events{"rpc.malformed_header_received"};
   std::string body = encode_rpc_header({RpcKind::kRequest, kHold.id, 1});
-  body[0] = 2;
+  ++body[0];
   EXPECT_ERROR(decode_rpc_header(body), ErrorCode::kUnknownVersion);
   bool is_closed = false;
   const auto connection = client_process_.get_network().connect(address_, Lane::kControl);

@@ -1,1 +1,1 @@
-hlfs_add_test(runtime hlfs_runtime)
+hlfs_add_test(runtime hlfs_runtime hlfs_simulator)

@@ -1,1 +1,1 @@
-hlfs_add_test(shard hlfs_shard hlfs_simulation)
+hlfs_add_test(shard hlfs_shard hlfs_simulator)

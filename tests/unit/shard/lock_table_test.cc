@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "simulation/simulator.h"
+#include "simulator/simulator.h"
 #include "support/assertions.h"
 
 namespace hlfs {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "simulation/simulator.h"
+#include "simulator/simulator.h"
 #include "support/memory_leadership.h"
 
 namespace hlfs {
@@ -25,7 +25,7 @@ class ShardStoreTest : public testing::Test {
   LogIndex propose_row(const std::string& key, const std::optional<std::string>& value) {
     Batch rows(store_);
     value ? rows.put_bytes(key, *value) : rows.erase(key);
-    rows.commit();
+    rows.propose_writes();
     return rows.get_dependency();
   }
   std::optional<std::string> read_row(std::string_view key) { return Batch(store_).get_bytes(key); }
@@ -60,7 +60,7 @@ TEST_F(ShardStoreTest, ReaderOfDeterminedWriteDependsOnlyOnItsInputs) {
   const LogIndex input_index = propose_row("input", "1");
   Batch rows(store_);
   rows.put_bytes("output", rows.get_bytes("input").value_or(""));
-  rows.commit_determined();
+  rows.propose_determined_writes();
   EXPECT_EQ(get_read_dependency("output"), input_index);
   EXPECT_EQ(rows.get_dependency(), input_index + 1);
 }
@@ -76,7 +76,7 @@ TEST_F(ShardStoreTest, PendingWritesMayBeIgnoredUnlessOneIsDetermined) {
 
   Batch rows(store_);
   rows.put_bytes("a", "determined");
-  rows.commit_determined();
+  rows.propose_determined_writes();
   propose_row("a", "later");
   EXPECT_FALSE(Batch(store_).may_ignore_pending_writes("a"));
 }

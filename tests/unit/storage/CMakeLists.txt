@@ -1,1 +1,1 @@
-hlfs_add_test(storage hlfs_simulation hlfs_production)
+hlfs_add_test(storage hlfs_simulator hlfs_disk)

@@ -23,7 +23,18 @@ struct TestBlob {
 
 template <class Machine>
 std::unique_ptr<BlobStore> open_store(Machine& machine) {
-  return machine.run_task(BlobStore::open(machine.get_disk(), "replica/blobs")).value();
+  return std::make_unique<BlobStore>(machine.get_disks(), "replica/blobs");
+}
+
+// Leaves a put running, for a restart to interrupt. A closed store creates no directory, so an earlier put does that.
+void start_put(SimulatedMachine& machine, const TestBlob& blob, bool is_upload) {
+  const auto store = open_store(machine);
+  const TestBlob neighbor(blob.get_id().sequence() ^ 1, 1);
+  ASSERT_OK(machine.run_task(store->put_blob(neighbor.reference, neighbor.content)));
+  const std::string neighbor_path = BlobDirectory("replica/blobs").get_blob_path(get_blob_name(neighbor.get_id()));
+  ASSERT_OK(machine.run_task(machine.get_disk().remove_path(neighbor_path)));
+  std::ignore =
+      is_upload ? store->put_upload(blob.reference, blob.content) : store->put_blob(blob.reference, blob.content);
 }
 
 template <class Machine>
@@ -37,10 +48,10 @@ TYPED_TEST(BlobStoreTest, ReadsEveryRangeAfterRestart) {
     ASSERT_OK(this->run_task(open_store(*this)->put_blob(blob.reference, blob.content)));
     this->restart();
     const auto store = open_store(*this);
-    EXPECT_EQ(this->run_task(store->verify_blob(blob.get_id())).value(), size);
+    EXPECT_OK(this->run_task(store->verify_blob(blob.reference)));
     for (const uint32_t offset : {0U, 1U, 16'383U, 16'384U, 1'000'000U, UINT32_MAX}) {
       for (const uint32_t length : {0U, 1U, 2U, 40'000U, UINT32_MAX}) {
-        ASSERT_OK_AND_ASSIGN(const Buffer bytes, this->run_task(store->read_blob(blob.get_id(), offset, length)));
+        ASSERT_OK_AND_ASSIGN(const Buffer bytes, this->run_task(store->read_blob(blob.reference, offset, length)));
         EXPECT_TRUE(bytes.get_view() == blob.content.get_slice(offset, length).get_view());
       }
     }
@@ -53,10 +64,10 @@ TYPED_TEST(BlobStoreTest, ExportsAMovedBlobUntilItsPacedRemoval) {
     ASSERT_OK(this->run_task(open_store(*this)->put_upload(blob.reference, blob.content, /*is_move=*/true)));
     this->restart();
     const auto store = open_store(*this);
-    ASSERT_OK_AND_ASSIGN(const Buffer content, this->run_task(store->export_blob(blob.get_id())));
+    ASSERT_OK_AND_ASSIGN(const Buffer content, this->run_task(store->export_blob(blob.reference)));
     EXPECT_TRUE(content.get_view() == blob.content.get_view());
     ASSERT_OK(this->run_task(store->remove_blob_paced(blob.get_id())));
-    EXPECT_ERROR(this->run_task(store->export_blob(blob.get_id())), ErrorCode::kNotFound);
+    EXPECT_ERROR(this->run_task(store->export_blob(blob.reference)), ErrorCode::kNotFound);
     EXPECT_OK(this->run_task(store->remove_blob_paced(blob.get_id())));
   }
 }
@@ -72,15 +83,15 @@ TYPED_TEST(BlobStoreTest, ListsBlobsThatWerePutAndNotRemoved) {
     } else {
       expected.insert(sequence);
     }
-    EXPECT_EQ(this->run_task(store->contains_blob(blob.get_id())).value(), expected.contains(sequence));
+    EXPECT_EQ(this->run_task(store->contains_blob(blob.reference)).value(), expected.contains(sequence));
   }
   std::set<uint64_t> listed;
-  for (size_t partition = 0; partition < BlobStore::kPartitionCount; ++partition) {
-    ASSERT_OK_AND_ASSIGN(const auto ids, this->run_task(store->list_partition(partition)));
-    for (const proto::BlobId& id : ids) EXPECT_TRUE(id.term() == 3 && listed.insert(id.sequence()).second);
+  for (size_t partition = 0; partition < kBlobPartitionCount; ++partition) {
+    ASSERT_OK_AND_ASSIGN(const auto blobs, this->run_task(store->list_partition(partition)));
+    for (const StoredBlob& blob : blobs) EXPECT_TRUE(blob.name.term == 3 && listed.insert(blob.name.sequence).second);
   }
   EXPECT_EQ(listed, expected);
-  EXPECT_ERROR(this->run_task(store->read_blob(TestBlob(0, 0).get_id(), 0, 1)), ErrorCode::kNotFound);
+  EXPECT_ERROR(this->run_task(store->read_blob(TestBlob(0, 0).reference, 0, 1)), ErrorCode::kNotFound);
   EXPECT_OK(this->run_task(store->remove_blob(TestBlob(0, 0).get_id())));
 }
 
@@ -90,7 +101,7 @@ TYPED_TEST(BlobStoreTest, RefusesInvalidContent) {
   EXPECT_ERROR(this->run_task(store->put_blob(blob.reference, TestBlob(2, 100).content)), ErrorCode::kCorruption);
   const TestBlob large_blob(1, BlobStore::kMaximumBytes + 1);
   EXPECT_ERROR(this->run_task(store->put_blob(large_blob.reference, large_blob.content)), ErrorCode::kTooLarge);
-  EXPECT_FALSE(this->run_task(store->contains_blob(blob.get_id())).value());
+  EXPECT_FALSE(this->run_task(store->contains_blob(blob.reference)).value());
 }
 
 TEST(SimulatedBlobStoreTest, DetectsAndReplacesCorruptBlock) {
@@ -99,13 +110,24 @@ TEST(SimulatedBlobStoreTest, DetectsAndReplacesCorruptBlock) {
   const TestBlob blob(1, 100'000);
   for (const uint64_t offset : {0, 30, 4095, 60'000, 4096 + 99'999}) {
     ASSERT_OK(machine.run_task(store->put_blob(blob.reference, blob.content)));
-    EXPECT_OK(machine.run_task(store->verify_blob(blob.get_id())));
+    EXPECT_OK(machine.run_task(store->verify_blob(blob.reference)));
     machine.drive.corrupt_file(machine.drive.list_paths().at(0), offset);
-    EXPECT_ERROR(machine.run_task(store->verify_blob(blob.get_id())), ErrorCode::kCorruption);
-    EXPECT_ERROR(machine.run_task(store->export_blob(blob.get_id())), ErrorCode::kCorruption);
-    EXPECT_ERROR(machine.run_task(store->read_blob(blob.get_id(), 50'000, 50'000)), ErrorCode::kCorruption);
-    EXPECT_EQ(machine.run_task(store->read_blob(blob.get_id(), 0, 100)).has_value(), offset >= kDiskBlockBytes);
+    EXPECT_ERROR(machine.run_task(store->verify_blob(blob.reference)), ErrorCode::kCorruption);
+    EXPECT_ERROR(machine.run_task(store->export_blob(blob.reference)), ErrorCode::kCorruption);
+    EXPECT_ERROR(machine.run_task(store->read_blob(blob.reference, 50'000, 50'000)), ErrorCode::kCorruption);
+    EXPECT_EQ(machine.run_task(store->read_blob(blob.reference, 0, 100)).has_value(), offset >= kDiskBlockBytes);
   }
+}
+
+TEST(SimulatedBlobStoreTest, AnotherBlobWithTheSameIdIsNeitherReadNorPresent) {
+  SimulatedMachine machine;
+  const auto store = open_store(machine);
+  const TestBlob stored(1, 100);
+  TestBlob expected(2, 100);
+  *expected.reference.mutable_id() = stored.get_id();
+  ASSERT_OK(machine.run_task(store->put_blob(stored.reference, stored.content)));
+  EXPECT_ERROR(machine.run_task(store->read_blob(expected.reference, 0, 100)), ErrorCode::kCorruption);
+  EXPECT_FALSE(machine.run_task(store->contains_blob(expected.reference)).value());
 }
 
 TEST(SimulatedBlobStoreTest, LeavesReserveUnused) {
@@ -117,8 +139,8 @@ TEST(SimulatedBlobStoreTest, LeavesReserveUnused) {
   const TestBlob third(3, 50'000);
   ASSERT_OK(machine.run_task(store->put_blob(first.reference, first.content)));
   EXPECT_ERROR(machine.run_task(store->put_blob(second.reference, second.content)), ErrorCode::kNoSpace);
-  EXPECT_OK(machine.run_task(store->put_blob(second.reference, second.content, /*may_use_reserve=*/true)));
-  EXPECT_ERROR(machine.run_task(store->put_blob(third.reference, third.content, /*may_use_reserve=*/true)),
+  EXPECT_OK(machine.run_task(store->put_blob(second.reference, second.content, ReserveUse::kHalf)));
+  EXPECT_ERROR(machine.run_task(store->put_blob(third.reference, third.content, ReserveUse::kHalf)),
                ErrorCode::kNoSpace);
   ASSERT_OK(machine.run_task(store->remove_blob(first.get_id())));
   EXPECT_OK(machine.run_task(store->put_blob(third.reference, third.content)));
@@ -144,13 +166,13 @@ TEST(SimulatedBlobStoreTest, BlobThatWasReportedAsPresentSurvivesPowerLoss) {
     SCOPED_TRACE(seed);
     SimulatedMachine machine(seed);
     const TestBlob blob(seed, 20'000);
-    std::ignore = open_store(machine)->put_blob(blob.reference, blob.content);
+    start_put(machine, blob, /*is_upload=*/false);
     machine.restart(/*loses_power=*/seed % 2 == 0);
-    if (!machine.run_task(open_store(machine)->contains_blob(blob.get_id())).value()) continue;
+    if (!machine.run_task(open_store(machine)->contains_blob(blob.reference)).value()) continue;
     ++present_count;
-    std::ignore = open_store(machine)->put_blob(blob.reference, blob.content);
+    start_put(machine, blob, /*is_upload=*/false);
     machine.restart();
-    ASSERT_OK(machine.run_task(open_store(machine)->verify_blob(blob.get_id())));
+    ASSERT_OK(machine.run_task(open_store(machine)->verify_blob(blob.reference)));
   }
   EXPECT_GT(present_count, 0);
   EXPECT_LT(present_count, 1000);
@@ -162,8 +184,9 @@ TYPED_TEST(BlobStoreTest, UploadIsDurableOnceItSucceeds) {
     ASSERT_OK(this->run_task(open_store(*this)->put_upload(blob.reference, blob.content)));
     this->restart();
     const auto store = open_store(*this);
-    EXPECT_TRUE(this->run_task(store->read_blob(blob.get_id(), 0, size)).value().get_view() == blob.content.get_view());
-    EXPECT_TRUE(this->run_task(store->contains_blob(blob.get_id())).value());
+    EXPECT_TRUE(this->run_task(store->read_blob(blob.reference, 0, size)).value().get_view() ==
+                blob.content.get_view());
+    EXPECT_TRUE(this->run_task(store->contains_blob(blob.reference)).value());
   }
 }
 
@@ -174,18 +197,18 @@ TEST(SimulatedBlobStoreTest, InterruptedUploadIsReportedAsPresentOnlyIfItIsCompl
     SCOPED_TRACE(seed);
     SimulatedMachine machine(seed);
     const TestBlob blob(seed, 20'000);
-    std::ignore = open_store(machine)->put_upload(blob.reference, blob.content);
+    start_put(machine, blob, /*is_upload=*/true);
     machine.restart(/*loses_power=*/seed % 2 == 0);
-    if (machine.run_task(open_store(machine)->contains_blob(blob.get_id())).value()) {
+    if (machine.run_task(open_store(machine)->contains_blob(blob.reference)).value()) {
       ++present_count;
     } else {
       incomplete_count += !machine.drive.list_paths().empty();
       ASSERT_OK(machine.run_task(open_store(machine)->put_upload(blob.reference, blob.content)));
     }
     // A duplicate of the upload must not damage the durable copy.
-    std::ignore = open_store(machine)->put_upload(blob.reference, blob.content);
+    start_put(machine, blob, /*is_upload=*/true);
     machine.restart();
-    ASSERT_OK(machine.run_task(open_store(machine)->verify_blob(blob.get_id())));
+    ASSERT_OK(machine.run_task(open_store(machine)->verify_blob(blob.reference)));
   }
   EXPECT_GT(present_count, 0);
   EXPECT_GT(incomplete_count, 0);
@@ -197,8 +220,8 @@ TEST(SimulatedBlobStoreTest, UploadThatWasDurableIsPresentWithoutVerification) {
   const TestBlob blob(1, 100);
   ASSERT_OK(machine.run_task(store->put_upload(blob.reference, blob.content)));
   machine.drive.corrupt_file(machine.drive.list_paths().at(0), kDiskBlockBytes);
-  EXPECT_TRUE(machine.run_task(store->contains_blob(blob.get_id(), /*was_durable=*/true)).value());
-  EXPECT_FALSE(machine.run_task(store->contains_blob(blob.get_id(), /*was_durable=*/false)).value());
+  EXPECT_TRUE(machine.run_task(store->contains_blob(blob.reference, /*was_durable=*/true)).value());
+  EXPECT_FALSE(machine.run_task(store->contains_blob(blob.reference, /*was_durable=*/false)).value());
 }
 
 TEST(SimulatedBlobStoreTest, UploadWhoseSyncFailedIsNotReportedAsPresent) {
@@ -214,11 +237,11 @@ TEST(SimulatedBlobStoreTest, UploadWhoseSyncFailedIsNotReportedAsPresent) {
     machine.drive.get_options().error_probability = 0.3;
     const Status status = machine.run_task(store->put_upload(blob.reference, blob.content));
     machine.drive.get_options().error_probability = 0;
-    if (status || !machine.run_task(store->verify_blob(blob.get_id()))) continue;
-    if (machine.run_task(store->contains_blob(blob.get_id())).value()) continue;  // Only the directory sync failed.
+    if (status || !machine.run_task(store->verify_blob(blob.reference))) continue;
+    if (machine.run_task(store->contains_blob(blob.reference)).value()) continue;  // Only the directory sync failed.
     ++remaining_file_count;
     ASSERT_OK(machine.run_task(store->put_blob(blob.reference, blob.content)));
-    EXPECT_TRUE(machine.run_task(store->contains_blob(blob.get_id())).value());
+    EXPECT_TRUE(machine.run_task(store->contains_blob(blob.reference)).value());
   }
   EXPECT_GT(remaining_file_count, 0);
 }

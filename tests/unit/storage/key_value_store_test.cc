@@ -279,7 +279,7 @@ TEST(RocksDbStoreTest, ScansWithinAndAcrossPrefixesFindTheRowsOfEveryFile) {
 
 TEST(RocksDbStoreTest, FlushSucceedsOnceFullDiskHasSpace) {
   PosixMachine machine;
-  if (mount("tmpfs", machine.directory.c_str(), "tmpfs", 0, "size=16m") != 0) GTEST_SKIP() << "cannot mount a tmpfs";
+  if (mount("tmpfs", machine.directory.c_str(), "tmpfs", 0, "size=16m") != 0) SKIP_OUTSIDE_CI("cannot mount a tmpfs");
   const ScopeGuard unmount([&] { umount2(machine.directory.c_str(), MNT_DETACH); });
   machine.restart();
   ASSERT_OK_AND_ASSIGN(auto store, open_store(machine));
@@ -302,7 +302,7 @@ TEST(RocksDbStoreTest, FlushSucceedsOnceFullDiskHasSpace) {
 
 TEST(RocksDbStoreTest, KeepsRowsWhenCompactionFindsNoSpace) {
   PosixMachine machine;
-  if (mount("tmpfs", machine.directory.c_str(), "tmpfs", 0, "size=24m") != 0) GTEST_SKIP() << "cannot mount a tmpfs";
+  if (mount("tmpfs", machine.directory.c_str(), "tmpfs", 0, "size=24m") != 0) SKIP_OUTSIDE_CI("cannot mount a tmpfs");
   const ScopeGuard unmount([&] { umount2(machine.directory.c_str(), MNT_DETACH); });
   machine.restart();
   ASSERT_OK_AND_ASSIGN(auto store, open_store(machine, {}));

@@ -8,10 +8,11 @@
 #include <string>
 
 #include "common/check.h"
-#include "production/event_loop.h"
-#include "production/posix_disk.h"
-#include "simulation/simulated_drive.h"
-#include "simulation/simulator.h"
+#include "disk/posix_disk.h"
+#include "event_loop/event_loop.h"
+#include "simulator/simulated_drive.h"
+#include "simulator/simulator.h"
+#include "storage/disk_set.h"
 #include "support/assertions.h"
 
 namespace hlfs {
@@ -22,17 +23,20 @@ class SimulatedMachine {
 
   Runtime& get_runtime() { return simulator; }
   Disk& get_disk() { return *disk_; }
+  DiskSet& get_disks() { return disks_ ? *disks_ : disks_.emplace(get_runtime(), *disk_); }
   template <class T>
   T run_task(Task<T> task) {
     return simulator.run_task(std::move(task));
   }
   // The users of the disk must have been destroyed.
   void restart(bool loses_power = true) {
+    disks_.reset();
     disk_.reset();
     if (loses_power) drive.lose_power();
     disk_ = drive.open_disk(simulator);
   }
   void restore_image(const DriveImage& image) {
+    disks_.reset();
     disk_.reset();
     drive.restore_image(image);
     disk_ = drive.open_disk(simulator);
@@ -43,6 +47,7 @@ class SimulatedMachine {
 
  private:
   std::unique_ptr<Disk> disk_ = drive.open_disk(simulator);
+  std::optional<DiskSet> disks_;
 };
 
 class PosixMachine {
@@ -61,11 +66,15 @@ class PosixMachine {
 
   Runtime& get_runtime() { return loop; }
   Disk& get_disk() { return *disk_; }
+  DiskSet& get_disks() { return disks_ ? *disks_ : disks_.emplace(get_runtime(), *disk_); }
   template <class T>
   T run_task(Task<T> task) {
     return loop.run_task(std::move(task));
   }
-  void close_disk() { disk_.reset(); }
+  void close_disk() {
+    disks_.reset();
+    disk_.reset();
+  }
   void restart() {
     close_disk();
     disk_ = open_posix_disk(directory, loop).value();
@@ -76,6 +85,7 @@ class PosixMachine {
 
  private:
   std::unique_ptr<Disk> disk_;
+  std::optional<DiskSet> disks_;
 };
 
 using Machines = testing::Types<SimulatedMachine, PosixMachine>;

@@ -1,0 +1,128 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and the failures. An entry describes the code and
+the machines of its time. [docs/](../docs/architecture.md) describes the present. An empty last column means that the decision stands.
+
+## Namespace and transactions
+
+| Entry | Decision | Superseded |
+|---|---|---|
+| [prior-art](prior-art.md) | Keep GlusterFS's hash layouts, and take the consistency from other systems | |
+| [leader-evaluation](leader-evaluation.md) | The leader evaluates an operation, and followers copy rows | |
+| [transactions](transactions.md) | The shard that decides a transaction also coordinates it | The serial commit of name changes, by [parallel-commit](parallel-commit.md) |
+| [parallel-commit](parallel-commit.md) | Link, unlink and rename reply before their decision is logged | Its use of the leader's lease, by [stopped-clocks](stopped-clocks.md) |
+| [directory-renames](directory-renames.md) | A directory rename locks its own ancestors instead of one global row | |
+| [exactly-once](exactly-once.md) | Client records expire without trusting a clock | |
+| [stopped-clocks](stopped-clocks.md) | Term fences and confirmations replace the leader's lease | |
+| [grants](grants.md) | Shards acquire buckets on demand, and small directories are narrow | Four shards per narrow directory, by [small-directories](small-directories.md) |
+| [small-directories](small-directories.md) | A small directory stays on one shard at any cluster size | |
+| [name-hint](name-hint.md) | The temporary name, not the request, hints at the final name | |
+| [directory-times](directory-times.md) | A `stat` collects a directory's times from its holders | |
+| [timestamped-listings](timestamped-listings.md) | Rejected: listings at a timestamp | |
+| [large-operations](large-operations.md) | Buckets are limited, and long truncations finish in the background | |
+
+## Replication and membership
+
+| Entry | Decision | Superseded |
+|---|---|---|
+| [raft-recovery](raft-recovery.md) | A restarted replica asks every voter, because its disk may be old | The wait for a member that is down, by [member-exclusion](member-exclusion.md) |
+| [member-exclusion](member-exclusion.md) | A member that is down loses its vote | |
+| [failover](failover.md) | A new leader waits only for the leases that outlast the election | |
+| [slow-servers](slow-servers.md) | A slow server transfers its leaderships | |
+| [blob-replication](blob-replication.md) | Blobs reach the replicas outside the log, and snapshots take two passes | |
+| [write-latency](write-latency.md) | A write returns once a majority has its blob, and is sent before `close` | |
+| [lost-blobs-and-scrub](lost-blobs-and-scrub.md) | No entry commits without its blob, and a scrub resumes | |
+| [cluster-map](cluster-map.md) | The map's leader polls the servers, and distributes maps through a tree | Whole maps, by [many-groups](many-groups.md) |
+| [many-groups](many-groups.md) | Appends replace heartbeats, orphans pass through blocks of shards, and maps travel as changes | |
+| [protocol-threads](protocol-threads.md) | A busy event loop runs its shards in parallel phases | |
+| [replica-placement](replica-placement.md) | Replicas follow failure domains, weights and free space | |
+| [shards-per-server](shards-per-server.md) | A server has eight shards, and a directory uses one of them | |
+
+## Rebalancing and overload
+
+| Entry | Decision | Superseded |
+|---|---|---|
+| [rebalance-pacing](rebalance-pacing.md) | The queue delay of links and disks paces blobs, and the clients' latency paces batches of metadata | The blob throttles and fixed rates of parts 2 and 4, by part 1. The CPU affinity of part 3 was deleted |
+| [precopy](precopy.md) | New servers receive the blobs of a growth before they own a name | |
+| [flow-control](flow-control.md) | The receiver admits requests and transfers | An upload's wait for every replica, by [write-latency](write-latency.md) |
+
+## Storage
+
+| Entry | Decision | Superseded |
+|---|---|---|
+| [write-ahead-log](write-ahead-log.md) | Direct writes to recycled segments | |
+| [log-latency](log-latency.md) | The protocol thread submits log writes through Linux AIO | Its rule for polling, by [light-load-cpu](light-load-cpu.md) |
+| [key-value-store](key-value-store.md) | RocksDB behind a write-back buffer | |
+| [several-disks](several-disks.md) | A hash places each blob on a disk; the sweep rebuilds a failed one | |
+| [blob-store](blob-store.md) | One file per blob | Its limit on blob writes, by [data-path](data-path.md#pacing) |
+| [data-path](data-path.md) | The disk's latency paces large writes | |
+| [resource-exhaustion](resource-exhaustion.md) | Servers reserve inodes and descriptors | |
+
+## Clients and their caches
+
+| Entry | Decision | Superseded |
+|---|---|---|
+| [client-caches](client-caches.md) | Entries, directory leases, writes and content are cached | Leases on the client's clock alone, by [stopped-client-clocks](stopped-client-clocks.md) |
+| [read-leases](read-leases.md) | Mounts cache attributes and listings under short leases | Entirely, by [stopped-client-clocks](stopped-client-clocks.md) |
+| [stopped-client-clocks](stopped-client-clocks.md) | A server's clock confirms each use of a lease | |
+| [write-order](write-order.md) | Consecutive writes extend a file in order | |
+| [file-locks](file-locks.md) | Locks end with `close`, and waiters are served in order | |
+| [client-interfaces](client-interfaces.md) | The commands, Python and tree copies use blocking threads | |
+
+## The mount
+
+| Entry | Decision | Superseded |
+|---|---|---|
+| [fuse-semantics](fuse-semantics.md) | The first design of nodes, paths and permissions | In those parts, by the next three |
+| [fuse-nodes](fuse-nodes.md) | One kernel inode per file | |
+| [fuse-paths](fuse-paths.md) | The mount repairs the path of every directory that a process holds | |
+| [fuse-permissions](fuse-permissions.md) | The mount applies the kernel's permission rules itself | |
+| [held-inodes](held-inodes.md) | An unlinked inode lasts while a kernel holds it | Its relays, by [many-groups](many-groups.md#orphans) |
+| [page-cache](page-cache.md) | Open files see other mounts' changes, and mappings write only changed bytes | |
+| [kernel-file-size](kernel-file-size.md) | When the mount updates the kernel's size of a file | |
+| [fuse-caching](fuse-caching.md) | Fewer FUSE requests and round trips per call | The kernel's entry timeouts, by [stopped-client-clocks](stopped-client-clocks.md) |
+| [fuse-threads](fuse-threads.md) | One event loop reads requests, and other threads write replies | Its polling, by [light-load-cpu](light-load-cpu.md) |
+| [mount-request-cost](mount-request-cost.md) | The profile of a mount without kernel caches, and what made it cheaper | |
+| [mount-throughput](mount-throughput.md) | Tuning for peak throughput through mounts | Its entry timeouts and its polling, as above |
+| [mutation-round-trips](mutation-round-trips.md) | Fewer serial requests for a mutation through a mount | |
+
+## Network and CPU time
+
+| Entry | Decision | Superseded |
+|---|---|---|
+| [event-loop](event-loop.md) | epoll instead of Boost.Asio, with batched TLS writes | |
+| [socket-thread](socket-thread.md) | A saturated server moves TLS and socket calls to a second thread | |
+| [hot-path](hot-path.md) | The roofline and first tuning of metadata operations | Its finding of a flat profile, by [cpu-per-operation](cpu-per-operation.md) |
+| [cpu-per-operation](cpu-per-operation.md) | Cheaper rows, and link-time optimization | |
+| [light-load-cpu](light-load-cpu.md) | Poll only under a high load, and with spare processors | |
+| [authentication](authentication.md) | Pre-shared keys for roles, and a signature of the server | |
+| [name-resolution](name-resolution.md) | A silent name server blocks no connection | |
+
+## Tools and tests
+
+| Entry | Decision | Superseded |
+|---|---|---|
+| [operator-input](operator-input.md) | Decimal numbers, case-insensitive domains, and no unmounted disks | |
+| [local-cluster](local-cluster.md) | `hlfs cluster start` is repeatable after any interruption | |
+| [monitoring](monitoring.md) | Metrics add no thread or lock | |
+| [fsck](fsck.md) | fsck has its own code, one snapshot and bounded memory | |
+| [history-checker](history-checker.md) | The algorithm of the linearizability check | |
+| [load-generator](load-generator.md) | An open loop through the library that checks every answer | As the main benchmark, by [workflow-benchmark](workflow-benchmark.md) |
+| [workflow-benchmark](workflow-benchmark.md) | Measure a workflow engine's system calls on mounts | |
+
+## Findings and past figures
+
+[docs/performance.md](../docs/performance.md) supersedes the speed figures in these entries.
+
+| Entry | Content |
+|---|---|
+| [simulation-bugs](simulation-bugs.md) | The bugs that the simulation campaign found |
+| [independent-check](independent-check.md) | The promises, checked against real servers under faults |
+| [scale](scale.md) | What broke on separate machines. [rebalance-pacing](rebalance-pacing.md) supersedes its throttles |
+| [skew](skew.md) | A million links to one file, and a million entries in one directory |
+| [baseline](baseline.md) | The first complete version, beside GlusterFS |
+| [figures-small-files](figures-small-files.md) | 0.1.0: throughput, growth, failover and source trees on one machine |
+| [figures-large-files](figures-large-files.md) | 0.1.0: files of megabytes, their migration, and skewed loads |
+| [figures-scale](figures-scale.md) | 0.1.0: up to 1,000 servers, faults on separate machines, and 7.5 million files per shard |
+| [one-machine-figures](one-machine-figures.md) | Every run beside 0.1.0 and GlusterFS on one machine, and the losses of the mounts and the library with small files |
+| [main-job-figures](main-job-figures.md) | Every run of the workflow benchmark on up to 250 machines, with each target and its limit |

@@ -1,0 +1,69 @@
+# Slow servers and planned transfers
+
+## Problem
+
+At `5249ced`, two slow servers of 160 raised the p99 of creates and links 3 to 7 times, and the status was healthy. A slow
+follower costs nothing, because the other two replicas commit. A slow leader delays every operation that involves its shard.
+A planned transfer also stalled `rmdir` and directory renames, because the successor waited out leases that it did not know.
+
+## Who decides that a server is slow
+
+| Option | Result |
+|---|---|
+| The map's leader collects latencies and marks servers | Not built. Every change would be a new map for all clients, and that leader can be the slow server |
+| Each leader compares its two followers | Not built. It cannot see its own delay, which is the one that matters |
+| **Each server compares itself with the voters of its groups** | Chosen. It stores nothing, and adds 8 probes per second and one bit to an append's reply |
+
+- Only the first reply to two probes counts, so a slow peer does not raise a server's own latency.
+- The latency counts from the probe's scheduled time. A process that is stopped for 450 of every 500 ms has normal round trips
+  whenever it runs, and a mean of 217 ms by this measure.
+- A window holds a mean, because a median misses a server that stalls for a third of the time. One long stall fills only one
+  window, and five of six are required.
+- The margins are estimates, not the result of a search: 10 ms lies above the mean of a network whose p99 is 30 ms, and 4 ms below
+  the sync of a disk with 100 operations per second. Short stalls with a mean below the margin are not detected.
+- The minimum duration doubles, because a server that is slow only as a leader recovers with each transfer.
+
+A client used to switch to the other follower after each late attestation, so one delay of the fast follower sent it to the slow
+one. Now a miss causes a penalty of 100 times the delay. The first version failed `ReadsAvoidAPausedFollower`: a silent follower's
+short penalties never outlasted the other's long one. A second miss without an answer in between now gives the maximum.
+
+## Leases across a transfer
+
+| Option | Result |
+|---|---|
+| Recall all leases before the transfer | Not built. One dead client would delay it by 2 s, and all clients would resolve their paths again |
+| Log the table | Not built. It needs a stored format for state that lasts 2 s |
+| **Send the table with `TimeoutNow`** | Chosen. If it is lost, the successor waits as after a crash |
+
+The table is complete under three conditions. The old leader exports it as its service ends. It exports nothing while it still waits
+for unknown leases itself (`export-incomplete-leases`). Only the leader of the very next term imports it. An imported lease expires when
+the successor's wait would have ended (`drop-imported-leases`), so no clocks are compared.
+
+The successor recalls on the connection of the holder's latest lookup or attestation. The first version chose that connection at
+the import. A server that has just restarted has few connections then, and waited out one or two leases per rolling restart.
+
+## Measurements
+
+`SlowServerTest`: 9 simulated servers, a round trip of 2 ms, 300 operations per second on files of 64 bytes. Temporary switches
+disabled each part. The healthy p99 is 8.4-8.6 ms overall and 10.2-10.4 ms for mutations.
+
+| Fault | Variant | p99, ms | Mutation p99, ms | Longest `rmdir`, ms |
+|---|---|---|---|---|
+| One server with 100 ms of delay, one with syncs of 10 ms; from 10 s on | Leaderships stay | 381 | 508 | |
+| | Leaderships move | 8.6 | 10.4 | |
+| A restart of one server every 5 s | Neither change | 12.3 | 541 | 1,589 |
+| | Redirects to the successor, which holds requests | 12.3 | 541 | 1,573 |
+| | Lease table | 10.2 | 10.6 | 13 |
+| | Both | 10.2 | 10.6 | 13 |
+
+Holding requests was expected to matter, but only lowered the mutations' p99.9 from 32 to 29 ms: with fast disks, a client's
+undelayed retries last as long as the election. It stays for disks whose syncs make the election outlast them.
+
+With 12 real processes, one of them stopped for 450 of every 500 ms, the p99 went from 11.5 to 15.9 ms, with one transfer. That is one
+run, at a load average of 60 to 120 on 32 cores. Further runs at 120 to 270 were unusable: the healthy p99 was 397 ms or more, and neither
+version sustained the load with the fault.
+
+## Limits
+
+The first version of the test chose two slow servers that shared a shard. Its p99 was 26 ms, and 54 ms for mutations, because every
+majority of that shard contains a slow server. Only a change of its replica set would help.

@@ -1,0 +1,44 @@
+# The order of a sequential writer's requests
+
+**Problem.** A client sends the requests of one file in parallel, and each committed once its blob was stored. The last one is the
+smallest, so it usually committed first and set the final size. Another client then read zeros, and a crash of the writer left a file of
+the full size with a hole, which a size check or a resumed transfer accepts. Files above 4 MiB always had this; the early requests of
+1 MiB extended it to every file above 1 MiB. A review found it. The history checker could not, because its clients close the file after each write.
+
+| File size | Zeros when the size became final | Zeros after the writer's crash |
+|---|---|---|
+| 1 MiB + 100 bytes | 1 MiB | 1 MiB |
+| 3 MiB + 50,000 bytes | 3 MiB | 1 MiB |
+| 8 MiB + 50,000 bytes | 8 MiB | 5 MiB |
+
+| Option | Cost | Result |
+|---|---|---|
+| The client sends one request at a time | The links and the disks no longer overlap | Not built |
+| **The home stores the blob, and then waits until the size reaches the offset** | No round trip: the entry is proposed directly after its predecessor's | Chosen. No zeros at any of these sizes |
+
+Only adjacent writes are ordered. A writer that skips ranges can still expose a later range first. That stays: content is promised only
+  after `fsync`, `close` or an unlock, such a file has holes in any order, and ordering all writes would serialize random ones. A request that has waited in the
+client fails if another write of the file has failed meanwhile.
+
+## How long the home waits
+
+A waiting request holds transfer budget, which its predecessor may need. That predecessor may also have failed, or been truncated.
+
+| Option | Result |
+|---|---|
+| A timeout of 1 s, after which the client repeats the request | With 60 mounts that each write 48 MiB over 500 Mbit/s, nearly every request timed out once: 109 s and 2.02 times the necessary traffic |
+| Also overlap only below twice the acknowledged size, and not after a write of over 500 ms | 50 s and 1.03. A client's first file in a sudden overload could still repeat 3 MiB, and every stream started slowly |
+| Release the budget and keep the blob, so that the repetition needs no payload | Not built. The leader keeps a blob's content in memory until its entry is applied, so the memory would have no bound |
+| A longer timeout | Not built. The queue of 3,000 clients outlasts any timeout that is acceptable after a truncation |
+| **Admit a file's requests in order, and wait only for a predecessor that is running** | Chosen. It has no timeout and no heuristic. Eight simulated writers on 100 Mbit/s cause 1.005 times the traffic |
+
+The concurrent writes of one file share a connection, whose claims a budget admits in order. An upload also waits for credit if its
+predecessor may still need some, or its payload would overtake. A running predecessor needs only the replication class, so the wait
+ends. Without one, the home refuses at once, and the client repeats the request after the predecessor's reply. That takes a failover, a move, a
+failure or a truncation.
+
+A short last request now travels on that connection too. It used to wait in the client, for two more round trips. The cost is that one
+thread of the leader decrypts a whole stream; its copies for the followers still use up to four connections each.
+
+The timeout was also suspected of the low goodput of `benchmarks/overload.py write`. That was wrong: its files are single requests
+([flow-control.md](flow-control.md#writes-at-ten-times-the-workers)).

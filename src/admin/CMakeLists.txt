@@ -1,1 +1,0 @@
-hlfs_add_library(admin hlfs_cluster hlfs_routing)

@@ -1,1 +1,0 @@
-hlfs_add_library(client hlfs_routing)

@@ -1,0 +1,125 @@
+// The file lock requests of FileState.
+#include "client/file_state.h"
+#include "common/event_counter.h"
+
+namespace hlfs {
+namespace {
+
+constexpr Duration kUnlockRetryInterval = 1s;
+
+ShardCall make_lock_call(Session& session, FileId file_id, const FileLock& lock, Delivery delivery) {
+  ShardCall call = session.make_call(delivery);
+  proto::ChangeLock& request = *call.request.mutable_change_lock();
+  request.set_file_id(file_id);
+  proto::FileLock& encoded = *request.mutable_lock();
+  encoded.set_owner(lock.owner);
+  encoded.set_is_flock(lock.is_flock);
+  encoded.set_mode(lock.mode);
+  encoded.set_first_offset(lock.first_offset);
+  encoded.set_last_offset(lock.last_offset);
+  encoded.set_process_id(lock.process_id);
+  return call;
+}
+
+FileLock decode_lock(const proto::FileLock& lock) {
+  return {lock.mode(), lock.owner(), lock.is_flock(), lock.first_offset(), lock.last_offset(), lock.process_id()};
+}
+
+bool covers_whole_file(const FileLock& lock) {
+  return lock.first_offset == 0 && lock.last_offset == FileLock().last_offset;
+}
+
+}  // namespace
+
+void FileState::mark_locks_lost() {
+  count_event<"client.lock_lost">();
+  locks_.mark_lost();
+}
+
+Failure FileState::make_lock_lost_error() const {
+  return make_error(ErrorCode::kLockLost, "file_id={}: the client's locks expired; unlock or reopen the file",
+                    file_id_);
+}
+
+Task<Status> FileState::acquire_lock(FileLock lock, uint64_t handle_id, bool may_wait) {
+  // Beside another owner's grant, this request would keep an outdated `requires_lock` for as long as it is repeated.
+  const ScopeGuard guard = co_await lock_request_mutex_.acquire();
+  while (true) {
+    while (pending_unlock_count_ != 0) {
+      if (co_await wait_with_timeout(session_.get_runtime(), unlock_finished_,
+                                     session_.get_options().operation_timeout))
+        continue;
+      co_return make_error(ErrorCode::kUnreachable, "file_id={}: an earlier unlock has not reached the home", file_id_);
+    }
+    const uint64_t unlock_count = locks_.get_unlock_count();
+    // A conversion to a shared lock admits readers, which must see the writes.
+    co_await wait_for_changes();
+    if (locks_.is_lost()) co_return make_lock_lost_error();
+    // The home would refuse the unfinished writes of another owner that has just unlocked.
+    if (unlock_count != locks_.get_unlock_count()) continue;
+    ShardCall call = make_lock_call(session_, file_id_, lock, Delivery::kExactlyOnce);
+    // Otherwise the new lock would hide the loss of the earlier ones.
+    call.request.mutable_change_lock()->set_requires_lock(locks_.holds_lock());
+    call.request.mutable_change_lock()->set_may_wait(may_wait);
+    locks_.record_request(lock, handle_id);
+    const ShardResult reply = co_await table_.fence_.call_home(file_id_, call);
+    if (reply) {
+      locks_.record_lock(lock, handle_id);
+      is_shared_memory_ = reply->change_lock().is_shared_memory();
+      observe_attributes(reply->attributes());
+      co_return Status();
+    }
+    if (reply.error().code != ErrorCode::kLockLost) co_return Failure(reply.error());
+    if (unlock_count == locks_.get_unlock_count()) mark_locks_lost();
+  }
+}
+
+Task<> FileState::cancel_wait(FileLock lock) {
+  ShardCall call = make_lock_call(session_, file_id_, lock, Delivery::kIdempotent);
+  call.deadline = session_.make_release_call().deadline;
+  call.request.mutable_change_lock()->set_cancels_wait(true);
+  std::ignore = co_await session_.get_router().call_home(file_id_, call);
+}
+
+Task<Status> FileState::release_lock(FileLock lock) {
+  if (!locks_.knows_owner(lock)) co_return Status();
+  // Writes that are buffered from here on do not rely on this range, and all earlier ones finish before the unlock.
+  locks_.remove_range(lock);
+  const Future<Status> result;
+  table_.background_tasks_.spawn(send_unlock(shared_from_this(), lock, result));
+  co_return co_await result.take_value();
+}
+
+// Continues after a timeout, because the client's renewals would keep a lock that no owner is left to release.
+Task<> FileState::send_unlock(std::shared_ptr<FileState> /*self*/, FileLock lock, Future<Status> first_result) {
+  ++pending_unlock_count_;
+  co_await wait_for_changes();
+  while (true) {
+    ShardCall call = make_lock_call(session_, file_id_, lock, Delivery::kExactlyOnce);
+    const ShardResult reply = co_await table_.fence_.call_home(file_id_, call);
+    if (reply || reply.error().code == ErrorCode::kFileDeleted) break;
+    first_result.set_value(Failure(reply.error()));
+    if (is_permanent(reply.error().code)) break;
+    co_await sleep_for(session_.get_runtime(), kUnlockRetryInterval);
+  }
+  if (covers_whole_file(lock)) locks_.forget_owner(lock);
+  --pending_unlock_count_;
+  unlock_finished_.notify_all();
+  first_result.set_value({});
+}
+
+Task<Status> FileState::release_handle_locks(uint64_t handle_id) {
+  for (const FileLock& unlock : locks_.list_unlocks(handle_id)) HLFS_CO_TRY(co_await release_lock(unlock));
+  co_return Status();
+}
+
+Task<Result<std::optional<FileLock>>> FileState::find_conflicting_lock(FileLock lock, bool may_wait) {
+  ShardCall call = make_lock_call(session_, file_id_, lock, Delivery::kIdempotent);
+  call.request.mutable_change_lock()->set_is_test(true);
+  call.request.mutable_change_lock()->set_may_wait(may_wait);
+  HLFS_CO_TRY_ASSIGN(const proto::ShardReply reply, co_await session_.get_router().call_home(file_id_, call));
+  if (reply.change_lock().conflicting_lock().mode() == proto::LOCK_MODE_UNLOCKED) co_return std::nullopt;
+  co_return decode_lock(reply.change_lock().conflicting_lock());
+}
+
+}  // namespace hlfs

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "client/change_tracker.h"
+#include "client/file_table.h"
+#include "client/held_locks.h"
+#include "client/write_queue.h"
+
+namespace hlfs {
+
+// What the handles of one file in one client share. Handles and background tasks own it. file_locks.cc has the locks.
+class FileState : public std::enable_shared_from_this<FileState> {
+ public:
+  FileState(FileTable& table, const Attributes& attributes);
+  FileState(const FileState&) = delete;
+  FileState& operator=(const FileState&) = delete;
+  ~FileState();
+
+  FileId get_file_id() const { return file_id_; }
+  Session& get_session() { return session_; }
+  uint64_t get_data_version() const { return attributes_.data_version(); }
+  Attributes get_cached_attributes() const;
+  // Keeps the newest attributes. Their data_version selects the cached content that reads may use.
+  void observe_attributes(const Attributes& attributes);
+  const ChangeTracker& get_changes() const { return changes_; }
+  // The home has ended the subscription of the last renewal, usually because another client has changed the content.
+  void handle_announcement();
+
+  // Returns the new handle's id.
+  uint64_t add_handle();
+  // Sends the buffered writes and releases the handle's locks in the background.
+  void remove_handle(uint64_t handle_id);
+
+  Task<Result<BufferList>> read(uint64_t offset, size_t length, uint64_t readahead_bytes);
+  // An absent `offset` appends. For `byte_mask`, see WriteProperties.
+  Task<Status> buffer_write(std::optional<uint64_t> offset, Buffer data, std::string byte_mask = {});
+  // Sends a Write, a PunchHole or a change of the size. A later unlock waits for it.
+  Task<ShardResult> send_change(ShardCall& call);
+  // Sends the writes that are buffered now, and waits until each has succeeded or failed.
+  Task<> wait_for_writes();
+  bool has_writes() const { return writes_.get_write_count() > 0; }
+  bool has_single_unsent_write() const { return writes_.get_write_count() == 1 && sent_write_count_ == 0; }
+  // Sends that write and `changes`, which must leave the size alone, in one request.
+  Task<Result<Attributes>> flush_with_changes(proto::SetAttributes changes);
+  uint64_t get_error_count() const { return error_count_; }
+  // Returns the latest write error if there are more than `reported_count`, which it updates.
+  Status take_error_since(uint64_t& reported_count) const;
+
+  const HeldLocks& get_locks() const { return locks_; }
+  bool is_shared_memory() const { return is_shared_memory_; }
+  // With `may_wait`, a conflict adds the request to the home's queue, until a grant or cancel_wait().
+  Task<Status> acquire_lock(FileLock lock, uint64_t handle_id, bool may_wait);
+  Task<> cancel_wait(FileLock lock);
+  Task<Status> release_lock(FileLock lock);
+  Task<Status> release_handle_locks(uint64_t handle_id);
+  // With `may_wait`, the home waits for up to a second before it reports a conflict.
+  Task<Result<std::optional<FileLock>>> find_conflicting_lock(FileLock lock, bool may_wait);
+
+ private:
+  // Attribute changes that wait for the next write request.
+  struct LaterChanges {
+    proto::SetAttributes changes;
+    Future<Result<Attributes>> result;
+  };
+
+  Task<Result<BufferList>> read_uncached(uint64_t offset, size_t length);
+  Task<> wait_for_buffer_space();
+  void send_all_writes();
+  void send_sealed_writes();
+  Task<ShardResult> call_write(const PendingWrite& write, bool has_predecessor);
+  Task<ShardResult> write_in_order(const PendingWrite& write);
+  Task<> send_write(std::shared_ptr<FileState> self, const PendingWrite& write);
+  Task<> close_handle(std::shared_ptr<FileState> self, uint64_t handle_id);
+  void report_foreign_changes();
+  void schedule_renewal();
+  Task<> renew_handle(std::shared_ptr<FileState> self);
+  Task<> wait_for_changes();
+  Task<> send_unlock(std::shared_ptr<FileState> self, FileLock lock, Future<Status> first_result);
+  void mark_locks_lost();
+  Failure make_lock_lost_error() const;
+
+  FileTable& table_;
+  Session& session_;
+  FileId file_id_;
+  Attributes attributes_;
+  ChangeTracker changes_;
+  uint64_t reported_foreign_count_ = 0;
+  Notifier change_finished_;
+  WriteQueue writes_;
+  std::optional<LaterChanges> later_changes_;
+  size_t sent_write_count_ = 0;
+  std::set<uint64_t>
+      streamed_sequences_;   // Of the writes in flight on the bulk lane, which start in order at the home.
+  Notifier write_advanced_;  // A write has finished, or was added to streamed_sequences_.
+  uint64_t error_count_ = 0;
+  std::optional<Error> last_error_;
+  HeldLocks locks_;
+  Semaphore lock_request_mutex_{1};
+  size_t pending_unlock_count_ = 0;
+  Notifier unlock_finished_;
+  bool is_shared_memory_ = false;
+  bool is_subscribed_ = false;  // The home will announce the next foreign change.
+  Instant renewal_time_;        // When the latest renewal was sent, or the file was opened.
+  Timer write_back_timer_;
+  Timer renewal_timer_;
+};
+
+}  // namespace hlfs

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+
+#include "client/content_cache.h"
+#include "client/file_observer.h"
+#include "client/request_fence.h"
+#include "client/session.h"
+#include "common/hint_cache.h"
+
+namespace hlfs {
+
+class FileState;
+
+// A request uses its links and disks one after another. The first block of a new file is therefore sent in requests of
+// this size, which overlap with each other and with the writer.
+inline constexpr size_t kPipelinedRequestBytes = 1 << 20;
+
+// The files that a client has open or is still writing, and the memory that they share.
+class FileTable {
+ public:
+  explicit FileTable(Session& session);
+
+  std::shared_ptr<FileState> open_file(const Attributes& attributes);
+  // Returns null unless the file is open or has writes in progress.
+  std::shared_ptr<FileState> find_file(FileId file_id) const;
+
+  // Sends a SetAttributes request, whether or not the file is open.
+  Task<ShardResult> send_attribute_change(FileId file_id, ShardCall& call);
+  // Waits for the file's buffered writes, and fails if one of them does.
+  Task<Status> flush_file(FileId file_id);
+  // Also waits for the handles that close in the background.
+  Task<Status> flush_all();
+  // Passes the attributes from a reply on to the open file, so that its reads are at least as new.
+  void observe_attributes(const Attributes& attributes);
+  // Whether this client has accepted a write that `attributes` may not include.
+  bool has_newer_write(const Attributes& attributes);
+
+  ContentCache& get_contents() { return contents_; }
+  void set_observer(FileObserver* observer) { observer_ = observer; }
+
+ private:
+  friend class FileState;
+
+  bool is_write_buffer_full() const { return buffered_bytes_ >= session_.get_options().write_buffer_bytes; }
+  std::vector<std::shared_ptr<FileState>> list_files() const;
+  Task<> finish_closes(FileId file_id, IncomingCall call);
+
+  Session& session_;
+  ContentCache contents_;
+  RequestFence fence_;
+  FileObserver* observer_ = nullptr;
+  boost::unordered_flat_map<FileId, FileState*> files_;
+  HintCache<FileId, uint64_t> written_versions_{1 << 14};  // Outlasts a file, for lookups that overlap its close.
+  size_t buffered_bytes_ = 0;
+  size_t sent_bytes_ = 0;  // The part of `buffered_bytes_` that awaits a reply.
+  bool has_unsealed_writes_ = false;
+  Notifier write_finished_;
+  uint64_t last_handle_id_ = 0;
+  // Each task owns a reference to its file.
+  TaskScope background_tasks_;  // Unlike write_tasks_, these do not delay a shutdown.
+  TaskScope write_tasks_;
+};
+
+}  // namespace hlfs

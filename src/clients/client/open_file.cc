@@ -1,0 +1,159 @@
+#include "client/open_file.h"
+
+#include "client/file_state.h"
+
+namespace hlfs {
+namespace {
+
+// A reader that does not start at offset 0 counts as sequential after this many contiguous bytes.
+constexpr uint64_t kSequentialThresholdBytes = 128 << 10;
+// A longer read at offset 0 is probably the kernel's first part of a call for the whole file.
+constexpr uint64_t kWholeFileReadBytes = 512 << 10;
+
+Status validate_lock(const FileLock& lock) {
+  if (lock.first_offset <= lock.last_offset) return {};
+  return make_error(ErrorCode::kInvalidArgument, "lock.first_offset={} exceeds lock.last_offset={}", lock.first_offset,
+                    lock.last_offset);
+}
+
+}  // namespace
+
+OpenFile::OpenFile(std::shared_ptr<FileState> file)
+    : file_(std::move(file)), handle_id_(file_->add_handle()), reported_error_count_(file_->get_error_count()) {}
+
+OpenFile::~OpenFile() { file_->remove_handle(handle_id_); }
+
+std::unique_ptr<OpenFile> OpenFile::duplicate_handle() const { return std::make_unique<OpenFile>(file_); }
+
+FileId OpenFile::get_file_id() const { return file_->get_file_id(); }
+
+Attributes OpenFile::get_cached_attributes() const { return file_->get_cached_attributes(); }
+
+const ChangeTracker& OpenFile::get_changes() const { return file_->get_changes(); }
+
+bool OpenFile::holds_lock() const { return file_->get_locks().holds_lock(); }
+
+bool OpenFile::has_own_locks() const { return !file_->get_locks().list_unlocks(handle_id_).empty(); }
+
+bool OpenFile::is_shared_memory() const { return file_->is_shared_memory(); }
+
+Status OpenFile::take_write_error() { return file_->take_error_since(reported_error_count_); }
+
+// Returns the readahead window for this read. It grows with the bytes that were read in sequence, and collapses when
+// the file changes, because a change outdates everything that was fetched.
+uint64_t OpenFile::update_readahead(uint64_t offset, size_t length) {
+  const uint64_t window_limit = file_->get_session().get_options().readahead_bytes;
+  const bool is_unchanged = std::exchange(read_data_version_, file_->get_data_version()) == file_->get_data_version();
+  // The kernel's own readahead delivers the reads of a stream slightly out of order.
+  const uint64_t distance = std::max(offset, next_read_offset_) - std::min(offset, next_read_offset_);
+  const bool is_sequential = is_unchanged && distance <= std::min(sequential_bytes_, kTransferBlockBytes) / 2;
+  uint64_t window = is_sequential && sequential_bytes_ >= kSequentialThresholdBytes ? 4 * sequential_bytes_ : 0;
+  if (offset == 0 && length > kWholeFileReadBytes) window = std::max<uint64_t>(window, kWholeFileReadBytes);
+  const bool starts_stream = is_sequential || offset == 0;
+  sequential_bytes_ = starts_stream ? std::min(sequential_bytes_ + std::min(length, window_limit), window_limit) : 0;
+  next_read_offset_ = offset + length;
+  return std::min(window, window_limit);
+}
+
+Task<Result<Buffer>> OpenFile::read(uint64_t offset, size_t length) {
+  co_return (co_await read_buffers(offset, length)).map(concatenate_buffers);
+}
+
+Task<Result<BufferList>> OpenFile::read_buffers(uint64_t offset, size_t length) {
+  return file_->read(offset, length, update_readahead(offset, length));
+}
+
+Task<Status> OpenFile::write(uint64_t offset, Buffer data) {
+  HLFS_CO_TRY(take_write_error());
+  co_return co_await file_->buffer_write(offset, std::move(data));
+}
+
+Task<Status> OpenFile::write_masked(uint64_t offset, Buffer data, std::string byte_mask) {
+  HLFS_CO_TRY(take_write_error());
+  co_return co_await file_->buffer_write(offset, std::move(data), std::move(byte_mask));
+}
+
+Task<Status> OpenFile::append(Buffer data) {
+  HLFS_CO_TRY(take_write_error());
+  co_return co_await file_->buffer_write(std::nullopt, std::move(data));
+}
+
+Task<Status> OpenFile::flush() {
+  co_await file_->wait_for_writes();
+  co_return take_write_error();
+}
+
+Task<Status> OpenFile::close() {
+  const Status flush_status = co_await flush();
+  const Status unlock_status = co_await file_->release_handle_locks(handle_id_);
+  co_return flush_status ? unlock_status : flush_status;
+}
+
+Task<Status> OpenFile::truncate(uint64_t size) {
+  HLFS_CO_TRY(co_await flush());
+  ShardCall call = file_->get_session().make_call(Delivery::kExactlyOnce);
+  proto::SetAttributes& request = *call.request.mutable_set_attributes();
+  request.set_file_id(get_file_id());
+  request.set_size(size);
+  request.set_sets_modify_time_to_now(true);
+  request.set_requires_lock(file_->get_locks().holds_lock());
+  HLFS_CO_TRY(co_await file_->send_change(call));
+  co_return Status();
+}
+
+Task<Status> OpenFile::punch_hole(uint64_t offset, uint64_t length) {
+  HLFS_CO_TRY(co_await flush());
+  ShardCall call = file_->get_session().make_call(Delivery::kExactlyOnce);
+  proto::PunchHole& request = *call.request.mutable_punch_hole();
+  request.set_file_id(get_file_id());
+  request.set_offset(offset);
+  request.set_length(length);
+  request.set_requires_lock(file_->get_locks().holds_lock());
+  HLFS_CO_TRY(co_await file_->send_change(call));
+  co_return Status();
+}
+
+Task<Result<uint64_t>> OpenFile::seek(uint64_t offset, SeekTarget target) {
+  co_await file_->wait_for_writes();
+  ShardCall call = file_->get_session().make_call();
+  proto::Seek& request = *call.request.mutable_seek();
+  request.set_file_id(get_file_id());
+  request.set_offset(offset);
+  request.set_finds_hole(target == SeekTarget::kHole);
+  HLFS_CO_TRY_ASSIGN(const auto reply, co_await file_->get_session().get_router().call_home(get_file_id(), call));
+  co_return reply.seek().offset();
+}
+
+Task<Status> OpenFile::change_lock(FileLock lock) {
+  HLFS_CO_TRY(validate_lock(lock));
+  if (lock.mode != proto::LOCK_MODE_UNLOCKED)
+    co_return co_await file_->acquire_lock(lock, handle_id_, /*may_wait=*/false);
+  // Applications ignore the result of an unlock, so a write error is also left for the next write, flush or close.
+  uint64_t error_count = file_->get_error_count();
+  HLFS_CO_TRY(co_await file_->release_lock(lock));
+  co_return file_->take_error_since(error_count);
+}
+
+Task<Status> OpenFile::wait_for_lock(FileLock lock, std::function<bool()> is_canceled) {
+  if (lock.mode == proto::LOCK_MODE_UNLOCKED) co_return co_await change_lock(lock);
+  HLFS_CO_TRY(validate_lock(lock));
+  while (!is_canceled || !is_canceled()) {
+    const Status status = co_await file_->acquire_lock(lock, handle_id_, /*may_wait=*/true);
+    if (!has_error(status, ErrorCode::kWouldBlock)) co_return status;
+    // Unlike a waiting acquisition, this delays no other owner's request.
+    HLFS_CO_TRY(co_await file_->find_conflicting_lock(lock, /*may_wait=*/true));
+  }
+  co_await file_->cancel_wait(lock);
+  co_return make_error(ErrorCode::kCanceled);
+}
+
+Task<Result<std::optional<FileLock>>> OpenFile::find_conflicting_lock(FileLock lock) {
+  HLFS_CO_TRY(validate_lock(lock));
+  co_return co_await file_->find_conflicting_lock(lock, /*may_wait=*/false);
+}
+
+Task<Status> OpenFile::release_locks(uint64_t owner, bool is_flock) {
+  return change_lock({.mode = proto::LOCK_MODE_UNLOCKED, .owner = owner, .is_flock = is_flock});
+}
+
+}  // namespace hlfs

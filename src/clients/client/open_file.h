@@ -1,0 +1,98 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <limits>
+#include <memory>
+#include <optional>
+
+#include "client/buffer_list.h"
+#include "client/change_tracker.h"
+#include "client/types.h"
+#include "common/buffer.h"
+#include "common/result.h"
+
+namespace hlfs {
+
+class FileState;
+
+struct FileLock {
+  proto::LockMode mode = proto::LOCK_MODE_EXCLUSIVE;  // LOCK_MODE_UNLOCKED releases the range.
+  uint64_t owner = 0;                                 // Locks of one owner in one client do not conflict.
+  bool is_flock = false;                              // flock and fcntl locks do not conflict with each other.
+  uint64_t first_offset = 0;
+  uint64_t last_offset = std::numeric_limits<uint64_t>::max();  // Inclusive.
+  uint32_t process_id = 0;
+};
+
+// A handle of a regular file. It keeps the file readable and writable after its last name is unlinked. All handles of
+// one file in one client share their buffered writes and their locks. Operations may run concurrently; destroy their
+// tasks before the handle.
+class OpenFile {
+ public:
+  explicit OpenFile(std::shared_ptr<FileState> file);
+  OpenFile(const OpenFile&) = delete;
+  OpenFile& operator=(const OpenFile&) = delete;
+  // Without close(), the handle is closed in the background, and write errors are lost.
+  ~OpenFile();
+
+  // Returns another handle of the file, without locks.
+  std::unique_ptr<OpenFile> duplicate_handle() const;
+  FileId get_file_id() const;
+  // The newest attributes that this client has seen, with the size after its buffered writes. No round trip.
+  Attributes get_cached_attributes() const;
+  const ChangeTracker& get_changes() const;
+  // Whether any owner of this client has a lock on the file.
+  bool holds_lock() const;
+  // Whether close() would release a lock.
+  bool has_own_locks() const;
+  // As of the latest grant of a lock; see FileLocks.was_shared_memory in proto/rows.proto.
+  bool is_shared_memory() const;
+
+  // Short only at the end of the file. Sees this client's writes, and all writes that were flushed before the file
+  // was opened or last locked, or over a second ago. A read at the known end asks the home whether the file has grown.
+  Task<Result<Buffer>> read(uint64_t offset, size_t length);
+  // The same without a copy, which for a large range would stall the event loop.
+  Task<Result<BufferList>> read_buffers(uint64_t offset, size_t length);
+  // Buffers `data`, and waits only while the client's write buffer is full. May report the error of an earlier write.
+  Task<Status> write(uint64_t offset, Buffer data);
+  // Writes only the bytes that `byte_mask` selects (common/byte_mask.h). `data` lies within one transfer block.
+  Task<Status> write_masked(uint64_t offset, Buffer data, std::string byte_mask);
+  // Buffers `data` for the end of the file, whose offset the home assigns. Up to kTransferBlockBytes stay contiguous.
+  Task<Status> append(Buffer data);
+  // Returns once all earlier writes are durable and visible, or with the latest error of a write since the handle was
+  // opened or last reported one. This is also fsync.
+  Task<Status> flush();
+  // Flushes, and releases the locks that were last taken through this handle.
+  Task<Status> close();
+
+  Task<Status> truncate(uint64_t size);
+  Task<Status> punch_hole(uint64_t offset, uint64_t length);
+  // SEEK_DATA or SEEK_HOLE; fails with kPastEndOfFile.
+  Task<Result<uint64_t>> seek(uint64_t offset, SeekTarget target);
+
+  // Takes, converts or releases a lock; a conflict gives kWouldBlock. Flushes first; taking a lock revalidates cached
+  // content. If the client's locks expire, writes fail with kLockLost until every owner has called release_locks or
+  // unlocked the whole file.
+  Task<Status> change_lock(FileLock lock);
+  // Waits out conflicts, in the order of arrival. Fails with kCanceled, without the lock, within about a second after
+  // `is_canceled` is true.
+  Task<Status> wait_for_lock(FileLock lock, std::function<bool()> is_canceled = {});
+  // F_GETLK: returns a lock that conflicts with `lock`.
+  Task<Result<std::optional<FileLock>>> find_conflicting_lock(FileLock lock);
+  // Releases all locks of one kind of `owner`. Costs no round trip if it has none.
+  Task<Status> release_locks(uint64_t owner, bool is_flock);
+
+ private:
+  Status take_write_error();
+  uint64_t update_readahead(uint64_t offset, size_t length);
+
+  std::shared_ptr<FileState> file_;
+  uint64_t handle_id_;
+  uint64_t reported_error_count_;
+  uint64_t next_read_offset_ = 0;
+  uint64_t sequential_bytes_ = 0;
+  uint64_t read_data_version_ = 0;
+};
+
+}  // namespace hlfs

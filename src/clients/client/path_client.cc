@@ -1,0 +1,271 @@
+#include "client/path_client.h"
+
+#include <limits>
+
+#include "client/path_walker.h"
+#include "runtime/synchronization.h"
+
+namespace hlfs {
+namespace {
+
+constexpr uint32_t kSetGroupId = 02000;
+constexpr size_t kLookupConcurrency = 512;
+
+Task<Result<Attributes>> resolve_attributes(Client& client, std::string_view path, FinalSymlink symlink,
+                                            LookupOptions options = {}) {
+  co_return co_await PathWalker::run_operation(client, [&](PathWalker& walker) -> Task<Result<Attributes>> {
+    HLFS_CO_TRY_ASSIGN(ResolvedPath resolved, co_await walker.resolve_existing(path, symlink, options));
+    co_return std::move(*resolved.attributes);
+  });
+}
+
+// Checks the leaf that a link or a symlink is to create.
+Task<Status> check_new_leaf(Client& client, const PathLeaf& leaf) {
+  if (!leaf.has_ordinary_name()) co_return make_error(ErrorCode::kExists);
+  if (!leaf.has_trailing_slash) co_return Status();
+  HLFS_CO_TRY(co_await client.lookup(leaf.entry));
+  co_return make_error(ErrorCode::kExists);
+}
+
+Task<Result<Attributes>> create_leaf(PathClient& paths, PathWalker& walker, PathLeaf leaf, NewFile file,
+                                     Buffer content) {
+  Client& client = paths.get_client();
+  const bool creates_directory = file.type == proto::FILE_TYPE_DIRECTORY;
+  if (!leaf.has_ordinary_name()) co_return make_error(ErrorCode::kExists);
+  if (leaf.has_trailing_slash && !creates_directory) {
+    if (file.type == proto::FILE_TYPE_REGULAR) co_return make_error(ErrorCode::kIsDirectory);
+    HLFS_CO_TRY(co_await check_new_leaf(client, leaf));
+  }
+  const Result<Attributes> parent = co_await walker.get_directory_attributes(leaf.entry.directory_id);
+  if (has_error(parent, ErrorCode::kFileDeleted)) co_return make_error(ErrorCode::kNotFound);
+  if (!parent) co_return parent;
+  const bool inherits_group = (parent->mode() & kSetGroupId) != 0;
+  file.user_id = paths.get_owner().user_id;
+  file.group_id = inherits_group ? parent->group_id() : paths.get_owner().group_id;
+  if (inherits_group && creates_directory) file.mode |= kSetGroupId;
+  co_return co_await client.create(std::move(leaf.entry), std::move(file), std::move(content), walker.get_lease_use());
+}
+
+struct CreatedOrFound {
+  Attributes attributes;
+  bool is_created;
+};
+
+// O_CREAT: creates the file, through a dangling symlink too, or finds the existing one.
+Task<Result<CreatedOrFound>> create_or_find_file(PathClient& paths, std::string_view path, uint32_t mode,
+                                                 Buffer content) {
+  co_return co_await PathWalker::run_operation(
+      paths.get_client(), [&](PathWalker& walker) -> Task<Result<CreatedOrFound>> {
+        HLFS_CO_TRY_ASSIGN(PathLeaf leaf, co_await walker.walk_to_leaf(path));
+        while (true) {
+          if (!leaf.has_ordinary_name()) co_return make_error(ErrorCode::kIsDirectory);
+          Result<Attributes> created = co_await create_leaf(paths, walker, leaf, {.mode = mode}, content);
+          if (created) co_return CreatedOrFound{std::move(*created), true};
+          if (created.error().code != ErrorCode::kExists) co_return Failure(std::move(created.error()));
+          HLFS_CO_TRY_ASSIGN(ResolvedPath resolved, co_await walker.resolve_leaf(leaf, FinalSymlink::kNoFollow, {}));
+          if (!resolved.attributes) continue;
+          if (!is_symlink(*resolved.attributes)) co_return CreatedOrFound{std::move(*resolved.attributes), false};
+          HLFS_CO_TRY_ASSIGN(leaf, co_await walker.follow_symlink(resolved.leaf, *resolved.attributes));
+        }
+      });
+}
+
+// Writes what `file` lacks of `content`: the part after the first block if it was created with that block.
+Task<Result<Attributes>> complete_content(Client& client, CreatedOrFound file, Buffer content) {
+  const size_t offset = file.is_created ? kTransferBlockBytes : 0;
+  if (file.is_created && content.size() <= offset) co_return std::move(file.attributes);
+  HLFS_CO_TRY_ASSIGN(const std::unique_ptr<OpenFile> handle, client.open_file(file.attributes));
+  if (!file.is_created) HLFS_CO_TRY(co_await handle->truncate(0));
+  HLFS_CO_TRY(co_await handle->write(offset, content.get_slice(offset)));
+  HLFS_CO_TRY(co_await handle->close());
+  co_return handle->get_cached_attributes();
+}
+
+}  // namespace
+
+Task<Result<Attributes>> PathClient::get_attributes(std::string path, FinalSymlink symlink) {
+  co_return co_await resolve_attributes(client_, path, symlink, {.needs_directory_times = true});
+}
+
+Task<Result<Attributes>> PathClient::set_attributes(std::string path, AttributeChanges changes, FinalSymlink symlink) {
+  while (true) {
+    HLFS_CO_TRY_ASSIGN(const Attributes file, co_await resolve_attributes(client_, path, symlink));
+    Result<Attributes> attributes = co_await client_.set_attributes(get_file_id(file), changes);
+    if (!has_error(attributes, ErrorCode::kFileDeleted)) co_return attributes;
+  }
+}
+
+Task<Result<EntryName>> PathClient::resolve_name(std::string path, FinalSymlink symlink) {
+  co_return co_await PathWalker::run_operation(client_, [&](PathWalker& walker) -> Task<Result<EntryName>> {
+    HLFS_CO_TRY_ASSIGN(PathLeaf leaf, co_await walker.walk_to_leaf(path));
+    if (leaf.has_ordinary_name() && !leaf.has_trailing_slash && symlink == FinalSymlink::kNoFollow)
+      co_return leaf.entry;
+    HLFS_CO_TRY_ASSIGN(const ResolvedPath resolved, co_await walker.resolve_leaf(leaf, symlink, {}));
+    if (resolved.leaf.has_ordinary_name()) co_return resolved.leaf.entry;
+    if (!resolved.attributes) co_return make_error(ErrorCode::kNotFound);
+    if (get_file_id(*resolved.attributes) == kRootId) co_return EntryName{kRootId};
+    co_return make_error(ErrorCode::kInvalidArgument, "the path ends in \"{}\", expected a name",
+                         resolved.leaf.entry.name);
+  });
+}
+
+Task<Result<FileId>> PathClient::resolve_directory(std::string path) {
+  HLFS_CO_TRY_ASSIGN(const Attributes attributes,
+                     co_await resolve_attributes(client_, path, FinalSymlink::kFollow, {.expects_directory = true}));
+  if (!is_directory(attributes)) co_return make_error(ErrorCode::kNotDirectory);
+  co_return get_file_id(attributes);
+}
+
+Task<Result<Attributes>> PathClient::create(std::string path, NewFile file, Buffer content) {
+  co_return co_await PathWalker::run_operation(client_, [&](PathWalker& walker) -> Task<Result<Attributes>> {
+    HLFS_CO_TRY_ASSIGN(PathLeaf leaf, co_await walker.walk_to_leaf(path));
+    co_return co_await create_leaf(*this, walker, std::move(leaf), file, content);
+  });
+}
+
+Task<Result<Attributes>> PathClient::create_file(std::string path, Buffer content, uint32_t mode) {
+  HLFS_CO_TRY_ASSIGN(Attributes attributes,
+                     co_await create(std::move(path), {.mode = mode}, content.get_slice(0, kTransferBlockBytes)));
+  co_return co_await complete_content(client_, {std::move(attributes), true}, std::move(content));
+}
+
+Task<Result<Attributes>> PathClient::write_file(std::string path, Buffer content, uint32_t mode) {
+  HLFS_CO_TRY_ASSIGN(CreatedOrFound file,
+                     co_await create_or_find_file(*this, path, mode, content.get_slice(0, kTransferBlockBytes)));
+  co_return co_await complete_content(client_, std::move(file), std::move(content));
+}
+
+Task<Result<Buffer>> PathClient::read_file(std::string path) {
+  co_return (co_await read_file_buffers(std::move(path))).map(concatenate_buffers);
+}
+
+Task<Result<BufferList>> PathClient::read_file_buffers(std::string path) {
+  HLFS_CO_TRY_ASSIGN(const Attributes attributes,
+                     co_await resolve_attributes(client_, path, FinalSymlink::kFollow, {.expects_read = true}));
+  HLFS_CO_TRY_ASSIGN(const std::unique_ptr<OpenFile> file, client_.open_file(attributes));
+  if (attributes.size() == 0) co_return BufferList();
+  co_return co_await file->read_buffers(0, std::numeric_limits<int64_t>::max());
+}
+
+Task<Result<std::unique_ptr<OpenFile>>> PathClient::open_file(std::string path, OpenOptions options) {
+  CreatedOrFound file{.is_created = options.must_create};
+  if (options.must_create) {
+    HLFS_CO_TRY_ASSIGN(file.attributes, co_await create_file(path, {}, options.mode));
+  } else if (options.may_create) {
+    HLFS_CO_TRY_ASSIGN(file, co_await create_or_find_file(*this, path, options.mode, {}));
+  } else {
+    const LookupOptions lookup_options{.expects_read = !options.truncates};
+    HLFS_CO_TRY_ASSIGN(file.attributes,
+                       co_await resolve_attributes(client_, path, FinalSymlink::kFollow, lookup_options));
+  }
+  HLFS_CO_TRY_ASSIGN(std::unique_ptr<OpenFile> handle, client_.open_file(file.attributes));
+  if (options.truncates && !file.is_created) HLFS_CO_TRY(co_await handle->truncate(0));
+  co_return handle;
+}
+
+Task<Result<Attributes>> PathClient::create_directory(std::string path, uint32_t mode) {
+  return create(std::move(path), {.type = proto::FILE_TYPE_DIRECTORY, .mode = mode});
+}
+
+Task<Result<FileId>> PathClient::create_directories(std::string path, uint32_t mode) {
+  Result<FileId> directory_id = co_await resolve_directory(path);
+  if (!has_error(directory_id, ErrorCode::kNotFound)) co_return directory_id;
+  const size_t last_slash = path.rfind('/', path.find_last_not_of('/'));
+  if (last_slash != std::string::npos && last_slash > 0) {
+    HLFS_CO_TRY(co_await create_directories(path.substr(0, last_slash), mode));
+  }
+  const Result<Attributes> created = co_await create_directory(path, mode);
+  if (!has_error(created, ErrorCode::kExists)) co_return created.map(get_file_id);
+  co_return co_await resolve_directory(path);
+}
+
+Task<Result<std::vector<DirectoryEntry>>> PathClient::list_directory(std::string path) {
+  HLFS_CO_TRY_ASSIGN(const FileId directory_id, co_await resolve_directory(std::move(path)));
+  co_return co_await client_.list_directory(directory_id);
+}
+
+Task<Result<std::vector<NamedAttributes>>> PathClient::list_with_attributes(std::string path) {
+  HLFS_CO_TRY_ASSIGN(const FileId directory_id, co_await resolve_directory(std::move(path)));
+  HLFS_CO_TRY_ASSIGN(std::vector<DirectoryEntry> entries, co_await client_.list_directory(directory_id));
+  std::vector<NamedAttributes> files;
+  files.reserve(entries.size());
+  const auto lookup_entries = [&]() -> Task<Status> {
+    while (!entries.empty()) {
+      EntryName name{directory_id, std::move(entries.back().name)};
+      entries.pop_back();
+      Result<Attributes> attributes = co_await client_.lookup(name, {.needs_directory_times = true});
+      if (has_error(attributes, ErrorCode::kNotFound)) continue;
+      if (!attributes) co_return Failure(std::move(attributes.error()));
+      files.push_back({std::move(name.name), std::move(*attributes)});
+    }
+    co_return Status();
+  };
+  std::vector<Task<Status>> workers;
+  while (workers.size() < std::min(entries.size(), kLookupConcurrency)) workers.push_back(lookup_entries());
+  for (const Status& status : co_await wait_for_all(std::move(workers))) HLFS_CO_TRY(status);
+  co_return files;
+}
+
+Task<Status> PathClient::remove_directory(std::string path) {
+  co_return co_await PathWalker::run_operation(client_, [&](PathWalker& walker) -> Task<Status> {
+    HLFS_CO_TRY_ASSIGN(PathLeaf leaf, co_await walker.walk_to_leaf(path));
+    if (leaf.entry.name.empty()) co_return make_error(ErrorCode::kBusy);
+    if (leaf.entry.name == "..") co_return make_error(ErrorCode::kNotEmpty);
+    co_return co_await client_.remove_directory(std::move(leaf.entry), {}, walker.get_lease_use());
+  });
+}
+
+Task<Result<Attributes>> PathClient::create_symlink(std::string target, std::string path) {
+  return create(std::move(path), {.type = proto::FILE_TYPE_SYMLINK, .mode = 0777, .symlink_target = std::move(target)});
+}
+
+Task<Result<std::string>> PathClient::read_symlink(std::string path) {
+  HLFS_CO_TRY_ASSIGN(const Attributes attributes, co_await resolve_attributes(client_, path, FinalSymlink::kNoFollow));
+  if (!is_symlink(attributes)) co_return make_error(ErrorCode::kInvalidArgument, "not a symlink");
+  co_return attributes.symlink_target();
+}
+
+Task<Result<Attributes>> PathClient::link(std::string source, std::string target) {
+  co_return co_await PathWalker::run_operation(client_, [&](PathWalker& walker) -> Task<Result<Attributes>> {
+    HLFS_CO_TRY_ASSIGN(PathLeaf source_leaf, co_await walker.walk_to_leaf(source));
+    if (!source_leaf.has_ordinary_name() || source_leaf.has_trailing_slash) {
+      HLFS_CO_TRY(co_await resolve_directory(source));
+      co_return make_error(ErrorCode::kNotPermitted);
+    }
+    HLFS_CO_TRY_ASSIGN(PathLeaf target_leaf, co_await walker.walk_to_leaf(target));
+    HLFS_CO_TRY(co_await check_new_leaf(client_, target_leaf));
+    co_return co_await client_.link(std::move(source_leaf.entry), std::move(target_leaf.entry), {},
+                                    walker.get_lease_use());
+  });
+}
+
+Task<Status> PathClient::unlink(std::string path) {
+  co_return co_await PathWalker::run_operation(client_, [&](PathWalker& walker) -> Task<Status> {
+    HLFS_CO_TRY_ASSIGN(PathLeaf leaf, co_await walker.walk_to_leaf(path));
+    if (!leaf.has_ordinary_name()) co_return make_error(ErrorCode::kIsDirectory);
+    if (leaf.has_trailing_slash) {
+      HLFS_CO_TRY_ASSIGN(const Attributes attributes, co_await client_.lookup(leaf.entry));
+      co_return make_error(is_directory(attributes) ? ErrorCode::kIsDirectory : ErrorCode::kNotDirectory);
+    }
+    co_return co_await client_.unlink(std::move(leaf.entry), {}, walker.get_lease_use());
+  });
+}
+
+Task<Result<Attributes>> PathClient::rename(std::string source, std::string target, RenameMode mode) {
+  co_return co_await PathWalker::run_operation(client_, [&](PathWalker& walker) -> Task<Result<Attributes>> {
+    HLFS_CO_TRY_ASSIGN(PathLeaf source_leaf, co_await walker.walk_to_leaf(source));
+    HLFS_CO_TRY_ASSIGN(PathLeaf target_leaf, co_await walker.walk_to_leaf(target));
+    if (!source_leaf.has_ordinary_name()) co_return make_error(ErrorCode::kBusy);
+    if (!target_leaf.has_ordinary_name()) {
+      co_return make_error(mode == RenameMode::kNoReplace ? ErrorCode::kExists : ErrorCode::kBusy);
+    }
+    if (source_leaf.has_trailing_slash || target_leaf.has_trailing_slash) {
+      HLFS_CO_TRY_ASSIGN(const Attributes attributes, co_await client_.lookup(source_leaf.entry));
+      if (!is_directory(attributes)) co_return make_error(ErrorCode::kNotDirectory);
+    }
+    co_return co_await client_.rename(std::move(source_leaf.entry), std::move(target_leaf.entry), mode, {},
+                                      walker.get_lease_use());
+  });
+}
+
+}  // namespace hlfs

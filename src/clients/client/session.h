@@ -1,0 +1,99 @@
+#pragma once
+
+#include <vector>
+
+#include "client/clock_witnesses.h"
+#include "client/types.h"
+#include "routing/router.h"
+
+namespace hlfs {
+
+// The largest payload that travels on the control lane.
+inline constexpr size_t kControlPayloadBytes = 64 << 10;
+
+constexpr Lane select_lane(size_t payload_bytes) {
+  return payload_bytes > kControlPayloadBytes ? Lane::kBulk : Lane::kControl;
+}
+
+// What every part of a client shares: its options and its route to the shards.
+class Session {
+ public:
+  Session(Runtime& runtime, Network& network, std::vector<Address> seed_addresses, ClientOptions options)
+      : runtime_(runtime),
+        options_(std::move(options)),
+        rpc_(runtime, network),
+        maps_(runtime, rpc_, std::move(seed_addresses)),
+        router_(runtime, rpc_, maps_),
+        map_refresh_timer_(runtime) {
+    schedule_map_refresh();
+  }
+
+  Instant compute_deadline() { return runtime_.get_time() + options_.operation_timeout; }
+  ShardCall make_call(Delivery delivery = Delivery::kIdempotent) {
+    return {.deadline = compute_deadline(), .delivery = delivery};
+  }
+  // Like the Router's calls, and confirm `lease_use` unless it is null.
+  Task<ShardResult> call_home(FileId file_id, ShardCall& call, LeaseUse* lease_use) {
+    return witnesses_.call_and_confirm(lease_use, router_.guess_home(file_id), call, router_.call_home(file_id, call));
+  }
+  Task<ShardResult> call_holder(const proto::NameReference& name, ShardCall& call, LeaseUse* lease_use) {
+    return witnesses_.call_and_confirm(lease_use, ShardId{name.holder_hint()}, call, router_.call_holder(name, call));
+  }
+  // For a request that only releases what would otherwise expire.
+  ShardCall make_release_call() { return {.deadline = runtime_.get_time() + 1s}; }
+  proto::NameReference make_reference(const EntryName& name) {
+    return router_.make_name_reference(name.directory_id, name.name);
+  }
+
+  Runtime& get_runtime() { return runtime_; }
+  const ClientOptions& get_options() const { return options_; }
+  RpcEndpoint& get_rpc() { return rpc_; }
+  Router& get_router() { return router_; }
+  ClockWitnesses& get_witnesses() { return witnesses_; }
+  // For tasks that use nothing but the session.
+  TaskScope& get_background_tasks() { return background_tasks_; }
+
+ private:
+  // Replies announce a new map, but an idle client gets none, and every server that it knows may be replaced meanwhile.
+  void schedule_map_refresh() {
+    map_refresh_timer_.start(1min, [this] {
+      maps_.start_refresh(std::nullopt);
+      schedule_map_refresh();
+    });
+  }
+
+  Runtime& runtime_;
+  ClientOptions options_;
+  RpcEndpoint rpc_;
+  MapCache maps_;
+  Router router_;
+  ClockWitnesses witnesses_{router_};
+  Timer map_refresh_timer_;
+  TaskScope background_tasks_;
+};
+
+// Paces the restarts of an operation whose premise, a file id or a snapshot, was outdated.
+class RestartLimit {
+ public:
+  explicit RestartLimit(Session& session)
+      : runtime_(session.get_runtime()), deadline_(session.compute_deadline()), backoff_(runtime_, 200us, 100ms) {}
+
+  // The first restart is immediate. Fails with kUnreachable after the operation timeout.
+  Task<Status> wait_for_restart(const Error& cause) {
+    if (runtime_.get_time() >= deadline_) {
+      co_return make_error(ErrorCode::kUnreachable, "operation_timeout elapsed after {} restarts: {}", restart_count_,
+                           describe_error(cause));
+    }
+    if (restart_count_++ > 0) co_await backoff_.wait();
+    co_return Status();
+  }
+  int get_restart_count() const { return restart_count_; }
+
+ private:
+  Runtime& runtime_;
+  Instant deadline_;
+  Backoff backoff_;
+  int restart_count_ = 0;
+};
+
+}  // namespace hlfs

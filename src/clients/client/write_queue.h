@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/buffer.h"
+#include "common/time.h"
+
+namespace hlfs {
+
+struct WriteProperties {
+  bool requires_lock = false;
+  Timestamp time = 0;
+  // Unless it is empty, only the bytes that it selects are written (common/byte_mask.h). They lie within one block.
+  std::string byte_mask;
+};
+
+// Contiguous bytes within one block, or for the end of the file, that become one Write request.
+struct PendingWrite {
+  enum class State : uint8_t { kOpen, kSealed, kSent };
+
+  uint64_t sequence = 0;
+  std::optional<uint64_t> offset;  // Absent for an append.
+  WriteProperties properties;
+  State state = State::kOpen;
+  Buffer data;              // While open, only until a second piece is merged.
+  std::string merged_data;  // Only while open.
+  std::optional<uint64_t> file_size_at_send;
+
+  size_t get_size() const { return data.size() + merged_data.size(); }
+};
+
+// Merges the writes of one file into requests, and decides which of them may be in flight together. Performs no I/O.
+class WriteQueue {
+ public:
+  // Takes as much of `data` as fits one request and returns that length. An absent `offset` appends.
+  size_t add_write(std::optional<uint64_t> offset, const Buffer& data, const WriteProperties& properties);
+  // Stops merging into the current writes of at least `minimum_bytes`, which makes them sendable.
+  void seal_writes(size_t minimum_bytes = 0);
+  // Marks as sent, and returns, the sealed writes that overlap no earlier one. They are valid until remove_write.
+  std::vector<const PendingWrite*> take_sendable_writes(uint64_t file_size);
+  void remove_write(uint64_t sequence);
+
+  uint64_t get_last_sequence() const { return last_sequence_; }
+  bool has_write_up_to(uint64_t sequence) const { return !writes_.empty() && writes_.front().sequence <= sequence; }
+  // Returns an earlier write that is not open and ends where `write` begins, or null.
+  const PendingWrite* find_predecessor(const PendingWrite& write) const;
+  size_t get_write_count() const { return writes_.size(); }
+  size_t get_byte_count() const { return byte_count_; }
+  // Returns the size that a file of `size` bytes has after the writes. `size` may include those that were sent.
+  uint64_t compute_final_size(uint64_t size) const;
+
+ private:
+  PendingWrite* find_merge_target(std::optional<uint64_t> offset, size_t length, bool has_mask);
+
+  std::list<PendingWrite> writes_;
+  uint64_t last_sequence_ = 0;
+  size_t byte_count_ = 0;
+};
+
+}  // namespace hlfs

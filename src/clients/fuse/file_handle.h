@@ -1,0 +1,52 @@
+#pragma once
+
+#include <fcntl.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "client/open_file.h"
+#include "fuse/node_table.h"
+#include "fuse/page_cache.h"
+#include "fuse/size_updater.h"
+
+namespace hlfs {
+
+// What the handles of one file share.
+struct OpenNode {
+  OpenNode(PageCache::Context& context, Node& node, const OpenFile& file)
+      : node(node),
+        page_cache(std::make_shared<PageCache>(context, node.id)),
+        size_updater(context, node, *page_cache, file) {}
+
+  Node& node;
+  std::shared_ptr<PageCache> page_cache;
+  SizeUpdater size_updater;
+  uint32_t writer_count = 0;
+  uint32_t closing_count = 0;
+  // The file was opened with O_RDWR or locked, so shared memory in another file may describe its content.
+  bool may_be_database = false;
+  // For shared memory: its number of foreign changes when those other files were last revalidated.
+  std::optional<uint64_t> synchronized_foreign_count;
+  uint64_t started_read_count = 0;
+  uint64_t finished_read_count = 0;
+};
+
+// An open file description of the kernel.
+struct FileHandle {
+  OpenNode& open_node;
+  std::unique_ptr<OpenFile> file;
+  Instant validated_at;  // When the file's size was last requested from its home.
+  int access_mode = O_RDONLY;
+  bool bypasses_page_cache = false;
+  bool has_read = false;
+  bool keeps_page_cache = false;
+  // Set until the first request on this handle proves that the open has dropped the pages of older versions.
+  std::optional<uint64_t> unconfirmed_data_version;
+
+  bool is_writable() const { return access_mode != O_RDONLY; }
+  PageCache& get_page_cache() const { return *open_node.page_cache; }
+};
+
+}  // namespace hlfs

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <type_traits>
+#include <utility>
+
+#include "event_loop/event_loop.h"
+#include "runtime/synchronization.h"
+
+namespace hlfs {
+
+// Runs system calls that may block until the loop has answered a request.
+class HelperThreads {
+ public:
+  explicit HelperThreads(EventLoop& loop);
+  ~HelperThreads();
+
+  // Returns the result of `function`, or the default value of its type after stop. The function outlives a canceled
+  // task.
+  template <class Function, class Value = std::invoke_result_t<Function>>
+  Task<Value> run(Function function) {
+    if constexpr (std::is_void_v<Value>) {
+      co_await run_function(std::move(function));
+    } else {
+      const auto value = std::make_shared<Value>();
+      Task<> task = run_function([value, function = std::move(function)] { *value = function(); });
+      co_await task;
+      co_return std::move(*value);
+    }
+  }
+
+  // Otherwise every unfinished function is blocked.
+  bool has_runnable_thread() const;
+
+  // Waits for the functions that have started. The loop must serve requests meanwhile.
+  Task<> stop();
+
+ private:
+  struct ThreadPool;
+
+  Task<> run_function(std::function<void()> function);
+
+  EventLoop& loop_;
+  bool is_stopped_ = false;
+  size_t running_count_ = 0;
+  Notifier finished_;
+  std::unique_ptr<ThreadPool> threads_;
+};
+
+}  // namespace hlfs

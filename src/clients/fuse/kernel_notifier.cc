@@ -1,0 +1,135 @@
+#include "fuse/kernel_notifier.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <poll.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <csignal>
+#include <tuple>
+
+#include "fuse/mount_paths.h"
+
+namespace hlfs {
+namespace {
+
+std::string get_descriptor_path(const FileDescriptor& file) {
+  return "/proc/self/fd/" + std::to_string(file.get_value());
+}
+
+}  // namespace
+
+void KernelNotifier::start(fuse_session* session, const std::string& mount_point) {
+  session_ = session;
+  mount_point_ = mount_point;
+  device_ = get_device(mount_point.c_str());
+}
+
+Task<> KernelNotifier::stop() {
+  session_ = nullptr;
+  co_await threads_.stop();
+  co_await page_threads_.stop();
+}
+
+// Notifications fail only if the kernel has nothing to invalidate.
+Task<> KernelNotifier::invalidate_pages(NodeId node_id, uint64_t offset, uint64_t length) {
+  return run_on_thread(page_threads_, [=](fuse_session* session) {
+    fuse_lowlevel_notify_inval_inode(session, node_id, offset, length);
+  });
+}
+
+// fuse_notify_store raises the size before it copies the data, and the copy from a null pointer fails with EFAULT. A
+// valid byte could replace one that a process has just written to the page.
+Task<> KernelNotifier::raise_size(NodeId node_id, uint64_t size) {
+  return run_on_thread(page_threads_, [=](fuse_session* session) {
+    fuse_notify_store_out store{.nodeid = node_id, .offset = size - 1, .size = 1};
+    fuse_out_header header{.len = sizeof(header) + sizeof(store) + 1, .error = FUSE_NOTIFY_STORE};
+    const std::array<iovec, 3> parts{{{&header, sizeof(header)}, {&store, sizeof(store)}, {nullptr, 1}}};
+    std::ignore = writev(fuse_session_fd(session), parts.data(), parts.size());
+  });
+}
+
+bool KernelNotifier::has_queued_requests() const {
+  if (session_ == nullptr) return false;
+  pollfd device{.fd = fuse_session_fd(session_), .events = POLLIN};
+  return poll(&device, 1, 0) > 0;
+}
+
+// A negative offset selects no pages, so this does not block.
+void KernelNotifier::invalidate_attributes(NodeId node_id) {
+  if (session_ != nullptr) fuse_lowlevel_notify_inval_inode(session_, node_id, -1, 0);
+}
+
+Task<> KernelNotifier::invalidate_entries(std::vector<std::pair<NodeId, std::string>> entries) {
+  return run_on_thread(threads_, [entries = std::move(entries)](fuse_session* session) {
+    for (const auto& [parent_id, name] : entries) {
+      fuse_lowlevel_notify_inval_entry(session, parent_id, name.c_str(), name.size());
+    }
+  });
+}
+
+Task<> KernelNotifier::delete_entry(NodeId parent_id, std::string name, NodeId node_id) {
+  return run_on_thread(threads_, [parent_id, name = std::move(name), node_id](fuse_session* session) {
+    fuse_lowlevel_notify_delete(session, parent_id, node_id, name.c_str(), name.size());
+  });
+}
+
+// The kernel locks the inode before it finds that it is no directory, or has no entry with this name.
+Task<bool> KernelNotifier::wait_for_lock(NodeId node_id) {
+  co_await invalidate_entries({{node_id, std::string(NAME_MAX + 1, '.')}});
+  co_return true;
+}
+
+Task<bool> KernelNotifier::resolve_path(std::vector<std::string> names) {
+  return threads_.run([this, names = std::move(names)] { return resolve_directory(mount_point_, device_, names); });
+}
+
+FileDescriptor KernelNotifier::open_address(const NodeAddress& address) const {
+  FileDescriptor file = open_node(mount_point_, device_, address.node_id);
+  if (file.get_value() >= 0 || address.path.empty()) return file;
+  file = FileDescriptor(open((mount_point_ + address.path).c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  if (find_node_id(device_, file.get_value(), "") != address.node_id) return {};
+  return file;
+}
+
+Task<> KernelNotifier::refresh_attributes(NodeAddress address) {
+  return threads_.run([this, address = std::move(address)] {
+    const FileDescriptor file = open_address(address);
+    // The kernel discards the reply that overlaps its own change of the inode.
+    struct stat status{};
+    for (int count = 0; count < 2; ++count) fstat(file.get_value(), &status);
+  });
+}
+
+// xattr_permission checks nothing for this prefix.
+Task<bool> KernelNotifier::send_locked_request(NodeAddress address) {
+  return threads_.run([this, address = std::move(address)] {
+    const FileDescriptor file = open_address(address);
+    removexattr(get_descriptor_path(file).c_str(), "system.hlfs_lock");
+    return true;
+  });
+}
+
+Task<std::optional<uint64_t>> KernelNotifier::read_size(NodeAddress address) {
+  return threads_.run([this, address = std::move(address)]() -> std::optional<uint64_t> {
+    const FileDescriptor file = open_address(address);
+    struct statx status{};
+    if (statx(file.get_value(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &status) != 0) return std::nullopt;
+    return status.stx_size;
+  });
+}
+
+bool KernelNotifier::is_own_thread(uint32_t thread_id) const { return tgkill(getpid(), thread_id, 0) == 0; }
+
+Task<> KernelNotifier::run_on_thread(HelperThreads& threads, std::function<void(fuse_session*)> notify) {
+  if (session_ == nullptr) co_return;
+  Task<> task = threads.run([session = session_, notify = std::move(notify)] { notify(session); });
+  co_await task;
+}
+
+}  // namespace hlfs

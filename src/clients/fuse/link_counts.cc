@@ -1,0 +1,102 @@
+#include "fuse/link_counts.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "common/event_counter.h"
+
+namespace hlfs {
+namespace {
+
+// The kernel forgets a file without names within about this time, which saves the confirmation.
+constexpr Duration kConfirmationDelay = 200us;
+
+}  // namespace
+
+ScopeGuard LinkCounts::register_removal(uint32_t thread_id, Node* node, NodeId parent_id, const std::string& name) {
+  if (node == nullptr || node->is_directory()) return {};
+  if (node->kernel_link_count != 0) --node->kernel_link_count;
+  removals_[node->id] = {++removal_count_, thread_id, parent_id, name};
+  return ScopeGuard([this, node_id = node->id, removal_id = removal_count_] {
+    const auto removal = removals_.find(node_id);
+    if (removal == removals_.end() || removal->second.id != removal_id) return;
+    removal->second.is_answered = true;
+    if (confirmation_.empty()) confirmation_.spawn(confirm_removals());
+  });
+}
+
+Task<> LinkCounts::correct_count(NodeId node_id, const Attributes& file) {
+  Node* node = nodes_.find_node(node_id);
+  if (node == nullptr || node->is_directory() || (node->kernel_link_count == 0) == (file.link_count() == 0)) co_return;
+  count_event<"fuse.link_count_corrected">();
+  node->kernel_link_count = file.link_count();
+  co_await kernel_cache_.refresh_attributes({node_id});
+}
+
+bool LinkCounts::is_being_removed(const Node& node, NodeId parent_id, const std::string& name) const {
+  const auto removal = removals_.find(node.id);
+  return removal != removals_.end() && removal->second.parent_id == parent_id && removal->second.name == name;
+}
+
+bool LinkCounts::needs_refresh(const Node& node, NodeId parent_id, const std::string& name) const {
+  return node.kernel_link_count == 0 && !is_being_removed(node, parent_id, name);
+}
+
+bool LinkCounts::has_pending_removal(uint32_t thread_id, const Node& node) {
+  const auto removal = removals_.find(node.id);
+  if (removal == removals_.end()) return false;
+  if (thread_id == 0 || removal->second.thread_id != thread_id) return true;
+  removals_.erase(removal);
+  return false;
+}
+
+void LinkCounts::prepare_entry_reply(uint32_t thread_id, Node& node, Attributes& file) {
+  if (!has_pending_removal(thread_id, node)) {
+    node.kernel_link_count = file.link_count();
+  } else if (!is_being_removed(node, node.parent_id, node.name.name)) {
+    count_event<"fuse.removed_name_counted">();
+    file.set_link_count(get_hidden_count(node.id, file));
+  }
+}
+
+void LinkCounts::prepare_stat_reply(uint32_t thread_id, Node& node, Attributes& file) {
+  if (!has_pending_removal(thread_id, node) && file.link_count() != 0) {
+    node.kernel_link_count = file.link_count();
+  } else if (kernel_cache_.is_own_thread(thread_id)) {
+    file.set_link_count(get_hidden_count(node.id, file));
+  } else {
+    // A count of 0 would also fail the link of a name that was only replaced since its lookup.
+    kernel_cache_.invalidate_attributes(node.id);
+  }
+}
+
+uint32_t LinkCounts::get_hidden_count(NodeId node_id, const Attributes& file) const {
+  return std::max<uint32_t>(1, file.link_count() + (removals_.contains(node_id) ? 1 : 0));
+}
+
+void LinkCounts::forget_removal(NodeId node_id, uint64_t removal_id) {
+  const auto removal = removals_.find(node_id);
+  if (removal != removals_.end() && removal->second.id == removal_id) removals_.erase(removal);
+}
+
+// The removing system call holds the lock of the parent until after its decrement. A count that stayed too high would
+// suppress the IN_DELETE_SELF event of the last name's removal.
+Task<> LinkCounts::confirm_removals() {
+  while (true) {
+    co_await sleep_for(runtime_, kConfirmationDelay);
+    erase_if(removals_, [this](const auto& element) { return nodes_.find_node(element.first) == nullptr; });
+    std::map<NodeId, std::vector<std::pair<NodeId, uint64_t>>> removals_by_parent;
+    for (const auto& [node_id, removal] : removals_) {
+      if (removal.is_answered) removals_by_parent[removal.parent_id].emplace_back(node_id, removal.id);
+    }
+    if (removals_by_parent.empty()) co_return;
+    for (const auto& [parent_id, removals] : removals_by_parent) {
+      co_await kernel_cache_.wait_for_lock(parent_id);
+      for (const auto& [node_id, removal_id] : removals) forget_removal(node_id, removal_id);
+    }
+  }
+}
+
+}  // namespace hlfs

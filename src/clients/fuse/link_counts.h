@@ -1,0 +1,63 @@
+// Keeps the kernel's link count of a file above 0 while the file has a name, because vfs_link fails without a request
+// otherwise. After a removal, fuse_entry_unlinked decrements the count that the latest reply has stored, even if that
+// reply already lacked the name. See journal/fuse-nodes.md.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <string>
+
+#include "fuse/kernel_cache.h"
+#include "fuse/node_table.h"
+#include "runtime/runtime.h"
+#include "runtime/synchronization.h"
+
+namespace hlfs {
+
+class LinkCounts {
+ public:
+  LinkCounts(Runtime& runtime, NodeTable& nodes, KernelCache& kernel_cache)
+      : runtime_(runtime), nodes_(nodes), kernel_cache_(kernel_cache) {}
+
+  // For the duration of a request that removes or replaces a name that the kernel has resolved to `node`, or to null.
+  ScopeGuard register_removal(uint32_t thread_id, Node* node, NodeId parent_id, const std::string& name);
+
+  // Before the reply to a removal whose lookup has not brought the count, with the `file` that remains. Makes the
+  // kernel's decrement reach 0 only if no name remains.
+  Task<> correct_count(NodeId node_id, const Attributes& file);
+
+  // Whether the kernel may hold a count of 0 for a file that a lookup has just found under this name. It would discard
+  // the count in that lookup's reply if a removal finished meanwhile, so KernelCache::refresh_attributes must precede
+  // it.
+  bool needs_refresh(const Node& node, NodeId parent_id, const std::string& name) const;
+  // Both adjust a reply that is about to be sent. The name of the first one is `node.name`.
+  void prepare_entry_reply(uint32_t thread_id, Node& node, Attributes& file);
+  void prepare_stat_reply(uint32_t thread_id, Node& node, Attributes& file);
+  // Returns the count for any other reply, which no program sees.
+  uint32_t get_hidden_count(NodeId node_id, const Attributes& file) const;
+
+ private:
+  // A removal whose decrement the kernel may not have applied. The inode's lock allows one for each node.
+  struct Removal {
+    uint64_t id = 0;
+    uint32_t thread_id = 0;
+    NodeId parent_id = 0;
+    std::string name;
+    bool is_answered = false;
+  };
+
+  bool is_being_removed(const Node& node, NodeId parent_id, const std::string& name) const;
+  // A request of the removing thread proves that its removal is over.
+  bool has_pending_removal(uint32_t thread_id, const Node& node);
+  void forget_removal(NodeId node_id, uint64_t removal_id);
+  Task<> confirm_removals();
+
+  Runtime& runtime_;
+  NodeTable& nodes_;
+  KernelCache& kernel_cache_;
+  uint64_t removal_count_ = 0;
+  boost::unordered_flat_map<NodeId, Removal> removals_;
+  TaskScope confirmation_;
+};
+
+}  // namespace hlfs

@@ -1,0 +1,297 @@
+#include "fuse/name_changes.h"
+
+#include <unistd.h>
+
+#include <cstdio>
+#include <utility>
+
+#include "common/event_counter.h"
+
+namespace hlfs {
+namespace {
+
+std::optional<FileId> get_expected_id(const Node* node) {
+  if (node == nullptr) return std::nullopt;
+  return node->file_id;
+}
+
+bool is_writable(const Caller& caller, const ResolvedDirectory& directory) {
+  Attributes attributes;
+  attributes.set_type(proto::FILE_TYPE_DIRECTORY);
+  attributes.set_mode(directory.mode);
+  attributes.set_user_id(directory.user_id);
+  attributes.set_group_id(directory.group_id);
+  return check_access(caller, attributes, W_OK).has_value();
+}
+
+// What the kernel does to a deleted file does not matter. Resets `expected_id` in that case, and returns true.
+Task<Result<bool>> reset_if_deleted(Client& client, std::optional<FileId>& expected_id) {
+  if (!expected_id) co_return false;
+  const Result<Attributes> file = co_await client.get_attributes(*expected_id);
+  if (!file && !has_error(file, ErrorCode::kFileDeleted)) co_return Failure(file.error());
+  if (file && file->link_count() != 0) co_return false;
+  count_event<"fuse.resolved_file_deleted">();
+  expected_id.reset();
+  co_return true;
+}
+
+}  // namespace
+
+Task<Result<Attributes>> NameChanges::create_entry(const Caller& caller, Node& parent, const std::string& name,
+                                                   NewFile file) {
+  HLFS_CO_TRY(mount_.leased_paths.check_creation(caller.thread_id));
+  HLFS_CO_TRY(co_await mount_.admit_request(caller, parent));
+  mount_.threads.take_state(caller.thread_id);
+  mount_.refused_calls.remove_refusals(caller.thread_id);
+  HLFS_CO_TRY_ASSIGN(const Attributes directory, co_await mount_.get_parent_attributes(caller, parent.file_id));
+  HLFS_CO_TRY(check_access(caller, directory, W_OK | X_OK));
+  assign_ownership(caller, directory, file);
+  parent.expects_create = true;
+  co_return co_await mount_.leased_paths.send_change(
+      caller.thread_id, [&](LeaseUse* use) { return mount_.client.create({parent.file_id, name}, file, {}, use); });
+}
+
+Task<Result<NodeEntry>> NameChanges::create_node(Caller caller, NodeId parent_id, std::string name, NewFile file) {
+  Node& parent = mount_.nodes.get_node(parent_id);
+  HLFS_CO_TRY_ASSIGN(Attributes attributes, co_await create_entry(caller, parent, name, std::move(file)));
+  NodeEntry entry = mount_.add_entry(caller, parent, name, std::move(attributes));
+  mount_.nodes.get_node(entry.node_id).expects_create = true;
+  co_return entry;
+}
+
+// The request does not tell link from linkat of a descriptor. They differ if the source's name has changed since its
+// lookup. The request is refused then, and only the repetition of link arrives with another node.
+Task<Result<NodeEntry>> NameChanges::link(Caller caller, NodeId node_id, NodeId parent_id, std::string name) {
+  Node& source = mount_.nodes.get_node(node_id);
+  Node& parent = mount_.nodes.get_node(parent_id);
+  HLFS_CO_TRY(mount_.leased_paths.check_creation(caller.thread_id));
+  for (Node* node : {&source, &parent}) HLFS_CO_TRY(co_await mount_.admit_request(caller, *node));
+  const EntryName target{parent.file_id, name};
+  const auto refusal = mount_.refused_calls.take_refusal(caller.thread_id, Refusal::Kind::kLink, target);
+  const ThreadState thread = mount_.threads.take_state(caller.thread_id, source.file_id);
+  // The revalidation of the target may have found a file that the lookup after it no longer found.
+  const ResolvedFile& resolved = thread.resolved_file.node_id == node_id ? thread.resolved_file : thread.previous_file;
+  HLFS_CO_TRY(co_await authorize_link(caller, source, resolved));
+  HLFS_CO_TRY(co_await mount_.authorize_directory(caller, parent, W_OK | X_OK));
+
+  const bool is_name_known = resolved.node_id == node_id || source.kernel_link_count == 1;
+  const bool may_be_name = is_name_known && (!refusal || refusal->node_ids[0] != node_id);
+  const EntryName source_name = resolved.node_id == node_id ? resolved.name : source.name;
+  const auto start_link = [&](LeaseUse* use) {
+    if (!may_be_name) return mount_.client.link(source.file_id, target, use);
+    if (refusal) return link_current_file(caller, source_name, target);  // No repetition has a prediction.
+    return mount_.client.link(source_name, target, source.file_id, use);
+  };
+  Result<Attributes> file = co_await mount_.leased_paths.send_change(caller.thread_id, start_link);
+  if (file) {
+    if (file->file_id() == source.file_id) {
+      co_await mount_.sizes.prepare_assigning_reply(caller.thread_id, source, *file, /*is_truncation=*/false);
+    }
+    co_return mount_.add_entry(caller, parent, name, std::move(*file));
+  }
+  const bool has_name_changed = has_error(file, ErrorCode::kUnexpectedFile) || has_error(file, ErrorCode::kNotFound) ||
+                                has_error(file, ErrorCode::kFileDeleted);
+  if (refusal || !has_name_changed) co_return Failure(std::move(file.error()));
+  count_event<"fuse.link_source_changed">();
+  co_return mount_.refused_calls.add_refusal(caller.thread_id, {Refusal::Kind::kLink, target, {node_id}});
+}
+
+// The kernel has applied fs.protected_hardlinks, but without the check of the read and write permission.
+Task<Status> NameChanges::authorize_link(const Caller& caller, const Node& source, const ResolvedFile& resolved) {
+  if (caller.is_checked_by_kernel || (resolved.node_id == source.id && may_link(caller, resolved.attributes)) ||
+      mount_.processes.read_protection_level("hardlinks") == 0) {
+    co_return {};
+  }
+  const Result<Attributes> file = co_await mount_.client.get_attributes(source.file_id);
+  if (!file) co_return Failure(file.error());
+  if (!may_link(caller, *file)) co_return make_error(ErrorCode::kNotPermitted);
+  co_return {};
+}
+
+// No repetition is left, so this links whichever file has the name, of which the kernel has checked nothing.
+Task<Result<Attributes>> NameChanges::link_current_file(const Caller& caller, const EntryName& source,
+                                                        const EntryName& target) {
+  if (caller.is_superuser() || mount_.processes.read_protection_level("hardlinks") == 0) {
+    co_return co_await mount_.client.link(source, target);
+  }
+  while (true) {
+    HLFS_CO_TRY_ASSIGN(const Attributes file, co_await mount_.client.lookup(source));
+    if (!may_link(caller.without_kernel_checks(), file)) co_return make_error(ErrorCode::kNotPermitted);
+    Result<Attributes> linked = co_await mount_.client.link(source, target, get_file_id(file));
+    if (!has_error(linked, ErrorCode::kUnexpectedFile)) co_return linked;
+  }
+}
+
+Task<Status> NameChanges::unlink(Caller caller, NodeId parent_id, std::string name) {
+  return remove_entry(std::move(caller), parent_id, std::move(name), /*is_directory=*/false);
+}
+
+Task<Status> NameChanges::remove_directory(Caller caller, NodeId parent_id, std::string name) {
+  return remove_entry(std::move(caller), parent_id, std::move(name), /*is_directory=*/true);
+}
+
+Task<Status> NameChanges::remove_entry(Caller caller, NodeId parent_id, std::string name, bool is_directory) {
+  Node& parent = mount_.nodes.get_node(parent_id);
+  HLFS_CO_TRY(co_await mount_.admit_request(caller, parent));
+  const EntryName entry{parent.file_id, name};
+  const Operand removed = find_operand(mount_.threads.take_state(caller.thread_id), parent_id, name);
+  const bool is_predicted = mount_.leased_paths.has_predicted_file(caller.thread_id);
+  std::optional<FileId> expected_id;
+  if (!mount_.refused_calls.take_refusal(caller.thread_id, Refusal::Kind::kRemoval, entry)) {
+    if (removed.is_uncertain) co_return refuse_removal(caller, entry);
+    expected_id = get_expected_id(removed.node);
+  }
+  mount_.refused_calls.remove_refusals(caller.thread_id);
+  const NodeId removed_id = removed.node == nullptr ? 0 : removed.node->id;
+  const ScopeGuard change = mount_.paths.register_change(removed.node);
+  const ScopeGuard removal = mount_.link_counts.register_removal(caller.thread_id, removed.node, parent_id, name);
+  // A predicted file is no precondition, because a refusal would take the call's only repetition.
+  const std::optional<FileId> predicted_id = is_predicted ? std::exchange(expected_id, {}) : std::nullopt;
+  while (true) {
+    std::optional<FileId> authorized_id = expected_id;
+    Status status = co_await authorize_removal(caller, parent, name, authorized_id);
+    if (status) {
+      const Result<Attributes> file = co_await mount_.leased_paths.send_change(caller.thread_id, [&](LeaseUse* use) {
+        return mount_.client.remove_entry(entry, is_directory, authorized_id, use);
+      });
+      if (!file) status = Failure(file.error());
+      if (file && predicted_id) co_await correct_link_count(removed_id, *predicted_id, *file);
+    }
+    if (Node* node = mount_.nodes.find_node(removed_id); node != nullptr && status && is_directory && expected_id) {
+      node->is_deleted = true;
+    }
+    if (status || has_error(status, ErrorCode::kNotFound)) mount_.nodes.remove_entry(parent_id, name);
+    if (!has_error(status, ErrorCode::kUnexpectedFile)) co_return status;
+    HLFS_CO_TRY_ASSIGN(const bool is_deleted, co_await reset_if_deleted(mount_.client, expected_id));
+    if (!is_deleted && expected_id) co_return refuse_removal(caller, entry);
+  }
+}
+
+// The kernel decrements the count of the predicted file, whichever file has lost the name.
+Task<> NameChanges::correct_link_count(NodeId node_id, FileId predicted_id, const Attributes& unlinked_file) {
+  Result<Attributes> file = unlinked_file;
+  if (unlinked_file.file_id() != predicted_id) file = co_await mount_.client.get_attributes(predicted_id);
+  if (file) co_await mount_.link_counts.correct_count(node_id, *file);
+}
+
+Task<Status> NameChanges::rename(Caller caller, NodeId parent_id, std::string name, NodeId new_parent_id,
+                                 std::string new_name, unsigned rename_flags) {
+  if ((rename_flags & ~RENAME_NOREPLACE) != 0) co_return make_error(ErrorCode::kInvalidArgument);
+  const RenameMode mode = rename_flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace;
+  Node& parent = mount_.nodes.get_node(parent_id);
+  Node& new_parent = mount_.nodes.get_node(new_parent_id);
+  for (Node* node : {&parent, &new_parent}) HLFS_CO_TRY(co_await mount_.admit_request(caller, *node));
+  const EntryName target{new_parent.file_id, new_name};
+  const ThreadState thread = mount_.threads.take_state(caller.thread_id);
+  Node* source = find_operand(thread, parent_id, name).node;
+  const Operand replaced = mode == RenameMode::kReplace ? find_operand(thread, new_parent_id, new_name) : Operand();
+  const NodeId source_id = source == nullptr ? 0 : source->id;
+  const bool may_be_directory = source == nullptr || source->is_directory();
+
+  const bool is_predicted =
+      mount_.leased_paths.has_predicted_file(caller.thread_id) && !may_be_directory && replaced.node == nullptr;
+  const proto::FileType source_type = is_predicted ? source->type : proto::FILE_TYPE_DIRECTORY;
+
+  RenamePreconditions preconditions;
+  if (!mount_.refused_calls.take_refusal(caller.thread_id, Refusal::Kind::kRemoval, target)) {
+    // The kernel would give a directory that another mount has moved a path that it never had.
+    preconditions = {may_be_directory || is_predicted ? get_expected_id(source) : std::nullopt,
+                     get_expected_id(replaced.node)};
+    // Through two nodes of one directory, the kernel takes the rename of an entry to itself for a replacement.
+    const bool is_same_entry = EntryName{parent.file_id, name} == target;
+    if (replaced.is_uncertain || (is_same_entry && preconditions.target_id)) co_return refuse_removal(caller, target);
+  }
+  mount_.refused_calls.remove_refusals(caller.thread_id);
+  const ScopeGuard change = mount_.paths.register_change(source);
+  const ScopeGuard removal =
+      mount_.link_counts.register_removal(caller.thread_id, replaced.node, new_parent_id, new_name);
+  while (true) {
+    // The ".." entry of a directory changes. The precondition ties the call's own lookup to the renamed file.
+    const bool needs_source_check = may_be_directory && parent.file_id != new_parent.file_id &&
+                                    (preconditions.source_id != thread.resolved_directory.file_id ||
+                                     !is_writable(caller, thread.resolved_directory));
+    const Status status =
+        co_await rename_entry(caller, parent, name, new_parent, new_name, mode, needs_source_check, preconditions);
+    if (is_predicted && has_error(status, ErrorCode::kUnexpectedFile)) {
+      count_event<"fuse.rename_source_mispredicted">();
+      HLFS_CO_TRY_ASSIGN(const Attributes file, co_await mount_.client.lookup({parent.file_id, name}));
+      // The kernel's checks depend on the type.
+      if (file.type() != source_type) co_return refuse_removal(caller, target);
+      preconditions.source_id = get_file_id(file);
+      continue;
+    }
+    if (status || has_error(status, ErrorCode::kNotFound)) {
+      mount_.nodes.remove_entry(parent_id, name);
+      mount_.nodes.remove_entry(new_parent_id, new_name);
+    }
+    if (Node* node = mount_.nodes.find_node(source_id); status && node != nullptr) {
+      mount_.nodes.move_entry(*node, parent_id, name, new_parent, new_name);
+      if (node->is_directory()) mount_.references.observe_move(*node);
+    }
+    if (!has_error(status, ErrorCode::kUnexpectedFile)) co_return status;
+    HLFS_CO_TRY_ASSIGN(const bool is_source_deleted, co_await reset_if_deleted(mount_.client, preconditions.source_id));
+    HLFS_CO_TRY_ASSIGN(const bool is_target_deleted, co_await reset_if_deleted(mount_.client, preconditions.target_id));
+    const bool has_precondition = preconditions.source_id || preconditions.target_id;
+    if (!is_source_deleted && !is_target_deleted && has_precondition) co_return refuse_removal(caller, target);
+  }
+}
+
+Task<Status> NameChanges::rename_entry(const Caller& caller, const Node& parent, const std::string& name,
+                                       const Node& new_parent, const std::string& new_name, RenameMode mode,
+                                       bool needs_source_check, RenamePreconditions preconditions) {
+  const EntryName source{parent.file_id, name};
+  const EntryName target{new_parent.file_id, new_name};
+  HLFS_CO_TRY(co_await authorize_removal(caller, parent, name, preconditions.source_id));
+  bool requires_missing_target = false;
+  if (mode == RenameMode::kReplace) {
+    const Status status = co_await authorize_removal(caller, new_parent, new_name, preconditions.target_id);
+    requires_missing_target = has_error(status, ErrorCode::kNotFound);
+    if (!requires_missing_target) HLFS_CO_TRY(status);
+  } else {
+    HLFS_CO_TRY(co_await mount_.authorize_directory(caller, new_parent, W_OK | X_OK));
+  }
+  if (needs_source_check && !caller.is_superuser()) {
+    // An error needs a confirmed path too.
+    const auto lookup_source = [&](LeaseUse* use) { return mount_.client.lookup(source, {}, use); };
+    HLFS_CO_TRY_ASSIGN(const auto file, co_await mount_.leased_paths.send_change(caller.thread_id, lookup_source));
+    if (is_directory(file)) HLFS_CO_TRY(check_access(caller, file, W_OK));
+  }
+  const Result<Attributes> renamed = co_await mount_.leased_paths.send_change(caller.thread_id, [&](LeaseUse* use) {
+    return mount_.client.rename(source, target, requires_missing_target ? RenameMode::kNoReplace : mode, preconditions,
+                                use);
+  });
+  // The target appeared after the check of the sticky bit.
+  if (requires_missing_target && has_error(renamed, ErrorCode::kExists))
+    co_return make_error(ErrorCode::kUnexpectedFile);
+  if (!renamed) co_return Failure(renamed.error());
+  co_return {};
+}
+
+// The repetition resolves `name` to a private node, and so needs no precondition.
+Failure NameChanges::refuse_removal(const Caller& caller, const EntryName& name) {
+  count_event<"fuse.resolved_file_moved">();
+  return mount_.refused_calls.add_refusal(caller.thread_id, {Refusal::Kind::kRemoval, name});
+}
+
+// The node table may already reflect a later lookup by another thread.
+NameChanges::Operand NameChanges::find_operand(const ThreadState& thread, NodeId parent_id, const std::string& name) {
+  if (const RecentLookups::Lookup* lookup = thread.recent_lookups.find_lookup(parent_id, name)) {
+    return {mount_.nodes.find_node(lookup->node_id)};
+  }
+  return {mount_.nodes.find_entry(parent_id, name), !mount_.nodes.find_displaced_directories(parent_id, name).empty()};
+}
+
+Task<Status> NameChanges::authorize_removal(const Caller& caller, const Node& parent, const std::string& name,
+                                            std::optional<FileId>& expected_id) {
+  HLFS_CO_TRY_ASSIGN(const auto directory, co_await mount_.authorize_directory(caller, parent, W_OK | X_OK));
+  if (!directory || !is_restricted_by_sticky_bit(caller, *directory)) co_return {};
+  const EntryName entry{parent.file_id, name};
+  HLFS_CO_TRY_ASSIGN(const Attributes file, co_await mount_.client.lookup(entry));
+  if (!may_remove_from_sticky_directory(caller, file)) co_return make_error(ErrorCode::kNotPermitted);
+  if (expected_id && *expected_id != get_file_id(file)) co_return make_error(ErrorCode::kUnexpectedFile);
+  // The removal must not apply to a file that another mount gives this name meanwhile.
+  expected_id = get_file_id(file);
+  co_return {};
+}
+
+}  // namespace hlfs

@@ -1,0 +1,228 @@
+#include "fuse/name_lookup.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "common/event_counter.h"
+
+namespace hlfs {
+namespace {
+
+constexpr int kPrefetchingLookupsPerRead = 16;
+
+// Returns the permissions that `call` needs to the FIFO or socket at the end of its path, as far as they are known.
+int get_special_access_mask(const SystemCall& call) {
+  if (call.is_connection()) return W_OK;
+  const int flags = call.get_open_flags().value_or(O_PATH);
+  // These calls succeed, or fail with another error, before the permission matters.
+  if ((flags & (O_PATH | O_DIRECTORY)) != 0 || (flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL)) return F_OK;
+  if ((flags & O_ACCMODE) == O_WRONLY) return W_OK;
+  return (flags & O_ACCMODE) == O_RDONLY && (flags & O_TRUNC) == 0 ? R_OK : R_OK | W_OK;
+}
+
+}  // namespace
+
+void NameLookup::expect_reads() { prefetching_lookup_count_ = kPrefetchingLookupsPerRead; }
+
+Task<Result<NodeEntry>> NameLookup::lookup(Caller caller, NodeId parent_id, std::string name) {
+  Node& parent = mount_.nodes.get_node(parent_id);
+  if (mount_.path_repair.is_resolving() && mount_.kernel_cache.is_own_thread(caller.thread_id)) {
+    co_return co_await lookup_for_repair(caller, parent, name);
+  }
+  Result<NodeEntry> entry = co_await resolve_name(caller, parent, name);
+  record_result(caller, parent, name, entry ? &*entry : nullptr);
+  if (entry) co_return entry;
+
+  // After any error but ENOMEM and EINTR, fuse_dentry_revalidate drops the entry and detaches the mounts below it.
+  const Node* revalidated = mount_.nodes.find_entry(parent_id, name);
+  if (revalidated != nullptr && !has_error(entry, ErrorCode::kNotFound) && co_await has_mount_below(revalidated->id)) {
+    count_event<"fuse.mount_point_kept">();
+    co_return make_error(ErrorCode::kOutOfMemory);
+  }
+  mount_.nodes.remove_entry(parent_id, name);
+  if (has_error(entry, ErrorCode::kAccessDenied)) {
+    for (const Node* node : mount_.nodes.find_displaced_directories(parent_id, name)) mount_.paths.restore_entry(*node);
+  }
+  co_return entry;
+}
+
+Task<Result<NodeEntry>> NameLookup::lookup_for_repair(const Caller& caller, const Node& parent,
+                                                      const std::string& name) {
+  Result<Attributes> file = co_await mount_.client.lookup({parent.file_id, name});
+  if (!file) {
+    mount_.nodes.remove_entry(parent.id, name);
+    co_return Failure(file.error());
+  }
+  Node* node = mount_.path_repair.find_moved_node(parent, name, *file);
+  if (node == nullptr) co_return mount_.add_entry(caller, parent, name, std::move(*file));
+  ++node->lookup_count;
+  co_return NodeEntry{node->id, std::move(*file)};
+}
+
+Task<Result<NodeEntry>> NameLookup::resolve_name(const Caller& caller, Node& parent, const std::string& name) {
+  TargetLookup target{
+      .thread_id = caller.thread_id,
+      .parent_id = parent.id,
+      .name = {parent.file_id, name},
+      .start_time = mount_.get_time(),
+      .previous = mount_.threads.get_recent_lookups(caller.thread_id).get_previous_lookup(parent.id, name)};
+  const Node* revalidated = mount_.nodes.find_entry(parent.id, name);
+  HLFS_CO_TRY(co_await mount_.admit_request(caller, parent, revalidated == nullptr ? 0 : revalidated->id));
+  Result<Attributes> file = co_await find_file(caller, parent, name);
+  if (file && is_predicted_file(*file)) {
+    NodeEntry entry = mount_.add_entry(caller, parent, name, std::move(*file));
+    mount_.kernel_cache.invalidate_attributes(entry.node_id);
+    co_return entry;
+  }
+  if (file && is_regular_file(*file)) co_await mount_.sizes.prepare_lookup(caller.thread_id, get_file_id(*file));
+  HLFS_CO_TRY_ASSIGN(const NodeVisibility visibility, co_await select_visibility(caller, std::move(target), file));
+  if (mount_.orphans.is_dropping(parent.id, name)) {
+    const SystemCall call = co_await mount_.processes.read_call(caller.thread_id);
+    const bool is_repeatable = !call.is_unknown() && !call.creates_name();
+    HLFS_CO_TRY(co_await mount_.orphans.wait_until_dropped(caller.thread_id, is_repeatable));
+  }
+  if (!file) co_return Failure(std::move(file.error()));
+  if (mount_.path_repair.is_resolving()) co_await mount_.path_repair.wait_for_move(get_file_id(*file));
+
+  if (Node* node = find_own_private_node(caller, parent, name); node != nullptr && node->file_id == file->file_id()) {
+    ++node->lookup_count;
+    co_return NodeEntry{node->id, std::move(*file)};
+  }
+  if (const Node* node = mount_.nodes.find_file(get_file_id(*file));
+      node != nullptr && mount_.link_counts.needs_refresh(*node, parent.id, name)) {
+    count_event<"fuse.link_count_refreshed">();
+    co_await mount_.kernel_cache.refresh_attributes({node->id});
+  }
+  co_return mount_.add_entry(caller, parent, name, std::move(*file), visibility);
+}
+
+Task<Result<Attributes>> NameLookup::find_file(const Caller& caller, const Node& parent, const std::string& name) {
+  const LookupOptions options{.expects_create = parent.expects_create, .expects_read = prefetching_lookup_count_ > 0};
+  return mount_.leased_paths.lookup(caller, parent, {parent.file_id, name}, options);
+}
+
+void NameLookup::record_result(const Caller& caller, const Node& parent, const std::string& name,
+                               const NodeEntry* entry) {
+  mount_.threads.get_recent_lookups(caller.thread_id).record_lookup(parent.id, name, entry ? entry->node_id : 0);
+  ThreadState& thread = mount_.threads.get_state(caller.thread_id);
+  if (entry == nullptr) {
+    // The other state stays, because this may be the target of a link or rename.
+    thread.parent_link_directory_id = 0;
+    return;
+  }
+  mount_.nodes.get_node(entry->node_id).may_be_held_without_handle |=
+      mount_.leased_paths.may_hold_without_handle(caller.thread_id);
+  const Attributes& file = entry->attributes;
+  if (is_directory(file)) {
+    thread.resolved_directory = {get_file_id(file), file.mode(), file.user_id(), file.group_id()};
+    return;
+  }
+  if (prefetching_lookup_count_ > 0) --prefetching_lookup_count_;
+  if (caller.thread_id == 0) {
+    mount_.threads.record_anonymous_lookup(get_file_id(file), {parent.file_id, name}, mount_.get_time());
+  }
+  if (!is_symlink(file)) {
+    thread.previous_file = std::exchange(thread.resolved_file, {entry->node_id, {parent.file_id, name}, file});
+  } else if (may_leave_start_directory(file.symlink_target())) {
+    thread.parent_link_directory_id = parent.id;
+  }
+}
+
+Task<Result<NodeVisibility>> NameLookup::select_visibility(const Caller& caller, TargetLookup lookup,
+                                                           const Result<Attributes>& file) {
+  if (!file) {
+    if (!has_error(file, ErrorCode::kNotFound)) co_return NodeVisibility::kPublic;
+    co_return co_await ancestor_check_.check_lookup(std::move(lookup));
+  }
+  if (!is_regular_file(*file) && !is_directory(*file) && !is_symlink(*file)) {
+    const Result<NodeVisibility> visibility = co_await authorize_special_file(caller, lookup.name.directory_id, *file);
+    if (!visibility || *visibility == NodeVisibility::kPrivate) co_return visibility;
+  }
+  if (is_directory(*file)) {
+    lookup.directory_id = get_file_id(*file);
+  } else if (co_await is_renamed_source(lookup, *file)) {
+    count_event<"fuse.source_renamed_to_target">();
+    co_return NodeVisibility::kPrivate;
+  }
+  // Callers without a thread id share their refusals, and one of them may be about to open the file.
+  if (mount_.refused_calls.has_refusal(caller.thread_id) && (caller.thread_id != 0 || is_directory(*file))) {
+    const Node* directory = mount_.nodes.find_directory(lookup.parent_id, lookup.name.name, get_file_id(*file));
+    if (mount_.refused_calls.requires_private_node(caller.thread_id, lookup.name, directory)) {
+      co_return NodeVisibility::kPrivate;
+    }
+  }
+  if (!is_directory(*file) && !ancestor_check_.follows_other_directory(lookup)) co_return NodeVisibility::kPublic;
+  co_return co_await ancestor_check_.check_lookup(std::move(lookup));
+}
+
+// The kernel opens FIFOs and connects to sockets without a request, so only the lookup can check them. A descriptor can
+// be reopened with any access mode, so the public node is only for a caller that has every permission or can grant it.
+// A private node reaches no process.
+Task<Result<NodeVisibility>> NameLookup::authorize_special_file(const Caller& caller, FileId directory_id,
+                                                                const Attributes& file) {
+  const bool is_fifo = file.type() == proto::FILE_TYPE_FIFO;
+  bool is_protected = false;
+  if (is_fifo) {
+    HLFS_CO_TRY_ASSIGN(is_protected, co_await mount_.is_protected(caller, directory_id, file.user_id(), "fifos"));
+  }
+  const bool has_full_access =
+      check_access(caller, file, file.type() == proto::FILE_TYPE_SOCKET ? W_OK : R_OK | W_OK).has_value();
+  if (has_full_access && !is_protected) co_return NodeVisibility::kPublic;
+
+  if (is_protected && co_await mount_.processes.is_opening_or_creating(caller.thread_id)) {
+    co_return make_error(ErrorCode::kAccessDenied);
+  }
+  if (has_full_access) co_return NodeVisibility::kPublic;
+  const SystemCall call = co_await mount_.processes.read_call(caller.thread_id);
+  HLFS_CO_TRY(check_access(caller, file, get_special_access_mask(call)));
+  if (is_fifo) {
+    if (caller.may_act_as_owner(file) && !call.has_hidden_open_flags()) co_return NodeVisibility::kPublic;
+    const bool may_open = call.is_unknown() || call.get_open_flags() || call.has_hidden_open_flags();
+    if (may_open) co_return make_error(ErrorCode::kAccessDenied);
+  }
+  co_return NodeVisibility::kPrivate;
+}
+
+// vfs_rename succeeds without a request if both names have resolved to one inode. That is wrong if the file never had
+// both, because another mount has renamed the source to the target between the two lookups.
+Task<bool> NameLookup::is_renamed_source(const TargetLookup& lookup, const Attributes& file) {
+  const Node* node = mount_.nodes.find_file(get_file_id(file));
+  if (node == nullptr) co_return false;
+  const bool is_revalidation = mount_.nodes.find_entry(lookup.parent_id, lookup.name.name) == node;
+  std::optional<EntryName> source;
+  if (lookup.thread_id == 0) {
+    source = mount_.threads.find_anonymous_lookup(node->file_id, lookup.name, lookup.start_time);
+  } else if (const Node* parent = mount_.nodes.find_node(lookup.previous.parent_id);
+             parent != nullptr && lookup.previous.node_id == node->id) {
+    source = {parent->file_id, lookup.previous.name};
+  }
+  if (!source || *source == lookup.name) co_return false;
+
+  // Unless the call is known to be a rename, an entry that may have mounts is not dropped.
+  const SystemCall call = co_await mount_.processes.read_call(lookup.thread_id);
+  if (!call.may_rename() || (call.is_unknown() && is_revalidation)) co_return false;
+  if (file.link_count() == 1) co_return true;
+  const Result<Attributes> current = co_await mount_.client.lookup(*source);
+  if (!current || current->file_id() != file.file_id()) co_return true;
+  co_return !call.is_unknown() && current->change_time() != file.change_time();
+}
+
+// The repeated rename of a name to itself looks it up twice, and the kernel must get one node for both operands.
+Node* NameLookup::find_own_private_node(const Caller& caller, const Node& parent, const std::string& name) {
+  const auto* lookup = mount_.threads.get_state(caller.thread_id).recent_lookups.find_lookup(parent.id, name);
+  Node* node = lookup == nullptr ? nullptr : mount_.nodes.find_node(lookup->node_id);
+  if (node == nullptr || !node->is_private || node != mount_.nodes.find_entry(parent.id, name)) return nullptr;
+  return mount_.refused_calls.requires_private_node(caller.thread_id, node->name, nullptr) ? node : nullptr;
+}
+
+Task<bool> NameLookup::has_mount_below(NodeId node_id) {
+  const auto mount_points = co_await mount_.processes.list_mount_points();
+  co_return std::ranges::any_of(mount_points, [&](const std::vector<std::string>& names) {
+    return std::ranges::count(mount_.nodes.find_path(names), node_id, &Node::id) != 0;
+  });
+}
+
+}  // namespace hlfs

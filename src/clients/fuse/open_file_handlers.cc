@@ -1,0 +1,109 @@
+#include "fuse/open_file_handlers.h"
+
+#include <sys/file.h>
+
+#include <vector>
+
+#include "fuse/conversions.h"
+#include "fuse/reply_writer.h"
+#include "fuse/request_context.h"
+
+namespace hlfs {
+namespace {
+
+OpenFileTable& get_open_files(fuse_req_t request) { return get_file_system(request).get_open_files(); }
+
+// Only fuse_direct_io passes a lock owner.
+TransferMode get_transfer_mode(const fuse_file_info* info) {
+  return info->lock_owner != 0 ? TransferMode::kDirect : TransferMode::kPageCache;
+}
+
+void send_content(fuse_req_t request, BufferList& content) {
+  const std::vector<iovec> parts = to_io_vectors(content);
+  RequestContext& context = get_context(request);
+  context.reply_content = std::move(content);
+  fuse_reply_iov(request, parts.data(), parts.size());
+  context.reply_content.clear();
+}
+
+void start_lock_change(fuse_req_t request, const fuse_file_info* info, const FileLock& lock, bool may_wait) {
+  std::function<bool()> is_canceled;
+  if (may_wait) is_canceled = [request] { return fuse_req_interrupted(request) != 0; };
+  start_request(request, get_open_files(request).change_lock(get_handle(info), lock, std::move(is_canceled)),
+                send_success);
+}
+
+void add_close_handlers(fuse_lowlevel_ops& handlers) {
+  handlers.flush = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
+    start_request(request, get_open_files(request).flush(get_handle(info), info->lock_owner), send_success,
+                  SignalDetection::kPolling);
+  };
+  handlers.release = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
+    start_request(request, get_open_files(request).release_file(get_handle(info)), send_success);
+  };
+}
+
+void add_content_handlers(fuse_lowlevel_ops& handlers) {
+  handlers.read = [](fuse_req_t request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
+    start_request(request,
+                  get_open_files(request).read(get_handle(info), offset, size, get_transfer_mode(info),
+                                               fuse_req_ctx(request)->pid),
+                  send_content, SignalDetection::kPolling);
+  };
+  handlers.write = [](fuse_req_t request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
+                      fuse_file_info* info) {
+    FileHandle& handle = get_handle(info);
+    const Buffer data(std::string(bytes, size));
+    start_request(request,
+                  info->writepage ? handle.get_page_cache().write_back(*handle.file, offset, data)
+                                  : get_open_files(request).write(get_caller(request), handle, offset, data,
+                                                                  info->flags, get_transfer_mode(info)),
+                  [size](fuse_req_t request) { fuse_reply_write(request, size); });
+  };
+  handlers.fsync = [](fuse_req_t request, fuse_ino_t, int, fuse_file_info* info) {
+    start_request(request, get_handle(info).file->flush(), send_success);
+  };
+  handlers.fallocate = [](fuse_req_t request, fuse_ino_t, int mode, off_t offset, off_t length, fuse_file_info* info) {
+    start_request(request,
+                  get_open_files(request).allocate(get_caller(request), get_handle(info), mode, offset, length),
+                  send_success);
+  };
+  handlers.lseek = [](fuse_req_t request, fuse_ino_t, off_t offset, int whence, fuse_file_info* info) {
+    const SeekTarget target = whence == SEEK_HOLE ? SeekTarget::kHole : SeekTarget::kData;
+    start_request(request, get_handle(info).file->seek(offset, target), fuse_reply_lseek);
+  };
+}
+
+void add_lock_handlers(fuse_lowlevel_ops& handlers) {
+  handlers.getlk = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info, struct flock* lock) {
+    start_request(request, get_handle(info).file->find_conflicting_lock(to_file_lock(*lock, info->lock_owner)),
+                  [](fuse_req_t request, const std::optional<FileLock>& conflict) {
+                    const struct flock reply = to_flock(conflict.value_or(FileLock{proto::LOCK_MODE_UNLOCKED}));
+                    fuse_reply_lock(request, &reply);
+                  });
+  };
+  handlers.setlk = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info, struct flock* lock, int may_wait) {
+    start_lock_change(request, info, to_file_lock(*lock, info->lock_owner), may_wait != 0);
+  };
+  handlers.flock = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info, int operation) {
+    start_lock_change(request, info, to_file_lock(operation, info->lock_owner), (operation & LOCK_NB) == 0);
+  };
+}
+
+}  // namespace
+
+fuse_file_info to_file_info(const FileHandle* handle) {
+  fuse_file_info info{};
+  info.fh = reinterpret_cast<uintptr_t>(handle);
+  info.direct_io = handle->bypasses_page_cache;
+  info.keep_cache = handle->keeps_page_cache;
+  return info;
+}
+
+void add_open_file_handlers(fuse_lowlevel_ops& handlers) {
+  add_close_handlers(handlers);
+  add_content_handlers(handlers);
+  add_lock_handlers(handlers);
+}
+
+}  // namespace hlfs

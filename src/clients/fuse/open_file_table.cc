@@ -1,0 +1,219 @@
+#include "fuse/open_file_table.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace hlfs {
+namespace {
+
+// The kernel's __FMODE_EXEC: the open belongs to execve.
+constexpr int kExecuteFlag = 040;
+// Up to this size, reading past the page cache takes fewer requests than filling it.
+constexpr uint64_t kMaximumUncachedFileBytes = 16 << 10;
+// The first open of a file in this range bypasses the page cache if large reads are expected: each then takes one
+// request and one copy. The limit bounds the cost of small reads after a wrong prediction.
+constexpr uint64_t kMinimumStreamedFileBytes = 4 * ReadSizePredictor::kLargeReadBytes;
+constexpr uint64_t kMaximumStreamedFileBytes = 8 << 20;
+// The kernel cannot lower its size while an extending write waits for the page of a READ.
+constexpr uint64_t kMaximumFailedLoweringCount = 20;
+
+bool is_for_writing(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
+
+// The kernel drops the pages after it has received the reply to the open. Until then, another open must drop them too.
+void confirm_page_cache(FileHandle& handle) {
+  std::optional<CachedVersion>& version = handle.open_node.node.content.cached_version;
+  if (version && version->data_version == handle.unconfirmed_data_version) version->is_older_content_dropped = true;
+  handle.unconfirmed_data_version.reset();
+}
+
+}  // namespace
+
+int get_access_mask(int flags) {
+  if ((flags & kExecuteFlag) != 0) return X_OK;
+  const int read_mask = (flags & O_ACCMODE) == O_WRONLY ? 0 : R_OK;
+  return is_for_writing(flags) || (flags & O_TRUNC) != 0 ? read_mask | W_OK : read_mask;
+}
+
+OpenFileTable::OpenFileTable(Client& client, KernelCache& kernel_cache, NodeTable& nodes, size_t page_base_bytes)
+    : client_(client),
+      kernel_cache_(kernel_cache),
+      page_context_{client.get_runtime(), kernel_cache, nodes, {page_base_bytes}} {
+  client_.set_file_observer(this);
+}
+
+OpenNode* OpenFileTable::find_open_node(FileId file_id) const {
+  const auto found = open_nodes_.find(file_id);
+  return found == open_nodes_.end() ? nullptr : found->second.get();
+}
+
+void OpenFileTable::handle_foreign_change(FileId file_id) {
+  OpenNode* open_node = find_open_node(file_id);
+  if (open_node == nullptr) return;
+  open_node->node.content.cached_version.reset();
+  open_node->page_cache->handle_foreign_change();
+  open_node->size_updater.start_update();
+}
+
+Task<FileHandle*> OpenFileTable::open_handle(Node& node, std::unique_ptr<OpenFile> file, int flags) {
+  FileHandle* handle = add_handle(node, std::move(file), flags);
+  const ScopeGuard on_cancel([this, &handle] {
+    if (handle != nullptr) remove_handle(*handle);
+  });
+  co_await handle->open_node.size_updater.update_size();
+  co_return std::exchange(handle, nullptr);
+}
+
+Task<Result<Attributes>> OpenFileTable::get_handle_attributes(uint32_t thread_id, FileHandle& handle) {
+  confirm_page_cache(handle);
+  Attributes attributes = handle.file->get_cached_attributes();
+  if (!is_size_recent(handle)) {
+    const Instant request_time = get_time();
+    HLFS_CO_TRY_ASSIGN(attributes, co_await client_.get_attributes(handle.file->get_file_id()));
+    handle.validated_at = request_time;
+  }
+  Node& node = handle.open_node.node;
+  node.content.size_bounds.observe_request(thread_id);
+  co_await handle.open_node.size_updater.update_size();
+  if (node.content.size_bounds.get_exact_size() != attributes.size()) kernel_cache_.invalidate_attributes(node.id);
+  co_return attributes;
+}
+
+Task<Result<BufferList>> OpenFileTable::read(FileHandle& handle, uint64_t offset, size_t length, TransferMode mode,
+                                             uint32_t thread_id) {
+  confirm_page_cache(handle);
+  ++handle.open_node.started_read_count;
+  const ScopeGuard on_end([&handle] { ++handle.open_node.finished_read_count; });
+  const uint64_t size = handle.file->get_cached_attributes().size();
+  if (!std::exchange(handle.has_read, true) && size >= kMinimumStreamedFileBytes) read_sizes_.record_first_read(length);
+  if (mode == TransferMode::kDirect) co_return co_await read_content(handle, offset, length);
+  PageCache& page_cache = handle.get_page_cache();
+  page_cache.begin_read(thread_id, {offset, offset + length});
+  std::optional<uint64_t> write_count = page_cache.get_write_count();
+  SizeUpdater& size_updater = handle.open_node.size_updater;
+  const uint64_t failure_limit = size_updater.get_failed_lowering_count() + kMaximumFailedLoweringCount;
+  while (true) {
+    HLFS_CO_TRY_ASSIGN(BufferList data, co_await read_content(handle, offset, length));
+    if (co_await size_updater.prepare_read({offset, offset + length}, offset + count_bytes(data))) {
+      if (write_count && std::exchange(write_count, {}) != page_cache.get_write_count()) continue;
+      page_cache.record_read({offset, offset + length}, data);
+      co_return data;
+    }
+    // The kernel repeats a failed readahead, and a program repeats a read after EINTR.
+    if (size_updater.get_failed_lowering_count() >= failure_limit) co_return make_error(ErrorCode::kCanceled);
+  }
+}
+
+Task<Result<BufferList>> OpenFileTable::read_content(FileHandle& handle, uint64_t offset, size_t length) {
+  const uint64_t size = handle.file->get_cached_attributes().size();
+  return handle.file->read_buffers(offset,
+                                   is_size_recent(handle) ? std::min(length, size - std::min(offset, size)) : length);
+}
+
+Task<Status> OpenFileTable::write(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags,
+                                  TransferMode mode) {
+  OpenFile& file = *handle.file;
+  HLFS_CO_TRY(co_await remove_privileges(caller, file));
+  const bool is_append = (flags & O_APPEND) != 0;
+  const uint64_t end_offset = offset + data.size();
+  if (mode == TransferMode::kPageCache) {
+    HLFS_CO_TRY(
+        co_await handle.get_page_cache().write_through(caller.thread_id, file, offset, std::move(data), is_append));
+  } else {
+    const ByteRange range = is_append ? ByteRange{offset} : ByteRange{offset, end_offset};
+    Task<Status> task = is_append ? file.append(std::move(data)) : file.write(offset, std::move(data));
+    HLFS_CO_TRY(co_await handle.get_page_cache().change_directly(range, std::move(task)));
+  }
+  // The kernel sends no FSYNC for the synchronous writes of such a handle.
+  if (handle.bypasses_page_cache && (flags & O_DSYNC) != 0) HLFS_CO_TRY(co_await file.flush());
+  co_await handle.open_node.size_updater.prepare_extension(caller.thread_id, {offset, end_offset});
+  co_return {};
+}
+
+Task<Status> OpenFileTable::allocate(Caller caller, FileHandle& handle, int mode, uint64_t offset, uint64_t length) {
+  const int operation = mode & ~FALLOC_FL_KEEP_SIZE;
+  if (operation != 0 && operation != FALLOC_FL_PUNCH_HOLE && operation != FALLOC_FL_ZERO_RANGE) {
+    co_return make_error(ErrorCode::kNotSupported);
+  }
+  HLFS_CO_TRY(co_await remove_privileges(caller, *handle.file));
+  if (operation != 0) {
+    HLFS_CO_TRY(co_await handle.get_page_cache().change_directly({offset, offset + length},
+                                                                 handle.file->punch_hole(offset, length)));
+  }
+  if ((mode & FALLOC_FL_KEEP_SIZE) == 0) {
+    HLFS_CO_TRY(co_await client_.set_attributes(handle.file->get_file_id(), {.minimum_size = offset + length}));
+    co_await handle.open_node.size_updater.prepare_extension(caller.thread_id, {offset + length, offset + length});
+  }
+  co_return {};
+}
+
+Task<Status> OpenFileTable::prepare_existing_file(const Caller& caller, OpenFile& file, int flags) {
+  HLFS_CO_TRY(hlfs::check_access(caller, file.get_cached_attributes(), get_access_mask(flags)));
+  if ((flags & O_TRUNC) == 0) co_return {};
+  HLFS_CO_TRY(co_await remove_privileges(caller, file));
+  co_return co_await file.truncate(0);
+}
+
+Task<Status> OpenFileTable::remove_privileges(const Caller& caller, OpenFile& file) {
+  const Attributes attributes = file.get_cached_attributes();
+  const uint32_t mode = get_mode_after_write(caller, attributes);
+  if (mode != attributes.mode()) HLFS_CO_TRY(co_await client_.set_attributes(file.get_file_id(), {.mode = mode}));
+  co_return {};
+}
+
+bool OpenFileTable::should_bypass_page_cache(const Node& node, const Attributes& file, int flags) const {
+  if ((flags & O_ACCMODE) == O_WRONLY) return true;
+  if (!are_uncached_reads_enabled_) return false;
+  // The kernel would cache appended data at the offset that it assumes, but the home assigns the offset.
+  if ((flags & O_APPEND) != 0) return true;
+  if (is_for_writing(flags)) return false;
+  if (file.size() <= kMaximumUncachedFileBytes) return true;
+  const bool is_first_open =
+      !node.content.cached_version || node.content.cached_version->data_version != file.data_version();
+  return is_first_open && file.link_count() == 1 && get_access_mask(flags) == R_OK &&
+         read_sizes_.expects_large_reads() && file.size() >= kMinimumStreamedFileBytes &&
+         file.size() <= kMaximumStreamedFileBytes;
+}
+
+FileHandle* OpenFileTable::add_handle(Node& node, std::unique_ptr<OpenFile> file, int flags) {
+  const Attributes attributes = file->get_cached_attributes();
+  std::unique_ptr<OpenNode>& open_node = open_nodes_[node.file_id];
+  if (!open_node) open_node = std::make_unique<OpenNode>(page_context_, node, *file);
+  HLFS_CHECK(&open_node->node == &node, "file_id={} is open through two nodes", node.file_id);
+  auto handle = std::make_unique<FileHandle>(*open_node, std::move(file), get_time(), flags & O_ACCMODE);
+  handle->bypasses_page_cache = should_bypass_page_cache(node, attributes, flags);
+  handle->get_page_cache().add_handle(handle->access_mode);
+  ++node.content.handle_count;
+  open_node->writer_count += handle->is_writable();
+  open_node->may_be_database |= handle->access_mode == O_RDWR;
+
+  // Buffered writes are not reflected in data_version.
+  std::optional<CachedVersion>& version = node.content.cached_version;
+  if (open_node->writer_count != 0) {
+    version.reset();
+  } else {
+    if (!version || version->data_version != attributes.data_version()) version = {attributes.data_version()};
+    handle->keeps_page_cache = version->is_older_content_dropped;
+    handle->unconfirmed_data_version = attributes.data_version();
+  }
+  FileHandle* result = handle.get();
+  handles_[result] = std::move(handle);
+  return result;
+}
+
+void OpenFileTable::remove_handle(FileHandle& handle) {
+  confirm_page_cache(handle);
+  Node& node = handle.open_node.node;
+  handle.open_node.writer_count -= handle.is_writable();
+  handle.get_page_cache().remove_handle(handle.access_mode);
+  SizeBounds& bounds = node.content.size_bounds;
+  // No write(2) outlasts its descriptor.
+  if (handle.open_node.writer_count == 0 && !bounds.has_pending_assignment()) bounds.confirm_reply();
+  handles_.erase(&handle);
+  if (--node.content.handle_count == 0) open_nodes_.erase(node.file_id);
+}
+
+}  // namespace hlfs

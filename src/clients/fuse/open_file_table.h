@@ -1,0 +1,86 @@
+// The requests on open files: content, locks, and the kernel's page cache.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <memory>
+
+#include "client/client.h"
+#include "fuse/file_handle.h"
+#include "fuse/kernel_cache.h"
+#include "fuse/permissions.h"
+#include "fuse/read_size_predictor.h"
+
+namespace hlfs {
+
+// Returns the permissions, as for access(2), that open(2) needs with `flags`.
+int get_access_mask(int flags);
+
+// Where the data of a READ or WRITE request is in the kernel.
+enum class TransferMode : uint8_t { kPageCache, kDirect };
+
+// Runs on the client's thread. Parameters named `flags` are those of open(2).
+class OpenFileTable : private FileObserver {
+ public:
+  // `page_base_bytes` is the PageBases::Budget.
+  OpenFileTable(Client& client, KernelCache& kernel_cache, NodeTable& nodes, size_t page_base_bytes = 256 << 20);
+  ~OpenFileTable() override { client_.set_file_observer(nullptr); }
+
+  // Call if the kernel can map files that were opened to bypass the page cache (Linux 6.6).
+  void enable_uncached_reads() { are_uncached_reads_enabled_ = true; }
+
+  // Checks the caller's permission and applies O_TRUNC.
+  Task<Status> prepare_existing_file(const Caller& caller, OpenFile& file, int flags);
+  // Returns once the kernel has the size of `file`.
+  Task<FileHandle*> open_handle(Node& node, std::unique_ptr<OpenFile> file, int flags);
+  // For the kernel's check of the size at the end of the file. The result may be up to kSizeTimeout old.
+  Task<Result<Attributes>> get_handle_attributes(uint32_t thread_id, FileHandle& handle);
+  Task<Result<BufferList>> read(FileHandle& handle, uint64_t offset, size_t length,
+                                TransferMode mode = TransferMode::kPageCache, uint32_t thread_id = 0);
+  Task<Status> write(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags, TransferMode mode);
+  // `mode` is that of fallocate(2).
+  Task<Status> allocate(Caller caller, FileHandle& handle, int mode, uint64_t offset, uint64_t length);
+
+  // ---- Locks and closing (open_file_locks.cc) ----
+
+  // Waits out conflicts if `is_canceled` is set.
+  Task<Status> change_lock(FileHandle& handle, FileLock lock, std::function<bool()> is_canceled);
+  // For every close(2).
+  Task<Status> flush(FileHandle& handle, uint64_t lock_owner);
+  // For the last close(2); destroys `handle`.
+  Task<Status> release_file(FileHandle& handle);
+
+ private:
+  static constexpr Duration kSizeTimeout = 100ms;
+
+  void handle_foreign_change(FileId file_id) override;
+  void finish_closes(FileId file_id, Callback on_finished) override;
+  Task<> wait_for_closes(FileId file_id, Callback on_finished);
+  // Before an unlock: flushes what this mount's mappings have stored in the file.
+  Task<> publish_mapped_writes(FileHandle& handle);
+  Task<> flush_databases(FileHandle& handle);
+  // Visits the files with `may_be_database` concurrently.
+  Task<Status> visit_databases(std::function<Task<Status>(FileId)> visit_file);
+  Task<Status> revalidate_file(FileId file_id);
+
+  OpenNode* find_open_node(FileId file_id) const;
+  FileHandle* add_handle(Node& node, std::unique_ptr<OpenFile> file, int flags);
+  void remove_handle(FileHandle& handle);
+  Task<Result<BufferList>> read_content(FileHandle& handle, uint64_t offset, size_t length);
+  Task<Status> remove_privileges(const Caller& caller, OpenFile& file);
+  bool should_bypass_page_cache(const Node& node, const Attributes& file, int flags) const;
+  bool is_size_recent(const FileHandle& handle) { return get_time() < handle.validated_at + kSizeTimeout; }
+  Instant get_time() { return client_.get_runtime().get_time(); }
+
+  Client& client_;
+  KernelCache& kernel_cache_;
+  bool are_uncached_reads_enabled_ = false;
+  ReadSizePredictor read_sizes_;
+  PageCache::Context page_context_;
+  boost::unordered_flat_map<FileId, std::unique_ptr<OpenNode>> open_nodes_;
+  boost::unordered_flat_map<FileHandle*, std::unique_ptr<FileHandle>> handles_;
+  Notifier handle_closed_;
+  TaskScope close_waits_;
+};
+
+}  // namespace hlfs

@@ -1,0 +1,154 @@
+#include "fuse/page_cache.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "common/byte_mask.h"
+#include "common/event_counter.h"
+
+namespace hlfs {
+namespace {
+
+constexpr Duration kLockedPageTimeout = 20ms;
+constexpr size_t kMaximumRecentReadCount = 256;
+constexpr Duration kQueuePollInterval = 50us;
+// The kernel's queue is FIFO, and the mount receives a batch from it in each interval.
+constexpr int kMaximumQueuePollCount = 64;
+
+}  // namespace
+
+Task<> wait_for_queued_requests(Runtime& runtime, KernelCache& kernel_cache) {
+  for (int count = 0; count < kMaximumQueuePollCount && kernel_cache.has_queued_requests(); ++count) {
+    co_await sleep_for(runtime, kQueuePollInterval);
+  }
+}
+
+void PageCache::add_handle(int access_mode) {
+  reader_count_ += access_mode != O_WRONLY;
+  read_write_count_ += access_mode == O_RDWR;
+}
+
+void PageCache::remove_handle(int access_mode) {
+  reader_count_ -= access_mode != O_WRONLY;
+  read_write_count_ -= access_mode == O_RDWR;
+  if (read_write_count_ == 0) bases_.clear();
+}
+
+void PageCache::begin_read(uint32_t thread_id, ByteRange range) {
+  if (read_write_count_ == 0) return;
+  if (recent_reads_.size() == kMaximumRecentReadCount) recent_reads_ = {RecentRead()};
+  recent_reads_.push_back({thread_id, range});
+}
+
+void PageCache::record_read(ByteRange range, const BufferList& data) {
+  if (read_write_count_ == 0) return;
+  // A piece would keep the whole transfer in memory.
+  std::string content;
+  for (const Buffer& piece : data) content += piece.get_view();
+  bases_.record_read(range, Buffer(std::move(content)));
+}
+
+Task<Status> PageCache::write_through(uint32_t thread_id, OpenFile& file, uint64_t offset, Buffer data,
+                                      bool is_append) {
+  const ByteRange range{offset, offset + data.size()};
+  if (read_write_count_ != 0) bases_.record_write(offset, data, dropped_foreign_count_);
+  Task<Status> task = is_append ? file.append(std::move(data)) : file.write(offset, std::move(data));
+  const Status status = co_await task;
+  ++write_count_;
+  // fuse_fill_write_pages unlocks the pages before the request, so they may have been dropped and read without the
+  // data.
+  const bool may_lack_data = std::ranges::any_of(std::exchange(recent_reads_, {}), [&](const RecentRead& read) {
+    return (read.thread_id != thread_id || thread_id == 0) && read.range.begin < range.end &&
+           range.begin < read.range.end;
+  });
+  // The home assigns the offset of an append. Nobody has read the kernel's copy, which lies beyond the size.
+  if (is_append || may_lack_data) co_await drop_pages_unless_locked(range);
+  co_return status;
+}
+
+Task<Status> PageCache::write_back(OpenFile& file, uint64_t offset, Buffer data) {
+  has_mapped_writes_ = true;
+  ++write_back_count_;
+  const ScopeGuard on_end([this] {
+    if (--write_back_count_ == 0) write_back_finished_.notify_all();
+  });
+  if (const auto chunks = bases_.find_evicted_chunks({offset, offset + data.size()})) {
+    HLFS_CO_TRY_ASSIGN(const Buffer stored, co_await file.read(chunks->begin, chunks->end - chunks->begin));
+    bases_.restore_pages(*chunks, stored, foreign_count_ + file.get_changes().has_unclassified_version());
+  }
+  const std::optional<std::string> mask = bases_.find_stores(offset, data);
+  if (!mask) {
+    count_event<"fuse.mapped_write_refused">();
+    co_return make_error(ErrorCode::kIoError, "another mount has changed a mapped page whose base was evicted");
+  }
+  bases_.record_write(offset, data, dropped_foreign_count_);
+  for (size_t position = 0; position < data.size();) {
+    const Buffer piece = data.get_slice(position, kTransferBlockBytes - (offset + position) % kTransferBlockBytes);
+    std::string piece_mask = mask->substr(get_mask_size(position), get_mask_size(piece.size()));
+    if (piece_mask.find_first_not_of('\0') != std::string::npos) {
+      HLFS_CO_TRY(co_await file.write_masked(offset + position, piece, std::move(piece_mask)));
+    }
+    position += piece.size();
+  }
+  co_return {};
+}
+
+Task<Status> PageCache::change_directly(ByteRange range, Task<Status> change) {
+  // An earlier store to the same bytes would otherwise be written later. Linux 6.12 does this itself, but 6.1 does not.
+  co_await collect_stores(range);
+  const Status status = co_await change;
+  co_await drop_pages(range);
+  co_return status;
+}
+
+Task<> PageCache::collect_stores(ByteRange range) {
+  if (read_write_count_ == 0) co_return;
+  co_await drop_pages(range);
+  // The kernel drops a page without waiting for a background write of its copy.
+  co_await wait_for_queued_requests(context_.runtime, context_.kernel_cache);
+  if (write_back_count_ != 0) co_await write_back_finished_.wait();
+}
+
+void PageCache::handle_foreign_change() {
+  ++foreign_count_;
+  context_.invalidations.spawn(drop_outdated_pages());
+}
+
+Task<> PageCache::drop_outdated_pages() {
+  const std::shared_ptr<PageCache> self = shared_from_this();
+  const uint64_t required_count = foreign_count_;
+  const ScopeGuard guard = co_await revalidation_mutex_.acquire();
+  if (dropped_foreign_count_ >= required_count) co_return;
+  const uint64_t covered_count = foreign_count_;
+  co_await drop_pages({});
+  dropped_foreign_count_ = covered_count;
+}
+
+Task<> PageCache::drop_pages(ByteRange range) {
+  if (reader_count_ == 0) co_return;  // The next open drops them.
+  const uint64_t length = range.end == ByteRange().end ? 0 : range.end - range.begin;
+  co_await context_.kernel_cache.invalidate_pages(node_id_, range.begin, length);
+}
+
+// A WRITE keeps a page locked only if it is not up to date (fuse_fill_write_pages), and then it need not be dropped. A
+// page with a base is in that state if the kernel has reclaimed it, which it does not report.
+Task<> PageCache::drop_pages_unless_locked(ByteRange range) {
+  const std::optional<ByteRange> cached = bases_.find_cached_pages(range);
+  if (!cached) co_return;
+  const uint64_t last_page_offset = cached->end - get_page_size();
+  if (cached->begin < last_page_offset) co_await drop_pages({cached->begin, last_page_offset});
+  const Future<bool> is_dropped;
+  context_.invalidations.spawn([](std::shared_ptr<PageCache> self, ByteRange pages, Future<bool> result) -> Task<> {
+    const uint64_t sequence = self->bases_.get_sequence();
+    co_await self->drop_pages(pages);
+    self->bases_.record_drop(pages, sequence);
+    result.set_value(true);
+  }(shared_from_this(), {last_page_offset, cached->end}, is_dropped));
+  do {
+    co_await run_with_timeout(context_.runtime, kLockedPageTimeout, is_dropped.get_value());
+  } while (!is_dropped.is_ready() && context_.kernel_cache.has_runnable_invalidation());
+}
+
+}  // namespace hlfs

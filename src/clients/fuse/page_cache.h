@@ -1,0 +1,83 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "client/open_file.h"
+#include "fuse/kernel_cache.h"
+#include "fuse/page_bases.h"
+#include "runtime/synchronization.h"
+
+namespace hlfs {
+
+// Returns once the mount has received the requests that the kernel has queued by now.
+Task<> wait_for_queued_requests(Runtime& runtime, KernelCache& kernel_cache);
+
+// Keeps the kernel's pages of one open node consistent with the file. See journal/page-cache.md.
+class PageCache : public std::enable_shared_from_this<PageCache> {
+ public:
+  // Shared by the page caches of a mount.
+  struct Context {
+    Runtime& runtime;
+    KernelCache& kernel_cache;
+    NodeTable& nodes;
+    PageBases::Budget budget;
+    TaskScope invalidations;
+  };
+
+  PageCache(Context& context, NodeId node_id) : context_(context), node_id_(node_id) {}
+
+  // `access_mode` is O_RDONLY, O_WRONLY or O_RDWR. An open with O_RDWR must drop the pages, which have no base.
+  void add_handle(int access_mode);
+  void remove_handle(int access_mode);
+  bool has_read_write_handle() const { return read_write_count_ != 0; }
+
+  // ---- Requests of the kernel ----
+
+  // Before and after a READ that fills pages. It must read again, once, if get_write_count() has changed meanwhile.
+  void begin_read(uint32_t thread_id, ByteRange range);
+  uint64_t get_write_count() const { return write_count_; }
+  void record_read(ByteRange range, const BufferList& data);
+  // A write(2) that the kernel has copied into its pages at `offset`.
+  Task<Status> write_through(uint32_t thread_id, OpenFile& file, uint64_t offset, Buffer data, bool is_append);
+  // Pages that a mapping has modified.
+  Task<Status> write_back(OpenFile& file, uint64_t offset, Buffer data);
+  // Runs `change`, which modifies `range` of the file but not the kernel's pages.
+  Task<Status> change_directly(ByteRange range, Task<Status> change);
+
+  // ---- Other mounts ----
+
+  // Passes the stores through mappings to write_back().
+  Task<> collect_stores(ByteRange range);
+  bool has_mapped_writes() const { return has_mapped_writes_; }
+  // Starts drop_outdated_pages().
+  void handle_foreign_change();
+  // Returns once no page predates a foreign change that was reported before the call.
+  Task<> drop_outdated_pages();
+  // Writes back and drops pages. Waits for the requests that have locked one of them.
+  Task<> drop_pages(ByteRange range);
+  // The same during a WRITE, which may have locked the last page of `range`.
+  Task<> drop_pages_unless_locked(ByteRange range);
+
+ private:
+  struct RecentRead {
+    uint32_t thread_id = 0;
+    ByteRange range;
+  };
+
+  Context& context_;
+  NodeId node_id_;
+  uint32_t reader_count_ = 0;      // Even a handle that bypasses the page cache fills it through a mapping.
+  uint32_t read_write_count_ = 0;  // Only these handles allow a shared writable mapping.
+  bool has_mapped_writes_ = false;
+  uint64_t write_count_ = 0;
+  std::vector<RecentRead> recent_reads_;  // Since the latest write_through().
+  uint32_t write_back_count_ = 0;         // Of the running calls.
+  Notifier write_back_finished_;
+  uint64_t foreign_count_ = 0;
+  uint64_t dropped_foreign_count_ = 0;
+  Semaphore revalidation_mutex_{1};
+  PageBases bases_{context_.budget};
+};
+
+}  // namespace hlfs

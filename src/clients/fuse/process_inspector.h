@@ -1,0 +1,45 @@
+// What the mount reads about the processes of its machine, apart from their credentials. docs/security.md lists it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "fuse/node_table.h"
+#include "fuse/system_call.h"
+#include "runtime/task.h"
+
+namespace hlfs {
+
+// A descriptor, a root directory or a working directory.
+struct NodeReference {
+  NodeId node_id = 0;
+  ReferenceLevel level = ReferenceLevel::kHeld;
+};
+
+// A `thread_id` is that of a caller whose request has no reply yet.
+class ProcessInspector {
+ public:
+  virtual ~ProcessInspector() = default;
+
+  virtual Task<SystemCall> read_call(uint32_t thread_id) = 0;
+  // Returns the paths that `call` resolves, or nothing if they cannot be read.
+  virtual Task<std::optional<std::vector<std::string>>> read_paths(uint32_t thread_id, SystemCall call) = 0;
+  // Whether the thread's call is an open with O_CREAT that accepts an existing file.
+  virtual Task<bool> is_opening_or_creating(uint32_t thread_id) = 0;
+  // Resolves `path` as the thread would from `descriptor`, which may be AT_FDCWD. Returns 0 unless that needs no
+  // request, and leads to a directory of this file system on a mount that is not read-only.
+  virtual Task<NodeId> find_writable_directory(uint32_t thread_id, int descriptor, std::string path) = 0;
+  // Returns the directories at which the relative paths of `call` start.
+  virtual std::vector<NodeReference> find_start_directories(uint32_t thread_id, const SystemCall& call) = 0;
+  virtual Task<std::vector<NodeReference>> list_thread_references(uint32_t thread_id) = 0;
+  virtual Task<std::vector<NodeReference>> list_all_references() = 0;
+  // Returns the names from the root to each file on which any mount namespace has a mount.
+  virtual Task<std::vector<std::vector<std::string>>> list_mount_points() = 0;
+  // Returns the value of the sysctl fs.protected_`kind`.
+  virtual int read_protection_level(std::string_view kind) = 0;
+};
+
+}  // namespace hlfs

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "fuse/helper_threads.h"
+#include "fuse/inline_executor.h"
+#include "fuse/process_inspector.h"
+#include "fuse/system_call_reader.h"
+
+namespace hlfs {
+
+// Reads /proc. Sees only the processes of the mount's PID namespace that it may trace.
+class ProcfsInspector final : public ProcessInspector {
+ public:
+  explicit ProcfsInspector(EventLoop& loop) : loop_(loop), threads_(loop) {}
+
+  // `device` is that of the mounted file system.
+  void start(dev_t device) { device_ = device; }
+  Task<> stop();
+
+  Task<SystemCall> read_call(uint32_t thread_id) override;
+  Task<std::optional<std::vector<std::string>>> read_paths(uint32_t thread_id, SystemCall call) override;
+  Task<bool> is_opening_or_creating(uint32_t thread_id) override;
+  Task<NodeId> find_writable_directory(uint32_t thread_id, int descriptor, std::string path) override;
+  std::vector<NodeReference> find_start_directories(uint32_t thread_id, const SystemCall& call) override;
+  Task<std::vector<NodeReference>> list_thread_references(uint32_t thread_id) override;
+  Task<std::vector<NodeReference>> list_all_references() override;
+  Task<std::vector<std::vector<std::string>>> list_mount_points() override;
+  int read_protection_level(std::string_view kind) override;
+
+ private:
+  EventLoop& loop_;
+  dev_t device_ = 0;
+  bool has_refused_temporary_file_ = false;
+  SystemCallReader calls_;
+  HelperThreads threads_;
+  InlineExecutor executor_{loop_, threads_};
+};
+
+}  // namespace hlfs

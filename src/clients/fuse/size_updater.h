@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "client/open_file.h"
+#include "fuse/inode_lock.h"
+#include "fuse/page_cache.h"
+#include "fuse/size_bounds.h"
+
+namespace hlfs {
+
+// Changes the kernel's size of one open file, at which its mappings and cached reads end. A reply cannot do that
+// safely: fuse_change_attributes may discard it, and truncates the pages at any time after it has set the size. See
+// journal/kernel-file-size.md.
+class SizeUpdater {
+ public:
+  SizeUpdater(PageCache::Context& context, Node& node, PageCache& page_cache, const OpenFile& file);
+  SizeUpdater(const SizeUpdater&) = delete;
+  SizeUpdater& operator=(const SizeUpdater&) = delete;
+  ~SizeUpdater() { node_.content.size_updater = nullptr; }
+
+  bool is_size_current() const { return bounds_.get_exact_size() == get_file_size(); }
+  // Returns once the kernel has a size that is at least as recent as the client's at the time of the call.
+  Task<> update_size();
+  void start_update() { updates_.spawn(run_update({}, {})); }
+  // Must precede the destruction, because a notification would otherwise change the size after a later request.
+  Task<> wait_for_updates() { return updates_.wait_until_empty(); }
+
+  // Both return the size for a reply that assigns it: that of a truncation, or of any other SETATTR or LINK.
+  Task<uint64_t> prepare_truncation(uint32_t thread_id);
+  Task<uint64_t> prepare_assignment(uint32_t thread_id);
+  // For a reply that raises the size to the end of `range`, the bytes that its request has written.
+  Task<> prepare_extension(uint32_t thread_id, ByteRange range);
+  // For a READ that fills the pages of `range`, with zeros from `end_offset`. Returns false if it must read again.
+  Task<bool> prepare_read(ByteRange range, uint64_t end_offset);
+  // Whether a GETATTR of the mount's own thread must return the expected minimum.
+  bool is_lowering() const { return lowering_count_ != 0; }
+  uint64_t get_failed_lowering_count() const { return failed_lowering_count_; }
+  InodeLock& get_inode_lock() { return inode_lock_; }
+
+ private:
+  NodeAddress get_address() const;
+  uint64_t get_file_size() const { return file_->get_cached_attributes().size(); }
+  Task<> run_update(std::optional<uint32_t> assigning_thread_id, Future<uint64_t> result);
+  Task<bool> prepare_short_read(uint64_t end_offset);
+  Task<> exclude_last_page();
+  Task<std::optional<uint64_t>> read_kernel_size();
+  Task<bool> check_kernel_size(uint64_t end_offset);
+  Task<> change_size();
+  Task<> wait_for_assignment();
+  Task<> raise_size();
+  void confirm_raise();
+  Task<> lower_size();
+  Task<bool> refresh_until_lowered();
+  void record_lower_size(uint64_t size);
+
+  Runtime& runtime_;
+  KernelCache& kernel_cache_;
+  NodeTable& nodes_;
+  Node& node_;
+  SizeBounds& bounds_;
+  PageCache& page_cache_;
+  std::unique_ptr<OpenFile> file_;
+  uint64_t truncation_count_ = 0;
+  uint64_t failed_lowering_count_ = 0;
+  uint64_t target_size_ = 0;                 // Of the running update.
+  std::optional<uint64_t> pending_size_;     // Of a raise that the kernel may not have applied yet.
+  uint32_t lowering_count_ = 0;              // Of the running calls of lower_size().
+  uint64_t lowered_size_ = 0;                // Their latest target.
+  std::optional<uint64_t> excluded_offset_;  // No READ may fill this page until the raise is applied.
+  Notifier page_excluded_;
+  Notifier lowering_finished_;
+  Notifier raise_finished_;
+  InodeLock inode_lock_{runtime_, kernel_cache_};
+  Semaphore update_mutex_{1};
+  TaskScope updates_;  // They outlive a canceled request.
+};
+
+}  // namespace hlfs

@@ -1,0 +1,227 @@
+#include "fuse/system_call.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <climits>
+#include <cstdio>
+#include <cstring>
+#include <initializer_list>
+
+namespace hlfs {
+namespace {
+
+constexpr uint64_t kMinimumAddress = 1 << 20;  // Descriptors are below the default of fs.nr_open.
+
+struct PathArgument {
+  int directory_descriptor = AT_FDCWD;
+  uint64_t address = 0;
+};
+
+bool is_one_of(int number, std::initializer_list<int> numbers) { return std::ranges::count(numbers, number) != 0; }
+
+// Other arguments may point to buffers and link targets.
+std::vector<PathArgument> get_path_arguments(const SystemCall& call) {
+  const auto& arguments = call.arguments;
+  const auto get_pair = [&](size_t index) {
+    return PathArgument{static_cast<int>(arguments[index]), arguments[index + 1]};
+  };
+  switch (call.number) {
+#ifdef SYS_symlink
+    case SYS_link:
+    case SYS_rename:
+      return {{.address = arguments[0]}, {.address = arguments[1]}};
+    case SYS_symlink:
+      return {{.address = arguments[1]}};
+#endif
+    case SYS_linkat:
+    case SYS_renameat:
+    case SYS_renameat2:
+      return {get_pair(0), get_pair(2)};
+    case SYS_symlinkat:
+      return {get_pair(1)};
+    default:
+      const bool starts_with_descriptor = arguments[0] < kMinimumAddress || static_cast<int>(arguments[0]) == AT_FDCWD;
+      return {starts_with_descriptor ? get_pair(0) : PathArgument{.address = arguments[0]}};
+  }
+}
+
+bool read_memory(uint32_t thread_id, uint64_t address, void* buffer, size_t size) {
+  const iovec local{buffer, size};
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): the address belongs to another process.
+  const iovec remote{reinterpret_cast<void*>(address), size};
+  return process_vm_readv(thread_id, &local, 1, &remote, 1, 0) == static_cast<ssize_t>(size);
+}
+
+// Touches no page beyond the null byte. Returns at most about PATH_MAX bytes, or nothing with errno set.
+std::optional<std::string> read_string(uint32_t thread_id, uint64_t address) {
+  std::string text;
+  std::array<char, 1024> buffer{};
+  while (text.size() < PATH_MAX) {
+    const uint64_t offset = address + text.size();
+    const size_t size = buffer.size() - offset % buffer.size();
+    if (!read_memory(thread_id, offset, buffer.data(), size)) return std::nullopt;
+    const size_t length = strnlen(buffer.data(), size);
+    text.append(buffer.data(), length);
+    if (length < size) break;
+  }
+  return text;
+}
+
+}  // namespace
+
+// A kernel thread of io_uring shows the call that has created it.
+bool SystemCall::is_unknown() const {
+  return is_unreadable() || is_one_of(number, {SYS_io_uring_enter, SYS_io_uring_setup});
+}
+
+std::optional<int> SystemCall::get_open_flags() const {
+#ifdef SYS_open
+  if (number == SYS_open) return static_cast<int>(arguments[1]);
+  if (number == SYS_creat) return O_CREAT | O_WRONLY | O_TRUNC;
+#endif
+  if (number == SYS_openat) return static_cast<int>(arguments[2]);
+  return std::nullopt;
+}
+
+bool SystemCall::has_hidden_open_flags() const {
+#ifdef __x86_64__
+  // open, creat and openat of i386. The native calls with these numbers resolve no path.
+  if (is_one_of(number, {SYS_fstat, SYS_lseek, SYS_preadv})) return true;
+#endif
+  return is_one_of(number, {SYS_openat2, SYS_open_tree, SYS_io_uring_enter, SYS_io_uring_setup});
+}
+
+bool SystemCall::opens_file() const { return (get_open_flags().value_or(O_PATH) & O_PATH) == 0; }
+
+bool SystemCall::may_hold_without_handle() const {
+  return is_unknown() || has_hidden_open_flags() || (get_open_flags().value_or(0) & O_PATH) != 0 ||
+         is_one_of(number, {SYS_mount, SYS_move_mount});
+}
+
+bool SystemCall::is_stat() const {
+#ifdef SYS_stat
+  if (is_one_of(number, {SYS_stat, SYS_lstat})) return true;
+#endif
+  return number == SYS_newfstatat ||
+         (number == SYS_statx && (arguments[2] & AT_STATX_DONT_SYNC) == 0 && (arguments[3] & STATX_BASIC_STATS) != 0);
+}
+
+bool SystemCall::creates_name() const {
+#ifdef SYS_mkdir
+  if (is_one_of(number, {SYS_mkdir, SYS_mknod, SYS_link, SYS_symlink})) return true;
+#endif
+  return is_one_of(number, {SYS_mkdirat, SYS_mknodat, SYS_linkat, SYS_symlinkat});
+}
+
+bool SystemCall::changes_attributes() const {
+#ifdef SYS_chown
+  if (is_one_of(number, {SYS_chown, SYS_lchown})) return true;
+#endif
+  return is_one_of(number, {SYS_fchown, SYS_fchownat, SYS_utimensat, SYS_setxattr, SYS_lsetxattr, SYS_fsetxattr,
+                            SYS_removexattr, SYS_lremovexattr, SYS_fremovexattr});
+}
+
+bool SystemCall::changes_name() const {
+#ifdef SYS_rmdir
+  if (is_one_of(number, {SYS_rmdir, SYS_unlink, SYS_rename})) return true;
+#endif
+  return creates_name() || is_one_of(number, {SYS_unlinkat, SYS_renameat, SYS_renameat2});
+}
+
+bool SystemCall::sends_request_for_directory() const {
+#ifdef SYS_access
+  if (number == SYS_access) return true;
+#endif
+  return is_stat() || is_one_of(number, {SYS_faccessat, SYS_faccessat2, SYS_chdir}) ||
+         (get_open_flags().value_or(O_PATH) & (O_ACCMODE | O_PATH | O_CREAT | O_TRUNC)) == O_RDONLY;
+}
+
+// mkdir is missing because programs take its EEXIST for success, which a security module's denial would then hide.
+NameChangeKind SystemCall::get_name_change_kind() const {
+  switch (number) {
+#ifdef SYS_symlink
+    case SYS_unlink:
+      return NameChangeKind::kUnlink;
+    case SYS_rmdir:
+      return NameChangeKind::kDirectoryRemoval;
+    case SYS_symlink:
+      return NameChangeKind::kCreation;
+    case SYS_link:
+      return NameChangeKind::kLink;
+    case SYS_rename:
+#endif
+    case SYS_renameat:
+      return NameChangeKind::kRename;
+    case SYS_renameat2:
+      return (static_cast<uint32_t>(arguments[4]) & ~RENAME_NOREPLACE) == 0 ? NameChangeKind::kRename
+                                                                            : NameChangeKind::kNone;
+    case SYS_unlinkat:
+      return (arguments[2] & AT_REMOVEDIR) != 0 ? NameChangeKind::kDirectoryRemoval : NameChangeKind::kUnlink;
+    case SYS_symlinkat:
+      return NameChangeKind::kCreation;
+    case SYS_linkat:
+      return NameChangeKind::kLink;
+    default:
+      const bool is_exclusive = (get_open_flags().value_or(0) & (O_CREAT | O_EXCL | O_PATH)) == (O_CREAT | O_EXCL);
+      return is_exclusive ? NameChangeKind::kCreation : NameChangeKind::kNone;
+  }
+}
+
+bool SystemCall::is_connection() const {
+  return is_one_of(number, {SYS_connect, SYS_sendto, SYS_sendmsg, SYS_sendmmsg});
+}
+
+bool SystemCall::may_rename() const {
+#ifdef __x86_64__
+  // Also rename, renameat and renameat2 of i386. The native calls with these numbers resolve no path.
+  if (is_one_of(number, {SYS_rename, 38, 302, 353})) return true;
+#endif
+  return is_unknown() || is_one_of(number, {SYS_renameat, SYS_renameat2});
+}
+
+bool SystemCall::is_readlink() const {
+#ifdef SYS_readlink
+  if (number == SYS_readlink) return true;
+#endif
+  return number == SYS_readlinkat;
+}
+
+bool SystemCall::checks_real_user() const {
+#ifdef SYS_access
+  if (number == SYS_access) return true;
+#endif
+  return number == SYS_faccessat || (number == SYS_faccessat2 && (arguments[3] & AT_EACCESS) == 0);
+}
+
+std::vector<int> SystemCall::get_directory_descriptors() const {
+  std::vector<int> descriptors;
+  for (const PathArgument& path : get_path_arguments(*this)) descriptors.push_back(path.directory_descriptor);
+  return descriptors;
+}
+
+std::optional<std::vector<std::string>> read_path_arguments(uint32_t thread_id, const SystemCall& call) {
+  if (call.is_unknown()) return std::nullopt;
+  std::vector<std::string> paths;
+  for (const PathArgument& argument : get_path_arguments(call)) {
+    if (std::optional<std::string> path = read_string(thread_id, argument.address)) {
+      paths.push_back(std::move(*path));
+    } else if (errno != EFAULT) {
+      return std::nullopt;
+    }
+  }
+  return paths;
+}
+
+bool is_opening_or_creating(uint32_t thread_id, const SystemCall& call) {
+  uint64_t flags = call.get_open_flags().value_or(0);
+  // The flags are the first field of struct open_how.
+  if (call.number == SYS_openat2 && !read_memory(thread_id, call.arguments[2], &flags, sizeof flags)) return false;
+  return (flags & (O_CREAT | O_EXCL | O_PATH)) == O_CREAT;
+}
+
+}  // namespace hlfs

@@ -1,0 +1,68 @@
+#include "fuse/thread_history.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace hlfs {
+namespace {
+
+// A rename sends the lookup of its target directly after the reply for its source.
+constexpr Duration kAnonymousLookupTimeout = 1s;
+constexpr size_t kMaximumAnonymousLookupCount = 256;
+
+}  // namespace
+
+void RecentLookups::record_lookup(NodeId parent_id, std::string_view name, NodeId node_id) {
+  if (find_lookup(parent_id, name) != lookups_.data()) std::swap(lookups_[0], lookups_[1]);
+  lookups_[0] = {parent_id, std::string(name), node_id};
+}
+
+const RecentLookups::Lookup& RecentLookups::get_previous_lookup(NodeId parent_id, std::string_view name) const {
+  return lookups_[find_lookup(parent_id, name) == lookups_.data() ? 1 : 0];
+}
+
+const RecentLookups::Lookup* RecentLookups::find_lookup(NodeId parent_id, std::string_view name) const {
+  for (const Lookup& lookup : lookups_) {
+    if (lookup.parent_id == parent_id && lookup.name == name) return &lookup;
+  }
+  return nullptr;
+}
+
+ThreadState& ThreadHistory::get_state(uint32_t thread_id) {
+  std::unique_ptr<ThreadState>& state = states_[thread_id % states_.size()];
+  if (!state) state = std::make_unique<ThreadState>();
+  if (state->thread_id != thread_id || thread_id == 0) *state = {.thread_id = thread_id};
+  return *state;
+}
+
+RecentLookups& ThreadHistory::get_recent_lookups(uint32_t thread_id) {
+  return thread_id == 0 ? shared_lookups_ : get_state(thread_id).recent_lookups;
+}
+
+ThreadState ThreadHistory::take_state(uint32_t thread_id, FileId file_id) {
+  if (thread_id == 0) {
+    shared_lookups_ = {};
+    const auto lookup = std::ranges::find(anonymous_lookups_, file_id, &AnonymousLookup::file_id);
+    if (lookup != anonymous_lookups_.end()) anonymous_lookups_.erase(lookup);
+  }
+  return std::exchange(get_state(thread_id), {.thread_id = thread_id});
+}
+
+void ThreadHistory::record_anonymous_lookup(FileId file_id, EntryName name, Instant now) {
+  if (anonymous_lookups_.size() == kMaximumAnonymousLookupCount) anonymous_lookups_.pop_back();
+  anonymous_lookups_.push_front({file_id, std::move(name), now + kAnonymousLookupTimeout});
+}
+
+std::optional<EntryName> ThreadHistory::find_anonymous_lookup(FileId file_id, const EntryName& excluded_name,
+                                                              Instant now) const {
+  for (const AnonymousLookup& lookup : anonymous_lookups_) {
+    if (lookup.file_id == file_id && lookup.name != excluded_name && now < lookup.expiry) return lookup.name;
+  }
+  return std::nullopt;
+}
+
+void ThreadHistory::remove_anonymous_lookups(FileId file_id) {
+  std::erase_if(anonymous_lookups_, [file_id](const AnonymousLookup& lookup) { return lookup.file_id == file_id; });
+}
+
+}  // namespace hlfs

@@ -1,0 +1,162 @@
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+#include <filesystem>
+
+#include "client/file_mode.h"
+#include "client/file_time.h"
+#include "event_loop/file_descriptor.h"
+#include "transfer/file_tree.h"
+
+namespace hlfs {
+namespace {
+
+Status check_call(int64_t result, std::string_view call_name) {
+  if (result < 0) return make_system_error(errno, call_name);
+  return {};
+}
+
+class LocalFile final : public TreeFile {
+ public:
+  explicit LocalFile(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
+
+  Result<Buffer> read(uint64_t offset, size_t length) override {
+    HLFS_TRY(check_call(lseek(descriptor_.get_value(), offset, SEEK_SET), "lseek"));
+    return read_descriptor(descriptor_.get_value(), length);
+  }
+  Status write(uint64_t offset, Buffer data) override {
+    HLFS_TRY(check_call(lseek(descriptor_.get_value(), offset, SEEK_SET), "lseek"));
+    return write_descriptor(descriptor_.get_value(), data.get_view());
+  }
+  Result<uint64_t> seek(uint64_t offset, SeekTarget target) override {
+    const off_t result = lseek(descriptor_.get_value(), offset, target == SeekTarget::kData ? SEEK_DATA : SEEK_HOLE);
+    HLFS_TRY(check_call(result, "lseek"));
+    return result;
+  }
+  Status truncate(uint64_t size) override { return check_call(ftruncate(descriptor_.get_value(), size), "ftruncate"); }
+  // Network file systems report write errors on the close of any duplicate.
+  Status close() override { return check_call(::close(dup(descriptor_.get_value())), "close"); }
+
+ private:
+  FileDescriptor descriptor_;
+};
+
+Result<std::unique_ptr<TreeFile>> open_local_file(const std::string& path, int flags, uint32_t mode = 0) {
+  FileDescriptor descriptor(open(path.c_str(), flags | O_CLOEXEC, mode));
+  HLFS_TRY(check_call(descriptor.get_value(), "open"));
+  return std::make_unique<LocalFile>(std::move(descriptor));
+}
+
+class LocalTree final : public FileTree {
+ public:
+  Result<TreeEntry> get_entry(const std::string& path, FinalSymlink symlink) override {
+    struct stat status{};
+    const int flags = symlink == FinalSymlink::kFollow ? 0 : AT_SYMLINK_NOFOLLOW;
+    HLFS_TRY(check_call(fstatat(AT_FDCWD, path.c_str(), &status, flags), "stat"));
+    TreeEntry entry{.device_id = status.st_dev};
+    Attributes& attributes = entry.attributes;
+    attributes.set_file_id(status.st_ino);
+    attributes.set_type(get_file_type(status.st_mode));
+    attributes.set_mode(status.st_mode & 07777);
+    attributes.set_user_id(status.st_uid);
+    attributes.set_group_id(status.st_gid);
+    attributes.set_size(status.st_size);
+    attributes.set_allocated_bytes(status.st_blocks * S_BLKSIZE);
+    attributes.set_link_count(status.st_nlink);
+    attributes.set_device(status.st_rdev);
+    attributes.set_access_time(to_timestamp(status.st_atim));
+    attributes.set_modify_time(to_timestamp(status.st_mtim));
+    std::error_code error;
+    if (is_symlink(attributes)) attributes.set_symlink_target(std::filesystem::read_symlink(path, error).string());
+    if (error) return make_system_error(error.value(), "readlink");
+    return entry;
+  }
+
+  Result<std::vector<std::string>> list_names(const std::string& path) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(path, error); !error && entry != end(entry);
+         entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    if (error) return make_system_error(error.value(), "readdir");
+    return names;
+  }
+
+  Result<Buffer> read_file(const std::string& path) override {
+    HLFS_TRY_ASSIGN(const std::unique_ptr<TreeFile> file, open_file(path));
+    HLFS_TRY_ASSIGN(Buffer content, file->read(0, kTransferBlockBytes + 1));
+    if (content.size() > kTransferBlockBytes) return make_error(ErrorCode::kBusy, "the file grew during the copy");
+    return content;
+  }
+
+  Result<std::unique_ptr<TreeFile>> open_file(const std::string& path) override {
+    return open_local_file(path, O_RDONLY);
+  }
+
+  Result<std::unique_ptr<TreeFile>> create_open_file(const std::string& path, uint32_t mode) override {
+    return open_local_file(path, O_WRONLY | O_CREAT | O_EXCL, mode);
+  }
+
+  Status create_directory(const std::string& path, uint32_t mode) override {
+    return check_call(mkdir(path.c_str(), mode), "mkdir");
+  }
+
+  Status create_file(const std::string& path, const Attributes& attributes, Buffer content) override {
+    if (is_symlink(attributes)) {
+      HLFS_TRY(check_call(symlink(attributes.symlink_target().c_str(), path.c_str()), "symlink"));
+    } else if (!is_regular_file(attributes)) {
+      HLFS_TRY(check_call(mknod(path.c_str(), get_full_mode(attributes), attributes.device()), "mknod"));
+    } else {
+      HLFS_TRY_ASSIGN(const std::unique_ptr<TreeFile> file, create_open_file(path, attributes.mode()));
+      const Status status = file->write(0, std::move(content)).and_then([&] { return file->close(); });
+      if (!status) std::ignore = unlink(path);
+      HLFS_TRY(status);
+    }
+    return set_metadata(path, attributes);
+  }
+
+  Status set_metadata(const std::string& path, const Attributes& attributes) override {
+    if (!is_symlink(attributes)) HLFS_TRY(check_call(chmod(path.c_str(), attributes.mode()), "chmod"));
+    const timespec times[] = {to_timespec(attributes.access_time()), to_timespec(attributes.modify_time())};
+    return check_call(utimensat(AT_FDCWD, path.c_str(), times, AT_SYMLINK_NOFOLLOW), "utimensat");
+  }
+
+  Status link(const std::string& source, const std::string& target) override {
+    return check_call(::link(source.c_str(), target.c_str()), "link");
+  }
+  Status rename(const std::string& source, const std::string& target) override {
+    return check_call(::rename(source.c_str(), target.c_str()), "rename");
+  }
+  Status unlink(const std::string& path) override { return check_call(::unlink(path.c_str()), "unlink"); }
+};
+
+}  // namespace
+
+std::unique_ptr<FileTree> make_local_tree() { return std::make_unique<LocalTree>(); }
+
+Result<Buffer> read_descriptor(int descriptor, size_t length) {
+  // Uninitialized, so that only the pages that receive data use memory.
+  std::shared_ptr<char[]> bytes(new char[length]);
+  size_t size = 0;
+  while (size < length) {
+    const ssize_t count = TEMP_FAILURE_RETRY(read(descriptor, bytes.get() + size, length - size));
+    HLFS_TRY(check_call(count, "read"));
+    if (count == 0) break;
+    size += count;
+  }
+  const std::string_view view(bytes.get(), size);
+  return Buffer(std::move(bytes), view);
+}
+
+Status write_descriptor(int descriptor, std::string_view data) {
+  while (!data.empty()) {
+    const ssize_t count = TEMP_FAILURE_RETRY(write(descriptor, data.data(), data.size()));
+    HLFS_TRY(check_call(count, "write"));
+    data.remove_prefix(count);
+  }
+  return {};
+}
+
+}  // namespace hlfs

@@ -1,1 +1,0 @@
-hlfs_add_library(cluster hlfs_layout hlfs_replication hlfs_routing)

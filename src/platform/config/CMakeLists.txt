@@ -1,0 +1,1 @@
+hlfs_add_library(config hlfs_cluster_map hlfs_network)

@@ -1,0 +1,312 @@
+#include "disk/rocksdb_database.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
+#include <rocksdb/slice_transform.h>
+#include <rocksdb/sst_file_manager.h>
+#include <rocksdb/table.h>
+#include <rocksdb/utilities/table_properties_collectors.h>
+#include <rocksdb/write_buffer_manager.h>
+#include <spdlog/spdlog.h>
+
+#include <chrono>
+#include <cmath>
+#include <cstdio>
+#include <cstdlib>
+#include <fstream>
+
+#include "common/event_counter.h"
+#include "disk/compaction_rate_limiter.h"
+#include "disk/disk_space.h"
+
+namespace hlfs {
+namespace {
+
+constexpr size_t kBlockCacheBytes = 512 << 20;
+constexpr size_t kMemtableBytes = 32 << 20;
+constexpr size_t kTotalMemtableBytes = 256 << 20;
+constexpr int kLevel0CompactionTrigger = 8;
+constexpr size_t kPrefixBytes = 9;          // A table id and a file id.
+constexpr size_t kBatchOverheadBytes = 16;  // For each change.
+constexpr size_t kFlushMarginBytes = 1 << 20;
+constexpr uint64_t kFlushInodeCount = 8;  // Other databases, compactions and the log create files at the same time.
+constexpr int64_t kDeletionBytesPerSecond = 64 << 20;
+constexpr uint64_t kDeletionChunkBytes = 2 << 20;
+constexpr const char* kCorruptionMarker = "CORRUPT";
+
+[[noreturn]] void exit_process(const std::filesystem::path& directory, const rocksdb::Status& status, bool is_corrupt) {
+  // The marker needs no sync: if it is lost, the damage is detected again.
+  if (is_corrupt) std::ofstream(directory / kCorruptionMarker) << status.ToString() << '\n';
+  spdlog::critical("database {}: {}; {}", directory.string(), status.ToString(),
+                   is_corrupt ? "the next start rebuilds this replica from its peers" : "check the disk and restart");
+  spdlog::default_logger()->flush();
+  std::_Exit(EXIT_FAILURE);
+}
+
+Failure make_database_error(const std::filesystem::path& directory, const rocksdb::Status& status) {
+  ErrorCode code = ErrorCode::kIoError;
+  if (status.IsNoSpace()) code = ErrorCode::kNoSpace;
+  if (status.IsCorruption() || status.IsPathNotFound()) code = ErrorCode::kCorruption;
+  return make_error(code, "database {}: {}", directory.string(), status.ToString());
+}
+
+class ErrorListener final : public rocksdb::EventListener {
+ public:
+  explicit ErrorListener(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  // DB::Resume() after a failed flush loses rows in RocksDB 7.8 (journal/key-value-store.md), so the process restarts
+  // instead. A compaction that finds no space has changed nothing, and RocksDB repeats it.
+  void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* status) override {
+    if (reason != rocksdb::BackgroundErrorReason::kCompaction || !status->IsNoSpace()) {
+      exit_process(directory_, *status, status->IsCorruption());
+    }
+    count_event<"store.compaction_without_space">();
+    *status = rocksdb::Status::OK();
+  }
+
+ private:
+  std::filesystem::path directory_;
+};
+
+// Replaces the LOG file, whose writer fails an assertion on a full disk in RocksDB 7.8.
+class ForwardingLogger final : public rocksdb::Logger {
+ public:
+  ForwardingLogger() : Logger(rocksdb::WARN_LEVEL) {}
+
+  using Logger::Logv;
+  void LogHeader(const char*, va_list) override {}
+  void Logv(const char* format, va_list arguments) override {
+    char message[512];
+    std::vsnprintf(message, sizeof(message), format, arguments);
+    spdlog::warn("RocksDB: {}", message);
+  }
+};
+
+rocksdb::Options make_shared_options() {
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = rocksdb::NewLRUCache(kBlockCacheBytes, 4);
+  // Filters and indexes stay in memory, outside the cache, so that a miss never reads the disk.
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  table.optimize_filters_for_memory = true;
+
+  rocksdb::Options options;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.write_buffer_manager = std::make_shared<rocksdb::WriteBufferManager>(kTotalMemtableBytes);
+  options.create_if_missing = true;
+  options.write_buffer_size = kMemtableBytes;
+  options.max_write_buffer_number = 3;
+  // The rows of one file, or the entries of one directory, are in few table files; a scan skips the others.
+  options.prefix_extractor.reset(rocksdb::NewFixedPrefixTransform(kPrefixBytes));
+  options.memtable_whole_key_filtering = true;
+  options.memtable_prefix_bloom_size_ratio = 0.02;
+  options.allow_concurrent_memtable_write = false;
+  // A batch is sorted, so the search for a key starts at the previous key of its table.
+  options.memtable_insert_with_hint_prefix_extractor.reset(rocksdb::NewCappedPrefixTransform(1));
+  options.level_compaction_dynamic_level_bytes = true;
+  options.compression = rocksdb::kLZ4Compression;
+  // Every file of level 0 spans all tables, so its compaction rewrites the whole next level.
+  options.level0_file_num_compaction_trigger = kLevel0CompactionTrigger;
+  // Only a bulk deletion triggers a compaction. Ordinary load leaves several thousand adjacent tombstones in each file.
+  options.table_properties_collector_factories.push_back(rocksdb::NewCompactOnDeletionCollectorFactory(
+      /*sliding_window_size=*/32768, /*deletion_trigger=*/30000));
+  // Spreads the writeback of a new file, which would otherwise delay log syncs.
+  options.bytes_per_sync = 256 << 10;
+  // Otherwise the protocol thread deletes the files that its iterator was the last to use.
+  options.avoid_unnecessary_blocking_io = true;
+  options.allow_fallocate = false;
+  options.avoid_flush_during_shutdown = true;
+  options.max_file_opening_threads = 1;
+  options.max_manifest_file_size = 16 << 20;
+  options.info_log = std::make_shared<ForwardingLogger>();
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  // On a file system that is mounted with `discard`, freeing a large file at once stalls the log's syncs.
+  options.sst_file_manager.reset(rocksdb::NewSstFileManager(
+      options.env, options.info_log, /*trash_dir=*/"", kDeletionBytesPerSecond, /*delete_existing_trash=*/true,
+      /*status=*/nullptr, /*max_trash_db_ratio=*/2, kDeletionChunkBytes));
+  options.env->SetBackgroundThreads(2, rocksdb::Env::LOW);
+  return options;
+}
+
+// Spreads one database's flushes and compactions over time, because a log sync waits for every write that the device
+// has queued. The limit follows the rate of new rows, and is lifted when the database falls behind.
+class CompactionPacer {
+ public:
+  const std::shared_ptr<rocksdb::RateLimiter>& get_limiter() const { return limiter_; }
+
+  void record_write(rocksdb::DB& database, size_t byte_count) {
+    const auto now = std::chrono::steady_clock::now();
+    const std::chrono::duration<double> age = now - std::exchange(last_write_time_, now);
+    recent_bytes_ = recent_bytes_ * std::exp(-age.count() / kAveragingSeconds) + static_cast<double>(byte_count);
+    uint64_t unflushed_count = 0;
+    database.GetIntProperty(rocksdb::DB::Properties::kNumImmutableMemTable, &unflushed_count);
+    std::string level0_count = "0";
+    database.GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &level0_count);
+    const bool is_behind = unflushed_count > 1 || std::stoi(level0_count) >= kLevel0Limit;
+    const auto paced_rate = static_cast<int64_t>(kRateFactor * recent_bytes_ / kAveragingSeconds);
+    limiter_->SetBytesPerSecond(is_behind ? kUnlimitedRate : std::max(paced_rate, kMinimumRate));
+  }
+
+ private:
+  static constexpr int64_t kMinimumRate = 16 << 20;
+  static constexpr int64_t kUnlimitedRate = int64_t{4} << 30;
+  static constexpr double kAveragingSeconds = 4;
+  static constexpr double kRateFactor = 8;
+  static constexpr int kLevel0Limit = kLevel0CompactionTrigger + 4;
+
+  std::shared_ptr<rocksdb::RateLimiter> limiter_ = std::make_shared<CompactionRateLimiter>(kMinimumRate);
+  std::chrono::steady_clock::time_point last_write_time_;
+  double recent_bytes_ = 0;
+};
+
+// True only if all keys with begin <= key < end share their first kPrefixBytes.
+bool has_one_prefix(std::string_view begin, std::string_view end) {
+  if (begin.size() < kPrefixBytes) return false;
+  std::string prefix(begin.substr(0, kPrefixBytes));
+  if (end.starts_with(prefix)) return true;
+  if (prefix.back() == '\xff') return false;
+  ++prefix.back();
+  return end == prefix;
+}
+
+struct Instance {
+  std::filesystem::path directory;
+  std::unique_ptr<rocksdb::DB> database;
+};
+
+// Reads `snapshot`, or the latest rows if it is null.
+template <class Interface>
+class RocksDbReader : public Interface {
+ public:
+  RocksDbReader(std::shared_ptr<Instance> instance, std::shared_ptr<const rocksdb::Snapshot> snapshot)
+      : instance_(std::move(instance)), snapshot_(std::move(snapshot)) {
+    options_.snapshot = snapshot_.get();
+    options_.ignore_range_deletions = true;
+  }
+
+  std::optional<std::string> get(std::string_view key) const override {
+    std::string value;
+    const rocksdb::Status status = instance_->database->Get(options_, key, &value);
+    if (status.IsNotFound()) return std::nullopt;
+    check_read(status);
+    return value;
+  }
+
+  bool may_contain(std::string_view key) const override {
+    rocksdb::ReadOptions options = options_;
+    options.read_tier = rocksdb::kBlockCacheTier;
+    std::string value;
+    return !instance_->database->Get(options, key, &value).IsNotFound();
+  }
+
+  void scan(std::string_view begin, std::string_view end, const RowVisitor& visitor) const override {
+    const rocksdb::Slice upper_bound(end);
+    rocksdb::ReadOptions options = options_;
+    options.iterate_upper_bound = &upper_bound;
+    options.total_order_seek = !has_one_prefix(begin, end);
+    // The scan of a whole table passes the blocks of its deleted rows too, which nothing reads again.
+    options.fill_cache = begin.size() > 1;
+    const std::unique_ptr<rocksdb::Iterator> iterator(instance_->database->NewIterator(options));
+    iterator->Seek(begin);
+    while (iterator->Valid() && visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) {
+      iterator->Next();
+    }
+    check_read(iterator->status());
+  }
+
+  std::unique_ptr<KeyValueReader> create_snapshot() const override {
+    std::shared_ptr<const rocksdb::Snapshot> snapshot = snapshot_;
+    if (snapshot == nullptr) {
+      rocksdb::DB* database = instance_->database.get();
+      snapshot.reset(database->GetSnapshot(),
+                     [database](const rocksdb::Snapshot* released) { database->ReleaseSnapshot(released); });
+    }
+    return std::make_unique<RocksDbReader<KeyValueReader>>(instance_, std::move(snapshot));
+  }
+
+ protected:
+  std::shared_ptr<Instance> instance_;
+
+ private:
+  // Every table file is open already, so an I/O error here is an unreadable block.
+  void check_read(const rocksdb::Status& status) const {
+    if (!status.ok()) exit_process(instance_->directory, status, /*is_corrupt=*/true);
+  }
+
+  std::shared_ptr<const rocksdb::Snapshot> snapshot_;
+  rocksdb::ReadOptions options_;
+};
+
+class RocksDbDatabase final : public RocksDbReader<Database> {
+ public:
+  RocksDbDatabase(std::shared_ptr<Instance> instance, CompactionPacer pacer)
+      : RocksDbReader(std::move(instance), nullptr), pacer_(std::move(pacer)) {}
+
+  Status write(std::span<const RowChange> changes) override {
+    size_t batch_bytes = 0;
+    for (const RowChange& change : changes) {
+      batch_bytes += change.key.size() + change.value.value_or("").size() + kBatchOverheadBytes;
+    }
+    rocksdb::WriteBatch batch(batch_bytes);
+    for (const RowChange& change : changes) {
+      HLFS_TRY(convert_status(change.value ? batch.Put(change.key, *change.value) : batch.Delete(change.key)));
+    }
+    HLFS_TRY(check_space_for_flush(batch.GetDataSize()));
+    pacer_.record_write(*instance_->database, batch.GetDataSize());
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    return convert_status(instance_->database->Write(options, &batch));
+  }
+
+  Status flush() override {
+    HLFS_TRY(check_space_for_flush(0));
+    rocksdb::FlushOptions options;
+    options.allow_write_stall = true;
+    return convert_status(instance_->database->Flush(options));
+  }
+
+ private:
+  // Refuses a call whose flush could run out of space, because a failed flush ends the process.
+  Status check_space_for_flush(size_t added_bytes) const {
+    uint64_t memtable_bytes = 0;
+    instance_->database->GetIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables, &memtable_bytes);
+    const uint64_t required_bytes = memtable_bytes + added_bytes + kFlushMarginBytes;
+    const DiskSpace space = read_disk_space(instance_->directory);
+    if (!space.has_free_inodes(kFlushInodeCount)) {
+      return make_error(ErrorCode::kNoSpace, "database {}: free_inode_count={}, a flush needs {}",
+                        instance_->directory.string(), space.free_inode_count, kFlushInodeCount);
+    }
+    if (space.free_bytes >= required_bytes) return {};
+    return make_error(ErrorCode::kNoSpace, "database {}: free_bytes={}, a flush needs {}",
+                      instance_->directory.string(), space.free_bytes, required_bytes);
+  }
+
+  Status convert_status(const rocksdb::Status& status) const {
+    return status.ok() ? Status() : make_database_error(instance_->directory, status);
+  }
+
+  CompactionPacer pacer_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Database>> open_rocksdb_database(const std::filesystem::path& directory) {
+  std::error_code ignored;
+  if (std::filesystem::exists(directory / kCorruptionMarker, ignored)) {
+    return make_error(ErrorCode::kCorruption, "database {} is marked as corrupt", directory.string());
+  }
+  static const rocksdb::Options kSharedOptions = make_shared_options();
+  rocksdb::Options options = kSharedOptions;
+  options.listeners.push_back(std::make_shared<ErrorListener>(directory));
+  CompactionPacer pacer;
+  options.rate_limiter = pacer.get_limiter();
+  rocksdb::DB* database = nullptr;
+  const rocksdb::Status status = rocksdb::DB::Open(options, directory, &database);
+  if (!status.ok()) return make_database_error(directory, status);
+  return std::make_unique<RocksDbDatabase>(
+      std::make_shared<Instance>(Instance{directory, std::unique_ptr<rocksdb::DB>(database)}), std::move(pacer));
+}
+
+}  // namespace hlfs

@@ -1,0 +1,1 @@
+hlfs_add_library(event_loop hlfs_runtime)

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace hlfs {
+
+// One reading of /proc/`thread_id`/status. Every field is empty or 0 if the thread does not exist.
+class ProcessStatus {
+ public:
+  explicit ProcessStatus(pid_t thread_id);
+
+  // For fields with decimal numbers, such as "Groups".
+  std::vector<uint32_t> get_numbers(std::string_view field) const;
+  // For fields with a hexadecimal number, such as "CapEff".
+  uint64_t get_mask(std::string_view field) const;
+
+ private:
+  std::string_view get_value(std::string_view field) const;
+
+  std::string text_;
+};
+
+// Whether a signal is terminating the thread's process, or will do so as soon as the thread leaves the kernel. False if
+// the thread does not exist.
+bool is_being_killed(pid_t thread_id);
+
+}  // namespace hlfs

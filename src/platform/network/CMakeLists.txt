@@ -1,0 +1,1 @@
+hlfs_add_library(network hlfs_event_loop ssl crypto)

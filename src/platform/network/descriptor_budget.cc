@@ -1,0 +1,77 @@
+#include "network/descriptor_budget.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include "common/event_counter.h"
+
+namespace hlfs {
+namespace {
+
+constexpr Duration kExhaustionReportDuration = 1min;
+
+// An operator can change the limit of a running process.
+size_t get_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
+
+// Connections are closed in batches, so that the scan for the idlest ones takes constant time per connection.
+size_t subtract_batch(size_t stream_count) { return stream_count * 31 / 32; }
+
+}  // namespace
+
+size_t DescriptorBudget::get_maximum_handshake_count() { return get_descriptor_limit() / 8 + 1; }
+
+void DescriptorBudget::add_client_stream(const std::shared_ptr<TlsStream>& stream, EventLoop& stream_loop,
+                                         int descriptor) {
+  const size_t limit = get_descriptor_limit();
+  // The kernel assigns the lowest free descriptor, so all lower ones were in use.
+  if (static_cast<size_t>(descriptor) >= limit / 4 * 3) {
+    release_descriptors();
+    release_descriptors();  // The first call may only compensate for `stream`.
+  } else if (streams_.size() >= std::min(limit / 2, 2 * refreshed_count_)) {
+    refresh_streams();
+    const size_t remaining_count = subtract_batch(limit / 2);
+    if (streams_.size() > remaining_count) close_idlest_streams(remaining_count);
+  }
+  streams_.push_back({.stream = stream, .loop = &stream_loop});
+}
+
+void DescriptorBudget::release_descriptors() {
+  refresh_streams();
+  close_idlest_streams(subtract_batch(std::min(streams_.size(), get_descriptor_limit() / 2)));
+}
+
+bool DescriptorBudget::is_exhausted() const {
+  return exhaustion_time_ && loop_.get_time() - *exhaustion_time_ < kExhaustionReportDuration;
+}
+
+void DescriptorBudget::refresh_streams() {
+  for (ClientStream& client : streams_) {
+    if (const auto stream = client.stream.lock()) client.last_transfer_time = stream->get_last_transfer_time();
+  }
+  std::erase_if(streams_, [](const ClientStream& client) { return client.stream.expired(); });
+  refreshed_count_ = streams_.size();
+}
+
+void DescriptorBudget::close_idlest_streams(size_t remaining_count) {
+  if (!is_exhausted()) {
+    spdlog::warn("RLIMIT_NOFILE={} is too low for {} client connections; closing the idlest ones",
+                 get_descriptor_limit(), streams_.size());
+  }
+  exhaustion_time_ = loop_.get_time();
+  std::ranges::nth_element(streams_, streams_.begin() + remaining_count, std::greater(),
+                           &ClientStream::last_transfer_time);
+  for (; streams_.size() > remaining_count; streams_.pop_back()) {
+    count_event<"network.client_connection_evicted">();
+    streams_.back().loop->post([weak_stream = streams_.back().stream] {
+      if (const auto stream = weak_stream.lock()) stream->fail({ErrorCode::kInterrupted, "too many open files"});
+    });
+  }
+}
+
+}  // namespace hlfs

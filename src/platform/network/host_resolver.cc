@@ -1,0 +1,64 @@
+#include "network/host_resolver.h"
+
+#include <thread>
+
+#include "common/event_counter.h"
+
+namespace hlfs {
+namespace {
+
+// The age of a lookup from which requests use the previous result. A silent name server delays a lookup by 5 s.
+constexpr Duration kSlowLookupDuration = 100ms;
+
+}  // namespace
+
+HostResolver::HostResolver(EventLoop& loop, LookupFunction lookup_function)
+    : loop_(loop), lookup_function_(std::move(lookup_function)) {
+  owner_->resolver = this;
+}
+
+HostResolver::~HostResolver() {
+  const std::lock_guard lock(owner_->mutex);
+  owner_->resolver = nullptr;
+}
+
+Task<Result<SocketAddress>> HostResolver::resolve_address(Address address) {
+  Entry& entry = entries_[address];
+  if (!entry.lookup_start_time) {
+    entry.lookup_start_time = loop_.get_time();
+    start_lookup(address);
+  }
+  const Duration remaining_duration = *entry.lookup_start_time + kSlowLookupDuration - loop_.get_time();
+  if (!entry.last_address) {
+    co_await entry.lookup_finished.wait();
+  } else if (remaining_duration > 0s) {
+    co_await wait_with_timeout(loop_, entry.lookup_finished, remaining_duration);
+  }
+  if (!entry.last_address) co_return Failure(entry.last_error);
+  co_return *entry.last_address;
+}
+
+void HostResolver::start_lookup(const Address& address) {
+  std::thread([owner = owner_, lookup_function = lookup_function_, address] {
+    const Result<SocketAddress> result = lookup_function(address);
+    const std::lock_guard lock(owner->mutex);
+    if (owner->resolver == nullptr) return;
+    owner->resolver->loop_.post([owner, address, result] {
+      if (owner->resolver != nullptr) owner->resolver->finish_lookup(address, result);
+    });
+  }).detach();
+}
+
+void HostResolver::finish_lookup(const Address& address, const Result<SocketAddress>& result) {
+  Entry& entry = entries_.at(address);
+  entry.lookup_start_time.reset();
+  if (result) {
+    entry.last_address = *result;
+  } else {
+    count_event<"network.host_lookup_failed">();
+    entry.last_error = result.error();
+  }
+  entry.lookup_finished.notify_all();
+}
+
+}  // namespace hlfs

@@ -1,0 +1,1 @@
+hlfs_add_library(cluster_map hlfs_layout hlfs_rpc)

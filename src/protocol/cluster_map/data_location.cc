@@ -1,0 +1,59 @@
+#include "cluster_map/data_location.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "cluster_map/map_queries.h"
+
+namespace hlfs {
+namespace {
+
+// Returns the number of names in the path of the mount point.
+int64_t get_mount_point_depth(const proto::DataLocation& location) {
+  return std::ranges::count(location.path(), '/') - static_cast<int64_t>(location.depth());
+}
+
+}  // namespace
+
+Status check_member_location(uint32_t id, const proto::DataLocation& location, const proto::ClusterMap& stored_map,
+                             const proto::ClusterMap& next_map) {
+  const auto is_mounted_in = [&](const proto::ClusterMap& map) {
+    const proto::ServerRecord* server = find_server(map, id);
+    return server != nullptr && server->location().path() == location.path() &&
+           server->location().depth() < location.depth();
+  };
+  if (!is_mounted_in(next_map) || is_mounted_in(stored_map)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the disk of server {} is not mounted: {} was on a file system of its own, and is now on the "
+                    "enclosing one. Mount the disk or its replacement, or choose another data directory",
+                    id, location.path());
+}
+
+Status check_added_locations(const proto::ClusterMap& map, const proto::ServerList& added) {
+  std::vector<const proto::ServerRecord*> servers;
+  for (const proto::ServerRecord& server : added.servers()) {
+    const bool is_new = find_server_by_address(map, server.address()) == nullptr;
+    if (is_new && server.has_location()) servers.push_back(&server);
+  }
+  const size_t new_count = servers.size();
+  for (const proto::ServerRecord& server : map.servers()) {
+    if (is_usable(server) && server.has_location()) servers.push_back(&server);
+  }
+  for (size_t index = 0; index < new_count; ++index) {
+    const proto::DataLocation& location = servers[index]->location();
+    const auto has_further_mount_point = [&](const proto::ServerRecord* other) {
+      return other->location().depth() < location.depth() &&
+             get_mount_point_depth(other->location()) > get_mount_point_depth(location);
+    };
+    // The members decide, because all new servers can have the same fault.
+    const auto first = servers.size() > new_count ? servers.begin() + new_count : servers.begin();
+    if (2 * std::count_if(first, servers.end(), has_further_mount_point) < servers.end() - first) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the disk of {} is not mounted: unlike the other servers' data directories, {} is not on a file "
+                      "system of its own. Mount it and restart that server, or pass --allow-unmounted",
+                      servers[index]->address(), location.path());
+  }
+  return {};
+}
+
+}  // namespace hlfs

@@ -1,0 +1,236 @@
+#include "cluster_map/map_changes.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "cluster_map/map_queries.h"
+#include "cluster_map/placement.h"
+#include "common/check.h"
+#include "layout/layout_table.h"
+
+namespace hlfs {
+namespace {
+
+constexpr auto kInvalid = ErrorCode::kInvalidArgument;
+constexpr uint64_t kMaximumWeight = uint64_t{1} << 32;
+constexpr size_t kMaximumNameBytes = 300;
+
+Status validate_server(const proto::ServerRecord& server) {
+  if (server.weight() == 0 || server.weight() > kMaximumWeight) {
+    return make_error(kInvalid, "weight {} of {} is not between 1 and {} (GiB)", server.weight(), server.address(),
+                      kMaximumWeight);
+  }
+  for (const std::string& name : {server.address(), server.failure_domain()}) {
+    if (name.empty() || name.size() > kMaximumNameBytes) {
+      return make_error(kInvalid, "an address or a failure domain must have 1 to {} bytes", kMaximumNameBytes);
+    }
+  }
+  return {};
+}
+
+Result<proto::ServerRecord*> get_server(proto::ClusterMap& map, uint32_t id) {
+  if (find_server(map, id) == nullptr) {
+    return make_error(ErrorCode::kNotFound, "there is no server {}; the ids are 0 to {}", id, map.servers_size() - 1);
+  }
+  return map.mutable_servers(static_cast<int>(id));
+}
+
+Status add_server(proto::ClusterMap& map, proto::ServerRecord server) {
+  if (find_server_by_address(map, server.address()) != nullptr) return {};
+  HLFS_TRY(validate_server(server));
+  server.set_id(map.servers_size());
+  server.set_membership(proto::MEMBERSHIP_JOINING);
+  server.set_is_failed(false);
+  *map.add_servers() = std::move(server);
+  return {};
+}
+
+// With a multiple, names move only to the new shards.
+Status set_shards_per_server(proto::ClusterMap& map, uint32_t shard_count) {
+  HLFS_TRY(check_shards_per_server(shard_count));
+  if (shard_count % get_shards_per_server(map) != 0) {
+    return make_error(kInvalid, "{} shards per server is not a multiple of the present {}", shard_count,
+                      get_shards_per_server(map));
+  }
+  map.set_shards_per_server(shard_count);
+  return {};
+}
+
+Status add_missing_shards(proto::ClusterMap& map) {
+  const std::vector<std::vector<ShardId>> shards = list_shards_by_server(map);
+  for (const proto::ServerRecord& server : map.servers()) {
+    if (server.membership() == proto::MEMBERSHIP_REMOVING || is_removed(server)) continue;
+    for (size_t ordinal = shards[server.id()].size(); ordinal < get_shards_per_server(map); ++ordinal) {
+      const uint32_t id = map.shards_size();
+      if (id >= kMapShard) {
+        return make_error(kInvalid, "{} servers with {} shards each exceed the limit of {} shards", map.servers_size(),
+                          get_shards_per_server(map), kMapShard);
+      }
+      proto::ShardRecord& shard = *map.add_shards();
+      shard.set_id(id);
+      shard.set_server(server.id());
+      shard.set_needs_bootstrap(true);
+    }
+  }
+  return {};
+}
+
+Status add_servers(proto::ClusterMap& map, const proto::ServerList& servers) {
+  for (const proto::ServerRecord& server : servers.servers()) HLFS_TRY(add_server(map, server));
+  return add_missing_shards(map);
+}
+
+Status remove_server(proto::ClusterMap& map, uint32_t id) {
+  HLFS_TRY_ASSIGN(proto::ServerRecord * server, get_server(map, id));
+  if (is_removed(*server)) return {};
+  if (is_usable(*server) && count_usable_servers(map) <= kReplicaCount) {
+    return make_error(kInvalid, "removing server {} would leave fewer than {} servers for the replicas; add one first",
+                      id, kReplicaCount);
+  }
+  server->set_membership(proto::MEMBERSHIP_REMOVING);
+  server->set_is_in_maintenance(false);
+  return {};
+}
+
+Status mark_server_lost(proto::ClusterMap& map, uint32_t id) {
+  HLFS_TRY_ASSIGN(proto::ServerRecord * server, get_server(map, id));
+  server->set_is_failed(true);
+  server->set_is_in_maintenance(false);
+  if (count_usable_servers(map) == 0) return make_error(kInvalid, "server {} is the last usable server", id);
+  return {};
+}
+
+Status change_server(proto::ClusterMap& map, const proto::ServerChange& change) {
+  HLFS_TRY_ASSIGN(proto::ServerRecord * server, get_server(map, change.server_id()));
+  if (is_removed(*server)) return make_error(kInvalid, "server {} was removed", server->id());
+  if (change.has_failure_domain()) server->set_failure_domain(change.failure_domain());
+  if (change.has_weight()) server->set_is_weight_fixed(change.weight() != 0);
+  if (change.weight() != 0) server->set_weight(change.weight());
+  return validate_server(*server);
+}
+
+Status change_maintenance(proto::ClusterMap& map, const proto::MaintenanceChange& change) {
+  for (const uint32_t id : change.servers()) {
+    HLFS_TRY_ASSIGN(proto::ServerRecord * server, get_server(map, id));
+    if (change.is_in_maintenance() && !is_usable(*server)) {
+      return make_error(kInvalid, "server {} has failed or was removed, so its replacement has begun", id);
+    }
+    server->set_is_in_maintenance(change.is_in_maintenance());
+  }
+  return {};
+}
+
+bool are_shards_created(const proto::ClusterMap& map, const std::vector<ShardId>& shards) {
+  return std::ranges::none_of(shards, [&](ShardId shard) { return map.shards(shard).needs_bootstrap(); });
+}
+
+}  // namespace
+
+void publish_planned_table(proto::ClusterMap& map) {
+  map.add_tables()->Swap(map.mutable_planned_table());
+  map.clear_planned_table();
+  HLFS_CHECK(std::cmp_equal(map.tables().rbegin()->epoch(), map.tables_size()), "{} tables", map.tables_size());
+}
+
+void update_layout_table(proto::ClusterMap& map) {
+  const std::vector<std::vector<ShardId>> shards = list_shards_by_server(map);
+  const auto& previous = map.tables().empty() ? proto::LayoutTable::default_instance() : *map.tables().rbegin();
+  ServerWeights weights;
+  uint32_t shard_count = get_shards_per_server(map);
+  for (const proto::ServerRecord& server : map.servers()) {
+    if (server.membership() != proto::MEMBERSHIP_ACTIVE) continue;
+    if (is_usable(server)) weights[ServerId{server.id()}] = server.weight();
+    // Further shards enter one table together. A failed server needs them too, because it may return.
+    if (!are_shards_created(map, shards[server.id()])) shard_count = get_shards_per_server(previous);
+  }
+  std::vector<uint32_t> table_shards(shards.size() * shard_count, kMapShard);
+  std::vector<uint64_t> shard_weights(map.shards_size());
+  for (const auto& [server, weight] : weights) {
+    for (uint32_t ordinal = 0; ordinal < shard_count; ++ordinal) {
+      const ShardId shard = shards[server].at(ordinal);
+      HLFS_CHECK(!map.shards(shard).needs_bootstrap(), "shard {} of server {} does not exist yet", shard, server);
+      table_shards[server * shard_count + ordinal] = shard;
+      shard_weights[shard] = weight;
+    }
+  }
+  if (weights.empty() || std::ranges::equal(map.shards(), shard_weights, {}, &proto::ShardRecord::table_weight)) return;
+  for (proto::ShardRecord& shard : *map.mutable_shards()) {
+    shard.set_table_weight(shard_weights[shard.id()]);
+    if (shard.table_weight() != 0) shard.set_is_drained(false);
+  }
+  // A table that is derived from the planned one assigns most precopied files to the same servers.
+  proto::LayoutTable table = create_next_table(map.has_planned_table() ? map.planned_table() : previous, weights);
+  if (map.has_planned_table()) publish_planned_table(map);
+  table.set_shards_per_server(shard_count);
+  table.mutable_shards()->Assign(table_shards.begin(), table_shards.end());
+  *map.add_tables() = std::move(table);
+}
+
+uint64_t convert_capacity_to_weight(uint64_t capacity_bytes) {
+  return std::clamp<uint64_t>(capacity_bytes >> 30, 1, kMaximumWeight);
+}
+
+Status check_shards_per_server(uint32_t shard_count) {
+  if (shard_count >= 1 && shard_count <= kMaximumShardsPerServer) return {};
+  return make_error(kInvalid, "{} shards per server is not between 1 and {}", shard_count, kMaximumShardsPerServer);
+}
+
+Status require_shards_per_server(const proto::ClusterMap& map, std::optional<uint32_t> shard_count) {
+  if (!shard_count || shard_count == get_shards_per_server(map)) return {};
+  return make_error(ErrorCode::kExists, "the cluster has {} shards per server, not {}; see `hlfs cluster set`",
+                    get_shards_per_server(map), *shard_count);
+}
+
+Result<proto::ClusterMap> create_initial_map(const proto::ServerList& servers, uint32_t shards_per_server) {
+  if (servers.servers().empty()) return make_error(kInvalid, "a cluster needs at least one server");
+  proto::ClusterMap map;
+  map.set_version(1);
+  map.mutable_map_group()->set_id(kMapShard);
+  map.mutable_map_group()->set_needs_bootstrap(true);
+  HLFS_TRY(set_shards_per_server(map, shards_per_server));
+  HLFS_TRY(add_servers(map, servers));
+  place_replicas(map, {});
+  return map;
+}
+
+Status check_initial_map(const proto::ClusterMap& map) {
+  proto::ServerList servers;
+  *servers.mutable_servers() = map.servers();
+  HLFS_TRY_ASSIGN(const proto::ClusterMap expected_map, create_initial_map(servers, get_shards_per_server(map)));
+  if (map.SerializeAsString() != expected_map.SerializeAsString()) {
+    return make_error(kInvalid, "the initial map differs from the one that this server computes; use one hlfs version");
+  }
+  return {};
+}
+
+Status apply_change(proto::ClusterMap& map, const proto::ChangeClusterRequest& request, const StatusIndex& statuses) {
+  if (map.tables().empty()) return make_error(ErrorCode::kOverloaded, "the creation of the cluster has not finished");
+  if (request.has_shards_per_server()) HLFS_TRY(set_shards_per_server(map, request.shards_per_server()));
+  HLFS_TRY(add_servers(map, request.added()));
+  for (const uint32_t id : request.removed_servers()) HLFS_TRY(remove_server(map, id));
+  for (const uint32_t id : request.lost_servers()) HLFS_TRY(mark_server_lost(map, id));
+  if (request.has_server_change()) HLFS_TRY(change_server(map, request.server_change()));
+  HLFS_TRY(change_maintenance(map, request.maintenance_change()));
+  if (request.has_is_paused()) map.mutable_rebalance()->set_is_paused(request.is_paused());
+  if (request.has_bytes_per_second()) map.mutable_rebalance()->set_bytes_per_second(request.bytes_per_second());
+  if (request.has_replacement_timeout_ms()) map.set_replacement_timeout_ms(request.replacement_timeout_ms());
+  plan_layout_and_replicas(map, statuses);
+  return {};
+}
+
+void activate_joined_servers(proto::ClusterMap& map) {
+  const std::vector<std::vector<ShardId>> shards = list_shards_by_server(map);
+  for (proto::ServerRecord& server : *map.mutable_servers()) {
+    if (server.membership() == proto::MEMBERSHIP_JOINING && are_shards_created(map, shards[server.id()])) {
+      server.set_membership(proto::MEMBERSHIP_ACTIVE);
+    }
+  }
+}
+
+void plan_layout_and_replicas(proto::ClusterMap& map, const StatusIndex& statuses) {
+  update_layout_table(map);
+  place_replicas(map, statuses);
+}
+
+}  // namespace hlfs

@@ -1,0 +1,40 @@
+// The changes that an operator makes to a cluster map. Pure functions.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "cluster_map/status_queries.h"
+#include "common/result.h"
+#include "proto/management.pb.h"
+
+namespace hlfs {
+
+// Returns the weight of a disk: its capacity in GiB, and at least 1.
+uint64_t convert_capacity_to_weight(uint64_t capacity_bytes);
+
+// Fails unless `shard_count` is between 1 and kMaximumShardsPerServer.
+Status check_shards_per_server(uint32_t shard_count);
+// Fails with kExists if `shard_count` is set and differs from that of `map`.
+Status require_shards_per_server(const proto::ClusterMap& map, std::optional<uint32_t> shard_count);
+
+// Returns version 1, in which every group awaits its bootstrap.
+Result<proto::ClusterMap> create_initial_map(const proto::ServerList& servers, uint32_t shards_per_server);
+// Fails unless create_initial_map() returns `map` for its servers.
+Status check_initial_map(const proto::ClusterMap& map);
+
+// Applies `request` and plans its consequences. After a failure, `map` must be discarded.
+Status apply_change(proto::ClusterMap& map, const proto::ChangeClusterRequest& request, const StatusIndex& statuses);
+
+// Makes each joining server active whose shards all exist.
+void activate_joined_servers(proto::ClusterMap& map);
+
+// Makes map.planned_table, which must exist, the newest table.
+void publish_planned_table(proto::ClusterMap& map);
+// If the shards' weights have changed, publishes any planned table and then one with the new weights.
+void update_layout_table(proto::ClusterMap& map);
+
+// Appends a layout table if the weights or the shards of the servers have changed, then places the replicas.
+void plan_layout_and_replicas(proto::ClusterMap& map, const StatusIndex& statuses);
+
+}  // namespace hlfs

@@ -1,0 +1,49 @@
+// Facts that follow from a cluster map.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <optional>
+#include <vector>
+
+#include "common/ids.h"
+#include "proto/cluster_map.pb.h"
+#include "runtime/network.h"
+
+namespace hlfs {
+
+inline constexpr size_t kReplicaCount = 3;
+// See journal/shards-per-server.md.
+inline constexpr uint32_t kDefaultShardsPerServer = 8;
+inline constexpr uint32_t kMaximumShardsPerServer = 32;
+
+inline uint32_t get_shards_per_server(const proto::ClusterMap& map) { return std::max(map.shards_per_server(), 1U); }
+// Returns the server of whose range `shard` holds a part. `shard` must not be the map group.
+inline ServerId get_shard_server(const proto::ShardRecord& shard) {
+  return ServerId{shard.has_server() ? shard.server() : shard.id()};
+}
+// Indexed by server id, and then by the shard's ordinal.
+std::vector<std::vector<ShardId>> list_shards_by_server(const proto::ClusterMap& map);
+
+// Returns the map group, then every shard; nothing for version 0.
+std::vector<const proto::ShardRecord*> list_groups(const proto::ClusterMap& map);
+std::vector<proto::ShardRecord*> list_mutable_groups(proto::ClusterMap& map);
+// Returns the members and the leaving members: every server that may be a voter.
+std::vector<ServerId> list_hosts(const proto::ShardRecord& group);
+
+const proto::ServerRecord* find_server(const proto::ClusterMap& map, uint32_t id);
+// Ignores removed servers.
+const proto::ServerRecord* find_server_by_address(const proto::ClusterMap& map, const Address& address);
+
+inline bool is_removed(const proto::ServerRecord& server) { return server.membership() == proto::MEMBERSHIP_REMOVED; }
+// Whether the server may receive replicas and files.
+bool is_usable(const proto::ServerRecord& server);
+size_t count_usable_servers(const proto::ClusterMap& map);
+// Whether the shard's files are still moving to other shards because its weight is 0.
+bool is_draining(const proto::ShardRecord& group);
+
+// Whether `down_count` servers are few enough to be replaced automatically. A third of the servers, such as one of
+// three failure domains, are more likely cut off than lost, and their data might overfill the others.
+bool allows_replacement(const proto::ClusterMap& map, size_t down_count);
+
+}  // namespace hlfs

@@ -1,0 +1,23 @@
+// The RPC methods of cluster management.
+#pragma once
+
+#include "proto/management.pb.h"
+#include "proto/metrics.pb.h"
+#include "rpc/rpc.h"
+
+namespace hlfs {
+
+inline constexpr Method<proto::GetServerStatusRequest, proto::ServerStatus> kGetServerStatusMethod{40, Role::kClient};
+inline constexpr Method<proto::InstallMapRequest, proto::EmptyReply> kInstallMapMethod{41, Role::kServer};
+// From the map leader: creates the groups of new shards.
+inline constexpr Method<proto::BootstrapRequest, proto::EmptyReply> kBootstrapShardsMethod{42, Role::kServer};
+// From the administrator who creates the cluster: creates the map group.
+inline constexpr Method<proto::BootstrapRequest, proto::EmptyReply> kBootstrapMapMethod{43, Role::kAdministrator};
+inline constexpr Method<proto::ChangeClusterRequest, proto::ChangeClusterReply> kChangeClusterMethod{
+    44, Role::kAdministrator};
+inline constexpr Method<proto::ForceRecoveryRequest, proto::ForceRecoveryReply> kForceRecoveryMethod{
+    45, Role::kAdministrator};
+inline constexpr Method<proto::GetLatenciesRequest, proto::ServerLatencies> kGetLatenciesMethod{50, Role::kServer};
+inline constexpr Method<proto::GetMetricsRequest, proto::ServerMetrics> kGetMetricsMethod{60, Role::kClient};
+
+}  // namespace hlfs

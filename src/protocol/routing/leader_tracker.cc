@@ -1,0 +1,151 @@
+#include "routing/leader_tracker.h"
+
+#include "common/event_counter.h"
+#include "routing/methods.h"
+
+namespace hlfs {
+namespace {
+
+// The other members are probed at this interval while a request has been unanswered for at least as long.
+constexpr Duration kProbeInterval = 200ms;
+constexpr Duration kMapRefreshDelay = 1s;
+
+// The leader confirms the other replies itself, usually by the commitment of the request's log entry.
+bool is_read(const proto::ShardRequest& request) {
+  return request.operation_case() <= proto::ShardRequest::kAcquireRange && !request.has_request_id() &&
+         !request.has_ping() && !request.has_release_lease();
+}
+
+bool has_server(const proto::ClusterMap& map, uint32_t server) {
+  return server < static_cast<uint32_t>(map.servers_size());
+}
+
+}  // namespace
+
+Task<Status> LeaderTracker::send_request(proto::ShardRequest& request, proto::ShardReply& reply,
+                                         const CallOptions& options) {
+  const ShardId shard{request.shard()};
+  const ClusterMapHandle map = maps_.get_map();
+  if (shard >= static_cast<uint32_t>(map->shards_size()) || map->shards(shard).members().empty()) {
+    std::ignore = co_await maps_.refresh_map();
+    co_return make_error(ErrorCode::kUnreachable, "map version {} has no shard {}", map->version(), shard);
+  }
+  ShardState& state = shards_[shard];
+  const auto& members = map->shards(shard).members();
+  Attempt attempt;
+  attempt.server = state.leader.value_or(ServerId{members[state.next_member_index % members.size()]});
+  attempt.start_time = runtime_.get_time();
+  attempt.progress_time = options.progress_time;
+  state.attempts.push_back(attempt);
+  if (!std::exchange(state.is_watched, true)) tasks_.spawn(watch_attempts(shard));
+
+  std::optional<Attestation> attestation;
+  if (is_read(request))
+    attestation = attestations_.request_attestation(map->shards(shard), attempt.server, request.client_id());
+  attestation ? request.set_attesting_follower(attestation->follower) : request.clear_attesting_follower();
+
+  std::optional<Status> result;
+  TaskScope scope;
+  const Address& address = map->servers(attempt.server).address();
+  scope.spawn(store_result(rpc_.call_into(address, kShardMethod, request, reply, options), result, &attempt.finished));
+  if (!result) co_await attempt.finished.wait();
+  if (!result) co_return make_error(ErrorCode::kInterrupted, "shard {} has a new leader", shard);
+  if (!*result) {
+    record_failure(shard, attempt.server, result->error());
+    co_return std::move(*result);
+  }
+  if (observe_reply_) observe_reply_(attempt.server, attempt.start_time, reply);
+  state.leader = state.replying_server = attempt.server;
+  if (reply.map_version() > maps_.get_map()->version()) maps_.start_refresh(address);
+  attempt.unlink();
+  if (reply_hook_) co_await reply_hook_();
+  if (!attestation || !reply.needs_attestation()) co_return Status{};
+  const Instant now = runtime_.get_time();
+  co_return co_await confirm_term(shard, reply.term(), std::move(*attestation), now - attempt.start_time,
+                                  std::max<Duration>(options.timeout - (now - attempt.get_progress_time()), 1ms));
+}
+
+// Succeeds if `shard` had no leader after that of `term` when `attestation` was requested.
+Task<Status> LeaderTracker::confirm_term(ShardId shard, Term term, Attestation attestation, Duration reply_latency,
+                                         Duration timeout) {
+  const Instant request_time = runtime_.get_time() - reply_latency;
+  const Duration attestation_timeout = std::min(reply_latency + attestations_.get_grace_period(), timeout);
+  if (co_await run_with_timeout(runtime_, attestation_timeout, attestation.term.get_value()) == term)
+    co_return Status{};
+  count_event<"routing.attestation_missed">();
+  attestations_.record_miss(attestation.follower, runtime_.get_time() - request_time);
+  proto::ShardRequest request;
+  request.set_shard(shard);
+  request.mutable_ping()->set_confirms_term(true);
+  proto::ShardReply reply;
+  if (co_await send_request(request, reply, {.timeout = timeout}) && reply.term() == term) co_return Status{};
+  count_event<"routing.unconfirmed_reply_dropped">();
+  co_return make_error(ErrorCode::kInterrupted, "no majority of shard {} has confirmed term {}", shard, term);
+}
+
+void LeaderTracker::record_failure(ShardId shard, ServerId server, const Error& error) {
+  if (error.code == ErrorCode::kOverloaded) return;
+  ShardState& state = shards_[shard];
+  const proto::ClusterMap& map = *maps_.get_map();
+  const auto& members = map.shards(shard).members();
+  if (state.leader.value_or(server) != server) return;  // Another request has already found a better guess.
+  state.leader.reset();
+  state.next_member_index = std::ranges::find(members, server) - members.begin() + 1;
+  if (error.code == ErrorCode::kNotLeader && error.redirect && has_server(map, error.redirect->target) &&
+      error.redirect->target != server) {
+    state.leader = ServerId{error.redirect->target};
+  } else if (runtime_.get_time() >= state.next_refresh_time) {
+    // The shard may have other members by now.
+    state.next_refresh_time = runtime_.get_time() + kProbeInterval;
+    maps_.start_refresh(std::nullopt);
+  }
+}
+
+const LeaderTracker::Attempt* LeaderTracker::find_unanswered_attempt(ShardState& state) {
+  const Instant now = runtime_.get_time();
+  const std::optional<ServerId> replying_server = std::exchange(state.replying_server, {});
+  for (const Attempt& attempt : state.attempts) {
+    if (now - attempt.start_time < kProbeInterval) break;
+    const bool has_progress = attempt.get_progress_time() > std::max(attempt.start_time, now - kProgressTimeout);
+    if (!has_progress && attempt.server != replying_server) return &attempt;
+  }
+  return nullptr;
+}
+
+Task<> LeaderTracker::watch_attempts(ShardId shard) {
+  ShardState& state = shards_[shard];
+  while (!state.attempts.empty()) {
+    co_await sleep_for(runtime_, kProbeInterval);
+    const Attempt* const attempt = find_unanswered_attempt(state);
+    if (attempt == nullptr) continue;
+    // The new leader may be a member that only a newer map names.
+    if (runtime_.get_time() - attempt->start_time >= kMapRefreshDelay) maps_.start_refresh(std::nullopt);
+    const ServerId unresponsive_server = attempt->server;
+    const ClusterMapHandle map = maps_.get_map();
+    for (const uint32_t member : map->shards(shard).members()) {
+      if (member != unresponsive_server) tasks_.spawn(probe_member(shard, ServerId{member}));
+    }
+  }
+  state.is_watched = false;
+}
+
+Task<> LeaderTracker::probe_member(ShardId shard, ServerId server) {
+  ShardState& state = shards_[shard];
+  if (!state.probed_members.insert(server).second) co_return;
+  const ScopeGuard registration([&state, server] { state.probed_members.erase(server); });
+  const ScopeGuard slot = co_await probe_slots_.acquire();
+  if (state.attempts.empty()) co_return;
+  proto::ShardRequest request;
+  request.set_shard(shard);
+  request.mutable_ping()->set_confirms_term(true);
+  const Address address = maps_.get_map()->servers(server).address();
+  if (!co_await rpc_.call(address, kShardMethod, request, {.timeout = 5 * kProbeInterval})) co_return;
+  state.leader = server;
+  for (Attempt& attempt : state.attempts) {
+    if (attempt.server == server) continue;
+    count_event<"routing.request_interrupted_by_new_leader">();
+    attempt.finished.notify_all();
+  }
+}
+
+}  // namespace hlfs

@@ -1,0 +1,148 @@
+#include "routing/map_cache.h"
+
+#include <set>
+
+#include "common/check.h"
+#include "common/event_counter.h"
+#include "routing/methods.h"
+#include "runtime/parallel_phase.h"
+
+namespace hlfs {
+namespace {
+
+constexpr Duration kFetchTimeout = 1s;
+constexpr Duration kSeedReloadInterval = 500ms;
+
+}  // namespace
+
+MapCache::MapCache(Runtime& runtime, RpcEndpoint& rpc, std::vector<Address> seed_addresses)
+    : runtime_(runtime),
+      rpc_(rpc),
+      seed_addresses_(std::move(seed_addresses)),
+      next_address_index_(static_cast<uint32_t>(runtime.generate_random())) {}
+
+MapCache::MapCache(Runtime& partition, MapCache& parent)
+    : runtime_(partition), rpc_(parent.rpc_), parent_(&parent), map_(parent.map_) {
+  parent.views_.push_back(this);
+}
+
+MapCache::~MapCache() {
+  if (parent_ != nullptr) std::erase(parent_->views_, this);
+}
+
+const proto::LayoutTable* MapCache::find_table(LayoutEpoch epoch) const {
+  return epoch == 0 || epoch > get_newest_epoch() ? nullptr : &map_->tables(static_cast<int>(epoch) - 1);
+}
+
+void MapCache::install_map(proto::ClusterMap map) {
+  proto::MapUpdate update;
+  *update.mutable_map() = std::move(map);
+  std::ignore = install_update(std::move(update));
+}
+
+Status MapCache::install_update(proto::MapUpdate update) {
+  HLFS_CHECK(parent_ == nullptr && may_access_shared_state());
+  if (update.map().version() <= map_->version()) return {};
+  MapChangeIndex changes = changes_;
+  Result<proto::ClusterMap> map = changes.apply_update(*map_, std::move(update));
+  if (!map) {
+    count_event<"cluster.map_changes_refused">();
+    return Failure(map.error());
+  }
+  if (map_filter_) HLFS_TRY(map_filter_(*map));
+  changes_ = std::move(changes);
+  publish_map(std::make_shared<const proto::ClusterMap>(std::move(*map)));
+  return {};
+}
+
+void MapCache::publish_map(const ClusterMapHandle& map) {
+  map_ = map;
+  changed_.notify_all();
+  for (MapCache* view : views_) view->publish_map(map);
+}
+
+Task<> MapCache::refresh_parent(std::optional<Address> address) {
+  co_await leave_parallel_phase();
+  last_status_ = co_await parent_->refresh_map(std::move(address));
+}
+
+Address MapCache::select_address() {
+  if (!untried_addresses_.empty()) {
+    Address address = std::move(untried_addresses_.back());
+    untried_addresses_.pop_back();
+    return address;
+  }
+  const size_t seed_count = seed_addresses_.size();
+  const size_t server_count = map_->servers_size();
+  if (seed_count + server_count == 0) return {};
+  // The two lists alternate, so that one seed name is tried soon although all servers of a large map are gone.
+  const size_t turn = next_address_index_++;
+  const size_t index = seed_count == 0 || server_count == 0 ? turn : turn / 2;
+  if (server_count == 0 || (seed_count != 0 && turn % 2 == 0)) return seed_addresses_[index % seed_count];
+  // The offset keeps equal lists from yielding each address twice in a row.
+  return map_->servers(static_cast<int>((index + (server_count + 1) / 2) % server_count)).address();
+}
+
+void MapCache::reload_seed_addresses() {
+  if (!seed_source_ || runtime_.get_time() < next_reload_time_) return;
+  next_reload_time_ = runtime_.get_time() + kSeedReloadInterval;
+  const std::set<Address> previous_addresses(seed_addresses_.begin(), seed_addresses_.end());
+  seed_addresses_ = seed_source_();
+  for (const Address& address : seed_addresses_) {
+    if (!previous_addresses.contains(address)) untried_addresses_.push_back(address);
+  }
+}
+
+Task<> MapCache::fetch_map(Address address, uint64_t known_version) {
+  if (address.empty()) {
+    last_status_ = make_error(ErrorCode::kUnreachable, "no server address is known");
+    co_return;
+  }
+  proto::GetMapRequest request;
+  request.set_known_version(known_version);
+  auto reply = co_await rpc_.call(address, kGetMapMethod, request, {.timeout = kFetchTimeout});
+  if (!reply) {
+    last_status_ = make_error(reply.error().code, "server {}: {}", address, describe_error(reply.error()));
+    reload_seed_addresses();
+    co_return;
+  }
+  last_status_ = {};
+  const Status status = install_update(std::move(*reply->mutable_update()));
+  if (has_error(status, ErrorCode::kConflict) && known_version != 0) co_await fetch_map(address, 0);
+}
+
+void MapCache::start_refresh(std::optional<Address> address) {
+  if (!fetch_task_.empty()) return;
+  if (parent_ != nullptr) return fetch_task_.spawn(refresh_parent(std::move(address)));
+  fetch_task_.spawn(fetch_map(address ? std::move(*address) : select_address(), map_->version()));
+}
+
+Task<Status> MapCache::refresh_map(std::optional<Address> address) {
+  start_refresh(std::move(address));
+  co_await fetch_task_.wait_until_empty();
+  co_return last_status_;
+}
+
+Task<Status> MapCache::wait_for_map(Duration timeout) {
+  Instant deadline = runtime_.get_time() + timeout;
+  TaskScope resolutions;
+  Backoff backoff(runtime_, 1ms, 100ms);
+  for (size_t attempt_count = 1; map_->tables().empty(); ++attempt_count) {
+    const Status status = co_await refresh_map();
+    if (!map_->tables().empty()) break;
+    if (attempt_count == 1) {
+      for (const Address& address : seed_addresses_) resolutions.spawn(rpc_.get_network().wait_for_resolution(address));
+    }
+    if (!resolutions.empty()) deadline = runtime_.get_time() + timeout;
+    const bool has_tried_all = attempt_count >= seed_addresses_.size();
+    if (has_error(status, ErrorCode::kUnauthenticated) && has_tried_all) co_return status;
+    if (runtime_.get_time() >= deadline) {
+      co_return make_error(ErrorCode::kUnreachable, "cluster is unreachable: {}",
+                           status ? "the servers have not formed a cluster yet" : describe_error(status.error()));
+    }
+    if (has_tried_all) co_await backoff.wait();
+  }
+  co_return Status{};
+}
+
+}  // namespace hlfs

@@ -1,0 +1,320 @@
+#include "routing/router.h"
+
+#include <ranges>
+
+#include "common/event_counter.h"
+#include "layout/narrow_layout.h"
+#include "routing/methods.h"
+#include "routing/parent_chains.h"
+
+namespace hlfs {
+namespace {
+
+constexpr size_t kHintGenerationSize = 1 << 16;
+constexpr size_t kMaximumChainHintCount = 512;  // Bounds the size of a Rename request.
+constexpr Duration kCopyTimeout = 10s;
+constexpr Duration kInitialRetryDelay = 200us;
+constexpr Duration kMaximumRetryDelay = 100ms;
+// This and the time for which a request is repeated are together shorter than kClientRecordLifetime.
+constexpr Duration kKnownIndexLifetime = kClientRecordLifetime / 4;
+// A server refuses only when its queues are full, and frequent retries would then take its processor time.
+constexpr Duration kMaximumOverloadDelay = 1s;
+constexpr int kUndelayedRetryCount = 3;
+constexpr LayoutEpoch kNewestEpoch{std::numeric_limits<uint32_t>::max()};
+
+bool is_transient_refusal(ErrorCode code) {
+  return code == ErrorCode::kConflict || code == ErrorCode::kOverloaded || code == ErrorCode::kRecordsExpired;
+}
+
+uint32_t get_reply_payload_bytes(const proto::ShardRequest& request) {
+  return request.has_fetch_blob() ? request.fetch_blob().blob().size() : request.read().length();
+}
+
+TrafficClass select_traffic_class(const ShardCall& call) {
+  const proto::ShardRequest& request = call.request;
+  if (request.has_fetch_blob()) return TrafficClass::kBackground;
+  // A server's request continues work that holds locks, and a late renewal would lose a client's file locks.
+  if (is_from_server(request) || request.has_renew_handle() || request.has_ping() || request.has_get_report())
+    return TrafficClass::kControl;
+  const size_t payload_bytes = call.payload.size() + get_reply_payload_bytes(request);
+  return payload_bytes > kMetadataPayloadBytes ? TrafficClass::kClientData : TrafficClass::kMetadata;
+}
+
+Failure make_deadline_error(ErrorCode code, ShardId shard, const Error& last_error) {
+  return make_error(code, "shard {} did not complete the request in time{}: {}", shard,
+                    code == ErrorCode::kOutcomeUnknown ? ", and its outcome is unknown" : "",
+                    describe_error(last_error));
+}
+
+}  // namespace
+
+proto::ShardError encode_error(const Error& error) {
+  proto::ShardError encoded;
+  encoded.set_code(static_cast<uint32_t>(error.code));
+  encoded.set_message(error.message);
+  if (error.redirect) {
+    encoded.set_redirect_target(error.redirect->target);
+    encoded.set_redirect_epoch(error.redirect->epoch);
+    encoded.set_redirect_narrow_bucket_count(error.redirect->narrow_bucket_count);
+    if (error.redirect->anchor_bucket) encoded.set_redirect_anchor_bucket(*error.redirect->anchor_bucket);
+  }
+  return encoded;
+}
+
+Error decode_error(const proto::ShardError& error) {
+  Error decoded{static_cast<ErrorCode>(error.code()), error.message()};
+  if (error.has_redirect_target()) {
+    decoded.redirect = Redirect{error.redirect_target(), error.redirect_epoch(), error.redirect_narrow_bucket_count()};
+    if (error.has_redirect_anchor_bucket()) decoded.redirect->anchor_bucket = error.redirect_anchor_bucket();
+  }
+  return decoded;
+}
+
+Router::Router(Runtime& runtime, RpcEndpoint& rpc, MapCache& maps)
+    : runtime_(runtime),
+      maps_(maps),
+      clock_(runtime),
+      leaders_(runtime, rpc, maps),
+      client_id_(runtime.generate_random()),
+      homes_(kHintGenerationSize),
+      parent_ids_(kHintGenerationSize),
+      layouts_(kHintGenerationSize) {}
+
+ShardId Router::guess_home(FileId file_id) {
+  const ShardId* home = homes_.find(file_id);
+  return home != nullptr ? *home : get_birth_shard(file_id);
+}
+
+void Router::add_parent_hints(proto::Rename& rename) {
+  const FileId source_id{rename.source().directory_id()};
+  const FileId target_id{rename.target().directory_id()};
+  if (source_id == target_id) return;
+  const auto guess_parent_id = [this](FileId directory_id) {
+    const FileId* parent_id = parent_ids_.find(directory_id);
+    return parent_id == nullptr ? FileId() : *parent_id;
+  };
+  const ParentChains chains = find_parent_chains(source_id, target_id, guess_parent_id);
+  for (const std::vector<FileId>* chain : {&chains.source_ids, &chains.target_ids}) {
+    for (const FileId directory_id : *chain | std::views::take(kMaximumChainHintCount)) {
+      proto::ParentHint& hint = *rename.add_parent_hints();
+      hint.set_directory_id(directory_id);
+      hint.set_parent_id(guess_parent_id(directory_id));
+      hint.set_home(guess_home(directory_id));
+    }
+  }
+}
+
+void Router::cache_home(FileId file_id, ShardId home) {
+  if (home == get_birth_shard(file_id)) {
+    homes_.erase(file_id);
+  } else {
+    homes_.insert(file_id, home);
+  }
+}
+
+void Router::cache_layout(FileId directory_id, LayoutHint layout) {
+  has_seen_anchor_ |= layout.anchor_bucket.has_value();
+  layouts_.insert(directory_id, std::move(layout));
+}
+
+void Router::cache_layout(const proto::Attributes& directory) {
+  cache_layout(FileId{directory.file_id()},
+               {LayoutEpoch{directory.layout_epoch()}, directory.narrow_buckets(), get_anchor_bucket(directory)});
+}
+
+ShardId Router::guess_holder(FileId directory_id, std::string_view name) {
+  static const LayoutHint kWideLayout{kNewestEpoch};
+  const LayoutHint* layout = layouts_.find(directory_id);
+  if (layout == nullptr && (directory_id == kRootId || !has_seen_anchor_)) layout = &kWideLayout;
+  // Most directories are narrow, and the shard that created them is their holder or redirects to it.
+  if (layout == nullptr) return get_birth_shard(directory_id);
+  const proto::LayoutTable* table = maps_.find_table(std::min(layout->epoch, maps_.get_newest_epoch()));
+  if (table == nullptr) return get_birth_shard(directory_id);
+  const Bucket bucket = get_bucket(hash_name(directory_id, name));
+  return find_bucket_owner(*table, directory_id, layout->narrow_buckets, layout->anchor_bucket, bucket);
+}
+
+Task<> Router::update_layout_hint(FileId directory_id, Redirect redirect, Instant deadline) {
+  LayoutHint layout{LayoutEpoch{redirect.epoch}, {}, redirect.anchor_bucket};
+  if (redirect.narrow_bucket_count == kBucketCount) {
+    layout.narrow_buckets = BucketSet(0, kBucketCount).to_proto();
+  } else if (const LayoutHint* known = layouts_.find(directory_id);
+             known != nullptr && redirect.narrow_bucket_count > 0) {
+    layout.narrow_buckets = known->narrow_buckets;
+  }
+  // The narrow buckets only become fewer, so their count identifies them.
+  const bool is_current = BucketSet(layout.narrow_buckets).get_bucket_count() == redirect.narrow_bucket_count;
+  cache_layout(directory_id, std::move(layout));
+  if (is_current) co_return;
+  count_event<"routing.narrow_buckets_fetched">();
+  ShardCall call{.deadline = deadline};
+  call.request.mutable_get_attributes()->set_file_id(directory_id);
+  std::ignore = co_await call_home(directory_id, call);
+}
+
+proto::NameReference Router::make_name_reference(FileId directory_id, std::string_view name) {
+  proto::NameReference reference;
+  reference.set_directory_id(directory_id);
+  reference.set_name(name.data(), name.size());
+  reference.set_directory_home_hint(guess_home(directory_id));
+  reference.set_holder_hint(guess_holder(directory_id, name));
+  return reference;
+}
+
+void Router::record_reply_hints(const proto::ShardReply& reply) {
+  clock_.observe_timestamp(reply.time());
+  if (reply.wall_time() != 0) clock_.observe_wall_time(reply.wall_time());
+  KnownIndex& known = known_indexes_[ShardId{reply.shard()}];
+  known = {std::max(known.index, reply.log_index()), runtime_.get_time() + kKnownIndexLifetime};
+  if (reply.lookup().has_entry())
+    cache_home(FileId{reply.lookup().entry().file_id()}, ShardId{reply.lookup().entry().home()});
+  if (!reply.has_attributes()) return;
+  const FileId file_id{reply.attributes().file_id()};
+  cache_home(file_id, ShardId{reply.shard()});
+  if (reply.attributes().layout_epoch() == 0) return;
+  parent_ids_.insert(file_id, FileId{reply.attributes().parent_id()});
+  cache_layout(reply.attributes());
+}
+
+ScopeGuard Router::acquire_slot(proto::RequestId& request_id) {
+  if (free_slots_.empty()) free_slots_.push_back(slot_count_++);
+  const uint32_t slot = free_slots_.back();
+  free_slots_.pop_back();
+  request_id.set_slot(slot);
+  return ScopeGuard([this, slot] { free_slots_.push_back(slot); });
+}
+
+// Sends copies of one attempt until the shard's leader answers one. Only that answer is definite: a server's refusal
+// (kNotLeader, say) tells nothing about an earlier copy.
+Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardReply& reply) {
+  const Instant start_time = runtime_.get_time();
+  const Instant repeat_deadline = start_time + kClientRecordLifetime / 2;
+  bool may_have_executed = false;
+  Duration copy_timeout = kCopyTimeout;
+  Backoff backoff(runtime_, 5 * kInitialRetryDelay, kMaximumRetryDelay);
+  Backoff overload_backoff(runtime_, 5 * kInitialRetryDelay, kMaximumOverloadDelay);
+  for (int copy_count = 1;; ++copy_count) {
+    call.request.set_time(clock_.generate_timestamp());
+    call.request.set_map_version(maps_.get_map()->version());
+    const Instant send_time = copy_count == 1 ? start_time : runtime_.get_time();
+    Instant progress_time = send_time;
+    Duration timeout = std::max<Duration>(call.deadline - send_time, 1ms);
+    if (call.delivery != Delivery::kAtMostOnce) timeout = std::min(timeout, copy_timeout);
+    const Status status = co_await leaders_.send_request(call.request, reply,
+                                                         {.timeout = timeout,
+                                                          .lane = call.lane,
+                                                          .payload = call.payload,
+                                                          .reply_payload = &call.reply_payload,
+                                                          .traffic_class = select_traffic_class(call),
+                                                          .reply_payload_bytes = get_reply_payload_bytes(call.request),
+                                                          .progress_time = &progress_time,
+                                                          .stream_id = call.request.write().file_id()});
+    call.deadline += std::min(progress_time - send_time, Instant::max() - call.deadline);
+    if (status) {
+      record_reply_hints(reply);
+      // One passed check covers the later attempts, also at other shards.
+      if (reply.error().code() != static_cast<uint32_t>(ErrorCode::kLeaseUnconfirmed))
+        call.request.clear_clock_limit_ns();
+      if (!reply.has_error()) co_return status;
+      Error error = decode_error(reply.error());
+      // The record of an earlier copy may be among the expired ones, however little time this clock shows.
+      if (error.code == ErrorCode::kRecordsExpired && may_have_executed) {
+        co_return make_deadline_error(ErrorCode::kOutcomeUnknown, shard, error);
+      }
+      co_return Failure(std::move(error));
+    }
+    const Error& error = status.error();
+    if (is_permanent(error.code) && !may_have_executed) co_return status;
+    may_have_executed |= is_outcome_unknown(error.code);
+    if (error.code == ErrorCode::kTimeout) copy_timeout += kCopyTimeout;
+    const Instant now = runtime_.get_time();
+    if (may_have_executed &&
+        (call.delivery == Delivery::kAtMostOnce || now >= std::min(call.deadline, repeat_deadline))) {
+      co_return make_deadline_error(ErrorCode::kOutcomeUnknown, shard, error);
+    }
+    if (now >= call.deadline) co_return make_deadline_error(ErrorCode::kUnreachable, shard, error);
+    if (may_have_executed && call.delivery == Delivery::kExactlyOnce)
+      call.request.mutable_request_id()->set_is_repeat(true);
+    if (error.code == ErrorCode::kOverloaded) {
+      co_await overload_backoff.wait();
+    } else if (copy_count >= kUndelayedRetryCount) {
+      co_await backoff.wait();
+    }
+  }
+}
+
+// With an outdated index, the loss of a request's first copy would make its outcome unknown.
+Task<Status> Router::refresh_known_index(ShardId shard, Instant deadline) {
+  ShardCall call{.deadline = deadline};
+  call.request.mutable_ping();
+  const ShardResult reply = co_await call_shard(shard, call);
+  if (has_error(reply, ErrorCode::kOutcomeUnknown)) {
+    co_return make_error(ErrorCode::kUnreachable, "shard {} did not answer in time", shard);
+  }
+  HLFS_CO_TRY(reply);
+  co_return Status{};
+}
+
+Task<Status> Router::run_attempts(ShardId shard, ShardCall& call, proto::ShardReply& reply) {
+  call.request.set_shard(shard);
+  call.request.set_client_id(client_id_);
+  if (call.request.priority() == 0) call.request.set_priority(clock_.generate_timestamp());
+  ScopeGuard slot;
+  if (call.delivery == Delivery::kExactlyOnce) slot = acquire_slot(*call.request.mutable_request_id());
+  Backoff backoff(runtime_, kInitialRetryDelay, kMaximumRetryDelay);
+  while (true) {
+    if (call.delivery == Delivery::kExactlyOnce) {
+      if (runtime_.get_time() >= known_indexes_[shard].expiry) {
+        HLFS_CO_TRY(co_await refresh_known_index(shard, call.deadline));
+      }
+      proto::RequestId& request_id = *call.request.mutable_request_id();
+      request_id.set_sequence(next_sequence_++);
+      request_id.set_is_repeat(false);
+      request_id.set_known_index(known_indexes_[shard].index);
+    }
+    Status status = co_await run_attempt(shard, call, reply);
+    if (status || !is_transient_refusal(status.error().code) || call.delivery == Delivery::kAtMostOnce)
+      co_return status;
+    if (runtime_.get_time() >= call.deadline)
+      co_return make_deadline_error(ErrorCode::kUnreachable, shard, status.error());
+    count_event<"routing.refusal_retried">();
+    co_await backoff.wait();
+  }
+}
+
+Task<ShardResult> Router::call_shard(ShardId shard, ShardCall& call) {
+  proto::ShardReply reply;
+  HLFS_CO_TRY(co_await run_attempts(shard, call, reply));
+  co_return reply;
+}
+
+Task<ShardResult> Router::follow_redirects(ShardId shard, FileId file_id, ErrorCode refusal, ShardCall& call) {
+  Backoff backoff(runtime_, kInitialRetryDelay, kMaximumRetryDelay);
+  for (int hop_count = 1;; ++hop_count) {
+    proto::ShardReply reply;
+    Status status = co_await run_attempts(shard, call, reply);
+    if (status) co_return reply;
+    Error& error = status.error();
+    if (error.code != refusal || !error.redirect) co_return Failure(std::move(error));
+    if (runtime_.get_time() >= call.deadline) co_return make_deadline_error(ErrorCode::kUnreachable, shard, error);
+    shard = ShardId{error.redirect->target};
+    if (refusal == ErrorCode::kMoved) {
+      count_event<"routing.moved_file_followed">();
+      cache_home(file_id, shard);
+    } else {
+      count_event<"routing.stale_layout_followed">();
+      co_await update_layout_hint(file_id, *error.redirect, call.deadline);
+    }
+    if (hop_count > kUndelayedRetryCount) co_await backoff.wait();
+  }
+}
+
+Task<ShardResult> Router::call_home(FileId file_id, ShardCall& call) {
+  return follow_redirects(guess_home(file_id), file_id, ErrorCode::kMoved, call);
+}
+
+Task<ShardResult> Router::call_holder(const proto::NameReference& name, ShardCall& call) {
+  return follow_redirects(ShardId{name.holder_hint()}, FileId{name.directory_id()}, ErrorCode::kStaleLayout, call);
+}
+
+}  // namespace hlfs

@@ -1,0 +1,114 @@
+// Delivers a request to the shard that can answer it. Clients and servers use the same routing.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "common/hint_cache.h"
+#include "layout/bucket_set.h"
+#include "proto/shard.pb.h"
+#include "routing/hybrid_clock.h"
+#include "routing/leader_tracker.h"
+#include "routing/map_cache.h"
+
+namespace hlfs {
+
+// A shard keeps a client record at least this long. A client repeats a request for at most half of it.
+inline constexpr Duration kClientRecordLifetime = 20min;
+
+enum class Delivery : uint8_t {
+  kIdempotent,   // Repeated until it is answered.
+  kExactlyOnce,  // Repeated under one request id until its outcome is known.
+  kAtMostOnce,   // An unknown outcome, kConflict and kOverloaded are returned to the caller.
+};
+
+// One operation. The router fills in the request's header; the priority stays the same if the call is sent again.
+struct ShardCall {
+  proto::ShardRequest request;
+  Instant deadline;
+  Delivery delivery = Delivery::kIdempotent;
+  Lane lane = Lane::kControl;  // kBulk for more than about 64 KiB in either direction.
+  Buffer payload;
+  Buffer reply_payload;
+};
+
+using ShardResult = Result<proto::ShardReply>;
+
+// Every call retries refusals until call.deadline. It then fails with kUnreachable if the request certainly had no
+// effect, and with kOutcomeUnknown if it may have had one. Other errors are the shard's answer. The time in which a
+// request advances in a server's queue, or its payload moves, is added to call.deadline.
+class Router {
+ public:
+  Router(Runtime& runtime, RpcEndpoint& rpc, MapCache& maps);
+
+  Task<ShardResult> call_shard(ShardId shard, ShardCall& call);
+  // Follows kMoved to the file's home.
+  Task<ShardResult> call_home(FileId file_id, ShardCall& call);
+  // Follows kStaleLayout to the holder of `name`, starting at its holder_hint.
+  Task<ShardResult> call_holder(const proto::NameReference& name, ShardCall& call);
+
+  // Returns a reference with the best hints that this router has.
+  proto::NameReference make_name_reference(FileId directory_id, std::string_view name);
+  ShardId guess_home(FileId file_id);
+  // Fills in rename.parent_hints from its source and target.
+  void add_parent_hints(proto::Rename& rename);
+  // Hints are also learned from the `entry` and the `attributes` of every reply.
+  void cache_layout(const proto::Attributes& directory);
+  void cache_home(FileId file_id, ShardId home);
+
+  // Returns a call that has no operation yet.
+  ShardCall make_call(Duration timeout, Delivery delivery = Delivery::kIdempotent) {
+    return {.deadline = runtime_.get_time() + timeout, .delivery = delivery};
+  }
+
+  void set_reply_observer(LeaderTracker::ReplyObserver observer) { leaders_.set_reply_observer(std::move(observer)); }
+  void set_reply_hook(std::function<Task<>()> hook) { leaders_.set_reply_hook(std::move(hook)); }
+  HybridClock& get_clock() { return clock_; }
+  MapCache& get_maps() { return maps_; }
+  Runtime& get_runtime() { return runtime_; }
+
+ private:
+  struct LayoutHint {
+    LayoutEpoch epoch;
+    proto::BucketRuns narrow_buckets;
+    std::optional<Bucket> anchor_bucket;
+  };
+  // For RequestId.known_index.
+  struct KnownIndex {
+    LogIndex index = 0;
+    Instant expiry = Instant::min();
+  };
+
+  void cache_layout(FileId directory_id, LayoutHint layout);
+  ShardId guess_holder(FileId directory_id, std::string_view name);
+  Task<> update_layout_hint(FileId directory_id, Redirect redirect, Instant deadline);
+  Task<Status> refresh_known_index(ShardId shard, Instant deadline);
+  // These fill in the caller's `reply`: each return through a coroutine would move it twice.
+  Task<Status> run_attempt(ShardId shard, ShardCall& call, proto::ShardReply& reply);
+  Task<Status> run_attempts(ShardId shard, ShardCall& call, proto::ShardReply& reply);
+  Task<ShardResult> follow_redirects(ShardId shard, FileId file_id, ErrorCode refusal, ShardCall& call);
+  ScopeGuard acquire_slot(proto::RequestId& request_id);
+  void record_reply_hints(const proto::ShardReply& reply);
+
+  Runtime& runtime_;
+  MapCache& maps_;
+  HybridClock clock_;
+  LeaderTracker leaders_;
+  uint64_t client_id_;
+  uint64_t next_sequence_ = 1;
+  uint32_t slot_count_ = 0;
+  std::vector<uint32_t> free_slots_;
+  boost::unordered_flat_map<ShardId, KnownIndex> known_indexes_;
+  HintCache<FileId, ShardId> homes_;
+  HintCache<FileId, FileId> parent_ids_;
+  HintCache<FileId, LayoutHint> layouts_;
+  bool has_seen_anchor_ = false;  // Until then, an unknown directory is presumed to be wide.
+};
+
+proto::ShardError encode_error(const Error& error);
+Error decode_error(const proto::ShardError& error);
+
+}  // namespace hlfs

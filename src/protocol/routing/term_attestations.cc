@@ -1,0 +1,85 @@
+#include "routing/term_attestations.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "routing/methods.h"
+
+namespace hlfs {
+namespace {
+
+constexpr Duration kAttestationTimeout = 1s;
+// A follower with a long delay stays avoided when the other one misses an attestation by a short delay.
+constexpr int kPenaltyFactor = 100;
+constexpr Duration kMaximumPenalty = 10s;
+// Bounds what a slow follower adds to the grace period.
+constexpr Duration kMaximumLatencySample = 5ms;
+
+}  // namespace
+
+std::optional<TermAttestations::Attestation> TermAttestations::request_attestation(const proto::ShardRecord& group,
+                                                                                   ServerId leader,
+                                                                                   uint64_t client_id) {
+  if (group.members_size() < 2) return std::nullopt;
+  if (!send_timer_.is_running()) {
+    send_timer_.start(0s, [this, client_id] {
+      for (auto& [follower, terms] : std::exchange(unsent_requests_, {})) {
+        tasks_.spawn(fetch_terms(follower, std::move(terms), client_id));
+      }
+    });
+  }
+  const ServerId follower = select_follower(group, leader);
+  return Attestation{follower, unsent_requests_[follower][ShardId{group.id()}]};
+}
+
+void TermAttestations::record_miss(ServerId follower, Duration elapsed) {
+  Penalty& penalty = penalties_[follower];
+  penalty.miss_time = runtime_.get_time();
+  penalty.silence_start_time = std::min(penalty.silence_start_time, penalty.miss_time);
+  const bool was_silent_before_request = penalty.silence_start_time <= penalty.miss_time - elapsed;
+  extend_penalty(follower, was_silent_before_request ? kMaximumPenalty : kPenaltyFactor * elapsed);
+}
+
+void TermAttestations::extend_penalty(ServerId follower, Duration duration) {
+  Instant& end_time = penalties_[follower].end_time;
+  end_time = std::max(end_time, runtime_.get_time() + std::min(duration, kMaximumPenalty));
+}
+
+// Returns the member whose penalty ends first, or has. Among equals, it is the first one after `leader`.
+ServerId TermAttestations::select_follower(const proto::ShardRecord& group, ServerId leader) {
+  const auto& members = group.members();
+  const auto leader_index = static_cast<int>(std::ranges::find(members, leader) - members.begin());
+  ServerId follower;
+  Instant earliest_time = Instant::max();
+  for (int offset = 1; offset <= members.size(); ++offset) {
+    const ServerId member{members[(leader_index + offset) % members.size()]};
+    if (member == leader || penalties_[member].end_time >= earliest_time) continue;
+    follower = member;
+    earliest_time = penalties_[member].end_time;
+  }
+  return follower;
+}
+
+Task<> TermAttestations::fetch_terms(ServerId follower, RequestedTerms terms, uint64_t client_id) {
+  proto::AttestTermsRequest request;
+  request.set_client_id(client_id);
+  for (const auto& [shard, term] : terms) request.add_shards(shard);
+  proto::AttestTermsReply reply;
+  const Instant start_time = runtime_.get_time();
+  const Status status = co_await rpc_.call_into(maps_.get_map()->servers(follower).address(), kAttestTermsMethod,
+                                                request, reply, {.timeout = kAttestationTimeout});
+  penalties_[follower].silence_start_time = Instant::max();
+  if (penalties_[follower].miss_time > start_time) {
+    extend_penalty(follower, kPenaltyFactor * (runtime_.get_time() - start_time));
+  }
+  const bool is_answered = status && reply.terms_size() == request.shards_size();
+  if (is_answered)
+    mean_latency_ += (std::min(runtime_.get_time() - start_time, kMaximumLatencySample) - mean_latency_) / 8;
+  for (int index = 0; const auto& [shard, future] : terms) {
+    const Term term = is_answered ? reply.terms(index++) : 0;
+    if (term == 0) extend_penalty(follower, kMaximumPenalty);
+    future.set_value(term);
+  }
+}
+
+}  // namespace hlfs

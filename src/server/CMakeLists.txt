@@ -1,1 +1,0 @@
-hlfs_add_library(server hlfs_cluster hlfs_fsck hlfs_rebalance)

@@ -1,0 +1,59 @@
+// Makes the replicas of one server follow the cluster map.
+#pragma once
+
+#include <set>
+
+#include "daemon/map_witness.h"
+#include "map_service/map_distributor.h"
+#include "replication/replica_host.h"
+#include "storage/disk.h"
+
+namespace hlfs {
+
+// Stores each new map, then starts, moves and deletes replicas as that map says. The references must outlive it.
+class ReplicaSupervisor {
+ public:
+  // `stored_map` is the map on `disk`, and `witnessed_version` the version in `witness`.
+  ReplicaSupervisor(Runtime& runtime, Disk& disk, MapWitness& witness, ReplicaHost& host, MapCache& maps,
+                    MapDistributor& distributor, const ClusterOptions& options, ServerId id,
+                    ClusterMapHandle stored_map, uint64_t witnessed_version);
+
+  // Lets this process create the group, for as long as the map says that it needs a bootstrap. Returns whether
+  // the local replica has its first entry.
+  bool permit_bootstrap(ShardId shard);
+  // Fails if this server is a sole voter and cannot write its witness, so that its groups could not add members.
+  Status check_growth();
+
+ private:
+  Task<> follow_map();
+  bool are_own_groups_stored() const;
+  Task<> wait_until_store_is_due();
+  Task<Status> store_and_apply_map();
+  void set_placements(const proto::ClusterMap& map);
+  Status apply_stored_map();
+  Status apply_group(const proto::ShardRecord& group);
+  GroupPlacement get_placement(const proto::ShardRecord& group) const;
+
+  bool is_sole_voter() const;
+  void update_witness();
+
+  Task<> repair_peers();
+  Task<> synchronize_peer(ServerId peer);
+
+  Runtime& runtime_;
+  Disk& disk_;
+  MapWitness& witness_;
+  ReplicaHost& host_;
+  MapCache& maps_;
+  MapDistributor& distributor_;
+  const ClusterOptions& options_;
+  ServerId id_;
+  ClusterMapHandle stored_map_;
+  uint64_t witnessed_version_;  // No replica gets a placement from an older map.
+  bool has_logged_witness_error_ = false;
+  std::set<ShardId> permitted_bootstraps_;
+  std::set<ServerId> peers_in_repair_;
+  TaskScope tasks_;
+};
+
+}  // namespace hlfs

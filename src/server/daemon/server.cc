@@ -1,0 +1,356 @@
+#include "daemon/server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "cluster_map/data_location.h"
+#include "cluster_map/map_changes.h"
+#include "cluster_map/map_queries.h"
+#include "cluster_map/methods.h"
+#include "common/event_counter.h"
+#include "daemon/data_directory.h"
+#include "daemon/inspection_service.h"
+#include "daemon/latency_monitor.h"
+#include "daemon/replica_supervisor.h"
+#include "daemon/shard_dispatcher.h"
+#include "map_service/map_service.h"
+#include "map_service/precopy_plan.h"
+#include "namespace/extent_reader.h"
+#include "routing/methods.h"
+
+namespace hlfs {
+namespace {
+
+constexpr size_t kClientChannelCount = 8192;
+
+Task<> reply_when_finished(Task<Status> task, IncomingCall call) {
+  const Status status = co_await task;
+  if (status) {
+    call.send_reply(proto::EmptyReply());
+  } else {
+    call.send_error(status.error());
+  }
+}
+
+Task<> serve_extents(ReplicaHost& host, proto::ReadExtentsRequest request, IncomingCall call) {
+  const BlobReader read_blob = std::bind_front(&ReplicaHost::read_blob, &host, ShardId{request.shard()});
+  Result<GatheredPayload> payload = co_await read_extents(std::move(request), read_blob);
+  if (!payload) co_return call.send_error(payload.error());
+  call.send_reply(proto::ReadExtentsReply(), std::move(payload->head), std::move(payload->tail));
+}
+
+}  // namespace
+
+class Server::Implementation {
+ public:
+  Implementation(Runtime& runtime, Network& network, DiskSet& disks, MapWitness& witness, ServerOptions options)
+      : runtime_(runtime),
+        disks_(disks),
+        witness_(witness),
+        options_(std::move(options)),
+        incarnation_(runtime.generate_random()),
+        rpc_(runtime, network, {.flow = options_.flow}),
+        maps_(runtime, rpc_, {}),
+        partitions_(runtime, options_.partitions),
+        distributor_(rpc_, maps_, options_.cluster) {
+    for (ShardId shard; shard < partitions_.get_partition_count(); ++shard.value) {
+      dispatchers_.emplace_back(partitions_, shard, maps_, ServiceContext{rpc_, options_.shard, client_channels_});
+    }
+    register_handlers();
+    tasks_.spawn(start_and_report());
+  }
+
+  proto::ServerStatus get_status(bool includes_reports) {
+    proto::ServerStatus status;
+    const BlobSpace space = disks_.get_blob_space();
+    status.set_incarnation(incarnation_);
+    status.set_advertised_address(options_.advertised_address);
+    status.set_capacity_bytes(disks_.get_nominal_capacity_bytes());
+    status.set_available_bytes(space.available_bytes);
+    status.set_inode_count(space.inode_count);
+    status.set_available_inode_count(space.available_inode_count);
+    for (proto::DiskStatus& disk : disks_.list_statuses()) *status.add_disks() = std::move(disk);
+    status.set_has_no_blob_disk(disks_.count_receiving_disks() == 0);
+    status.set_is_descriptor_limit_reached(rpc_.get_network().is_descriptor_limit_reached());
+    status.set_is_full(disks_.is_full(kMaximumBlobBytes));
+    status.set_map_version(maps_.get_map()->version());
+    if (options_.location) *status.mutable_location() = *options_.location;
+    if (id_) status.set_server_id(*id_);
+    if (!host_) return status;
+    if (const SlownessDetector& detector = latency_monitor_->get_detector(); detector.is_slow()) {
+      *status.mutable_slowness() = detector.get_report();
+    }
+    for (const ShardId shard : host_->list_replicas()) {
+      *status.add_replicas() = *host_->get_status(shard);
+      if (!includes_reports) continue;
+      if (const auto service = find_shard_service(*host_, shard)) *status.add_reports() = (*service)->get_report();
+    }
+    return status;
+  }
+
+  proto::ServerMetrics get_metrics() {
+    proto::ServerMetrics metrics;
+    *metrics.mutable_status() = get_status(true);
+    RequestStatistics statistics;
+    for (const ShardDispatcher& dispatcher : dispatchers_) statistics.add_counts(dispatcher.get_statistics());
+    statistics.add_to_metrics(metrics);
+    for (const auto& [name, count] : get_event_counts()) {
+      proto::NamedCount& event = *metrics.add_events();
+      event.set_name(name);
+      event.set_count(count);
+    }
+    return metrics;
+  }
+
+ private:
+  friend class Server;
+
+  Task<> start_and_report() {
+    const Status status = co_await start();
+    start_status_.set_value(status);
+    if (!status) report_failure(status.error());
+  }
+
+  Task<Status> start() {
+    const ScopeGuard lock = co_await join_mutex_.acquire();
+    HLFS_CO_TRY_ASSIGN(const std::optional<ServerId> id, co_await read_identity(disks_.get_primary(), options_));
+    if (id) {
+      HLFS_CO_TRY_ASSIGN(proto::ClusterMap map, co_await read_stored_map(disks_.get_primary()));
+      maps_.install_map(std::move(map));
+    }
+    HLFS_CO_TRY(co_await disks_.open_blob_disks({options_.cluster_id, id}));
+    HLFS_CO_TRY(rpc_.listen(options_.listen_address));
+    if (id) co_return co_await open_replicas(*id);
+    spdlog::info("listening on {} with an empty data directory; waiting to join", options_.listen_address);
+    co_return Status();
+  }
+
+  Task<Status> open_replicas(ServerId id) {
+    id_ = id;
+    maps_.set_map_filter([this, id](const proto::ClusterMap& map) { return require_mounted_disk(id, map); });
+    const ClusterMapHandle stored_map = maps_.get_map();
+    HLFS_CO_TRY_ASSIGN(const uint64_t witnessed_version, witness_.read_version(id));
+    ReplicaHostHandlers handlers;
+    handlers.create_service = std::bind_front(&Implementation::create_service, this);
+    handlers.resolve_address = [this](ServerId server) -> std::optional<Address> {
+      const proto::ServerRecord* record = find_server(*maps_.get_map(), server);
+      if (record == nullptr) return std::nullopt;
+      return record->address();
+    };
+    handlers.on_fatal_error = [this](const Error& error) { report_failure(error); };
+    handlers.on_rows_changed = [this](ShardId shard) {
+      const KeyValueReader* rows = shard == kMapShard && host_ ? host_->find_rows(shard) : nullptr;
+      if (rows != nullptr) install_replicated_map(*rows, maps_);
+    };
+    HLFS_CO_TRY_ASSIGN(host_,
+                       co_await ReplicaHost::open(partitions_, rpc_, disks_, id, options_.replication, handlers));
+    latency_monitor_.emplace(runtime_, rpc_, maps_, *host_, id);
+    inspection_.emplace(runtime_, rpc_, *host_);
+    supervisor_.emplace(runtime_, disks_.get_primary(), witness_, *host_, maps_, distributor_, options_.cluster, id,
+                        stored_map, witnessed_version);
+    tasks_.spawn(update_link_role(id));
+    spdlog::info("server {} is listening on {}", id, options_.listen_address);
+    co_return Status();
+  }
+
+  Task<> update_link_role(ServerId id) {
+    for (;; co_await maps_.wait_for_change()) rpc_.set_link_role(select_link_role(*maps_.get_map(), id));
+  }
+
+  Status require_mounted_disk(ServerId id, const proto::ClusterMap& next_map) {
+    if (!options_.location) return {};
+    Status status = check_member_location(id, *options_.location, *maps_.get_map(), next_map);
+    if (!status) report_failure(status.error());
+    return status;
+  }
+
+  void report_failure(const Error& error) {
+    if (options_.on_failure) std::exchange(options_.on_failure, {})(error);
+  }
+
+  std::unique_ptr<LeaderService> create_service(ShardId shard, Leadership& leadership) {
+    if (shard != kMapShard) return get_dispatcher(shard).create_service(leadership);
+    return std::make_unique<MapService>(runtime_, leadership, rpc_, maps_, distributor_, options_.cluster);
+  }
+
+  Result<LeaderService*> find_service(ShardId shard) {
+    if (!host_) return make_error(ErrorCode::kNotLeader);
+    return host_->find_service(shard);
+  }
+
+  ShardDispatcher& get_dispatcher(ShardId shard) { return dispatchers_[partitions_.get_partition_index(shard)]; }
+
+  void register_handlers() {
+    rpc_.register_handler(kShardMethod, std::bind_front(&Implementation::handle_shard_request, this));
+    rpc_.register_handler(kAttestTermsMethod, std::bind_front(&Implementation::handle_attest_terms, this));
+    rpc_.register_handler(kReadExtentsMethod, [this](proto::ReadExtentsRequest request, IncomingCall call) {
+      if (!host_) return call.send_error({ErrorCode::kNotFound, "the server has no replicas"});
+      tasks_.spawn(serve_extents(*host_, std::move(request), std::move(call)));
+    });
+    rpc_.register_handler(kGetMapMethod, std::bind_front(&Implementation::handle_get_map, this));
+    rpc_.register_handler(kChangeClusterMethod, std::bind_front(&Implementation::handle_change, this));
+    rpc_.register_handler(kForceRecoveryMethod, std::bind_front(&Implementation::handle_force_recovery, this));
+    rpc_.register_handler(kGetServerStatusMethod, [this](const auto& request, IncomingCall call) {
+      call.send_reply(get_status(request.includes_reports()));
+    });
+    rpc_.register_handler(kGetMetricsMethod,
+                          [this](const auto& /*request*/, IncomingCall call) { call.send_reply(get_metrics()); });
+    register_coroutine(kInstallMapMethod, &Implementation::install_map);
+    register_coroutine(kBootstrapShardsMethod, &Implementation::bootstrap_groups);
+    register_coroutine(kBootstrapMapMethod, &Implementation::bootstrap_map_group);
+  }
+
+  template <class M>
+  void register_coroutine(const M& method, Task<Status> (Implementation::*handler)(typename M::Request)) {
+    rpc_.register_handler(method, [this, handler](typename M::Request request, IncomingCall call) {
+      tasks_.spawn(reply_when_finished((this->*handler)(std::move(request)), std::move(call)));
+    });
+  }
+
+  void handle_shard_request(proto::ShardRequest request, IncomingCall call) {
+    if (is_metadata_mutation(request, call, options_.shard)) disks_.get_primary().count_metadata_mutation();
+    if (request.has_lookup() || request.has_get_attributes() || request.has_ping()) {
+      client_channels_.insert(request.client_id(), call.get_channel());
+    }
+    // Only a sole server serves without confirmation by a peer, and a newer map may prove that its disk is old.
+    const proto::ClusterMap& map = *maps_.get_map();
+    if (request.map_version() > map.version() && std::ranges::count_if(map.servers(), std::not_fn(is_removed)) == 1) {
+      count_event<"server.outdated_sole_server_refused">();
+      return call.send_error({ErrorCode::kNotLeader, "the server's cluster map is outdated"});
+    }
+    if (!host_) return call.send_error({ErrorCode::kNotLeader});
+    const ShardId shard{request.shard()};
+    partitions_.post_event(shard, [this, shard, request = std::move(request), call = std::move(call)]() mutable {
+      get_dispatcher(shard).handle_request(*host_, std::move(request), std::move(call));
+    });
+  }
+
+  void handle_attest_terms(const proto::AttestTermsRequest& request, IncomingCall call) {
+    client_channels_.insert(request.client_id(), call.get_channel());
+    proto::AttestTermsReply reply;
+    for (const uint32_t shard : request.shards())
+      reply.add_terms(host_ ? host_->attest_term(ShardId{shard}).value_or(0) : 0);
+    call.send_reply(reply);
+  }
+
+  void handle_get_map(const proto::GetMapRequest& request, IncomingCall call) {
+    const proto::ClusterMap& map = *maps_.get_map();
+    if (map.version() == 0) return call.send_error({ErrorCode::kUnreachable, "the server has not joined a cluster"});
+    proto::GetMapReply reply;
+    if (map.version() > request.known_version()) *reply.mutable_update() = maps_.make_update(request.known_version());
+    call.send_reply(reply);
+  }
+
+  void handle_change(proto::ChangeClusterRequest request, IncomingCall call) {
+    const Result<LeaderService*> service = find_service(kMapShard);
+    if (!service) return call.send_error(service.error());
+    if (request.has_added()) {
+      if (const Status status = supervisor_->check_growth(); !status) return call.send_error(status.error());
+    }
+    static_cast<MapService*>(*service)->handle_change(std::move(request), std::move(call));
+  }
+
+  bool force_recovery(ShardId shard, const google::protobuf::RepeatedField<uint32_t>& lost_servers) {
+    return host_->force_recovery(shard, std::vector<ServerId>(lost_servers.begin(), lost_servers.end()));
+  }
+
+  void handle_force_recovery(const proto::ForceRecoveryRequest& request, IncomingCall call) {
+    proto::ForceRecoveryReply reply;
+    for (const ShardId shard : host_ ? host_->list_replicas() : std::vector<ShardId>()) {
+      if (force_recovery(shard, request.lost_servers())) reply.add_shards(shard);
+    }
+    call.send_reply(reply);
+  }
+
+  // Adopts `id` if the data directory has none.
+  Task<Status> join_as(ServerId id) {
+    const ScopeGuard lock = co_await join_mutex_.acquire();
+    const ServerId own_id = id_.value_or(options_.expected_id.value_or(id));
+    if (own_id != id) co_return make_error(ErrorCode::kExists, "this is server {}, not server {}", own_id, id);
+    if (host_) co_return Status();
+    if (id_) co_return make_error(ErrorCode::kIoError, "the server has failed to open its replicas");
+    HLFS_CO_TRY(co_await write_identity(disks_.get_primary(), options_, id));
+    HLFS_CO_TRY(co_await disks_.open_blob_disks({options_.cluster_id, id}));
+    count_event<"server.identity_adopted">();
+    const Status status = co_await open_replicas(id);
+    if (!status) report_failure(status.error());
+    co_return status;
+  }
+
+  Task<Status> install_map(proto::InstallMapRequest request) {
+    const uint64_t base_version = request.update().base_version();
+    // An error also tells the sender that the server is still down. Once it has an id, the map's filter checks its
+    // disk.
+    if (!id_ && request.update().map().version() > maps_.get_map()->version()) {
+      if (base_version != 0) co_return make_error(ErrorCode::kConflict, "the server has no cluster map");
+      HLFS_CO_TRY(require_mounted_disk(ServerId{request.recipient()}, request.update().map()));
+    }
+    HLFS_CO_TRY(co_await join_as(ServerId{request.recipient()}));
+    HLFS_CO_TRY(maps_.install_update(std::move(*request.mutable_update())));
+    distributor_.broadcast_map(
+        std::vector<ServerId>(request.further_recipients().begin(), request.further_recipients().end()), base_version);
+    co_return Status();
+  }
+
+  Task<Status> bootstrap_groups(proto::BootstrapRequest request) {
+    if (request.incarnation() != incarnation_) co_return make_error(ErrorCode::kConflict, "the server has restarted");
+    HLFS_CO_TRY(co_await join_as(ServerId{request.recipient()}));
+    for (const uint32_t id : request.shards()) {
+      const ShardId shard{id};
+      if (!supervisor_->permit_bootstrap(shard)) continue;
+      // No table names the shard, so it has no acknowledged write that a forced recovery could lose.
+      if (force_recovery(shard, request.lost_servers())) count_event<"server.bootstrap_without_failed_member">();
+    }
+    co_return Status();
+  }
+
+  Task<Status> bootstrap_map_group(proto::BootstrapRequest request) {
+    HLFS_CO_TRY(check_initial_map(request.map()));
+    if (maps_.get_map()->version() > 1) co_return Status();
+    request.clear_shards();
+    HLFS_CO_TRY(co_await bootstrap_groups(request));
+    maps_.install_map(request.map());
+    if (maps_.get_map()->SerializeAsString() != request.map().SerializeAsString()) {
+      co_return make_error(ErrorCode::kConflict, "the server has another cluster map");
+    }
+    supervisor_->permit_bootstrap(kMapShard);
+    co_return Status();
+  }
+
+  Runtime& runtime_;
+  DiskSet& disks_;
+  MapWitness& witness_;
+  ServerOptions options_;
+  uint64_t incarnation_;
+  std::optional<ServerId> id_;
+  Future<Status> start_status_;
+  Semaphore join_mutex_{1};
+  ClientChannels client_channels_{kClientChannelCount};
+  RpcEndpoint rpc_;
+  MapCache maps_;
+  PartitionScheduler partitions_;
+  std::deque<ShardDispatcher> dispatchers_;  // By partition.
+  MapDistributor distributor_;
+  std::unique_ptr<ReplicaHost> host_;
+  std::optional<LatencyMonitor> latency_monitor_;
+  std::optional<InspectionService> inspection_;
+  std::optional<ReplicaSupervisor> supervisor_;
+  TaskScope tasks_;
+};
+
+Server::Server(Runtime& runtime, Network& network, DiskSet& disks, MapWitness& witness, ServerOptions options)
+    : implementation_(std::make_unique<Implementation>(runtime, network, disks, witness, std::move(options))) {}
+
+Server::~Server() = default;
+
+Task<Status> Server::wait_until_started() { return implementation_->start_status_.get_value(); }
+std::optional<ServerId> Server::get_id() const { return implementation_->id_; }
+ReplicaHost* Server::find_replica_host() { return implementation_->host_.get(); }
+RpcEndpoint& Server::get_rpc() { return implementation_->rpc_; }
+MapCache& Server::get_maps() { return implementation_->maps_; }
+proto::ServerStatus Server::get_status(bool includes_reports) { return implementation_->get_status(includes_reports); }
+proto::ServerMetrics Server::get_metrics() { return implementation_->get_metrics(); }
+
+}  // namespace hlfs

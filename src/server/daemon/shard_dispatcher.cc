@@ -1,0 +1,95 @@
+#include "daemon/shard_dispatcher.h"
+
+#include <optional>
+
+#include "common/event_counter.h"
+
+namespace hlfs {
+namespace {
+
+constexpr Duration kMaximumElectionWait = 50ms;
+
+// A group elects its leader before the first layout table exists. This starts the file system once there is one.
+class ShardLeader : public LeaderService {
+ public:
+  ShardLeader(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options,
+              RequestStatistics& statistics, ClientChannels& channels)
+      : channels_(channels) {
+    task_.spawn(start_service(leadership, rpc, router, options, statistics));
+  }
+
+  ShardService* find_service() { return service_ ? &*service_ : nullptr; }
+
+  std::optional<std::string> export_state() override {
+    const std::optional<proto::LeaseList> list = service_ ? service_->get_leases().export_leases() : std::nullopt;
+    return list ? std::optional(list->SerializeAsString()) : std::nullopt;
+  }
+  void import_state(const std::string& state) override {
+    proto::LeaseList list;
+    if (service_ && list.ParseFromString(state)) service_->get_leases().import_leases(list, channels_);
+  }
+
+ private:
+  Task<> start_service(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options,
+                       RequestStatistics& statistics) {
+    while (router.get_maps().get_map()->tables().empty()) co_await router.get_maps().wait_for_change();
+    service_.emplace(leadership, rpc, router, options, statistics);
+  }
+
+  ClientChannels& channels_;
+  std::optional<ShardService> service_;
+  TaskScope task_;
+};
+
+}  // namespace
+
+ShardDispatcher::ShardDispatcher(PartitionScheduler& partitions, ShardId shard, MapCache& maps, ServiceContext context)
+    : runtime_(partitions.get_runtime(shard)),
+      context_(context),
+      maps_(runtime_, maps),
+      router_(runtime_, context.rpc, maps_) {
+  // A coordinator does most of its work after the replies of the participants.
+  if (partitions.get_partition_count() > 1) {
+    router_.set_reply_hook(std::bind_front(&PartitionScheduler::enter_partition, &partitions, shard));
+  }
+}
+
+std::unique_ptr<LeaderService> ShardDispatcher::create_service(Leadership& leadership) {
+  service_created_.notify_all();
+  return std::make_unique<ShardLeader>(leadership, context_.rpc, router_, context_.options, statistics_,
+                                       context_.client_channels);
+}
+
+void ShardDispatcher::handle_request(ReplicaHost& host, proto::ShardRequest&& request, IncomingCall&& call) {
+  if (host.is_becoming_leader(ShardId{request.shard()})) {
+    return tasks_.spawn(dispatch_after_election(host, std::move(request), std::move(call)));
+  }
+  dispatch_request(host, std::move(request), std::move(call));
+}
+
+// A refusal would send the client to the other members, and then into its backoff.
+Task<> ShardDispatcher::dispatch_after_election(ReplicaHost& host, proto::ShardRequest request, IncomingCall call) {
+  count_event<"server.request_held_during_election">();
+  const Instant deadline = runtime_.get_time() + kMaximumElectionWait;
+  while (host.is_becoming_leader(ShardId{request.shard()}) && runtime_.get_time() < deadline) {
+    co_await wait_with_timeout(runtime_, service_created_, deadline - runtime_.get_time());
+  }
+  dispatch_request(host, std::move(request), std::move(call));
+}
+
+void ShardDispatcher::dispatch_request(ReplicaHost& host, proto::ShardRequest&& request, IncomingCall&& call) {
+  const Result<ShardService*> service = find_shard_service(host, ShardId{request.shard()});
+  if (service) return (*service)->handle_request(std::move(request), std::move(call));
+  statistics_.record_error(service.error().code);
+  call.send_error(service.error());
+}
+
+Result<ShardService*> find_shard_service(ReplicaHost& host, ShardId shard) {
+  if (shard >= kMapShard) return make_error(ErrorCode::kInvalidArgument, "{} is not the id of a shard", shard);
+  HLFS_TRY_ASSIGN(LeaderService * leader, host.find_service(shard));
+  ShardService* service = static_cast<ShardLeader*>(leader)->find_service();
+  if (service == nullptr) return make_error(ErrorCode::kOverloaded, "the cluster has no layout table yet");
+  return service;
+}
+
+}  // namespace hlfs

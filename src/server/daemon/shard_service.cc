@@ -1,0 +1,305 @@
+#include "daemon/shard_service.h"
+
+#include "common/event_counter.h"
+#include "daemon/shard_actions.h"
+#include "namespace/content.h"
+#include "namespace/create.h"
+#include "namespace/directory_times.h"
+#include "namespace/file_locks.h"
+#include "namespace/grants.h"
+#include "namespace/listing.h"
+#include "namespace/lookup.h"
+#include "namespace/name_changes.h"
+#include "namespace/orphan_relay.h"
+#include "namespace/writes.h"
+#include "namespace/xattrs.h"
+#include "rebalance/handoff.h"
+#include "rebalance/rebalancer.h"
+#include "rebalance/repair.h"
+#include "rebalance/staging.h"
+#include "rebalance/widening.h"
+#include "routing/methods.h"
+#include "shard/client_records.h"
+#include "transaction/participant.h"
+
+namespace hlfs {
+namespace {
+
+using Operation = proto::ShardRequest::OperationCase;
+
+bool is_foreground_request(const Request& request) {
+  return request.call.get_role() < Role::kServer && !request.message.has_get_report() && !request.message.has_ping() &&
+         !request.message.has_poll_orphans();
+}
+
+// Returns 0 for every other request.
+FileId get_renamed_or_removed_id(const Request& request) {
+  if (request.reply.has_error()) return {};
+  return FileId{request.message.has_rename() ? request.message.rename().file_id() : request.message.remove().file_id()};
+}
+
+// A request that has failed inside this shard has had no effect, whatever became of the shard's own requests.
+Error make_definite_error(Error error) {
+  if (is_outcome_unknown(error.code) || error.code == ErrorCode::kUnreachable || error.code == ErrorCode::kNotLeader) {
+    return {ErrorCode::kConflict, describe_error(error)};
+  }
+  return error;
+}
+
+// What a reply still needs as proof that no later leader existed when its request was sent.
+enum class TermProof : uint8_t { kNone, kAttestation, kHeartbeatRound };
+
+// Whether a deposed leader's reply does no harm: it only causes another attempt, has no content, or is immutable.
+bool may_be_outdated(const Request& request) {
+  const auto code = static_cast<ErrorCode>(request.reply.error().code());
+  if (request.reply.has_error()) {
+    return request.reply.error().has_redirect_target() || code == ErrorCode::kConflict ||
+           code == ErrorCode::kOverloaded;
+  }
+  if (request.message.has_ping()) return !request.message.ping().confirms_term();
+  return request.message.has_release_lease() || request.message.has_fetch_blob();
+}
+
+}  // namespace
+
+class ShardService::Implementation {
+ public:
+  Implementation(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options,
+                 RequestStatistics& statistics)
+      : rpc_(rpc), statistics_(statistics), shard_(leadership, rpc, router, options) {
+    create_root(shard_);
+    requests_.spawn(shard_.store.shrink_idle_cache(shard_.runtime));
+  }
+
+  void handle_request(proto::ShardRequest message, IncomingCall call) {
+    if (is_from_server(message) && call.get_role() < Role::kServer) {
+      return call.send_error({ErrorCode::kUnauthenticated, "this shard operation needs a server's key"});
+    }
+    if (message.has_request_id() && shard_.leadership.is_overloaded()) {
+      count_event<"shard.refused_when_overloaded">();
+      statistics_.record_error(ErrorCode::kOverloaded);
+      return call.send_error(
+          {ErrorCode::kOverloaded, fmt::format("shard {} has too many uncommitted entries", shard_.id)});
+    }
+    requests_.spawn(serve_request(std::move(message), std::move(call)));
+  }
+
+  LeaseTable& get_leases() { return shard_.leases; }
+
+  proto::ShardReport get_report() {
+    Batch rows(shard_.store);
+    proto::ShardReport report;
+    report.set_shard(shard_.id);
+    *report.mutable_state() = shard_.read_state();
+    report.set_next_index(rows.get_next_index());
+    participant_.add_to_report(report);
+    coordinator_.add_to_report(report);
+    rebalancer_.add_to_report(rows, report);
+    for (const Queue queue : {Queue::kOrphan, Queue::kResidue, Queue::kTombstone, Queue::kTruncated}) {
+      if (!report.has_cleanup_work() && rows.find_first_item(queue)) report.set_has_cleanup_work(true);
+    }
+    if (rows.contains_prefix(kCommitPrefix)) report.set_has_cleanup_work(true);
+    return report;
+  }
+
+ private:
+  Task<> serve_request(proto::ShardRequest message, IncomingCall call) {
+    Request request(shard_, std::move(message), std::move(call));
+    const bool is_measured = is_metadata_mutation(request.message, request.call, shard_.options);
+    const Instant start_time = shard_.runtime.get_time();
+    const LogIndex arrival_index = shard_.leadership.get_next_index();
+    {
+      ScopeGuard slot;
+      if (request.message.has_request_id()) {
+        slot = co_await records_.lock_slot(request.message.client_id(), request.message.request_id().slot());
+      }
+      if (!request.message.has_request_id() || !records_.answer_from_record(request)) {
+        finish_execution(request, co_await dispatch_request(request));
+      }
+    }
+    if (request.rows.get_dependency() > shard_.leadership.get_applied_index()) {
+      co_await request.rows.wait_until_committed(request.urgency);
+    }
+    const TermProof proof = select_term_proof(request, arrival_index);
+    if (proof == TermProof::kHeartbeatRound) co_await shard_.leadership.confirm_term();
+    request.reply.set_needs_attestation(proof == TermProof::kAttestation);
+    request.reply.set_term(shard_.leadership.get_term());
+    const Duration latency = shard_.runtime.get_time() - start_time;
+    RebalanceLimits& limits = rebalancer_.get_limits();
+    if (rpc_.is_overloaded()) limits.monitor.record_overload();
+    if (is_measured) limits.record_mutation(latency);
+    if (is_foreground_request(request)) limits.monitor.record_request(start_time + latency);
+    statistics_.record_latency(request.message.operation_case(), latency);
+    if (request.reply.has_error()) statistics_.record_error(static_cast<ErrorCode>(request.reply.error().code()));
+    if (const FileId file_id = get_renamed_or_removed_id(request); shard_.leases.has_observers(file_id)) {
+      co_await shard_.leases.announce_change(file_id, request.message.client_id());
+    }
+    request.reply.set_shard(shard_.id);
+    request.reply.set_clock_ns(start_time.time_since_epoch().count() + latency.count());
+    request.reply.set_machine_id(shard_.runtime.get_machine_id());
+    if (request.call.get_role() != Role::kServer) request.reply.set_wall_time(shard_.runtime.get_wall_time());
+    request.reply.set_map_version(shard_.router.get_maps().get_map()->version());
+    request.reply.set_log_index(shard_.leadership.get_applied_index());
+    request.call.send_reply(request.reply, std::move(request.reply_payload), std::move(request.reply_payload_tail));
+  }
+
+  // `arrival_index` was the next log index when `request` arrived.
+  TermProof select_term_proof(const Request& request, LogIndex arrival_index) const {
+    const Leadership& leadership = shard_.leadership;
+    // An unlogged outcome may combine local rows with another shard's answer from after that entry's commitment.
+    const bool is_unlogged = !request.is_recorded && (request.reply.has_error() || request.message.has_request_id());
+    if (!is_unlogged && leadership.get_applied_index() >= arrival_index) return TermProof::kNone;
+    // The silence of a leader that has lost its followers makes the sender look for another.
+    if (!leadership.has_lease()) return TermProof::kHeartbeatRound;
+    if (may_be_outdated(request)) return TermProof::kNone;
+    const bool is_attested = request.message.has_attesting_follower() &&
+                             leadership.has_majority_with(ServerId{request.message.attesting_follower()});
+    return is_attested ? TermProof::kAttestation : TermProof::kHeartbeatRound;
+  }
+
+  static void finish_execution(Request& request, const Status& status) {
+    HLFS_CHECK(!request.rows.has_writes(), "operation {} left uncommitted writes",
+               request.message.operation_case() + 0);
+    if (!status) {
+      const Timestamp time = request.get_time();
+      request.reply.Clear();
+      request.reply.set_time(time);
+      *request.reply.mutable_error() = encode_error(make_definite_error(status.error()));
+    }
+    // An earlier copy may still arrive, and must then get this answer instead of executing.
+    if (request.message.request_id().is_repeat() && !request.is_recorded) {
+      count_event<"client_record.repeat_without_effect_recorded">();
+      request.propose_outcome();
+    }
+  }
+
+  Status handle_get_report(Request& request) {
+    if (request.message.get_report().expedites_moves()) rebalancer_.expedite_moves();
+    *request.reply.mutable_report() = get_report();
+    request.rows.depend_on_all_entries();
+    return {};
+  }
+
+  // See client/clock_witnesses.h.
+  bool is_within_clock_limit(const proto::ShardRequest& message) const {
+    return message.clock_limit_term() == shard_.leadership.get_term() &&
+           shard_.runtime.get_time() < Instant(Duration(message.clock_limit_ns()));
+  }
+
+  Task<Status> dispatch_request(Request& request) {
+    if (request.message.has_clock_limit_ns() && !is_within_clock_limit(request.message)) {
+      return make_ready_task<Status>(make_error(ErrorCode::kLeaseUnconfirmed));
+    }
+    switch (request.message.operation_case()) {
+      case Operation::kLookup:
+        return handle_lookup(shard_, request);
+      case Operation::kGetAttributes:
+        return handle_get_attributes(shard_, request);
+      case Operation::kCreate:
+        return handle_create(shard_, request);
+      case Operation::kLink:
+        return handle_link(shard_, coordinator_, request);
+      case Operation::kRemove:
+        return handle_remove(shard_, coordinator_, request);
+      case Operation::kRename:
+        return handle_rename(shard_, coordinator_, request);
+      case Operation::kRead:
+        return handle_read(shard_, request, rpc_.has_read_backlog());
+      case Operation::kWrite:
+        return handle_write(shard_, compactor_, request);
+      case Operation::kSetAttributes:
+        return handle_set_attributes(shard_, request);
+      case Operation::kPunchHole:
+        return handle_punch_hole(shard_, compactor_, request);
+      case Operation::kSeek:
+        return handle_seek(shard_, request);
+      case Operation::kGetXattr:
+        return handle_get_xattr(shard_, request);
+      case Operation::kSetXattr:
+        return handle_set_xattr(shard_, request);
+      case Operation::kChangeLock:
+        return file_locks_.handle_change_lock(request);
+      case Operation::kRenewHandle:
+        return file_locks_.handle_renew_handle(request);
+      case Operation::kPollOrphans:
+        return make_ready_task<Status>(orphan_relay_.handle_poll_orphans(request));
+      case Operation::kListOrphans:
+        return make_ready_task<Status>(handle_list_orphans(shard_, request));
+      case Operation::kGetLayout:
+        return handle_get_layout(shard_, request);
+      case Operation::kReleaseLease:
+        shard_.leases.release(FileId{request.message.release_lease().directory_id()}, request.message.client_id(),
+                              std::numeric_limits<Timestamp>::max());
+        return make_ready_task<Status>({});
+      case Operation::kBeginListing:
+        return listings_.handle_begin(request);
+      case Operation::kConfirmListing:
+        return make_ready_task<Status>(listings_.handle_confirm(request));
+      case Operation::kContinueListing:
+        return make_ready_task<Status>(listings_.handle_continue(request));
+      case Operation::kPing:
+        return make_ready_task<Status>({});
+      case Operation::kGetReport:
+        return make_ready_task<Status>(handle_get_report(request));
+      case Operation::kAcquireRange:
+        return handle_acquire_range(shard_, request);
+      case Operation::kWidenLayout:
+        if (request.message.widen_layout().moves_entries()) return hand_off_narrow_buckets(coordinator_, request);
+        return handle_widen_layout(coordinator_, request);
+      case Operation::kPrepare:
+        return participant_.handle_prepare(request);
+      case Operation::kResolve:
+        return make_ready_task<Status>(participant_.handle_resolve(request));
+      case Operation::kQueryOutcome:
+        return make_ready_task<Status>(coordinator_.handle_query(request));
+      case Operation::kQueryIntent:
+        return make_ready_task<Status>(Participant::handle_query(request));
+      case Operation::kStageRows:
+        return handle_stage_rows(shard_, reclaimer_, rebalancer_.get_limits(), request);
+      case Operation::kPrecopyBlobs:
+        return handle_precopy_blobs(shard_, rebalancer_.get_limits(), request);
+      case Operation::kFetchBlob:
+        return handle_fetch_blob(shard_, request);
+      case Operation::kRepairEntry:
+        return handle_repair_entry(shard_, request);
+      case Operation::kDropForward:
+        return reclaimer_.handle_drop_forward(request);
+      case Operation::kGetEntryChange:
+        return handle_get_entry_change(shard_, request);
+      case Operation::OPERATION_NOT_SET:
+        break;
+    }
+    return make_ready_task<Status>(
+        make_error(ErrorCode::kUnknownVersion, "the request has no operation that this server knows"));
+  }
+
+  const RpcEndpoint& rpc_;
+  RequestStatistics& statistics_;
+  NamespaceShard shard_;
+  ClientRecords records_{shard_};
+  Reclaimer reclaimer_{shard_};
+  ShardActions actions_{shard_, reclaimer_};
+  Participant participant_{shard_, actions_, shard_.entry_watchers};
+  Coordinator coordinator_{shard_, actions_, records_};
+  Compactor compactor_{shard_};
+  FileLockService file_locks_{shard_};
+  OrphanRelay orphan_relay_{shard_};
+  ListingService listings_{shard_};
+  Rebalancer rebalancer_{shard_, coordinator_};
+  TaskScope requests_;
+};
+
+ShardService::ShardService(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options,
+                           RequestStatistics& statistics)
+    : implementation_(std::make_unique<Implementation>(leadership, rpc, router, options, statistics)) {}
+
+ShardService::~ShardService() = default;
+
+void ShardService::handle_request(proto::ShardRequest request, IncomingCall call) {
+  implementation_->handle_request(std::move(request), std::move(call));
+}
+
+proto::ShardReport ShardService::get_report() { return implementation_->get_report(); }
+LeaseTable& ShardService::get_leases() { return implementation_->get_leases(); }
+
+}  // namespace hlfs

@@ -1,0 +1,1 @@
+hlfs_add_library(map_service hlfs_cluster_map hlfs_replication hlfs_routing)

@@ -1,0 +1,190 @@
+#include "map_service/map_progress.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster_map/map_changes.h"
+#include "cluster_map/map_queries.h"
+#include "cluster_map/placement.h"
+#include "common/event_counter.h"
+#include "map_service/precopy_plan.h"
+
+namespace hlfs {
+namespace {
+
+// Each function returns whether it has changed an input of plan_layout_and_replicas().
+
+// Returns the status of a server that answers and has the committed map, or null.
+const proto::ServerStatus* find_current_status(const proto::ClusterMap& map, const Observations& observations,
+                                               uint32_t id) {
+  const proto::ServerStatus* status = observations.statuses[id];
+  return status != nullptr && status->map_version() + 1 == map.version() ? status : nullptr;
+}
+
+// All new shards enter one table together, so that no file moves twice. Only a shard with an unresponsive member is
+// left out, and none is left out of the first table.
+bool record_created_shards(proto::ClusterMap& map, const Observations& observations, const ClusterOptions& options) {
+  const auto is_unresponsive = [&](uint32_t id) { return observations.downtimes[id] >= options.removal_timeout; };
+  std::vector<proto::ShardRecord*> created_shards;
+  for (proto::ShardRecord& shard : *map.mutable_shards()) {
+    if (!shard.needs_bootstrap()) continue;
+    const LeaderView leader = find_leader(shard, observations.statuses);
+    // A follower that still recovers would wait for the leader forever if that were lost now.
+    const auto is_ready = [&](const proto::FollowerStatus& follower) {
+      return follower.is_caught_up() || is_unresponsive(follower.server());
+    };
+    if (has_committed_members(shard, leader) && std::ranges::all_of(leader.replica->followers(), is_ready)) {
+      created_shards.push_back(&shard);
+    } else if (map.tables().empty() || std::ranges::none_of(shard.members(), is_unresponsive)) {
+      return false;
+    }
+  }
+  for (proto::ShardRecord* shard : created_shards) shard->set_needs_bootstrap(false);
+  if (!created_shards.empty()) activate_joined_servers(map);
+  return !created_shards.empty();
+}
+
+bool record_drained_shards(proto::ClusterMap& map, const Observations& observations) {
+  bool has_changed = false;
+  for (proto::ShardRecord& shard : *map.mutable_shards()) {
+    if (!is_draining(shard)) continue;
+    const LeaderView leader = find_leader(shard, observations.statuses);
+    if (!has_finished_layout_work(map, leader) || leader.report->state().file_count() != 0) continue;
+    // The replicas of a drained shard move without a check of the space.
+    if (leader.report->state().precopied_bytes() != 0) continue;
+    count_event<"cluster.shard_drained">();
+    shard.set_is_drained(true);
+    has_changed = true;
+  }
+  return has_changed;
+}
+
+bool record_failed_servers(proto::ClusterMap& map, const Observations& observations, const ClusterOptions& options) {
+  const Duration replacement_timeout = map.replacement_timeout_ms() == 0
+                                           ? options.replacement_timeout
+                                           : std::chrono::milliseconds(map.replacement_timeout_ms());
+  const bool may_replace = allows_replacement(map, std::ranges::count_if(map.servers(), [&](const auto& server) {
+                                                return is_usable(server) && observations.downtimes[server.id()] > 0s;
+                                              }));
+  bool has_changed = false;
+  for (proto::ServerRecord& server : *map.mutable_servers()) {
+    if (is_removed(server) || server.is_failed() || server.is_in_maintenance()) continue;
+    const Duration downtime = observations.downtimes[server.id()];
+    if (is_usable(server) ? !may_replace || downtime < replacement_timeout : downtime < options.removal_timeout)
+      continue;
+    count_event<"cluster.server_failed">();
+    server.set_is_failed(true);
+    has_changed = true;
+  }
+  return has_changed;
+}
+
+bool record_returned_servers(proto::ClusterMap& map, const Observations& observations) {
+  bool has_changed = false;
+  for (proto::ServerRecord& server : *map.mutable_servers()) {
+    const proto::ServerStatus* status = find_current_status(map, observations, server.id());
+    if (!server.is_failed() || status == nullptr || status->has_no_blob_disk()) continue;
+    count_event<"cluster.failed_server_returned">();
+    server.set_is_failed(false);
+    has_changed = true;
+  }
+  return has_changed;
+}
+
+// Ignores differences up to a tenth: some file systems report a capacity that varies with their content.
+bool record_capacities(proto::ClusterMap& map, const Observations& observations) {
+  bool has_changed = false;
+  for (proto::ServerRecord& server : *map.mutable_servers()) {
+    const proto::ServerStatus* status = find_current_status(map, observations, server.id());
+    if (status == nullptr || server.is_weight_fixed()) continue;
+    const uint64_t weight = convert_capacity_to_weight(status->capacity_bytes());
+    if (10 * (std::max(weight, server.weight()) - std::min(weight, server.weight())) <= server.weight()) continue;
+    count_event<"cluster.capacity_changed">();
+    server.set_weight(weight);
+    has_changed = true;
+  }
+  return has_changed;
+}
+
+// A server accepts the current map only if its disk is mounted (cluster_map/data_location.h).
+void record_locations(proto::ClusterMap& map, const Observations& observations) {
+  for (proto::ServerRecord& server : *map.mutable_servers()) {
+    const proto::ServerStatus* status = find_current_status(map, observations, server.id());
+    if (status != nullptr && status->has_location()) *server.mutable_location() = status->location();
+  }
+}
+
+bool record_finished_moves(proto::ClusterMap& map, const Observations& observations) {
+  bool has_changed = false;
+  for (proto::ShardRecord* group : list_mutable_groups(map)) {
+    if (!group->is_moving()) continue;
+    const LeaderView leader = find_leader(*group, observations.statuses);
+    if (!has_reached_placement(*group, leader) || leader.server->map_version() + 1 != map.version()) continue;
+    count_event<"cluster.replica_move_finished">();
+    group->set_is_moving(false);
+    group->clear_leaving_members();
+    group->set_settled_version(group->placement_version());
+    group->set_settled_index(std::max(group->settled_index(), leader.replica->last_index()));
+    has_changed = true;
+  }
+  return has_changed;
+}
+
+// The report of a deposed leader can end a move too early. A former member then has entries beyond settled_index and
+// keeps its replica, so the move is repeated.
+void reopen_unfinished_moves(proto::ClusterMap& map, const Observations& observations) {
+  for (const proto::ServerRecord& server : map.servers()) {
+    const proto::ServerStatus* status = find_current_status(map, observations, server.id());
+    if (status == nullptr) continue;
+    for (const proto::ReplicaStatus& replica : status->replicas()) {
+      if (replica.shard() != kMapShard && std::cmp_greater_equal(replica.shard(), map.shards_size())) continue;
+      proto::ShardRecord& group =
+          replica.shard() == kMapShard ? *map.mutable_map_group() : *map.mutable_shards(replica.shard());
+      if (group.is_moving() || contains_id(group.members(), server.id()) || is_replica_obsolete(group, replica))
+        continue;
+      group.set_is_moving(true);
+      group.add_leaving_members(server.id());
+    }
+  }
+}
+
+void record_removed_servers(proto::ClusterMap& map) {
+  for (proto::ServerRecord& server : *map.mutable_servers()) {
+    if (server.membership() != proto::MEMBERSHIP_REMOVING) continue;
+    const bool has_files = std::ranges::any_of(map.shards(), [&](const proto::ShardRecord& shard) {
+      return get_shard_server(shard) == server.id() && !shard.is_drained();
+    });
+    if (has_files) continue;
+    const bool has_replica = std::ranges::any_of(list_groups(map), [&](const proto::ShardRecord* group) {
+      return contains_id(group->members(), server.id()) || contains_id(group->leaving_members(), server.id());
+    });
+    if (has_replica) continue;
+    count_event<"cluster.server_removed">();
+    server.set_membership(proto::MEMBERSHIP_REMOVED);
+  }
+}
+
+}  // namespace
+
+void advance_map(proto::ClusterMap& map, const Observations& observations, const ClusterOptions& options) {
+  map.mutable_map_group()->set_needs_bootstrap(false);
+  bool needs_planning = record_finished_moves(map, observations);
+  needs_planning |= record_drained_shards(map, observations);
+  if (record_created_shards(map, observations, options)) {
+    needs_planning = true;
+    if (!map.tables().empty()) plan_precopy(map, observations.statuses, options);
+  }
+  advance_precopy(map, observations.statuses);
+  if (map.tables().empty() && !needs_planning) return;
+  needs_planning |= record_returned_servers(map, observations);
+  needs_planning |= record_failed_servers(map, observations, options);
+  needs_planning |= record_capacities(map, observations);
+  needs_planning |= unify_failure_domains(map);
+  needs_planning |= std::ranges::any_of(map.shards(), &proto::ShardRecord::lacks_space);
+  if (needs_planning) plan_layout_and_replicas(map, observations.statuses);
+  record_locations(map, observations);
+  reopen_unfinished_moves(map, observations);
+  record_removed_servers(map);
+}
+
+}  // namespace hlfs

@@ -1,0 +1,22 @@
+// The changes that the map leader makes by itself, from what the servers report. Pure functions.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cluster_map/status_queries.h"
+#include "map_service/options.h"
+
+namespace hlfs {
+
+// Both vectors are indexed by server id. A status may be old.
+struct Observations {
+  StatusIndex statuses;
+  std::vector<Duration> downtimes;  // How long each server has not answered, or has had no disk for blobs.
+};
+
+// Records created groups, finished drains and replica moves, failed and returned servers and changed capacities, and
+// plans the consequences. `map` is a copy of the committed map with the next version number.
+void advance_map(proto::ClusterMap& map, const Observations& observations, const ClusterOptions& options);
+
+}  // namespace hlfs

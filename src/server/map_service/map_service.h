@@ -1,0 +1,59 @@
+// What the leader of the map group runs: it polls the servers, commits new versions of the map and broadcasts them.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+
+#include "map_service/map_distributor.h"
+#include "map_service/map_progress.h"
+#include "replication/leadership.h"
+
+namespace hlfs {
+
+// Installs the map that a replica of the map group has applied, if there is one.
+void install_replicated_map(const KeyValueReader& rows, MapCache& maps);
+
+// The references must outlive the service.
+class MapService : public LeaderService {
+ public:
+  MapService(Runtime& runtime, Leadership& leadership, RpcEndpoint& rpc, MapCache& maps, MapDistributor& distributor,
+             const ClusterOptions& options);
+
+  void handle_change(proto::ChangeClusterRequest request, IncomingCall call);
+
+ private:
+  struct ServerState {
+    std::optional<proto::ServerStatus> status;
+    std::optional<Instant> first_failure_time;
+    bool is_being_polled = false;
+  };
+
+  Task<> supervise_servers();
+  void start_polls();
+  void start_poll(ServerId id);
+  Task<> poll_server(ServerId id);
+  Task<> bootstrap_shards(ServerId id, uint64_t incarnation);
+  Observations get_observations();
+
+  Task<> commit_change(proto::ChangeClusterRequest request, IncomingCall call);
+  // Commits and broadcasts the result of `change`, unless it equals the current map.
+  Task<Status> update_map(std::function<Status(proto::ClusterMap&)> change);
+
+  Runtime& runtime_;
+  Leadership& leadership_;
+  RpcEndpoint& rpc_;
+  MapCache& maps_;
+  MapDistributor& distributor_;
+  const ClusterOptions& options_;
+  std::deque<ServerState> servers_;  // Indexed by id.
+  uint32_t next_idle_server_ = 0;
+  Instant next_idle_poll_time_;
+  size_t running_poll_count_ = 0;
+  Notifier polls_finished_;
+  Notifier map_changed_;
+  Semaphore update_mutex_{1};
+  TaskScope tasks_;
+};
+
+}  // namespace hlfs

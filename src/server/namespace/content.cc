@@ -1,0 +1,247 @@
+#include "namespace/content.h"
+
+#include <deque>
+
+#include "common/event_counter.h"
+#include "namespace/extent_reader.h"
+#include "namespace/extents.h"
+
+namespace hlfs {
+namespace {
+
+// What one log entry spends on the key and the blobs of a removed block is below this plus the row's size.
+constexpr size_t kBlockRemovalBytes = 32;
+constexpr size_t kRemovalBytesPerBatchRow = 8 << 10;
+
+// Returns the part of [begin, end) that lies in the block, relative to the block's start.
+std::pair<uint32_t, uint32_t> clip_to_block(uint64_t block_index, uint64_t begin, uint64_t end) {
+  const uint64_t start = block_index * kBlockBytes;
+  return {std::max(begin, start) - start, std::min(end - start, kBlockBytes)};
+}
+
+void replace_block(Batch& rows, Inode& inode, uint64_t block_index, uint32_t begin, uint32_t end,
+                   const proto::Extent* replacement) {
+  std::string key = make_block_key(inode.get_id(), block_index);
+  proto::Attributes& attributes = inode.get_attributes();
+  const auto old_block = attributes.allocated_bytes() == 0 ? proto::Block() : rows.get_or_default<proto::Block>(key);
+  const proto::Block new_block = replace_extents(old_block, begin, end, replacement);
+  attributes.set_allocated_bytes(attributes.allocated_bytes() + count_allocated_bytes(new_block) -
+                                 count_allocated_bytes(old_block));
+  save_block(rows, std::move(key), old_block, new_block);
+}
+
+void scan_blocks_past_size(Batch& rows, const Inode& inode, const RowVisitor& visitor) {
+  rows.scan(make_block_key(inode.get_id(), get_end_block_index(inode)),
+            make_prefix_end(make_file_key(inode.get_id(), FileRow::kBlock)), visitor);
+}
+
+// Erases up to `block_limit` blocks that fit into one log entry, and records in `inode` whether more remain.
+void erase_blocks_past_size(Shard& shard, Batch& rows, Inode& inode, size_t block_limit) {
+  size_t entry_bytes = 0;
+  inode.row.set_has_truncated_blocks(false);
+  scan_blocks_past_size(rows, inode, [&](std::string_view key, std::string_view value) {
+    if (block_limit-- == 0 || entry_bytes >= shard.options.batch_row_count * kRemovalBytesPerBatchRow) {
+      inode.row.set_has_truncated_blocks(true);
+      return false;
+    }
+    entry_bytes += value.size() + kBlockRemovalBytes;
+    save_block(rows, std::string(key), parse_row<proto::Block>(value), {});
+    return true;
+  });
+}
+
+Task<Result<Buffer>> read_current_blob(Shard& shard, proto::BlobReference blob, uint32_t offset, uint32_t length) {
+  co_return convert_blob_deletion(co_await shard.leadership.read_blob(std::move(blob), offset, length));
+}
+
+// Returns the extents of [begin, end), with offsets relative to `begin`.
+proto::ReadExtentsRequest collect_extents(const Shard& shard, Batch& rows, FileId file_id, uint64_t begin,
+                                          uint64_t end) {
+  proto::ReadExtentsRequest request;
+  request.set_shard(shard.id);
+  request.set_length(end - begin);
+  for (uint64_t block_index = begin / kBlockBytes; begin < end && block_index * kBlockBytes < end; ++block_index) {
+    const auto [first, last] = clip_to_block(block_index, begin, end);
+    const auto block = rows.get_or_default<proto::Block>(make_block_key(file_id, block_index));
+    for (const proto::Extent& extent : block.extents()) {
+      if (get_end(extent) <= first || extent.offset() >= last) continue;
+      proto::Extent& slice = *request.add_extents() = slice_extent(extent, first, last);
+      slice.set_offset(block_index * kBlockBytes + std::max(first, extent.offset()) - begin);
+    }
+  }
+  return request;
+}
+
+}  // namespace
+
+Status check_free_space(const Shard& shard) {
+  if (!shard.leadership.is_full()) return {};
+  count_event<"shard.refused_when_full">();
+  return make_error(ErrorCode::kNoSpace, "shard {} has no free space", shard.id);
+}
+
+Status validate_write(uint64_t offset, size_t length) {
+  if (length > kBlockBytes) return make_error(ErrorCode::kTooLarge, "length={} exceeds {} bytes", length, kBlockBytes);
+  if (offset > kMaximumFileBytes - length) return make_error(ErrorCode::kFileTooLarge);
+  return {};
+}
+
+Status check_regular_file(const Inode& inode) {
+  if (inode.row.attributes().type() == proto::FILE_TYPE_REGULAR) return {};
+  if (inode.is_directory()) return make_error(ErrorCode::kIsDirectory);
+  return make_error(ErrorCode::kInvalidArgument, "file_id={} is not a regular file", inode.get_id());
+}
+
+Task<Result<StoredData>> store_data(Shard& shard, Buffer data) {
+  StoredData stored;
+  stored.extent.set_length(static_cast<uint32_t>(data.size()));
+  if (data.size() <= shard.options.inline_write_bytes) {
+    stored.extent.set_inline_data(data.data(), data.size());
+    co_return stored;
+  }
+  HLFS_CO_TRY_ASSIGN(Upload upload, co_await shard.leadership.upload_blob(std::move(data), /*is_move=*/false));
+  *stored.extent.mutable_blob() = std::move(upload.blob);
+  stored.registration = std::move(upload.registration);
+  co_return stored;
+}
+
+void insert_data(Batch& rows, Inode& inode, uint64_t offset, const StoredData& data) {
+  proto::Extent extent = data.extent;
+  extent.set_offset(offset % kBlockBytes);
+  HLFS_CHECK(get_end(extent) <= kBlockBytes, "offset={} length={}", offset, extent.length());
+  if (extent.has_blob()) rows.add_blob(extent.blob());
+  replace_block(rows, inode, offset / kBlockBytes, extent.offset(), get_end(extent), &extent);
+  inode.get_attributes().set_size(std::max(inode.get_attributes().size(), offset + extent.length()));
+}
+
+uint64_t remove_data(Shard& shard, Batch& rows, Inode& inode, uint64_t begin, uint64_t end) {
+  end = std::min(end, inode.get_attributes().size());
+  if (begin >= end) return begin;
+  std::deque<std::pair<uint64_t, size_t>> blocks;
+  size_t entry_bytes = 0;
+  uint64_t hole_begin = begin;
+  rows.scan(make_block_key(inode.get_id(), begin / kBlockBytes),
+            make_block_key(inode.get_id(), (end - 1) / kBlockBytes + 1),
+            [&](std::string_view key, std::string_view value) {
+              entry_bytes += blocks.emplace_back(parse_block_key(key), value.size() + kBlockRemovalBytes).second;
+              while (blocks.size() > 1 && entry_bytes > shard.options.batch_row_count * kRemovalBytesPerBatchRow) {
+                entry_bytes -= blocks.front().second;
+                blocks.pop_front();
+                hole_begin = blocks.front().first * kBlockBytes;
+              }
+              return true;
+            });
+  for (const auto& [block_index, row_bytes] : blocks) {
+    const auto [first, last] = clip_to_block(block_index, begin, end);
+    replace_block(rows, inode, block_index, first, last, nullptr);
+  }
+  return hole_begin;
+}
+
+void resize_data(Shard& shard, Batch& rows, Inode& inode, uint64_t size) {
+  proto::Attributes& attributes = inode.get_attributes();
+  const bool removes_data = size < attributes.size() && attributes.allocated_bytes() > 0;
+  attributes.set_size(size);
+  if (!removes_data) return;
+  if (size % kBlockBytes != 0) replace_block(rows, inode, size / kBlockBytes, size % kBlockBytes, kBlockBytes, nullptr);
+  if (size == 0) {
+    attributes.set_allocated_bytes(0);
+  } else {
+    scan_blocks_past_size(rows, inode, [&](std::string_view /*key*/, std::string_view value) {
+      attributes.set_allocated_bytes(attributes.allocated_bytes() -
+                                     count_allocated_bytes(parse_row<proto::Block>(value)));
+      return true;
+    });
+  }
+  // The client waits for this entry, so it has at most one batch of rows, including the inode.
+  erase_blocks_past_size(shard, rows, inode, shard.options.batch_row_count - 1);
+}
+
+Task<> delete_truncated_blocks(Shard& shard, Batch& rows, Inode& inode) {
+  count_event<"content.truncated_blocks_deleted">();
+  erase_blocks_past_size(shard, rows, inode, SIZE_MAX);
+  inode.save(rows);
+  rows.propose_writes();
+  co_await rows.wait_until_committed();
+}
+
+std::optional<Buffer> read_inline_content(Batch& rows, const Inode& inode) {
+  const proto::Attributes& attributes = inode.row.attributes();
+  if (attributes.type() != proto::FILE_TYPE_REGULAR || attributes.size() > kBlockBytes) return std::nullopt;
+  auto block = rows.get_or_default<proto::Block>(make_block_key(inode.get_id(), 0));
+  if (count_inline_bytes(block) != attributes.size()) return std::nullopt;
+  if (block.extents_size() == 1) return Buffer(std::move(*block.mutable_extents(0)->mutable_inline_data()));
+  std::string content;
+  for (const proto::Extent& extent : block.extents()) content += extent.inline_data();
+  return Buffer(std::move(content));
+}
+
+Result<Buffer> convert_blob_deletion(Result<Buffer> data) {
+  if (!has_error(data, ErrorCode::kNotFound)) return data;
+  count_event<"content.blob_deleted_during_read">();
+  return make_error(ErrorCode::kConflict, "the content changed during the read");
+}
+
+Task<Result<Buffer>> read_extent(Shard& shard, proto::Extent extent) {
+  if (!extent.has_blob()) co_return Buffer(std::move(*extent.mutable_inline_data()));
+  co_return co_await read_current_blob(shard, extent.blob(), extent.blob_offset(), extent.length());
+}
+
+Task<Status> handle_read(Shard& shard, Request& request, bool has_read_backlog) {
+  const proto::Read& message = request.message.read();
+  HLFS_CO_TRY(validate_write(0, message.length()));
+  HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_readable_inode(shard, request.rows, FileId{message.file_id()}));
+  HLFS_CO_TRY(check_regular_file(inode));
+  const uint64_t begin = std::min(message.offset(), inode.get_attributes().size());
+  const uint64_t end = std::min(begin + message.length(), inode.get_attributes().size());
+  proto::ReadExtentsRequest extents = collect_extents(shard, request.rows, inode.get_id(), begin, end);
+  co_await request.rows.wait_until_committed();
+  const bool should_delegate = has_read_backlog && message.may_delegate() &&
+                               extents.length() > shard.options.inline_write_bytes &&
+                               std::ranges::any_of(extents.extents(), &proto::Extent::has_blob);
+  if (const std::optional<ServerId> follower =
+          should_delegate ? shard.leadership.select_reading_follower() : std::nullopt) {
+    count_event<"content.read_delegated">();
+    request.reply.mutable_delegated_read()->set_server(*follower);
+    request.reply.mutable_delegated_read()->mutable_request()->Swap(&extents);
+  } else {
+    const BlobReader read_blob = std::bind_front(read_current_blob, std::ref(shard));
+    HLFS_CO_TRY_ASSIGN(GatheredPayload payload, co_await read_extents(std::move(extents), read_blob));
+    request.reply_payload = std::move(payload.head);
+    request.reply_payload_tail = std::move(payload.tail);
+  }
+  request.reply.mutable_attributes()->Swap(&inode.get_attributes());
+  co_return Status{};
+}
+
+Task<Status> handle_seek(Shard& shard, Request& request) {
+  const proto::Seek& message = request.message.seek();
+  const FileId file_id{message.file_id()};
+  HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_readable_inode(shard, request.rows, file_id));
+  HLFS_CO_TRY(check_regular_file(inode));
+  const proto::Attributes& attributes = inode.get_attributes();
+  if (message.offset() >= attributes.size()) co_return make_error(ErrorCode::kPastEndOfFile);
+  if (attributes.allocated_bytes() == attributes.size()) {
+    request.reply.mutable_seek()->set_offset(message.finds_hole() ? attributes.size() : message.offset());
+    co_return Status{};
+  }
+  uint64_t offset = message.offset();
+  bool is_found = false;
+  request.rows.scan(make_block_key(file_id, offset / kBlockBytes), make_block_key(file_id, get_end_block_index(inode)),
+                    [&](std::string_view key, std::string_view value) {
+                      const uint64_t start = parse_block_key(key) * kBlockBytes;
+                      const auto block = parse_row<proto::Block>(value);
+                      for (const proto::Extent& extent : block.extents()) {
+                        if (is_found || start + get_end(extent) <= offset) continue;
+                        is_found = !message.finds_hole() || start + extent.offset() > offset;
+                        if (!message.finds_hole()) offset = std::max(offset, start + extent.offset());
+                        if (!is_found) offset = start + get_end(extent);
+                      }
+                      return !is_found;
+                    });
+  if (!is_found && !message.finds_hole()) co_return make_error(ErrorCode::kPastEndOfFile);
+  request.reply.mutable_seek()->set_offset(offset);
+  co_return Status{};
+}
+
+}  // namespace hlfs

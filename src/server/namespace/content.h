@@ -1,0 +1,56 @@
+// The content of files: storing, reading and removing the extents of their blocks.
+#pragma once
+
+#include <limits>
+
+#include "namespace/inode.h"
+#include "shard/request.h"
+
+namespace hlfs {
+
+inline constexpr uint64_t kMaximumFileBytes = std::numeric_limits<int64_t>::max();
+
+// Fails with kNoSpace if the shard's disks have only their reserve left.
+Status check_free_space(const Shard& shard);
+// Fails with kTooLarge for more than a block of data, and with kFileTooLarge past kMaximumFileBytes.
+Status validate_write(uint64_t offset, size_t length);
+// Fails with kIsDirectory or kInvalidArgument.
+Status check_regular_file(const Inode& inode);
+
+// Bytes that a log entry can reference: inline, or in a blob that is already durable.
+struct StoredData {
+  proto::Extent extent;  // Its offset is not set.
+  ScopeGuard registration;
+};
+
+// Suspends only if it uploads a blob.
+Task<Result<StoredData>> store_data(Shard& shard, Buffer data);
+// Puts `data` at `offset`, within one block, and updates the size and allocated_bytes of `inode`.
+void insert_data(Batch& rows, Inode& inode, uint64_t offset, const StoredData& data);
+
+// Makes [begin, end) a hole. One log entry holds a bounded number of blocks: with more, it removes only the last ones.
+// Returns the offset from which the range is now a hole, which is `begin` if it has finished.
+uint64_t remove_data(Shard& shard, Batch& rows, Inode& inode, uint64_t begin, uint64_t end);
+
+// Sets the size in one log entry. The blocks past it, beyond the first batch, become truncated blocks.
+// This function, insert_data() and remove_data() require an inode without truncated blocks.
+void resize_data(Shard& shard, Batch& rows, Inode& inode, uint64_t size);
+// Deletes the truncated blocks that fit into one log entry, and waits for that entry. `inode` is then outdated.
+Task<> delete_truncated_blocks(Shard& shard, Batch& rows, Inode& inode);
+// Returns the index of the first block that lies entirely past the size.
+inline uint64_t get_end_block_index(const Inode& inode) {
+  return (inode.row.attributes().size() + kBlockBytes - 1) / kBlockBytes;
+}
+
+// Returns the whole content of a regular file that has no blob and at most one block.
+std::optional<Buffer> read_inline_content(Batch& rows, const Inode& inode);
+// Returns the bytes of `extent`. Fails with kConflict if a later command has deleted its blob.
+Task<Result<Buffer>> read_extent(Shard& shard, proto::Extent extent);
+// Returns the result of a blob's read, with kConflict instead of kNotFound: a write has replaced the blob.
+Result<Buffer> convert_blob_deletion(Result<Buffer> data);
+
+// With `has_read_backlog` (see RpcEndpoint), the replicas take turns to send the content of blobs.
+Task<Status> handle_read(Shard& shard, Request& request, bool has_read_backlog);
+Task<Status> handle_seek(Shard& shard, Request& request);
+
+}  // namespace hlfs

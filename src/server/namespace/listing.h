@@ -1,0 +1,53 @@
+// A holder's part of a snapshot listing; proto/shard.proto has the protocol.
+#pragma once
+
+#include <boost/unordered_map.hpp>
+#include <memory>
+
+#include "namespace/namespace_shard.h"
+#include "shard/request.h"
+
+namespace hlfs {
+
+class ListingService {
+ public:
+  explicit ListingService(NamespaceShard& shard) : shard_(shard) {}
+
+  Task<Status> handle_begin(Request& request);
+  Status handle_confirm(Request& request);
+  Status handle_continue(Request& request);
+
+ private:
+  // Delays the writers of one directory for the listers that share it, for a bounded time. It is then followed by a
+  // gap of the same length, so that writers get at least half of the time.
+  struct Barrier {
+    int lister_count = 0;
+    bool is_in_gap = false;
+    Future<bool> became_ready;
+    Notifier unused;
+    Notifier ended;
+  };
+  struct Listing {
+    Listing(NamespaceShard& shard, FileId id)
+        : directory_id(id), watch(shard.entry_watchers, id), expiry_timer(shard.runtime) {}
+
+    FileId directory_id;
+    ChangeWatch watch;
+    std::unique_ptr<RangeSnapshot> snapshot;  // Only if there is more than one page.
+    ScopeGuard barrier_share;
+    Timer expiry_timer;
+  };
+
+  Task<ScopeGuard> join_barrier(FileId directory_id);
+  Task<> run_barrier(FileId directory_id, std::shared_ptr<Barrier> barrier);
+  RowVisitor make_page_builder(proto::ListingPage& page) const;
+  void restore_snapshot(Request& request);
+  void restart_expiry(uint64_t listing_id, Duration timeout);
+
+  NamespaceShard& shard_;
+  boost::unordered_map<FileId, std::shared_ptr<Barrier>> barriers_;
+  boost::unordered_map<uint64_t, Listing> listings_;
+  TaskScope tasks_;
+};
+
+}  // namespace hlfs

@@ -1,0 +1,116 @@
+#include "namespace/lookup.h"
+
+#include "common/event_counter.h"
+#include "namespace/content.h"
+#include "namespace/directory_times.h"
+#include "namespace/entries.h"
+#include "namespace/inode.h"
+#include "namespace/widening_triggers.h"
+
+namespace hlfs {
+namespace {
+
+proto::MigrationState get_migration_state(NamespaceShard& shard, Batch& rows, const Inode& inode) {
+  if (shard.active_moves.contains(inode.get_id())) return shard.active_moves.get_move(inode.get_id()).state;
+  if (rows.get_or_default<proto::Placement>(make_placement_key(inode.get_id())).misplaced_queue() != 0) {
+    return proto::MIGRATION_STATE_MISPLACED;
+  }
+  const bool is_repairing = rows.contains(make_queue_key(Queue::kRepair, {inode.row.arrival_index(), inode.get_id()}));
+  return is_repairing ? proto::MIGRATION_STATE_REPAIRING : proto::MIGRATION_STATE_PLACED;
+}
+
+// The stat of a heavily linked file does not wait for its latest link. A directory is always read as proposed,
+// because its leases are revoked only until a change is proposed.
+std::optional<Inode> find_inode_to_read(Request& request, FileId file_id) {
+  if (!request.message.has_request_id() &&
+      request.rows.may_ignore_pending_writes(make_file_key(file_id, FileRow::kInode))) {
+    request.rows.set_ignores_pending_writes(true);
+    if (std::optional<Inode> inode = Inode::find(request.rows, file_id); inode && !inode->is_directory()) {
+      count_event<"inode.read_before_pending_change">();
+      return inode;
+    }
+    request.rows.set_ignores_pending_writes(false);
+  }
+  return Inode::find(request.rows, file_id);
+}
+
+void reply_with_name(NamespaceShard& shard, Request& request, FileId directory_id) {
+  request.rows.scan_prefix(make_file_key(directory_id, FileRow::kName), [&](std::string_view key, std::string_view) {
+    request.reply.mutable_lookup()->set_name(parse_name_key(key).name);
+    return false;
+  });
+  if (request.reply.lookup().lease_ms() == 0)
+    shard.leases.add_observer(directory_id, request.message.client_id(), request.call.get_channel());
+}
+
+void reply_with_holders(Request& request, FileId directory_id) {
+  request.rows.scan_prefix(make_file_key(directory_id, FileRow::kGrant), [&](std::string_view key, std::string_view) {
+    request.reply.mutable_lookup()->add_holders(parse_grant_key(key));
+    return true;
+  });
+}
+
+void reply_with_inode(NamespaceShard& shard, Request& request, Inode& inode, const proto::ReadOptions& options) {
+  if (inode.is_directory()) {
+    if (options.requests_holders()) reply_with_holders(request, inode.get_id());
+    if (options.requests_lease() && inode.has_name()) {
+      request.reply.mutable_lookup()->set_lease_ms(issue_directory_lease(shard, request, inode.get_id()));
+    }
+    if (options.requests_name()) reply_with_name(shard, request, inode.get_id());
+  } else if (options.content_limit() > 0 && inode.get_attributes().size() <= options.content_limit()) {
+    if (std::optional<Buffer> content = read_inline_content(request.rows, inode)) {
+      request.reply.mutable_lookup()->set_has_content(true);
+      request.reply_payload = std::move(*content);
+    }
+  }
+  if (options.requests_migration_state())
+    request.reply.mutable_lookup()->set_migration_state(get_migration_state(shard, request.rows, inode));
+  request.reply.mutable_attributes()->Swap(&inode.get_attributes());
+}
+
+}  // namespace
+
+uint32_t issue_directory_lease(NamespaceShard& shard, const Request& request, FileId directory_id) {
+  const Duration duration = shard.leases.issue_lease(directory_id, request.message.client_id(),
+                                                     request.call.get_channel(), request.message.time());
+  return static_cast<uint32_t>(duration / 1ms);
+}
+
+Task<Status> handle_lookup(NamespaceShard& shard, Request& request) {
+  const proto::Lookup& message = request.message.lookup();
+  HLFS_CO_TRY_ASSIGN(const EntryAddress address, EntryAddress::create(message.name()));
+  const EntryAccess access = message.expects_create() ? EntryAccess::kReadBeforeCreate : EntryAccess::kRead;
+  HLFS_CO_TRY(co_await wait_for_entry(shard, request.rows, address, access));
+  // A mover's lookup is no load: it would start new moves after `rebalance wait` has counted the remaining ones.
+  if (request.call.get_role() < Role::kServer) shard.widening.count_request(address.directory_id, address.hash);
+  auto entry = request.rows.get<proto::Entry>(address.key);
+  if (!entry) co_return make_error(ErrorCode::kNotFound);
+  const FileId file_id{entry->file_id()};
+  if (entry->home() == shard.id && shard.locks.is_readable(make_inode_lock(file_id))) {
+    if (std::optional<Inode> inode = find_inode_to_read(request, file_id)) {
+      reply_with_inode(shard, request, *inode, message.options());
+    }
+  }
+  *request.reply.mutable_lookup()->mutable_entry() = std::move(*entry);
+  co_return Status{};
+}
+
+Task<Status> handle_get_attributes(NamespaceShard& shard, Request& request) {
+  const proto::GetAttributes& message = request.message.get_attributes();
+  const FileId file_id{message.file_id()};
+  HLFS_CO_TRY(co_await shard.locks.wait_until_readable(make_inode_lock(file_id)));
+  std::optional<Inode> inode = find_inode_to_read(request, file_id);
+  if (!inode) co_return make_missing_inode_error(shard, request.rows, file_id);
+  if (inode->is_directory() && merge_entry_changes(*inode, message.entry_changes())) {
+    HLFS_CO_TRY_ASSIGN(inode, co_await wait_for_writable_inode(shard, request.rows, file_id));
+    count_event<"inode.entry_changes_merged">();
+    merge_entry_changes(*inode, message.entry_changes());
+    inode->save(request.rows);
+    request.rows.propose_writes();
+  }
+  if (message.has_name()) HLFS_CO_TRY(check_name(request.rows, file_id, message.name()));
+  reply_with_inode(shard, request, *inode, message.options());
+  co_return Status{};
+}
+
+}  // namespace hlfs

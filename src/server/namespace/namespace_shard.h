@@ -1,0 +1,38 @@
+#pragma once
+
+#include "namespace/active_moves.h"
+#include "namespace/range_acquirer.h"
+#include "namespace/running_writes.h"
+#include "namespace/widening_triggers.h"
+#include "shard/change_watch.h"
+#include "shard/handle_table.h"
+#include "shard/lease_table.h"
+#include "shard/shard.h"
+
+namespace hlfs {
+
+// Adds what the file system's operations keep in memory for one term. Code that needs only rows and locks takes a
+// Shard.
+struct NamespaceShard : Shard {
+  NamespaceShard(Leadership& shard_leadership, RpcEndpoint& rpc, Router& shard_router,
+                 const ShardOptions& shard_options)
+      : Shard(shard_leadership, shard_router, shard_options),
+        leases(runtime, rpc, leadership, options.directory_lease_duration, may_have_directories()),
+        handles(runtime, rpc, options.handle_timeout) {}
+
+  LeaseTable leases;
+  HandleTable handles;
+  ChangeWatchers entry_watchers;  // Notified when a directory's entries change or get an intent.
+  RangeAcquirer ranges{*this};
+  ActiveMoves active_moves;
+  RunningWrites running_writes;
+  WideningTriggers widening{*this};
+
+ private:
+  // An earlier leader may have served a directory whose arrival is durable only as an intent.
+  bool may_have_directories() {
+    return read_state().directory_count() > 0 || Batch(store).contains_prefix(kIntentPrefix);
+  }
+};
+
+}  // namespace hlfs

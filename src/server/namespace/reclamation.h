@@ -1,0 +1,57 @@
+// Frees the rows and blobs of files that this shard no longer has: orphans, moved files and abandoned moves. Also
+// frees the blocks that truncations have left.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "namespace/inode.h"
+#include "namespace/namespace_shard.h"
+#include "shard/queue_worker.h"
+#include "shard/request.h"
+
+namespace hlfs {
+
+// Erases a bounded number of the file's rows other than its inode, with their blobs. Returns true if none is left.
+// With `cursor`, begins at that key and advances it, so that repeated calls do not scan the erased rows again.
+bool erase_file_rows(Shard& shard, Batch& rows, FileId file_id, std::string* cursor = nullptr);
+// Erases the inode, and leaves the rows that do not fit into this log entry as a residue.
+void erase_file(NamespaceShard& shard, Batch& rows, Inode& inode);
+
+// Marks the file's rows as staged by `move_id`, or as awaiting deletion if that is 0.
+void put_residue(Batch& rows, FileId file_id, uint64_t move_id);
+void erase_residue(Batch& rows, FileId file_id);
+
+class Reclaimer {
+ public:
+  explicit Reclaimer(NamespaceShard& shard);
+
+  // Keeps the rows that a move has staged until the guard is destroyed, and for a timeout afterwards.
+  ScopeGuard protect_staged_rows(FileId file_id);
+  void erase_staging(FileId file_id);
+
+  Task<Status> handle_drop_forward(Request& request);
+
+ private:
+  struct Staging {
+    int request_count = 0;
+    Instant expiry;
+  };
+
+  Task<Status> delete_orphan(QueueItem item);
+  Task<Status> delete_residue(FileId file_id);
+  Task<Status> finish_truncation(FileId file_id);
+  Task<Status> notify_birth_shard(FileId file_id);
+
+  NamespaceShard& shard_;
+  boost::unordered_flat_map<FileId, Staging> stagings_;
+  Semaphore orphan_concurrency_{256};
+  Semaphore residue_concurrency_{4};
+  Semaphore tombstone_concurrency_{512};
+  Semaphore truncation_concurrency_{1};
+  QueueWorker orphans_;
+  QueueWorker residues_;
+  QueueWorker tombstones_;
+  QueueWorker truncations_;
+};
+
+}  // namespace hlfs

@@ -1,0 +1,205 @@
+#include "namespace/writes.h"
+
+#include <sys/stat.h>
+
+#include "common/event_counter.h"
+#include "namespace/content.h"
+#include "namespace/file_locks.h"
+#include "namespace/masked_write.h"
+#include "namespace/widening_triggers.h"
+
+namespace hlfs {
+namespace {
+
+// Returns an inode without truncated blocks, which a larger size would make visible again.
+Task<Result<Inode>> wait_for_file(NamespaceShard& shard, Request& request, FileId file_id, bool requires_lock) {
+  while (true) {
+    HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_writable_inode(shard, request.rows, file_id));
+    if (requires_lock) HLFS_CO_TRY(check_holds_lock(request, file_id));
+    if (!inode.row.has_truncated_blocks()) co_return inode;
+    co_await delete_truncated_blocks(shard, request.rows, inode);
+  }
+}
+
+// A buffered write has a `time` in the past. Both times still increase, unless modify_time was set to the future.
+void record_content_change(NamespaceShard& shard, const Request& request, Inode& inode,
+                           std::optional<Timestamp> time = {}) {
+  if (!time) time = shard.router.get_clock().generate_timestamp();
+  proto::Attributes& attributes = inode.get_attributes();
+  attributes.set_modify_time(std::max(*time, std::min(attributes.modify_time(), attributes.change_time()) + 1));
+  inode.record_change(*time);
+  attributes.set_data_version(attributes.data_version() + 1);
+  shard.handles.announce_change(inode.get_id(), request.message.client_id());
+}
+
+// The shard's clock has observed that of the client, so it limits only a client whose clock is far ahead.
+Timestamp get_write_time(NamespaceShard& shard, const proto::Write& message) {
+  const Timestamp now = shard.router.get_clock().generate_timestamp();
+  return message.has_write_time() ? std::min(message.write_time(), now) : now;
+}
+
+void commit_inode(NamespaceShard& shard, Request& request, Inode& inode) {
+  if (shard.active_moves.contains(inode.get_id())) count_event<"race.write_during_move">();
+  inode.save(request.rows);
+  shard.router.get_clock().observe_timestamp(inode.get_attributes().change_time());
+  request.reply.set_time(std::max(request.get_time(), inode.get_attributes().change_time()));
+  request.reply.mutable_attributes()->Swap(&inode.get_attributes());
+  request.propose_outcome();
+}
+
+// Commits one step of a hole that is too large for one log entry.
+Task<> commit_partial_removal(NamespaceShard& shard, Request& request, Inode& inode) {
+  count_event<"content.removal_split">();
+  record_content_change(shard, request, inode);
+  inode.save(request.rows);
+  request.rows.propose_writes();
+  co_await request.rows.wait_until_committed();
+}
+
+void apply_attributes(const proto::SetAttributes& message, Inode& inode) {
+  proto::Attributes& attributes = inode.get_attributes();
+  const Timestamp now = attributes.change_time();
+  if (message.has_mode()) attributes.set_mode(message.mode() & ALLPERMS);
+  if (message.has_user_id()) attributes.set_user_id(message.user_id());
+  if (message.has_group_id()) attributes.set_group_id(message.group_id());
+  if (message.has_access_time()) attributes.set_access_time(message.access_time());
+  if (message.sets_access_time_to_now()) attributes.set_access_time(now);
+  if (!message.has_modify_time() && !message.sets_modify_time_to_now()) return;
+  attributes.set_modify_time(message.sets_modify_time_to_now() ? now : message.modify_time());
+  if (inode.is_directory()) inode.row.set_times_set_at(now);
+}
+
+// Returns the first block of [offset, offset + length) that needs compaction.
+std::optional<uint64_t> find_fragmented_block(Compactor& compactor, Batch& rows, Inode& inode, uint64_t offset,
+                                              size_t length) {
+  const uint64_t end = std::min(offset + length, inode.get_attributes().size());
+  for (uint64_t index = offset / kBlockBytes; index * kBlockBytes < end; ++index) {
+    if (compactor.needs_compaction(rows.get_or_default<proto::Block>(make_block_key(inode.get_id(), index))))
+      return index;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& request) {
+  const proto::Write& message = request.message.write();
+  Buffer data = request.call.get_payload();
+  std::optional<MaskedWrite> masked_write;
+  if (!message.byte_mask().empty()) masked_write.emplace(message, data);
+  std::vector<StoredData> pieces;  // One for each block that the write touches.
+  ScopeGuard registration;
+  if (!message.is_append() && !data.empty()) {
+    registration = shard.running_writes.add_write(FileId{message.file_id()}, message.offset() + data.size());
+  }
+  // Each suspension restarts the loop, because the size, and with it the offset of an append, may have changed.
+  while (true) {
+    HLFS_CO_TRY_ASSIGN(Inode inode,
+                       co_await wait_for_file(shard, request, FileId{message.file_id()}, message.requires_lock()));
+    HLFS_CO_TRY(check_regular_file(inode));
+    uint64_t offset = message.is_append() ? inode.get_attributes().size() : message.offset();
+    HLFS_CO_TRY(validate_write(offset, data.size()));
+    if (data.empty()) {
+      *request.reply.mutable_attributes() = inode.get_attributes();
+      co_return Status{};
+    }
+    const bool awaits_predecessor = message.has_predecessor() && offset > inode.get_attributes().size();
+    // A predecessor that has not started may need this request's transfer budget, or never arrive.
+    if (awaits_predecessor && shard.running_writes.find_write(inode.get_id(), offset) == nullptr) {
+      co_return make_error(ErrorCode::kPastEndOfFile);
+    }
+    if (const auto block_index = find_fragmented_block(compactor, request.rows, inode, offset, data.size())) {
+      HLFS_CO_TRY(co_await compactor.compact_block(inode.get_id(), *block_index));
+      continue;
+    }
+    if (masked_write && !masked_write->is_merge_current(request.rows)) {
+      HLFS_CO_TRY_ASSIGN(data, co_await masked_write->merge_content(shard, request.rows));
+      pieces.clear();
+      continue;
+    }
+    const size_t first_length = std::min<size_t>(data.size(), kBlockBytes - offset % kBlockBytes);
+    if (pieces.empty() || pieces.front().extent.length() != first_length) {
+      HLFS_CO_TRY(check_free_space(shard));
+      pieces.clear();
+      for (const Buffer& piece : {data.get_slice(0, first_length), data.get_slice(first_length)}) {
+        if (piece.empty()) continue;
+        HLFS_CO_TRY_ASSIGN(StoredData stored, co_await store_data(shard, piece));
+        pieces.push_back(std::move(stored));
+      }
+      if (std::ranges::any_of(pieces, [](const StoredData& piece) { return piece.extent.has_blob(); })) continue;
+    }
+    if (awaits_predecessor) {
+      count_event<"content.write_waited_for_predecessor">();
+      Notifier* const predecessor = shard.running_writes.find_write(inode.get_id(), offset);
+      HLFS_CHECK(predecessor != nullptr, "the write at offset={} was suspended after its check", offset);
+      co_await predecessor->wait();
+      continue;
+    }
+    const uint64_t old_bytes = inode.get_attributes().allocated_bytes();
+    for (const StoredData& piece : pieces) {
+      insert_data(request.rows, inode, offset, piece);
+      offset += piece.extent.length();
+    }
+    if (masked_write) record_mapped_write(request, inode.get_id(), message.offset(), message.byte_mask());
+    record_content_change(shard, request, inode, get_write_time(shard, message));
+    if (message.has_later_changes()) inode.record_change(shard.router.get_clock().generate_timestamp());
+    apply_attributes(message.later_changes(), inode);
+    count_written_bytes(shard, request.rows, inode.get_id(), old_bytes, inode.get_attributes().allocated_bytes());
+    commit_inode(shard, request, inode);
+    co_return Status{};
+  }
+}
+
+Task<Status> handle_punch_hole(NamespaceShard& shard, Compactor& compactor, Request& request) {
+  const proto::PunchHole& message = request.message.punch_hole();
+  const uint64_t begin = std::min(message.offset(), kMaximumFileBytes);
+  uint64_t end = begin + std::min(message.length(), kMaximumFileBytes);
+  while (true) {
+    HLFS_CO_TRY_ASSIGN(Inode inode,
+                       co_await wait_for_file(shard, request, FileId{message.file_id()}, message.requires_lock()));
+    HLFS_CO_TRY(check_regular_file(inode));
+    if (const auto block_index = find_fragmented_block(compactor, request.rows, inode, begin, 1)) {
+      HLFS_CO_TRY(co_await compactor.compact_block(inode.get_id(), *block_index));
+      continue;
+    }
+    end = remove_data(shard, request.rows, inode, begin, end);
+    if (end == begin) {
+      record_content_change(shard, request, inode);
+      commit_inode(shard, request, inode);
+      co_return Status{};
+    }
+    co_await commit_partial_removal(shard, request, inode);
+  }
+}
+
+Task<Status> handle_set_attributes(NamespaceShard& shard, Request& request) {
+  const proto::SetAttributes& message = request.message.set_attributes();
+  const FileId file_id{message.file_id()};
+  HLFS_CO_TRY(validate_write(std::max(message.size(), message.minimum_size()), 0));
+  const bool changes_access = message.has_mode() || message.has_user_id() || message.has_group_id();
+  std::optional<ScopeGuard> lease_revocation;
+  while (true) {
+    HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_file(shard, request, file_id, message.requires_lock()));
+    if (message.has_size() || message.has_minimum_size()) HLFS_CO_TRY(check_regular_file(inode));
+    const bool sets_modify_time = message.has_modify_time() || message.sets_modify_time_to_now();
+    if (sets_modify_time && inode.is_directory() && !message.has_merged_entry_changes())
+      co_return make_error(ErrorCode::kIsDirectory);
+    if (inode.is_directory() && changes_access && !lease_revocation) {
+      lease_revocation = co_await shard.leases.revoke(file_id);
+      continue;
+    }
+    const uint64_t old_size = inode.get_attributes().size();
+    const uint64_t new_size = std::max(message.has_size() ? message.size() : old_size, message.minimum_size());
+    resize_data(shard, request.rows, inode, new_size);
+    if (message.has_size() || new_size != old_size) {
+      record_content_change(shard, request, inode);
+    } else {
+      inode.record_change(shard.router.get_clock().generate_timestamp());
+    }
+    apply_attributes(message, inode);
+    commit_inode(shard, request, inode);
+    co_return Status{};
+  }
+}
+
+}  // namespace hlfs

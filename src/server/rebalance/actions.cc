@@ -1,0 +1,225 @@
+#include "rebalance/actions.h"
+
+#include "common/event_counter.h"
+#include "namespace/content.h"
+#include "namespace/directory_times.h"
+#include "namespace/entries.h"
+
+namespace hlfs {
+namespace {
+
+void scan_buckets(Batch& rows, FileId directory_id, const BucketSet& buckets, const RowVisitor& visitor) {
+  if (rows.get_or_default<proto::Range>(make_range_key(directory_id)).entry_count() == 0) return;
+  bool is_running = true;
+  for (const BucketRun& run : buckets.get_runs()) {
+    rows.scan(make_bucket_key(directory_id, run.begin), make_bucket_key(directory_id, run.end),
+              [&](std::string_view key, std::string_view value) { return is_running = visitor(key, value); });
+    if (!is_running) return;
+  }
+}
+
+// Returns the first buckets of `buckets`, up to the one in which the entry count reaches `entry_limit`. Subtracts
+// that count from `entry_limit`.
+BucketSet select_batch(Batch& rows, FileId directory_id, const BucketSet& buckets, size_t& entry_limit) {
+  if (entry_limit == 0) return {};
+  Bucket end = kBucketCount;
+  scan_buckets(rows, directory_id, buckets, [&](std::string_view key, std::string_view /*value*/) {
+    if (--entry_limit == 0) end = get_bucket(parse_entry_hash(key)) + 1;
+    return entry_limit > 0;
+  });
+  return buckets & BucketSet(0, end);
+}
+
+FileId get_file_id(const proto::Action::InstallInode& action) { return FileId{action.inode().attributes().file_id()}; }
+
+}  // namespace
+
+bool is_rebalance_action(const proto::Action& action) {
+  return action.has_group() || action.has_release_buckets() || action.has_adopt_buckets() ||
+         action.has_install_inode() || action.has_set_forward();
+}
+
+LockSet RebalanceActions::get_locks(const proto::Action& action) {
+  switch (action.kind_case()) {
+    case proto::Action::kReleaseBuckets:
+      return make_bucket_locks(FileId{action.release_buckets().directory_id()},
+                               BucketSet(action.release_buckets().buckets()));
+    case proto::Action::kAdoptBuckets:
+      return make_bucket_locks(FileId{action.adopt_buckets().directory_id()},
+                               BucketSet(action.adopt_buckets().buckets()));
+    case proto::Action::kInstallInode:
+      return {make_inode_lock(get_file_id(action.install_inode()))};
+    case proto::Action::kSetForward:
+      return {make_inode_lock(FileId{action.set_forward().file_id()})};
+    case proto::Action::kGroup: {
+      LockSet locks;
+      for (const proto::Action& member : action.group().actions()) {
+        std::ranges::copy(get_locks(member), std::back_inserter(locks));
+      }
+      return locks;
+    }
+    default:
+      return {};
+  }
+}
+
+Task<Result<PreparedAction>> RebalanceActions::prepare_action(proto::Action& action, LockOwner owner, Batch& rows) {
+  return action.has_group() ? prepare_group(action, owner, rows) : prepare_widening(action, owner, rows);
+}
+
+Task<Result<PreparedAction>> RebalanceActions::prepare_group(proto::Action& action, LockOwner owner, Batch& rows) {
+  size_t entry_limit = shard_.options.batch_row_count;
+  for (proto::Action& member : *action.mutable_group()->mutable_actions()) {
+    if (member.has_release_buckets()) limit_release(*member.mutable_release_buckets(), rows, entry_limit);
+  }
+  PreparedAction prepared;
+  HLFS_CO_TRY_ASSIGN(prepared.locks, co_await shard_.locks.acquire(get_locks(action), owner));
+  for (const proto::Action& member : action.group().actions()) {
+    HLFS_CO_TRY(check_action(member, rows, *prepared.result.add_group_results()));
+  }
+  co_return prepared;
+}
+
+void RebalanceActions::limit_release(proto::Action::ReleaseBuckets& release, Batch& rows, size_t& entry_limit) {
+  const FileId directory_id{release.directory_id()};
+  const BucketSet buckets(release.buckets());
+  const auto is_writable = [this](const Lock& lock) { return shard_.locks.is_writable(lock); };
+  if (release.is_optional() && !std::ranges::all_of(make_bucket_locks(directory_id, buckets), is_writable)) {
+    count_event<"handoff.locked_buckets_skipped">();
+    return release.clear_buckets();
+  }
+  *release.mutable_buckets() = select_batch(rows, directory_id, buckets, entry_limit).to_proto();
+}
+
+Status RebalanceActions::check_action(const proto::Action& action, Batch& rows, proto::ActionResult& result) {
+  if (action.has_release_buckets()) return read_released_entries(action.release_buckets(), rows, result);
+  if (action.has_adopt_buckets()) return check_free_space(shard_);
+  if (!action.has_install_inode()) return {};
+  const FileId file_id = get_file_id(action.install_inode());
+  if (rows.get_or_default<proto::Residue>(make_residue_key(file_id)).move_id() != action.install_inode().move_id()) {
+    count_event<"move.staged_rows_lost">();
+    return make_error(ErrorCode::kConflict, "the staged rows of file_id={} were discarded", file_id);
+  }
+  return {};
+}
+
+Status RebalanceActions::read_released_entries(const proto::Action::ReleaseBuckets& release, Batch& rows,
+                                               proto::ActionResult& result) {
+  const FileId directory_id{release.directory_id()};
+  const BucketSet buckets(release.buckets());
+  shard_.ranges.discard_pending_copies(directory_id);
+  *result.mutable_buckets() = release.buckets();
+  *result.mutable_entry_change() = read_entry_change(shard_, rows, directory_id);
+  size_t byte_count = 0;
+  scan_buckets(rows, directory_id, buckets, [&](std::string_view key, std::string_view value) {
+    const proto::NamedEntry& entry = *result.add_entries() = parse_entry_row(key, value);
+    byte_count += estimate_handoff_bytes(entry);
+    return byte_count <= kMaximumHandoffBytes;
+  });
+  if (byte_count > kMaximumHandoffBytes) {
+    count_event<"handoff.bucket_too_large">();
+    return make_error(ErrorCode::kTooLarge,
+                      "directory_id={} has too many names that share a hash bucket, such as rsync's temporary "
+                      "names of one file; delete or rename some",
+                      directory_id);
+  }
+  return {};
+}
+
+Task<Result<PreparedAction>> RebalanceActions::prepare_widening(proto::Action& action, LockOwner owner, Batch& rows) {
+  if (!action.release_buckets().keeps_entries())
+    co_return make_error(ErrorCode::kInvalidArgument, "action kind {} needs a group", action.kind_case() + 0);
+  proto::Action::ReleaseBuckets& release = *action.mutable_release_buckets();
+  const FileId directory_id{release.directory_id()};
+  PreparedAction prepared;
+  HLFS_CO_TRY_ASSIGN(prepared.locks, co_await shard_.locks.acquire(get_locks(action), owner));
+  shard_.ranges.discard_pending_copies(directory_id);
+  BucketSet empty_buckets(release.buckets());
+  scan_buckets(rows, directory_id, BucketSet(release.buckets()), [&](std::string_view key, std::string_view /*value*/) {
+    const Bucket bucket = get_bucket(parse_entry_hash(key));
+    empty_buckets = empty_buckets - BucketSet(bucket, bucket + 1);
+    return true;
+  });
+  *prepared.result.mutable_buckets() = *release.mutable_buckets() = empty_buckets.to_proto();
+  *prepared.result.mutable_entry_change() = read_entry_change(shard_, rows, directory_id);
+  co_return prepared;
+}
+
+void RebalanceActions::apply_action(const proto::Action& action, Batch& rows) {
+  for (const proto::Action& member : action.group().actions()) apply_action(member, rows);
+  if (action.has_release_buckets()) return apply_release(action.release_buckets(), rows);
+  if (action.has_adopt_buckets()) return apply_adopt(action.adopt_buckets(), rows);
+  if (action.has_install_inode()) return apply_install(action.install_inode(), rows);
+  if (action.has_set_forward()) {
+    const FileId file_id{action.set_forward().file_id()};
+    const proto::Forward& forward = action.set_forward().forward();
+    HLFS_CHECK(get_birth_shard(file_id) == shard_.id && forward.home() != shard_.id,
+               "shard {} cannot forward file_id={} to shard {}", shard_.id, file_id, forward.home());
+    const auto old_forward = rows.peek<proto::Forward>(make_forward_key(file_id));
+    HLFS_CHECK(!old_forward || old_forward->generation() < forward.generation(),
+               "file_id={}: generation={} is outdated", file_id, forward.generation());
+    rows.put(make_forward_key(file_id), forward);
+  }
+}
+
+void RebalanceActions::apply_release(const proto::Action::ReleaseBuckets& action, Batch& rows) {
+  const FileId directory_id{action.directory_id()};
+  const BucketSet buckets(action.buckets());
+  auto range = rows.get<proto::Range>(make_range_key(directory_id));
+  // A widening also clears is_narrow of a holder that has no empty bucket.
+  if (!range || (buckets.empty() && !action.keeps_entries())) return;
+  scan_buckets(rows, directory_id, buckets, [&](std::string_view key, std::string_view value) {
+    HLFS_CHECK(!action.keeps_entries(), "the widening of directory_id={} would drop an entry", directory_id);
+    HLFS_CHECK(range->entry_count() > 0, "directory_id={} has uncounted entries", directory_id);
+    rows.erase(std::string(key));
+    const FileId file_id{parse_row<proto::Entry>(value).file_id()};
+    if (action.moves_files()) set_followed_name(shard_, rows, file_id, directory_id, parse_entry_name(key));
+    update_placement(shard_, rows, file_id, -1, Queue::kLayoutMisplaced);
+    range->set_entry_count(range->entry_count() - 1);
+    return true;
+  });
+  *range->mutable_buckets() = (BucketSet(range->buckets()) - buckets).to_proto();
+  if (action.keeps_entries()) range->set_is_narrow(false);
+  record_changed_entries(shard_, rows, directory_id, *range);
+  save_range(rows, directory_id, *range);
+}
+
+void RebalanceActions::apply_adopt(const proto::Action::AdoptBuckets& action, Batch& rows) {
+  const FileId directory_id{action.directory_id()};
+  auto range = rows.get_or_default<proto::Range>(make_range_key(directory_id));
+  *range.mutable_buckets() = (BucketSet(range.buckets()) | BucketSet(action.buckets())).to_proto();
+  range.set_entry_count(range.entry_count() + action.entries_size());
+  range.set_directory_home(action.directory_home());
+  range.set_is_narrow(action.is_narrow());
+  record_changed_entries(shard_, rows, directory_id, range);
+  save_range(rows, directory_id, range);
+  for (const proto::NamedEntry& entry : action.entries()) {
+    HLFS_CHECK(contains_bucket(action.buckets(), get_bucket(hash_name(directory_id, entry.name()))),
+               "directory_id={}: an entry is outside the adopted buckets", directory_id);
+    rows.put(make_entry_key(directory_id, entry.name()), entry.entry());
+    update_placement(shard_, rows, FileId{entry.entry().file_id()}, 1);
+  }
+}
+
+void RebalanceActions::apply_install(const proto::Action::InstallInode& action, Batch& rows) {
+  const FileId file_id = get_file_id(action);
+  HLFS_CHECK(!rows.peek_presence(make_file_key(file_id, FileRow::kInode)), "file_id={} would have two homes", file_id);
+  HLFS_CHECK(
+      rows.peek<proto::Residue>(make_residue_key(file_id)).value_or(proto::Residue()).move_id() == action.move_id(),
+      "file_id={} lacks the rows of move_id={}", file_id, action.move_id());
+  Inode inode(action.inode());
+  inode.row.set_arrival_index(rows.get_next_index());
+  inode.save(rows);
+  rows.enqueue(Queue::kRepair, {inode.row.arrival_index(), file_id});
+  if (action.is_layout_move()) {
+    update_shard_state(rows,
+                       [&](proto::ShardState& state) { state.set_layout_arrival_index(inode.row.arrival_index()); });
+  }
+  erase_residue(rows, file_id);
+  reclaimer_.erase_staging(file_id);
+  if (get_birth_shard(file_id) == shard_.id) rows.erase(make_forward_key(file_id));
+  update_placement(shard_, rows, file_id, 0,
+                   action.is_layout_move() ? Queue::kLayoutMisplaced : Queue::kRenameMisplaced);
+}
+
+}  // namespace hlfs

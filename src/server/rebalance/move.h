@@ -1,0 +1,60 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "namespace/namespace_shard.h"
+#include "rebalance/batcher.h"
+#include "rebalance/rebalance_limits.h"
+#include "transaction/transaction.h"
+
+namespace hlfs {
+
+// One attempt to move a misplaced inode from this shard to a shard that holds one of its names. This shard keeps
+// serving the file until its decision, and a failure or a crash before it leaves only invisible rows at the
+// destination.
+class Move {
+ public:
+  // `admission` is from limits.moves.
+  Move(NamespaceShard& shard, Coordinator& coordinator, RebalanceLimits& limits, FileId file_id, ScopeGuard admission);
+
+  // Runs one transaction for `moves`, whose rows are staged.
+  static Task<Status> commit_moves(std::vector<Move*> moves, Timestamp priority);
+
+  // Chooses the destination. Fails with kConflict if the file is no longer misplaced.
+  Task<Result<ShardId>> select_destination();
+  // `batcher` calls commit_moves() for the moves to the same destination.
+  Task<Status> transfer_inode(Batcher<Move*>& batcher);
+
+ private:
+  Status check_misplaced();
+  bool is_layout_move();
+  Task<Status> copy_rows();
+  Task<Status> copy_changed_rows(bool is_locked);
+  // Returns false once the request is full.
+  bool add_staged_row(std::string_view key, std::optional<std::string_view> value);
+  Task<Status> send_staged_rows(bool is_locked);
+  void add_actions(std::vector<AddressedAction>& actions);
+  void erase_source_rows(Batch& rows);
+  Task<Status> commit_move(Batcher<Move*>& batcher);
+  Task<> cancel_staging();
+
+  Coordinator& coordinator_;
+  NamespaceShard& shard_;
+  RebalanceLimits& limits_;
+  FileId file_id_;
+  ScopeGuard admission_;
+  uint64_t move_id_;
+  ShardId destination_;
+  Batch rows_;
+  proto::StageRows staged_rows_;
+  uint64_t staged_row_bytes_ = 0;
+  uint64_t staged_blob_bytes_ = 0;
+  uint32_t next_sequence_ = 0;
+  bool is_staging_incomplete_ = false;  // A request has failed, so the move must not commit.
+  std::set<std::string> changed_keys_;
+  ScopeGuard tracking_;
+  ScopeGuard registration_;
+};
+
+}  // namespace hlfs

@@ -1,0 +1,14 @@
+// The receiving side of a move, and the source's service for it. Staged rows are invisible, because no inode row
+// accompanies them until the move commits.
+#pragma once
+
+#include "namespace/reclamation.h"
+#include "rebalance/rebalance_limits.h"
+
+namespace hlfs {
+
+Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, RebalanceLimits& limits, Request& request);
+Task<Status> handle_precopy_blobs(Shard& shard, RebalanceLimits& limits, Request& request);
+Task<Status> handle_fetch_blob(Shard& shard, Request& request);
+
+}  // namespace hlfs

@@ -1,0 +1,146 @@
+#include "shard/shard_store.h"
+
+namespace hlfs {
+namespace {
+
+// Overlays the rows from `pending` on, which is the first pending row with key >= `begin`.
+template <class Iterator>
+void scan_merged(Iterator pending, Iterator pending_end, const KeyValueReader& applied_rows, std::string_view begin,
+                 std::string_view end, const RowVisitor& visitor, LogIndex& dependency) {
+  if (begin >= end) return;
+  bool is_running = true;
+  const auto visit_pending_row = [&] {
+    const auto& row = *pending++;
+    dependency = std::max(dependency, row.dependency);
+    if (row.value) is_running = visitor(row.key, *row.value);
+  };
+  const auto visit_pending_rows_before = [&](std::string_view key) {
+    while (is_running && pending != pending_end && pending->key < key) visit_pending_row();
+  };
+  applied_rows.scan(begin, end, [&](std::string_view key, std::string_view value) {
+    visit_pending_rows_before(key);
+    if (!is_running) return false;
+    if (pending != pending_end && pending->key == key) {
+      visit_pending_row();
+    } else {
+      is_running = visitor(key, value);
+    }
+    return is_running;
+  });
+  visit_pending_rows_before(end);
+}
+
+}  // namespace
+
+Task<> ShardStore::shrink_idle_cache(Runtime& runtime) {
+  while (true) {
+    co_await sleep_for(runtime, 10s);
+    cache_.release_applied_writes(leadership_.get_applied_index());
+    cache_.shrink_if_idle();
+  }
+}
+
+ScopeGuard ShardStore::track_file_writes(FileId file_id, std::set<std::string>& changed_keys) {
+  HLFS_CHECK(tracked_files_.emplace(file_id, &changed_keys).second, "file_id={} is already tracked", file_id);
+  return ScopeGuard([this, file_id] { tracked_files_.erase(file_id); });
+}
+
+void ShardStore::add_pending_write(std::string key, RowVersion version) {
+  if (!tracked_files_.empty() && is_file_key(key)) {
+    if (const auto tracked = tracked_files_.find(parse_file_id(key)); tracked != tracked_files_.end()) {
+      tracked->second->insert(key);
+    }
+  }
+  cache_.add_pending_write(std::move(key), std::move(version));
+}
+
+bool Batch::may_ignore_pending_writes(std::string_view key) const {
+  const LogIndex applied_index = store_.leadership_.get_applied_index();
+  const RowVersion* row = store_.cache_.find_row(key);
+  return dependency_ <= applied_index && row != nullptr && row->index > applied_index &&
+         row->determined_index <= applied_index;
+}
+
+const std::optional<std::string>& Batch::read_row(std::string_view key, LogIndex& dependency) {
+  if (reads_applied_rows_) return store_.uncached_row_ = store_.leadership_.get_rows().get(key);
+  if (const auto written = writes_.find(key); written != writes_.end()) return written->second;
+  if (const RowVersion* row = store_.cache_.find_row(key)) {
+    dependency = std::max(dependency, row->dependency);
+    return row->value;
+  }
+  std::optional<std::string> value = store_.leadership_.get_rows().get(key);
+  if (!RowCache::is_cacheable(key, value)) return store_.uncached_row_ = std::move(value);
+  return store_.cache_.insert_applied_row(key, std::move(value)).value;
+}
+
+void Batch::scan(std::string_view begin, std::string_view end, const RowVisitor& visitor) {
+  HLFS_CHECK(!reads_applied_rows_);
+  const RowCache::SortedRows& pending_rows = store_.cache_.sort_pending_rows(begin, end);
+  scan_merged(pending_rows.lower_bound(begin), pending_rows.end(), store_.leadership_.get_rows(), begin, end, visitor,
+              dependency_);
+}
+
+bool Batch::contains_prefix(std::string_view prefix) {
+  bool is_found = false;
+  scan_prefix(prefix, [&](std::string_view /*key*/, std::string_view /*value*/) {
+    is_found = true;
+    return false;
+  });
+  return is_found;
+}
+
+std::optional<QueueItem> Batch::find_first_item(Queue queue) {
+  std::optional<QueueItem> item;
+  scan_prefix(make_queue_prefix(queue), [&](std::string_view key, std::string_view /*value*/) {
+    item = parse_queue_key(key);
+    return false;
+  });
+  return item;
+}
+
+void Batch::enqueue(Queue queue, QueueItem item) {
+  put_bytes(make_queue_key(queue, item), {});
+  store_.get_queue_notifier(queue).notify_all();
+}
+
+void Batch::propose_command(Urgency urgency, bool is_determined) {
+  HLFS_CHECK(!writes_.empty() || command_.added_blobs_size() + command_.deleted_blobs_size() == 0,
+             "blobs change without a row");
+  if (writes_.empty()) return;
+  HLFS_CHECK(!reads_applied_rows_);
+  store_.cache_.release_applied_writes(store_.leadership_.get_applied_index());
+  command_.mutable_writes()->Swap(&store_.spare_writes_);
+  while (!writes_.empty()) {
+    auto node = writes_.extract(writes_.begin());
+    proto::RowWrite& write = *command_.add_writes();
+    write.mutable_key()->swap(node.key());
+    if (node.mapped()) write.mutable_value()->swap(*node.mapped());
+  }
+  const LogIndex index = store_.leadership_.propose(command_, urgency);
+  for (proto::RowWrite& write : *command_.mutable_writes()) {
+    RowVersion version{.index = index, .dependency = is_determined ? dependency_ : index};
+    if (is_determined) version.determined_index = index;
+    if (write.has_value()) version.value = std::move(*write.mutable_value());
+    store_.add_pending_write(std::move(*write.mutable_key()), std::move(version));
+  }
+  command_.Clear();
+  command_.mutable_writes()->Swap(&store_.spare_writes_);
+  dependency_ = index;
+}
+
+RangeSnapshot::RangeSnapshot(Batch& rows, std::string_view begin, std::string end)
+    : end_(std::move(end)), applied_rows_(rows.store_.leadership_.get_rows().create_snapshot()) {
+  const RowCache::SortedRows& pending_rows = rows.store_.cache_.sort_pending_rows(begin, end_);
+  for (auto row = pending_rows.lower_bound(begin); row != pending_rows.end() && row->key < end_; ++row) {
+    pending_rows_.push_back({static_cast<const RowVersion&>(*row), row->key});
+    rows.dependency_ = std::max(rows.dependency_, row->dependency);
+  }
+}
+
+void RangeSnapshot::scan_from(std::string_view begin, const RowVisitor& visitor) const {
+  LogIndex ignored_dependency = 0;
+  scan_merged(std::ranges::lower_bound(pending_rows_, begin, {}, &PendingRow::key), pending_rows_.end(), *applied_rows_,
+              begin, end_, visitor, ignored_dependency);
+}
+
+}  // namespace hlfs

@@ -1,0 +1,201 @@
+#include "transaction/transaction.h"
+
+#include "common/event_counter.h"
+
+namespace hlfs {
+namespace {
+
+constexpr int kMaximumRedirectCount = 6;
+
+}  // namespace
+
+Transaction::Transaction(Coordinator& coordinator, Batch& rows, Timestamp priority, Timestamp time)
+    : coordinator_(coordinator), shard_(coordinator.shard_), rows_(rows), time_(time) {
+  id_.set_coordinator(shard_.id);
+  id_.set_term(shard_.leadership.get_term());
+  id_.set_sequence(coordinator.next_sequence_++);
+  owner_ = make_lock_owner(id_, priority);
+  coordinator.running_sequences_.insert(id_.sequence());
+}
+
+Transaction::~Transaction() {
+  if (is_committed_) return;
+  coordinator_.running_sequences_.erase(id_.sequence());
+  LogIndex abort_index = 0;
+  if (provisional_key_) {
+    rows_.erase(make_provisional_key(id_));
+    if (needs_serial_commit_) {
+      const LogIndex dependency = rows_.get_dependency();
+      rows_.propose_determined_writes();
+      rows_.set_dependency(dependency);
+    } else {
+      // All intents may exist, and then a later leader commits unless it finds this entry.
+      count_event<"transaction.abort_logged">();
+      rows_.propose_writes();
+      abort_index = rows_.get_dependency();
+    }
+  }
+  if (provisional_key_ || !intents_.empty()) {
+    coordinator_.tasks_.spawn(coordinator_.finish_abort(id_, std::move(intents_), abort_index,
+                                                        std::move(order_membership_), std::move(local_actions_)));
+  }
+}
+
+Task<Result<proto::ActionResult>> Transaction::prepare_locally(proto::Action& action) {
+  HLFS_CO_TRY_ASSIGN(PreparedAction prepared, co_await coordinator_.actions_.prepare_action(action, owner_, rows_));
+  proto::ActionResult result = std::move(prepared.result);
+  local_actions_.emplace_back(std::move(action), std::move(prepared));
+  co_return result;
+}
+
+Task<Result<proto::ActionResult>> Transaction::prepare_remotely(ShardId shard, const proto::Action& action) {
+  ShardCall call = shard_.router.make_call(kPeerTimeout, Delivery::kAtMostOnce);
+  HLFS_CHECK(coordinator_.running_sequences_.contains(id_.sequence()), "sequence={} has ended", id_.sequence());
+  call.request.mutable_prepare()->set_oldest_running_sequence(*coordinator_.running_sequences_.begin());
+  const uint32_t step = next_step_++;
+  proto::Intent& intent = *call.request.mutable_prepare()->mutable_intent();
+  *intent.mutable_transaction_id() = id_;
+  intent.set_step(step);
+  intent.set_priority(owner_.priority);
+  intent.set_time(time_);
+  *intent.mutable_action() = action;
+  proto::IntentReference& reference = intents_.emplace_back();
+  reference.set_shard(shard);
+  reference.set_step(step);
+  ShardResult reply = co_await shard_.router.call_shard(shard, call);
+  if (reply) co_return std::move(*reply->mutable_action_result());
+  if (!is_outcome_unknown(reply.error().code))
+    intents_.erase(std::ranges::find(intents_, step, &proto::IntentReference::step));
+  co_return Failure(std::move(reply.error()));
+}
+
+Task<Result<PrepareResult>> Transaction::prepare(ShardId shard, proto::Action action) {
+  HLFS_CHECK(!provisional_key_ || needs_serial_commit_, "sequence={} has a provisional record", id_.sequence());
+  for (int redirect_count = 0; redirect_count <= kMaximumRedirectCount; ++redirect_count) {
+    Task<Result<proto::ActionResult>> attempt =
+        shard == shard_.id ? prepare_locally(action) : prepare_remotely(shard, action);
+    Result<proto::ActionResult> result = co_await attempt;
+    needs_serial_commit_ |= result ? needs_evaluation(*result) : !is_outcome_unknown(result.error().code);
+    if (result) co_return PrepareResult{shard, std::move(*result)};
+    if (!result.error().redirect) {
+      has_failed_ = true;
+      co_return Failure(std::move(result.error()));
+    }
+    count_event<"transaction.prepare_redirected">();
+    shard = ShardId{result.error().redirect->target};
+  }
+  has_failed_ = true;
+  co_return make_error(ErrorCode::kConflict, "the subject of an action keeps moving");
+}
+
+Task<Result<std::vector<PrepareResult>>> Transaction::prepare_all(std::vector<AddressedAction> actions) {
+  std::vector<Task<Result<PrepareResult>>> prepares;
+  prepares.reserve(actions.size());
+  for (auto& [shard, action] : actions) prepares.push_back(prepare(shard, std::move(action)));
+  return wait_for_all_values(std::move(prepares));
+}
+
+Task<Result<std::vector<PrepareResult>>> Transaction::prepare_with_provisional_record(
+    std::vector<AddressedAction> actions, const Request& request, FileId file_id, bool records_without_intents) {
+  HLFS_CHECK(intents_.empty(), "sequence={}", id_.sequence());
+  needs_serial_commit_ = false;
+  const size_t action_count = local_actions_.size() + actions.size();
+  std::optional<Result<std::vector<PrepareResult>>> results;
+  TaskScope scope;
+  scope.spawn(store_result(prepare_all(std::move(actions)), results));
+  // A client's hint may name a shard that does not exist, which a recovery would query forever.
+  const bool are_shards_known = std::ranges::all_of(intents_, [this](const proto::IntentReference& intent) {
+    return std::cmp_less(intent.shard(), shard_.router.get_maps().get_map()->shards_size());
+  });
+  // Every remote prepare has started. A local one that has to wait for a lock or a grant prevents the record.
+  if (!needs_serial_commit_ && !has_failed_ && are_shards_known &&
+      local_actions_.size() + intents_.size() == action_count && (records_without_intents || !intents_.empty())) {
+    propose_provisional_record(request, file_id);
+  }
+  co_await scope.wait_until_empty();
+  co_return std::move(*results);
+}
+
+void Transaction::propose_provisional_record(const Request& request, FileId file_id) {
+  HLFS_CHECK(!provisional_key_ && !rows_.has_writes(), "sequence={} would log writes before its decision",
+             id_.sequence());
+  proto::ProvisionalRecord record;
+  *record.mutable_transaction_id() = id_;
+  record.mutable_intents()->Add(intents_.begin(), intents_.end());
+  for (const auto& [action, prepared] : local_actions_) *record.add_actions() = action;
+  record.set_time(time_);
+  record.set_file_id(file_id);
+  record.set_log_index(rows_.get_next_index());
+  if (request.message.has_request_id()) {
+    record.set_client_id(request.message.client_id());
+    record.set_request_slot(request.message.request_id().slot());
+    record.set_request_sequence(request.message.request_id().sequence());
+  }
+  rows_.put(make_provisional_key(id_), record);
+  rows_.propose_writes();
+  provisional_key_ = {file_id, record.log_index()};
+  order_membership_ = coordinator_.decision_order_.add_member(*provisional_key_, shard_.runtime.get_time());
+}
+
+Task<Status> Transaction::acquire_locks(LockSet locks) {
+  HLFS_CO_TRY_ASSIGN(LockGuard guard, co_await shard_.locks.acquire(std::move(locks), owner_));
+  locks_.push_back(std::move(guard));
+  co_return Status{};
+}
+
+// Returns whether every later leader would commit now, with the same reply. All prepares have succeeded.
+Task<bool> Transaction::wait_until_determined() {
+  if (!provisional_key_ || needs_serial_commit_) co_return false;
+  const DecisionOrder::Key key = *provisional_key_;
+  co_await shard_.leadership.wait_until_applied(key.second);
+  if (DecisionOrder& order = coordinator_.decision_order_; !order.is_first(key)) {
+    // Logging the decision instead would take about `duration`. A predecessor that is twice as slow is not awaited.
+    const Instant now = shard_.runtime.get_time();
+    const Duration duration = now - order.get_member(key).proposal_time;
+    const Duration timeout = order.get_oldest_proposal_time(key.first) + 2 * duration - now;
+    if (timeout > 0s) co_await wait_with_timeout(shard_.runtime, order.get_member(key).became_first, timeout);
+    if (!order.is_first(key)) {
+      count_event<"transaction.predecessor_overtaken">();
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
+void Transaction::apply_local_actions() {
+  HLFS_CHECK(!has_failed_ && !is_committed_, "sequence={}", id_.sequence());
+  is_committed_ = true;
+  for (const auto& [action, prepared] : local_actions_) coordinator_.actions_.apply_action(action, time_, rows_);
+}
+
+void Transaction::propose_decision(bool is_determined) {
+  if (provisional_key_) rows_.erase(make_provisional_key(id_));
+  const LogIndex dependency = rows_.get_dependency();
+  coordinator_.propose_commit(id_, intents_, rows_, is_determined);
+  // Whoever takes these locks next reads the proposed rows.
+  local_actions_.clear();
+  locks_.clear();
+  order_membership_ = {};
+  if (is_determined) {
+    coordinator_.tasks_.spawn(coordinator_.retire_sequence(id_.sequence(), rows_.get_dependency()));
+    rows_.set_dependency(dependency);
+  } else {
+    coordinator_.running_sequences_.erase(id_.sequence());
+  }
+}
+
+void Transaction::commit() {
+  apply_local_actions();
+  propose_decision(false);
+}
+
+Task<> Transaction::commit_request(Request& request, FileId file_id) {
+  const bool is_determined = co_await wait_until_determined();
+  if (is_determined) count_event<"transaction.committed_in_parallel">();
+  apply_local_actions();
+  *request.reply.mutable_attributes() = coordinator_.actions_.read_attributes(file_id, rows_);
+  request.record_reply();
+  propose_decision(is_determined);
+}
+
+}  // namespace hlfs

@@ -1,1 +1,0 @@
-hlfs_add_library(storage hlfs_runtime hlfs_proto)

@@ -1,0 +1,133 @@
+// Pre-vote and vote.
+#include <algorithm>
+
+#include "common/event_counter.h"
+#include "raft/raft_node.h"
+
+namespace hlfs {
+
+void RaftNode::reset_election_deadline(Instant now) {
+  // The first follower of the placement usually wins, which spreads a failed server's groups over the others.
+  const bool is_preferred = std::ranges::find(placement_, self_) - placement_.begin() <= 1;
+  const Duration jitter = options_.election_jitter / 3;
+  election_deadline_ = now + options_.lease_duration + (is_preferred ? 0 : 2) * jitter + generate_duration(jitter);
+  election_round_count_ = 0;
+}
+
+void RaftNode::tick_election(Instant now) {
+  if (now >= election_deadline_ && now >= issued_lease_expiry_) {
+    if (leader_) count_event<"raft.leader_timed_out">();
+    start_pre_vote(now);
+  } else if (role_ != Role::kFollower && election_round_count_ <= 2) {
+    request_votes();
+  }
+}
+
+void RaftNode::start_pre_vote(Instant now) {
+  become_follower(term_, now);
+  // A split vote is retried soon. Later rounds are longer, for slow networks and disks.
+  ++election_round_count_;
+  election_deadline_ = now +
+                       std::min(election_round_count_ * options_.heartbeat_interval, 2 * options_.lease_duration) +
+                       generate_duration(options_.election_jitter);
+  // Entries that wait for their blobs were never acknowledged, and a leader must have the blobs of its log.
+  if (log_.get_last_index() > 1) truncate_log_after(std::max<LogIndex>(written_index_, 1));
+  if (!contains_id(list_electors(), self_) || log_.get_last() < get_required_position()) return;
+  role_ = Role::kPreCandidate;
+  is_transfer_election_ = false;
+  votes_ = {self_};
+  request_votes();
+  count_votes(now);
+}
+
+void RaftNode::start_election(bool is_transfer, Instant now) {
+  count_event<"raft.election_started">();
+  become_follower(term_ + 1, now);
+  if (is_transfer) {
+    truncate_log_after(written_index_);
+    reset_election_deadline(now);
+  } else {
+    election_deadline_ = std::max(election_deadline_, now + options_.heartbeat_interval);
+  }
+  role_ = Role::kCandidate;
+  is_transfer_election_ = is_transfer;
+  if (is_transfer) transfer_candidate_ = self_;
+  voted_for_ = self_;
+  predecessor_contact_time_ = leader_contact_time_;
+  votes_ = {self_};
+  request_votes();
+}
+
+std::vector<ServerId> RaftNode::list_electors() const {
+  const proto::Configuration& configuration = get_configuration();
+  std::vector<ServerId> electors(configuration.voters().begin(), configuration.voters().end());
+  if (!lost_voter_) return electors;
+  for (const uint32_t learner : configuration.learners()) electors.emplace_back(learner);
+  if (configuration.has_removed_voter()) electors.emplace_back(configuration.removed_voter());
+  return electors;
+}
+
+bool RaftNode::has_won_election() const {
+  // Any second vote replaces the lost voter's. The other voter is in every majority, so a term still has one leader.
+  return has_majority(
+      [&](ServerId voter) { return votes_.contains(voter) || (voter == lost_voter_ && votes_.size() > 1); });
+}
+
+void RaftNode::request_votes() {
+  for (const ServerId elector : list_electors()) {
+    if (votes_.contains(elector)) continue;
+    proto::VoteRequest& request = *add_message(elector).mutable_vote_request();
+    *request.mutable_last() = encode_position(log_.get_last());
+    request.set_is_pre_vote(role_ == Role::kPreCandidate);
+    request.set_is_transfer(is_transfer_election_);
+  }
+}
+
+void RaftNode::count_votes(Instant now) {
+  if (!has_won_election()) return;
+  if (role_ == Role::kPreCandidate) {
+    start_election(/*is_transfer=*/false, now);
+  } else if (durable_term_ == term_) {
+    become_leader(now);
+  }
+}
+
+void RaftNode::handle_vote_request(const proto::RaftMessage& message, Instant now) {
+  const proto::VoteRequest& request = message.vote_request();
+  const ServerId candidate{message.sender()};
+  if (message.term() < term_) {
+    return send_vote_reply(candidate, request.is_pre_vote(), /*is_granted=*/false, message.term(), now);
+  }
+  if (!request.is_transfer() && (is_leader() || now < issued_lease_expiry_)) {
+    return count_event<"raft.vote_refused_under_lease">();
+  }
+  const bool is_complete = decode_position(request.last()) >= std::max(log_.get_last(), get_required_position());
+  if (request.is_pre_vote()) return send_vote_reply(candidate, /*is_pre_vote=*/true, is_complete, message.term(), now);
+  if (message.term() > term_) become_follower(message.term(), now);
+  if (!is_complete || voted_for_.value_or(candidate) != candidate) return;
+  become_follower(term_, now);
+  voted_for_ = candidate;
+  if (request.is_transfer()) transfer_candidate_ = candidate;
+  is_vote_unsent_ = true;
+  reset_election_deadline(now);
+}
+
+void RaftNode::send_vote_reply(ServerId candidate, bool is_pre_vote, bool is_granted, Term request_term, Instant now) {
+  proto::VoteReply& reply = *add_message(candidate).mutable_vote_reply();
+  reply.set_is_pre_vote(is_pre_vote);
+  reply.set_is_granted(is_granted);
+  reply.set_request_term(request_term);
+  reply.set_leader_contact_age_ns((now - leader_contact_time_).count());
+}
+
+void RaftNode::handle_vote_reply(const proto::RaftMessage& message, Instant now) {
+  const proto::VoteReply& reply = message.vote_reply();
+  const Role expected_role = reply.is_pre_vote() ? Role::kPreCandidate : Role::kCandidate;
+  if (role_ != expected_role || reply.request_term() != term_ || !reply.is_granted()) return;
+  votes_.emplace(message.sender());
+  // Every majority that answered an earlier leader contains a voter of this election.
+  predecessor_contact_time_ = std::max(predecessor_contact_time_, now - Duration(reply.leader_contact_age_ns()));
+  count_votes(now);
+}
+
+}  // namespace hlfs

@@ -1,0 +1,218 @@
+// The leader's side of log replication: flow control, commitment and the lease.
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <utility>
+
+#include "common/check.h"
+#include "common/event_counter.h"
+#include "raft/raft_node.h"
+
+namespace hlfs {
+namespace {
+
+// Returns the highest value that a majority of the voters has reached.
+template <class GetValue>
+auto compute_majority_value(const proto::Configuration& configuration, GetValue get_value) {
+  boost::container::small_vector<decltype(get_value(ServerId{})), 8> values;
+  for (const uint32_t voter : configuration.voters()) values.push_back(get_value(ServerId{voter}));
+  std::sort(values.begin(), values.end());
+  return values[(values.size() - 1) / 2];
+}
+
+}  // namespace
+
+void RaftNode::become_leader(Instant now) {
+  count_event<"raft.leader_elected">();
+  role_ = Role::kLeader;
+  leader_ = self_;
+  needs_snapshot_ = false;
+  reports_.clear();
+  release_entries();
+  synchronize_followers();
+  term_start_index_ = sampled_commit_index_ = catch_up_index_ = propose({});
+  if (std::exchange(lost_voter_, {})) promote_elector();
+  release_entries();
+  next_sample_time_ = now + options_.heartbeat_interval;
+  quorum_deadline_ = now + options_.lease_duration + options_.election_jitter;
+  update_quorum_state(now);
+}
+
+LogIndex RaftNode::propose(proto::LogEntry entry) {
+  HLFS_CHECK(is_leading());
+  const bool changes_members = entry.has_configuration();
+  entry.set_term(term_);
+  log_.append(std::move(entry));
+  if (changes_members) synchronize_followers();
+  return log_.get_last_index();
+}
+
+void RaftNode::synchronize_followers() {
+  std::set<ServerId> members;
+  for (const uint32_t voter : get_configuration().voters()) members.emplace(voter);
+  for (const uint32_t learner : get_configuration().learners()) members.emplace(learner);
+  members.erase(self_);
+  std::erase_if(followers_, [&](const auto& follower) { return !members.contains(follower.first); });
+  for (const ServerId member : members) {
+    if (!followers_.contains(member)) reset_progress(followers_[member], released_index_ + 1);
+  }
+}
+
+// The new epoch invalidates every reply to an earlier message.
+void RaftNode::reset_progress(Progress& progress, LogIndex next_index) {
+  progress.epoch = ++last_epoch_;
+  progress.next_index = next_index;
+  progress.acknowledged_offset = log_.get_end_offset(std::max(next_index - 1, log_.get_base().index));
+  progress.needs_heartbeat = true;
+}
+
+void RaftNode::tick_leader(Instant now) {
+  update_quorum_state(now);
+  if (now >= quorum_deadline_) {
+    count_event<"raft.quorum_lost">();
+    return become_follower(term_, now);
+  }
+  if (transfer_ && now >= transfer_->deadline) {
+    count_event<"raft.transfer_timed_out">();
+    return start_election(/*is_transfer=*/true, now);
+  }
+  if (now + options_.tick_interval / 2 >= next_sample_time_) {
+    next_sample_time_ = now + options_.heartbeat_interval;
+    catch_up_index_ = std::exchange(sampled_commit_index_, std::max(commit_index_, term_start_index_));
+  }
+  for (auto& [follower, progress] : followers_) {
+    progress.needs_heartbeat |= now + options_.tick_interval / 2 >= get_heartbeat_deadline(progress);
+    if (progress.needs_heartbeat || progress.acknowledged_send_time < progress.heartbeat_time) {
+      progress.unresponsive_duration += options_.tick_interval;
+    }
+  }
+  transfer_if_unable_to_lead(now);
+  advance_membership(now);
+}
+
+Instant RaftNode::get_heartbeat_deadline(const Progress& progress) const {
+  const bool is_behind = progress.durable_index < released_index_;
+  const Duration interval = is_behind ? options_.heartbeat_interval : options_.get_idle_heartbeat_interval();
+  if (is_behind || progress.acknowledged_send_time != progress.heartbeat_time) {
+    return std::max(progress.acknowledged_send_time + interval, progress.heartbeat_time + options_.heartbeat_interval);
+  }
+  // The idle groups of a server use the same tick, so that their heartbeats share packets and wakeups.
+  const Duration time = progress.heartbeat_time.time_since_epoch() + options_.tick_interval / 2;
+  return Instant((time / interval + 1) * interval);
+}
+
+void RaftNode::start_requested_round(Instant now) {
+  if (!is_leader() || requested_round_ == started_round_) return;
+  count_event<"raft.confirmation_round_started">();
+  started_round_ = requested_round_;
+  for (auto& [follower, progress] : followers_) progress.needs_heartbeat |= is_voter(follower);
+  update_quorum_state(now);
+}
+
+proto::Append& RaftNode::add_append(ServerId follower, Progress& progress, Instant now) {
+  proto::Append& append = *add_message(follower).mutable_append();
+  const LogIndex previous_index = std::max(progress.next_index - 1, log_.get_base().index);
+  *append.mutable_previous() = encode_position(log_.get_position(previous_index));
+  append.set_commit_index(commit_index_);
+  append.set_replicated_index(replicated_index_);
+  append.set_epoch(progress.epoch);
+  append.set_sent_at_ns(now.time_since_epoch().count());
+  append.set_round(started_round_);
+  if (progress.needs_heartbeat) progress.heartbeat_time = now;
+  append.set_is_heartbeat(std::exchange(progress.needs_heartbeat, false));
+  append.set_offers_snapshot(needs_snapshot(progress));
+  return append;
+}
+
+void RaftNode::send_appends(ServerId follower, Progress& progress, Instant now) {
+  const LogIndex last_index = send_limit_ ? std::min(released_index_, send_limit_(follower)) : released_index_;
+  const auto can_send_entry = [&] {
+    return !needs_snapshot(progress) && progress.next_index <= last_index &&
+           log_.get_end_offset(progress.next_index - 1) <
+               progress.acknowledged_offset + options_.maximum_inflight_bytes;
+  };
+  while (can_send_entry()) {
+    proto::Append& append = add_append(follower, progress, now);
+    progress.next_index = 1 + log_.copy_entries(progress.next_index - 1, last_index, options_.maximum_append_bytes,
+                                                *append.mutable_entries());
+  }
+  if (progress.needs_heartbeat) add_append(follower, progress, now);
+}
+
+void RaftNode::handle_append_reply(ServerId sender, const proto::AppendReply& reply, Instant now) {
+  const auto follower = followers_.find(sender);
+  if (follower == followers_.end() || reply.epoch() != follower->second.epoch) return;
+  Progress& progress = follower->second;
+  progress.acknowledged_send_time = std::max(progress.acknowledged_send_time, Instant(Duration(reply.sent_at_ns())));
+  progress.acknowledged_round = std::max(progress.acknowledged_round, reply.round());
+  progress.is_full = reply.is_full();
+  progress.declines_leadership = reply.declines_leadership();
+  progress.is_stopping = reply.is_stopping();
+  progress.is_slow = reply.is_slow();
+  progress.may_lack_blobs = reply.may_lack_blobs();
+  progress.unresponsive_duration = 0s;
+  if (reply.has_rejection_hint()) {
+    count_event<"raft.append_rejected">();
+    const LogIndex next_index = log_.find_match_candidate(decode_position(reply.rejection_hint())) + 1;
+    const bool repeats_offer = needs_snapshot(progress) && next_index <= log_.get_base().index;
+    progress.durable_index = std::min(progress.durable_index, next_index - 1);
+    if (!repeats_offer) reset_progress(progress, next_index);
+  } else if (reply.durable_index() <= reply.matched_index() && reply.matched_index() <= released_index_) {
+    progress.next_index = std::max(progress.next_index, reply.matched_index() + 1);
+    progress.durable_index = std::max(progress.durable_index, reply.durable_index());
+    if (progress.durable_index >= log_.get_base().index) {
+      progress.acknowledged_offset =
+          std::max(progress.acknowledged_offset, log_.get_end_offset(progress.durable_index));
+    }
+  }
+  update_quorum_state(now);
+  complete_transfer_if_ready(now);
+}
+
+void RaftNode::update_quorum_state(Instant now) {
+  const LogIndex majority_index = compute_majority_value(get_configuration(), [&](ServerId voter) {
+    return voter == self_ ? durable_index_ : followers_.at(voter).durable_index;
+  });
+  // Entries of earlier terms commit only with one of this term. A new voter counts only once it stores its promotion.
+  if (majority_index >= std::max(term_start_index_, log_.get_latest_configuration_index())) {
+    commit_index_ = std::max(commit_index_, majority_index);
+  }
+  // A removed voter may become a learner with the next entry, and would need a snapshot after a compaction.
+  replicated_index_ = get_configuration().has_removed_voter() ? 0 : commit_index_;
+  for (const auto& [follower, progress] : followers_) {
+    replicated_index_ = std::min(replicated_index_, progress.durable_index);
+  }
+  contact_time_ = compute_majority_value(get_configuration(), [&](ServerId voter) {
+    return voter == self_ ? now : followers_.at(voter).acknowledged_send_time;
+  });
+  if (confirmed_round_ < started_round_) {
+    confirmed_round_ = std::max(confirmed_round_, compute_majority_value(get_configuration(), [&](ServerId voter) {
+                                  return voter == self_ ? started_round_ : followers_.at(voter).acknowledged_round;
+                                }));
+  }
+  quorum_deadline_ = std::max(quorum_deadline_, contact_time_ + options_.lease_duration + options_.election_jitter);
+}
+
+bool RaftNode::is_responsive(const Progress& progress, Instant now) const {
+  return progress.acknowledged_send_time + options_.lease_duration > now;
+}
+
+bool RaftNode::is_replicating_to(ServerId follower, Instant now) const {
+  const auto found = followers_.find(follower);
+  return found != followers_.end() && is_responsive(found->second, now) && !needs_snapshot(found->second);
+}
+
+bool RaftNode::is_caught_up(ServerId follower, Instant now) const {
+  return is_replicating_to(follower, now) && followers_.at(follower).durable_index >= catch_up_index_;
+}
+
+bool RaftNode::is_healthy(ServerId follower, Instant now) const {
+  return is_voter(follower) && is_caught_up(follower, now) && !followers_.at(follower).is_slow &&
+         !followers_.at(follower).is_stopping;
+}
+
+bool RaftNode::is_majority_full() const {
+  return is_leader() &&
+         has_majority([&](ServerId voter) { return voter == self_ ? is_full_ : followers_.at(voter).is_full; });
+}
+
+}  // namespace hlfs

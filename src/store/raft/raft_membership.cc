@@ -1,0 +1,238 @@
+// Moves a group to its placement, one server at a time, and its leadership to the preferred server. Excludes the
+// members that are down, so that no restart waits for them. Each arrow is one committed entry:
+//
+//   voter -> removed voter -> excluded learner <-> learner -> voter
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "common/check.h"
+#include "common/event_counter.h"
+#include "raft/raft_node.h"
+
+namespace hlfs {
+namespace {
+
+void remove_server(google::protobuf::RepeatedField<uint32_t>& servers, uint32_t server) {
+  servers.erase(std::remove(servers.begin(), servers.end(), server), servers.end());
+}
+
+// Returns the base of the configuration that follows the committed `configuration`.
+proto::Configuration confirm_removal(proto::Configuration configuration) {
+  configuration.clear_removed_voter();
+  return configuration;
+}
+
+void remove_learner(proto::Configuration& configuration, ServerId learner) {
+  remove_server(*configuration.mutable_learners(), learner);
+  remove_server(*configuration.mutable_excluded_learners(), learner);
+}
+
+}  // namespace
+
+void RaftNode::set_placement(const std::vector<ServerId>& members, uint64_t version, uint64_t settled_version) {
+  has_placement_ = true;
+  settled_version_ = std::max(settled_version_, settled_version);
+  if (version < placement_version_) return;
+  placement_version_ = version;
+  if (std::exchange(placement_, members) != members) next_probe_time_ = Instant::min();
+  if (is_sole_leader() && placement_.size() > 1 && get_configuration().placement_version() < settled_version_) {
+    abandon_obsolete_log(last_tick_time_);
+  }
+}
+
+void RaftNode::advance_membership(Instant now) {
+  // A change needs a committed entry of this term, or it could compete with an uncommitted change of an earlier one.
+  if (!is_leading() || commit_index_ < std::max(term_start_index_, log_.get_latest_configuration_index())) return;
+  if (placement_.empty() || placement_version_ < get_configuration().placement_version()) return;
+  if (is_sole_leader() && !sole_voter_may_grow_) return;
+  std::optional<proto::Configuration> configuration = plan_configuration(now);
+  if (!configuration && needs_confirmation()) configuration = confirm_removal(get_configuration());
+  if (configuration) {
+    configuration->set_placement_version(placement_version_);
+    const auto is_leaving = [this](uint32_t member) { return !contains_id(placement_, member); };
+    configuration->set_has_leaving_member(std::ranges::any_of(configuration->voters(), is_leaving) ||
+                                          std::ranges::any_of(configuration->learners(), is_leaving));
+    propose_configuration(std::move(*configuration));
+    release_entries();
+    update_quorum_state(now);
+  } else if (const std::optional<ServerId> successor = choose_successor(now); successor && now >= next_transfer_time_) {
+    transfer_leadership(*successor, now);
+  }
+}
+
+void RaftNode::propose_configuration(proto::Configuration configuration) {
+  // A sole voter could end an exclusion without any other disk recording it.
+  HLFS_CHECK(configuration.excluded_learners().empty() || configuration.voters_size() >= 2, "configuration={}",
+             configuration.ShortDebugString());
+  count_event<"raft.configuration_changed">();
+  proto::LogEntry entry;
+  *entry.mutable_configuration() = std::move(configuration);
+  propose(std::move(entry));
+}
+
+// The version is logged even without a change, so that no later leader re-adds a member of an older placement.
+bool RaftNode::needs_confirmation() const {
+  return get_configuration().has_removed_voter() || placement_version_ > get_configuration().placement_version();
+}
+
+std::optional<proto::Configuration> RaftNode::plan_configuration(Instant now) const {
+  const proto::Configuration& current = get_configuration();
+  if (current.has_removed_voter() && should_keep_member(ServerId{current.removed_voter()}, now)) {
+    proto::Configuration next = confirm_removal(current);
+    next.add_learners(current.removed_voter());
+    if (next.voters_size() >= 2) next.add_excluded_learners(current.removed_voter());
+    return next;
+  }
+  for (const uint32_t voter : current.voters()) {
+    if (current.voters_size() <= 2 || voter == self_ || !should_exclude(ServerId{voter})) continue;
+    std::optional<proto::Configuration> next = plan_voter_removal(ServerId{voter}, now);
+    if (!next) continue;
+    count_event<"raft.voter_excluded">();
+    return next;
+  }
+  for (const uint32_t learner : current.learners()) {
+    if (std::optional<proto::Configuration> next = plan_learner_change(ServerId{learner}, now)) return next;
+  }
+  for (const ServerId member : placement_) {
+    if (is_voter(member) || contains_id(current.learners(), member)) continue;
+    proto::Configuration next = confirm_removal(current);
+    next.add_learners(member);
+    return next;
+  }
+  if (!current.learners().empty()) return std::nullopt;
+  // Unlike an excluded voter, a removed one deletes its blobs.
+  for (const uint32_t voter : current.voters()) {
+    if (voter == self_ || contains_id(placement_, voter)) continue;
+    std::optional<proto::Configuration> next = plan_voter_removal(ServerId{voter}, now);
+    if (next && 2 * count_voters_with_all_blobs(*next, now) > next->voters_size()) return next;
+  }
+  return std::nullopt;
+}
+
+std::optional<proto::Configuration> RaftNode::plan_learner_change(ServerId learner, Instant now) const {
+  proto::Configuration next = confirm_removal(get_configuration());
+  const bool is_excluded = contains_id(next.excluded_learners(), learner);
+  if (!should_keep_member(learner, now)) {
+    remove_learner(next, learner);
+  } else if (should_exclude(learner)) {
+    if (is_excluded || next.voters_size() < 2) return std::nullopt;
+    count_event<"raft.learner_excluded">();
+    next.add_excluded_learners(learner);
+  } else if (!is_caught_up(learner, now)) {
+    return std::nullopt;
+  } else if (is_excluded) {
+    count_event<"raft.exclusion_ended">();
+    remove_server(*next.mutable_excluded_learners(), learner);
+  } else {
+    remove_learner(next, learner);
+    next.add_voters(learner);
+  }
+  return next;
+}
+
+// Returns nullopt if the other voters have no current majority, or would not keep the uploads durable.
+std::optional<proto::Configuration> RaftNode::plan_voter_removal(ServerId voter, Instant now) const {
+  proto::Configuration next = get_configuration();
+  remove_server(*next.mutable_voters(), voter);
+  next.set_removed_voter(voter);
+  const auto is_current = [&](uint32_t other) {
+    return other == self_ || (is_caught_up(ServerId{other}, now) && !has_exited(ServerId{other}));
+  };
+  if (2 * std::ranges::count_if(next.voters(), is_current) <= next.voters_size()) return std::nullopt;
+  // When all members stop together, the group keeps all of its voters.
+  if (is_stopping_ || (removal_guard_ && !removal_guard_(next))) return std::nullopt;
+  return next;
+}
+
+int64_t RaftNode::count_voters_with_all_blobs(const proto::Configuration& configuration, Instant now) const {
+  return std::ranges::count_if(configuration.voters(), [&](uint32_t voter) {
+    if (voter == self_) return !may_lack_blobs_;
+    return is_caught_up(ServerId{voter}, now) && !followers_.at(ServerId{voter}).may_lack_blobs;
+  });
+}
+
+// A member that is leaving stays until its successor votes, and while it may have the only copy of a blob.
+bool RaftNode::should_keep_member(ServerId member, Instant now) const {
+  return contains_id(placement_, member) || get_configuration().voters_size() < std::ssize(placement_) ||
+         count_voters_with_all_blobs(get_configuration(), now) == 0;
+}
+
+bool RaftNode::should_exclude(ServerId follower) const {
+  const Progress& progress = followers_.at(follower);
+  return progress.is_stopping || progress.unresponsive_duration >= options_.exclusion_delay || has_exited(follower);
+}
+
+bool RaftNode::is_exclusion_pending() const {
+  const proto::Configuration& configuration = get_configuration();
+  return leader_ && configuration.voters_size() + configuration.learners_size() > 2 &&
+         !contains_id(log_.get_configuration(commit_index_).excluded_learners(), self_);
+}
+
+// Promotes one learner whose vote has replaced that of a lost voter: this replica, if it is a learner.
+void RaftNode::promote_elector() {
+  const auto is_learner = [this](ServerId server) { return !is_voter(server); };
+  const auto elector = is_learner(self_) ? votes_.find(self_) : std::ranges::find_if(votes_, is_learner);
+  if (elector == votes_.end()) return;
+  count_event<"raft.promotion_forced">();
+  proto::Configuration next = confirm_removal(get_configuration());
+  remove_learner(next, *elector);
+  next.add_voters(*elector);
+  propose_configuration(std::move(next));
+}
+
+// Returns a member of the placement that should lead instead of this replica.
+std::optional<ServerId> RaftNode::choose_successor(Instant now) const {
+  if (placement_.front() == self_ && !is_slow_) return std::nullopt;
+  const std::optional<ServerId> successor = find_best_successor(now);
+  if (!successor || !contains_id(placement_, *successor)) return std::nullopt;
+  if (!contains_id(placement_, self_)) return successor;
+  const Progress& progress = followers_.at(*successor);
+  const bool is_better = !progress.is_slow && !progress.is_full && (is_slow_ || successor == placement_.front());
+  return is_better ? successor : std::nullopt;
+}
+
+std::optional<ServerId> RaftNode::find_best_successor(Instant now) const {
+  const auto get_rank = [this](ServerId follower) {
+    const auto position = std::ranges::find(placement_, follower);
+    const Progress& progress = followers_.at(follower);
+    return std::tuple(position == placement_.end(), progress.is_full, progress.is_slow, position);
+  };
+  std::optional<ServerId> best;
+  for (const auto& [follower, progress] : followers_) {
+    if (can_become_leader(follower, now) && (!best || get_rank(follower) < get_rank(*best))) best = follower;
+  }
+  return best;
+}
+
+bool RaftNode::can_become_leader(ServerId follower, Instant now) const {
+  return is_voter(follower) && is_caught_up(follower, now) && !followers_.at(follower).declines_leadership;
+}
+
+void RaftNode::transfer_if_unable_to_lead(Instant now) {
+  // The followers commit without the leader's disk, so its unwritten entries would grow without bound.
+  const bool is_disk_stalled =
+      commit_index_ > durable_index_ && now - disk_progress_time_ >= 5 * options_.lease_duration;
+  if (transfer_ || !(is_disk_stalled || declines_leadership_)) return;
+  if (const std::optional<ServerId> successor = find_best_successor(now)) transfer_leadership(*successor, now);
+}
+
+void RaftNode::transfer_leadership(ServerId target, Instant now) {
+  HLFS_CHECK(is_leading() && target != self_ && is_voter(target), "target={}", target);
+  count_event<"raft.transfer_started">();
+  transfer_ = {target, now + options_.lease_duration / 2};
+  // Bounds the disruption by a target that keeps failing to take over.
+  next_transfer_time_ = now + 5 * options_.lease_duration;
+  release_entries();
+  complete_transfer_if_ready(now);
+}
+
+void RaftNode::complete_transfer_if_ready(Instant now) {
+  if (!transfer_ || followers_.at(transfer_->target).durable_index < log_.get_last_index()) return;
+  const ServerId target = transfer_->target;
+  add_message(target).mutable_timeout_now();
+  become_follower(term_, now);
+  transfer_candidate_ = target;
+}
+
+}  // namespace hlfs

@@ -1,0 +1,338 @@
+// The Raft core: one replica as a state machine without I/O. docs/replication.md describes the protocol.
+//
+// Inputs are messages, ticks, proposals and write confirmations. After any of them the owner may call take_write() and
+// take_messages(), in either order: a message that depends on a write appears only after confirm_write().
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <random>
+#include <set>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/time.h"
+#include "proto/raft.pb.h"
+#include "proto/replica_status.pb.h"
+#include "raft/raft_log.h"
+#include "raft/raft_options.h"
+
+namespace hlfs {
+
+class RaftNode {
+ public:
+  struct DurableState {
+    Term term = 0;
+    RaftLog log;
+    LogPosition committed;  // Ignored unless `log` contains it.
+  };
+
+  // Starts in recovery: `state` may be empty or outdated. `seed` must differ between starts.
+  RaftNode(ServerId self, const RaftOptions& options, DurableState state, uint64_t seed, Instant now);
+
+  // Gives an empty log the group's first entry. Every caller must pass the same `voters`.
+  void bootstrap(const std::vector<ServerId>& voters, Instant now);
+  // Sets the members that a leader moves the group to. The first one is the preferred leader. The group is known to
+  // have committed the placement of `settled_version`. Before the first call, a recovering node answers no probe, and
+  // a sole voter does not finish its recovery.
+  void set_placement(const std::vector<ServerId>& members, uint64_t version, uint64_t settled_version = 0);
+  // While this is false, a sole voter does not act on its placement.
+  void set_sole_voter_may_grow(bool may_grow) { sole_voter_may_grow_ = may_grow; }
+  // A leader removes a voter only if `guard`, when set, accepts the resulting configuration.
+  void set_removal_guard(std::function<bool(const proto::Configuration&)> guard) { removal_guard_ = std::move(guard); }
+  // A leader sends a follower no entry after the index that `limit`, when set, returns for it.
+  void set_send_limit(std::function<LogIndex(ServerId)> limit) { send_limit_ = std::move(limit); }
+  // A leader excludes a member without RaftOptions::exclusion_delay if `detector` reports that its process has exited.
+  // A wrong report costs only availability.
+  void set_exit_detector(std::function<bool(ServerId)> detector) { exit_detector_ = std::move(detector); }
+  // Operator override. Stops waiting for the status's unanswered voters, and for the entries that only they reported,
+  // if all of them are in `lost_servers`. If one of two voters is lost, a learner's vote replaces its vote in the next
+  // election. The end of a wait raises the term to at least `minimum_term`. Returns whether the call had an effect.
+  bool force_recovery(const std::vector<ServerId>& lost_servers, Instant now, Term minimum_term = 0);
+  // Asks the leader to exclude this replica, which is about to exit.
+  void prepare_stop() { is_stopping_ = declines_leadership_ = acknowledgment_.is_due = true; }
+  bool is_stopping() const { return is_stopping_; }
+  // Whether a leader may still commit the exclusion of this replica.
+  bool is_exclusion_pending() const;
+  void set_full(bool is_full) { is_full_ = is_full; }
+  // While this is set, a leader transfers its leadership at a tick, and no leader transfers it to this replica.
+  void set_declines_leadership(bool declines) { declines_leadership_ = declines; }
+  // While this is set, a leader transfers its leadership to a voter that is not slow, and a transfer selects this
+  // replica only if the leader cannot continue and has no other successor.
+  void set_slow(bool is_slow) { is_slow_ = is_slow; }
+  // A member leaves the group only if a majority of the remaining voters has all blobs.
+  void set_may_lack_blobs(bool may_lack_blobs) { may_lack_blobs_ = may_lack_blobs; }
+  // Whether the group can lose this replica without an election timeout, or has no other voter.
+  bool can_stop_safely() const {
+    return get_configuration().voters_size() <= 1 || is_recovering() || (leader_ && !is_leader());
+  }
+
+  void receive(proto::RaftMessage message, Instant now);
+  void tick(Instant now);
+
+  // Requires is_leading(). The entry is neither written nor sent before the next release_entries().
+  LogIndex propose(proto::LogEntry entry);
+  void release_entries() { released_index_ = log_.get_last_index(); }
+  // Requires is_leading(). Gives up the lease at once, and the term when `target` has caught up or after a timeout.
+  void transfer_leadership(ServerId target, Instant now);
+
+  // Returns what must be written next, with no entry after `limit`. Writes become durable in order.
+  std::optional<proto::LogWrite> take_write(LogIndex limit);
+  // Makes the next take_write() record the commit index, even if there is nothing else to write.
+  void request_commit_write() { is_commit_write_requested_ = true; }
+  // The oldest unconfirmed write is durable.
+  void confirm_write(Instant now);
+  // The field `shard` is left to the caller.
+  std::vector<proto::RaftMessage> take_messages(Instant now);
+
+  // Drops the applied entries that every member stores, and more if over `maximum_bytes` would remain.
+  void compact_log(LogIndex applied_index, uint64_t maximum_bytes);
+  // Returns the leader, if it no longer has the entries that this replica lacks.
+  std::optional<ServerId> get_snapshot_source() const { return needs_snapshot_ ? leader_ : std::nullopt; }
+  // The state machine was durably replaced by the state at `position`. It came from a replica in `source_term`.
+  void restore_snapshot(LogPosition position, const proto::Configuration& configuration, Term source_term, Instant now);
+  // Whether the leader's log contradicts a committed entry, which takes a forced recovery, several damaged disks, or an
+  // old disk from a time without other voters. The owner must then discard the replica's state.
+  bool has_diverged() const { return has_diverged_; }
+
+  bool is_recovering() const { return role_ == Role::kRecovering; }
+  bool is_leader() const { return role_ == Role::kLeader; }
+  bool is_leading() const { return is_leader() && !transfer_; }
+  Term get_term() const { return term_; }
+  std::optional<ServerId> get_leader() const { return transfer_ ? transfer_->target : leader_; }
+  // Also names the candidate of a transfer's election, which may be this replica.
+  std::optional<ServerId> get_expected_leader() const { return leader_ ? get_leader() : transfer_candidate_; }
+  const RaftLog& get_log() const { return log_; }
+  LogIndex get_commit_index() const { return commit_index_; }
+  // The commit index that a restart would find.
+  LogIndex get_durable_commit_index() const { return durable_commit_index_; }
+  // The last entry that take_write() has returned.
+  LogIndex get_written_index() const { return written_index_; }
+  LogIndex get_released_index() const { return released_index_; }
+  // On a leader: the index of the first entry of its term.
+  LogIndex get_term_start_index() const { return term_start_index_; }
+  bool has_lease(Instant now) const {
+    return is_leading() && now < contact_time_ + get_usable_lease_duration(options_.lease_duration);
+  }
+  // On a leader: returns a round whose heartbeats the next take_messages() sends. Once get_confirmed_round() has
+  // reached it, no later leader was elected before this call, whatever the clocks show.
+  uint64_t request_confirmation() { return requested_round_ = started_round_ + 1; }
+  uint64_t get_confirmed_round() const { return confirmed_round_; }
+  // Returns the term if this is a voter that has just heard from its leader. That counts as a contact with the leader.
+  std::optional<Term> attest_term(Instant now);
+  // On a leader: the latest time at which it sent an append that a majority has answered.
+  Instant get_contact_time() const { return contact_time_; }
+  // On a leader: an upper bound of get_contact_time() of every earlier leader, on this clock.
+  Instant get_predecessor_contact_time() const { return predecessor_contact_time_; }
+  bool is_voter(ServerId server) const { return contains_id(get_configuration().voters(), server); }
+  bool has_majority(const std::function<bool(ServerId)>& predicate) const;
+  bool is_majority_full() const;
+  // On a leader: whether `follower` is a member that has answered recently and is not waiting for a snapshot.
+  bool is_replicating_to(ServerId follower, Instant now) const;
+  // Like is_replicating_to(), and `follower` has stored what was committed one or two heartbeat intervals ago.
+  bool is_caught_up(ServerId follower, Instant now) const;
+  // Like is_caught_up(), and `follower` is a voter that is neither slow nor stopping.
+  bool is_healthy(ServerId follower, Instant now) const;
+  // Returns the other servers of the configuration, a voter under removal and the placement, the leader first.
+  std::vector<ServerId> list_peers() const;
+  proto::ReplicaStatus get_status(Instant now) const;
+
+ private:
+  enum class Role : uint8_t { kRecovering, kFollower, kPreCandidate, kCandidate, kLeader };
+
+  // What a leader knows about a follower.
+  struct Progress {
+    uint64_t epoch = 0;
+    LogIndex next_index = 1;
+    LogIndex durable_index = 0;
+    uint64_t acknowledged_offset = 0;  // The log offset at which the entries in flight begin.
+    Instant acknowledged_send_time = Instant::min();
+    uint64_t acknowledged_round = 0;
+    Instant heartbeat_time;
+    bool needs_heartbeat = true;
+    bool is_full = false;
+    bool declines_leadership = false;
+    bool is_stopping = false;
+    bool is_slow = false;
+    bool may_lack_blobs = false;
+    Duration unresponsive_duration{};  // Counted in ticks, so that a stall of the leader adds nothing.
+  };
+  struct PendingWrite {
+    Term term = 0;
+    LogIndex last_index = 0;
+    LogIndex commit_index = 0;
+  };
+  struct Transfer {
+    ServerId target;
+    Instant deadline;
+  };
+  // What a follower will acknowledge to the leader of the current term.
+  struct Acknowledgment {
+    uint64_t epoch = 0;
+    int64_t sent_at_ns = 0;
+    uint64_t round = 0;
+    LogIndex matched_index = 0;
+    LogIndex reported_index = 0;
+    bool is_due = false;
+  };
+
+  // raft_node.cc
+  proto::RaftMessage& add_message(ServerId receiver);
+  void become_follower(Term term, Instant now);
+  void truncate_log_after(LogIndex index);
+  const proto::Configuration& get_configuration() const { return log_.get_latest_configuration(); }
+  Duration generate_duration(Duration maximum) { return Duration(random_() % (maximum.count() + 1)); }
+
+  // raft_recovery.cc
+  void send_probes(Instant now);
+  void answer_probe(ServerId sender, const proto::Probe& probe, Instant now);
+  void handle_probe_reply(const proto::RaftMessage& message, Instant now);
+  void handle_during_recovery(proto::RaftMessage message);
+  proto::ProbeReply describe_log() const;
+  proto::ProbeReply get_best_report() const;
+  std::vector<ServerId> list_unanswered_voters() const;
+  // Also covers, after the recovery, the silent voters that reported entries which this replica may have lost.
+  std::vector<ServerId> list_awaited_voters(Instant now) const;
+  void finish_recovery_if_answered(Instant now);
+  void finish_recovery(Instant now);
+  LogPosition get_required_position() const;
+  bool is_sole_leader() const { return is_leader() && get_configuration().voters_size() == 1; }
+  void abandon_obsolete_log(Instant now);
+  bool accept_lost_voter(const std::vector<ServerId>& lost_servers);
+
+  // raft_election.cc
+  void reset_election_deadline(Instant now);
+  void tick_election(Instant now);
+  void start_pre_vote(Instant now);
+  void start_election(bool is_transfer, Instant now);
+  std::vector<ServerId> list_electors() const;
+  bool has_won_election() const;
+  void request_votes();
+  void count_votes(Instant now);
+  void handle_vote_request(const proto::RaftMessage& message, Instant now);
+  void handle_vote_reply(const proto::RaftMessage& message, Instant now);
+  void send_vote_reply(ServerId candidate, bool is_pre_vote, bool is_granted, Term request_term, Instant now);
+
+  // raft_follower.cc
+  void handle_append(ServerId sender, proto::Append& append, Instant now);
+  bool append_entries(proto::Append& append);
+  void reject_append(const proto::Append& append);
+  proto::AppendReply& add_append_reply();
+  void acknowledge_entries();
+
+  // raft_leader.cc
+  void become_leader(Instant now);
+  void tick_leader(Instant now);
+  void synchronize_followers();
+  void reset_progress(Progress& progress, LogIndex next_index);
+  Instant get_heartbeat_deadline(const Progress& progress) const;
+  void start_requested_round(Instant now);
+  void send_appends(ServerId follower, Progress& progress, Instant now);
+  proto::Append& add_append(ServerId follower, Progress& progress, Instant now);
+  void handle_append_reply(ServerId sender, const proto::AppendReply& reply, Instant now);
+  void update_quorum_state(Instant now);
+  bool needs_snapshot(const Progress& progress) const { return progress.next_index <= log_.get_base().index; }
+  bool is_responsive(const Progress& progress, Instant now) const;
+
+  // raft_membership.cc
+  void advance_membership(Instant now);
+  void propose_configuration(proto::Configuration configuration);
+  std::optional<proto::Configuration> plan_configuration(Instant now) const;
+  std::optional<proto::Configuration> plan_learner_change(ServerId learner, Instant now) const;
+  std::optional<proto::Configuration> plan_voter_removal(ServerId voter, Instant now) const;
+  int64_t count_voters_with_all_blobs(const proto::Configuration& configuration, Instant now) const;
+  bool should_keep_member(ServerId member, Instant now) const;
+  bool has_exited(ServerId member) const { return exit_detector_ && exit_detector_(member); }
+  bool should_exclude(ServerId follower) const;
+  void promote_elector();
+  bool needs_confirmation() const;
+  std::optional<ServerId> choose_successor(Instant now) const;
+  std::optional<ServerId> find_best_successor(Instant now) const;
+  bool can_become_leader(ServerId follower, Instant now) const;
+  void transfer_if_unable_to_lead(Instant now);
+  void complete_transfer_if_ready(Instant now);
+
+  const ServerId self_;
+  const RaftOptions options_;
+  std::mt19937_64 random_;
+  std::vector<proto::RaftMessage> messages_;
+  std::vector<ServerId> placement_;
+  uint64_t placement_version_ = 0;
+  uint64_t settled_version_ = 0;
+  bool has_placement_ = false;
+  bool sole_voter_may_grow_ = true;
+  std::function<bool(const proto::Configuration&)> removal_guard_;
+  std::function<LogIndex(ServerId)> send_limit_;
+  std::function<bool(ServerId)> exit_detector_;
+  bool is_stopping_ = false;
+  bool is_full_ = false;
+  bool declines_leadership_ = false;
+  bool is_slow_ = false;
+  bool may_lack_blobs_ = false;
+  Instant last_tick_time_;
+
+  Role role_ = Role::kRecovering;
+  Term term_;
+  std::optional<ServerId> leader_;
+  RaftLog log_;
+  LogIndex commit_index_;
+  LogIndex replicated_index_ = 0;
+
+  Term written_term_;
+  Term durable_term_;
+  LogIndex written_index_;
+  LogIndex durable_index_;
+  LogIndex durable_commit_index_;
+  Instant disk_progress_time_;  // When a write was last confirmed, or none was pending.
+  bool is_commit_write_requested_ = false;
+  std::deque<PendingWrite> pending_writes_;
+
+  const uint64_t probe_nonce_;
+  std::map<ServerId, proto::ProbeReply> reports_;  // Kept until this log is as complete as all of them.
+  std::map<ServerId, Instant> report_times_;
+  std::set<ServerId> contacts_;  // Servers that sent a message during the recovery.
+  std::optional<proto::RaftMessage> postponed_vote_request_;
+  std::optional<ServerId> lost_voter_;  // One of two voters, from force_recovery() until there is a leader.
+  bool may_have_issued_lease_ = false;
+  Instant next_probe_time_;
+  Duration probe_delay_;
+  Instant
+      contact_deadline_;  // Until then, a sole voter waits for members that neither its log nor its placement names.
+
+  // Not persisted: a replica never votes in the term in which its recovery ends.
+  std::optional<ServerId> voted_for_;
+  bool is_vote_unsent_ = false;
+  Instant issued_lease_expiry_;
+  Instant leader_contact_time_;  // When this replica last led, accepted an append, attested its term or was recovering.
+  Instant predecessor_contact_time_;
+  Instant election_deadline_;
+  int election_round_count_ = 0;
+  bool is_transfer_election_ = false;
+  std::optional<ServerId> transfer_candidate_;
+  std::set<ServerId> votes_;
+
+  Acknowledgment acknowledgment_;
+  bool needs_snapshot_ = false;
+  bool has_diverged_ = false;
+
+  std::map<ServerId, Progress> followers_;
+  uint64_t last_epoch_ = 0;
+  LogIndex term_start_index_ = 0;
+  LogIndex released_index_ = 0;
+  // Two samples of the commit index, heartbeat_interval apart. A follower that stores the older one has caught up.
+  LogIndex sampled_commit_index_ = 0;
+  LogIndex catch_up_index_ = 0;
+  Instant next_sample_time_;
+  Instant contact_time_;
+  uint64_t requested_round_ = 0;
+  uint64_t started_round_ = 0;
+  uint64_t confirmed_round_ = 0;
+  Instant quorum_deadline_;
+  Instant next_transfer_time_;
+  std::optional<Transfer> transfer_;
+};
+
+}  // namespace hlfs

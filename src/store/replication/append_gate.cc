@@ -1,0 +1,90 @@
+#include "replication/append_gate.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+#include "common/event_counter.h"
+
+namespace hlfs {
+namespace {
+
+// Disks that fill together can each lack a few acknowledged blobs. After this many attempts, those use the reserve.
+constexpr int kNoSpaceLimit = 10;
+
+proto::Command parse_command(const proto::LogEntry& entry) {
+  proto::Command command;
+  HLFS_CHECK(command.ParseFromString(entry.command()), "a command of term={} is malformed", entry.term());
+  return command;
+}
+
+}  // namespace
+
+void AppendGate::collect_missing_blobs(LogIndex index, std::vector<RequiredBlob>& missing) const {
+  const proto::LogEntry& entry = node_.get_log().get_entry(index);
+  if (!entry.adds_blobs()) return;
+  const proto::Command command = parse_command(entry);
+  for (const proto::BlobReference& blob : command.added_blobs()) {
+    if (!blobs_.has_durable_upload(blob.id())) missing.push_back({blob, index});
+  }
+}
+
+LogIndex AppendGate::find_writable_index() {
+  const LogIndex last_index = node_.get_log().get_last_index();
+  std::vector<RequiredBlob> missing;
+  if (cleared_generation_ != context_.disks.get_generation()) cleared_ = {};
+  // A leader proposes only what it has stored.
+  for (LogIndex index = node_.get_written_index() + 1; !node_.is_leader() && index <= last_index; ++index) {
+    if (index <= cleared_.index && node_.get_log().contains(cleared_)) continue;
+    collect_missing_blobs(index, missing);
+    if (missing.empty()) continue;
+    if (tasks_.empty()) tasks_.spawn(fetch_missing_blobs(index));
+    return index - 1;
+  }
+  error_.reset();
+  no_space_count_ = 0;
+  return last_index;
+}
+
+Task<> AppendGate::fetch_missing_blobs(LogIndex first_index) {
+  // After a failure only the first entry is retried, so that later blobs do not take the space that it needs.
+  const size_t batch_size = error_ ? 1 : 32;
+  const RaftLog& log = node_.get_log();
+  std::vector<RequiredBlob> missing;
+  LogIndex index = first_index;
+  while (index <= log.get_last_index() && missing.size() < batch_size) collect_missing_blobs(index++, missing);
+  const LogPosition last = log.get_position(index - 1);
+  ReserveUse reserve_use = no_space_count_ >= kNoSpaceLimit ? ReserveUse::kQuarter : ReserveUse::kNone;
+  if (std::exchange(blocks_commit_, false)) reserve_use = ReserveUse::kHalf;
+  const uint64_t generation = context_.disks.get_generation();
+  const Status status = co_await blobs_.acquire_blobs(missing, reserve_use);
+  if (status) {
+    cleared_ = last;
+    cleared_generation_ = generation;
+    error_.reset();
+  } else {
+    error_ = status.error();
+    const bool is_full = has_error(status, ErrorCode::kNoSpace);
+    if (is_full) remove_deleted_blobs();
+    no_space_count_ += is_full;
+    const LogIndex commit_index = node_.get_commit_index();
+    const bool has_uncommitted_entries = commit_index < log.get_last_index();
+    co_await sleep_for(context_.runtime,
+                       is_full ? context_.options.raft.lease_duration : context_.options.raft.tick_interval);
+    // The group cannot commit without this replica, not even the commands that would free space.
+    blocks_commit_ = is_full && has_uncommitted_entries && commit_index == node_.get_commit_index();
+    if (blocks_commit_) count_event<"replication.reserve_used_for_blob">();
+  }
+  on_progress_();
+}
+
+// Frees the space of the blobs that the waiting, committed entries delete.
+void AppendGate::remove_deleted_blobs() {
+  reclaimed_index_ = std::max(reclaimed_index_, node_.get_written_index());
+  while (reclaimed_index_ < node_.get_commit_index()) {
+    const proto::Command command = parse_command(node_.get_log().get_entry(++reclaimed_index_));
+    for (const proto::BlobId& id : command.deleted_blobs()) blobs_.reclaim_file(id);
+  }
+}
+
+}  // namespace hlfs

@@ -1,0 +1,40 @@
+// Holds a follower's entries back from its log until their blobs are durable.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "replication/replica_blobs.h"
+
+namespace hlfs {
+
+class AppendGate {
+ public:
+  // Calls `on_progress` when more entries may have become writable.
+  AppendGate(const ReplicaContext& context, const RaftNode& node, ReplicaBlobs& blobs, Callback on_progress)
+      : context_(context), node_(node), blobs_(blobs), on_progress_(std::move(on_progress)) {}
+
+  // Returns the last entry that may be written, and starts to fetch the blobs that the next entry lacks.
+  LogIndex find_writable_index();
+  // Why the last fetch failed, while entries are still waiting.
+  const std::optional<Error>& get_error() const { return error_; }
+
+ private:
+  void collect_missing_blobs(LogIndex index, std::vector<RequiredBlob>& missing) const;
+  Task<> fetch_missing_blobs(LogIndex first_index);
+  void remove_deleted_blobs();
+
+  const ReplicaContext& context_;
+  const RaftNode& node_;
+  ReplicaBlobs& blobs_;
+  Callback on_progress_;
+  std::optional<Error> error_;
+  LogPosition cleared_;              // The blobs of the entries up to here are durable or skipped.
+  uint64_t cleared_generation_ = 0;  // Of the disks for which that holds.
+  bool blocks_commit_ = false;
+  int no_space_count_ = 0;  // Since no blob was missing.
+  LogIndex reclaimed_index_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace hlfs

@@ -1,0 +1,107 @@
+#include "replication/blob_scrubber.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/event_counter.h"
+#include "replication/blob_rows.h"
+
+namespace hlfs {
+namespace {
+
+// Limits the time that a pass takes from the protocol thread.
+constexpr size_t kRowsPerStep = 64;
+// What a small blob counts against the scrub's rate, for its seeks.
+constexpr uint32_t kMinimumScrubBytes = 512 << 10;
+constexpr const char* kCursorFile = "/scrub_cursor";
+
+}  // namespace
+
+BlobScrubber::BlobScrubber(const ReplicaContext& context, ShardId shard, const StateMachine& state, ReplicaBlobs& blobs,
+                           BlobSweeper& sweeper)
+    : context_(context), directory_(get_replica_directory(shard)), state_(state), blobs_(blobs), sweeper_(sweeper) {
+  scrub_task_.spawn(scrub_periodically());
+}
+
+// Returns this replica's time for `blob`, at its share of the server's rate.
+Duration BlobScrubber::compute_scrub_duration(const proto::BlobReference& blob, uint64_t used_bytes) const {
+  const double bytes_per_second =
+      std::max(static_cast<double>(context_.options.minimum_scrub_bytes_per_second),
+               static_cast<double>(used_bytes) / to_seconds(context_.options.maximum_scrub_duration));
+  const double seconds = std::max(blob.size(), kMinimumScrubBytes) / bytes_per_second;
+  return std::chrono::duration_cast<Duration>(1s * seconds * context_.totals->scrub_count.load());
+}
+
+std::vector<proto::BlobReference> BlobScrubber::list_blobs(const std::string& start_key) const {
+  std::vector<proto::BlobReference> blobs;
+  state_.get_store().scan(std::max<std::string_view>(start_key, kBlobRowsBegin), kBlobRowsEnd,
+                          [&](std::string_view /*key*/, std::string_view value) {
+                            blobs.push_back(decode_blob_row(value).value());
+                            return blobs.size() < kRowsPerStep;
+                          });
+  return blobs;
+}
+
+Task<bool> BlobScrubber::scrub_blob(proto::BlobReference blob) {
+  const Status status = co_await blobs_.get_store().verify_blob(blob);
+  if (status || !state_.has_blob_row(blob.id())) co_return true;
+  count_event<"replication.scrub_found_damage">();
+  const Result<Buffer> content = co_await blobs_.repair_blob(blob);
+  if (content || has_error(content, ErrorCode::kNotFound)) co_return true;
+  spdlog::error("the scrub cannot repair a blob: {}", describe_error(content.error()));
+  co_return false;
+}
+
+Task<> BlobScrubber::load_progress() {
+  if (context_.options.scrub_cursor_interval == 0s) co_return;
+  const Result<std::string> content = co_await context_.disks.get_primary().read_state_file(directory_ + kCursorFile);
+  if (content && !progress_.ParseFromString(*content)) progress_.Clear();
+}
+
+Task<> BlobScrubber::store_progress() {
+  if (context_.options.scrub_cursor_interval == 0s) co_return;
+  const auto write_progress = [path = directory_ + kCursorFile, content = progress_.SerializeAsString()](
+                                  FileSystem& files) { return write_state_file(files, path, content); };
+  // The order key keeps the job from recreating a removed directory. A lost cursor only repeats part of a pass.
+  std::ignore = co_await context_.disks.get_primary().run_job(DiskQueue::kMetadata, directory_, write_progress);
+}
+
+Task<> BlobScrubber::run_pass() {
+  const ReplicationOptions& options = context_.options;
+  Instant cursor_time = context_.runtime.get_time();
+  ++context_.totals->scrub_count;
+  const ScopeGuard registration([this] { --context_.totals->scrub_count; });
+  for (auto batch = list_blobs(progress_.start_key()); !batch.empty(); batch = list_blobs(progress_.start_key())) {
+    const BlobSpace space = context_.disks.get_blob_space();
+    for (const proto::BlobReference& blob : batch) {
+      const Instant end_time =
+          context_.runtime.get_time() + compute_scrub_duration(blob, space.capacity_bytes - space.available_bytes);
+      const bool is_intact = co_await scrub_blob(blob);
+      progress_.set_start_key(encode_blob_key(blob.id()) + '\0');
+      progress_.set_pass_damaged_count(progress_.pass_damaged_count() + (is_intact ? 0 : 1));
+      progress_.set_damaged_count(std::max(progress_.damaged_count(), progress_.pass_damaged_count()));
+      if (!is_intact || context_.runtime.get_time() - cursor_time >= options.scrub_cursor_interval) {
+        cursor_time = context_.runtime.get_time();
+        co_await store_progress();
+      }
+      co_await sleep_for(context_.runtime, std::max<Duration>(end_time - context_.runtime.get_time(), 0s));
+    }
+  }
+  progress_.set_damaged_count(progress_.pass_damaged_count());
+  progress_.clear_pass_damaged_count();
+  progress_.clear_start_key();
+  co_await store_progress();
+}
+
+Task<> BlobScrubber::scrub_periodically() {
+  co_await load_progress();
+  co_await sleep_for(context_.runtime, context_.runtime.add_jitter(context_.options.scrub_start_delay));
+  while (true) {
+    co_await run_pass();
+    sweeper_.request_sweep_if_idle();
+    co_await sleep_for(context_.runtime, context_.runtime.add_jitter(context_.options.scrub_interval));
+  }
+}
+
+}  // namespace hlfs

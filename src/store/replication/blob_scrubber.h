@@ -1,0 +1,40 @@
+// Background passes that verify the content of the blobs of a replica.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "replication/blob_sweeper.h"
+
+namespace hlfs {
+
+class BlobScrubber {
+ public:
+  // Starts the periodic scrub, which verifies every blob that has a row, repairs it if necessary, and then sweeps.
+  BlobScrubber(const ReplicaContext& context, ShardId shard, const StateMachine& state, ReplicaBlobs& blobs,
+               BlobSweeper& sweeper);
+
+  uint64_t get_damaged_count() const { return progress_.damaged_count(); }
+
+ private:
+  Duration compute_scrub_duration(const proto::BlobReference& blob, uint64_t used_bytes) const;
+  Task<> scrub_periodically();
+  // Scrubs the blobs from progress_.start_key() on.
+  Task<> run_pass();
+  Task<> load_progress();
+  Task<> store_progress();
+  // Returns false if the blob is damaged and cannot be repaired.
+  Task<bool> scrub_blob(proto::BlobReference blob);
+  std::vector<proto::BlobReference> list_blobs(const std::string& start_key) const;
+
+  const ReplicaContext& context_;
+  const std::string directory_;
+  const StateMachine& state_;
+  ReplicaBlobs& blobs_;
+  BlobSweeper& sweeper_;
+  proto::ScrubState progress_;
+  TaskScope scrub_task_;
+};
+
+}  // namespace hlfs

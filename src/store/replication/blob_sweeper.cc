@@ -1,0 +1,206 @@
+#include "replication/blob_sweeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "replication/blob_rows.h"
+
+namespace hlfs {
+namespace {
+
+// These limit the time that a sweep takes from the protocol thread. A step costs about 100 microseconds.
+constexpr size_t kRowsPerStep = 256;
+constexpr size_t kRowsPerLookup = 16;
+constexpr Duration kStepDelay = 5ms;
+
+}  // namespace
+
+BlobSweeper::BlobSweeper(const ReplicaContext& context, const StateMachine& state, ReplicaBlobs& blobs)
+    : context_(context), state_(state), blobs_(blobs), generation_(context.disks.get_generation()) {}
+
+void BlobSweeper::tick() {
+  if (is_suspended_) return;
+  if (generation_ != context_.disks.get_generation()) request_sweep();
+  request_sweep_after_errors();
+  unchecked_partitions_ |= blobs_.take_unconfirmed_partitions();
+  if (task_.empty() && (is_sweep_requested_ || unchecked_partitions_.any())) task_.spawn(run_rounds());
+}
+
+void BlobSweeper::request_sweep() {
+  task_.cancel_all();
+  generation_ = context_.disks.get_generation();
+  is_sweep_requested_ = true;
+  is_suspended_ = false;
+}
+
+// A disk that fails between two probes stays available, but a repair may have left a second copy on another disk.
+void BlobSweeper::request_sweep_after_errors() {
+  const Instant now = context_.runtime.get_time();
+  if (now < next_error_sweep_time_ || !task_.empty()) return;
+  uint64_t error_count = 0;
+  for (size_t index = 0; index + 1 < context_.disks.get_disk_count(); ++index) {
+    error_count += context_.disks.get_disk(index).get_io_error_count();
+  }
+  if (std::exchange(observed_error_count_, error_count) == error_count) return;
+  is_sweep_requested_ = true;
+  next_error_sweep_time_ = now + context_.options.error_sweep_interval;
+}
+
+void BlobSweeper::suspend() {
+  task_.cancel_all();
+  is_suspended_ = true;
+}
+
+uint64_t BlobSweeper::sum_counts(uint64_t Counts::* count) const {
+  uint64_t sum = 0;
+  for (const auto& [partition, counts] : counts_) sum += counts.*count;
+  return sum;
+}
+
+// Returns all partitions if the replica has many blobs.
+BlobPartitionSet BlobSweeper::find_partitions_with_rows() const {
+  BlobPartitionSet partitions;
+  size_t row_count = 0;
+  state_.get_store().scan(kBlobRowsBegin, kBlobRowsEnd, [&](std::string_view /*key*/, std::string_view value) {
+    partitions.set(get_blob_name(decode_blob_row(value)->id()).get_partition());
+    return ++row_count < kRowsPerStep;
+  });
+  return row_count < kRowsPerStep ? partitions : partitions.set();
+}
+
+// The rows of a partition are short runs, so each scan ends at the first row of another partition.
+Task<std::vector<proto::BlobReference>> BlobSweeper::list_rows(size_t partition) {
+  std::vector<proto::BlobReference> rows;
+  size_t step_row_count = 0;
+  for (std::optional<BlobName> next = BlobName(); next;) {
+    const std::string start_key = encode_blob_key(std::exchange(next, {})->to_id());
+    state_.get_store().scan(start_key, kBlobRowsEnd, [&](std::string_view /*key*/, std::string_view value) {
+      proto::BlobReference blob = decode_blob_row(value).value();
+      if (const BlobName name = get_blob_name(blob.id()); name.get_partition() != partition) {
+        next = name.find_next_in_partition(partition);
+        return false;
+      }
+      rows.push_back(std::move(blob));
+      ++step_row_count;
+      return true;
+    });
+    step_row_count += kRowsPerLookup;
+    if (step_row_count < kRowsPerStep) continue;
+    step_row_count = 0;
+    co_await sleep_for(context_.runtime, kStepDelay);
+  }
+  co_return rows;
+}
+
+// A file precedes its row and outlasts it. So the rows are read before the files, and each difference is confirmed.
+Task<Result<BlobSweeper::Findings>> BlobSweeper::compare_partition(size_t partition) {
+  const std::vector<proto::BlobReference> rows = co_await list_rows(partition);
+  HLFS_CO_TRY_ASSIGN(const std::vector<StoredBlob> files, co_await blobs_.get_store().list_partition(partition));
+  Findings findings;
+  size_t lookup_count = 0;
+  auto row = rows.begin();
+  for (auto file = files.begin(); row != rows.end() || file != files.end();) {
+    if (row != rows.end() && file != files.end() && get_blob_name(row->id()) == file->name) {
+      if ((file++)->is_misplaced) findings.misplaced.push_back(*row);
+      ++row;
+      continue;
+    }
+    if (file == files.end() || (row != rows.end() && get_blob_name(row->id()) < file->name)) {
+      if (state_.has_blob_row(row->id())) findings.missing.push_back(*row);
+      ++row;
+    } else {
+      blobs_.track_file(file->name.to_id());
+      if (file->is_misplaced) blobs_.record_misplaced_file(file->name.to_id());
+      ++file;
+    }
+    if (++lookup_count % (kRowsPerStep / 2) == 0) co_await sleep_for(context_.runtime, kStepDelay);
+  }
+  co_return findings;
+}
+
+Task<Status> BlobSweeper::check_partitions() {
+  if (is_sweep_requested_) {
+    std::ignore = co_await blobs_.get_store().remove_abandoned_files();  // The next sweep repeats a failed removal.
+    HLFS_CO_TRY_ASSIGN(const BlobPartitionSet partitions, co_await blobs_.get_store().list_partitions());
+    unchecked_partitions_ |= partitions | find_partitions_with_rows();
+    for (const auto& [partition, counts] : counts_) unchecked_partitions_.set(partition);
+    is_sweep_requested_ = false;
+  }
+  for (size_t partition = 0; partition < kBlobPartitionCount; ++partition) {
+    if (!unchecked_partitions_.test(partition)) continue;
+    // A blob can mark the partition again during the comparison.
+    unchecked_partitions_.reset(partition);
+    const Result<Findings> findings = co_await compare_partition(partition);
+    if (!findings) {
+      unchecked_partitions_.set(partition);
+      co_return Failure(findings.error());
+    }
+    counts_[partition] = {.missing_count = findings->missing.size(), .misplaced_count = findings->misplaced.size()};
+    if (findings->missing.empty() && findings->misplaced.empty()) counts_.erase(partition);
+  }
+  checked_generation_ = generation_;
+  co_return Status();
+}
+
+Task<Status> BlobSweeper::restore_partition(size_t partition) {
+  HLFS_CO_TRY_ASSIGN(const Findings findings, co_await compare_partition(partition));
+  counts_.at(partition).missing_count = findings.missing.size();
+  counts_.at(partition).lost_count = 0;
+  std::optional<Error> first_error;
+  // One blob whose copies are unreachable must not hold back the others, but a full server accepts none.
+  const auto restore_blob = [&](size_t index) -> Task<Status> {
+    const Status status = co_await blobs_.restore_blob(findings.missing[index]);
+    if (status || has_error(status, ErrorCode::kCorruption)) {
+      --counts_.at(partition).missing_count;
+      counts_.at(partition).lost_count += !status;
+    } else if (!first_error) {
+      first_error = status.error();
+    }
+    co_return has_error(status, ErrorCode::kNoSpace) ? status : Status();
+  };
+  HLFS_CO_TRY(co_await blobs_.run_transfers(findings.missing, restore_blob));
+  if (first_error) co_return Failure(*first_error);
+  co_return Status();
+}
+
+Task<Status> BlobSweeper::relocate_partition(size_t partition) {
+  HLFS_CO_TRY_ASSIGN(const Findings findings, co_await compare_partition(partition));
+  counts_.at(partition).misplaced_count = findings.misplaced.size();
+  // A blob that cannot move is readable where it is, or the scrub replaces it. The next sweep finds it again.
+  const auto relocate_blob = [&](size_t index) -> Task<Status> {
+    std::ignore = co_await blobs_.get_store().relocate_blob(findings.misplaced[index]);
+    --counts_.at(partition).misplaced_count;
+    co_return Status();
+  };
+  co_return co_await blobs_.run_transfers(findings.misplaced, relocate_blob);
+}
+
+Task<Status> BlobSweeper::run_round() {
+  HLFS_CO_TRY(co_await check_partitions());
+  Status status;
+  for (const auto& [partition, counts] : std::map(counts_)) {
+    if (counts.missing_count == 0) continue;
+    if (Status restored = co_await restore_partition(partition); !restored) status = std::move(restored);
+    if (has_error(status, ErrorCode::kNoSpace)) break;
+  }
+  for (const auto& [partition, counts] : std::map(counts_)) {
+    if (unchecked_partitions_.any()) break;
+    if (counts.misplaced_count > 0) HLFS_CO_TRY(co_await relocate_partition(partition));
+  }
+  co_return status;
+}
+
+Task<> BlobSweeper::run_rounds() {
+  Backoff backoff(context_.runtime, 200ms, context_.options.maximum_sweep_retry_delay);
+  bool has_logged_error = false;
+  do {
+    const Status status = co_await run_round();
+    if (status) continue;
+    if (!std::exchange(has_logged_error, true)) spdlog::warn("cannot sweep blobs: {}", describe_error(status.error()));
+    co_await backoff.wait();
+  } while (is_sweep_requested_ || unchecked_partitions_.any() || count_missing_blobs() + count_misplaced_blobs() > 0);
+}
+
+}  // namespace hlfs

@@ -1,0 +1,377 @@
+#include "replication/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "common/event_counter.h"
+
+namespace hlfs {
+namespace {
+
+// Bounds the time for which applying a backlog occupies the event loop.
+constexpr uint64_t kMaximumApplyBytes = 512 << 10;
+constexpr size_t kRetainedLogsPerServer = 8;
+// A follower applies fewer committed entries at its next tick, which saves a wakeup.
+constexpr LogIndex kMinimumApplyCount = 8;
+constexpr Duration kMinimumCheckpointInterval = 250ms;
+constexpr Duration kUploadFailureLifetime = 2s;
+constexpr Duration kImportIdleDuration = 3s;
+// A leader change fails one snapshot. After this many consecutive failures, the cause is taken to persist.
+constexpr int kSnapshotFailureLimit = 3;
+
+RaftNode::DurableState recover_durable_state(SharedLog& log, ShardId shard, const StateMachine& state) {
+  RaftNode::DurableState durable = log.take_replayed_state(shard);
+  // A log that does not contain the applied position predates a snapshot, or belongs to a discarded store.
+  durable.log.rebase(state.get_applied(), state.get_state().configuration());
+  return durable;
+}
+
+Task<> store_and_reply(ReplicaBlobs& blobs, proto::StoreBlobRequest request, IncomingCall call) {
+  const Status status = co_await blobs.store_upload(request.blob(), call.get_payload(), request.is_move());
+  if (!status) co_return call.send_error(status.error());
+  call.send_reply(proto::ReplicationAcknowledgment());
+}
+
+Task<> deliver_content(Task<Result<Buffer>> task, Future<Result<Buffer>> future) {
+  const ScopeGuard on_cancel(
+      [future] { future.set_value(make_error(ErrorCode::kNotFound, "the replica was removed")); });
+  future.set_value(co_await task);
+}
+
+}  // namespace
+
+Replica::Replica(const ReplicaContext& context, SharedLog& log, ShardId shard, StateMachine state)
+    : context_(context),
+      log_(log),
+      shard_(shard),
+      state_(std::move(state)),
+      node_(context.self, context.options.raft, recover_durable_state(log, shard, state_),
+            context.runtime.generate_random(), context.runtime.get_time()),
+      blobs_(context, shard, node_, state_),
+      gate_(context, node_, blobs_, [this] { schedule_output(); }),
+      sweeper_(context, state_, blobs_),
+      scrubber_(context, shard, state_, blobs_, sweeper_),
+      snapshot_source_(context, state_),
+      output_timer_(context.runtime),
+      deferral_timer_(context.runtime),
+      apply_timer_(context.runtime),
+      last_checkpoint_time_(context.runtime.get_time()) {
+  node_.set_exit_detector([this](ServerId server) {
+    const std::optional<Address> address = context_.handlers.resolve_address(server);
+    return address && context_.rpc.is_refusing_connections(*address);
+  });
+  // The handler learns of the rows that were on disk.
+  apply_timer_.start(0s, [this] {
+    if (context_.handlers.on_rows_changed) context_.handlers.on_rows_changed(shard_);
+  });
+  schedule_output();
+}
+
+Replica::~Replica() { leader_term_.reset(); }
+
+void Replica::set_placement(const GroupPlacement& placement, StartMode mode) {
+  node_.set_placement(placement.members, placement.version, placement.settled_version);
+  node_.set_sole_voter_may_grow(placement.sole_voter_may_grow);
+  if (mode == StartMode::kBootstrap) node_.bootstrap(placement.members, context_.runtime.get_time());
+  schedule_output();
+}
+
+bool Replica::force_recovery(const std::vector<ServerId>& lost_servers) {
+  // Old disks can lack the terms of an earlier forced recovery, which other shards' fences and the ids of transactions
+  // and blobs still name. Elections advance the term more slowly than the wall clock's milliseconds.
+  const auto minimum_term = static_cast<Term>(Duration(context_.runtime.get_wall_time()) / 1ms);
+  if (!node_.force_recovery(lost_servers, context_.runtime.get_time(), minimum_term)) return false;
+  spdlog::warn("shard {}: continuing without the lost servers {}", shard_, fmt::join(lost_servers, ", "));
+  schedule_output();
+  return true;
+}
+
+void Replica::handle_message(proto::RaftMessage message) {
+  if (message.timeout_now().has_service_state())
+    service_state_ = {message.term(), message.timeout_now().service_state()};
+  node_.receive(std::move(message), context_.runtime.get_time());
+  handle_node_change();
+  schedule_output();
+}
+
+void Replica::handle_durable_log() {
+  const LogSequence durable_sequence = log_.get_file().get_durable_sequence();
+  if (unconfirmed_writes_.empty() || unconfirmed_writes_.front() > durable_sequence) return;
+  const Instant now = context_.runtime.get_time();
+  while (!unconfirmed_writes_.empty() && unconfirmed_writes_.front() <= durable_sequence) {
+    unconfirmed_writes_.pop_front();
+    node_.confirm_write(now);
+  }
+  handle_node_change();
+  // A follower acknowledges at once. A leader first lets the resumed coroutines add to the next batch.
+  if (node_.is_leader()) return schedule_output();
+  flush_output();
+}
+
+void Replica::tick(bool is_disk_full) {
+  const Instant now = context_.runtime.get_time();
+  node_.set_full(is_disk_full || (gate_.get_error() && gate_.get_error()->code == ErrorCode::kNoSpace));
+  // An upload needs the leader's own copy, so another leader could still accept it.
+  const bool has_upload_failure = now < blobs_.get_upload_failure_time() + kUploadFailureLifetime;
+  // A leader waits one tick, so that the upload can still report that its followers are full too.
+  const bool may_decline = std::exchange(had_upload_failure_, has_upload_failure) || !node_.is_leader();
+  const bool is_blocked = (gate_.get_error() && !node_.is_leader()) ||
+                          (node_.get_snapshot_source() && snapshot_failure_count_ >= kSnapshotFailureLimit);
+  node_.set_declines_leadership(node_.is_stopping() || context_.disks.count_receiving_disks() == 0 || is_blocked ||
+                                (has_upload_failure && may_decline));
+  node_.set_may_lack_blobs(sweeper_.is_checking() || sweeper_.count_missing_blobs() > 0);
+  node_.tick(now);
+  handle_node_change();
+  if (!node_.is_leader() && !apply_timer_.is_running()) apply_entries();
+  if (leader_term_) leader_term_->log_watermark_if_due(now);
+  snapshot_source_.expire_sessions(now);
+  // Without any row, every file would look like a pending upload. The first sweep also covers the recovered log.
+  if (state_.get_applied().index >= std::max<LogIndex>(1, std::min(recovered_index_, node_.get_written_index()))) {
+    sweeper_.tick();
+  }
+  if (blobs_.remove_released_files()) node_.request_commit_write();
+  compact_log();
+  if (checkpoint_task_.empty() && is_checkpoint_due(now)) checkpoint_task_.spawn(write_checkpoint());
+  flush_output();
+}
+
+void Replica::release_entries(Urgency urgency) {
+  if (urgency == Urgency::kImmediate) {
+    should_release_entries_ = true;
+    schedule_output();
+  } else if (!should_release_entries_ && !deferral_timer_.is_running()) {
+    deferral_timer_.start(context_.options.deferral_delay, [this] { release_entries(Urgency::kImmediate); });
+  }
+}
+
+void Replica::schedule_output() {
+  if (!output_timer_.is_running()) output_timer_.start(0s, [this] { flush_output(); });
+}
+
+void Replica::flush_output() {
+  output_timer_.cancel();
+  if (std::exchange(should_release_entries_, false)) {
+    deferral_timer_.cancel();
+    node_.release_entries();
+  }
+  const LogIndex writable_index = is_backlogged() ? node_.get_written_index() : gate_.find_writable_index();
+  while (std::optional<proto::LogWrite> write = node_.take_write(writable_index)) {
+    unconfirmed_writes_.push_back(log_.append_write(shard_, std::move(*write)));
+  }
+  for (proto::RaftMessage& message : node_.take_messages(context_.runtime.get_time())) {
+    message.set_shard(shard_);
+    if (message.has_timeout_now() && service_state_ && service_state_->term == message.term()) {
+      message.mutable_timeout_now()->set_service_state(std::exchange(service_state_, {})->bytes);
+    }
+    send_message(message);
+  }
+}
+
+void Replica::send_message(const proto::RaftMessage& message) {
+  // A reply does not use the connection of its append, so a leader that accepts no connection loses its majority.
+  const std::optional<Address> address = context_.handlers.resolve_address(ServerId{message.receiver()});
+  if (address) context_.rpc.send(*address, kRaftMessageMethod, message);
+}
+
+void Replica::handle_node_change() {
+  // Before any entry is applied: the entry at an awaited index may now be another leader's.
+  if (leader_term_ && !leader_term_->is_current()) {
+    spdlog::info("shard {}: no longer the leader of term {}", shard_, leader_term_->get_term());
+    if (std::optional<std::string> state = leader_term_->get_service()->export_state()) {
+      service_state_ = {leader_term_->get_term(), std::move(*state)};
+    }
+    leader_term_.reset();
+  }
+  if (node_.is_leader()) {
+    apply_entries();
+  } else if (node_.get_commit_index() >= state_.get_applied().index + kMinimumApplyCount &&
+             !apply_timer_.is_running()) {
+    apply_timer_.start(context_.options.follower_apply_delay, [this] { apply_entries(); });
+  }
+  if (const std::optional<ServerId> source = node_.get_snapshot_source(); source && snapshot_task_.empty()) {
+    snapshot_task_.spawn(catch_up_by_snapshot(*source));
+  }
+}
+
+void Replica::apply_entries() {
+  const RaftLog& log = node_.get_log();
+  const LogIndex previous_index = state_.get_applied().index;
+  const LogIndex limit = std::min(node_.get_commit_index(), node_.get_written_index());
+  // The next tick resumes after a pause.
+  if (previous_index < limit && !is_installing_ && !state_.get_store().is_backlogged()) {
+    const uint64_t start_offset = log.get_end_offset(previous_index);
+    LogIndex index = previous_index;
+    while (index < limit && log.get_end_offset(index) - start_offset < kMaximumApplyBytes) {
+      const proto::LogEntry& entry = log.get_entry(++index);
+      has_unflushed_configuration_ |=
+          entry.has_configuration() &&
+          std::min(entry.configuration().voters_size(), state_.get_state().configuration().voters_size()) <= 1;
+      blobs_.handle_applied(state_.apply_entry(entry));
+    }
+    unflushed_bytes_ += log.get_end_offset(index) - start_offset;
+    if (index < limit) apply_timer_.start(0s, [this] { apply_entries(); });
+    compact_log();
+    if (context_.handlers.on_rows_changed) context_.handlers.on_rows_changed(shard_);
+  }
+  if (leader_term_) {
+    leader_term_->notify_waiters();
+  } else if (node_.is_leading() && state_.get_applied().index >= node_.get_term_start_index()) {
+    spdlog::info("shard {}: serving as the leader of term {}", shard_, node_.get_term());
+    leader_term_ = std::make_unique<LeaderTerm>(
+        context_, shard_, node_, state_, blobs_, blob_tasks_, [this](Urgency urgency) { release_entries(urgency); },
+        [this] { schedule_output(); });
+    leader_term_->start_service();
+    // The leader of a term in between would have made the state incomplete.
+    const std::optional<ServiceState> state = std::exchange(service_state_, {});
+    if (state && state->term + 1 == node_.get_term()) leader_term_->get_service()->import_state(state->bytes);
+  }
+}
+
+void Replica::compact_log() {
+  if (store_lock_.get_used_count() > 0) return;
+  const size_t retained_bytes = context_.options.maximum_retained_log_bytes * kRetainedLogsPerServer /
+                                std::max(kRetainedLogsPerServer, context_.totals->replica_count.load());
+  node_.compact_log(state_.get_applied().index, retained_bytes + snapshot_source_.get_sent_bytes());
+}
+
+bool Replica::is_backlogged() const {
+  if (node_.is_leader() || is_installing_) return is_installing_;
+  const RaftLog& log = node_.get_log();
+  const LogIndex applied_index = state_.get_applied().index;
+  const LogIndex limit = std::max(applied_index, std::min(node_.get_commit_index(), node_.get_written_index()));
+  // A running checkpoint keeps the applied entries in memory too.
+  const uint64_t pinned_bytes = store_lock_.get_used_count() > 0 ? unflushed_bytes_ : 0;
+  return log.get_end_offset(limit) - log.get_end_offset(applied_index) + pinned_bytes >
+         context_.options.maximum_backlog_bytes;
+}
+
+// If the log is corrupt, the flushed configuration tells whether there are peers to rebuild it from.
+bool Replica::is_checkpoint_due(Instant now) const {
+  const Duration age = now - last_checkpoint_time_;
+  if (age < kMinimumCheckpointInterval) return false;
+  // The replicas of a group apply the same entries. Different thresholds keep them from flushing at the same time.
+  const size_t threshold_bytes =
+      context_.options.flush_threshold_bytes / 64 * (64 - (29 * context_.self + 11 * shard_) % 32);
+  return has_unflushed_configuration_ || unflushed_bytes_ >= threshold_bytes ||
+         (unflushed_bytes_ > 0 && age >= context_.options.flush_interval) || log_.is_blocked_by(shard_);
+}
+
+Task<> Replica::write_checkpoint() {
+  const ScopeGuard lock = co_await store_lock_.acquire();
+  const LogIndex flushed_index = state_.get_applied().index;
+  const uint64_t flushed_bytes = std::exchange(unflushed_bytes_, 0);
+  has_unflushed_configuration_ = false;
+  if (state_.get_store().get_durable_index() < flushed_index) {
+    const Result<LogIndex> flushed = co_await state_.get_store().flush();
+    if (!flushed) {
+      if (!checkpoint_error_) spdlog::error("shard {}: cannot flush: {}", shard_, describe_error(flushed.error()));
+      checkpoint_error_ = flushed.error();
+      unflushed_bytes_ += flushed_bytes;
+      last_checkpoint_time_ = context_.runtime.get_time();
+      co_return;
+    }
+  }
+  count_event<"replication.checkpoint_written">();
+  log_.append_checkpoint(shard_, node_, flushed_index);
+  checkpoint_error_.reset();
+  last_checkpoint_time_ = context_.runtime.get_time();
+}
+
+Task<> Replica::catch_up_by_snapshot(ServerId source) {
+  sweeper_.suspend();
+  SnapshotDownload download(context_, shard_, source, node_, state_, blobs_);
+  Result<DownloadedSnapshot> snapshot = co_await download.download_snapshot();
+  Status status = snapshot.map([](const DownloadedSnapshot&) {});
+  if (snapshot) status = co_await install_snapshot(std::move(*snapshot));
+  sweeper_.request_sweep();
+  if (status || has_error(status, ErrorCode::kCanceled)) {
+    snapshot_error_.reset();
+    snapshot_failure_count_ = 0;
+    co_return;
+  }
+  count_event<"replication.snapshot_failed">();
+  snapshot_error_ = status.error();
+  ++snapshot_failure_count_;
+  co_await sleep_for(context_.runtime, has_error(status, ErrorCode::kNoSpace) ? 2s : 200ms);
+}
+
+Task<Status> Replica::install_snapshot(DownloadedSnapshot snapshot) {
+  const ScopeGuard lock = co_await store_lock_.acquire();
+  const LogIndex index = snapshot.position.index;
+  if (index <= state_.get_applied().index || node_.is_leader()) co_return make_error(ErrorCode::kCanceled);
+  is_installing_ = true;
+  const Status status = co_await snapshot.loader->commit(index);
+  snapshot.loader.reset();
+  // After a failure the store has either content, and only a flush makes it certain which.
+  while (!status && !co_await state_.get_store().flush()) co_await sleep_for(context_.runtime, 1s);
+  is_installing_ = false;
+  if (state_.get_store().get_applied_index() != index) co_return status;
+
+  count_event<"replication.snapshot_installed">();
+  spdlog::info("shard {}: installed a snapshot at index {}", shard_, index);
+  state_.adopt_state(snapshot.state);
+  node_.restore_snapshot(snapshot.position, snapshot.state.configuration(), snapshot.source_term,
+                         context_.runtime.get_time());
+  blobs_.handle_applied({});
+  schedule_output();
+  if (context_.handlers.on_rows_changed) context_.handlers.on_rows_changed(shard_);
+  co_return Status{};
+}
+
+void Replica::serve_store(proto::StoreBlobRequest request, IncomingCall call) {
+  // Free space must go to the blob that the log waits for.
+  if (gate_.get_error() && gate_.get_error()->code == ErrorCode::kNoSpace) return call.send_error(*gate_.get_error());
+  blob_tasks_.spawn(store_and_reply(blobs_, std::move(request), std::move(call)));
+}
+
+void Replica::serve_fetch(proto::FetchBlobRequest request, IncomingCall call) {
+  if (is_installing_) return call.send_error({ErrorCode::kOverloaded, "the replica is installing a snapshot"});
+  blob_tasks_.spawn(blobs_.serve_fetch(std::move(request), std::move(call)));
+}
+
+void Replica::serve_snapshot(const proto::ReadSnapshotRequest& request, IncomingCall call) {
+  // The term of a recovering replica can be older than its rows.
+  if (is_installing_ || node_.is_recovering()) return call.send_error({ErrorCode::kBusy, "the replica is recovering"});
+  Result<std::string> chunk = snapshot_source_.read_chunk(request);
+  if (!chunk) return call.send_error(chunk.error());
+  proto::ReadSnapshotResponse response;
+  response.set_term(node_.get_term());
+  call.send_reply(response, Buffer(std::move(*chunk)));
+}
+
+Task<Result<Buffer>> Replica::read_blob(const proto::BlobReference& blob, uint32_t offset, uint32_t length) {
+  const Future<Result<Buffer>> future;
+  blob_tasks_.spawn(deliver_content(blobs_.read_blob(blob, offset, length), future));
+  return future.take_value();
+}
+
+Result<LeaderService*> Replica::find_service() const {
+  if (leader_term_ && leader_term_->get_service() != nullptr) return leader_term_->get_service();
+  const std::optional<ServerId> leader = node_.get_expected_leader();
+  if (!leader || *leader == context_.self) return make_error(ErrorCode::kNotLeader);
+  return make_redirect(ErrorCode::kNotLeader, {.target = *leader});
+}
+
+proto::ReplicaStatus Replica::get_status() const {
+  proto::ReplicaStatus status = node_.get_status(context_.runtime.get_time());
+  status.set_shard(shard_);
+  status.set_applied_index(state_.get_applied().index);
+  status.set_is_serving(leader_term_ != nullptr);
+  status.set_is_importing(!snapshot_task_.empty() ||
+                          context_.runtime.get_time() < blobs_.get_move_upload_time() + kImportIdleDuration);
+  status.set_damaged_blob_count(std::max(scrubber_.get_damaged_count(), sweeper_.count_lost_blobs()));
+  status.set_is_checking_blobs(sweeper_.is_checking());
+  status.set_missing_blob_count(sweeper_.count_missing_blobs());
+  status.set_misplaced_blob_count(sweeper_.count_misplaced_blobs());
+  const auto report_error = [&](std::string_view activity, const std::optional<Error>& error) {
+    if (error) status.set_blocked_reason(fmt::format("cannot {}: {}", activity, describe_error(*error)));
+  };
+  report_error("flush the rows", checkpoint_error_);
+  report_error("store a blob", gate_.get_error());
+  if (node_.get_snapshot_source()) report_error("receive a snapshot", snapshot_error_);
+  return status;
+}
+
+}  // namespace hlfs

@@ -1,0 +1,111 @@
+// One replica: connects a RaftNode to the shared log, the network, its rows and its blobs.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "raft/raft_node.h"
+#include "replication/append_gate.h"
+#include "replication/blob_scrubber.h"
+#include "replication/leader_term.h"
+#include "replication/shared_log.h"
+#include "replication/snapshot_download.h"
+#include "replication/snapshot_source.h"
+
+namespace hlfs {
+
+class Replica {
+ public:
+  Replica(const ReplicaContext& context, SharedLog& log, ShardId shard, StateMachine state);
+  ~Replica();
+
+  // These run no handler of the host.
+  void set_placement(const GroupPlacement& placement, StartMode mode);
+  bool force_recovery(const std::vector<ServerId>& lost_servers);
+  void prepare_stop() { node_.prepare_stop(); }
+  void set_slow(bool is_slow) { node_.set_slow(is_slow); }
+
+  // Events. They may create or destroy the leader's service.
+  void handle_message(proto::RaftMessage message);
+  void handle_durable_log();
+  void tick(bool is_disk_full);
+
+  void serve_store(proto::StoreBlobRequest request, IncomingCall call);
+  void serve_fetch(proto::FetchBlobRequest request, IncomingCall call);
+  void serve_snapshot(const proto::ReadSnapshotRequest& request, IncomingCall call);
+
+  Result<LeaderService*> find_service() const;
+  bool is_becoming_leader() const { return !leader_term_ && node_.get_expected_leader() == context_.self; }
+  std::optional<Term> attest_term() { return node_.attest_term(context_.runtime.get_time()); }
+  proto::ReplicaStatus get_status() const;
+  const StateMachine& get_state() const { return state_; }
+  BlobStore& get_blob_store() { return blobs_.get_store(); }
+  bool can_stop_safely() const { return node_.can_stop_safely(); }
+  bool is_exclusion_pending() const { return node_.is_exclusion_pending(); }
+  bool has_unconfirmed_writes() const { return !unconfirmed_writes_.empty(); }
+  bool has_diverged() const { return node_.has_diverged(); }
+  // The task may outlive the replica.
+  Task<Result<Buffer>> read_blob(const proto::BlobReference& blob, uint32_t offset, uint32_t length);
+
+ private:
+  // What the service of `term` has exported, on this server or on the one that has transferred its leadership to it.
+  struct ServiceState {
+    Term term = 0;
+    std::string bytes;
+  };
+
+  void release_entries(Urgency urgency);
+  void schedule_output();
+  void flush_output();
+  void send_message(const proto::RaftMessage& message);
+  void handle_node_change();
+  void apply_entries();
+  void compact_log();
+  // Whether this follower must stop acknowledging entries, so that the leader's flow control bounds its memory.
+  bool is_backlogged() const;
+
+  bool is_checkpoint_due(Instant now) const;
+  Task<> write_checkpoint();
+  Task<> catch_up_by_snapshot(ServerId source);
+  Task<Status> install_snapshot(DownloadedSnapshot snapshot);
+
+  const ReplicaContext& context_;
+  SharedLog& log_;
+  const ShardId shard_;
+  StateMachine state_;
+  RaftNode node_;
+  const LogIndex recovered_index_ = node_.get_written_index();
+  ReplicaBlobs blobs_;
+  AppendGate gate_;
+  BlobSweeper sweeper_;
+  BlobScrubber scrubber_;
+  SnapshotSource snapshot_source_;
+
+  std::deque<LogSequence> unconfirmed_writes_;
+  bool should_release_entries_ = false;
+  bool had_upload_failure_ = false;  // At the previous tick.
+  Timer output_timer_;
+  Timer deferral_timer_;
+  Timer apply_timer_;
+
+  // Held during a checkpoint and during the installation of a snapshot. The log is not compacted meanwhile.
+  Semaphore store_lock_{1};
+  bool is_installing_ = false;
+  uint64_t unflushed_bytes_ = 0;
+  bool has_unflushed_configuration_ = false;  // The first one, or one that begins or ends the time of a sole voter.
+  Instant last_checkpoint_time_;
+  std::optional<Error> checkpoint_error_;
+  std::optional<Error> snapshot_error_;
+  int snapshot_failure_count_ = 0;
+
+  std::optional<ServiceState> service_state_;
+  TaskScope checkpoint_task_;
+  TaskScope snapshot_task_;
+  TaskScope blob_tasks_;
+  std::unique_ptr<LeaderTerm> leader_term_;
+};
+
+}  // namespace hlfs

@@ -1,0 +1,267 @@
+#include "replication/replica_blobs.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "common/event_counter.h"
+#include "replication/blob_rows.h"
+
+namespace hlfs {
+namespace {
+
+// The bytes of the blobs that a server fetches or relocates at once. Each run of transfers has at least one.
+constexpr uint64_t kTransferBytesPerServer = 16 << 20;
+constexpr uint64_t kTransferBytesPerDisk = 32 << 20;
+constexpr uint32_t kMinimumTransferBytes = 512 << 10;
+// For this long after a failed fetch, a peer is asked last.
+constexpr Duration kFetchFailureLifetime = 1min;
+
+}  // namespace
+
+ReplicaBlobs::ReplicaBlobs(const ReplicaContext& context, ShardId shard, const RaftNode& node,
+                           const StateMachine& state)
+    : context_(context),
+      shard_(shard),
+      node_(node),
+      state_(state),
+      store_(context.disks, get_replica_directory(shard) + "/blobs") {}
+
+Task<Status> ReplicaBlobs::store_upload(proto::BlobReference blob, Buffer content, bool is_move) {
+  if (is_move) move_upload_time_ = context_.runtime.get_time();
+  const uint64_t generation = context_.disks.get_generation();
+  const Status status = co_await store_.put_upload(blob, std::move(content), is_move);
+  track_file(blob.id(), status ? std::optional(generation) : std::nullopt);
+  if (!status) upload_failure_time_ = context_.runtime.get_time();
+  co_return status;
+}
+
+bool ReplicaBlobs::has_durable_upload(const proto::BlobId& id) const {
+  const auto found = pending_.find(BlobKey(id));
+  return found != pending_.end() && found->second.durable_generation == context_.disks.get_generation();
+}
+
+void ReplicaBlobs::track_file(const proto::BlobId& id, std::optional<uint64_t> durable_generation) {
+  if (state_.has_blob_row(id)) return;
+  if (BlobKey(id) >= state_.get_watermark()) {
+    PendingFile& file = pending_[BlobKey(id)];
+    file.durable_generation = std::max(file.durable_generation, durable_generation);
+  } else {
+    release_file(BlobKey(id));
+  }
+}
+
+void ReplicaBlobs::record_misplaced_file(const proto::BlobId& id) {
+  if (const auto file = pending_.find(BlobKey(id)); file != pending_.end()) file->second.is_misplaced = true;
+  if (state_.has_blob_row(id)) unconfirmed_partitions_.set(get_blob_name(id).get_partition());
+}
+
+// The job runs although nothing awaits it. Applying the entry repeats it.
+void ReplicaBlobs::reclaim_file(const proto::BlobId& id) { std::ignore = store_.remove_blob(id); }
+
+bool ReplicaBlobs::remove_released_files() {
+  while (!released_files_.empty() && released_files_.front().applied_index <= node_.get_durable_commit_index()) {
+    remover_.add_file(released_files_.front().id);
+    released_files_.pop_front();
+  }
+  remover_.start_removals();
+  return !released_files_.empty();
+}
+
+void ReplicaBlobs::handle_applied(const proto::Command& command) {
+  for (const proto::BlobReference& blob : command.added_blobs()) {
+    if (!has_durable_upload(blob.id()) || pending_.at(BlobKey(blob.id())).is_misplaced) {
+      unconfirmed_partitions_.set(get_blob_name(blob.id()).get_partition());
+    }
+    pending_.erase(BlobKey(blob.id()));
+  }
+  for (const proto::BlobId& id : command.deleted_blobs()) release_file(BlobKey(id));
+  while (!pending_.empty() && pending_.begin()->first < state_.get_watermark()) {
+    const BlobKey id = pending_.extract(pending_.begin()).key();
+    if (state_.has_blob_row(id.to_id())) continue;
+    count_event<"replication.abandoned_upload_deleted">();
+    release_file(id);
+  }
+}
+
+// The fetches of a rebuild start at each peer in turn, to use the links and disks of all. Others start at the leader.
+std::vector<ServerId> ReplicaBlobs::rank_peers(bool is_rebuild) {
+  std::vector<ServerId> peers;
+  std::vector<ServerId> failed_peers;
+  const Instant now = context_.runtime.get_time();
+  std::erase_if(fetch_failure_times_,
+                [now](const auto& failure) { return now - failure.second > kFetchFailureLifetime; });
+  for (const ServerId peer : node_.list_peers()) {
+    const bool has_failed = fetch_failure_times_.contains(peer) && (is_rebuild || peer != node_.get_leader());
+    (has_failed ? failed_peers : peers).push_back(peer);
+  }
+  if (is_rebuild && !peers.empty()) std::ranges::rotate(peers, peers.begin() + fetch_count_++ % std::ssize(peers));
+  peers.insert(peers.end(), failed_peers.begin(), failed_peers.end());
+  return peers;
+}
+
+Task<Result<Buffer>> ReplicaBlobs::fetch_blob(RequiredBlob required, bool may_repair) {
+  proto::FetchBlobRequest request;
+  request.set_shard(shard_);
+  *request.mutable_blob() = required.blob;
+  request.set_added_index(required.added_index);
+  request.set_may_repair(may_repair);
+  // A responder that repairs its copy fetches in turn, which needs an earlier class.
+  const TrafficClass traffic_class = may_repair ? TrafficClass::kBackground : TrafficClass::kReplication;
+  // Without a leader, the list of peers may be outdated.
+  bool have_all_answered = node_.get_leader().has_value();
+  for (const ServerId peer : rank_peers(required.is_rebuild)) {
+    Buffer content;
+    const auto response = co_await context_.call_peer(
+        peer, kFetchBlobMethod, request,
+        {.reply_payload = &content, .traffic_class = traffic_class, .reply_payload_bytes = required.blob.size()});
+    have_all_answered &= response.has_value();
+    if (!response || response->is_missing()) {
+      fetch_failure_times_[peer] = context_.runtime.get_time();
+      continue;
+    }
+    if (response->is_deleted()) co_return make_error(ErrorCode::kNotFound, "the blob was deleted");
+    const uint32_t checksum = co_await compute_blob_checksum(context_.disks.get_primary(), content);
+    if (content.size() == required.blob.size() && checksum == required.blob.checksum()) co_return content;
+    have_all_answered = false;
+  }
+  co_return make_error(have_all_answered ? ErrorCode::kCorruption : ErrorCode::kUnreachable,
+                       "no reachable replica of shard {} has a good copy of blob {}-{}", shard_,
+                       request.blob().id().term(), request.blob().id().sequence());
+}
+
+Task<Status> ReplicaBlobs::acquire_blob(RequiredBlob required, ReserveUse reserve_use) {
+  HLFS_CO_TRY_ASSIGN(const bool is_stored, co_await store_.contains_blob(required.blob));
+  if (is_stored) co_return Status{};
+  // The callers retry at short intervals, and each attempt would transfer the blob again.
+  if (context_.disks.count_receiving_disks() == 0) {
+    co_return make_error(ErrorCode::kIoError, "no blob directory is available");
+  }
+  HLFS_CO_TRY_ASSIGN(const Buffer content, co_await fetch_blob(required, /*may_repair=*/true));
+  count_event<"replication.blob_fetched">();
+  Status status = co_await store_.put_blob(required.blob, content, reserve_use);
+  // The other codes would say that the blob is deleted or lost.
+  if (!status && !has_error(status, ErrorCode::kNoSpace)) status.error().code = ErrorCode::kIoError;
+  co_return status;
+}
+
+Task<Status> ReplicaBlobs::acquire_blobs(std::vector<RequiredBlob> blobs, ReserveUse reserve_use) {
+  const auto acquire_or_skip = [&](size_t index) -> Task<Status> {
+    const uint64_t generation = context_.disks.get_generation();
+    const Status status = co_await acquire_blob(blobs[index], reserve_use);
+    if (!blobs[index].is_rebuild) track_file(blobs[index].blob.id(), status ? std::optional(generation) : std::nullopt);
+    if (has_error(status, ErrorCode::kNotFound)) {
+      // This replica cannot lead before it has the committed entry that deleted the blob.
+      count_event<"replication.deleted_blob_waived">();
+    } else if (has_error(status, ErrorCode::kCorruption)) {
+      // Waiting cannot bring the blob back, and would keep this replica from protecting the shard's other data.
+      spdlog::error("{}", status.error().message);
+    } else {
+      co_return status;
+    }
+    co_return Status{};
+  };
+  std::vector<proto::BlobReference> references(blobs.size());
+  std::ranges::transform(blobs, references.begin(), &RequiredBlob::blob);
+  co_return co_await run_transfers(references, acquire_or_skip);
+}
+
+Task<Status> ReplicaBlobs::restore_blob(proto::BlobReference blob) {
+  if (!state_.has_blob_row(blob.id())) co_return Status();
+  if (context_.disks.count_receiving_disks() == 0 || context_.disks.is_full(blob.size())) {
+    co_return make_error(ErrorCode::kNoSpace, "no disk has space");
+  }
+  const Status status =
+      co_await acquire_blob({blob, state_.get_applied().index, /*is_rebuild=*/true}, ReserveUse::kNone);
+  // The blob may have been deleted meanwhile.
+  track_file(blob.id());
+  if (status) count_event<"replication.missing_blob_restored">();
+  if (has_error(status, ErrorCode::kCorruption) && context_.disks.has_unavailable_disk()) {
+    co_return make_error(ErrorCode::kUnreachable, "{}", status.error().message);
+  }
+  co_return has_error(status, ErrorCode::kNotFound) ? Status() : status;
+}
+
+Task<Status> ReplicaBlobs::run_transfers(std::span<const proto::BlobReference> blobs,
+                                         std::function<Task<Status>(size_t)> transfer) {
+  std::atomic<uint64_t>& server_bytes = context_.totals->transfer_bytes;
+  const uint64_t maximum_bytes =
+      kTransferBytesPerServer + kTransferBytesPerDisk * context_.disks.count_receiving_disks();
+  Status first_failure;
+  Notifier transfer_ended;
+  const auto run_transfer = [&](size_t index) -> Task<> {
+    const uint64_t bytes = std::max(blobs[index].size(), kMinimumTransferBytes);
+    server_bytes += bytes;
+    const ScopeGuard reservation([&server_bytes, bytes] { server_bytes -= bytes; });
+    if (Status status = co_await transfer(index); first_failure) first_failure = std::move(status);
+    transfer_ended.notify_all();
+  };
+  TaskScope transfers;
+  for (size_t index = 0; index < blobs.size(); ++index) {
+    while (!transfers.empty() && server_bytes >= maximum_bytes) co_await transfer_ended.wait();
+    if (!first_failure) break;
+    transfers.spawn(run_transfer(index));
+  }
+  co_await transfers.wait_until_empty();
+  co_return first_failure;
+}
+
+Task<Result<Buffer>> ReplicaBlobs::repair_blob(proto::BlobReference blob) {
+  HLFS_CO_TRY_ASSIGN(const Buffer content,
+                     co_await fetch_blob({blob, state_.get_applied().index}, /*may_repair=*/false));
+  // A deletion after this check is ordered after the write.
+  if (!state_.has_blob_row(blob.id())) co_return content;
+  if (co_await store_.put_blob(blob, content)) count_event<"replication.blob_repaired">();
+  co_return content;
+}
+
+Task<Result<Buffer>> ReplicaBlobs::read_blob(const proto::BlobReference& blob, uint32_t offset, uint32_t length) {
+  return read_or_repair(store_.read_blob(blob, offset, length), blob, offset, length);
+}
+
+Task<Result<Buffer>> ReplicaBlobs::export_blob(const proto::BlobReference& blob) {
+  return read_or_repair(store_.export_blob(blob), blob, 0, blob.size());
+}
+
+Task<Result<Buffer>> ReplicaBlobs::read_or_repair(Task<Result<Buffer>> local_read, proto::BlobReference blob,
+                                                  uint32_t offset, uint32_t length) {
+  Result<Buffer> local = co_await std::move(local_read);
+  if (local) co_return local;
+  if (!state_.has_blob_row(blob.id())) {
+    co_return make_error(ErrorCode::kNotFound, "shard {} has no blob {}-{}", shard_, blob.id().term(),
+                         blob.id().sequence());
+  }
+  const Result<Buffer> content = co_await repair_blob(blob);
+  if (content) co_return content->get_slice(offset, length);
+  if (!state_.has_blob_row(blob.id())) co_return make_error(ErrorCode::kNotFound, "the blob was deleted");
+  // The local error may be transient.
+  if (has_error(local, ErrorCode::kIoError)) co_return make_error(ErrorCode::kUnreachable, "{}", local.error().message);
+  co_return content;
+}
+
+Task<> ReplicaBlobs::serve_fetch(proto::FetchBlobRequest request, IncomingCall call) {
+  // Copied first, because the entry may be applied during the read.
+  const auto pending = pending_.find(BlobKey(request.blob().id()));
+  const std::optional<Buffer> retained_content = pending == pending_.end() ? std::nullopt : pending->second.content;
+  Result<Buffer> content = co_await store_.export_blob(request.blob());
+  if (!content && retained_content) content = *retained_content;
+  const bool is_local_error_transient = has_error(content, ErrorCode::kIoError);
+  if (!content && request.may_repair()) {
+    const std::optional<std::string> row = state_.get_store().get(encode_blob_key(request.blob().id()));
+    if (row) content = co_await repair_blob(decode_blob_row(*row).value());
+  }
+  proto::FetchBlobResponse response;
+  if (content) co_return call.send_reply(response, *content);
+  response.set_is_deleted(state_.get_applied().index >= request.added_index() &&
+                          !state_.has_blob_row(request.blob().id()));
+  // A transient error must not make the requester conclude that the blob is lost.
+  if (!response.is_deleted() && (is_local_error_transient || has_error(content, ErrorCode::kUnreachable))) {
+    co_return call.send_error(content.error());
+  }
+  response.set_is_missing(!response.is_deleted());
+  call.send_reply(response);
+}
+
+}  // namespace hlfs

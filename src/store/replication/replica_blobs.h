@@ -1,0 +1,115 @@
+// Keeps the blob files of one replica in step with its rows.
+//
+// A file without a row is pending: an upload that a later entry may add. It is deleted once the applied watermark
+// passes its id.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "raft/raft_node.h"
+#include "replication/blob_remover.h"
+#include "replication/replica_context.h"
+#include "replication/state_machine.h"
+#include "storage/blob_store.h"
+
+namespace hlfs {
+
+// A blob that a replica must have, because an entry at or before `added_index` adds it.
+struct RequiredBlob {
+  proto::BlobReference blob;
+  LogIndex added_index = 0;
+  bool is_rebuild = false;  // No commit and no client waits for it.
+};
+
+class ReplicaBlobs {
+ public:
+  ReplicaBlobs(const ReplicaContext& context, ShardId shard, const RaftNode& node, const StateMachine& state);
+
+  BlobStore& get_store() { return store_; }
+
+  // Stores an upload durably, and tracks it until it is added or abandoned.
+  Task<Status> store_upload(proto::BlobReference blob, Buffer content, bool is_move);
+  // When store_upload last failed.
+  Instant get_upload_failure_time() const { return upload_failure_time_; }
+  // When store_upload last received a blob of a move.
+  Instant get_move_upload_time() const { return move_upload_time_; }
+  // Whether the pending blob is known to be durable on a disk that is still available.
+  bool has_durable_upload(const proto::BlobId& id) const;
+  // Keeps the content of a stored upload in memory until it is added or abandoned, and serves it if the file is bad.
+  void retain_content(const proto::BlobId& id, Buffer content) { pending_[BlobKey(id)].content = std::move(content); }
+  // Records that the file of `id` may exist. Deletes it if no entry can add it any more.
+  // `durable_generation` is the generation of the disks before the operation that has made or found it durable.
+  void track_file(const proto::BlobId& id, std::optional<uint64_t> durable_generation = {});
+  // Makes take_unconfirmed_partitions() return the partition of a tracked file once that has a row.
+  void record_misplaced_file(const proto::BlobId& id);
+  // Deletes the file of a blob that a committed entry deletes, before that entry is applied. For a full disk.
+  void reclaim_file(const proto::BlobId& id);
+  // Passes the files that applied entries have released to the BlobRemover, as far as the log durably records their
+  // commitment. A peer that lags needs either the file or that record. Returns whether other files still wait for it.
+  // Call it on every tick.
+  bool remove_released_files();
+  // Call after each applied command, and with an empty one after a snapshot.
+  void handle_applied(const proto::Command& command);
+  // Returns, once, the partitions of the blobs that were added without being known to be durable here.
+  BlobPartitionSet take_unconfirmed_partitions() { return std::exchange(unconfirmed_partitions_, {}); }
+
+  // Makes `blobs` durable here, from any peer, except those that are deleted, or lost on every replica. Unless they
+  // belong to a rebuild, it tracks their files until they are added or abandoned.
+  Task<Status> acquire_blobs(std::vector<RequiredBlob> blobs, ReserveUse reserve_use = ReserveUse::kNone);
+  // Makes a blob durable here unless it has lost its row. Fails with kCorruption if it is lost on every replica.
+  Task<Status> restore_blob(proto::BlobReference blob);
+  // Calls `transfer` with each index of `blobs`, for as many at once as the server's budget of bytes allows. Starts no
+  // further one after a failure, which it returns.
+  Task<Status> run_transfers(std::span<const proto::BlobReference> blobs, std::function<Task<Status>(size_t)> transfer);
+  // See Leadership::read_blob().
+  Task<Result<Buffer>> read_blob(const proto::BlobReference& blob, uint32_t offset, uint32_t length);
+  // See Leadership::export_blob().
+  Task<Result<Buffer>> export_blob(const proto::BlobReference& blob);
+  // Replaces the local copy of a blob that has a row, and returns the content. Fails like fetch_blob().
+  Task<Result<Buffer>> repair_blob(proto::BlobReference blob);
+  Task<> serve_fetch(proto::FetchBlobRequest request, IncomingCall call);
+
+ private:
+  struct PendingFile {
+    std::optional<uint64_t> durable_generation;
+    bool is_misplaced = false;
+    std::optional<Buffer> content;
+  };
+  struct ReleasedFile {
+    LogIndex applied_index = 0;
+    BlobKey id;
+  };
+
+  void release_file(BlobKey id) { released_files_.push_back({state_.get_applied().index, id}); }
+  // Returns the result of `local_read`, or if that fails, the same range of another replica's copy.
+  Task<Result<Buffer>> read_or_repair(Task<Result<Buffer>> local_read, proto::BlobReference blob, uint32_t offset,
+                                      uint32_t length);
+  // Fails with kNotFound if a committed entry has deleted the blob, with kCorruption if every peer has answered and
+  // none has a good copy, and otherwise with kUnreachable.
+  Task<Result<Buffer>> fetch_blob(RequiredBlob required, bool may_repair);
+  std::vector<ServerId> rank_peers(bool is_rebuild);
+  // Fails like fetch_blob() and BlobStore::put_blob().
+  Task<Status> acquire_blob(RequiredBlob required, ReserveUse reserve_use);
+
+  const ReplicaContext& context_;
+  const ShardId shard_;
+  const RaftNode& node_;
+  const StateMachine& state_;
+  BlobStore store_;
+  std::map<BlobKey, PendingFile> pending_;
+  std::deque<ReleasedFile> released_files_;
+  BlobPartitionSet unconfirmed_partitions_;
+  std::map<ServerId, Instant> fetch_failure_times_;
+  int64_t fetch_count_ = 0;
+  Instant upload_failure_time_ = Instant::min();
+  Instant move_upload_time_ = Instant::min();
+  BlobRemover remover_{context_, store_};
+};
+
+}  // namespace hlfs

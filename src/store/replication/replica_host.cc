@@ -1,0 +1,449 @@
+// Opens, creates and removes replicas, and dispatches events to them.
+#include "replication/replica_host.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <charconv>
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "common/event_counter.h"
+#include "replication/replica.h"
+
+namespace hlfs {
+namespace {
+
+constexpr Duration kRetryDelay = 500ms;
+
+std::string get_rows_directory(ShardId shard) { return get_replica_directory(shard) + "/rows"; }
+
+Failure make_missing_replica_error(ShardId shard) {
+  return make_error(ErrorCode::kNotFound, "this server has no replica of shard {}", shard);
+}
+
+Task<Result<std::vector<ShardId>>> list_stored_shards(Disk& disk) {
+  const Result<std::vector<std::string>> names = co_await disk.list_directory(kReplicasDirectory);
+  if (!has_error(names, ErrorCode::kNotFound)) HLFS_CO_TRY(names);
+  std::vector<ShardId> shards;
+  for (const std::string& name : names.value_or(std::vector<std::string>())) {
+    ShardId shard;
+    std::from_chars(name.data(), name.data() + name.size(), shard.value);
+    if (name == fmt::to_string(shard)) shards.push_back(shard);
+  }
+  co_return shards;
+}
+
+class LocalReplicaHost final : public ReplicaHost {
+ public:
+  LocalReplicaHost(PartitionScheduler& partitions, ReplicaContext context)
+      : partitions_(partitions), context_(std::move(context)), timer_(context_.runtime) {}
+  ~LocalReplicaHost() override { stop_replicas(); }
+
+  Task<Status> recover_from_disk();
+
+  Status start_replica(ShardId shard, const GroupPlacement& placement, StartMode mode) override;
+  void set_placement(ShardId shard, const GroupPlacement& placement) override;
+  Status remove_replica(ShardId shard) override;
+  bool force_recovery(ShardId shard, const std::vector<ServerId>& lost_servers) override;
+  Task<> prepare_stop() override;
+  void set_slow(bool is_slow) override { is_slow_ = is_slow; }
+  SyncStatistics get_sync_statistics() const override { return log_->get_file().get_sync_statistics(); }
+  Result<LeaderService*> find_service(ShardId shard) override;
+  bool is_becoming_leader(ShardId shard) const override;
+  std::optional<Term> attest_term(ShardId shard) override;
+  std::vector<ShardId> list_replicas() const override;
+  std::optional<proto::ReplicaStatus> get_status(ShardId shard) const override;
+  const KeyValueReader* find_rows(ShardId shard) const override;
+  std::shared_ptr<const KeyValueReader> pin_rows(ShardId shard) const override;
+  BlobStore* find_blobs(ShardId shard) override;
+  Task<Result<Buffer>> read_blob(ShardId shard, proto::BlobReference blob, uint32_t offset, uint32_t length) override;
+
+ private:
+  enum class Cleanup : uint8_t { kNone, kRows, kEverything };
+
+  // A replica, or the work that remains to open or remove it.
+  struct Slot {
+    std::optional<ReplicaContext> context;  // With the runtime of the shard's partition.
+    std::unique_ptr<Replica> replica;
+    std::weak_ptr<KeyValueStore> store;
+    GroupPlacement placement;
+    StartMode mode = StartMode::kRecover;
+    bool should_exist = true;
+    bool is_reconciling = false;
+    Cleanup cleanup = Cleanup::kNone;
+    std::optional<Error> error;
+  };
+
+  Replica* find_replica(ShardId shard) const;
+  void run_replica(ShardId shard, StateMachine state);
+  Task<Result<StateMachine>> open_state(ShardId shard);
+  Task<Status> open_log();
+  Task<Status> open_replica(ShardId shard);
+  Task<Status> remove_replica_files(ShardId shard);
+  Task<> remove_orphaned_blobs();
+  void start_reconciling(ShardId shard);
+  Task<> reconcile_slot(ShardId shard);
+  void handle_durable_log();
+  void register_methods();
+  void tick();
+  void stop_replicas();
+
+  PartitionScheduler& partitions_;
+  const ReplicaContext context_;
+  std::unique_ptr<SharedLog> log_;
+  std::map<ShardId, Slot> slots_;
+  bool is_stopped_ = false;
+  bool is_slow_ = false;
+  Timer timer_;
+  TaskScope tasks_;
+};
+
+Task<Result<StateMachine>> LocalReplicaHost::open_state(ShardId shard) {
+  HLFS_CO_TRY_ASSIGN(std::shared_ptr<KeyValueStore> store,
+                     co_await KeyValueStore::open(partitions_.get_runtime(shard), context_.disks.get_primary(),
+                                                  get_rows_directory(shard), context_.options.store));
+  slots_.at(shard).store = store;
+  co_return StateMachine::create(std::move(store));
+}
+
+Task<Status> LocalReplicaHost::open_log() {
+  Result<std::unique_ptr<SharedLog>> log = co_await SharedLog::open(context_);
+  if (has_error(log, ErrorCode::kCorruption)) {
+    for (const auto& [shard, slot] : slots_) {
+      const Result<StateMachine> state = co_await open_state(shard);
+      if (!state || state->get_state().configuration().voters_size() != 1) continue;
+      if (state->get_state().configuration().voters(0) != context_.self) continue;
+      co_return make_error(ErrorCode::kCorruption,
+                           "{}; shard {} has no other voter to rebuild from. Delete the directory 'log' to continue "
+                           "without the latest writes",
+                           describe_error(log.error()), shard);
+    }
+    spdlog::error("discarding the log, to rebuild it from the peers: {}", describe_error(log.error()));
+    count_event<"replication.corrupt_log_discarded">();
+    HLFS_CO_TRY(co_await WriteAheadLog::discard(context_.disks.get_primary()));
+    log = co_await SharedLog::open(context_);
+  }
+  HLFS_CO_TRY_ASSIGN(log_, std::move(log));
+  log_->discard_unknown_shards([this](ShardId shard) { return slots_.contains(shard); });
+  co_return Status{};
+}
+
+Task<Status> LocalReplicaHost::recover_from_disk() {
+  HLFS_CO_TRY_ASSIGN(const auto shards, co_await list_stored_shards(context_.disks.get_primary()));
+  for (const ShardId shard : shards) slots_.try_emplace(shard);
+  HLFS_CO_TRY(co_await open_log());
+
+  // No replica runs before the caller has the host, because its handlers would run too.
+  std::map<ShardId, StateMachine> states;
+  for (auto& [shard, slot] : slots_) {
+    Result<StateMachine> opened = co_await open_state(shard);
+    if (has_error(opened, ErrorCode::kCorruption)) continue;
+    HLFS_CO_TRY(opened.map([](const StateMachine&) {}));
+    states.emplace(shard, std::move(*opened));
+  }
+  log_->get_file().set_handlers({.on_durable = [this] { handle_durable_log(); },
+                                 .on_failed =
+                                     [this](const Error& error) {
+                                       count_event<"replication.log_failed">();
+                                       stop_replicas();
+                                       timer_.start(
+                                           0s, [handler = context_.handlers.on_fatal_error, error] { handler(error); });
+                                     }});
+  for (auto& [shard, state] : states) run_replica(shard, std::move(state));
+  for (auto& [shard, slot] : slots_) {
+    if (!slot.replica) start_reconciling(shard);
+  }
+  register_methods();
+  if (context_.disks.get_disk_count() > 1) tasks_.spawn(remove_orphaned_blobs());
+  timer_.start(context_.runtime.align_delay(context_.options.raft.tick_interval), [this] { tick(); });
+  co_return Status{};
+}
+
+void LocalReplicaHost::run_replica(ShardId shard, StateMachine state) {
+  Slot& slot = slots_.at(shard);
+  slot.context.emplace(context_, partitions_.get_runtime(shard));
+  slot.replica = std::make_unique<Replica>(*slot.context, *log_, shard, std::move(state));
+  if (!slot.placement.members.empty()) slot.replica->set_placement(slot.placement, slot.mode);
+}
+
+Task<Status> LocalReplicaHost::open_replica(ShardId shard) {
+  Result<StateMachine> state = co_await open_state(shard);
+  Slot& slot = slots_.at(shard);
+  // Corrupt rows are kept until the placement names a peer to rebuild from.
+  if (has_error(state, ErrorCode::kCorruption) && slot.placement.members.size() > 1) {
+    spdlog::error("shard {}: discarding the rows, to rebuild them: {}", shard, describe_error(state.error()));
+    count_event<"replication.corrupt_store_discarded">();
+    slot.cleanup = std::max(slot.cleanup, Cleanup::kRows);
+    co_return Status{};
+  }
+  if (!state) co_return Failure(state.error());
+  run_replica(shard, std::move(*state));
+  co_return Status{};
+}
+
+// After a crash at any step, what remains is a consistent older state of the replica.
+Task<Status> LocalReplicaHost::remove_replica_files(ShardId shard) {
+  Slot& slot = slots_.at(shard);
+  const Cleanup cleanup = slot.cleanup;
+  slot.replica.reset();
+  while (!slot.store.expired()) co_await sleep_for(context_.runtime, kRetryDelay);
+  co_await log_->get_file().wait_until_durable(log_->discard_shard(shard));
+  HLFS_CO_TRY(co_await KeyValueStore::destroy(context_.disks.get_primary(), get_rows_directory(shard)));
+  if (cleanup == Cleanup::kEverything) {
+    std::vector<Task<Status>> removals;
+    for (size_t index = 0; index < context_.disks.get_disk_count(); ++index) {
+      if (!context_.disks.is_available(index)) continue;
+      removals.push_back(context_.disks.get_disk(index).remove_path(get_replica_directory(shard)));
+    }
+    // What remains on a blob disk is valid if the replica returns, and remove_orphaned_blobs() finds it otherwise.
+    HLFS_CO_TRY((co_await wait_for_all(std::move(removals))).back());
+  }
+  if (slot.cleanup == cleanup) slot.cleanup = Cleanup::kNone;
+  co_return Status{};
+}
+
+// A blob disk keeps the files of a replica that was removed while it was unavailable, or that the server has forgotten
+// with its primary disk. Such a server may be about to start that replica again, and then needs no transfer.
+Task<> LocalReplicaHost::remove_orphaned_blobs() {
+  const auto has_leader = [](const auto& item) {
+    return item.second.replica && item.second.replica->get_status().has_leader();
+  };
+  while (true) {
+    // A server that has been in contact with a peer for the whole delay has received the current map.
+    const bool has_contact = std::ranges::any_of(slots_, has_leader);
+    co_await sleep_for(context_.runtime, context_.options.orphan_removal_delay);
+    for (size_t index = 0; has_contact && index + 1 < context_.disks.get_disk_count(); ++index) {
+      if (!context_.disks.is_available(index)) continue;
+      const auto shards = co_await list_stored_shards(context_.disks.get_disk(index));
+      for (const ShardId shard : shards.value_or(std::vector<ShardId>())) {
+        if (!slots_.try_emplace(shard, Slot{.should_exist = false, .cleanup = Cleanup::kEverything}).second) continue;
+        count_event<"replication.orphaned_blobs_removed">();
+        start_reconciling(shard);
+      }
+    }
+  }
+}
+
+void LocalReplicaHost::start_reconciling(ShardId shard) {
+  if (!std::exchange(slots_.at(shard).is_reconciling, true)) tasks_.spawn(reconcile_slot(shard));
+}
+
+Task<> LocalReplicaHost::reconcile_slot(ShardId shard) {
+  // The caller may be a handler or a service of the replica.
+  co_await sleep_for(context_.runtime, 0s);
+  Slot& slot = slots_.at(shard);
+  while (slot.cleanup != Cleanup::kNone || (slot.should_exist && !slot.replica)) {
+    Task<Status> step = slot.cleanup != Cleanup::kNone ? remove_replica_files(shard) : open_replica(shard);
+    const Status status = co_await step;
+    if (status) continue;
+    if (!slot.error) spdlog::error("shard {}: {}", shard, describe_error(status.error()));
+    slot.error = status.error();
+    co_await sleep_for(context_.runtime, kRetryDelay);
+  }
+  slot.is_reconciling = false;
+  slot.error.reset();
+  if (!slot.should_exist) slots_.erase(shard);
+}
+
+void LocalReplicaHost::handle_durable_log() {
+  for (const auto& [shard, slot] : slots_) {
+    if (!slot.replica || !slot.replica->has_unconfirmed_writes()) continue;
+    partitions_.post_event(shard, [this, shard] {
+      if (Replica* replica = find_replica(shard)) replica->handle_durable_log();
+    });
+  }
+}
+
+void LocalReplicaHost::register_methods() {
+  context_.rpc.register_handler(kRaftMessageMethod, [this](proto::RaftMessage message, IncomingCall /*call*/) {
+    // The sender's map may give this server's address to another server.
+    if (message.receiver() != context_.self) return;
+    const ShardId shard{message.shard()};
+    partitions_.post_event(shard, [this, shard, message = std::move(message)]() mutable {
+      if (Replica* replica = find_replica(shard)) replica->handle_message(std::move(message));
+    });
+  });
+  const auto register_replica_method = [this](const auto& method, auto serve) {
+    context_.rpc.register_handler(method, [this, serve](auto request, IncomingCall call) {
+      const ShardId shard{request.shard()};
+      Replica* replica = find_replica(shard);
+      if (replica == nullptr) return call.send_error(make_missing_replica_error(shard).value());
+      (replica->*serve)(std::move(request), std::move(call));
+    });
+  };
+  register_replica_method(kStoreBlobMethod, &Replica::serve_store);
+  register_replica_method(kFetchBlobMethod, &Replica::serve_fetch);
+  register_replica_method(kReadSnapshotMethod, &Replica::serve_snapshot);
+}
+
+void LocalReplicaHost::tick() {
+  timer_.start(context_.runtime.align_delay(context_.options.raft.tick_interval), [this] { tick(); });
+  // A waiting message may disprove a timeout.
+  partitions_.run_partitions();
+  context_.recent_blobs->remove_expired_blobs(context_.runtime.get_time());
+  context_.totals->replica_count = slots_.size();
+  const bool is_disk_full = context_.disks.is_full(kDiskBlockBytes);
+  for (auto& [shard, slot] : slots_) {
+    if (!slot.replica) continue;
+    slot.replica->set_slow(is_slow_);
+    slot.replica->tick(is_disk_full);
+    if (!slot.replica->has_diverged() || slot.cleanup != Cleanup::kNone) continue;
+    spdlog::error("shard {}: the leader's log contradicts committed entries; discarding the local rows", shard);
+    count_event<"replication.diverged_replica_discarded">();
+    slot.cleanup = Cleanup::kRows;
+    start_reconciling(shard);
+  }
+}
+
+void LocalReplicaHost::stop_replicas() {
+  is_stopped_ = true;
+  timer_.cancel();
+  tasks_.cancel_all();
+  for (auto& [shard, slot] : slots_) slot.replica.reset();
+}
+
+Status LocalReplicaHost::start_replica(ShardId shard, const GroupPlacement& placement, StartMode mode) {
+  if (is_stopped_) return make_error(ErrorCode::kIoError, "the log has failed");
+  if (placement.members.empty() ||
+      std::set(placement.members.begin(), placement.members.end()).size() != placement.members.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "the members of shard {} are empty or contain a duplicate", shard);
+  }
+  Slot& slot = slots_[shard];
+  slot.should_exist = true;
+  if (placement.version >= slot.placement.version) {
+    slot.placement = placement;
+    slot.mode = mode;
+  }
+  if (slot.replica) {
+    slot.replica->set_placement(slot.placement, slot.mode);
+  } else {
+    start_reconciling(shard);
+  }
+  return {};
+}
+
+void LocalReplicaHost::set_placement(ShardId shard, const GroupPlacement& placement) {
+  const auto found = slots_.find(shard);
+  if (found == slots_.end() || placement.version < found->second.placement.version) return;
+  Slot& slot = found->second;
+  if (placement.members != slot.placement.members) slot.mode = StartMode::kRecover;
+  slot.placement = placement;
+  if (slot.replica) slot.replica->set_placement(placement, StartMode::kRecover);
+}
+
+Status LocalReplicaHost::remove_replica(ShardId shard) {
+  const auto found = slots_.find(shard);
+  if (found == slots_.end() || is_stopped_) return make_missing_replica_error(shard);
+  if (!std::exchange(found->second.should_exist, false)) return {};
+  found->second.cleanup = Cleanup::kEverything;
+  start_reconciling(shard);
+  return {};
+}
+
+Replica* LocalReplicaHost::find_replica(ShardId shard) const {
+  const auto found = slots_.find(shard);
+  return found == slots_.end() || found->second.cleanup != Cleanup::kNone ? nullptr : found->second.replica.get();
+}
+
+bool LocalReplicaHost::force_recovery(ShardId shard, const std::vector<ServerId>& lost_servers) {
+  Replica* replica = find_replica(shard);
+  return replica != nullptr && replica->force_recovery(lost_servers);
+}
+
+Task<> LocalReplicaHost::prepare_stop() {
+  const RaftOptions& options = context_.options.raft;
+  const Instant start_time = context_.runtime.get_time();
+  for (auto& [shard, slot] : slots_) {
+    if (slot.replica) slot.replica->prepare_stop();
+  }
+  // The other leaders learn of the stop at the next tick, and may have begun a transfer before it.
+  co_await sleep_for(context_.runtime, options.heartbeat_interval + options.tick_interval);
+  const auto can_stop_safely = [](const auto& item) {
+    return !item.second.replica || item.second.replica->can_stop_safely();
+  };
+  const auto is_exclusion_pending = [](const auto& item) {
+    return item.second.replica && item.second.replica->is_exclusion_pending();
+  };
+  const auto get_timeout = [&]() -> Duration {
+    // A leader finds no successor if the other servers stop too, and none of them excludes a member then.
+    if (!std::ranges::all_of(slots_, can_stop_safely)) return options.lease_duration;
+    return std::ranges::any_of(slots_, is_exclusion_pending) ? 2 * options.lease_duration : 0s;
+  };
+  while (context_.runtime.get_time() - start_time < get_timeout()) {
+    co_await sleep_for(context_.runtime, options.tick_interval);
+  }
+}
+
+Result<LeaderService*> LocalReplicaHost::find_service(ShardId shard) {
+  const Replica* replica = find_replica(shard);
+  if (replica == nullptr) return make_error(ErrorCode::kNotLeader);
+  return replica->find_service();
+}
+
+bool LocalReplicaHost::is_becoming_leader(ShardId shard) const {
+  const Replica* replica = find_replica(shard);
+  return replica != nullptr && replica->is_becoming_leader();
+}
+
+std::optional<Term> LocalReplicaHost::attest_term(ShardId shard) {
+  Replica* replica = find_replica(shard);
+  return replica == nullptr ? std::nullopt : replica->attest_term();
+}
+
+std::vector<ShardId> LocalReplicaHost::list_replicas() const {
+  std::vector<ShardId> shards;
+  for (const auto& [shard, slot] : slots_) {
+    if (slot.should_exist) shards.push_back(shard);
+  }
+  return shards;
+}
+
+std::optional<proto::ReplicaStatus> LocalReplicaHost::get_status(ShardId shard) const {
+  if (const Replica* replica = find_replica(shard)) return replica->get_status();
+  const auto found = slots_.find(shard);
+  if (found == slots_.end() || !found->second.should_exist) return std::nullopt;
+  const std::optional<Error>& error = found->second.error;
+  proto::ReplicaStatus status;
+  status.set_shard(shard);
+  status.set_blocked_reason(error ? "cannot open the replica: " + describe_error(*error) : "the replica is opening");
+  return status;
+}
+
+const KeyValueReader* LocalReplicaHost::find_rows(ShardId shard) const {
+  const Replica* replica = find_replica(shard);
+  return replica == nullptr ? nullptr : &replica->get_state().get_store();
+}
+
+std::shared_ptr<const KeyValueReader> LocalReplicaHost::pin_rows(ShardId shard) const {
+  const Replica* replica = find_replica(shard);
+  return replica == nullptr ? nullptr : replica->get_state().pin_rows();
+}
+
+BlobStore* LocalReplicaHost::find_blobs(ShardId shard) {
+  Replica* replica = find_replica(shard);
+  return replica == nullptr ? nullptr : &replica->get_blob_store();
+}
+
+Task<Result<Buffer>> LocalReplicaHost::read_blob(ShardId shard, proto::BlobReference blob, uint32_t offset,
+                                                 uint32_t length) {
+  Replica* replica = find_replica(shard);
+  if (replica == nullptr) co_return make_missing_replica_error(shard);
+  co_return co_await replica->read_blob(blob, offset, length);
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<ReplicaHost>>> ReplicaHost::open(PartitionScheduler& partitions, RpcEndpoint& rpc,
+                                                             const DiskSet& disks, ServerId server_id,
+                                                             ReplicationOptions options, ReplicaHostHandlers handlers) {
+  auto host = std::make_unique<LocalReplicaHost>(
+      partitions,
+      ReplicaContext{{rpc, disks, server_id, options, std::move(handlers)}, partitions.get_process_runtime()});
+  HLFS_CO_TRY(co_await host->recover_from_disk());
+  co_return std::unique_ptr<ReplicaHost>(std::move(host));
+}
+
+}  // namespace hlfs

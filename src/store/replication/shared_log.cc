@@ -1,0 +1,99 @@
+#include "replication/shared_log.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "runtime/parallel_phase.h"
+
+namespace hlfs {
+
+Task<Result<std::unique_ptr<SharedLog>>> SharedLog::open(const ReplicaContext& context) {
+  std::unique_ptr<SharedLog> log(new SharedLog(context.options));
+  const auto visitor = [&log](LogSequence sequence, std::string_view bytes) { log->replay_record(sequence, bytes); };
+  HLFS_CO_TRY_ASSIGN(log->file_, co_await WriteAheadLog::open(context.runtime, context.disks.get_primary(), visitor,
+                                                              context.options.log));
+  if (log->has_malformed_record_) co_return make_error(ErrorCode::kCorruption, "the log contains a malformed record");
+  co_return log;
+}
+
+void SharedLog::replay_record(LogSequence sequence, std::string_view bytes) {
+  proto::ReplicaRecord record;
+  has_malformed_record_ |= !record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+  const ShardId shard{record.shard()};
+  if (!record.has_write()) {
+    replayed_states_.erase(shard);
+    first_sequences_.erase(shard);
+    return;
+  }
+  first_sequences_.emplace(shard, sequence);
+  RaftNode::DurableState& state = replayed_states_[shard];
+  state.term = std::max(state.term, record.write().term());
+  state.committed = std::max(state.committed, decode_position(record.write().committed()));
+  state.log.replay(std::move(*record.mutable_write()));
+}
+
+RaftNode::DurableState SharedLog::take_replayed_state(ShardId shard) {
+  auto replayed = replayed_states_.extract(shard);
+  return replayed ? std::move(replayed.mapped()) : RaftNode::DurableState{};
+}
+
+void SharedLog::discard_unknown_shards(const std::function<bool(ShardId)>& has_replica) {
+  for (const auto& [shard, sequence] : std::map(first_sequences_)) {
+    if (!has_replica(shard)) discard_shard(shard);
+  }
+}
+
+LogSequence SharedLog::append_record(const proto::ReplicaRecord& record) {
+  const std::string bytes = record.SerializeAsString();
+  const SharedStateLock lock;
+  const LogSequence sequence = file_->append(bytes);
+  first_sequences_.try_emplace(ShardId{record.shard()}, sequence);
+  file_->request_sync();
+  return sequence;
+}
+
+LogSequence SharedLog::append_write(ShardId shard, proto::LogWrite write) {
+  proto::ReplicaRecord record;
+  record.set_shard(shard);
+  *record.mutable_write() = std::move(write);
+  return append_record(record);
+}
+
+void SharedLog::append_checkpoint(ShardId shard, const RaftNode& node, LogIndex previous_index) {
+  const SharedStateLock lock;
+  first_sequences_.erase(shard);
+  do {
+    proto::LogWrite write;
+    write.set_term(node.get_term());
+    *write.mutable_previous() = encode_position(node.get_log().get_position(previous_index));
+    previous_index = node.get_log().copy_entries(previous_index, node.get_written_index(),
+                                                 options_.raft.maximum_append_bytes, *write.mutable_entries());
+    const LogIndex commit_index = std::min(node.get_commit_index(), previous_index);
+    *write.mutable_committed() = encode_position(node.get_log().get_position(commit_index));
+    append_write(shard, std::move(write));
+  } while (previous_index < node.get_written_index());
+  file_->release_before(get_first_required_sequence());
+}
+
+LogSequence SharedLog::discard_shard(ShardId shard) {
+  proto::ReplicaRecord record;
+  record.set_shard(shard);
+  const LogSequence sequence = append_record(record);
+  replayed_states_.erase(shard);
+  first_sequences_.erase(shard);
+  file_->release_before(get_first_required_sequence());
+  return sequence;
+}
+
+LogSequence SharedLog::get_first_required_sequence() const {
+  LogSequence first = file_->get_last_sequence() + 1;
+  for (const auto& [shard, sequence] : first_sequences_) first = std::min(first, sequence);
+  return first;
+}
+
+bool SharedLog::is_blocked_by(ShardId shard) const {
+  if (file_->get_retained_bytes() <= options_.maximum_log_bytes && !file_->is_short_of_space()) return false;
+  return first_sequences_.contains(shard) && first_sequences_.at(shard) == get_first_required_sequence();
+}
+
+}  // namespace hlfs

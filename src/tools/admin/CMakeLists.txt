@@ -1,0 +1,1 @@
+hlfs_add_library(admin hlfs_cluster_map hlfs_routing)

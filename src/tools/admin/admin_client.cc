@@ -1,0 +1,371 @@
+#include "admin/admin_client.h"
+
+#include <algorithm>
+#include <map>
+
+#include "admin/rebalance_completion.h"
+#include "cluster_map/data_location.h"
+#include "cluster_map/map_changes.h"
+#include "cluster_map/map_queries.h"
+#include "cluster_map/methods.h"
+
+namespace hlfs {
+namespace {
+
+constexpr Duration kMapTimeout = 5s;
+constexpr Duration kQueryTimeout = 2s;
+
+Backoff create_backoff(Runtime& runtime) { return {runtime, 10ms, 200ms}; }
+
+proto::ServerList make_server_records(const std::vector<ServerSpecification>& servers,
+                                      const std::vector<proto::ServerStatus>& statuses) {
+  proto::ServerList records;
+  for (size_t index = 0; index < servers.size(); ++index) {
+    const ServerSpecification& server = servers[index];
+    const proto::ServerStatus& status = statuses[index];
+    const Address& address = status.advertised_address().empty() ? server.address : status.advertised_address();
+    proto::ServerRecord& record = *records.add_servers();
+    record.set_address(address);
+    record.set_failure_domain(server.failure_domain.empty() ? address.substr(0, address.rfind(':'))
+                                                            : server.failure_domain);
+    record.set_is_weight_fixed(server.weight != 0);
+    record.set_weight(server.weight != 0 ? server.weight : convert_capacity_to_weight(status.capacity_bytes()));
+    if (status.has_location()) *record.mutable_location() = status.location();
+  }
+  return records;
+}
+
+Status check_mounted_disks(const proto::ClusterMap& map, const std::vector<ServerSpecification>& servers,
+                           proto::ServerList records) {
+  for (int index = 0; index < records.servers_size(); ++index) {
+    if (servers[index].allows_unmounted) records.mutable_servers(index)->clear_location();
+  }
+  return check_added_locations(map, records);
+}
+
+std::string describe_joining_servers(const proto::ClusterMap& map, const std::vector<ServerId>& ids) {
+  for (const ServerId id : ids) {
+    if (map.servers(id).membership() == proto::MEMBERSHIP_JOINING) return fmt::format("server {} is joining", id);
+  }
+  return "";
+}
+
+Failure make_timeout_error(const ClusterStatus& status) {
+  std::string message = "timed out";
+  for (const Problem& problem : status.problems) {
+    message += fmt::format("\n  {}: {}\n    {}", problem.code, problem.cause, problem.remedy);
+  }
+  return make_error(ErrorCode::kTimeout, "{}", message);
+}
+
+}  // namespace
+
+AdminClient::AdminClient(Runtime& runtime, Network& network, std::vector<Address> seed_addresses)
+    : runtime_(runtime),
+      rpc_(runtime, network),
+      maps_(runtime, rpc_, std::move(seed_addresses)),
+      router_(runtime, rpc_, maps_) {}
+
+Task<Status> AdminClient::load_map() { return maps_.wait_for_map(kMapTimeout); }
+
+Task<Result<proto::ServerStatus>> AdminClient::query_server(Address address, bool includes_reports) {
+  proto::GetServerStatusRequest request;
+  request.set_includes_reports(includes_reports);
+  co_await rpc_.get_network().wait_for_resolution(address);
+  co_return co_await rpc_.call(address, kGetServerStatusMethod, request, {.timeout = kQueryTimeout});
+}
+
+Task<Result<proto::ServerStatus>> AdminClient::query_member(proto::ServerRecord server) {
+  if (is_removed(server)) co_return make_error(ErrorCode::kNotFound, "the server was removed");
+  HLFS_CO_TRY_ASSIGN(proto::ServerStatus status, co_await query_server(server.address(), true));
+  if (status.has_server_id() && status.server_id() != server.id()) {
+    co_return make_error(ErrorCode::kNotFound, "{} has the data directory of server {}", server.address(),
+                         status.server_id());
+  }
+  co_return status;
+}
+
+Task<Result<proto::ServerStatus>> AdminClient::wait_for_server(Address address, Instant deadline) {
+  for (Backoff backoff = create_backoff(runtime_);; co_await backoff.wait()) {
+    Result<proto::ServerStatus> status = co_await query_server(address, false);
+    if (status) co_return status;
+    if (has_error(status, ErrorCode::kUnauthenticated) || runtime_.get_time() >= deadline) {
+      co_return make_error(status.error().code, "no server of this cluster answers at {}: {}", address,
+                           describe_error(status.error()));
+    }
+  }
+}
+
+Task<Result<AdminClient::ServerStatuses>> AdminClient::wait_for_servers(const std::vector<ServerSpecification>& servers,
+                                                                        Instant deadline) {
+  if (servers.empty()) co_return make_error(ErrorCode::kInvalidArgument, "no server address was given");
+  std::vector<Task<Result<proto::ServerStatus>>> queries;
+  queries.reserve(servers.size());
+  for (const ServerSpecification& server : servers) queries.push_back(wait_for_server(server.address, deadline));
+  ServerStatuses statuses;
+  std::map<uint64_t, Address> addresses_by_incarnation;
+  std::set<Address> advertised_addresses;
+  for (Result<proto::ServerStatus>& status : co_await wait_for_all(std::move(queries))) {
+    if (!status) co_return Failure(status.error());
+    const Address& address = servers[statuses.size()].address;
+    if (const auto [other, is_new] = addresses_by_incarnation.emplace(status->incarnation(), address); !is_new) {
+      co_return make_error(ErrorCode::kInvalidArgument, "{} and {} are the same server", other->second, address);
+    }
+    if (!status->advertised_address().empty() && !advertised_addresses.insert(status->advertised_address()).second) {
+      co_return make_error(ErrorCode::kInvalidArgument, "two servers advertise {}", status->advertised_address());
+    }
+    statuses.push_back(std::move(*status));
+  }
+  co_return statuses;
+}
+
+// Succeeds once a server has a committed map, which proves that the map group exists. Before that, it asks the members
+// of the map group to create it, and fails with kConflict.
+Task<Status> AdminClient::attempt_creation(const std::vector<ServerSpecification>& servers,
+                                           std::optional<uint32_t> shards_per_server, Instant deadline) {
+  HLFS_CO_TRY_ASSIGN(const ServerStatuses statuses, co_await wait_for_servers(servers, deadline));
+  const proto::ServerList records = make_server_records(servers, statuses);
+  proto::BootstrapRequest request;
+  HLFS_CO_TRY_ASSIGN(*request.mutable_map(),
+                     create_initial_map(records, shards_per_server.value_or(kDefaultShardsPerServer)));
+  const auto newest = std::ranges::max_element(statuses, {}, &proto::ServerStatus::map_version);
+  if (newest->map_version() == 0) {
+    HLFS_CO_TRY(check_mounted_disks({}, servers, records));
+  } else {
+    HLFS_CO_TRY(co_await maps_.refresh_map(servers[newest - statuses.begin()].address));
+    if (maps_.get_map()->version() < newest->map_version()) co_return make_error(ErrorCode::kConflict);
+    *request.mutable_map() = *maps_.get_map();
+  }
+  const proto::ClusterMap& map = request.map();
+  for (int id = 0; id < records.servers_size(); ++id) {
+    const Address& address = records.servers(id).address();
+    if (id < map.servers_size() && map.servers(id).address() == address) continue;
+    co_return make_error(ErrorCode::kExists, "a cluster exists already, and {} is not its server {}", address, id);
+  }
+  HLFS_CO_TRY(require_shards_per_server(map, shards_per_server));
+  if (map.version() > 1) co_return Status();
+  if (map.servers_size() != records.servers_size()) {
+    co_return make_error(ErrorCode::kExists, "a cluster of {} servers is being created", map.servers_size());
+  }
+  for (const uint32_t member : map.map_group().members()) {
+    request.set_recipient(member);
+    request.set_incarnation(statuses[member].incarnation());
+    HLFS_CO_TRY(co_await rpc_.call(servers[member].address, kBootstrapMapMethod, request));
+  }
+  co_return make_error(ErrorCode::kConflict, "the map group has not elected a leader");
+}
+
+Task<Status> AdminClient::create_cluster(std::vector<ServerSpecification> servers,
+                                         std::optional<uint32_t> shards_per_server, Duration timeout) {
+  const Instant deadline = runtime_.get_time() + timeout;
+  for (Backoff backoff = create_backoff(runtime_);; co_await backoff.wait()) {
+    const Status status = co_await attempt_creation(servers, shards_per_server, deadline);
+    if (status) break;
+    const bool is_final = is_permanent(status.error().code) && status.error().code != ErrorCode::kIoError;
+    if (is_final || runtime_.get_time() >= deadline) co_return status;
+  }
+  HLFS_CO_TRY(co_await wait_for_map_work(
+      [](const proto::ClusterMap& map) { return map.tables().empty() ? "a shard has not elected a leader" : ""; },
+      deadline));
+  co_return co_await wait_until_serving(deadline - runtime_.get_time());
+}
+
+Task<Result<std::vector<ServerId>>> AdminClient::add_servers(std::vector<ServerSpecification> servers,
+                                                             Duration timeout) {
+  const Instant deadline = runtime_.get_time() + timeout;
+  HLFS_CO_TRY_ASSIGN(const ServerStatuses statuses, co_await wait_for_servers(servers, deadline));
+  HLFS_CO_TRY(co_await change_cluster({}, deadline - runtime_.get_time()));
+  proto::ChangeClusterRequest request;
+  *request.mutable_added() = make_server_records(servers, statuses);
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    const Address& address = request.added().servers(index).address();
+    const proto::ServerRecord* member = find_server_by_address(*maps_.get_map(), address);
+    if (!statuses[index].has_server_id() || (member != nullptr && member->id() == statuses[index].server_id()))
+      continue;
+    co_return make_error(ErrorCode::kExists, "{} has the data directory of server {}; a new server needs an empty one",
+                         address, statuses[index].server_id());
+  }
+  HLFS_CO_TRY(check_mounted_disks(*maps_.get_map(), servers, request.added()));
+  HLFS_CO_TRY(co_await change_cluster(request, deadline - runtime_.get_time()));
+  std::vector<ServerId> ids;
+  for (const proto::ServerRecord& server : request.added().servers()) {
+    const proto::ServerRecord* member = find_server_by_address(*maps_.get_map(), server.address());
+    if (member == nullptr) co_return make_error(ErrorCode::kNotFound, "{} was removed meanwhile", server.address());
+    ids.emplace_back(member->id());
+  }
+  HLFS_CO_TRY(co_await wait_for_map_work(
+      [&ids](const proto::ClusterMap& map) { return describe_joining_servers(map, ids); }, deadline));
+  co_return ids;
+}
+
+Task<Status> AdminClient::remove_servers(std::vector<ServerId> servers, Duration timeout) {
+  proto::ChangeClusterRequest request;
+  request.mutable_removed_servers()->Assign(servers.begin(), servers.end());
+  return change_cluster(std::move(request), timeout);
+}
+
+// Tries each server that may lead the map group once.
+Task<Result<proto::ChangeClusterReply>> AdminClient::send_change(const proto::ChangeClusterRequest& request,
+                                                                 Duration timeout) {
+  const ClusterMapHandle map = maps_.get_map();
+  Result<proto::ChangeClusterReply> reply;
+  for (const ServerId host : list_hosts(map->map_group())) {
+    reply = co_await rpc_.call(map->servers(host).address(), kChangeClusterMethod, request, {.timeout = timeout});
+    if (reply || is_permanent(reply.error().code)) break;
+  }
+  co_return reply;
+}
+
+Task<Status> AdminClient::change_cluster(proto::ChangeClusterRequest request, Duration timeout) {
+  const Instant deadline = runtime_.get_time() + timeout;
+  HLFS_CO_TRY(co_await load_map());
+  for (Backoff backoff = create_backoff(runtime_);; co_await backoff.wait()) {
+    Result<proto::ChangeClusterReply> reply = co_await send_change(request, kQueryTimeout);
+    if (reply) {
+      maps_.install_map(std::move(*reply->mutable_map()));
+      co_return Status();
+    }
+    if (is_permanent(reply.error().code)) co_return Failure(reply.error());
+    if (runtime_.get_time() >= deadline) {
+      co_return make_error(ErrorCode::kTimeout, "the map group has not confirmed the change ({}); see `hlfs status`",
+                           describe_error(reply.error()));
+    }
+    std::ignore = co_await maps_.refresh_map();
+  }
+}
+
+Task<Status> AdminClient::force_recovery(const ClusterSnapshot& snapshot, const proto::ForceRecoveryRequest& request,
+                                         std::set<ShardId>& unblocked_groups) {
+  for (const uint32_t id : request.lost_servers()) {
+    if (id >= snapshot.servers.size()) co_return make_error(ErrorCode::kNotFound, "there is no server {}", id);
+    if (snapshot.servers[id]) co_return make_error(ErrorCode::kInvalidArgument, "server {} is up, not lost", id);
+  }
+  std::vector<Task<Result<proto::ForceRecoveryReply>>> calls;
+  for (const proto::ServerRecord& server : snapshot.map->servers()) {
+    if (snapshot.servers[server.id()]) calls.push_back(rpc_.call(server.address(), kForceRecoveryMethod, request));
+  }
+  for (const Result<proto::ForceRecoveryReply>& reply : co_await wait_for_all(std::move(calls))) {
+    if (has_error(reply, ErrorCode::kUnauthenticated)) co_return Failure(reply.error());
+    if (!reply) continue;
+    for (const uint32_t shard : reply->shards()) unblocked_groups.emplace(shard);
+  }
+  co_return Status();
+}
+
+Task<Result<std::vector<ShardId>>> AdminClient::recover_without(std::vector<ServerId> lost_servers, Duration timeout) {
+  const Instant deadline = runtime_.get_time() + timeout;
+  proto::ForceRecoveryRequest request;
+  request.mutable_lost_servers()->Assign(lost_servers.begin(), lost_servers.end());
+  std::set<ShardId> unblocked_groups;
+  for (Backoff backoff = create_backoff(runtime_);; co_await backoff.wait()) {
+    HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await wait_for_snapshot(deadline));
+    HLFS_CO_TRY(co_await force_recovery(snapshot, request, unblocked_groups));
+    const ClusterStatus status = summarize_cluster(snapshot);
+    if (status.is_serving) break;
+    if (runtime_.get_time() >= deadline) co_return make_timeout_error(status);
+  }
+  proto::ChangeClusterRequest change;
+  *change.mutable_lost_servers() = request.lost_servers();
+  HLFS_CO_TRY(co_await change_cluster(change, deadline - runtime_.get_time()));
+  co_return std::vector(unblocked_groups.begin(), unblocked_groups.end());
+}
+
+Task<Result<ClusterSnapshot>> AdminClient::collect_snapshot() {
+  HLFS_CO_TRY(co_await load_map());
+  ClusterSnapshot snapshot;
+  // A newer map may name further servers, which the next iteration asks.
+  while (snapshot.map != maps_.get_map()) {
+    snapshot.map = maps_.get_map();
+    std::vector<Task<Result<proto::ServerStatus>>> queries;
+    for (int id = static_cast<int>(snapshot.servers.size()); id < snapshot.map->servers_size(); ++id) {
+      queries.push_back(query_member(snapshot.map->servers(id)));
+    }
+    std::ranges::move(co_await wait_for_all(std::move(queries)), std::back_inserter(snapshot.servers));
+    const auto newest = std::ranges::max_element(
+        snapshot.servers, {}, [](const auto& status) { return status ? status->map_version() + 1 : 0; });
+    if (!*newest) {
+      co_return make_error(ErrorCode::kUnreachable, "no server answers: {}", describe_error(newest->error()));
+    }
+    const Address& address = snapshot.map->servers(newest - snapshot.servers.begin()).address();
+    // The first attempt may share a request to another server that is in progress.
+    for (int attempt = 0; attempt < 2 && maps_.get_map()->version() < (*newest)->map_version(); ++attempt) {
+      const Status status = co_await maps_.refresh_map(address);
+      if (!status && attempt > 0) co_return Failure(status.error());
+    }
+  }
+  co_return snapshot;
+}
+
+// Waits through an outage of all servers, but only of a cluster that has answered before.
+Task<Result<ClusterSnapshot>> AdminClient::wait_for_snapshot(Instant deadline) {
+  HLFS_CO_TRY(co_await load_map());
+  for (Backoff backoff = create_backoff(runtime_);; co_await backoff.wait()) {
+    Result<ClusterSnapshot> snapshot = co_await collect_snapshot();
+    if (snapshot || runtime_.get_time() >= deadline) co_return snapshot;
+  }
+}
+
+Task<Result<ClusterStatus>> AdminClient::get_status() {
+  HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await collect_snapshot());
+  co_return summarize_cluster(snapshot);
+}
+
+Task<Result<RebalanceStatus>> AdminClient::get_rebalance_status(Duration sampling_interval) {
+  HLFS_CO_TRY_ASSIGN(const ClusterSnapshot first_snapshot, co_await collect_snapshot());
+  const Instant first_time = runtime_.get_time();
+  const RebalanceStatus first = summarize_rebalance(first_snapshot);
+  if (first.state == "running") co_await sleep_for(runtime_, sampling_interval);
+  HLFS_CO_TRY_ASSIGN(const ClusterSnapshot second_snapshot, co_await collect_snapshot());
+  RebalanceStatus second = summarize_rebalance(second_snapshot);
+  // Within one pass, work can move from a shard that answers late to one that has answered. Only two idle passes with
+  // no transfer in between prove completion.
+  if (second.state == "idle" && (first.state != "idle" || first.moved_file_count != second.moved_file_count)) {
+    co_return co_await get_rebalance_status(sampling_interval);
+  }
+  estimate_rates(second, first, runtime_.get_time() - first_time);
+  co_return second;
+}
+
+Task<Status> AdminClient::wait_for_status(bool ClusterStatus::* condition, Duration timeout) {
+  const Instant deadline = runtime_.get_time() + timeout;
+  for (Backoff backoff = create_backoff(runtime_);; co_await backoff.wait()) {
+    const Result<ClusterStatus> status = co_await get_status();
+    if (status && (*status).*condition) co_return Status();
+    const bool has_expired = runtime_.get_time() >= deadline;
+    if (status && has_expired) co_return make_timeout_error(*status);
+    if (has_expired || has_error(status, ErrorCode::kUnauthenticated)) co_return Failure(status.error());
+  }
+}
+
+Task<Status> AdminClient::wait_until_serving(Duration timeout) {
+  return wait_for_status(&ClusterStatus::is_serving, timeout);
+}
+
+Task<Status> AdminClient::wait_until_healthy(Duration timeout) {
+  return wait_for_status(&ClusterStatus::is_healthy, timeout);
+}
+
+Task<Status> AdminClient::wait_for_map_work(std::function<std::string(const proto::ClusterMap&)> describe_work,
+                                            Instant deadline) {
+  for (Backoff backoff = create_backoff(runtime_);; co_await backoff.wait()) {
+    const std::string work = describe_work(*maps_.get_map());
+    if (work.empty()) co_return Status();
+    if (runtime_.get_time() >= deadline) co_return make_error(ErrorCode::kTimeout, "timed out while {}", work);
+    maps_.start_refresh(std::nullopt);
+  }
+}
+
+Task<Status> AdminClient::wait_for_rebalance(Duration timeout) {
+  const Instant deadline = runtime_.get_time() + timeout;
+  HLFS_CO_TRY(co_await wait_for_snapshot(deadline));  // Finds the newest map.
+  // A join adds its table only when it ends, so the files are checked again after any work of the map.
+  LayoutEpoch finished_epoch;
+  do {
+    finished_epoch = maps_.get_newest_epoch();
+    HLFS_CO_TRY(co_await hlfs::wait_for_rebalance(router_, deadline));
+    HLFS_CO_TRY(co_await wait_for_map_work(describe_map_work, deadline));
+  } while (finished_epoch != maps_.get_newest_epoch());
+  co_return Status();
+}
+
+}  // namespace hlfs

@@ -1,0 +1,78 @@
+// The operator's requests. The CLI and the simulation tests use the same code.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "admin/cluster_status.h"
+#include "cluster_map/server_specification.h"
+#include "proto/management.pb.h"
+#include "routing/router.h"
+
+namespace hlfs {
+
+// Every change is idempotent and is repeated until `timeout`, so a call that has failed may be made again.
+class AdminClient {
+ public:
+  // Changes need the role kAdministrator. `seed_addresses` are asked for the map.
+  AdminClient(Runtime& runtime, Network& network, std::vector<Address> seed_addresses);
+
+  // Makes running, empty servers a cluster, with ids in the given order, and returns once it serves. If these servers
+  // form a cluster already, only waits for that. `shards_per_server` defaults to kDefaultShardsPerServer.
+  Task<Status> create_cluster(std::vector<ServerSpecification> servers, std::optional<uint32_t> shards_per_server = {},
+                              Duration timeout = 2min);
+  // Joins running, empty servers and returns their ids once a layout table includes them.
+  Task<Result<std::vector<ServerId>>> add_servers(std::vector<ServerSpecification> servers, Duration timeout = 2min);
+  // Starts the drain. wait_for_rebalance() covers it.
+  Task<Status> remove_servers(std::vector<ServerId> servers, Duration timeout = 30s);
+  // Changes settings, such as is_paused and bytes_per_second.
+  Task<Status> change_cluster(proto::ChangeClusterRequest request, Duration timeout = 30s);
+  // Ends the wait of every replica for `lost_servers`, which must be down, and has them replaced. Acknowledged writes
+  // are lost if only those servers have them. Works while the map group is blocked. Returns the unblocked groups.
+  Task<Result<std::vector<ShardId>>> recover_without(std::vector<ServerId> lost_servers, Duration timeout = 1min);
+
+  // Asks every server, and fails only if none answers.
+  Task<Result<ClusterSnapshot>> collect_snapshot();
+  Task<Result<ClusterStatus>> get_status();
+  // Takes two samples, `sampling_interval` apart, while a rebalance runs.
+  Task<Result<RebalanceStatus>> get_rebalance_status(Duration sampling_interval = 500ms);
+
+  // The waits fail with kTimeout, naming what is left.
+  Task<Status> wait_until_serving(Duration timeout);
+  Task<Status> wait_until_healthy(Duration timeout);
+  // Waits for all work that exists at the call: joins, moves of files and of replicas, and removals.
+  Task<Status> wait_for_rebalance(Duration timeout);
+
+  RpcEndpoint& get_rpc() { return rpc_; }
+  Router& get_router() { return router_; }
+  MapCache& get_maps() { return maps_; }
+
+ private:
+  using ServerStatuses = std::vector<proto::ServerStatus>;
+
+  Task<Status> load_map();
+  Task<Result<ClusterSnapshot>> wait_for_snapshot(Instant deadline);
+  Task<Result<proto::ServerStatus>> query_server(Address address, bool includes_reports);
+  Task<Result<proto::ServerStatus>> query_member(proto::ServerRecord server);
+  Task<Result<proto::ServerStatus>> wait_for_server(Address address, Instant deadline);
+  Task<Result<ServerStatuses>> wait_for_servers(const std::vector<ServerSpecification>& servers, Instant deadline);
+  Task<Status> attempt_creation(const std::vector<ServerSpecification>& servers,
+                                std::optional<uint32_t> shards_per_server, Instant deadline);
+  Task<Result<proto::ChangeClusterReply>> send_change(const proto::ChangeClusterRequest& request, Duration timeout);
+  Task<Status> force_recovery(const ClusterSnapshot& snapshot, const proto::ForceRecoveryRequest& request,
+                              std::set<ShardId>& unblocked_groups);
+  // Waits until `describe_work` returns an empty string.
+  Task<Status> wait_for_map_work(std::function<std::string(const proto::ClusterMap&)> describe_work, Instant deadline);
+  Task<Status> wait_for_status(bool ClusterStatus::* condition, Duration timeout);
+
+  Runtime& runtime_;
+  RpcEndpoint rpc_;
+  MapCache maps_;
+  Router router_;
+};
+
+}  // namespace hlfs

@@ -1,0 +1,216 @@
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/admin_session.h"
+#include "cli/commands.h"
+#include "cli/witness_file.h"
+#include "config/address_list.h"
+#include "daemon/server.h"
+#include "disk/mount_table.h"
+#include "disk/posix_disk_set.h"
+#include "event_loop/busy_poll_policy.h"
+#include "event_loop/fork_join_pool.h"
+#include "monitoring/http_server.h"
+#include "monitoring/metrics_format.h"
+
+namespace hlfs {
+namespace {
+
+// Enough that most replicas of a server have a partition of their own.
+constexpr size_t kPartitionCount = 32;
+
+struct RunOptions {
+  std::string data_directory;
+  std::vector<std::string> blob_directories;
+  std::string witness_directory;
+  std::string listen_address;
+  std::string advertised_address;
+  std::string metrics_address;
+  std::optional<uint32_t> id;
+  std::optional<uint32_t> protocol_thread_count;
+  bool creates_wide_directories = false;
+  bool disables_busy_polling = false;
+};
+
+bool is_wildcard(const Address& address) { return address.starts_with("0.0.0.0:") || address.starts_with("[::]:"); }
+
+// Returns the configuration file's settings, overridden by the command line and completed by the defaults.
+Result<Config> read_server_config(const std::string& path, const RunOptions& options) {
+  HLFS_TRY_ASSIGN(Config config, read_config(path));
+  if (config.credentials.role != Role::kServer) {
+    return make_error(ErrorCode::kAccessDenied, "a server needs the key in server.conf, not the {} key",
+                      get_role_name(config.credentials.role));
+  }
+  if (!options.data_directory.empty()) config.data_directory = options.data_directory;
+  if (!options.blob_directories.empty()) config.blob_directories = options.blob_directories;
+  if (config.data_directory.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "pass --data-directory, or set data_directory in server.conf");
+  }
+  if (!options.listen_address.empty()) {
+    HLFS_TRY_ASSIGN(config.listen_address, parse_address(options.listen_address));
+  }
+  if (!options.advertised_address.empty()) {
+    HLFS_TRY_ASSIGN(config.advertised_address, parse_address(options.advertised_address));
+  }
+  if (!options.metrics_address.empty()) {
+    HLFS_TRY_ASSIGN(config.metrics_address, parse_http_address(options.metrics_address));
+  }
+  if (is_wildcard(config.advertised_address)) {
+    return make_error(ErrorCode::kInvalidArgument, "no peer can connect to the advertised address {}",
+                      config.advertised_address);
+  }
+  if (config.listen_address.empty()) config.listen_address = fmt::format("127.0.0.1:{}", kDefaultPort);
+  if (config.advertised_address.empty() && !is_wildcard(config.listen_address)) {
+    config.advertised_address = config.listen_address;
+  }
+  return config;
+}
+
+Task<HttpResponse> serve_metrics(Server& server) {
+  co_return HttpResponse{.content_type = kMetricsContentType, .body = format_metrics(server.get_metrics())};
+}
+
+Task<> stop_on_request(Future<bool> request, Server& server, EventLoop& loop) {
+  co_await request.get_value();
+  if (ReplicaHost* host = server.find_replica_host()) co_await host->prepare_stop();
+  loop.stop();
+}
+
+Status run_server(const std::string& config_path, const RunOptions& options) {
+  HLFS_TRY_ASSIGN(const Config config, read_server_config(config_path, options));
+  const size_t thread_count = options.protocol_thread_count.value_or(get_default_protocol_thread_count());
+  if (thread_count == 0 || thread_count > kPartitionCount) {
+    return make_error(ErrorCode::kInvalidArgument, "--protocol-threads {} is not between 1 and {}", thread_count,
+                      kPartitionCount);
+  }
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("server"));
+  EventLoop loop;
+  if (!options.disables_busy_polling) loop.enable_busy_polling();
+  Future<bool> termination_request;
+  loop.handle_termination_signals([&] { termination_request.set_value(true); });
+  TlsNetworkOptions network_options;
+  if (has_spare_processors()) network_options.socket_thread = SocketThreadThresholds{};
+  TlsNetwork network(loop, config.credentials, network_options);
+  HLFS_TRY_ASSIGN(const std::optional<DirectoryLocation> location, locate_directory(config.data_directory));
+  HLFS_TRY_ASSIGN(const auto disks, PosixDiskSet::open(config.data_directory, config.blob_directories, loop));
+  Status status;
+  ServerOptions server_options{.cluster_id = config.credentials.cluster_id,
+                               .listen_address = config.listen_address,
+                               .advertised_address = config.advertised_address,
+                               .expected_id = std::optional<ServerId>(options.id)};
+  server_options.shard.creates_wide_directories = options.creates_wide_directories;
+  ForkJoinPool protocol_threads(thread_count, options.disables_busy_polling ? 0s : kBusyPollLimit);
+  if (thread_count > 1) {
+    server_options.partitions = {.partition_count = kPartitionCount,
+                                 .run_jobs = std::bind_front(&ForkJoinPool::run_jobs, &protocol_threads)};
+  }
+  if (location) {
+    server_options.location.emplace().set_path(location->path);
+    server_options.location->set_depth(location->depth);
+  }
+  server_options.on_failure = [&](const Error& error) {
+    status = make_error(error.code, "server in {}: {}", config.data_directory, describe_error(error));
+    loop.stop();
+  };
+  WitnessFile witness(options.witness_directory.empty() ? select_config_path(config_path).parent_path()
+                                                        : std::filesystem::path(options.witness_directory),
+                      config.credentials.cluster_id);
+  std::optional<Server> server(std::in_place, loop, network, disks->get_set(), witness, std::move(server_options));
+  std::unique_ptr<HttpServer> metrics_server;
+  if (!config.metrics_address.empty()) {
+    const HttpRoutes routes{{"/metrics", [&server] { return serve_metrics(*server); }}};
+    HLFS_TRY_ASSIGN(metrics_server, HttpServer::listen(loop, config.metrics_address, routes));
+  }
+  TaskScope tasks;
+  tasks.spawn(stop_on_request(termination_request, *server, loop));
+  loop.run();
+  if (config.blob_directories.empty()) return status;
+  tasks.cancel_all();
+  metrics_server.reset();
+  server.reset();
+  if (!loop.run_task(disks->close_set(loop))) {
+    if (!status) spdlog::error("{}", describe_error(status.error()));
+    spdlog::warn("exiting without waiting for a blob directory that does not respond");
+    std::_Exit(status ? EXIT_SUCCESS : EXIT_FAILURE);
+  }
+  return status;
+}
+
+void register_run_command(Command server) {
+  Command command =
+      server.add_subcommand("run", "Run one server in the foreground, until SIGTERM",
+                            "hlfs --config server.conf server run --data-directory /srv/hlfs --listen 10.0.0.1:7460");
+  auto& options = command.create_state<RunOptions>();
+  command.add_option("--data-directory", options.data_directory,
+                     "All durable state of the server, except the blobs if there is a --blob-directory");
+  command.add_option("--blob-directory", options.blob_directories,
+                     "A directory for file content; repeat it for each disk");
+  command.add_option("--witness-directory", options.witness_directory,
+                     "Where a sole server records that others have joined [default: the directory of --config]");
+  command.add_option("--listen", options.listen_address, "HOST[:PORT] [default: 127.0.0.1:7460]");
+  command.add_option("--advertise", options.advertised_address, "The address that peers use [default: --listen]");
+  command.add_option("--metrics", options.metrics_address,
+                     "Serve Prometheus metrics at [HOST:]PORT; HOST defaults to 127.0.0.1");
+  command.add_option("--id", options.id, "Refuse to run as any other server than this one");
+  command.add_option("--protocol-threads", options.protocol_thread_count,
+                     "For the shards under a high load [default: one per processor up to 8; 1 with fewer than 4]");
+  command.add_flag("--wide-directories", "HLFS_WIDE_DIRECTORIES", options.creates_wide_directories,
+                   "Spread even small new directories over all servers; most renames then copy their file");
+  command.add_flag("--no-busy-polling", options.disables_busy_polling, "Less CPU time and more latency under load");
+  command.set_action([command, &options] { return run_server(command.get_config_path(), options); });
+}
+
+void register_remove_command(Command server) {
+  Command command = server.add_subcommand("remove", "Drain servers; stop them once `hlfs rebalance wait` has returned",
+                                          "hlfs server remove 12 13 && hlfs rebalance wait");
+  auto& ids = command.create_state<std::vector<uint32_t>>();
+  command.add_required("ID", ids, "The servers to remove");
+  set_admin_action(command, [&ids](AdminSession& session) -> Status {
+    HLFS_TRY(print_affected_servers(session, "Removing", ids));
+    HLFS_TRY(session.loop.run_task(session.admin.remove_servers(std::vector<ServerId>(ids.begin(), ids.end()))));
+    fmt::print("Draining. Stop the servers once `hlfs rebalance wait` has returned.\n");
+    return {};
+  });
+}
+
+void register_set_command(Command server) {
+  struct Options {
+    uint32_t id = 0;
+    std::optional<uint64_t> weight;
+    std::optional<std::string> failure_domain;
+  };
+  Command command = server.add_subcommand("set", "Change the weight or the failure domain of a server",
+                                          "hlfs server set 7 --weight 8000 --domain rack2");
+  auto& options = command.create_state<Options>();
+  command.add_required("ID", options.id, "The server");
+  command.add_option("--weight", options.weight, "In GiB; 0 follows the capacity of its disk");
+  command.add_option("--domain", options.failure_domain, "The name of its failure domain");
+  set_admin_action(command, [&options](AdminSession& session) -> Status {
+    if (!options.weight && !options.failure_domain) {
+      return make_error(ErrorCode::kInvalidArgument, "pass --weight or --domain");
+    }
+    proto::ChangeClusterRequest request;
+    proto::ServerChange& change = *request.mutable_server_change();
+    change.set_server_id(options.id);
+    if (options.weight) change.set_weight(*options.weight);
+    if (options.failure_domain) {
+      HLFS_TRY(check_failure_domain(*options.failure_domain));
+      change.set_failure_domain(*options.failure_domain);
+    }
+    HLFS_TRY(print_affected_servers(session, "Changing", {options.id}));
+    return session.loop.run_task(session.admin.change_cluster(request));
+  });
+}
+
+}  // namespace
+
+void register_server_commands(Command root) {
+  Command server =
+      root.add_subcommand("server", "Run, remove or reweight a server, or prepare its stop", "hlfs server remove 12");
+  register_run_command(server);
+  register_remove_command(server);
+  register_set_command(server);
+  register_maintenance_commands(server);
+}
+
+}  // namespace hlfs

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <filesystem>
+#include <utility>
+
+#include "daemon/map_witness.h"
+
+namespace hlfs {
+
+// Stores each server's version as a decimal number in the file `directory`/CLUSTER_ID-SERVER_ID.witness.
+class WitnessFile final : public MapWitness {
+ public:
+  WitnessFile(std::filesystem::path directory, uint64_t cluster_id)
+      : directory_(std::move(directory)), cluster_id_(cluster_id) {}
+
+  Result<uint64_t> read_version(ServerId server) override;
+  Status write_version(ServerId server, uint64_t map_version) override;
+
+ private:
+  std::filesystem::path get_path(ServerId server) const;
+
+  std::filesystem::path directory_;
+  uint64_t cluster_id_;
+};
+
+}  // namespace hlfs

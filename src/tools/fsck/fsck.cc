@@ -1,0 +1,267 @@
+#include "fsck/fsck.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "cluster_map/inspection_methods.h"
+#include "fsck/row_checker.h"
+#include "replication/blob_rows.h"
+#include "runtime/synchronization.h"
+
+namespace hlfs {
+namespace {
+
+constexpr size_t kConcurrentShardCount = 32;
+constexpr int kBlobsPerRequest = 128;
+const CallOptions kPinCallOptions{.timeout = 3s};
+const CallOptions kScanCallOptions{.timeout = 5min};
+
+struct Replica {
+  uint32_t server = 0;
+  Address address;
+  std::optional<proto::PinRowsReply> snapshot;  // Absent if the replica did not answer.
+};
+
+struct Shard {
+  uint32_t id = 0;
+  std::vector<Replica> replicas;
+  const Replica* leader = nullptr;
+};
+
+// One attempt: pins a snapshot of every replica, and checks those of the leaders.
+class ClusterCheck {
+ public:
+  ClusterCheck(Runtime& runtime, RpcEndpoint& rpc, const proto::ClusterMap& map, const FsckOptions& options)
+      : runtime_(runtime),
+        rpc_(rpc),
+        options_(options),
+        check_id_(runtime.generate_random()),
+        row_checker_(map, {options.sort_memory_bytes, options.temporary_directory}, report_) {
+    for (const proto::ShardRecord& record : map.shards()) {
+      if (record.members().empty()) continue;
+      Shard& shard = shards_.emplace_back(Shard{record.id()});
+      for (const uint32_t server : record.members()) shard.replicas.push_back({server, map.servers(server).address()});
+    }
+  }
+
+  // Snapshots of a changing cluster need not agree with each other, so their violations prove nothing: kBusy.
+  Task<Result<FsckReport>> run(bool accepts_intents) {
+    HLFS_CO_TRY(co_await run_on_all_shards(&ClusterCheck::pin_shard));
+    const Status quiet_status = co_await run_on_all_shards(&ClusterCheck::confirm_unchanged);
+    const auto busy_shard =
+        std::ranges::find_if(shards_, [](const Shard& shard) { return shard.leader->snapshot->has_intents(); });
+    if (busy_shard != shards_.end() && !(accepts_intents && quiet_status)) {
+      co_return make_error(ErrorCode::kBusy, "the cluster is not quiet: shard {} has transactions in progress",
+                           busy_shard->id);
+    }
+    TaskScope renewal;
+    renewal.spawn(renew_snapshots());
+    HLFS_CO_TRY(co_await run_on_all_shards(&ClusterCheck::scan_shard));
+    renewal.cancel_all();
+    HLFS_CO_TRY(row_checker_.finish());
+    if (report_.get_violation_count() > 0) HLFS_CO_TRY(quiet_status);
+    co_return report_;
+  }
+
+  Task<Status> release_snapshots() { return run_on_all_shards(&ClusterCheck::release_shard); }
+
+ private:
+  Task<Status> run_on_all_shards(Task<Status> (ClusterCheck::*function)(Shard&)) {
+    std::vector<Task<Status>> tasks;
+    tasks.reserve(shards_.size());
+    for (Shard& shard : shards_) tasks.push_back((this->*function)(shard));
+    for (const Status& status : co_await wait_for_all(std::move(tasks))) HLFS_CO_TRY(status);
+    co_return Status{};
+  }
+
+  Task<Result<proto::PinRowsReply>> pin_replica(const Shard& shard, const Replica& replica, bool release) {
+    proto::PinRowsRequest request;
+    request.set_check_id(check_id_);
+    request.set_shard(shard.id);
+    request.set_release(release);
+    co_return co_await rpc_.call(replica.address, kPinRowsMethod, request, kPinCallOptions);
+  }
+
+  // With `only_pinned`, the results are those of the replicas that have a snapshot.
+  Task<std::vector<Result<proto::PinRowsReply>>> pin_replicas(const Shard& shard, bool only_pinned, bool release) {
+    std::vector<Task<Result<proto::PinRowsReply>>> tasks;
+    for (const Replica& replica : shard.replicas) {
+      if (!only_pinned || replica.snapshot) tasks.push_back(pin_replica(shard, replica, release));
+    }
+    return wait_for_all(std::move(tasks));
+  }
+
+  Task<Status> pin_shard(Shard& shard) {
+    const auto replies = co_await pin_replicas(shard, false, false);
+    for (size_t index = 0; index < replies.size(); ++index) {
+      if (has_error(replies[index], ErrorCode::kUnauthenticated)) co_return Failure(replies[index].error());
+      if (!replies[index]) continue;
+      Replica& replica = shard.replicas[index];
+      replica.snapshot = *replies[index];
+      const bool is_newest = shard.leader == nullptr || replica.snapshot->term() > shard.leader->snapshot->term();
+      if (replica.snapshot->is_serving() && is_newest) shard.leader = &replica;
+    }
+    if (shard.leader == nullptr) co_return make_error(ErrorCode::kUnreachable, "shard {} has no leader", shard.id);
+    co_return Status{};
+  }
+
+  // If no log has grown since all snapshots were taken, they show one instant.
+  Task<Status> confirm_unchanged(Shard& shard) {
+    HLFS_CO_TRY_ASSIGN(const proto::PinRowsReply reply, co_await pin_replica(shard, *shard.leader, false));
+    if (reply.is_serving() && reply.last_index() == shard.leader->snapshot->snapshot_index()) co_return Status{};
+    co_return make_error(ErrorCode::kBusy, "the cluster is not quiet: shard {} is changing", shard.id);
+  }
+
+  // A failed renewal shows as kSnapshotExpired in a later scan.
+  Task<Status> renew_shard(Shard& shard) {
+    co_await pin_replicas(shard, true, false);
+    co_return Status{};
+  }
+
+  // A snapshot that is not released expires.
+  Task<Status> release_shard(Shard& shard) {
+    co_await pin_replicas(shard, true, true);
+    co_return Status{};
+  }
+
+  Task<> renew_snapshots() {
+    while (true) {
+      co_await sleep_for(runtime_, kSnapshotPinLifetime / 4);
+      co_await run_on_all_shards(&ClusterCheck::renew_shard);
+    }
+  }
+
+  Task<Status> scan_shard(Shard& shard) {
+    const ScopeGuard permit = co_await scan_permits_.acquire();
+    std::vector<const Replica*> followers;
+    for (const Replica& replica : shard.replicas) {
+      if (!options_.compare_replicas || &replica == shard.leader) continue;
+      if (replica.snapshot && replica.snapshot->snapshot_index() == shard.leader->snapshot->snapshot_index()) {
+        followers.push_back(&replica);
+      } else {
+        ++report_.uncompared_replica_count;
+      }
+    }
+    fsck::ShardChecker checker = row_checker_.create_shard_checker(shard.id);
+    // The other keys below 0x20 belong to the replication layer.
+    HLFS_CO_TRY(co_await scan_interval(shard, followers, kBlobRowsBegin, kBlobRowsEnd, checker));
+    HLFS_CO_TRY(co_await scan_interval(shard, followers, "\x20", "\xff", checker));
+    checker.finish();
+    std::vector<Task<Status>> tasks;
+    for (const Replica& replica : shard.replicas) {
+      if (replica.snapshot) tasks.push_back(count_unreferenced_blobs(shard, replica));
+    }
+    for (const Status& status : co_await wait_for_all(std::move(tasks))) HLFS_CO_TRY(status);
+    co_return Status{};
+  }
+
+  Task<Status> scan_interval(const Shard& shard, const std::vector<const Replica*>& followers, std::string_view begin,
+                             std::string_view end, fsck::ShardChecker& checker) {
+    proto::ScanRowsRequest request;
+    request.set_check_id(check_id_);
+    request.set_shard(shard.id);
+    request.set_snapshot_index(shard.leader->snapshot->snapshot_index());
+    request.set_begin(std::string(begin));
+    request.set_end(std::string(end));
+    while (!request.begin().empty()) {
+      HLFS_CO_TRY_ASSIGN(const proto::ScanRowsReply page,
+                         co_await rpc_.call(shard.leader->address, kScanRowsMethod, request, kScanCallOptions));
+      for (int index = 0; index < std::min(page.keys_size(), page.values_size()); ++index) {
+        checker.add_row(page.keys(index), page.values(index));
+      }
+      for (const Replica* follower : followers) HLFS_CO_TRY(co_await compare_page(*follower, request, page));
+      for (int index = 0; begin == kBlobRowsBegin && index < page.values_size(); index += kBlobsPerRequest) {
+        HLFS_CO_TRY(co_await check_blob_copies(shard, page, index));
+      }
+      request.set_begin(page.next_key());
+    }
+    co_return Status{};
+  }
+
+  Task<Status> compare_page(const Replica& follower, proto::ScanRowsRequest request, const proto::ScanRowsReply& page) {
+    request.set_is_digest_only(true);
+    HLFS_CO_TRY_ASSIGN(const proto::ScanRowsReply reply,
+                       co_await rpc_.call(follower.address, kScanRowsMethod, request, kScanCallOptions));
+    if (reply.digest() != page.digest() || reply.next_key() != page.next_key()) {
+      report_.add_violation("replica_mismatch", "shard={} server={} in the page from key={}", request.shard(),
+                            follower.server, fsck::quote_bytes(request.begin()));
+    }
+    co_return Status{};
+  }
+
+  Task<Status> check_blob_copies(const Shard& shard, const proto::ScanRowsReply& page, int first_index) {
+    proto::CheckBlobsRequest request;
+    request.set_shard(shard.id);
+    request.set_snapshot_index(shard.leader->snapshot->snapshot_index());
+    request.set_verify_content(options_.verify_content);
+    for (int index = first_index; index < std::min(first_index + kBlobsPerRequest, page.values_size()); ++index) {
+      if (const auto blob = decode_blob_row(page.values(index))) *request.add_blobs() = *blob;
+    }
+    std::vector<Task<Result<proto::CheckBlobsReply>>> tasks;
+    for (const Replica& replica : shard.replicas) {
+      if (replica.snapshot) tasks.push_back(rpc_.call(replica.address, kCheckBlobsMethod, request, kScanCallOptions));
+    }
+    const size_t answer_count = tasks.size();
+    std::vector<size_t> copy_counts(request.blobs_size(), answer_count);
+    for (const auto& reply : co_await wait_for_all(std::move(tasks))) {
+      HLFS_CO_TRY(reply);
+      for (const uint32_t index : reply->missing_indexes()) --copy_counts.at(index);
+    }
+    for (int index = 0; index < request.blobs_size(); ++index) {
+      const proto::BlobId& id = request.blobs(index).id();
+      if (2 * copy_counts[index] <= shard.replicas.size()) {
+        report_.add_violation("blob_without_majority", "shard={} blob={}.{} is on {} of {} replicas ({} answered)",
+                              shard.id, id.term(), id.sequence(), copy_counts[index], shard.replicas.size(),
+                              answer_count);
+      } else if (copy_counts[index] < answer_count) {
+        ++report_.pending_counts["blob_copy"];
+      }
+    }
+    co_return Status{};
+  }
+
+  Task<Status> count_unreferenced_blobs(const Shard& shard, const Replica& replica) {
+    proto::CountUnreferencedBlobsRequest request;
+    request.set_shard(shard.id);
+    do {
+      HLFS_CO_TRY_ASSIGN(const proto::CountUnreferencedBlobsReply reply,
+                         co_await rpc_.call(replica.address, kCountUnreferencedBlobsMethod, request, kScanCallOptions));
+      if (reply.blob_count() > 0) report_.pending_counts["unreferenced_blob_file"] += reply.blob_count();
+      request.set_first_partition(reply.next_partition());
+    } while (request.first_partition() != 0);
+    co_return Status{};
+  }
+
+  Runtime& runtime_;
+  RpcEndpoint& rpc_;
+  const FsckOptions& options_;
+  uint64_t check_id_;
+  std::vector<Shard> shards_;
+  Semaphore scan_permits_{kConcurrentShardCount};
+  FsckReport report_;
+  fsck::RowChecker row_checker_;
+};
+
+// A replica that closes, as before a rebuild, cancels its disk jobs.
+bool is_retryable(ErrorCode code) {
+  return !is_permanent(code) || code == ErrorCode::kBusy || code == ErrorCode::kSnapshotExpired ||
+         code == ErrorCode::kCanceled;
+}
+
+}  // namespace
+
+Task<Result<FsckReport>> check_file_system(Runtime& runtime, RpcEndpoint& rpc, proto::ClusterMap map,
+                                           FsckOptions options) {
+  const Instant deadline = runtime.get_time() + options.quiet_timeout;
+  Backoff backoff(runtime, 20ms, 500ms);
+  while (true) {
+    const bool is_last_attempt = runtime.get_time() >= deadline;
+    ClusterCheck check(runtime, rpc, map, options);
+    Result<FsckReport> result = co_await check.run(is_last_attempt);
+    co_await check.release_snapshots();
+    if (result || is_last_attempt || !is_retryable(result.error().code)) co_return result;
+    co_await backoff.wait();
+  }
+}
+
+}  // namespace hlfs

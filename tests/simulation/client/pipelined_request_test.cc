@@ -1,0 +1,63 @@
+// The sizes of the requests in which a client writes a file of a few MiB.
+#include "simulation/client/client_fixture.h"
+
+namespace hlfs {
+namespace {
+
+constexpr size_t kMebibyte = 1 << 20;
+
+class PipelinedRequestTest : public ClientFixture {
+ protected:
+  PipelinedRequestTest() : ClientFixture({.client = {.write_back_delay = 1min}}) {}
+
+  std::unique_ptr<OpenFile> create_file(std::string path) {
+    return run_task(first_.open_file(std::move(path), {.must_create = true})).value();
+  }
+  void write_bytes(OpenFile& file, uint64_t offset, size_t length) {
+    ASSERT_OK(run_task(file.write(offset, Buffer(std::string(length, 'x')))));
+  }
+  // Returns the size that another client sees once the requests in flight have finished.
+  uint64_t get_stored_size(std::string path) {
+    simulator_.run_for(1s);
+    return run_task(second_.get_attributes(std::move(path))).value().size();
+  }
+};
+
+TEST_F(PipelinedRequestTest, FirstBlockIsSentAfterEachMebibyteAndNoCallIsSplit) {
+  const auto file = create_file("/file");
+  write_bytes(*file, 0, kMebibyte - 1);
+  EXPECT_EQ(get_stored_size("/file"), 0);
+  write_bytes(*file, kMebibyte - 1, 101);
+  write_bytes(*file, kMebibyte + 100, 100);
+  EXPECT_EQ(get_stored_size("/file"), kMebibyte + 100);
+}
+
+TEST_F(PipelinedRequestTest, LaterBlocksAreSentWhole) {
+  const auto file = create_file("/file");
+  write_bytes(*file, 0, kTransferBlockBytes);
+  EXPECT_EQ(get_stored_size("/file"), kTransferBlockBytes);
+  write_bytes(*file, kTransferBlockBytes, 3 * kMebibyte);
+  EXPECT_EQ(get_stored_size("/file"), kTransferBlockBytes);
+}
+
+TEST_F(PipelinedRequestTest, AppendsAndOverwritesAreNotSentEarly) {
+  const auto file = create_file("/file");
+  ASSERT_OK(run_task(file->append(Buffer(std::string(kMebibyte, 'a')))));
+  EXPECT_EQ(get_stored_size("/file"), 0);
+  ASSERT_OK(run_task(file->flush()));
+  write_bytes(*file, 0, 2 * kMebibyte);
+  EXPECT_EQ(get_stored_size("/file"), kMebibyte);
+}
+
+TEST_F(PipelinedRequestTest, BusyClientSendsWholeBlocks) {
+  const auto file = create_file("/file");
+  const auto other_file = create_file("/other");
+  write_bytes(*other_file, 0, kTransferBlockBytes);
+  write_bytes(*file, 0, kMebibyte);
+  EXPECT_EQ(get_stored_size("/file"), 0);
+  write_bytes(*file, kMebibyte, 1);
+  EXPECT_EQ(get_stored_size("/file"), kMebibyte + 1);
+}
+
+}  // namespace
+}  // namespace hlfs

@@ -1,0 +1,227 @@
+// A growth whose blobs reach the new servers before its layout table is published.
+#include <map>
+#include <set>
+#include <string>
+
+#include "client/path_client.h"
+#include "simulation/simulated_cluster.h"
+#include "support/assertions.h"
+#include "support/expected_events.h"
+
+namespace hlfs {
+namespace {
+
+constexpr size_t kOldServerCount = 6;
+constexpr size_t kNewServerCount = 3;
+constexpr size_t kFileBytes = 20'000;
+
+class PrecopyTest : public testing::Test {
+ protected:
+  static SimulatedClusterOptions make_options() {
+    SimulatedClusterOptions options{
+        .server_count = kOldServerCount, .server = {.cluster_id = 1}, .creates_wide_directories = false};
+    options.server.cluster.minimum_precopy_bytes = 0;
+    return options;
+  }
+
+  // The first directory widens, and the others stay narrow.
+  PrecopyTest() {
+    for (int directory = 0; directory < 40; ++directory) {
+      EXPECT_OK(cluster_.run_task(client_.create_directory(fmt::format("/{}", directory))));
+      for (int index = 0; index < (directory == 0 ? 120 : 3); ++index)
+        create_file(fmt::format("/{}/{}", directory, index));
+    }
+  }
+
+  void create_file(const std::string& path) {
+    contents_[path] = fmt::format("{:<{}}", next_content_id_++, kFileBytes);
+    EXPECT_OK(cluster_.run_task(client_.create_file(path, Buffer(std::string(contents_[path])))));
+  }
+  RebalanceStatus get_status() { return cluster_.run_task(cluster_.get_admin().get_rebalance_status(100ms)).value(); }
+  template <class Predicate>
+  RebalanceStatus wait_for_status(Predicate predicate, Duration timeout = 2min) {
+    const Instant deadline = cluster_.get_simulator().get_time() + timeout;
+    RebalanceStatus status = get_status();
+    while (!predicate(status) && cluster_.get_simulator().get_time() < deadline) status = get_status();
+    EXPECT_TRUE(predicate(status)) << cluster_.describe_state();
+    return status;
+  }
+  void set_limit(uint64_t bytes_per_second, bool is_paused = false) {
+    proto::ChangeClusterRequest request;
+    request.set_bytes_per_second(bytes_per_second);
+    request.set_is_paused(is_paused);
+    ASSERT_OK(cluster_.run_task(cluster_.get_admin().change_cluster(request)));
+  }
+  // Returns when a part of the blobs has been precopied. The others wait for release_blocks().
+  void start_partial_precopy() {
+    cluster_.set_step_hook([this](ProtocolStep step) { return hold_step(step); });
+    ASSERT_OK(cluster_.run_task(cluster_.add_servers(kNewServerCount)));
+    wait_for_status([](const RebalanceStatus& status) { return status.precopied_bytes >= kUnheldCount * kFileBytes; });
+  }
+  void release_blocks() {
+    is_holding_ = false;
+    released_.notify_all();
+  }
+  void check_final_state() {
+    ASSERT_OK(cluster_.check_convergence());
+    EXPECT_EQ(get_status().precopied_bytes, 0);
+    for (const auto& [path, expected] : contents_) {
+      ASSERT_OK_AND_ASSIGN(const Buffer content, cluster_.run_task(client_.read_file(path)));
+      EXPECT_TRUE(content.get_view() == expected) << path;
+    }
+  }
+  static uint64_t count_events(const std::string& name) { return get_event_counts()[name]; }
+
+  static constexpr size_t kUnheldCount = 30;
+  std::set<FileId> unheld_ids_;
+  bool is_holding_ = true;
+  bool holds_claims_ = false;
+  int held_claim_count_ = 0;
+  Notifier released_;
+  SimulatedCluster cluster_{make_options()};
+  PathClient client_{cluster_.add_client().get_client()};
+  std::map<std::string, std::string> contents_;  // By path.
+  int next_content_id_ = 0;
+
+ private:
+  Task<> hold_step(ProtocolStep step) {
+    while (holds_claims_ && step.name == "precopy.found") {
+      ++held_claim_count_;
+      co_await released_.wait();
+    }
+    if (step.name != "precopy.selected") co_return;
+    if (unheld_ids_.size() < kUnheldCount) unheld_ids_.insert(step.file_id);
+    while (is_holding_ && !unheld_ids_.contains(step.file_id)) co_await released_.wait();
+  }
+};
+
+TEST_F(PrecopyTest, MovesClaimExactlyThePrecopiedBlobs) {
+  for (int index = 0; index < 39; ++index) {
+    ASSERT_OK(cluster_.run_task(client_.link(fmt::format("/0/{}", 50 + index), fmt::format("/{}/link", index + 1))));
+  }
+  ASSERT_OK(cluster_.check_convergence());
+  const uint64_t added_count = count_events("precopy.blob_added");
+  const uint64_t claimed_count = count_events("precopy.blob_claimed");
+  start_partial_precopy();
+  cluster_.get_simulator().run_for(10s);
+  const RebalanceStatus status = get_status();
+  EXPECT_EQ(status.state, "running");
+  EXPECT_TRUE(status.is_precopying);
+  EXPECT_EQ(status.epoch, 1);
+
+  release_blocks();
+  check_final_state();
+  // A file with two names can also move to an old server.
+  ASSERT_OK_AND_ASSIGN(const ClusterStatus cluster_status, cluster_.run_task(cluster_.get_admin().get_status()));
+  uint64_t moved_count = 0;
+  for (const ServerSummary& server : cluster_status.servers) {
+    if (server.id >= kOldServerCount) moved_count += server.file_count;
+  }
+  EXPECT_GT(moved_count, kUnheldCount);
+  EXPECT_EQ(count_events("precopy.blob_added") - added_count, moved_count);
+  EXPECT_EQ(count_events("precopy.blob_claimed") - claimed_count, moved_count);
+}
+
+TEST_F(PrecopyTest, CopiesOfReplacedFilesAreDeleted) {
+  const ExpectedEvents events{"precopy.unclaimed_blob_deleted"};
+  start_partial_precopy();
+  for (const auto& [path, content] : contents_) {
+    ASSERT_OK(cluster_.run_task(client_.unlink(path)));
+    create_file(path);
+  }
+  release_blocks();
+  check_final_state();
+}
+
+TEST_F(PrecopyTest, PrecopyContinuesAfterPowerLossOfAllServers) {
+  const uint64_t added_count = count_events("precopy.blob_added");
+  start_partial_precopy();
+  for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
+    cluster_.get_server(index).crash(CrashMode::kPowerLoss);
+  }
+  check_final_state();
+  EXPECT_EQ(count_events("precopy.blob_added") - added_count, get_status().moved_file_count);
+}
+
+TEST_F(PrecopyTest, PauseStopsThePrecopy) {
+  start_partial_precopy();
+  set_limit(0, /*is_paused=*/true);
+  cluster_.get_simulator().run_for(1s);
+  release_blocks();
+  cluster_.get_simulator().run_for(10s);
+  EXPECT_EQ(get_status().precopied_bytes, kUnheldCount * kFileBytes);
+  set_limit(0);
+  check_final_state();
+}
+
+TEST_F(PrecopyTest, BandwidthLimitCountsEachBlobOnce) {
+  set_limit(kFileBytes / 5);
+  ASSERT_OK(cluster_.run_task(cluster_.add_servers(kNewServerCount)));
+  const Instant start_time = cluster_.get_simulator().get_time();
+  wait_for_status([](const RebalanceStatus& status) { return status.epoch == 2; }, 30min);
+  EXPECT_GT(cluster_.get_simulator().get_time() - start_time, 40s);
+  wait_for_status([](const RebalanceStatus& status) { return status.state == "idle"; },
+                  (cluster_.get_simulator().get_time() - start_time) / 4);
+  check_final_state();
+}
+
+TEST_F(PrecopyTest, SecondJoinReplacesThePlannedTable) {
+  start_partial_precopy();
+  ASSERT_OK(cluster_.run_task(cluster_.add_servers(kNewServerCount)));
+  EXPECT_EQ(get_status().epoch, 1);
+  release_blocks();
+  check_final_state();
+  EXPECT_EQ(get_status().epoch, 2);
+}
+
+TEST_F(PrecopyTest, RemovalPublishesThePlannedTable) {
+  const ExpectedEvents events{"precopy.blob_claimed"};
+  start_partial_precopy();
+  proto::ChangeClusterRequest request;
+  request.add_removed_servers(0);
+  request.add_removed_servers(kOldServerCount);
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin().change_cluster(request)));
+  EXPECT_FALSE(get_status().is_precopying);
+  check_final_state();
+}
+
+TEST_F(PrecopyTest, RemovedDestinationDeletesItsCopiesBeforeItsReplicasMove) {
+  start_partial_precopy();
+  set_limit(0, /*is_paused=*/true);
+  proto::ChangeClusterRequest request;
+  for (size_t index = 0; index < kNewServerCount; ++index) request.add_removed_servers(kOldServerCount + index);
+  const uint64_t fetch_count = count_events("replication.blob_fetched");
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin().change_cluster(request)));
+  cluster_.get_simulator().run_for(60s);
+  EXPECT_EQ(get_status().precopied_bytes, 0);
+  EXPECT_EQ(count_events("replication.blob_fetched") - fetch_count, 0);
+  set_limit(0);
+  check_final_state();
+}
+
+TEST_F(PrecopyTest, LackOfSpacePublishesThePlannedTable) {
+  start_partial_precopy();
+  SimulatedDrive& drive = cluster_.get_server(0).get_drive();
+  drive.get_options().capacity_bytes = drive.get_used_bytes();
+  wait_for_status([](const RebalanceStatus& status) { return status.epoch == 2; }, 5s);
+  check_final_state();
+}
+
+TEST_F(PrecopyTest, FullDestinationDeletesCopiesThatMovesAreAboutToClaim) {
+  start_partial_precopy();
+  const ExpectedEvents events{"precopy.blob_lost_before_claim"};
+  holds_claims_ = true;
+  release_blocks();
+  wait_for_status([this](const RebalanceStatus& /*status*/) { return held_claim_count_ > 0; });
+  for (size_t index = kOldServerCount; index < cluster_.get_server_count(); ++index) {
+    SimulatedDrive& drive = cluster_.get_server(index).get_drive();
+    drive.get_options().capacity_bytes = drive.get_used_bytes();
+  }
+  wait_for_status([](const RebalanceStatus& status) { return status.precopied_bytes == 0; });
+  holds_claims_ = false;
+  released_.notify_all();
+  check_final_state();
+}
+
+}  // namespace
+}  // namespace hlfs

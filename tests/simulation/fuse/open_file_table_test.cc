@@ -1,0 +1,147 @@
+// Open and held files of a mount that another client uses too. The tests play the kernel's part.
+#include "fuse/open_file_table.h"
+
+#include <fcntl.h>
+
+#include "fuse/orphan_keeper.h"
+#include "simulation/client/client_fixture.h"
+#include "simulation/fuse/fake_kernel_cache.h"
+#include "support/expected_events.h"
+
+namespace hlfs {
+namespace {
+
+// `first_` is the client of the mount, which keeps only checksums of page bases.
+class OpenFileTableTest : public ClientFixture {
+ protected:
+  OpenFileTableTest() : ClientFixture({.client = {.handle_renewal_interval = 500ms, .write_back_delay = 1min}}) {}
+
+  Node& create_file(const std::string& name, NewFile file = {}) {
+    const Buffer content(file.type == proto::FILE_TYPE_REGULAR ? "...." : "");
+    const Attributes attributes = run_task(second_.get_client().create({kRootId, name}, file, content)).value();
+    Node& node = nodes_.add_lookup(nodes_.get_node(kRootNodeId), name, attributes);
+    node.content.size_bounds = SizeBounds(attributes.size());
+    return node;
+  }
+
+  FileHandle& open_file(Node& node) {
+    return *run_task(
+        open_files_.open_handle(node, run_task(first_.get_client().open_file(node.file_id)).value(), O_RDWR));
+  }
+
+  std::string read_page(FileHandle& handle) {
+    return describe_content(run_task(open_files_.read(handle, 0, get_page_size())).map(concatenate_buffers));
+  }
+
+  Status write_back(FileHandle& handle, const char* content) {
+    return run_task(handle.get_page_cache().write_back(*handle.file, 0, Buffer(content)));
+  }
+
+  NodeTable nodes_;
+  FakeKernelCache kernel_cache_;
+  OpenFileTable open_files_{first_.get_client(), kernel_cache_, nodes_, /*page_base_bytes=*/0};
+};
+
+TEST_F(OpenFileTableTest, ConflictWaitsForAReleaseThatTheKernelHasQueued) {
+  FileHandle& handle = open_file(create_file("file"));
+  ASSERT_OK(run_task(open_files_.change_lock(handle, {.is_flock = true}, {})));
+  ASSERT_OK_AND_ASSIGN(const auto other_file, run_task(second_.open_file("/file")));
+  EXPECT_ERROR(run_task(other_file->change_lock({.is_flock = true})), ErrorCode::kWouldBlock);
+
+  kernel_cache_.queued_request_count = 1;
+  kernel_cache_.queue_poll_count = 0;
+  std::optional<Status> locked;
+  TaskScope scope;
+  scope.spawn(store_result(other_file->change_lock({.is_flock = true}), locked));
+  while (!locked && kernel_cache_.queue_poll_count < 10) simulator_.run_for(10us);
+  kernel_cache_.queued_request_count = 0;
+  ASSERT_OK(run_task(open_files_.release_file(handle)));
+  run_task(scope.wait_until_empty());
+  EXPECT_OK(*locked);
+}
+
+TEST_F(OpenFileTableTest, SizeIsRaisedOnlyAfterTheKernelHasAppliedASetattrReply) {
+  FileHandle& handle = open_file(create_file("file"));
+  SizeUpdater& updater = handle.open_node.size_updater;
+  EXPECT_EQ(run_task(updater.prepare_assignment(/*thread_id=*/100)), 4);
+  kernel_cache_.locked_node_ids.insert(handle.open_node.node.id);
+  ASSERT_OK(run_task(second_.write_file("/file", Buffer("longer"))));
+  simulator_.run_for(1s);
+  EXPECT_TRUE(kernel_cache_.raised_sizes.empty());
+  EXPECT_EQ(run_task(updater.prepare_assignment(/*thread_id=*/101)), 6);
+  EXPECT_EQ(kernel_cache_.raised_sizes, std::vector<uint64_t>{6});
+}
+
+TEST_F(OpenFileTableTest, ShortReadWaitsUntilTheKernelHasLoweredTheSize) {
+  FileHandle& handle = open_file(create_file("file"));
+  kernel_cache_.cached_size = 4;
+  ASSERT_OK(run_task(second_.write_file("/file", Buffer("ab"))));
+  ASSERT_OK(run_task(first_.get_client().get_attributes(handle.file->get_file_id())));
+  EXPECT_ERROR(run_task(open_files_.read(handle, 0, get_page_size())), ErrorCode::kCanceled);
+  std::optional<Result<BufferList>> data;
+  TaskScope scope;
+  scope.spawn(store_result(open_files_.read(handle, 0, get_page_size()), data));
+  simulator_.run_for(3ms);
+  EXPECT_FALSE(data);
+  kernel_cache_.cached_size = 2;
+  simulator_.run_for(100ms);
+  ASSERT_TRUE(data);
+  EXPECT_EQ(describe_content(data->map(concatenate_buffers)), "ab");
+}
+
+TEST_F(OpenFileTableTest, WriteDropsAPageThatAnotherThreadMayHaveReadWithoutItsData) {
+  FileHandle& handle = open_file(create_file("file"));
+  for (const uint32_t reader_id : {100, 101}) {
+    ASSERT_OK(run_task(open_files_.read(handle, 0, get_page_size(), TransferMode::kPageCache, reader_id)));
+    ASSERT_OK(
+        run_task(open_files_.write({.thread_id = 100}, handle, 0, Buffer("w"), O_RDWR, TransferMode::kPageCache)));
+    EXPECT_EQ(kernel_cache_.nodes_with_dropped_pages.empty(), reader_id == 100);
+  }
+}
+
+TEST_F(OpenFileTableTest, StoreWhoseBaseWasEvictedFailsOnlyAfterAForeignChangeOfItsPage) {
+  const ExpectedEvents events{"fuse.mapped_write_refused"};
+  FileHandle& handle = open_file(create_file("file"));
+  ASSERT_EQ(read_page(handle), "....");
+  ASSERT_OK(write_back(handle, "M..."));
+  ASSERT_OK(run_task(handle.file->flush()));
+  EXPECT_EQ(describe_content(run_task(second_.read_file("/file"))), "M...");
+  ASSERT_OK(run_task(second_.write_file("/file", Buffer("M..F"))));
+  simulator_.run_for(1s);
+  EXPECT_ERROR(write_back(handle, "MM.."), ErrorCode::kIoError);
+}
+
+TEST_F(OpenFileTableTest, LocksOfSharedMemoryCoverTheOtherFilesOfTheDatabase) {
+  FileHandle& index = open_file(create_file("index"));
+  FileHandle& log = open_file(create_file("log"));
+  FileLock lock{.first_offset = 100, .last_offset = 100};
+  ASSERT_OK(run_task(open_files_.change_lock(index, lock, {})));
+  ASSERT_OK(run_task(open_files_.write({}, log, 0, Buffer("mine"), O_RDWR, TransferMode::kPageCache)));
+  ASSERT_OK(write_back(index, "1..."));
+  ASSERT_OK(run_task(open_files_.change_lock(index, {.mode = proto::LOCK_MODE_UNLOCKED}, {})));
+  EXPECT_EQ(describe_content(run_task(second_.read_file("/log"))), "mine");
+
+  for (const char* path : {"/log", "/index"}) ASSERT_OK(run_task(second_.write_file(path, Buffer("next"))));
+  ASSERT_OK(run_task(open_files_.change_lock(index, lock, {})));
+  EXPECT_TRUE(kernel_cache_.nodes_with_dropped_pages.contains(log.open_node.node.id));
+}
+
+TEST_F(OpenFileTableTest, FileWithoutNamesLastsUntilTheKernelForgetsIt) {
+  const ExpectedEvents events{"fuse.orphan_renewed"};
+  const Duration handle_timeout = cluster_.get_options().server.shard.handle_timeout;
+  const OrphanKeeper keeper(first_.get_client(), nodes_, kernel_cache_);
+  const std::array nodes = {&create_file("file"), &create_file("directory", {proto::FILE_TYPE_DIRECTORY})};
+  ASSERT_OK(run_task(second_.unlink("/file")));
+  ASSERT_OK(run_task(second_.get_client().remove_directory({kRootId, "directory"})));
+  for (const Node* node : nodes) {
+    const FileId file_id = node->file_id;
+    simulator_.run_for(5 * handle_timeout);
+    EXPECT_OK(run_task(second_.get_client().get_attributes(file_id)));
+    nodes_.forget_lookups(node->id, 1);
+    simulator_.run_for(3 * handle_timeout);
+    EXPECT_ERROR(run_task(second_.get_client().get_attributes(file_id)), ErrorCode::kFileDeleted);
+  }
+}
+
+}  // namespace
+}  // namespace hlfs

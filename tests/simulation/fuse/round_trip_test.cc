@@ -1,0 +1,247 @@
+// The serial round trips of system calls, on a network with a fixed delay. The tests play the kernel's part.
+#include <fcntl.h>
+#include <sys/syscall.h>
+
+#include <cmath>
+
+#include "fuse/file_system.h"
+#include "fuse/path_arguments.h"
+#include "simulation/fuse/fake_kernel_cache.h"
+#include "simulation/fuse/fake_process_inspector.h"
+#include "simulation/simulated_cluster.h"
+#include "support/assertions.h"
+#include "support/expected_events.h"
+
+namespace hlfs {
+namespace {
+
+constexpr Duration kRoundTrip = 4ms;
+
+class RoundTripTest : public testing::Test {
+ protected:
+  struct Operand {
+    NodeId parent_id = kRootNodeId;
+    std::string name;
+    NodeId node_id = 0;  // 0 if the name is missing.
+  };
+
+  void SetUp() override {
+    active_file_system_ = &file_system_;
+    ASSERT_OK(cluster_.run_task(other_.set_attributes(kRootId, {.mode = 0777})));
+    for (const char* path : {"/references", "/work", "/work/task"}) create_node(path, proto::FILE_TYPE_DIRECTORY);
+    create_file("/references/genome");
+    ASSERT_NE(find_holder("/references/genome"), find_holder("/work/task/input"));
+    // Opens the connections.
+    link("/references/genome", "/work/task/input");
+    remove("/work/task/input");
+  }
+
+  SimulatedClusterOptions make_options() {
+    SimulatedClusterOptions options{.server_count = 9,
+                                    .server = {.cluster_id = 1},
+                                    .drive = {.log_latency = 10us},
+                                    .network = {.minimum_delay = kRoundTrip / 2, .maximum_delay = kRoundTrip / 2},
+                                    .creates_wide_directories = false};
+    MountedFileSystem::set_client_hooks(options.client, active_file_system_);
+    return options;
+  }
+
+  EntryName get_entry_name(const std::string& path) {
+    EntryName name{kRootId};
+    for (const std::string_view component : split_path(path)) {
+      if (!name.name.empty()) name.directory_id = get_file_id(cluster_.run_task(other_.lookup(name)).value());
+      name.name = component;
+    }
+    return name;
+  }
+  uint32_t find_holder(const std::string& path) {
+    const EntryName name = get_entry_name(path);
+    return other_.get_router().make_name_reference(name.directory_id, name.name).holder_hint();
+  }
+
+  void begin_call(SystemCall call, std::vector<std::string> paths) {
+    cluster_.get_simulator().run_for(50ms);
+    processes_.call = call;
+    processes_.paths = std::move(paths);
+    start_time_ = cluster_.get_simulator().get_time();
+  }
+  int64_t count_round_trips() {
+    return std::lround(to_seconds(cluster_.get_simulator().get_time() - start_time_) / to_seconds(kRoundTrip));
+  }
+  Operand resolve_parent(const std::string& path) {
+    Operand operand;
+    for (const std::string_view component : split_path(path)) {
+      if (!operand.name.empty()) operand.parent_id = resolve_name(operand).node_id;
+      operand.name = component;
+    }
+    return operand;
+  }
+  Operand resolve_name(Operand operand) {
+    const Result<NodeEntry> entry =
+        cluster_.run_task(file_system_.get_name_lookup().lookup(caller_, operand.parent_id, operand.name));
+    if (!entry) EXPECT_ERROR(entry, ErrorCode::kNotFound);
+    operand.node_id = entry ? entry->node_id : 0;
+    return operand;
+  }
+  Operand resolve_path(const std::string& path) { return resolve_name(resolve_parent(path)); }
+
+  // Each of these is one system call, and returns its round trips.
+  int64_t create_node(const std::string& path, proto::FileType type) {
+    begin_call({type == proto::FILE_TYPE_DIRECTORY ? SYS_mkdirat : SYS_symlinkat}, {path});
+    const Operand file = resolve_path(path);
+    EXPECT_OK(cluster_.run_task(
+        changes_.create_node(caller_, file.parent_id, file.name, {.type = type, .mode = 0755, .symlink_target = "x"})));
+    return count_round_trips();
+  }
+  int64_t create_file(const std::string& path) {
+    begin_call({SYS_openat, {0, 0, O_CREAT | O_EXCL | O_WRONLY}}, {path});
+    const Operand file = resolve_path(path);
+    const Result<CreatedFile> created = cluster_.run_task(
+        file_system_.get_open_operations().create_file(caller_, file.parent_id, file.name, {}, O_WRONLY));
+    const int64_t round_trip_count = count_round_trips();
+    EXPECT_OK(cluster_.run_task(file_system_.get_open_files().release_file(*created.value().handle)));
+    return round_trip_count;
+  }
+  int64_t remove(const std::string& path, bool is_directory = false) {
+    begin_call({SYS_unlinkat, {0, 0, is_directory ? AT_REMOVEDIR : 0U}}, {path});
+    const Operand file = resolve_path(path);
+    EXPECT_OK(cluster_.run_task(is_directory ? changes_.remove_directory(caller_, file.parent_id, file.name)
+                                             : changes_.unlink(caller_, file.parent_id, file.name)));
+    return count_round_trips();
+  }
+  int64_t link(const std::string& source_path, const std::string& target_path) {
+    begin_call({SYS_linkat}, {source_path, target_path});
+    const Operand source = resolve_path(source_path);
+    const Operand target = resolve_path(target_path);
+    EXPECT_OK(cluster_.run_task(changes_.link(caller_, source.node_id, target.parent_id, target.name)));
+    return count_round_trips();
+  }
+  int64_t rename(const std::string& source_path, const std::string& target_path) {
+    begin_call({SYS_renameat2}, {source_path, target_path});
+    const Operand source = resolve_parent(source_path);
+    const Operand target = resolve_parent(target_path);
+    for (const Operand& operand : {source, target}) resolve_name(operand);
+    EXPECT_OK(
+        cluster_.run_task(changes_.rename(caller_, source.parent_id, source.name, target.parent_id, target.name, 0)));
+    return count_round_trips();
+  }
+
+  const Caller caller_{.user_id = 1000, .thread_id = 100};
+  Instant start_time_;
+  MountedFileSystem* active_file_system_ = nullptr;
+  SimulatedCluster cluster_{make_options()};
+  SimulatedClient& mount_ = cluster_.add_client();
+  Client& other_ = cluster_.add_client().get_client();
+  FakeKernelCache kernel_cache_;
+  FakeProcessInspector processes_;
+  MountedFileSystem file_system_{mount_.get_client(), kernel_cache_, processes_, {}};
+  NameChanges& changes_ = file_system_.get_name_changes();
+};
+
+TEST_F(RoundTripTest, MutationsOfATaskTakeAtMostFourRoundTrips) {
+  const ExpectedEvents events{"fuse.operand_predicted"};
+  EXPECT_EQ(create_node("/work/task/scratch", proto::FILE_TYPE_DIRECTORY), 3);
+  EXPECT_EQ(link("/references/genome", "/work/task/input"), 4);
+  EXPECT_EQ(create_node("/work/task/index", proto::FILE_TYPE_SYMLINK), 2);
+  EXPECT_EQ(create_file("/work/task/scratch/first"), 2);
+  EXPECT_EQ(rename("/work/task/scratch/first", "/work/task/second"), 2);
+  EXPECT_EQ(rename("/work/task/second", "/work/task/output"), 2);
+  EXPECT_EQ(link("/work/task/output", "/work/task/scratch/link"), 3);
+  EXPECT_EQ(remove("/work/task/scratch/link"), 2);
+  EXPECT_EQ(remove("/work/task/scratch", /*is_directory=*/true), 2);
+  EXPECT_EQ(remove("/work/task/output"), 2);
+  EXPECT_EQ(remove("/work/task/input"), 3);
+}
+
+// The first link ends in the kernel after the lookup of its source, and the second has the same registers.
+TEST_F(RoundTripTest, PredictionDoesNotAnswerALaterCall) {
+  for (const bool has_same_paths : {false, true}) {
+    const std::string path = has_same_paths ? "/work/task/first" : "/work/task/second";
+    begin_call({SYS_linkat}, {"/references/genome", path});
+    resolve_path("/references/genome");
+    ASSERT_OK(cluster_.run_task(other_.create(get_entry_name(path), {})));
+    if (has_same_paths) {
+      resolve_path("/references/genome");
+    } else {
+      processes_.paths = {path, "/references/copy"};
+    }
+    EXPECT_NE(resolve_path(path).node_id, 0) << path;
+  }
+}
+
+// The first link ends within the target's path. A symbolic link outside the mount then leads the source there.
+TEST_F(RoundTripTest, PredictionDoesNotAnswerAResolutionThatHasRestarted) {
+  begin_call({SYS_linkat}, {"/references/genome", "/work/task/genome"});
+  resolve_path("/references/genome");
+  resolve_parent("/work/task/genome");
+  cluster_.get_simulator().run_for(2 * kRoundTrip);
+  ASSERT_OK(cluster_.run_task(other_.create(get_entry_name("/work/task/genome"), {})));
+  EXPECT_NE(resolve_path("/work/task/genome").node_id, 0);
+}
+
+TEST_F(RoundTripTest, AmbiguousSourcePathPreventsAPrediction) {
+  int index = 0;
+  for (const char* source_path :
+       {"references/genome/", "references/genome/.", "../references/genome", "/link/references/genome"}) {
+    const std::string target_path = "work/task/" + std::to_string(index++);
+    ASSERT_OK(cluster_.run_task(other_.create(get_entry_name(target_path), {})));
+    begin_call({SYS_linkat, {0, static_cast<uint64_t>(index)}}, {source_path, target_path});
+    resolve_path("references/genome");
+    EXPECT_NE(resolve_path(target_path).node_id, 0) << source_path;
+  }
+}
+
+// The kernel would fail with EPERM instead of EEXIST.
+TEST_F(RoundTripTest, TargetIsLookedUpIfTheSourceOfAFailedLinkHasBecomeADirectory) {
+  const EntryName source = get_entry_name("genome");
+  ASSERT_OK(cluster_.run_task(other_.create(source, {})));
+  begin_call({SYS_linkat}, {"genome", "input"});
+  resolve_path("genome");
+  ASSERT_OK(cluster_.run_task(other_.rename(source, get_entry_name("input"))));
+  ASSERT_OK(cluster_.run_task(other_.create(source, {.type = proto::FILE_TYPE_DIRECTORY})));
+  resolve_path("genome");
+  EXPECT_NE(resolve_path("input").node_id, 0);
+}
+
+TEST_F(RoundTripTest, LinkFailsIfAnotherClientCreatedTheTarget) {
+  ASSERT_OK(cluster_.run_task(other_.create(get_entry_name("/work/task/input"), {})));
+  begin_call({SYS_linkat}, {"/references/genome", "/work/task/input"});
+  const Operand source = resolve_path("/references/genome");
+  const Operand target = resolve_path("/work/task/input");
+  EXPECT_ERROR(cluster_.run_task(changes_.link(caller_, source.node_id, target.parent_id, target.name)),
+               ErrorCode::kExists);
+}
+
+TEST_F(RoundTripTest, LinkChecksItsSourceNameAfterTwoLookupsOfItsTarget) {
+  const EntryName source_name = get_entry_name("/references/genome");
+  const EntryName target_name = get_entry_name("/work/task/input");
+  link("/references/genome", "/work/task/other");
+  create_file("/work/task/input");
+  begin_call({SYS_linkat}, {"/references/genome", "/work/task/input"});
+  const Operand source = resolve_path("/references/genome");
+  const Operand target = resolve_path("/work/task/input");
+  for (const EntryName& name : {source_name, target_name}) ASSERT_OK(cluster_.run_task(other_.unlink(name)));
+  ASSERT_EQ(resolve_name(target).node_id, 0);
+  EXPECT_ERROR(cluster_.run_task(changes_.link(caller_, source.node_id, target.parent_id, target.name)),
+               ErrorCode::kUnexpectedFile);
+}
+
+TEST_F(RoundTripTest, RenameOfAReplacedSourceIsNotRefused) {
+  const ExpectedEvents events{"fuse.rename_source_mispredicted"};
+  create_file("/work/task/first");
+  ASSERT_OK(cluster_.run_task(other_.rename(get_entry_name("/work/task/first"), get_entry_name("/work/task/moved"))));
+  ASSERT_OK_AND_ASSIGN(const Attributes file, cluster_.run_task(other_.create(get_entry_name("/work/task/first"), {})));
+  rename("/work/task/first", "/work/task/second");
+  EXPECT_EQ(cluster_.run_task(other_.lookup(get_entry_name("/work/task/second"))).value().file_id(), file.file_id());
+}
+
+TEST_F(RoundTripTest, UnlinkCorrectsTheKernelsCountIfAnotherClientAddedAName) {
+  const ExpectedEvents events{"fuse.link_count_corrected"};
+  create_file("/work/task/first");
+  ASSERT_OK(cluster_.run_task(other_.link(get_entry_name("/work/task/first"), get_entry_name("/work/task/second"))));
+  remove("/work/task/first");
+  EXPECT_EQ(kernel_cache_.refreshed_node_ids.size(), 1);
+}
+
+}  // namespace
+}  // namespace hlfs

@@ -1,0 +1,1 @@
+hlfs_add_library(simulator hlfs_storage)

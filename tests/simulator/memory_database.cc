@@ -1,0 +1,56 @@
+#include "simulator/memory_database.h"
+
+namespace hlfs {
+namespace {
+
+// One write in this number is preceded by a flush that nobody requested, as when a memtable is full.
+constexpr uint64_t kWritesPerSpontaneousFlush = 4;
+
+template <class Interface>
+class RowMapReader : public Interface {
+ public:
+  explicit RowMapReader(RowMap rows) : rows_(std::move(rows)) {}
+
+  std::optional<std::string> get(std::string_view key) const override { return rows_.get_row(key); }
+  void scan(std::string_view begin, std::string_view end, const RowVisitor& visitor) const override {
+    rows_.scan_rows(begin, end, visitor);
+  }
+  std::unique_ptr<KeyValueReader> create_snapshot() const override {
+    return std::make_unique<RowMapReader<KeyValueReader>>(rows_);
+  }
+
+ protected:
+  RowMap rows_;
+};
+
+class MemoryDatabase final : public RowMapReader<Database> {
+ public:
+  MemoryDatabase(SimulatedFileSystem& files, SimulatedInode::Pointer inode)
+      : RowMapReader(inode->flushed_rows), files_(files), inode_(std::move(inode)) {}
+
+  Status write(std::span<const RowChange> changes) override {
+    HLFS_TRY(files_.begin_operation());
+    if (files_.generate_random(kWritesPerSpontaneousFlush) == 0) HLFS_TRY(flush());
+    for (const RowChange& change : changes) rows_.apply_entry({change.key, change.value});
+    return {};
+  }
+
+  Status flush() override {
+    HLFS_TRY(files_.begin_operation());
+    HLFS_TRY(files_.resize_allocation(inode_->flushed_rows.get_memory_bytes(), rows_.get_memory_bytes()));
+    inode_->flushed_rows = rows_;
+    return {};
+  }
+
+ private:
+  SimulatedFileSystem& files_;
+  SimulatedInode::Pointer inode_;
+};
+
+}  // namespace
+
+std::unique_ptr<Database> open_memory_database(SimulatedFileSystem& files, SimulatedInode::Pointer inode) {
+  return std::make_unique<MemoryDatabase>(files, std::move(inode));
+}
+
+}  // namespace hlfs

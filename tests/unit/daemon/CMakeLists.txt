@@ -1,0 +1,1 @@
+hlfs_add_test(daemon hlfs_daemon)

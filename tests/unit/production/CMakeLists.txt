@@ -1,1 +1,0 @@
-hlfs_add_test(production hlfs_production hlfs_rpc)

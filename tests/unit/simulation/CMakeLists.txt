@@ -1,1 +1,0 @@
-hlfs_add_test(simulation hlfs_simulation)

@@ -1,0 +1,1 @@
+hlfs_add_test(workflow workflow)
