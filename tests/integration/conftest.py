@@ -11,6 +11,7 @@ from local_cluster import create_local_cluster
 from stopped_clocks import pause_machine  # noqa: F401
 
 CLONE_NEWNS = 0x20000
+CLONE_NEWNET = 0x40000000
 
 # Most tests have small directories, whose operations must span shards. HLFS_WIDE_DIRECTORIES=0 overrides this.
 os.environ.setdefault("HLFS_WIDE_DIRECTORIES", "1")
@@ -18,16 +19,18 @@ os.environ.setdefault("HLFS_WIDE_DIRECTORIES", "1")
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "native_only: makes too many calls for emulation or sanitizers")
-    # Otherwise the mount namespace of a concurrent test would copy this one's mounts, and keep them after an unmount.
-    if ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0:
+    # Otherwise the mount namespace of a concurrent test would copy this one's mounts and keep them after an unmount,
+    # and a concurrent cluster could take the port of a stopped server.
+    if ctypes.CDLL(None).unshare(CLONE_NEWNS | CLONE_NEWNET) == 0:
         subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport():
-    """In CI, a skipped test or file fails."""
+    """In CI, a skipped test or file fails. pytest reports an expected failure as skipped too."""
     report = (yield).get_result()
-    if report.skipped and os.environ.get("CI"):
+    if report.skipped and not hasattr(report, "wasxfail") and os.environ.get("CI"):
         report.outcome = "failed"
         report.longrepr = f"skipped although CI is set: {report.longrepr}"
 
