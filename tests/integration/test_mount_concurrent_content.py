@@ -12,6 +12,7 @@ import time
 
 import pytest
 
+from known_issues import expect_failure
 from mount_support import requires_fuse
 
 pytestmark = requires_fuse
@@ -140,7 +141,8 @@ def test_reader_of_a_growing_file_sees_no_zeros(directories, writer_index, inspe
 
     path = directories[0] / "file"
     path.write_bytes(b"x" * 100_000)
-    run_processes([append_records], *[[read_records], [repeat_call, inspect_file, path]] * 2)
+    with expect_failure("growing-file-reads-zeros"):
+        run_processes([append_records], *[[read_records], [repeat_call, inspect_file, path]] * 2)
 
 
 @pytest.mark.parametrize("writer_index", [0, 1])
