@@ -149,8 +149,9 @@ Task<Result<std::optional<BufferList>>> ContentCache::read_range(const Attribute
     const Segment& segment = window.front();
     HLFS_CO_TRY_ASSIGN(const std::optional<Buffer> data, co_await segment.data.get_value());
     if (!data) co_return std::nullopt;
-    const uint64_t piece_begin = std::max(begin, segment.key.offset);
-    pieces.push_back(data->get_slice(piece_begin - segment.key.offset, end - piece_begin));
+    // A segment overlaps the previous one if that was removed, and another reader has fetched the range again.
+    pieces.push_back(data->get_slice(begin - segment.key.offset, end - begin));
+    begin += pieces.back().size();
     record_read(segment.key, pieces.back().size(), attributes);
     window.pop_front();
   }
