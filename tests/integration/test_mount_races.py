@@ -12,7 +12,6 @@ import time
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import kill_process, pause_processes, wait_until
 from mount_support import MIB, expect_errno, requires_fuse
 
@@ -65,10 +64,8 @@ def test_writers_on_two_mounts_rotate_the_same_names(directories, plan_calls):
                 with contextlib.suppress(FileNotFoundError, FileExistsError):
                     call()
 
-    known_issue = expect_failure("contended-directory-rename-estale", errno.ESTALE)
     with concurrent.futures.ThreadPoolExecutor(6) as executor:
-        with known_issue if plan_calls is change_directories else contextlib.nullcontext():
-            list(executor.map(run_writer, range(6)))
+        list(executor.map(run_writer, range(6)))
 
 
 def test_many_working_directories_follow_moves_during_a_pause_of_the_mount(mounted_cluster, directories):

@@ -35,6 +35,8 @@ class KernelCache {
   virtual void invalidate_attributes(NodeId node_id) = 0;
   // Drops entries, given by parent and name, so that the kernel forgets their nodes once they are unused.
   virtual Task<> invalidate_entries(std::vector<std::pair<NodeId, std::string>> entries) = 0;
+  // Looks up `name` on a thread of this process. After ENOENT the kernel drops only the entry that it has revalidated.
+  virtual Task<> revalidate_entry(NodeAddress parent, std::string name) = 0;
   // Drops an entry, and marks its inode as removed if that is `node_id`.
   virtual Task<> delete_entry(NodeId parent_id, std::string name, NodeId node_id) = 0;
   // Returns true as soon as no system call holds the lock of a node's inode.

@@ -73,6 +73,13 @@ Task<> KernelNotifier::invalidate_entries(std::vector<std::pair<NodeId, std::str
   });
 }
 
+Task<> KernelNotifier::revalidate_entry(NodeAddress parent, std::string name) {
+  return threads_.run([this, parent = std::move(parent), name = std::move(name)] {
+    const FileDescriptor directory = open_address(parent);
+    const FileDescriptor file(openat(directory.get_value(), name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  });
+}
+
 Task<> KernelNotifier::delete_entry(NodeId parent_id, std::string name, NodeId node_id) {
   return run_on_thread(threads_, [parent_id, name = std::move(name), node_id](fuse_session* session) {
     fuse_lowlevel_notify_delete(session, parent_id, node_id, name.c_str(), name.size());

@@ -26,6 +26,7 @@ class KernelNotifier final : public KernelCache {
   bool has_queued_requests() const override;
   void invalidate_attributes(NodeId node_id) override;
   Task<> invalidate_entries(std::vector<std::pair<NodeId, std::string>> entries) override;
+  Task<> revalidate_entry(NodeAddress parent, std::string name) override;
   Task<> delete_entry(NodeId parent_id, std::string name, NodeId node_id) override;
   Task<bool> wait_for_lock(NodeId node_id) override;
   Task<bool> resolve_path(std::vector<std::string> names) override;

@@ -29,6 +29,9 @@ void NameLookup::expect_reads() { prefetching_lookup_count_ = kPrefetchingLookup
 
 Task<Result<NodeEntry>> NameLookup::lookup(Caller caller, NodeId parent_id, std::string name) {
   Node& parent = mount_.nodes.get_node(parent_id);
+  if (mount_.orphans.is_dropping(parent_id, name) && mount_.kernel_cache.is_own_thread(caller.thread_id)) {
+    co_return mount_.orphans.answer_own_lookup();
+  }
   if (mount_.path_repair.is_resolving() && mount_.kernel_cache.is_own_thread(caller.thread_id)) {
     co_return co_await lookup_for_repair(caller, parent, name);
   }
@@ -79,11 +82,7 @@ Task<Result<NodeEntry>> NameLookup::resolve_name(const Caller& caller, Node& par
   }
   if (file && is_regular_file(*file)) co_await mount_.sizes.prepare_lookup(caller.thread_id, get_file_id(*file));
   HLFS_CO_TRY_ASSIGN(const NodeVisibility visibility, co_await select_visibility(caller, std::move(target), file));
-  if (mount_.orphans.is_dropping(parent.id, name)) {
-    const SystemCall call = co_await mount_.processes.read_call(caller.thread_id);
-    const bool is_repeatable = !call.is_unknown() && !call.creates_name();
-    HLFS_CO_TRY(co_await mount_.orphans.wait_until_dropped(caller.thread_id, is_repeatable));
-  }
+  if (mount_.orphans.is_dropping(parent.id, name)) co_await mount_.orphans.wait_for_notification();
   if (!file) co_return Failure(std::move(file.error()));
   if (mount_.path_repair.is_resolving()) co_await mount_.path_repair.wait_for_move(get_file_id(*file));
 

@@ -81,6 +81,12 @@ std::vector<Node*> NodeTable::get_path_to_root(NodeId id) {
   return path;
 }
 
+std::string NodeTable::get_path(NodeId id) {
+  std::string path;
+  for (const Node* node : get_path_to_root(id)) path.insert(0, "/" + node->name.name);
+  return path;
+}
+
 bool NodeTable::is_within(NodeId id, NodeId ancestor_id) {
   const Node* node = find_node(id);
   while (node != nullptr && node->id != ancestor_id) node = find_node(node->parent_id);

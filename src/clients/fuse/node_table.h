@@ -100,6 +100,8 @@ class NodeTable {
   std::vector<Node*> find_path(const std::vector<std::string>& names);
   // Returns the node `id`, if it exists, and then those above it in the kernel's tree.
   std::vector<Node*> get_path_to_root(NodeId id);
+  // Returns the path of a node below the mount point, as of the latest lookups.
+  std::string get_path(NodeId id);
   // Whether `id` is `ancestor_id` or below it.
   bool is_within(NodeId id, NodeId ancestor_id);
   size_t get_entry_count() const { return entry_count_; }

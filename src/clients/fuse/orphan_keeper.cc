@@ -44,22 +44,36 @@ const KernelEntry* OrphanKeeper::find_entry(FileId file_id) {
 Task<> OrphanKeeper::drop_entries() {
   for (; !drop_queue_.empty(); drop_queue_.pop_front()) {
     while (const KernelEntry* entry = find_entry(drop_queue_.front())) {
-      dropped_entry_ = {entry->parent_id, entry->name};
-      nodes_.remove_entry(dropped_entry_->first, dropped_entry_->second);
-      co_await kernel_cache_.invalidate_entries({*dropped_entry_});
-      dropped_entry_.reset();
-      entry_dropped_.notify_all();
+      co_await drop_entry({entry->parent_id, entry->name, entry->node->id});
     }
   }
-  timeout_counts_.clear();
 }
 
-Task<Status> OrphanKeeper::wait_until_dropped(uint32_t thread_id, bool is_repeatable) {
-  if (!dropped_entry_) co_return {};
-  if (co_await wait_with_timeout(runtime_, entry_dropped_, kDropTimeout)) co_return {};
-  // The first lookup normally revalidates the old entry, and the kernel would ignore its error.
-  if (!is_repeatable || ++timeout_counts_[thread_id] != 2) co_return {};
-  co_return make_error(ErrorCode::kFileDeleted);
+// A notification waits for the directory's lock, and then drops whichever entry has the name, with the mounts below it.
+// So it is used only if the mount cannot reach the directory.
+Task<> OrphanKeeper::drop_entry(Drop drop) {
+  drop_ = drop;
+  co_await kernel_cache_.revalidate_entry({drop.parent_id, nodes_.get_path(drop.parent_id)}, drop.name);
+  if (const Node* node = nodes_.find_entry(drop.parent_id, drop.name); node != nullptr && node->id == drop.node_id) {
+    drop_->uses_notification = true;
+    nodes_.remove_entry(drop.parent_id, drop.name);
+    co_await kernel_cache_.invalidate_entries({{drop.parent_id, drop.name}});
+  }
+  drop_.reset();
+  entry_dropped_.notify_all();
+}
+
+Failure OrphanKeeper::answer_own_lookup() {
+  const Node* node = nodes_.find_entry(drop_->parent_id, drop_->name);
+  // After ENOMEM, fuse_dentry_revalidate keeps the entry.
+  if (node == nullptr || node->id != drop_->node_id) return make_error(ErrorCode::kOutOfMemory);
+  nodes_.remove_entry(drop_->parent_id, drop_->name);
+  return make_error(ErrorCode::kNotFound);
+}
+
+// The notification may be waiting for a directory lock of the caller.
+Task<> OrphanKeeper::wait_for_notification() {
+  if (drop_ && drop_->uses_notification) co_await wait_with_timeout(runtime_, entry_dropped_, kDropTimeout);
 }
 
 Task<> OrphanKeeper::renew_until_forgotten(FileId file_id) {

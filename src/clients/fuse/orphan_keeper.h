@@ -1,8 +1,6 @@
 #pragma once
 
-#include <cstdint>
 #include <deque>
-#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -22,16 +20,24 @@ class OrphanKeeper {
   OrphanKeeper(Client& client, NodeTable& nodes, KernelCache& kernel_cache);
 
   bool is_dropping(NodeId parent_id, const std::string& name) const {
-    return dropped_entry_ && dropped_entry_->first == parent_id && dropped_entry_->second == name;
+    return drop_ && drop_->parent_id == parent_id && drop_->name == name;
   }
-  // Before the reply to a lookup for which is_dropping() holds: the notification must not reach the name's next entry.
-  // It may be waiting for a directory lock of the caller. Then this fails with ESTALE, and the kernel repeats the call.
-  // If the kernel would not, or has done so already, this succeeds, and the next entry is dropped too.
-  Task<Status> wait_until_dropped(uint32_t thread_id, bool is_repeatable);
+  // Returns the reply to a lookup by a thread of the mount for which is_dropping() holds.
+  Failure answer_own_lookup();
+  // Before the reply to any other such lookup. A pending notification would also drop the name's next entry.
+  Task<> wait_for_notification();
 
  private:
+  struct Drop {
+    NodeId parent_id = 0;
+    std::string name;
+    NodeId node_id = 0;
+    bool uses_notification = false;
+  };
+
   Task<> poll_orphans();
   Task<> drop_entries();
+  Task<> drop_entry(Drop drop);
   Task<> renew_until_forgotten(FileId file_id);
   const KernelEntry* find_entry(FileId file_id);
 
@@ -41,8 +47,7 @@ class OrphanKeeper {
   OrphanFeed feed_;
   std::set<FileId> orphan_ids_;
   std::deque<FileId> drop_queue_;
-  std::optional<std::pair<NodeId, std::string>> dropped_entry_;
-  std::map<uint32_t, int> timeout_counts_;  // By thread id, since drop_queue_ was empty.
+  std::optional<Drop> drop_;
   Notifier entry_dropped_;
   TaskScope dropping_;
   TaskScope tasks_;

@@ -32,6 +32,9 @@ class FakeKernelCache final : public KernelCache {
     for (const auto& [parent_id, name] : entries) invalidated_names.insert(name);
     co_await completion_.wait();  // No node is forgotten, so returning would repeat the eviction forever.
   }
+  Task<> revalidate_entry(NodeAddress parent, std::string name) override {
+    if (revalidate_name) co_await revalidate_name(parent.node_id, std::move(name));
+  }
   Task<> delete_entry(NodeId, std::string, NodeId) override { co_return; }
   Task<bool> wait_for_lock(NodeId directory_id) override {
     if (locked_node_ids.contains(directory_id)) co_await completion_.wait();
@@ -57,6 +60,7 @@ class FakeKernelCache final : public KernelCache {
   std::optional<uint64_t> cached_size;
   std::set<NodeId> locked_node_ids;
   std::function<Task<bool>(std::vector<std::string>)> resolve_names;
+  std::function<Task<>(NodeId, std::string)> revalidate_name;
   std::vector<NodeId> refreshed_node_ids;
 
  private:

@@ -59,20 +59,35 @@ TEST_F(FileSystemTest, CreateThatLosesARaceChecksAndTruncatesTheExistingFile) {
   EXPECT_EQ(file.entry.attributes.size(), 0);
 }
 
-// The notification that drops the entry of the deleted file never gets the lock of the directory.
-TEST_F(FileSystemTest, BlockedDropOfAnEntryRefusesOnlyALookupThatTheKernelRepeats) {
+// The callers hold the lock of the directory, which the drop waits for. ESTALE would take a rename's only repetition.
+TEST_F(FileSystemTest, BlockedDropOfAnEntryRefusesNoLookup) {
   lookup("file");
   ASSERT_OK(cluster_.run_task(other_.unlink({kRootId, "file"})));
   ASSERT_OK(cluster_.run_task(other_.create({kRootId, "file"}, {})));
   ASSERT_TRUE(
       cluster_.get_simulator().run_until([this] { return kernel_cache_.invalidated_names.contains("file"); }, 1min));
-  const auto lookup_in_call = [this](int call_number) {
+  for (const int call_number : {SYS_mkdirat, SYS_mkdirat, SYS_renameat, SYS_renameat, SYS_openat, SYS_openat}) {
     processes_.call = {call_number};
-    return cluster_.run_task(file_system_.get_name_lookup().lookup(make_caller(), kRootNodeId, "file"));
+    EXPECT_OK(cluster_.run_task(file_system_.get_name_lookup().lookup(make_caller(), kRootNodeId, "file")));
+  }
+}
+
+TEST_F(FileSystemTest, DropOfAnEntryKeepsTheNextEntryOfItsName) {
+  std::map<std::string, Result<NodeEntry>> replies;
+  kernel_cache_.revalidate_name = [&](NodeId parent_id, std::string name) -> Task<> {
+    NameLookup& lookups = file_system_.get_name_lookup();
+    if (name == "file") EXPECT_OK(co_await lookups.lookup(make_caller(), parent_id, name));
+    replies.emplace(name, co_await lookups.lookup({.thread_id = FakeKernelCache::kResolvingThreadId}, parent_id, name));
   };
-  for (const int call_number : {SYS_mkdirat, SYS_mkdirat, SYS_openat}) EXPECT_OK(lookup_in_call(call_number));
-  EXPECT_ERROR(lookup_in_call(SYS_openat), ErrorCode::kFileDeleted);
-  EXPECT_OK(lookup_in_call(SYS_openat));
+  for (const char* name : {"file", "directory"}) {
+    const Attributes file = lookup(name).attributes;
+    ASSERT_OK(cluster_.run_task(other_.remove_entry({kRootId, name}, is_directory(file), {}, nullptr)));
+  }
+  ASSERT_OK(cluster_.run_task(other_.create({kRootId, "file"}, {})));
+  ASSERT_TRUE(cluster_.get_simulator().run_until([&] { return replies.size() == 2; }, 1min));
+  EXPECT_ERROR(replies.at("directory"), ErrorCode::kNotFound);
+  EXPECT_ERROR(replies.at("file"), ErrorCode::kOutOfMemory);
+  EXPECT_TRUE(kernel_cache_.invalidated_names.empty());
 }
 
 TEST_F(FileSystemTest, PageCacheIsKeptOnlyAfterAnOpenIsKnownToHaveDroppedIt) {
