@@ -1,6 +1,7 @@
 #include "client/path_client.h"
 
 #include <limits>
+#include <unordered_map>
 
 #include "client/path_walker.h"
 #include "runtime/synchronization.h"
@@ -10,6 +11,7 @@ namespace {
 
 constexpr uint32_t kSetGroupId = 02000;
 constexpr size_t kLookupConcurrency = 512;
+constexpr int kListingAttemptCount = 100;
 
 Task<Result<Attributes>> resolve_attributes(Client& client, std::string_view path, FinalSymlink symlink,
                                             LookupOptions options = {}) {
@@ -79,6 +81,29 @@ Task<Result<Attributes>> complete_content(Client& client, CreatedOrFound file, B
   HLFS_CO_TRY(co_await handle->write(offset, content.get_slice(offset)));
   HLFS_CO_TRY(co_await handle->close());
   co_return handle->get_cached_attributes();
+}
+
+using AttributesById = std::unordered_map<uint64_t, Attributes>;
+
+// Adds the attributes that `attributes_by_id` lacks, except those of deleted files.
+Task<Status> fetch_attributes(Client& client, const std::vector<DirectoryEntry>& entries,
+                              AttributesById& attributes_by_id) {
+  size_t next_index = 0;
+  const auto fetch_entries = [&]() -> Task<Status> {
+    while (next_index < entries.size()) {
+      const FileId file_id = entries[next_index++].file_id;
+      if (attributes_by_id.contains(file_id)) continue;
+      Result<Attributes> attributes = co_await client.get_attributes(file_id);
+      if (has_error(attributes, ErrorCode::kFileDeleted)) continue;
+      HLFS_CO_TRY(attributes);
+      attributes_by_id.emplace(file_id, std::move(*attributes));
+    }
+    co_return Status();
+  };
+  std::vector<Task<Status>> workers;
+  while (workers.size() < std::min(entries.size(), kLookupConcurrency)) workers.push_back(fetch_entries());
+  for (const Status& status : co_await wait_for_all(std::move(workers))) HLFS_CO_TRY(status);
+  co_return Status();
 }
 
 }  // namespace
@@ -172,7 +197,7 @@ Task<Result<FileId>> PathClient::create_directories(std::string path, uint32_t m
   if (!has_error(directory_id, ErrorCode::kNotFound)) co_return directory_id;
   const size_t last_slash = path.rfind('/', path.find_last_not_of('/'));
   if (last_slash != std::string::npos && last_slash > 0) {
-    HLFS_CO_TRY(co_await create_directories(path.substr(0, last_slash), mode));
+    HLFS_CO_TRY(co_await create_directories(path.substr(0, last_slash)));
   }
   const Result<Attributes> created = co_await create_directory(path, mode);
   if (!has_error(created, ErrorCode::kExists)) co_return created.map(get_file_id);
@@ -186,24 +211,19 @@ Task<Result<std::vector<DirectoryEntry>>> PathClient::list_directory(std::string
 
 Task<Result<std::vector<NamedAttributes>>> PathClient::list_with_attributes(std::string path) {
   HLFS_CO_TRY_ASSIGN(const FileId directory_id, co_await resolve_directory(std::move(path)));
-  HLFS_CO_TRY_ASSIGN(std::vector<DirectoryEntry> entries, co_await client_.list_directory(directory_id));
-  std::vector<NamedAttributes> files;
-  files.reserve(entries.size());
-  const auto lookup_entries = [&]() -> Task<Status> {
-    while (!entries.empty()) {
-      EntryName name{directory_id, std::move(entries.back().name)};
-      entries.pop_back();
-      Result<Attributes> attributes = co_await client_.lookup(name, {.needs_directory_times = true});
-      if (has_error(attributes, ErrorCode::kNotFound)) continue;
-      if (!attributes) co_return Failure(std::move(attributes.error()));
-      files.push_back({std::move(name.name), std::move(*attributes)});
-    }
-    co_return Status();
-  };
-  std::vector<Task<Status>> workers;
-  while (workers.size() < std::min(entries.size(), kLookupConcurrency)) workers.push_back(lookup_entries());
-  for (const Status& status : co_await wait_for_all(std::move(workers))) HLFS_CO_TRY(status);
-  co_return files;
+  AttributesById attributes_by_id;
+  const auto has_attributes = [&](const DirectoryEntry& entry) { return attributes_by_id.contains(entry.file_id); };
+  for (int attempt_count = 0; attempt_count < kListingAttemptCount; ++attempt_count) {
+    HLFS_CO_TRY_ASSIGN(std::vector<DirectoryEntry> entries, co_await client_.list_directory(directory_id));
+    HLFS_CO_TRY(co_await fetch_attributes(client_, entries, attributes_by_id));
+    if (!std::ranges::all_of(entries, has_attributes)) continue;
+    std::vector<NamedAttributes> files;
+    files.reserve(entries.size());
+    for (DirectoryEntry& entry : entries) files.push_back({std::move(entry.name), attributes_by_id.at(entry.file_id)});
+    co_return files;
+  }
+  co_return make_error(ErrorCode::kSnapshotExpired, "listed files were deleted during each of {} attempts",
+                       kListingAttemptCount);
 }
 
 Task<Status> PathClient::remove_directory(std::string path) {

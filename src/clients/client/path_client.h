@@ -52,10 +52,10 @@ class PathClient {
   Task<Result<std::unique_ptr<OpenFile>>> open_file(std::string path, OpenOptions options = {});
 
   Task<Result<Attributes>> create_directory(std::string path, uint32_t mode = 0755);
-  // mkdir -p.
+  // mkdir -p. New parents get the default mode.
   Task<Result<FileId>> create_directories(std::string path, uint32_t mode = 0755);
   Task<Result<std::vector<DirectoryEntry>>> list_directory(std::string path);
-  // ls -l: a listing, then concurrent lookups. Leaves out the names that disappear in between.
+  // ls -l: one snapshot of the names and their files. Each file's attributes are read afterwards.
   Task<Result<std::vector<NamedAttributes>>> list_with_attributes(std::string path);
   Task<Status> remove_directory(std::string path);
 
