@@ -2,6 +2,7 @@
 
 #include <cstdio>
 
+#include "cli/output.h"
 #include "cluster_map/map_queries.h"
 
 namespace hlfs {
@@ -26,7 +27,7 @@ Status print_affected_servers(AdminSession& session, std::string_view action, co
     text +=
         fmt::format("{} server {} ({}, failure domain {})\n", action, id, server->address(), server->failure_domain());
   }
-  fmt::print("{}", text);
+  print_text("{}", text);
   std::fflush(stdout);
   return {};
 }

@@ -11,6 +11,7 @@
 #include "bench/report_json.h"
 #include "bench/workloads.h"
 #include "cli/commands.h"
+#include "cli/output.h"
 #include "config/config.h"
 #include "network/tls_network.h"
 
@@ -75,7 +76,7 @@ bench::BenchHooks build_hooks(const BenchArguments& arguments) {
   hooks.get_cpu_seconds = [] { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; };
   if (arguments.prints_progress) {
     hooks.on_progress = [](int64_t second_index, const bench::IntervalStatistics& interval) {
-      fmt::print(stderr, "{:>4} s {}\n", second_index + 1, describe_interval(interval));
+      print_text(stderr, "{:>4} s {}\n", second_index + 1, describe_interval(interval));
     };
   }
   return hooks;
@@ -132,7 +133,7 @@ Status run_bench_command(const std::string& config_path, const BenchArguments& a
   if (arguments.window_begin || arguments.window_end) {
     report.restrict_to_window(arguments.window_begin.value_or(0), arguments.window_end.value_or(INT64_MAX));
   }
-  fmt::print("{}", arguments.prints_json ? encode_report(report) + "\n" : describe_report(report));
+  print_text("{}", arguments.prints_json ? encode_report(report) + "\n" : describe_report(report));
   if (report.errors.empty() && report.wrong_answers.empty()) return {};
   return make_error(ErrorCode::kIoError, "{} errors and {} wrong answers", report.get_error_count(),
                     report.get_wrong_answer_count());

@@ -3,6 +3,7 @@
 #include "cli/admin_session.h"
 #include "cli/commands.h"
 #include "cli/local_cluster.h"
+#include "cli/output.h"
 #include "cluster_map/map_queries.h"
 #include "config/address_list.h"
 #include "config/cluster_configs.h"
@@ -88,7 +89,7 @@ void register_init_command(Command cluster) {
     std::vector<Address> addresses(servers.size());
     std::ranges::transform(servers, addresses.begin(), &ServerSpecification::address);
     HLFS_TRY(create_cluster_configs(directory, addresses));
-    fmt::print("Copy {}/server.conf to each server, start `hlfs server run` there, then run `hlfs cluster create`.\n",
+    print_text("Copy {}/server.conf to each server, start `hlfs server run` there, then run `hlfs cluster create`.\n",
                directory);
     return {};
   });
@@ -116,7 +117,7 @@ void register_create_command(Command cluster) {
   add_shard_count_option(command, shards_per_server);
   set_server_list_action(command, [&](AdminSession& session, const auto& servers, Duration timeout) -> Status {
     HLFS_TRY(session.loop.run_task(session.admin.create_cluster(servers, shards_per_server, timeout)));
-    fmt::print("The cluster is serving.\n");
+    print_text("The cluster is serving.\n");
     return {};
   });
 }
@@ -124,7 +125,7 @@ void register_create_command(Command cluster) {
 Status join_servers(AdminSession& session, const std::vector<ServerSpecification>& servers, Duration timeout) {
   HLFS_TRY_ASSIGN(const std::vector<ServerId> ids, session.loop.run_task(session.admin.add_servers(servers, timeout)));
   for (size_t index = 0; index < ids.size(); ++index)
-    fmt::print("{} is server {}\n", servers[index].address, ids[index]);
+    print_text("{} is server {}\n", servers[index].address, ids[index]);
   return {};
 }
 
@@ -172,7 +173,7 @@ void register_recover_command(Command cluster) {
     }
     const std::vector<ServerId> ids(options.ids.begin(), options.ids.end());
     HLFS_TRY_ASSIGN(const std::vector<ShardId> groups, session.loop.run_task(session.admin.recover_without(ids)));
-    fmt::print("{} groups are unblocked, and the lost replicas are being rebuilt.\n", groups.size());
+    print_text("{} groups are unblocked, and the lost replicas are being rebuilt.\n", groups.size());
     return {};
   });
 }

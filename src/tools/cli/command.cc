@@ -6,12 +6,17 @@
 #include <cstdint>
 #include <cstdio>
 #include <optional>
+#include <span>
 #include <type_traits>
+#include <utility>
+
+#include "cli/output.h"
 
 namespace hlfs {
 namespace {
 
 constexpr int kUsageExitStatus = 2;
+constexpr char kLiteralPrefix = '\0';  // No argument of a program can contain it.
 
 template <class T>
 struct ElementOf {
@@ -39,12 +44,37 @@ std::string normalize_decimal(std::string& text) {
   return "";
 }
 
+// CLI11 reads "[a,b]" as a list, and returns to the parent command at "++", or at a "--" after an operand. This adds
+// kLiteralPrefix wherever that would alter a value, and returns the arguments in the reverse order that CLI11 takes.
+std::vector<std::string> escape_arguments(std::span<char*> arguments) {
+  std::vector<std::string> escaped_arguments;
+  bool is_after_options = false;
+  for (std::string argument : arguments) {
+    if (argument == "--" && !std::exchange(is_after_options, true)) continue;
+    if (is_after_options || argument == "++" || (argument.starts_with('[') && argument.ends_with(']'))) {
+      argument.insert(0, 1, kLiteralPrefix);
+    } else if (const size_t offset = argument.find('=');
+               argument.starts_with("--") && argument.ends_with(']') && offset != std::string::npos) {
+      argument.insert(offset + 1, 1, kLiteralPrefix);
+    }
+    escaped_arguments.push_back(std::move(argument));
+  }
+  std::ranges::reverse(escaped_arguments);
+  return escaped_arguments;
+}
+
+std::string remove_literal_prefix(std::string text) {
+  std::erase(text, kLiteralPrefix);
+  return text;
+}
+
 template <class T>
 CLI::Option* bind_option(CLI::App& app, const std::string& names, T& value, const std::string& description) {
   CLI::Option* option = app.add_option(names, value, description);
   if constexpr (std::is_arithmetic_v<typename ElementOf<T>::Type>) {
     option->transform(CLI::Validator(normalize_decimal<typename ElementOf<T>::Type>, ""));
   }
+  option->transform(remove_literal_prefix);  // The last transform runs first.
   if constexpr (std::is_same_v<typename ElementOf<T>::Type, T>) {
     if (value != T{}) option->capture_default_str();
   }
@@ -86,7 +116,7 @@ complete -o default -F _hlfs hlfs
 )";
   std::string elements;
   append_completion_words(root, root.get_name(), elements);
-  fmt::print(kScript, elements);
+  print_text(kScript, elements);
   return {};
 }
 
@@ -98,7 +128,7 @@ struct Command::Program {
   std::function<Status()> selected_action;
 
   void add_config_option(CLI::App& app) {
-    app.add_option("--config", config_path, "The configuration file [default: $HLFS_CONFIG]")->type_name("FILE");
+    bind_option(app, "--config", config_path, "The configuration file [default: $HLFS_CONFIG]")->type_name("FILE");
   }
 };
 
@@ -114,17 +144,18 @@ int Command::run_program(int argument_count, char** arguments, const std::functi
   root.add_subcommand("completion", "Print the completion script for bash", "source <(hlfs completion)")
       .set_action([&app] { return print_completion_script(app); });
   try {
-    app.parse(argument_count, arguments);
+    app.parse(escape_arguments({arguments + 1, arguments + argument_count}));
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageExitStatus;
   }
   if (!program.selected_action) {
-    fmt::print(stderr, "{}", app.help());
+    print_text(stderr, "{}", app.help());
     return kUsageExitStatus;
   }
   Status status = program.selected_action();
   if (status && fflush(stdout) != 0) status = make_system_error(errno, "cannot write to standard output");
-  if (!status) fmt::print(stderr, "hlfs: {}\n", describe_error(status.error()));
+  if (status && ferror(stdout) != 0) status = make_system_error(EIO, "cannot write to standard output");
+  if (!status) print_text(stderr, "hlfs: {}\n", describe_error(status.error()));
   return status ? 0 : 1;
 }
 

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "cli/name_escaping.h"
+#include "cli/output.h"
 
 namespace hlfs {
 namespace {
@@ -29,10 +30,10 @@ void draw_progress(const std::stop_token& stop, const TransferProgress& progress
     const double seconds = to_seconds(std::chrono::steady_clock::now() - start_time);
     const uint64_t name_count = progress.name_count;
     const double megabytes = progress.byte_count / 1e6;
-    fmt::print(stderr, "\r{} names ({:.0f}/s)", name_count, name_count / seconds);
-    if (megabytes > 0) fmt::print(stderr, ", {:.1f} MB ({:.1f} MB/s)", megabytes, megabytes / seconds);
+    print_text(stderr, "\r{} names ({:.0f}/s)", name_count, name_count / seconds);
+    if (megabytes > 0) print_text(stderr, ", {:.1f} MB ({:.1f} MB/s)", megabytes, megabytes / seconds);
     is_drawn = !stop.stop_requested();
-    fmt::print(stderr, "\x1b[K{}", is_drawn ? "\r" : "\n");
+    print_text(stderr, "\x1b[K{}", is_drawn ? "\r" : "\n");
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "cli/admin_session.h"
 #include "cli/commands.h"
+#include "cli/output.h"
 #include "config/config.h"
 #include "fsck/fsck.h"
 
@@ -44,7 +45,7 @@ Status run_fsck_command(const std::string& config_path, FsckArguments arguments)
   HLFS_TRY_ASSIGN(const FsckReport report,
                   session.loop.run_task(
                       check_file_system(session.loop, session.admin.get_rpc(), *snapshot.map, arguments.options)));
-  fmt::print("{}", arguments.prints_json ? encode_report(report) : describe_report(report));
+  print_text("{}", arguments.prints_json ? encode_report(report) : describe_report(report));
   if (report.is_clean()) return {};
   if (report.get_violation_count() > 0) {
     return make_error(ErrorCode::kCorruption, "{} violations", report.get_violation_count());

@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/file_command.h"
 #include "cli/name_escaping.h"
+#include "cli/output.h"
 #include "client/file_time.h"
 #include "cluster_map/map_queries.h"
 #include "layout/layout_table.h"
@@ -61,40 +62,40 @@ std::string format_mode(const Attributes& attributes) {
 void print_long_line(const NamedAttributes& file) {
   const Attributes& attributes = file.attributes;
   const std::time_t seconds = to_timespec(attributes.modify_time()).tv_sec;
-  fmt::print("{} {:3} {:5} {:5} {:12} {:%F %T} {}{}{}\n", format_mode(attributes), attributes.link_count(),
+  print_text("{} {:3} {:5} {:5} {:12} {:%F %T} {}{}{}\n", format_mode(attributes), attributes.link_count(),
              attributes.user_id(), attributes.group_id(), attributes.size(), fmt::localtime(seconds),
              escape_name(file.name), is_symlink(attributes) ? " -> " : "", escape_name(attributes.symlink_target()));
 }
 
 void print_files(std::vector<NamedAttributes> files, const InspectionArguments& arguments) {
   std::ranges::sort(files, {}, &NamedAttributes::name);
-  if (arguments.prints_json) fmt::print("[");
+  if (arguments.prints_json) print_text("[");
   for (const NamedAttributes& file : files) {
     if (arguments.prints_json) {
       Json json = {{"name", escape_name(file.name)}};
       json.update(describe_attributes(file.attributes));
-      fmt::print("{}\n{}", &file == files.data() ? "" : ",", json.dump());
+      print_text("{}\n{}", &file == files.data() ? "" : ",", json.dump());
     } else if (arguments.is_long) {
       print_long_line(file);
     } else {
-      fmt::print("{}\n", escape_name(file.name));
+      print_text("{}\n", escape_name(file.name));
     }
   }
-  if (arguments.prints_json) fmt::print("\n]\n");
+  if (arguments.prints_json) print_text("\n]\n");
 }
 
 Task<Status> print_names(Client& client, FileId directory_id, bool is_unsorted) {
   if (!is_unsorted) {
     HLFS_CO_TRY_ASSIGN(std::vector<DirectoryEntry> entries, co_await client.list_directory(directory_id));
     std::ranges::sort(entries, {}, &DirectoryEntry::name);
-    for (const DirectoryEntry& entry : entries) fmt::print("{}\n", escape_name(entry.name));
+    for (const DirectoryEntry& entry : entries) print_text("{}\n", escape_name(entry.name));
     co_return Status();
   }
   HLFS_CO_TRY_ASSIGN(const std::unique_ptr<DirectoryListing> listing, co_await client.open_listing(directory_id));
   while (true) {
     HLFS_CO_TRY_ASSIGN(const std::vector<DirectoryEntry> page, co_await listing->read_page());
     if (page.empty()) co_return Status();
-    for (const DirectoryEntry& entry : page) fmt::print("{}\n", escape_name(entry.name));
+    for (const DirectoryEntry& entry : page) print_text("{}\n", escape_name(entry.name));
   }
 }
 
@@ -135,11 +136,11 @@ Task<Status> print_info(PathClient& paths, const InspectionArguments& arguments)
   json["layout_epoch"] = parent.layout_epoch();
   json["migration_state"] = format_enumerator(proto::MigrationState_Name(location.migration_state), "MIGRATION_STATE_");
   if (arguments.prints_json) {
-    fmt::print("{}\n", json.dump(2));
+    print_text("{}\n", json.dump(2));
     co_return Status();
   }
   for (const auto& [key, value] : json.items()) {
-    fmt::print("{:17} {}\n", key + ":", value.is_string() ? value.get<std::string>() : value.dump());
+    print_text("{:17} {}\n", key + ":", value.is_string() ? value.get<std::string>() : value.dump());
   }
   co_return Status();
 }
@@ -174,9 +175,9 @@ Task<Status> print_layout(PathClient& paths, const InspectionArguments& argument
   HLFS_CO_TRY_ASSIGN(const FileId directory_id, co_await paths.resolve_directory(arguments.path));
   HLFS_CO_TRY_ASSIGN(const DirectoryLayout layout, co_await paths.get_client().get_layout(directory_id));
   if (!arguments.prints_json) {
-    fmt::print("epoch {}\nFIRST   LAST  SERVER  GRANTED  SHARD\n", layout.epoch);
+    print_text("epoch {}\nFIRST   LAST  SERVER  GRANTED  SHARD\n", layout.epoch);
     for (const LayoutRange& range : list_ranges(layout)) {
-      fmt::print("{:5}  {:5}  {:6}  {:7}  {:5}\n", range.run.begin, range.run.end - 1,
+      print_text("{:5}  {:5}  {:6}  {:7}  {:5}\n", range.run.begin, range.run.end - 1,
                  get_server_id(paths.get_client(), range.shard), range.is_granted ? "yes" : "no", range.shard);
     }
     co_return Status();
@@ -190,7 +191,7 @@ Task<Status> print_layout(PathClient& paths, const InspectionArguments& argument
                               {"shard", range.shard},
                               {"is_granted", range.is_granted}});
   }
-  fmt::print("{}\n", json.dump(2));
+  print_text("{}\n", json.dump(2));
   co_return Status();
 }
 

@@ -11,6 +11,7 @@
 
 #include "cli/admin_session.h"
 #include "cli/daemon_process.h"
+#include "cli/output.h"
 #include "cli/port_reservation.h"
 #include "cluster_map/map_changes.h"
 #include "config/cluster_configs.h"
@@ -129,7 +130,7 @@ class LocalCluster {
     const Status health = run_while_launched(session_->admin.wait_until_healthy(kCatchUpTimeout));
     if (!has_error(health, ErrorCode::kTimeout)) HLFS_TRY(health);
     HLFS_TRY(start_mounts(std::max<size_t>(mount_count, list_mounts().size())));
-    fmt::print("{} servers and {} mounts are running. To use them: export HLFS_CONFIG={}\n", get_server_count(),
+    print_text("{} servers and {} mounts are running. To use them: export HLFS_CONFIG={}\n", get_server_count(),
                list_mounts().size(), (directory_ / "admin.conf").string());
     return {};
   }
@@ -145,7 +146,7 @@ class LocalCluster {
     HLFS_TRY(write_cluster_configs(directory_, config_));
     HLFS_TRY(launch_servers(get_member_count()));
     HLFS_TRY(join_new_servers());
-    fmt::print("The cluster has {} servers. To follow the rebalance: hlfs rebalance wait\n", get_server_count());
+    print_text("The cluster has {} servers. To follow the rebalance: hlfs rebalance wait\n", get_server_count());
     return {};
   }
 

@@ -4,12 +4,13 @@
 #include "admin/stop_check.h"
 #include "cli/admin_session.h"
 #include "cli/commands.h"
+#include "cli/output.h"
 
 namespace hlfs {
 namespace {
 
 void print_servers(const proto::ClusterMap& map, const std::vector<uint32_t>& ids, std::string_view state) {
-  for (const uint32_t id : ids) fmt::print("Server {} ({}) {}.\n", id, map.servers(id).address(), state);
+  for (const uint32_t id : ids) print_text("Server {} ({}) {}.\n", id, map.servers(id).address(), state);
 }
 
 void register_stop_check_command(Command server) {

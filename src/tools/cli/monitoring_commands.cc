@@ -4,6 +4,7 @@
 
 #include "cli/admin_session.h"
 #include "cli/commands.h"
+#include "cli/output.h"
 #include "cli/status_format.h"
 #include "config/address_list.h"
 #include "monitoring/dashboard.h"
@@ -28,7 +29,7 @@ void register_dashboard_command(Command root) {
     Dashboard dashboard(session.loop, session.admin, format_dashboard_json);
     HLFS_TRY_ASSIGN(const auto server, HttpServer::listen(session.loop, address, dashboard.create_routes()));
     session.loop.handle_termination_signals([&session] { session.loop.stop(); });
-    fmt::print("Serving http://{}/\n", server->get_address());
+    print_text("Serving http://{}/\n", server->get_address());
     fflush(stdout);
     session.loop.run();
     return {};
@@ -41,15 +42,15 @@ void register_metrics_command(Command root) {
   command.add_required("ID", id, "The server");
   set_admin_action(command, [&id](AdminSession& session) -> Status {
     HLFS_TRY_ASSIGN(const auto metrics, session.loop.run_task(fetch_server_metrics(session.admin, ServerId{id})));
-    fmt::print("{}", format_metrics(metrics));
+    print_text("{}", format_metrics(metrics));
     return {};
   });
 }
 
 void print_event_totals(const EventTotals& totals) {
-  for (const auto& [name, count] : totals.counts) fmt::print("{:>12}  {}\n", count, name);
+  for (const auto& [name, count] : totals.counts) print_text("{:>12}  {}\n", count, name);
   if (totals.unanswered_servers.empty()) return;
-  fmt::print(stderr, "hlfs: the counts of servers {} are missing\n", fmt::join(totals.unanswered_servers, ", "));
+  print_text(stderr, "hlfs: the counts of servers {} are missing\n", fmt::join(totals.unanswered_servers, ", "));
 }
 
 void register_events_command(Command root) {
@@ -66,7 +67,7 @@ void register_events_command(Command root) {
     HLFS_TRY_ASSIGN(const EventTotals totals, session.loop.run_task(fetch_event_totals(session.admin, options.prefix)));
     if (options.prints_json) {
       const nlohmann::json json{{"events", totals.counts}, {"unanswered_servers", totals.unanswered_servers}};
-      fmt::print("{}\n", json.dump(2));
+      print_text("{}\n", json.dump(2));
     } else {
       print_event_totals(totals);
     }

@@ -4,6 +4,7 @@
 
 #include "cli/admin_session.h"
 #include "cli/commands.h"
+#include "cli/output.h"
 #include "cli/status_format.h"
 
 namespace hlfs {
@@ -14,7 +15,7 @@ constexpr Duration kProgressInterval = 1s;
 template <class Report>
 Status print_report(const Result<Report>& report, bool prints_json) {
   if (!report) return Failure(report.error());
-  fmt::print("{}", prints_json ? format_json(*report) : format_text(*report));
+  print_text("{}", prints_json ? format_json(*report) : format_text(*report));
   return {};
 }
 
@@ -39,7 +40,7 @@ Task<> show_progress(AdminSession& session, bool is_terminal) {
     std::string line = status ? format_progress(*status) : describe_error(status.error());
     if (status && !status->blocked_reasons.empty()) line += "; " + status->blocked_reasons.front();
     // On a terminal, the line replaces the previous one and is cut off at the margin.
-    fmt::print(stderr, "{}", is_terminal ? "\r\033[K\033[?7l" + line + "\033[?7h" : line + "\n");
+    print_text(stderr, "{}", is_terminal ? "\r\033[K\033[?7l" + line + "\033[?7h" : line + "\n");
   }
 }
 
@@ -60,7 +61,7 @@ void register_wait_command(Command rebalance) {
     TaskScope progress;
     if (is_terminal || options.shows_progress) progress.spawn(show_progress(session, is_terminal));
     Status status = session.loop.run_task(session.admin.wait_for_rebalance(timeout));
-    if (is_terminal) fmt::print(stderr, "\r\033[K");
+    if (is_terminal) print_text(stderr, "\r\033[K");
     return status;
   });
 }

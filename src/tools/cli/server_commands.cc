@@ -3,6 +3,7 @@
 
 #include "cli/admin_session.h"
 #include "cli/commands.h"
+#include "cli/output.h"
 #include "cli/witness_file.h"
 #include "config/address_list.h"
 #include "daemon/server.h"
@@ -168,7 +169,7 @@ void register_remove_command(Command server) {
   set_admin_action(command, [&ids](AdminSession& session) -> Status {
     HLFS_TRY(print_affected_servers(session, "Removing", ids));
     HLFS_TRY(session.loop.run_task(session.admin.remove_servers(std::vector<ServerId>(ids.begin(), ids.end()))));
-    fmt::print("Draining. Stop the servers once `hlfs rebalance wait` has returned.\n");
+    print_text("Draining. Stop the servers once `hlfs rebalance wait` has returned.\n");
     return {};
   });
 }

@@ -1,5 +1,6 @@
 #include "cli/admin_session.h"
 #include "cli/commands.h"
+#include "cli/output.h"
 #include "cli/status_format.h"
 
 namespace hlfs {
@@ -22,7 +23,7 @@ void register_status_command(Command root) {
       HLFS_TRY(session.loop.run_task(session.admin.wait_until_healthy(timeout)));
     }
     HLFS_TRY_ASSIGN(const ClusterStatus status, session.loop.run_task(session.admin.get_status()));
-    fmt::print("{}", options.prints_json ? format_json(status) : format_text(status, options.lists_servers));
+    print_text("{}", options.prints_json ? format_json(status) : format_text(status, options.lists_servers));
     return {};
   });
 }

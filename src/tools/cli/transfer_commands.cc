@@ -5,6 +5,7 @@
 
 #include "cli/commands.h"
 #include "cli/file_command.h"
+#include "cli/output.h"
 #include "event_loop/file_descriptor.h"
 
 namespace hlfs {
@@ -27,7 +28,7 @@ Status copy_paths(FileTree& source, FileTree& target, const TransferArguments& a
   std::atomic<uint64_t> error_count = 0;
   const auto print_error = [&](const CopyPaths& paths, const Error& error) {
     ++error_count;
-    fmt::print(stderr, "hlfs: {}\n", add_paths_to_error(paths, error).message);
+    print_text(stderr, "hlfs: {}\n", add_paths_to_error(paths, error).message);
   };
   const Status status =
       copy_trees(source, target, pairs, {arguments.is_recursive, arguments.job_count, print_error}, progress);
