@@ -156,3 +156,104 @@ def test_progress_appears_on_a_terminal(shared_cluster, directory):
     os.close(terminal)
     assert process.returncode == 0
     assert b"names" in output
+
+
+def list_files(cluster, path):
+    return {file["name"]: file for file in cluster.run_json("ls", path)}
+
+
+def test_bracketed_argument_names_no_other_file(shared_cluster):
+    shared_cluster.run("mkdir", "/old", "/[old]")
+    shared_cluster.run("rm", "-r", "[old]")
+    assert {"old", "[old]"} & set(list_files(shared_cluster, "/")) == {"old"}
+
+
+def test_parser_syntax_is_data_in_paths(shared_cluster, directory, tmp_path):
+    names, option_names = ["[a,b]", "[]", "++", "%%", "{}", "ls", "a=[b]"], ["-r", "--", "--jobs=[1]"]
+    for name in names + option_names:
+        (tmp_path / name).write_text(name)
+    shared_cluster.run("put", *names, "--", *option_names, directory, cwd=tmp_path)
+    assert sorted(list_files(shared_cluster, directory)) == sorted(names + option_names)
+    for name in names:
+        shared_cluster.run("mkdir", name)
+        assert shared_cluster.run_json("info", name)["path"] == name
+        shared_cluster.run("rm", "-d", f"/{name}")
+
+
+def test_later_source_replaces_the_files_of_an_earlier_one(shared_cluster, directory, tmp_path):
+    for source in ("base", "update"):
+        (tmp_path / source).mkdir()
+        for index in range(100):
+            (tmp_path / source / str(index)).write_text(source)
+    (tmp_path / "links").mkdir()
+    for name in ("first", "second"):
+        os.link(tmp_path / "base/0", tmp_path / "links" / name)
+    shared_cluster.run("put", "-r", "base/.", "update/.", "links/.", directory, cwd=tmp_path)
+    shared_cluster.run("get", "-r", directory, tmp_path / "copy")
+    assert {(tmp_path / f"copy/{index}").read_text() for index in range(100)} == {"update"}
+    assert (tmp_path / "copy/first").read_text() == "base"
+    assert (tmp_path / "copy/first").samefile(tmp_path / "copy/second")
+
+
+def test_only_a_copy_without_recursion_follows_a_source_symlink(shared_cluster, directory, tmp_path):
+    (tmp_path / "run").mkdir()
+    (tmp_path / "file").write_text("data")
+    targets = {"latest": "run", "reference": "file", "dangling": "missing"}
+    for name, target in targets.items():
+        (tmp_path / name).symlink_to(target)
+    shared_cluster.run("put", "-r", *targets, directory, cwd=tmp_path)
+    assert {name: file.get("symlink_target") for name, file in list_files(shared_cluster, directory).items()} == targets
+    shared_cluster.run("put", "reference", f"{directory}/file", cwd=tmp_path)
+    shared_cluster.run("put", "-r", "latest/", f"{directory}/run", cwd=tmp_path)
+    files = list_files(shared_cluster, directory)
+    assert (files["file"]["type"], files["run"]["type"]) == ("regular", "directory")
+
+
+def test_copy_onto_a_named_symlink_updates_its_file(shared_cluster, directory, tmp_path):
+    shared_cluster.run("put", "-", f"{directory}/file", input="old")
+    shared_cluster.run("ln", "-s", "file", f"{directory}/link")
+    (tmp_path / "file").write_text("local")
+    (tmp_path / "link").symlink_to(tmp_path / "file")
+    shared_cluster.run("put", tmp_path / "file", f"{directory}/link")
+    assert shared_cluster.run("get", f"{directory}/file", "-").stdout == "local"
+    shared_cluster.run("put", "-", f"{directory}/link", input="stream")
+    shared_cluster.run("get", f"{directory}/file", "link", cwd=tmp_path)
+    assert (tmp_path / "file").read_text() == "stream" and (tmp_path / "link").is_symlink()
+    (tmp_path / "file").unlink()
+    assert "dangling" in get_error(shared_cluster, "get", f"{directory}/file", tmp_path / "link")
+    assert not (tmp_path / "file").exists()
+
+
+@pytest.mark.parametrize("size", [10, BLOCK_BYTES + 10])
+def test_repeated_copy_keeps_the_other_links_of_an_unchanged_file(shared_cluster, directory, tmp_path, size):
+    (tmp_path / "first").write_bytes(b"x" * size)
+    os.link(tmp_path / "first", tmp_path / "second")
+    shared_cluster.run("put", "-r", f"{tmp_path}/.", directory)
+    shared_cluster.run("ln", f"{directory}/first", f"{directory}/outside")
+    shared_cluster.run("put", "-r", f"{tmp_path}/.", directory)
+    assert [file["link_count"] for file in shared_cluster.run_json("ls", directory)] == [3, 3, 3]
+
+    status = (tmp_path / "first").stat()
+    (tmp_path / "first").write_bytes(b"x" * (size - 1) + b"y")
+    os.utime(tmp_path / "first", ns=(status.st_atime_ns, status.st_mtime_ns))
+    shared_cluster.run("put", "-r", f"{tmp_path}/.", directory)
+    names = ("first", "second", "outside")
+    assert [shared_cluster.run("get", f"{directory}/{name}", "-").stdout[-1] for name in names] == ["y", "y", "x"]
+
+
+def test_mode_of_mkdir_does_not_apply_to_parents(shared_cluster, directory):
+    shared_cluster.run("mkdir", "-p", "-m", "700", f"{directory}/shared/private")
+    modes = [shared_cluster.run_json("info", f"{directory}/{path}")["mode"] for path in ("shared", "shared/private")]
+    assert modes == ["0755", "0700"]
+
+
+def test_unwritable_output_is_an_error(shared_cluster, directory):
+    shared_cluster.run("mkdir", *(f"{directory}/{index:0200}" for index in range(100)))
+    listings = [["ls", directory, *options] for options in ([], ["-l"], ["--json"], ["-U"])]
+    with open("/dev/full", "w") as full_device:
+        for arguments in [*listings, ["layout", directory, "--json"], ["completion"]]:
+            command = [HLFS_BINARY, "--config", shared_cluster.client_config, *arguments]
+            result = subprocess.run(command, stdout=full_device, stderr=subprocess.PIPE, text=True)
+            assert result.returncode == 1 and "standard output" in result.stderr, arguments
+        command = [HLFS_BINARY, "--config", shared_cluster.client_config, "get", f"{directory}/missing", "."]
+        assert subprocess.run(command, stderr=full_device).returncode == 1

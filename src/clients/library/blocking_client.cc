@@ -149,6 +149,14 @@ Result<BlockingFile> BlockingClient::open_file(const std::string& path, OpenOpti
   return BlockingFile(thread_, std::move(file));
 }
 
+Result<BlockingFile> BlockingClient::open_resolved_file(const Attributes& attributes) const {
+  const auto open_handle = [&]() -> Task<Result<std::unique_ptr<OpenFile>>> {
+    co_return thread_->get_paths().get_client().open_file(attributes);
+  };
+  HLFS_TRY_ASSIGN(std::unique_ptr<OpenFile> file, thread_->run(open_handle));
+  return BlockingFile(thread_, std::move(file));
+}
+
 Result<Attributes> BlockingClient::create_directory(const std::string& path, uint32_t mode) const {
   return call_paths(*thread_, &PathClient::create_directory, path, mode);
 }

@@ -56,6 +56,7 @@ class BlockingClient {
   Result<Buffer> read_file(const std::string& path) const;
   Result<BufferList> read_file_buffers(const std::string& path) const;
   Result<BlockingFile> open_file(const std::string& path, OpenOptions options = {}) const;
+  Result<BlockingFile> open_resolved_file(const Attributes& attributes) const;  // See Client::open_file.
   Result<Attributes> create_directory(const std::string& path, uint32_t mode = 0755) const;
   Result<FileId> create_directories(const std::string& path, uint32_t mode = 0755) const;
   Result<std::vector<DirectoryEntry>> list_directory(const std::string& path) const;

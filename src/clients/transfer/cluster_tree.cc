@@ -39,11 +39,19 @@ class ClusterTree final : public FileTree {
     return names;
   }
 
-  Result<Buffer> read_file(const std::string& path) override { return client_.read_file(path); }
-  Result<std::unique_ptr<TreeFile>> open_file(const std::string& path) override { return open_with_options(path, {}); }
-  Result<std::unique_ptr<TreeFile>> create_open_file(const std::string& path, uint32_t mode) override {
-    return open_with_options(path, {.must_create = true, .mode = mode});
+  Result<OpenEntry> open_entry(const std::string& path, FinalSymlink symlink) override {
+    HLFS_TRY_ASSIGN(TreeEntry entry, get_entry(path, symlink));
+    if (!is_regular_file(entry.attributes)) return OpenEntry{std::move(entry)};
+    HLFS_TRY_ASSIGN(BlockingFile file, client_.open_resolved_file(entry.attributes));
+    return OpenEntry{std::move(entry), std::make_unique<ClusterFile>(std::move(file))};
   }
+
+  Result<std::unique_ptr<TreeFile>> create_open_file(const std::string& path, uint32_t mode) override {
+    HLFS_TRY_ASSIGN(BlockingFile file, client_.open_file(path, {.must_create = true, .mode = mode}));
+    return std::make_unique<ClusterFile>(std::move(file));
+  }
+
+  bool has_atomic_create() const override { return true; }
 
   Status create_directory(const std::string& path, uint32_t mode) override {
     return discard_value(client_.create_directory(path, mode));
@@ -74,11 +82,6 @@ class ClusterTree final : public FileTree {
   Status unlink(const std::string& path) override { return client_.unlink(path); }
 
  private:
-  Result<std::unique_ptr<TreeFile>> open_with_options(const std::string& path, OpenOptions options) {
-    HLFS_TRY_ASSIGN(BlockingFile file, client_.open_file(path, options));
-    return std::make_unique<ClusterFile>(std::move(file));
-  }
-
   BlockingClient client_;
 };
 

@@ -3,15 +3,21 @@
 
 #include <memory>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "library/blocking_client.h"
 
 namespace hlfs {
 
+using FileIdentity = std::tuple<uint64_t, uint64_t, Timestamp>;
+
 struct TreeEntry {
   Attributes attributes;
-  uint64_t device_id = 0;  // With attributes.file_id, identifies the file.
+  uint64_t device_id = 0;
+  Timestamp birth_time = 0;  // Distinguishes local files with a reused inode number.
+
+  FileIdentity get_identity() const { return {device_id, attributes.file_id(), birth_time}; }
 };
 
 class TreeFile {
@@ -27,6 +33,10 @@ class TreeFile {
   virtual Status close() = 0;
 };
 
+struct OpenEntry : TreeEntry {
+  std::unique_ptr<TreeFile> file;  // Null unless the file is regular.
+};
+
 // Every method that creates a name fails with kExists if it exists, and follows no symlink there.
 class FileTree {
  public:
@@ -34,13 +44,15 @@ class FileTree {
 
   virtual Result<TreeEntry> get_entry(const std::string& path, FinalSymlink symlink) = 0;
   virtual Result<std::vector<std::string>> list_names(const std::string& path) = 0;
-  virtual Result<Buffer> read_file(const std::string& path) = 0;
-  virtual Result<std::unique_ptr<TreeFile>> open_file(const std::string& path) = 0;
+  // The attributes and the content are those of one file, also if `path` is replaced meanwhile.
+  virtual Result<OpenEntry> open_entry(const std::string& path, FinalSymlink symlink) = 0;
 
   virtual Result<std::unique_ptr<TreeFile>> create_open_file(const std::string& path, uint32_t mode) = 0;
   virtual Status create_directory(const std::string& path, uint32_t mode) = 0;
   // Creates any other type of file, with the type, mode, times, device and symlink target of `attributes`.
   virtual Status create_file(const std::string& path, const Attributes& attributes, Buffer content) = 0;
+  // Whether create_file() makes the name and the content appear together.
+  virtual bool has_atomic_create() const = 0;
   // Sets the mode and the times, without following a symlink.
   virtual Status set_metadata(const std::string& path, const Attributes& attributes) = 0;
   virtual Status link(const std::string& source, const std::string& target) = 0;

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <cerrno>
 #include <filesystem>
@@ -42,31 +43,35 @@ class LocalFile final : public TreeFile {
   FileDescriptor descriptor_;
 };
 
-Result<std::unique_ptr<TreeFile>> open_local_file(const std::string& path, int flags, uint32_t mode = 0) {
-  FileDescriptor descriptor(open(path.c_str(), flags | O_CLOEXEC, mode));
-  HLFS_TRY(check_call(descriptor.get_value(), "open"));
-  return std::make_unique<LocalFile>(std::move(descriptor));
+Timestamp convert_time(statx_timestamp time) { return to_timestamp(timespec{time.tv_sec, time.tv_nsec}); }
+
+// Leaves out the target of a symlink. The parameters are those of statx.
+Result<TreeEntry> read_entry(int descriptor, const std::string& path, int flags) {
+  struct statx status{};
+  HLFS_TRY(check_call(statx(descriptor, path.c_str(), flags, STATX_BASIC_STATS | STATX_BTIME, &status), "stat"));
+  TreeEntry entry{.device_id = makedev(status.stx_dev_major, status.stx_dev_minor),
+                  .birth_time = convert_time(status.stx_btime)};
+  Attributes& attributes = entry.attributes;
+  attributes.set_file_id(status.stx_ino);
+  attributes.set_type(get_file_type(status.stx_mode));
+  attributes.set_mode(status.stx_mode & 07777);
+  attributes.set_user_id(status.stx_uid);
+  attributes.set_group_id(status.stx_gid);
+  attributes.set_size(status.stx_size);
+  attributes.set_allocated_bytes(status.stx_blocks * S_BLKSIZE);
+  attributes.set_link_count(status.stx_nlink);
+  attributes.set_device(makedev(status.stx_rdev_major, status.stx_rdev_minor));
+  attributes.set_access_time(convert_time(status.stx_atime));
+  attributes.set_modify_time(convert_time(status.stx_mtime));
+  return entry;
 }
 
 class LocalTree final : public FileTree {
  public:
   Result<TreeEntry> get_entry(const std::string& path, FinalSymlink symlink) override {
-    struct stat status{};
     const int flags = symlink == FinalSymlink::kFollow ? 0 : AT_SYMLINK_NOFOLLOW;
-    HLFS_TRY(check_call(fstatat(AT_FDCWD, path.c_str(), &status, flags), "stat"));
-    TreeEntry entry{.device_id = status.st_dev};
+    HLFS_TRY_ASSIGN(TreeEntry entry, read_entry(AT_FDCWD, path, flags));
     Attributes& attributes = entry.attributes;
-    attributes.set_file_id(status.st_ino);
-    attributes.set_type(get_file_type(status.st_mode));
-    attributes.set_mode(status.st_mode & 07777);
-    attributes.set_user_id(status.st_uid);
-    attributes.set_group_id(status.st_gid);
-    attributes.set_size(status.st_size);
-    attributes.set_allocated_bytes(status.st_blocks * S_BLKSIZE);
-    attributes.set_link_count(status.st_nlink);
-    attributes.set_device(status.st_rdev);
-    attributes.set_access_time(to_timestamp(status.st_atim));
-    attributes.set_modify_time(to_timestamp(status.st_mtim));
     std::error_code error;
     if (is_symlink(attributes)) attributes.set_symlink_target(std::filesystem::read_symlink(path, error).string());
     if (error) return make_system_error(error.value(), "readlink");
@@ -84,20 +89,25 @@ class LocalTree final : public FileTree {
     return names;
   }
 
-  Result<Buffer> read_file(const std::string& path) override {
-    HLFS_TRY_ASSIGN(const std::unique_ptr<TreeFile> file, open_file(path));
-    HLFS_TRY_ASSIGN(Buffer content, file->read(0, kTransferBlockBytes + 1));
-    if (content.size() > kTransferBlockBytes) return make_error(ErrorCode::kBusy, "the file grew during the copy");
-    return content;
-  }
-
-  Result<std::unique_ptr<TreeFile>> open_file(const std::string& path) override {
-    return open_local_file(path, O_RDONLY);
+  Result<OpenEntry> open_entry(const std::string& path, FinalSymlink symlink) override {
+    HLFS_TRY_ASSIGN(TreeEntry entry, get_entry(path, symlink));
+    if (!is_regular_file(entry.attributes)) return OpenEntry{std::move(entry)};
+    const int flags = symlink == FinalSymlink::kFollow ? 0 : O_NOFOLLOW;
+    FileDescriptor descriptor(open(path.c_str(), flags | O_RDONLY | O_CLOEXEC));
+    HLFS_TRY(check_call(descriptor.get_value(), "open"));
+    HLFS_TRY_ASSIGN(entry, read_entry(descriptor.get_value(), "", AT_EMPTY_PATH));
+    if (!is_regular_file(entry.attributes))
+      return make_error(ErrorCode::kBusy, "the file changed its type during the copy");
+    return OpenEntry{std::move(entry), std::make_unique<LocalFile>(std::move(descriptor))};
   }
 
   Result<std::unique_ptr<TreeFile>> create_open_file(const std::string& path, uint32_t mode) override {
-    return open_local_file(path, O_WRONLY | O_CREAT | O_EXCL, mode);
+    FileDescriptor descriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+    HLFS_TRY(check_call(descriptor.get_value(), "open"));
+    return std::make_unique<LocalFile>(std::move(descriptor));
   }
+
+  bool has_atomic_create() const override { return false; }
 
   Status create_directory(const std::string& path, uint32_t mode) override {
     return check_call(mkdir(path.c_str(), mode), "mkdir");

@@ -3,14 +3,16 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <future>
 #include <map>
+#include <optional>
 
 #include "library/temporary_path.h"
 #include "transfer/job_pool.h"
 
 namespace hlfs {
 namespace {
+
+constexpr int kMaximumSymlinkCount = 40;
 
 using CreateFunction = std::function<Status(const std::string& path)>;
 
@@ -54,8 +56,45 @@ Status copy_data_ranges(TreeFile& source, TreeFile& target, uint64_t size, Trans
     HLFS_TRY_ASSIGN(offset, copy_range(source, target, *data_offset, std::min(hole_offset, size), progress));
     if (offset == *data_offset) return make_error(ErrorCode::kBusy, "the file shrank during the copy");
   }
-  if (offset < size) HLFS_TRY(target.truncate(size));
+  if (offset < size) {
+    HLFS_TRY_ASSIGN(const Buffer last_byte, source.read(size - 1, 1));
+    if (last_byte.empty()) return make_error(ErrorCode::kBusy, "the file shrank during the copy");
+    HLFS_TRY(target.truncate(size));
+  }
   return target.close();
+}
+
+// Returns the path of the file that the final symlink of `path` names, or `path` if it is no symlink.
+Result<std::string> resolve_final_symlink(FileTree& tree, std::string path) {
+  for (int symlink_count = 0; symlink_count <= kMaximumSymlinkCount; ++symlink_count) {
+    const Result<TreeEntry> entry = tree.get_entry(path, FinalSymlink::kNoFollow);
+    if (has_error(entry, ErrorCode::kNotFound)) {
+      if (symlink_count == 0) return path;
+      return make_error(ErrorCode::kNotFound, "the target is a dangling symlink");
+    }
+    HLFS_TRY(entry);
+    if (!is_symlink(entry->attributes)) return path;
+    // The kernel applies fs.protected_symlinks only if it follows the symlink itself.
+    if (const auto file = tree.get_entry(path, FinalSymlink::kFollow); !has_error(file, ErrorCode::kNotFound))
+      HLFS_TRY(file);
+    const std::string& link_target = entry->attributes.symlink_target();
+    path.replace(link_target.starts_with('/') ? 0 : path.rfind('/') + 1, std::string::npos, link_target);
+  }
+  return make_error(ErrorCode::kSymlinkLoop);
+}
+
+// Whether two regular files have the same mode, modification time and content.
+Result<bool> is_identical_copy(const OpenEntry& source, const OpenEntry& target) {
+  const auto get_metadata = [](const Attributes& file) {
+    return std::tuple(file.mode(), file.size(), file.modify_time());
+  };
+  if (get_metadata(source.attributes) != get_metadata(target.attributes)) return false;
+  for (uint64_t offset = 0; offset < source.attributes.size(); offset += kTransferBlockBytes) {
+    HLFS_TRY_ASSIGN(const Buffer source_data, source.file->read(offset, kTransferBlockBytes));
+    HLFS_TRY_ASSIGN(const Buffer target_data, target.file->read(offset, kTransferBlockBytes));
+    if (source_data.get_view() != target_data.get_view()) return false;
+  }
+  return true;
 }
 
 // The copy belongs to this process's user, who must not become the target of another user's setuid program.
@@ -71,14 +110,26 @@ class TreeCopier {
       : source_(source), target_(target), options_(options), progress_(progress) {}
 
   Status copy_all(const std::vector<CopyPaths>& all_paths) {
-    {
-      JobPool pool(options_.thread_count);
-      for (const CopyPaths& paths : all_paths) add_copy(pool, paths, nullptr);
+    // The contents of SOURCE/. can have the same targets as another source, and the later source must prevail.
+    const bool may_overlap =
+        std::ranges::any_of(all_paths, [](const CopyPaths& paths) { return paths.target.ends_with("/."); });
+    std::optional<JobPool> pool;
+    for (const CopyPaths& paths : all_paths) {
+      if (!pool || may_overlap) pool.emplace(options_.thread_count);
+      add_copy(*pool, paths, nullptr);
     }
+    pool.reset();
     return status_;
   }
 
  private:
+  // The copy to which the other names of a source file are linked.
+  struct FirstCopy {
+    std::mutex mutex;
+    std::string path;
+    std::optional<FileIdentity> identity;
+  };
+
   // Sets a directory's mode and times when the last job below it has finished.
   using DirectoryGuard = std::shared_ptr<ScopeGuard>;
 
@@ -96,16 +147,19 @@ class TreeCopier {
     if (status_) status_ = status;
   }
 
-  Status copy_entry(JobPool& pool, const CopyPaths& paths, const DirectoryGuard& parent) {
-    const FinalSymlink symlink = parent ? FinalSymlink::kNoFollow : FinalSymlink::kFollow;
-    HLFS_TRY_ASSIGN(TreeEntry entry, source_.get_entry(paths.source, symlink));
+  Status copy_entry(JobPool& pool, CopyPaths paths, const DirectoryGuard& parent) {
+    const FinalSymlink symlink = options_.is_recursive ? FinalSymlink::kNoFollow : FinalSymlink::kFollow;
+    HLFS_TRY_ASSIGN(OpenEntry entry, source_.open_entry(paths.source, symlink));
     clear_foreign_privileges(entry.attributes);
+    if (!parent && entry.file) {
+      HLFS_TRY_ASSIGN(paths.target, resolve_final_symlink(target_, paths.target));
+    }
     if (is_directory(entry.attributes)) {
       HLFS_TRY(copy_directory(pool, paths, entry.attributes, parent));
     } else if (entry.attributes.link_count() > 1) {
-      HLFS_TRY(copy_or_link_file(paths, entry));
+      HLFS_TRY(copy_or_link_file(entry, paths.target));
     } else {
-      HLFS_TRY(copy_file(paths, entry.attributes));
+      HLFS_TRY(copy_file(entry, paths.target));
     }
     ++progress_.name_count;
     return {};
@@ -132,43 +186,67 @@ class TreeCopier {
   }
 
   // The first name of a file is copied, and the others wait to link to that copy.
-  Status copy_or_link_file(const CopyPaths& paths, const TreeEntry& entry) {
-    std::promise<Result<std::string>> first_copy;
-    std::unique_lock lock(mutex_);
-    const auto [position, is_first] =
-        first_copies_.try_emplace({entry.device_id, entry.attributes.file_id()}, first_copy.get_future());
-    const std::shared_future<Result<std::string>> first_path = position->second;
-    lock.unlock();
-    if (is_first) {
-      Status status = copy_file(paths, entry.attributes);
-      first_copy.set_value(status.map([&] { return paths.target; }));
-      return status;
+  Status copy_or_link_file(const OpenEntry& source, const std::string& target_path) {
+    std::unique_lock map_lock(mutex_);
+    FirstCopy& first_copy = first_copies_[source.get_identity()];
+    map_lock.unlock();
+    std::unique_lock lock(first_copy.mutex);
+    const std::string first_path = first_copy.path;
+    if (const std::optional<FileIdentity> identity = first_copy.identity) {
+      lock.unlock();
+      HLFS_TRY_ASSIGN(const bool is_linked, has_identity(target_path, *identity));
+      if (is_linked) return {};
+      // Another source may have replaced the first copy.
+      HLFS_TRY_ASSIGN(const bool is_first_copy_intact, has_identity(first_path, *identity));
+      if (is_first_copy_intact) {
+        return create_or_replace_file(target_, target_path,
+                                      [&](const std::string& path) { return target_.link(first_path, path); });
+      }
+      lock.lock();
+      if (first_copy.identity != identity) {
+        lock.unlock();
+        return copy_or_link_file(source, target_path);
+      }
     }
-    if (!first_path.get()) return copy_file(paths, entry.attributes);
-    if (*first_path.get() == paths.target) return {};
-    return create_or_replace_file(target_, paths.target,
-                                  [&](const std::string& path) { return target_.link(*first_path.get(), path); });
+    HLFS_TRY(copy_file(source, target_path));
+    HLFS_TRY_ASSIGN(const TreeEntry copy, target_.get_entry(target_path, FinalSymlink::kNoFollow));
+    first_copy.path = target_path;
+    first_copy.identity = copy.get_identity();
+    return {};
   }
 
-  Status copy_file(const CopyPaths& paths, const Attributes& attributes) {
+  Result<bool> has_identity(const std::string& target_path, const FileIdentity& identity) {
+    const Result<TreeEntry> entry = target_.get_entry(target_path, FinalSymlink::kNoFollow);
+    if (has_error(entry, ErrorCode::kNotFound)) return false;
+    return entry.map([&](const TreeEntry& value) { return value.get_identity() == identity; });
+  }
+
+  Status copy_file(const OpenEntry& source, const std::string& target_path) {
+    const Attributes& attributes = source.attributes;
     Buffer content;
-    if (is_regular_file(attributes)) {
-      const bool is_sparse = attributes.allocated_bytes() < attributes.size();
-      if (is_sparse || attributes.size() > kTransferBlockBytes) return copy_large_file(paths, attributes);
-      HLFS_TRY_ASSIGN(content, source_.read_file(paths.source));
-      progress_.byte_count += content.size();
+    const auto create = [&](const std::string& path) { return target_.create_file(path, attributes, content); };
+    if (!source.file) return create_or_replace_file(target_, target_path, create);
+    // A replacement would separate the target from its other names.
+    if (const Result<OpenEntry> existing = target_.open_entry(target_path, FinalSymlink::kNoFollow);
+        existing && existing->file && existing->attributes.link_count() > 1) {
+      HLFS_TRY_ASSIGN(const bool is_identical, is_identical_copy(source, *existing));
+      if (is_identical) return {};
+    } else if (!existing && !is_permanent(existing.error().code)) {
+      return Failure(existing.error());
     }
-    return create_or_replace_file(target_, paths.target, [&](const std::string& path) -> Status {
-      return target_.create_file(path, attributes, content);
-    });
+    const bool is_sparse = attributes.allocated_bytes() < attributes.size();
+    if (is_sparse || attributes.size() > kTransferBlockBytes) return copy_large_file(source, target_path);
+    HLFS_TRY_ASSIGN(content, source.file->read(0, kTransferBlockBytes + 1));
+    if (content.size() > kTransferBlockBytes) return make_error(ErrorCode::kBusy, "the file grew during the copy");
+    progress_.byte_count += content.size();
+    return (target_.has_atomic_create() ? create_or_replace_file : replace_file)(target_, target_path, create);
   }
 
-  Status copy_large_file(const CopyPaths& paths, const Attributes& attributes) {
-    HLFS_TRY_ASSIGN(const std::unique_ptr<TreeFile> source_file, source_.open_file(paths.source));
-    return replace_file(target_, paths.target, [&](const std::string& path) -> Status {
+  Status copy_large_file(const OpenEntry& source, const std::string& target_path) {
+    return replace_file(target_, target_path, [&](const std::string& path) -> Status {
       HLFS_TRY_ASSIGN(const std::unique_ptr<TreeFile> target_file, target_.create_open_file(path, 0600));
-      HLFS_TRY(copy_data_ranges(*source_file, *target_file, attributes.size(), progress_));
-      return target_.set_metadata(path, attributes);
+      HLFS_TRY(copy_data_ranges(*source.file, *target_file, source.attributes.size(), progress_));
+      return target_.set_metadata(path, source.attributes);
     });
   }
 
@@ -179,7 +257,7 @@ class TreeCopier {
   std::atomic<bool> is_aborted_ = false;
   std::mutex mutex_;
   Status status_;
-  std::map<std::pair<uint64_t, uint64_t>, std::shared_future<Result<std::string>>> first_copies_;
+  std::map<FileIdentity, FirstCopy> first_copies_;
 };
 
 }  // namespace
@@ -190,7 +268,8 @@ Status copy_trees(FileTree& source, FileTree& target, const std::vector<CopyPath
 }
 
 Status copy_from_stream(int descriptor, FileTree& target, const std::string& path, TransferProgress& progress) {
-  return replace_file(target, path, [&](const std::string& temporary_path) -> Status {
+  HLFS_TRY_ASSIGN(const std::string file_path, resolve_final_symlink(target, path));
+  return replace_file(target, file_path, [&](const std::string& temporary_path) -> Status {
     HLFS_TRY_ASSIGN(const std::unique_ptr<TreeFile> file, target.create_open_file(temporary_path, 0644));
     for (uint64_t offset = 0;; offset += kTransferBlockBytes) {
       HLFS_TRY_ASSIGN(const Buffer data, read_descriptor(descriptor, kTransferBlockBytes));
@@ -202,9 +281,11 @@ Status copy_from_stream(int descriptor, FileTree& target, const std::string& pat
 }
 
 Status copy_to_stream(FileTree& source, const std::string& path, int descriptor, TransferProgress& progress) {
-  HLFS_TRY_ASSIGN(const std::unique_ptr<TreeFile> file, source.open_file(path));
+  HLFS_TRY_ASSIGN(const OpenEntry entry, source.open_entry(path, FinalSymlink::kFollow));
+  if (is_directory(entry.attributes)) return make_error(ErrorCode::kIsDirectory);
+  if (!entry.file) return make_error(ErrorCode::kInvalidArgument, "not a regular file");
   for (uint64_t offset = 0;; offset += kTransferBlockBytes) {
-    HLFS_TRY_ASSIGN(const Buffer data, file->read(offset, kTransferBlockBytes));
+    HLFS_TRY_ASSIGN(const Buffer data, entry.file->read(offset, kTransferBlockBytes));
     HLFS_TRY(write_descriptor(descriptor, data.get_view()));
     progress.byte_count += data.size();
     if (data.size() < kTransferBlockBytes) return {};

@@ -26,10 +26,11 @@ struct CopyOptions {
   std::function<void(const CopyPaths& paths, const Error& error)> on_error;
 };
 
-// Copies files, and directories into new or existing ones, in parallel. Keeps hard links, symlinks (other than the
-// sources themselves), special files, holes, modes and times, but not owners. An existing file is replaced atomically,
-// and only by a complete copy. Continues after an error, unless the target is full or the cluster is unavailable.
-// Returns the first error.
+// Copies files, and directories into new or existing ones, in parallel. Keeps hard links, special files, holes, modes
+// and times, but not owners. As with cp, a source symlink is followed unless the copy is recursive, and a symlink in
+// `paths` that is the target of a regular file always is. An existing file is replaced atomically, and only by a
+// complete copy; an identical one with several names stays. Continues after an error, unless the target is full or the
+// cluster is unavailable. Returns the first error.
 Status copy_trees(FileTree& source, FileTree& target, const std::vector<CopyPaths>& paths, const CopyOptions& options,
                   TransferProgress& progress);
 
