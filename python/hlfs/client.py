@@ -133,9 +133,13 @@ class Client:
 
     def makedirs(self, path: StrOrBytesPath, mode: int = 0o755, exist_ok: bool = False) -> None:
         try:
-            self.mkdir(path, mode)
-        except FileNotFoundError:
-            self._get_connection().create_directories(path, mode)
+            try:
+                self.mkdir(path, mode)
+            except FileNotFoundError:
+                parent, name = os.path.split(os.fsencode(path).rstrip(b"/"))
+                self._get_connection().create_directories(os.fsdecode(parent), 0o755)
+                if name != b".":
+                    self.mkdir(path, mode)
         except FileExistsError:
             if not exist_ok or not self.isdir(path):
                 raise

@@ -5,11 +5,13 @@ from __future__ import annotations
 import errno
 import fcntl
 import io
+import operator
 import os
 import sys
 from typing import TYPE_CHECKING, Any
 
 from . import _native
+from .layered_file import LayeredFile
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, StrOrBytesPath, WriteableBuffer
@@ -20,7 +22,7 @@ BUFFER_BYTES = 128 << 10
 
 
 class File(io.RawIOBase):
-    """The counterpart of io.FileIO. Writes are durable and visible to other clients after fsync() or close()."""
+    """The counterpart of io.FileIO. Writes are durable and visible to other clients after flush() or close()."""
 
     def __init__(self, handle: _native.Handle, name: StrOrBytesPath, mode: str) -> None:
         self._handle = handle
@@ -101,6 +103,10 @@ class File(io.RawIOBase):
         """Makes the earlier writes durable and visible, or raises the error of one of them."""
         self._get_handle().flush()
 
+    def flush(self) -> None:
+        if not self._get_handle().is_inherited() and self.writable():
+            self.fsync()
+
     def flock(self, operation: int) -> None:
         """Like fcntl.flock, across clients. Flush a buffered file object before its lock is released."""
         lock_mode = _LOCK_MODES.get(operation & ~fcntl.LOCK_NB)
@@ -113,11 +119,19 @@ class File(io.RawIOBase):
                 raise BlockingIOError(errno.EAGAIN, os.strerror(errno.EAGAIN), self.name)
 
     def close(self) -> None:
+        if self.closed:
+            return
         try:
-            if not self.closed and not self._handle.is_inherited():
-                self._handle.close()
-        finally:
             super().close()
+        finally:
+            if not self._handle.is_inherited():
+                self._handle.close()
+
+
+def add_buffer(raw: Any, buffer_bytes: int) -> io.BufferedIOBase:
+    if not raw.writable():
+        return io.BufferedReader(raw, buffer_bytes)
+    return io.BufferedRandom(raw, buffer_bytes) if raw.readable() else io.BufferedWriter(raw, buffer_bytes)
 
 
 def open_file(
@@ -135,6 +149,8 @@ def open_file(
         raise ValueError(f"invalid mode: {mode!r}")
     if is_binary and any(value is not None for value in text_options.values()):
         raise ValueError("binary mode takes no encoding, errors or newline")
+    buffer_bytes = buffering if operator.index(buffering) > 1 else BUFFER_BYTES
+    add_buffer(io.BytesIO(), buffer_bytes)
     if not is_binary:
         if buffering == 0:
             raise ValueError("text mode requires buffering")
@@ -144,6 +160,5 @@ def open_file(
     raw = File(handle, path, mode)
     if buffering == 0:
         return raw
-    buffer_type = io.BufferedRandom if "+" in letters else io.BufferedReader if "r" in letters else io.BufferedWriter
-    buffered = buffer_type(raw, buffering if buffering > 1 else BUFFER_BYTES)
+    buffered: Any = LayeredFile(add_buffer(raw, buffer_bytes), raw)
     return buffered if is_binary else io.TextIOWrapper(buffered, line_buffering=buffering == 1, **text_options)

@@ -2,21 +2,27 @@
 
 from __future__ import annotations
 
+import collections
 import concurrent.futures
 import contextlib
 import datetime
 import errno
+import glob
+import io
 import os
 import posixpath
 import shutil
 import stat
+import threading
 import weakref
-from typing import IO, Any, Callable
+from typing import Any, Callable, Iterator
 
 import fsspec
 
-from .client import Client, make_temporary_path
-from .filesystem_file import open_filesystem_file
+from .client import Client
+from .filesystem_file import FileSystemFile
+from .filesystem_transaction import Transaction, UncommittedFile
+from .layered_file import LayeredFile
 
 _TYPE_NAMES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory", stat.S_IFLNK: "link"}
 _BLOCK_BYTES = 4 << 20
@@ -26,10 +32,24 @@ _THREAD_COUNT = 32
 _clients: weakref.WeakValueDictionary[tuple[str, float], Client] = weakref.WeakValueDictionary()
 
 
-def _call_concurrently(function: Callable[..., Any], *argument_lists: Any) -> list[concurrent.futures.Future[Any]]:
-    """Returns one finished future for each tuple of arguments."""
-    with concurrent.futures.ThreadPoolExecutor(_THREAD_COUNT) as pool:
-        return [pool.submit(function, *arguments) for arguments in zip(*argument_lists)]
+def _call_concurrently(function: Callable[[str], Any], paths: Any) -> list[concurrent.futures.Future[Any]]:
+    """Returns one finished future for each path. ThreadPoolExecutor refuses work after the main thread has ended."""
+    futures: list[concurrent.futures.Future[Any]] = [concurrent.futures.Future() for _ in paths]
+    calls = iter(list(zip(paths, futures)))
+
+    def run_calls() -> None:
+        for path, future in calls:
+            try:
+                future.set_result(function(path))
+            except BaseException as error:
+                future.set_exception(error)
+
+    threads = [threading.Thread(target=run_calls) for _ in futures[:_THREAD_COUNT]]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    return futures
 
 
 class HlfsFileSystem(fsspec.AbstractFileSystem):
@@ -38,6 +58,7 @@ class HlfsFileSystem(fsspec.AbstractFileSystem):
     protocol = "hlfs"
     root_marker = "/"
     blocksize = _BLOCK_BYTES
+    _transaction: Any
 
     def __init__(
         self, config: str | None = None, timeout: float = 300, auto_mkdir: bool = False, **options: Any
@@ -61,12 +82,16 @@ class HlfsFileSystem(fsspec.AbstractFileSystem):
         return path
 
     def _describe_file(self, path: str, status: os.stat_result) -> dict[str, Any]:
-        """Describes the target of a symlink, or the symlink itself if it is dangling."""
+        """Describes the target of a symlink, or the symlink itself if it is dangling or has just been removed."""
         details: dict[str, Any] = {"name": path, "islink": stat.S_ISLNK(status.st_mode)}
         if details["islink"]:
-            details["destination"] = self.client.readlink(path)
-            if self.client.exists(path):
+            details["destination"] = None
+            try:
+                details["destination"] = self.client.readlink(path)
                 status = self.client.stat(path)
+            except OSError as error:
+                if error.errno not in (errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.ENAMETOOLONG, errno.EINVAL):
+                    raise
         details.update(type=_TYPE_NAMES.get(stat.S_IFMT(status.st_mode), "other"), size=status.st_size)
         details.update(mode=status.st_mode, uid=status.st_uid, gid=status.st_gid, ino=status.st_ino)
         details.update(nlink=status.st_nlink, mtime=status.st_mtime, mtime_ns=status.st_mtime_ns)
@@ -92,6 +117,29 @@ class HlfsFileSystem(fsspec.AbstractFileSystem):
             if details["islink"] and details["type"] == "directory":
                 details["type"] = "link"
         return descriptions
+
+    def walk(
+        self, path: str, maxdepth: int | None = None, topdown: bool = True, detail: bool = False, **options: Any
+    ) -> Iterator[tuple[str, Any, Any]]:
+        """Skips only missing directories. The inherited method skips a directory after any error."""
+        path = self._strip_protocol(path)
+        directories: Any = {}
+        files: Any = {}
+        try:
+            for details in self.ls(path, detail=True):
+                name = "" if details["name"] == path else posixpath.basename(details["name"])
+                (directories if details["type"] == "directory" and name else files)[name] = details
+        except (FileNotFoundError, NotADirectoryError):
+            return
+        if not detail:
+            directories, files = list(directories), list(files)
+        if topdown:
+            yield path, directories, files
+        if maxdepth is None or maxdepth > 1:
+            for name in directories:
+                yield from self.walk(posixpath.join(path, name), maxdepth and maxdepth - 1, topdown, detail)
+        if not topdown:
+            yield path, directories, files
 
     def exists(self, path: str, **options: Any) -> bool:
         return self.client.exists(self._strip_protocol(path))
@@ -141,6 +189,24 @@ class HlfsFileSystem(fsspec.AbstractFileSystem):
                 return matches
             raise
 
+    def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> list[str]:
+        """Keeps the order of a list, which get() and copy() pair with the list of targets."""
+        paths = []
+        for pattern in map(self._strip_protocol, [path] if isinstance(path, (str, os.PathLike)) else path):
+            with contextlib.suppress(FileNotFoundError):
+                for match in self._expand_pattern(pattern) if recursive or glob.has_magic(pattern) else [pattern]:
+                    paths += [match, *(self.find(match, maxdepth, withdirs=True) if recursive else [])]
+        if not paths:
+            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
+        return list(dict.fromkeys(paths))
+
+    def put(self, lpath: Any, rpath: Any, *arguments: Any, **options: Any) -> None:
+        """The inherited method sorts a list of sources, but not the list of their targets."""
+        if not isinstance(lpath, list) or not isinstance(rpath, list):
+            return super().put(lpath, rpath, *arguments, **options)
+        for source, target in list(zip(lpath, rpath, strict=True)):
+            super().put([source], [target], *arguments, **options)
+
     def rm_file(self, path: str) -> None:
         self.client.unlink(self._strip_protocol(path))
 
@@ -151,20 +217,27 @@ class HlfsFileSystem(fsspec.AbstractFileSystem):
         for match in sorted({match for pattern in patterns for match in self._expand_pattern(pattern)}, reverse=True):
             (self.client.rmtree if recursive else self.client.unlink)(match)
 
-    def mv(self, path1: Any, path2: Any, **options: Any) -> None:
-        """One atomic rename for each match of `path1`, into `path2` if that is a directory."""
+    def _plan_renames(self, path1: Any, path2: Any) -> list[tuple[str, str]]:
+        """Returns the source and the target of each rename of mv()."""
         if isinstance(path2, list):
-            for source, target in list(zip(path1, path2, strict=True)):
-                self.mv(source, target)
-            return
+            return [rename for paths in zip(path1, path2, strict=True) for rename in self._plan_renames(*paths)]
         patterns = path1 if isinstance(path1, list) else [path1]
         sources = [match for pattern in patterns for match in self._expand_pattern(pattern)]
         target = self._prepare_target(path2)
         if sources == [target]:
-            return
-        is_directory = len(sources) > 1 or str(path2).endswith("/") or self.isdir(target)
-        for source in sources:
-            self.client.rename(source, posixpath.join(target, posixpath.basename(source)) if is_directory else target)
+            return []
+        if len(sources) > 1 or str(path2).endswith("/") or self.isdir(target):
+            return [(source, posixpath.join(target, posixpath.basename(source))) for source in sources]
+        return [(source, target) for source in sources]
+
+    def mv(self, path1: Any, path2: Any, **options: Any) -> None:
+        """One atomic rename for each match of `path1`, into `path2` if that is a directory."""
+        renames = self._plan_renames(path1, path2)
+        for target, source_count in collections.Counter(target for _, target in renames).items():
+            if source_count > 1:
+                raise FileExistsError(errno.EEXIST, f"{source_count} sources have this target", target)
+        for source, target in renames:
+            self.client.rename(source, target)
 
     def link(self, source: str, target: str) -> None:
         self.client.link(self._strip_protocol(source), self._prepare_target(target))
@@ -178,12 +251,12 @@ class HlfsFileSystem(fsspec.AbstractFileSystem):
             return
         if self.exists(path2) and self.info(path1)["ino"] == self.info(path2)["ino"]:
             raise shutil.SameFileError(f"{path1!r} and {path2!r} are the same file")
-        with self._open(path1, "rb") as source, self._open(path2, "wb") as target:
+        with self._open(path1, "rb") as source, self.open(path2, "wb") as target:
             shutil.copyfileobj(source, target, _BLOCK_BYTES)
 
     def touch(self, path: str, truncate: bool = True, **options: Any) -> None:
         if truncate or not self.exists(path):
-            self._open(path, "wb" if truncate else "ab").close()
+            self.open(path, "wb" if truncate else "xb" if self._intrans else "ab").close()
         else:
             self.client.utime(self._strip_protocol(path))
 
@@ -225,41 +298,38 @@ class HlfsFileSystem(fsspec.AbstractFileSystem):
         else:
             self.client.write_bytes(self._prepare_target(path), value, exclusive=mode == "create")
 
+    @property
+    def transaction(self) -> Transaction:
+        if not isinstance(self._transaction, Transaction):
+            self._transaction = Transaction(self)
+        return self._transaction
+
+    def open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: int | None = None,
+        cache_options: Any = None,
+        compression: str | None = None,
+        **options: Any,
+    ) -> Any:
+        """Unlike the inherited method, validates the options first, and closes the file with its compression layer."""
+        text_options = {name: options.pop(name, None) for name in ("encoding", "errors", "newline")}
+        io.TextIOWrapper(io.BytesIO(), **text_options)
+        compression = fsspec.core.get_compression(self._strip_protocol(path), compression)
+        layer = file = super().open(path, mode.replace("t", "").replace("b", "") + "b", **options)
+        if compression is not None:
+            layer = LayeredFile(fsspec.compression.compr[compression](file, mode=mode[0]), file)
+        if "b" not in mode:
+            layer = io.TextIOWrapper(layer, **text_options)
+        if isinstance(file, UncommittedFile):
+            file.outer_layer = layer
+        return layer
+
     def _open(self, path: str, mode: str = "rb", *, autocommit: bool = True, **options: Any) -> Any:
-        if "r" in mode:
-            return open_filesystem_file(self, self._strip_protocol(path), mode)
-        path = self._prepare_target(path)
-        return open_filesystem_file(self, path, mode) if autocommit else self._open_uncommitted(path, mode)
-
-    def _open_uncommitted(self, path: str, mode: str) -> IO[bytes]:
-        """For an fsspec transaction: writes under a temporary name, which commit() renames."""
-        if "a" in mode:
-            raise ValueError("a transaction cannot append to a file")
-        if "x" in mode and self.lexists(path):
-            raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
-        temporary_path = make_temporary_path(path)
-        file = open_filesystem_file(self, temporary_path, mode.replace("w", "x"))
-
-        def commit_file() -> None:
-            try:
-                file.close()
-                self.client.rename(temporary_path, path, replace="x" not in mode)
-            except OSError:
-                # Otherwise fsspec 2022 stays in the transaction, and never commits any later write.
-                self._intrans = False
-                for pending_file in [file, *self.transaction.files]:
-                    pending_file.discard()
-                raise
-            file.path = path
-
-        def discard_file() -> None:
-            with contextlib.suppress(OSError):
-                file.close()
-            with contextlib.suppress(FileNotFoundError):
-                self.client.unlink(temporary_path)
-
-        file.commit, file.discard = commit_file, discard_file
-        return file
+        path = self._strip_protocol(path) if "r" in mode else self._prepare_target(path)
+        is_read_only = "r" in mode and "+" not in mode
+        return (FileSystemFile if autocommit or is_read_only else UncommittedFile)(self, path, mode)
 
 
 fsspec.register_implementation(HlfsFileSystem.protocol, HlfsFileSystem, clobber=True)

@@ -1,14 +1,13 @@
 """File commands beside another client's renames."""
 import concurrent.futures
 import contextlib
-import itertools
 import os
 import signal
 import subprocess
-import threading
 
 import pytest
 
+from background_calls import repeat_in_background
 from local_cluster import HLFS_BINARY, import_hlfs, pause_processes
 
 hlfs = import_hlfs()
@@ -20,24 +19,6 @@ REPETITION_COUNT = 40
 def client(shared_cluster):
     with contextlib.closing(hlfs.Client(shared_cluster.client_config)) as client:
         yield client
-
-
-@contextlib.contextmanager
-def repeat_in_background(function):
-    """Calls `function` with 0, 1, 2 and so on until the block ends."""
-    is_finished = threading.Event()
-
-    def repeat_function():
-        for index in itertools.takewhile(lambda _: not is_finished.is_set(), itertools.count()):
-            function(index)
-
-    with concurrent.futures.ThreadPoolExecutor(1) as executor:
-        future = executor.submit(repeat_function)
-        try:
-            yield
-        finally:
-            is_finished.set()
-        future.result()
 
 
 @pytest.mark.parametrize("nested_path", ["", "/nested"])

@@ -9,10 +9,14 @@ import os
 import pathlib
 import pickle
 import random
+import subprocess
+import sys
 
 import fsspec
+import numpy
 import pytest
 
+from background_calls import repeat_in_background
 from local_cluster import import_hlfs
 from mount_support import expect_errno
 
@@ -281,3 +285,138 @@ def test_temporary_path_is_on_the_server_of_the_final_path(client, directory, sh
         client.rename(temporary_path, final_path)
         assert shared_cluster.run_json("info", final_path)["hop_count"] == 0
     assert hlfs.make_temporary_path(b"\xff")[:3] == b".\xff."
+
+
+@pytest.mark.parametrize("mode, buffering", [("w", -1), ("ab", -1), ("w+b", -1), ("wb", 0)])
+def test_flushed_data_survives_an_exit_without_destructors(client, directory, mode, buffering):
+    def write_and_exit():
+        file = client.open(f"{directory}/file", mode, buffering)
+        file.write(b"data" if "b" in mode else "data")
+        file.flush()
+        os._exit(0)
+
+    process = multiprocessing.get_context("fork").Process(target=write_and_exit)
+    process.start()
+    process.join()
+    assert client.read_bytes(f"{directory}/file") == b"data"
+
+
+def test_invalid_argument_of_open_keeps_the_content(client, filesystem, directory):
+    path = f"{directory}/file"
+    client.write_bytes(path, b"old")
+    for open_file, options in [(client.open, {"buffering": 1e6}), (client.open, {"buffering": 1 << 70}),
+                               (filesystem.open, {"compression": "none"}), (filesystem.open, {"encoding": "none"})]:
+        with pytest.raises((TypeError, ValueError, LookupError, OverflowError)):
+            open_file(path, "w", **options)
+        assert client.read_bytes(path) == b"old", options
+
+
+def test_makedirs_succeeds_for_one_caller(client, directory):
+    with concurrent.futures.ThreadPoolExecutor(4) as executor:
+        for index in range(20):
+            futures = [executor.submit(client.makedirs, f"{directory}/{index}/run") for _ in range(4)]
+            errors = [future.exception() for future in futures]
+            assert [type(error) for error in errors if error] == [FileExistsError] * 3
+
+
+def test_numpy_saves_and_loads(client, filesystem, directory):
+    for open_file in (client.open, filesystem.open):
+        with open_file(f"{directory}/array", "wb") as file:
+            numpy.save(file, numpy.arange(3))
+        with open_file(f"{directory}/array", "rb") as file:
+            assert numpy.load(file).tolist() == [0, 1, 2]
+
+
+def test_fsspec_mv_refuses_sources_with_one_target(filesystem, directory):
+    contents = {f"{directory}/runs/{index}/counts": b"%d" % index for index in range(3)}
+    for path in [*contents, f"{directory}/archive/counts"]:
+        filesystem.makedirs(os.path.dirname(path))
+    filesystem.pipe(contents)
+    for sources, targets in [(f"{directory}/runs/*/counts", f"{directory}/archive/"),
+                             (list(contents), [f"{directory}/archive"] * 3)]:
+        with pytest.raises(FileExistsError):
+            filesystem.mv(sources, targets)
+    assert filesystem.cat(filesystem.find(directory)) == contents
+
+
+def test_fsspec_existing_name_is_no_pattern(filesystem, directory, tmp_path):
+    path = f"{directory}/sample[1]"
+    filesystem.pipe({path: b"own", f"{directory}/sample1": b"other"})
+    filesystem.copy(path, f"{directory}/copy")
+    filesystem.get(path, str(tmp_path / "copy"))
+    assert filesystem.cat(path) == filesystem.cat(f"{directory}/copy") == (tmp_path / "copy").read_bytes() == b"own"
+    assert path in filesystem.expand_path(f"{directory}/s*", recursive=True)
+
+
+def test_fsspec_pairs_lists_of_paths_in_their_order(filesystem, directory, tmp_path):
+    for name in "ba":
+        (tmp_path / name).write_text(name)
+    filesystem.put([str(tmp_path / name) for name in "ba"], [f"{directory}/{name}" for name in "ba"])
+    assert filesystem.cat(f"{directory}/a") == b"a"
+    filesystem.copy([f"{directory}/{name}" for name in "ba"], [f"{directory}/{name}.copy" for name in "ba"])
+    assert filesystem.cat(f"{directory}/a.copy") == b"a"
+    filesystem.get([f"{directory}/{name}" for name in "ba"], [f"{tmp_path}/{name}.copy" for name in "ba"])
+    assert (tmp_path / "a.copy").read_text() == "a"
+
+
+def test_fsspec_find_is_complete_beside_a_changing_symlink(filesystem, client, directory):
+    def create_and_remove_symlink(_index):
+        client.symlink("file", f"{directory}/lock")
+        client.unlink(f"{directory}/lock")
+
+    filesystem.touch(f"{directory}/file")
+    with repeat_in_background(create_and_remove_symlink):
+        for _ in range(500):
+            assert f"{directory}/file" in filesystem.find(directory)
+
+
+def test_fsspec_transaction_covers_every_write(filesystem, directory):
+    contents = {f"{directory}/{name}": name.encode() for name in ("source", "copied", "touched")}
+    filesystem.pipe(contents)
+    with pytest.raises(ValueError, match="transaction"), filesystem.transaction:
+        filesystem.copy(f"{directory}/source", f"{directory}/copied")
+        filesystem.touch(f"{directory}/touched")
+        filesystem.open(f"{directory}/source", "r+b")
+    assert filesystem.cat(filesystem.ls(directory)) == contents
+    with filesystem.transaction:
+        unclosed_file = filesystem.open(f"{directory}/text.gz", "w", compression="infer")
+        unclosed_file.write("text")
+    assert filesystem.open(f"{directory}/text.gz", "r", compression="infer").read() == "text"
+
+
+def test_fsspec_reports_every_error_of_an_outage(start_cluster):
+    cluster = start_cluster(3)
+    filesystem = fsspec.filesystem("hlfs", config=str(cluster.client_config), timeout=5)
+    filesystem.pipe("/result", b"old")
+    compressed_file = filesystem.open("/file.gz", "wb", compression="gzip")
+    filesystem.start_transaction()
+    failed_file = filesystem.open("/result", "wb")
+    cluster.stop()
+    for file in (compressed_file, failed_file):
+        file.write(b"new")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        futures = list(map(executor.submit, [compressed_file.close, failed_file.close, lambda: filesystem.du("/")]))
+    assert [isinstance(future.exception(), OSError) for future in futures] == [True] * 3
+    cluster.start()
+    with pytest.raises(OSError):
+        filesystem.end_transaction()
+    assert hlfs.Client(cluster.client_config).read_bytes("/result") == b"old"
+
+
+def test_fsspec_find_raises_the_error_of_a_subdirectory(filesystem, directory, monkeypatch):
+    def list_directory(path, list_reachable_directory=filesystem.client.listdir_stat):
+        if path != directory:
+            raise OSError(errno.EHOSTUNREACH, "injected")
+        return list_reachable_directory(path)
+
+    filesystem.makedirs(f"{directory}/nested")
+    monkeypatch.setattr(filesystem.client, "listdir_stat", list_directory)
+    expect_errno(errno.EHOSTUNREACH, filesystem.find, directory)
+
+
+def test_fsspec_pipe_works_after_the_main_thread(shared_cluster, client, directory):
+    program = """import atexit, sys, hlfs.filesystem
+atexit.register(hlfs.filesystem.HlfsFileSystem(sys.argv[1]).pipe, {sys.argv[2]: b"data"})"""
+    subprocess.run([sys.executable, "-B", "-c", program, shared_cluster.client_config, f"{directory}/file"],
+                   env={"PYTHONPATH": pathlib.Path(hlfs.__file__).parents[1]}, check=True)
+    assert client.read_bytes(f"{directory}/file") == b"data"

@@ -1,0 +1,9 @@
+# fsspec reads another file for a name with brackets
+Status: fixed
+
+- **Found by:** a tester model, in 0.1.0.
+- **Symptom:** `cat`, `copy` and `get` of `sample[1].txt` delivered `sample1.txt`.
+- **Cause:** The inherited `expand_path` takes every such name as a pattern.
+- **Fix:** hlfs's own `expand_path` looks the name up first.
+- **Test:** `test_python.py::test_fsspec_existing_name_is_no_pattern`.
+- **Cost:** One lookup for each pattern.
