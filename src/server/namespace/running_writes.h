@@ -26,7 +26,21 @@ class RunningWrites {
     return entry == writes_.end() ? nullptr : &entry->second;
   }
 
+  // The other writes of the file wait until the guard is destroyed. The file must have no reservation.
+  ScopeGuard reserve_file(FileId file_id) {
+    return ScopeGuard([this, entry = reservations_.try_emplace(file_id).first] {
+      entry->second.notify_all();
+      reservations_.erase(entry);
+    });
+  }
+  // Returns null unless the file is reserved. The result is notified when that reservation ends.
+  Notifier* find_reservation(FileId file_id) {
+    const auto entry = reservations_.find(file_id);
+    return entry == reservations_.end() ? nullptr : &entry->second;
+  }
+
  private:
+  std::map<FileId, Notifier> reservations_;
   std::multimap<std::pair<FileId, uint64_t>, Notifier> writes_;
 };
 

@@ -88,6 +88,7 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
   std::optional<MaskedWrite> masked_write;
   if (!message.byte_mask().empty()) masked_write.emplace(message, data);
   std::vector<StoredData> pieces;  // One for each block that the write touches.
+  std::optional<ScopeGuard> reservation;
   ScopeGuard registration;
   if (!message.is_append() && !data.empty()) {
     registration = shard.running_writes.add_write(FileId{message.file_id()}, message.offset() + data.size());
@@ -97,6 +98,10 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
     HLFS_CO_TRY_ASSIGN(Inode inode,
                        co_await wait_for_file(shard, request, FileId{message.file_id()}, message.requires_lock()));
     HLFS_CO_TRY(check_regular_file(inode));
+    if (Notifier* const released = reservation ? nullptr : shard.running_writes.find_reservation(inode.get_id())) {
+      co_await released->wait();
+      continue;
+    }
     uint64_t offset = message.is_append() ? inode.get_attributes().size() : message.offset();
     HLFS_CO_TRY(validate_write(offset, data.size()));
     if (data.empty()) {
@@ -120,6 +125,8 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
     const size_t first_length = std::min<size_t>(data.size(), kBlockBytes - offset % kBlockBytes);
     if (pieces.empty() || pieces.front().extent.length() != first_length) {
       HLFS_CO_TRY(check_free_space(shard));
+      // Another write has moved the block boundary within this append, and could do so during every upload.
+      if (!pieces.empty() && !reservation) reservation = shard.running_writes.reserve_file(inode.get_id());
       pieces.clear();
       for (const Buffer& piece : {data.get_slice(0, first_length), data.get_slice(first_length)}) {
         if (piece.empty()) continue;
