@@ -9,8 +9,6 @@
 namespace hlfs {
 namespace {
 
-constexpr int kMaximumLockCount = 8192;
-
 // Returns nothing if the client has no lock.
 std::optional<Timestamp> find_start_time(const proto::FileLocks& locks, uint64_t client_id) {
   const auto lock = std::ranges::find(locks.locks(), client_id, &proto::FileLock::client_id);
@@ -31,11 +29,19 @@ proto::FileLocks change_lock(const proto::FileLocks& locks, const proto::ShardRe
   return result;
 }
 
-Status commit_lock(Request& request, const std::string& key, const proto::FileLocks& held) {
-  const proto::FileLocks locks = change_lock(held, request.message);
-  if (locks.locks_size() > kMaximumLockCount) {
-    return make_error(ErrorCode::kNoSpace, "a file can have {} locks", kMaximumLockCount);
+void erase_locks(proto::FileLocks& locks, const auto& predicate) {
+  auto& held_locks = *locks.mutable_locks();
+  held_locks.erase(std::remove_if(held_locks.begin(), held_locks.end(), predicate), held_locks.end());
+}
+
+Status commit_lock(NamespaceShard& shard, Request& request, const std::string& key, const proto::FileLocks& held) {
+  const FileId file_id{request.message.change_lock().file_id()};
+  const int limit = shard.options.maximum_lock_count;
+  proto::FileLocks locks = change_lock(held, request.message);
+  if (locks.locks_size() > limit) {
+    erase_locks(locks, [&](const proto::FileLock& lock) { return !shard.handles.is_alive(file_id, lock.client_id()); });
   }
+  if (locks.locks_size() > limit) return make_error(ErrorCode::kNoSpace, "a file can have {} locks", limit);
   request.reply.mutable_change_lock()->set_is_shared_memory(locks.was_shared_memory());
   locks.ByteSizeLong() == 0 ? request.rows.erase(key) : request.rows.put(key, locks);
   request.propose_outcome();
@@ -86,13 +92,11 @@ void FileLockService::prune_waiters() {
 
 std::optional<LockConflict> FileLockService::find_live_conflict(FileId file_id, proto::FileLocks& locks,
                                                                 const proto::FileLock& requested) {
-  auto& held_locks = *locks.mutable_locks();
   while (true) {
     std::optional<LockConflict> conflict = find_conflict(locks, requested);
     if (!conflict || shard_.handles.is_alive(file_id, conflict->lock.client_id())) return conflict;
     count_event<"file_lock.timed_out">();
-    const auto is_lost = [&](const proto::FileLock& held) { return held.client_id() == conflict->lock.client_id(); };
-    held_locks.erase(std::remove_if(held_locks.begin(), held_locks.end(), is_lost), held_locks.end());
+    erase_locks(locks, [&](const proto::FileLock& held) { return held.client_id() == conflict->lock.client_id(); });
   }
 }
 
@@ -132,7 +136,7 @@ Task<Status> FileLockService::handle_change_lock(Request& request) {
       if (message.is_test()) co_return Status{};
       *request.reply.mutable_attributes() = inode.get_attributes();
       end_wait();
-      co_return commit_lock(request, key, locks);
+      co_return commit_lock(shard_, request, key, locks);
     }
     if (now < deadline) {
       co_await wait_with_timeout(shard_.runtime, waiters->changed, deadline - now);
@@ -157,6 +161,7 @@ Task<Status> FileLockService::handle_change_lock(Request& request) {
 Task<Status> FileLockService::handle_renew_handle(Request& request) {
   const proto::RenewHandle& message = request.message.renew_handle();
   const FileId file_id{message.file_id()};
+  const ScopeGuard suspension = shard_.handles.suspend_timeout(file_id, request.message.client_id());
   HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_readable_inode(shard_, request.rows, file_id));
   shard_.handles.renew(file_id, request.message.client_id(), request.call.get_channel());
   if (message.subscribes()) {

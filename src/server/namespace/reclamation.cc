@@ -55,7 +55,7 @@ Reclaimer::Reclaimer(NamespaceShard& shard)
       orphans_(shard, {.queue = Queue::kOrphan,
                        .concurrency = orphan_concurrency_,
                        .process = [this](QueueItem item) { return delete_orphan(item); },
-                       .item_delay = shard.options.handle_timeout}),
+                       .item_delay = shard.handles.get_timeout()}),
       residues_(shard, {.queue = Queue::kResidue,
                         .concurrency = residue_concurrency_,
                         .process = [this](QueueItem item) { return delete_residue(item.file_id); },

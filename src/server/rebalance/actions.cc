@@ -210,6 +210,7 @@ void RebalanceActions::apply_install(const proto::Action::InstallInode& action, 
   Inode inode(action.inode());
   inode.row.set_arrival_index(rows.get_next_index());
   inode.save(rows);
+  shard_.handles.record_arrival(file_id);
   rows.enqueue(Queue::kRepair, {inode.row.arrival_index(), file_id});
   if (action.is_layout_move()) {
     update_shard_state(rows,

@@ -24,9 +24,22 @@ HandleTable::~HandleTable() {
   for (const auto& [key, subscriber] : subscribers_) notify_subscriber(key.first, subscriber);
 }
 
-HandleTable::Handle& HandleTable::get_handle(const Key& key) {
+void HandleTable::schedule_pruning() {
   if (!pruning_timer_.is_running()) pruning_timer_.start(kRetentionFactor * timeout_, [this] { prune_handles(); });
-  return handles_.try_emplace(key, Handle{.expiry = runtime_.get_time() + timeout_}).first->second;
+}
+
+HandleTable::Handle& HandleTable::get_handle(const Key& key) {
+  schedule_pruning();
+  return handles_.try_emplace(key, Handle{.expiry = start_time_ + timeout_}).first->second;
+}
+
+ScopeGuard HandleTable::suspend_timeout(FileId file_id, uint64_t client_id) {
+  return ScopeGuard([this, entry = waiting_renewals_.emplace(file_id, client_id)] { waiting_renewals_.erase(entry); });
+}
+
+void HandleTable::record_arrival(FileId file_id) {
+  schedule_pruning();
+  arrival_times_[file_id] = runtime_.get_time();
 }
 
 void HandleTable::renew(FileId file_id, uint64_t client_id, const ChannelHandle& channel) {
@@ -34,7 +47,10 @@ void HandleTable::renew(FileId file_id, uint64_t client_id, const ChannelHandle&
 }
 
 bool HandleTable::is_alive(FileId file_id, uint64_t client_id) {
-  return get_handle({file_id, client_id}).expiry > runtime_.get_time();
+  const Instant now = runtime_.get_time();
+  const auto arrival = arrival_times_.find(file_id);
+  return get_handle({file_id, client_id}).expiry > now || waiting_renewals_.contains({file_id, client_id}) ||
+         (arrival != arrival_times_.end() && arrival->second + timeout_ > now);
 }
 
 bool HandleTable::is_open(FileId file_id) {
@@ -89,6 +105,7 @@ Task<> HandleTable::wait_for_closes(FileId file_id, uint64_t client_id) {
 void HandleTable::prune_handles() {
   const Instant limit = runtime_.get_time() - kRetentionFactor * timeout_;
   std::erase_if(handles_, [limit](const auto& item) { return item.second.expiry < limit; });
+  std::erase_if(arrival_times_, [limit](const auto& item) { return item.second < limit; });
   std::erase_if(subscribers_, [this](const auto& item) { return !handles_.contains(item.first); });
 }
 

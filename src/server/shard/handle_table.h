@@ -3,10 +3,12 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <utility>
 
 #include "common/ids.h"
 #include "rpc/rpc.h"
+#include "runtime/synchronization.h"
 
 namespace hlfs {
 
@@ -14,13 +16,20 @@ namespace hlfs {
 // timeout of a lock starts again.
 class HandleTable {
  public:
-  HandleTable(Runtime& runtime, RpcEndpoint& rpc, Duration timeout)
-      : runtime_(runtime), rpc_(rpc), timeout_(timeout), pruning_timer_(runtime) {}
+  // A handle survives an outage of `outage_limit`. Its timeout also covers the renewal interval before the outage, and
+  // the reconnection after it.
+  HandleTable(Runtime& runtime, RpcEndpoint& rpc, Duration outage_limit)
+      : runtime_(runtime), rpc_(rpc), timeout_(outage_limit + outage_limit / 2), pruning_timer_(runtime) {}
   // Notifies all subscribers, so that they subscribe at the next leader.
   ~HandleTable();
 
+  Duration get_timeout() const { return timeout_; }
   void renew(FileId file_id, uint64_t client_id, const ChannelHandle& channel);
-  // Starts the timeout of a client that is not known yet.
+  // Keeps the client's locks while its renewal waits for the file. The guard must not outlive this object.
+  ScopeGuard suspend_timeout(FileId file_id, uint64_t client_id);
+  // Call when a move has brought the file to this shard.
+  void record_arrival(FileId file_id);
+  // The timeout of a client that has not renewed yet starts with this leader's term, or with the file's arrival.
   bool is_alive(FileId file_id, uint64_t client_id);
   bool is_open(FileId file_id);
   // Also notifies the subscribers, who follow the file to its next home.
@@ -42,16 +51,20 @@ class HandleTable {
     std::weak_ptr<Channel> channel;
   };
 
-  // A handle is kept this many timeouts after its expiry, so that a waiter for a dead client's lock finds it.
+  // A handle is kept this many timeouts after its expiry, so that a client that returns still has its subscription.
   static constexpr int kRetentionFactor = 4;
 
   Handle& get_handle(const Key& key);
+  void schedule_pruning();
   void notify_subscriber(FileId file_id, const std::weak_ptr<Channel>& subscriber);
   void prune_handles();
 
   Runtime& runtime_;
   RpcEndpoint& rpc_;
   Duration timeout_;
+  Instant start_time_ = runtime_.get_time();
+  std::map<FileId, Instant> arrival_times_;
+  std::multiset<Key> waiting_renewals_;
   std::map<Key, Handle> handles_;
   std::map<Key, std::weak_ptr<Channel>> subscribers_;
   Timer pruning_timer_;

@@ -13,8 +13,9 @@ namespace hlfs {
 // Every server of a cluster must use the same values. Tests shrink them to reach rare paths.
 struct ShardOptions {
   Duration directory_lease_duration = 2s;
-  // A file without names, and a client's file locks, last this long after the last RenewHandle.
+  // A file without names, and a client's file locks, survive an outage of this duration; see HandleTable.
   Duration handle_timeout = 10s;
+  int maximum_lock_count = 8192;  // Of one file.
   Duration listing_timeout = 5min;
   // A file that a rename or an unlink misplaced waits this long, so that short-lived files never move.
   Duration move_delay = 10s;
