@@ -6,6 +6,7 @@ namespace hlfs {
 namespace {
 
 constexpr Duration kUnlockRetryInterval = 1s;
+constexpr Duration kCancellationPollInterval = 100ms;
 
 ShardCall make_lock_call(Session& session, FileId file_id, const FileLock& lock, Delivery delivery) {
   ShardCall call = session.make_call(delivery);
@@ -41,7 +42,7 @@ Failure FileState::make_lock_lost_error() const {
                     file_id_);
 }
 
-Task<Status> FileState::acquire_lock(FileLock lock, uint64_t handle_id, bool may_wait) {
+Task<Status> FileState::acquire_lock(const FileLock& lock, uint64_t handle_id, bool may_wait) {
   // Beside another owner's grant, this request would keep an outdated `requires_lock` for as long as it is repeated.
   const ScopeGuard guard = co_await lock_request_mutex_.acquire();
   while (true) {
@@ -62,8 +63,17 @@ Task<Status> FileState::acquire_lock(FileLock lock, uint64_t handle_id, bool may
     call.request.mutable_change_lock()->set_requires_lock(locks_.holds_lock());
     call.request.mutable_change_lock()->set_may_wait(may_wait);
     locks_.record_request(lock, handle_id);
+    requested_lock_ = &lock;
+    const ScopeGuard end_request([this] {
+      requested_lock_ = nullptr;
+      lock_request_finished_.notify_all();
+    });
+    const Instant request_time = session_.get_runtime().get_time();
     const ShardResult reply = co_await table_.fence_.call_home(file_id_, call);
     if (reply) {
+      const Status confirmation = co_await confirm_grant(request_time);
+      if (has_error(confirmation, ErrorCode::kLockLost)) continue;
+      HLFS_CO_TRY(confirmation.map_error(mark_partial_effect));
       locks_.record_lock(lock, handle_id);
       is_shared_memory_ = reply->change_lock().is_shared_memory();
       observe_attributes(reply->attributes());
@@ -72,6 +82,55 @@ Task<Status> FileState::acquire_lock(FileLock lock, uint64_t handle_id, bool may
     if (reply.error().code != ErrorCode::kLockLost) co_return Failure(reply.error());
     if (unlock_count == locks_.get_unlock_count()) mark_locks_lost();
   }
+}
+
+// A grant can expire before its reply arrives. Fails with kLockLost unless the client has recently had its locks.
+Task<Status> FileState::confirm_grant(Instant request_time) {
+  Runtime& runtime = session_.get_runtime();
+  RestartLimit restarts(session_);
+  const Error cause{ErrorCode::kTimeout};
+  while (runtime.get_time() - request_time > 2 * session_.get_options().handle_renewal_interval) {
+    HLFS_CO_TRY(co_await restarts.wait_for_restart(cause));
+    request_time = runtime.get_time();
+    ShardCall call = session_.make_call();
+    call.request.mutable_renew_handle()->set_file_id(file_id_);
+    HLFS_CO_TRY_ASSIGN(const proto::ShardReply reply, co_await session_.get_router().call_home(file_id_, call));
+    if (!reply.renew_handle().holds_lock()) co_return make_lock_lost_error();
+  }
+  co_return Status();
+}
+
+Task<Status> FileState::repeat_lock_request(const FileLock& lock, uint64_t handle_id) {
+  while (true) {
+    const Status status = co_await acquire_lock(lock, handle_id, /*may_wait=*/true);
+    if (!has_error(status, ErrorCode::kWouldBlock)) co_return status;
+    if (lock.is_flock && locks_.is_conversion(lock)) {
+      // As flock(2) does. Two holders that convert their shared locks would otherwise wait for each other.
+      HLFS_CO_TRY(co_await release_lock({.mode = proto::LOCK_MODE_UNLOCKED, .owner = lock.owner, .is_flock = true}));
+    }
+    // Unlike a waiting acquisition, this delays no other owner's request.
+    HLFS_CO_TRY(co_await find_conflicting_lock(lock, /*may_wait=*/true));
+  }
+}
+
+Task<Status> FileState::wait_for_lock(FileLock lock, uint64_t handle_id, std::function<bool()> is_canceled) {
+  // After an abandoned conversion to a shared lock, the owner would rely on an exclusive lock that it may not have.
+  const bool may_weaken_lock = lock.mode == proto::LOCK_MODE_SHARED && locks_.is_conversion(lock);
+  std::optional<Status> status;
+  Notifier finished;
+  TaskScope scope;
+  if (!is_canceled()) scope.spawn(store_result(repeat_lock_request(lock, handle_id), status, &finished));
+  while (!status && !scope.empty()) {
+    co_await wait_with_timeout(session_.get_runtime(), finished, kCancellationPollInterval);
+    const bool is_in_flight = requested_lock_ == &lock;
+    if (status || (is_in_flight && may_weaken_lock) || !is_canceled()) continue;
+    scope.cancel_all();
+    if (!is_in_flight) break;
+    for (const FileLock& unlock : locks_.list_unheld_ranges(lock)) start_unlock(unlock);
+  }
+  if (status) co_return *status;
+  co_await cancel_wait(lock);
+  co_return make_error(ErrorCode::kCanceled);
 }
 
 Task<> FileState::cancel_wait(FileLock lock) {
@@ -83,22 +142,32 @@ Task<> FileState::cancel_wait(FileLock lock) {
 
 Task<Status> FileState::release_lock(FileLock lock) {
   if (!locks_.knows_owner(lock)) co_return Status();
-  // Writes that are buffered from here on do not rely on this range, and all earlier ones finish before the unlock.
-  locks_.remove_range(lock);
-  const Future<Status> result;
-  table_.background_tasks_.spawn(send_unlock(shared_from_this(), lock, result));
-  co_return co_await result.take_value();
+  co_return co_await start_unlock(lock).take_value();
+}
+
+Future<Status> FileState::start_unlock(const FileLock& lock, std::optional<uint64_t> handle_id) {
+  Future<Status> result;
+  table_.background_tasks_.spawn(send_unlock(shared_from_this(), lock, handle_id, result));
+  return result;
 }
 
 // Continues after a timeout, because the client's renewals would keep a lock that no owner is left to release.
-Task<> FileState::send_unlock(std::shared_ptr<FileState> /*self*/, FileLock lock, Future<Status> first_result) {
+Task<> FileState::send_unlock(std::shared_ptr<FileState> /*self*/, FileLock lock, std::optional<uint64_t> handle_id,
+                              Future<Status> first_result) {
+  // The home and `locks_` must apply the requests of one owner in the same order.
+  while (requested_lock_ && requested_lock_->owner == lock.owner && requested_lock_->is_flock == lock.is_flock) {
+    co_await lock_request_finished_.wait();
+  }
+  if (handle_id && locks_.find_handle_id(lock) != handle_id) co_return first_result.set_value({});
+  // Writes that are buffered from here on do not rely on this range, and all earlier ones finish before the unlock.
+  locks_.remove_range(lock);
   ++pending_unlock_count_;
   co_await wait_for_changes();
   while (true) {
     ShardCall call = make_lock_call(session_, file_id_, lock, Delivery::kExactlyOnce);
     const ShardResult reply = co_await table_.fence_.call_home(file_id_, call);
     if (reply || reply.error().code == ErrorCode::kFileDeleted) break;
-    first_result.set_value(Failure(reply.error()));
+    first_result.set_value(Failure(mark_partial_effect(reply.error())));
     if (is_permanent(reply.error().code)) break;
     co_await sleep_for(session_.get_runtime(), kUnlockRetryInterval);
   }
@@ -109,7 +178,9 @@ Task<> FileState::send_unlock(std::shared_ptr<FileState> /*self*/, FileLock lock
 }
 
 Task<Status> FileState::release_handle_locks(uint64_t handle_id) {
-  for (const FileLock& unlock : locks_.list_unlocks(handle_id)) HLFS_CO_TRY(co_await release_lock(unlock));
+  std::vector<Future<Status>> results;
+  for (const FileLock& unlock : locks_.list_unlocks(handle_id)) results.push_back(start_unlock(unlock, handle_id));
+  for (const Future<Status>& result : results) HLFS_CO_TRY(co_await result.take_value());
   co_return Status();
 }
 

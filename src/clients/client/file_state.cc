@@ -126,8 +126,10 @@ Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data
   }
   // The kernel divides a large write. The parts of an append or an overwrite should reach the home together.
   const bool extends_file = offset && *offset >= attributes_.size();
+  uint64_t error_count = error_count_;
   while (!data.empty()) {
     co_await wait_for_buffer_space();
+    HLFS_CO_TRY(take_error_since(error_count));
     if (locks_.is_lost()) co_return make_lock_lost_error();
     table_.buffered_bytes_ -= writes_.get_byte_count();
     const Timestamp time = session_.get_router().get_clock().generate_local_timestamp();
@@ -220,9 +222,8 @@ Task<ShardResult> FileState::call_write(const PendingWrite& write, bool has_pred
 
 // Consecutive writes extend the file in order. Otherwise a reader, or a crash of this client, would expose a hole.
 Task<ShardResult> FileState::write_in_order(const PendingWrite& write) {
-  const uint64_t initial_error_count = error_count_;
   bool may_overlap = true;
-  while (write.offset > attributes_.size() && error_count_ == initial_error_count) {
+  while (write.offset > attributes_.size() && write.sequence > failed_sequence_) {
     const PendingWrite* const predecessor = writes_.find_predecessor(write);
     if (predecessor == nullptr) break;
     if (!may_overlap || !streamed_sequences_.contains(predecessor->sequence)) {
@@ -234,7 +235,7 @@ Task<ShardResult> FileState::write_in_order(const PendingWrite& write) {
     count_event<"client.write_repeated_after_predecessor">();
     may_overlap = false;
   }
-  if (error_count_ != initial_error_count) co_return Failure(last_error_.value());
+  if (write.sequence <= failed_sequence_) co_return Failure(last_error_.value());
   co_return co_await call_write(write, /*has_predecessor=*/false);
 }
 
@@ -249,14 +250,22 @@ Task<> FileState::send_write(std::shared_ptr<FileState> /*self*/, const PendingW
   } else {
     count_event<"client.buffered_write_failed">();
     if (reply.error().code == ErrorCode::kLockLost) mark_locks_lost();
-    last_error_ = reply.error();
+    // The call that reports the error also covers the writes that have succeeded.
+    last_error_ = mark_partial_effect(reply.error());
     ++error_count_;
+    if (write.sequence > failed_sequence_) fail_buffered_writes();
   }
   table_.buffered_bytes_ -= write.get_size();
   writes_.remove_write(write.sequence);
   write_advanced_.notify_all();
   table_.write_finished_.notify_all();
   send_sealed_writes();
+}
+
+// Each unsent write would otherwise follow a gap, and wait for a timeout of its own.
+void FileState::fail_buffered_writes() {
+  failed_sequence_ = writes_.get_last_sequence();
+  writes_.seal_writes();
 }
 
 Task<> FileState::wait_for_writes() {

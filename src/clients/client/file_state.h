@@ -48,12 +48,15 @@ class FileState : public std::enable_shared_from_this<FileState> {
   uint64_t get_error_count() const { return error_count_; }
   // Returns the latest write error if there are more than `reported_count`, which it updates.
   Status take_error_since(uint64_t& reported_count) const;
+  // Returns the latest write error, unless an earlier call has returned it.
+  Status take_unreported_error() { return take_error_since(reported_error_count_); }
 
   const HeldLocks& get_locks() const { return locks_; }
   bool is_shared_memory() const { return is_shared_memory_; }
   // With `may_wait`, a conflict adds the request to the home's queue, until a grant or cancel_wait().
-  Task<Status> acquire_lock(FileLock lock, uint64_t handle_id, bool may_wait);
-  Task<> cancel_wait(FileLock lock);
+  Task<Status> acquire_lock(const FileLock& lock, uint64_t handle_id, bool may_wait);
+  // After a cancellation, the ranges that an unanswered request may have locked are released in the background.
+  Task<Status> wait_for_lock(FileLock lock, uint64_t handle_id, std::function<bool()> is_canceled);
   Task<Status> release_lock(FileLock lock);
   Task<Status> release_handle_locks(uint64_t handle_id);
   // With `may_wait`, the home waits for up to a second before it reports a conflict.
@@ -78,7 +81,14 @@ class FileState : public std::enable_shared_from_this<FileState> {
   void schedule_renewal();
   Task<> renew_handle(std::shared_ptr<FileState> self);
   Task<> wait_for_changes();
-  Task<> send_unlock(std::shared_ptr<FileState> self, FileLock lock, Future<Status> first_result);
+  void fail_buffered_writes();
+  Task<Status> confirm_grant(Instant request_time);
+  Task<Status> repeat_lock_request(const FileLock& lock, uint64_t handle_id);
+  Task<> cancel_wait(FileLock lock);
+  // With `handle_id`, only if the owner has last locked through that handle. The result is that of the first attempt.
+  Future<Status> start_unlock(const FileLock& lock, std::optional<uint64_t> handle_id = {});
+  Task<> send_unlock(std::shared_ptr<FileState> self, FileLock lock, std::optional<uint64_t> handle_id,
+                     Future<Status> first_result);
   void mark_locks_lost();
   Failure make_lock_lost_error() const;
 
@@ -93,12 +103,16 @@ class FileState : public std::enable_shared_from_this<FileState> {
   std::optional<LaterChanges> later_changes_;
   size_t sent_write_count_ = 0;
   std::set<uint64_t>
-      streamed_sequences_;   // Of the writes in flight on the bulk lane, which start in order at the home.
-  Notifier write_advanced_;  // A write has finished, or was added to streamed_sequences_.
+      streamed_sequences_;        // Of the writes in flight on the bulk lane, which start in order at the home.
+  Notifier write_advanced_;       // A write has finished, or was added to streamed_sequences_.
+  uint64_t failed_sequence_ = 0;  // The writes up to this one are no longer sent.
   uint64_t error_count_ = 0;
+  uint64_t reported_error_count_ = 0;
   std::optional<Error> last_error_;
   HeldLocks locks_;
   Semaphore lock_request_mutex_{1};
+  const FileLock* requested_lock_ = nullptr;  // The argument of the acquire_lock() whose request is in flight.
+  Notifier lock_request_finished_;
   size_t pending_unlock_count_ = 0;
   Notifier unlock_finished_;
   bool is_shared_memory_ = false;

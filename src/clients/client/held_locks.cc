@@ -53,4 +53,34 @@ std::vector<FileLock> HeldLocks::list_unlocks(uint64_t handle_id) const {
   return unlocks;
 }
 
+std::span<const HeldLocks::Range> HeldLocks::get_ranges(const FileLock& lock) const {
+  const auto found = owners_.find({lock.owner, lock.is_flock});
+  if (found == owners_.end()) return {};
+  return found->second.ranges;
+}
+
+std::vector<FileLock> HeldLocks::list_unheld_ranges(const FileLock& lock) const {
+  std::vector<Range> ranges{{lock.first_offset, lock.last_offset}};
+  for (const Range& held : get_ranges(lock)) {
+    subtract_range(ranges, {.first_offset = held.first_offset, .last_offset = held.last_offset});
+  }
+  std::vector<FileLock> unlocks;
+  unlocks.reserve(ranges.size());
+  for (const Range& range : ranges) {
+    unlocks.push_back({proto::LOCK_MODE_UNLOCKED, lock.owner, lock.is_flock, range.first_offset, range.last_offset});
+  }
+  return unlocks;
+}
+
+bool HeldLocks::is_conversion(const FileLock& lock) const {
+  return std::ranges::any_of(get_ranges(lock), [&](const Range& held) {
+    return held.first_offset <= lock.last_offset && lock.first_offset <= held.last_offset;
+  });
+}
+
+std::optional<uint64_t> HeldLocks::find_handle_id(const FileLock& lock) const {
+  const auto found = owners_.find({lock.owner, lock.is_flock});
+  return found == owners_.end() ? std::nullopt : std::optional(found->second.handle_id);
+}
+
 }  // namespace hlfs

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -30,6 +32,12 @@ class HeldLocks {
   uint64_t get_unlock_count() const { return unlock_count_; }
   // Returns a whole-file unlock for each owner that last locked through `handle_id`.
   std::vector<FileLock> list_unlocks(uint64_t handle_id) const;
+  // Returns an unlock for each part of the range of `lock` that its owner does not hold.
+  std::vector<FileLock> list_unheld_ranges(const FileLock& lock) const;
+  // Whether the owner of `lock` holds a part of its range.
+  bool is_conversion(const FileLock& lock) const;
+  // Returns the handle through which the owner of `lock` last locked.
+  std::optional<uint64_t> find_handle_id(const FileLock& lock) const;
 
  private:
   struct Range {
@@ -42,6 +50,7 @@ class HeldLocks {
   };
 
   static void subtract_range(std::vector<Range>& ranges, const FileLock& lock);
+  std::span<const Range> get_ranges(const FileLock& lock) const;
 
   std::map<std::pair<uint64_t, bool>, Owner> owners_;  // By (owner, is_flock).
   bool is_lost_ = false;

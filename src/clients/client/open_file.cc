@@ -19,7 +19,10 @@ Status validate_lock(const FileLock& lock) {
 }  // namespace
 
 OpenFile::OpenFile(std::shared_ptr<FileState> file)
-    : file_(std::move(file)), handle_id_(file_->add_handle()), reported_error_count_(file_->get_error_count()) {}
+    : file_(std::move(file)),
+      handle_id_(file_->add_handle()),
+      reported_error_count_(file_->get_error_count()),
+      flushed_error_count_(reported_error_count_) {}
 
 OpenFile::~OpenFile() { file_->remove_handle(handle_id_); }
 
@@ -63,34 +66,46 @@ Task<Result<BufferList>> OpenFile::read_buffers(uint64_t offset, size_t length) 
   return file_->read(offset, length, update_readahead(offset, length));
 }
 
-Task<Status> OpenFile::write(uint64_t offset, Buffer data) {
+Task<Status> OpenFile::buffer_write(std::optional<uint64_t> offset, Buffer data, std::string byte_mask) {
   HLFS_CO_TRY(take_write_error());
-  co_return co_await file_->buffer_write(offset, std::move(data));
+  has_written_ = true;
+  const Status status = co_await file_->buffer_write(offset, std::move(data), std::move(byte_mask));
+  if (!status) HLFS_CO_TRY(take_write_error());
+  co_return status;
 }
+
+Task<Status> OpenFile::write(uint64_t offset, Buffer data) { return buffer_write(offset, std::move(data), {}); }
 
 Task<Status> OpenFile::write_masked(uint64_t offset, Buffer data, std::string byte_mask) {
-  HLFS_CO_TRY(take_write_error());
-  co_return co_await file_->buffer_write(offset, std::move(data), std::move(byte_mask));
+  return buffer_write(offset, std::move(data), std::move(byte_mask));
 }
 
-Task<Status> OpenFile::append(Buffer data) {
-  HLFS_CO_TRY(take_write_error());
-  co_return co_await file_->buffer_write(std::nullopt, std::move(data));
-}
+Task<Status> OpenFile::append(Buffer data) { return buffer_write(std::nullopt, std::move(data), {}); }
 
 Task<Status> OpenFile::flush() {
+  const Status status = co_await flush_and_keep_error();
+  reported_error_count_ = flushed_error_count_ = file_->get_error_count();
+  const Status inherited_status = file_->take_unreported_error();
+  co_return status ? inherited_status : status;
+}
+
+Task<Status> OpenFile::flush_and_keep_error() {
+  // Concurrent flushes all report an error of the writes that they wait for.
+  uint64_t error_count = flushed_error_count_;
   co_await file_->wait_for_writes();
-  co_return take_write_error();
+  co_return file_->take_error_since(error_count);
 }
 
 Task<Status> OpenFile::close() {
-  const Status flush_status = co_await flush();
+  const Status flush_status = co_await flush_and_keep_error();
+  if (has_written_) std::ignore = file_->take_unreported_error();
   const Status unlock_status = co_await file_->release_handle_locks(handle_id_);
   co_return flush_status ? unlock_status : flush_status;
 }
 
 Task<Status> OpenFile::truncate(uint64_t size) {
-  HLFS_CO_TRY(co_await flush());
+  co_await file_->wait_for_writes();
+  HLFS_CO_TRY(take_write_error());
   ShardCall call = file_->get_session().make_call(Delivery::kExactlyOnce);
   proto::SetAttributes& request = *call.request.mutable_set_attributes();
   request.set_file_id(get_file_id());
@@ -102,7 +117,8 @@ Task<Status> OpenFile::truncate(uint64_t size) {
 }
 
 Task<Status> OpenFile::punch_hole(uint64_t offset, uint64_t length) {
-  HLFS_CO_TRY(co_await flush());
+  co_await file_->wait_for_writes();
+  HLFS_CO_TRY(take_write_error());
   ShardCall call = file_->get_session().make_call(Delivery::kExactlyOnce);
   proto::PunchHole& request = *call.request.mutable_punch_hole();
   request.set_file_id(get_file_id());
@@ -137,14 +153,8 @@ Task<Status> OpenFile::change_lock(FileLock lock) {
 Task<Status> OpenFile::wait_for_lock(FileLock lock, std::function<bool()> is_canceled) {
   if (lock.mode == proto::LOCK_MODE_UNLOCKED) co_return co_await change_lock(lock);
   HLFS_CO_TRY(validate_lock(lock));
-  while (!is_canceled || !is_canceled()) {
-    const Status status = co_await file_->acquire_lock(lock, handle_id_, /*may_wait=*/true);
-    if (!has_error(status, ErrorCode::kWouldBlock)) co_return status;
-    // Unlike a waiting acquisition, this delays no other owner's request.
-    HLFS_CO_TRY(co_await file_->find_conflicting_lock(lock, /*may_wait=*/true));
-  }
-  co_await file_->cancel_wait(lock);
-  co_return make_error(ErrorCode::kCanceled);
+  if (!is_canceled) is_canceled = [] { return false; };
+  co_return co_await file_->wait_for_lock(lock, handle_id_, std::move(is_canceled));
 }
 
 Task<Result<std::optional<FileLock>>> OpenFile::find_conflicting_lock(FileLock lock) {

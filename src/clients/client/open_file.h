@@ -39,6 +39,8 @@ class OpenFile {
   // Returns another handle of the file, without locks.
   std::unique_ptr<OpenFile> duplicate_handle() const;
   FileId get_file_id() const;
+  // Unique within the client.
+  uint64_t get_handle_id() const { return handle_id_; }
   // The newest attributes that this client has seen, with the size after its buffered writes. No round trip.
   Attributes get_cached_attributes() const;
   const ChangeTracker& get_changes() const;
@@ -61,8 +63,10 @@ class OpenFile {
   // Buffers `data` for the end of the file, whose offset the home assigns. Up to kTransferBlockBytes stay contiguous.
   Task<Status> append(Buffer data);
   // Returns once all earlier writes are durable and visible, or with the latest error of a write since the handle was
-  // opened or last reported one. This is also fsync.
+  // opened or last flushed, or of an earlier write if no flush or close has reported it. This is also fsync.
   Task<Status> flush();
+  // For a caller that may ignore the result. Reports no error from before the handle was opened.
+  Task<Status> flush_and_keep_error();
   // Flushes, and releases the locks that were last taken through this handle.
   Task<Status> close();
 
@@ -76,7 +80,7 @@ class OpenFile {
   // unlocked the whole file.
   Task<Status> change_lock(FileLock lock);
   // Waits out conflicts, in the order of arrival. Fails with kCanceled, without the lock, within about a second after
-  // `is_canceled` is true.
+  // `is_canceled` is true. A conversion of an flock that has to wait releases the lock first.
   Task<Status> wait_for_lock(FileLock lock, std::function<bool()> is_canceled = {});
   // F_GETLK: returns a lock that conflicts with `lock`.
   Task<Result<std::optional<FileLock>>> find_conflicting_lock(FileLock lock);
@@ -85,11 +89,14 @@ class OpenFile {
 
  private:
   Status take_write_error();
+  Task<Status> buffer_write(std::optional<uint64_t> offset, Buffer data, std::string byte_mask);
   uint64_t update_readahead(uint64_t offset, size_t length);
 
   std::shared_ptr<FileState> file_;
   uint64_t handle_id_;
-  uint64_t reported_error_count_;
+  uint64_t reported_error_count_;  // The file's error count when a change or a flush last checked it.
+  uint64_t flushed_error_count_;   // The same for a flush alone.
+  bool has_written_ = false;
   uint64_t next_read_offset_ = 0;
   uint64_t sequential_bytes_ = 0;
   uint64_t read_data_version_ = 0;

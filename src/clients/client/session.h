@@ -15,6 +15,12 @@ constexpr Lane select_lane(size_t payload_bytes) {
   return payload_bytes > kControlPayloadBytes ? Lane::kBulk : Lane::kControl;
 }
 
+// For a step of a call whose earlier steps may have taken effect. kUnreachable would promise that none has.
+inline Error mark_partial_effect(Error error) {
+  if (error.code == ErrorCode::kUnreachable) error.code = ErrorCode::kOutcomeUnknown;
+  return error;
+}
+
 // What every part of a client shares: its options and its route to the shards.
 class Session {
  public:

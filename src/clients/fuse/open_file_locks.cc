@@ -12,6 +12,8 @@ Task<Status> OpenFileTable::change_lock(FileHandle& handle, FileLock lock, std::
   OpenNode& open_node = handle.open_node;
   OpenFile& file = *handle.file;
   open_node.may_be_database = true;
+  // The kernel's owner is the address of its struct file, which the next open can reuse before the RELEASE arrives.
+  if (lock.is_flock) lock.owner = file.get_handle_id();
   while (open_node.closing_count != 0) co_await handle_closed_.wait();
   // A shared lock may replace an exclusive one.
   const bool may_convert = lock.mode == proto::LOCK_MODE_SHARED && file.holds_lock();
@@ -42,7 +44,8 @@ Task<Status> OpenFileTable::flush(FileHandle& handle, uint64_t lock_owner) {
   if (handle.file->holds_lock()) co_await flush_databases(handle);
   // The unlock waits for the writes, and continues if the caller is killed meanwhile.
   const Status released = co_await handle.file->release_locks(lock_owner, /*is_flock=*/false);
-  if (handle.is_writable()) HLFS_CO_TRY(co_await handle.file->flush());
+  // Nobody reads the result of the implicit close of an inherited descriptor.
+  if (handle.is_writable()) HLFS_CO_TRY(co_await handle.file->flush_and_keep_error());
   co_return released;
 }
 

@@ -155,10 +155,13 @@ Result<bool> try_flock(BlockingFile& file, int mode, uint64_t owner, bool may_wa
                       .owner = owner,
                       .is_flock = true,
                       .process_id = static_cast<uint32_t>(getpid())};
-  int attempt_count = 0;
-  const Status status =
-      may_wait ? file.wait_for_lock(lock, [&] { return ++attempt_count > 1; }) : file.change_lock(lock);
-  if (has_error(status, ErrorCode::kCanceled) || has_error(status, ErrorCode::kWouldBlock)) return false;
+  const auto deadline = std::chrono::steady_clock::now() + 1s;
+  Status status = may_wait
+                      ? file.wait_for_lock(lock, [deadline] { return std::chrono::steady_clock::now() > deadline; })
+                      : file.change_lock(lock);
+  // A grant can take longer than the deadline.
+  if (has_error(status, ErrorCode::kCanceled)) status = file.change_lock(lock);
+  if (has_error(status, ErrorCode::kWouldBlock)) return false;
   return status.map([] { return true; });
 }
 

@@ -1,0 +1,59 @@
+"""Which calls on a mount report that a buffered write has failed."""
+import errno
+import os
+import subprocess
+import tempfile
+from unittest import mock
+
+import pytest
+
+from fault_support import skip_unless_command_succeeds
+from local_cluster import create_local_cluster, wait_until
+from mount_support import MIB, expect_errno, requires_fuse
+
+pytestmark = requires_fuse
+
+
+def is_full(path):
+    try:
+        with open(path, "ab") as file:
+            file.write(b"x")
+    except OSError as error:
+        assert error.errno == errno.ENOSPC
+        return True
+    return False
+
+
+@pytest.fixture(scope="module")
+def full_mount(tmp_path_factory):
+    disk = tmp_path_factory.mktemp("disk")
+    skip_unless_command_succeeds("mount", "-t", "tmpfs", "-o", "size=512m", "tmpfs", disk)
+    try:
+        with mock.patch.object(tempfile, "tempdir", str(disk)), create_local_cluster(1, 1) as cluster:
+            for name in ("probe", "inherited", "reopened"):
+                (cluster.get_mount(0) / name).touch()
+            with open(disk / "filler", "wb") as filler:
+                usage = os.statvfs(disk)
+                os.posix_fallocate(filler.fileno(), 0, usage.f_bavail * usage.f_frsize - 20 * MIB)
+            wait_until(lambda: is_full(cluster.get_mount(0) / "probe"))
+            yield cluster.get_mount(0)
+    finally:
+        subprocess.run(["umount", "--lazy", disk], check=True)
+
+
+def test_child_process_does_not_consume_the_error(full_mount):
+    with open(full_mount / "inherited", "r+b", buffering=0) as file:
+        assert file.write(b"lost") == 4
+        subprocess.run(["true"], check=True)
+        expect_errno(errno.ENOSPC, os.close, os.dup(file.fileno()))
+        expect_errno(errno.ENOSPC, os.fsync, file)
+
+
+def test_fsync_of_a_later_descriptor_reports_the_error(full_mount):
+    descriptor = os.open(full_mount / "reopened", os.O_WRONLY)
+    try:
+        assert os.write(descriptor, b"lost") == 4
+        with open(full_mount / "reopened", "rb") as file:
+            expect_errno(errno.ENOSPC, os.fsync, file)
+    finally:
+        expect_errno(errno.ENOSPC, os.close, descriptor)
