@@ -12,7 +12,6 @@ import time
 
 import pytest
 
-from known_issues import expect_failure
 from mount_support import requires_fuse
 
 pytestmark = requires_fuse
@@ -141,8 +140,7 @@ def test_reader_of_a_growing_file_sees_no_zeros(directories, writer_index, inspe
 
     path = directories[0] / "file"
     path.write_bytes(b"x" * 100_000)
-    with expect_failure("growing-file-reads-zeros"):
-        run_processes([append_records], *[[read_records], [repeat_call, inspect_file, path]] * 2)
+    run_processes([append_records], *[[read_records], [repeat_call, inspect_file, path]] * 2)
 
 
 @pytest.mark.parametrize("writer_index", [0, 1])

@@ -40,7 +40,6 @@ struct FileHandle {
   Instant validated_at;  // When the file's size was last requested from its home.
   int access_mode = O_RDONLY;
   bool bypasses_page_cache = false;
-  bool has_read = false;
   bool keeps_page_cache = false;
   // Set until the first request on this handle proves that the open has dropped the pages of older versions.
   std::optional<uint64_t> unconfirmed_data_version;

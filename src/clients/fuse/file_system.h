@@ -32,7 +32,7 @@ class MountedFileSystem {
   NameLookup name_lookup_{state_};
   NameChanges name_changes_{state_};
   AttributeOperations attribute_operations_{state_};
-  OpenFileTable open_files_{state_.client, state_.kernel_cache, state_.nodes};
+  OpenFileTable open_files_{state_.client, state_.kernel_cache, state_.processes, state_.nodes};
   OpenOperations open_operations_{state_, name_lookup_, name_changes_, open_files_};
   TaskScope change_waits_;  // Of the client's hook, which may outlive this object.
 };

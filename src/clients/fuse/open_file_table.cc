@@ -12,12 +12,6 @@ namespace {
 
 // The kernel's __FMODE_EXEC: the open belongs to execve.
 constexpr int kExecuteFlag = 040;
-// Up to this size, reading past the page cache takes fewer requests than filling it.
-constexpr uint64_t kMaximumUncachedFileBytes = 16 << 10;
-// The first open of a file in this range bypasses the page cache if large reads are expected: each then takes one
-// request and one copy. The limit bounds the cost of small reads after a wrong prediction.
-constexpr uint64_t kMinimumStreamedFileBytes = 4 * ReadSizePredictor::kLargeReadBytes;
-constexpr uint64_t kMaximumStreamedFileBytes = 8 << 20;
 // The kernel cannot lower its size while an extending write waits for the page of a READ.
 constexpr uint64_t kMaximumFailedLoweringCount = 20;
 
@@ -38,10 +32,11 @@ int get_access_mask(int flags) {
   return is_for_writing(flags) || (flags & O_TRUNC) != 0 ? read_mask | W_OK : read_mask;
 }
 
-OpenFileTable::OpenFileTable(Client& client, KernelCache& kernel_cache, NodeTable& nodes, size_t page_base_bytes)
+OpenFileTable::OpenFileTable(Client& client, KernelCache& kernel_cache, ProcessInspector& processes, NodeTable& nodes,
+                             size_t page_base_bytes)
     : client_(client),
       kernel_cache_(kernel_cache),
-      page_context_{client.get_runtime(), kernel_cache, nodes, {page_base_bytes}} {
+      page_context_{client.get_runtime(), kernel_cache, processes, nodes, {page_base_bytes}} {
   client_.set_file_observer(this);
 }
 
@@ -58,17 +53,21 @@ void OpenFileTable::handle_foreign_change(FileId file_id) {
   open_node->size_updater.start_update();
 }
 
-Task<FileHandle*> OpenFileTable::open_handle(Node& node, std::unique_ptr<OpenFile> file, int flags) {
+Task<FileHandle*> OpenFileTable::open_handle(Node& node, std::unique_ptr<OpenFile> file, int flags,
+                                             uint32_t thread_id) {
   FileHandle* handle = add_handle(node, std::move(file), flags);
   const ScopeGuard on_cancel([this, &handle] {
     if (handle != nullptr) remove_handle(*handle);
   });
   co_await handle->open_node.size_updater.update_size();
+  // filemap_splice_read sends no request for a cached page.
+  if (!handle->bypasses_page_cache) handle->get_page_cache().get_readers().add_thread(thread_id, *handle);
   co_return std::exchange(handle, nullptr);
 }
 
 Task<Result<Attributes>> OpenFileTable::get_handle_attributes(uint32_t thread_id, FileHandle& handle) {
   confirm_page_cache(handle);
+  handle.get_page_cache().get_readers().add_thread(thread_id, handle);
   Attributes attributes = handle.file->get_cached_attributes();
   if (!is_size_recent(handle)) {
     const Instant request_time = get_time();
@@ -87,8 +86,6 @@ Task<Result<BufferList>> OpenFileTable::read(FileHandle& handle, uint64_t offset
   confirm_page_cache(handle);
   ++handle.open_node.started_read_count;
   const ScopeGuard on_end([&handle] { ++handle.open_node.finished_read_count; });
-  const uint64_t size = handle.file->get_cached_attributes().size();
-  if (!std::exchange(handle.has_read, true) && size >= kMinimumStreamedFileBytes) read_sizes_.record_first_read(length);
   if (mode == TransferMode::kDirect) co_return co_await read_content(handle, offset, length);
   PageCache& page_cache = handle.get_page_cache();
   page_cache.begin_read(thread_id, {offset, offset + length});
@@ -100,6 +97,7 @@ Task<Result<BufferList>> OpenFileTable::read(FileHandle& handle, uint64_t offset
     if (co_await size_updater.prepare_read({offset, offset + length}, offset + count_bytes(data))) {
       if (write_count && std::exchange(write_count, {}) != page_cache.get_write_count()) continue;
       page_cache.record_read({offset, offset + length}, data);
+      if (count_bytes(data) < length) page_cache.get_readers().add_thread(thread_id, handle);
       co_return data;
     }
     // The kernel repeats a failed readahead, and a program repeats a read after EINTR.
@@ -164,18 +162,12 @@ Task<Status> OpenFileTable::remove_privileges(const Caller& caller, OpenFile& fi
   co_return {};
 }
 
-bool OpenFileTable::should_bypass_page_cache(const Node& node, const Attributes& file, int flags) const {
+// A read past the page cache pins its buffer. If that is a mapping of another file, whose pages are dropped meanwhile,
+// the data is lost.
+bool OpenFileTable::should_bypass_page_cache(int flags) const {
   if ((flags & O_ACCMODE) == O_WRONLY) return true;
-  if (!are_uncached_reads_enabled_) return false;
   // The kernel would cache appended data at the offset that it assumes, but the home assigns the offset.
-  if ((flags & O_APPEND) != 0) return true;
-  if (is_for_writing(flags)) return false;
-  if (file.size() <= kMaximumUncachedFileBytes) return true;
-  const bool is_first_open =
-      !node.content.cached_version || node.content.cached_version->data_version != file.data_version();
-  return is_first_open && file.link_count() == 1 && get_access_mask(flags) == R_OK &&
-         read_sizes_.expects_large_reads() && file.size() >= kMinimumStreamedFileBytes &&
-         file.size() <= kMaximumStreamedFileBytes;
+  return are_uncached_reads_enabled_ && is_for_writing(flags) && (flags & O_APPEND) != 0;
 }
 
 FileHandle* OpenFileTable::add_handle(Node& node, std::unique_ptr<OpenFile> file, int flags) {
@@ -184,7 +176,7 @@ FileHandle* OpenFileTable::add_handle(Node& node, std::unique_ptr<OpenFile> file
   if (!open_node) open_node = std::make_unique<OpenNode>(page_context_, node, *file);
   HLFS_CHECK(&open_node->node == &node, "file_id={} is open through two nodes", node.file_id);
   auto handle = std::make_unique<FileHandle>(*open_node, std::move(file), get_time(), flags & O_ACCMODE);
-  handle->bypasses_page_cache = should_bypass_page_cache(node, attributes, flags);
+  handle->bypasses_page_cache = should_bypass_page_cache(flags);
   handle->get_page_cache().add_handle(handle->access_mode);
   ++node.content.handle_count;
   open_node->writer_count += handle->is_writable();

@@ -9,7 +9,6 @@
 #include "fuse/file_handle.h"
 #include "fuse/kernel_cache.h"
 #include "fuse/permissions.h"
-#include "fuse/read_size_predictor.h"
 
 namespace hlfs {
 
@@ -23,7 +22,8 @@ enum class TransferMode : uint8_t { kPageCache, kDirect };
 class OpenFileTable : private FileObserver {
  public:
   // `page_base_bytes` is the PageBases::Budget.
-  OpenFileTable(Client& client, KernelCache& kernel_cache, NodeTable& nodes, size_t page_base_bytes = 256 << 20);
+  OpenFileTable(Client& client, KernelCache& kernel_cache, ProcessInspector& processes, NodeTable& nodes,
+                size_t page_base_bytes = 256 << 20);
   ~OpenFileTable() override { client_.set_file_observer(nullptr); }
 
   // Call if the kernel can map files that were opened to bypass the page cache (Linux 6.6).
@@ -32,7 +32,7 @@ class OpenFileTable : private FileObserver {
   // Checks the caller's permission and applies O_TRUNC.
   Task<Status> prepare_existing_file(const Caller& caller, OpenFile& file, int flags);
   // Returns once the kernel has the size of `file`.
-  Task<FileHandle*> open_handle(Node& node, std::unique_ptr<OpenFile> file, int flags);
+  Task<FileHandle*> open_handle(Node& node, std::unique_ptr<OpenFile> file, int flags, uint32_t thread_id = 0);
   // For the kernel's check of the size at the end of the file. The result may be up to kSizeTimeout old.
   Task<Result<Attributes>> get_handle_attributes(uint32_t thread_id, FileHandle& handle);
   Task<Result<BufferList>> read(FileHandle& handle, uint64_t offset, size_t length,
@@ -68,14 +68,13 @@ class OpenFileTable : private FileObserver {
   void remove_handle(FileHandle& handle);
   Task<Result<BufferList>> read_content(FileHandle& handle, uint64_t offset, size_t length);
   Task<Status> remove_privileges(const Caller& caller, OpenFile& file);
-  bool should_bypass_page_cache(const Node& node, const Attributes& file, int flags) const;
+  bool should_bypass_page_cache(int flags) const;
   bool is_size_recent(const FileHandle& handle) { return get_time() < handle.validated_at + kSizeTimeout; }
   Instant get_time() { return client_.get_runtime().get_time(); }
 
   Client& client_;
   KernelCache& kernel_cache_;
   bool are_uncached_reads_enabled_ = false;
-  ReadSizePredictor read_sizes_;
   PageCache::Context page_context_;
   boost::unordered_flat_map<FileId, std::unique_ptr<OpenNode>> open_nodes_;
   boost::unordered_flat_map<FileHandle*, std::unique_ptr<FileHandle>> handles_;

@@ -38,7 +38,7 @@ Task<Result<FileHandle*>> OpenOperations::open_file(Caller caller, NodeId node_i
     HLFS_CO_TRY_ASSIGN(file, co_await mount_.client.open_file(node.file_id, expects_read));
   }
   HLFS_CO_TRY(co_await open_files_.prepare_existing_file(caller, *file, flags));
-  co_return co_await open_files_.open_handle(node, std::move(file), flags);
+  co_return co_await open_files_.open_handle(node, std::move(file), flags, caller.thread_id);
 }
 
 Task<Result<CreatedFile>> OpenOperations::create_file(Caller caller, NodeId parent_id, std::string name,
@@ -61,7 +61,7 @@ Task<Result<CreatedFile>> OpenOperations::create_file(Caller caller, NodeId pare
   }
   NodeEntry entry = mount_.add_entry(caller, parent, name, file->get_cached_attributes());
   Node& node = mount_.nodes.get_node(entry.node_id);
-  FileHandle* handle = co_await open_files_.open_handle(node, std::move(file), flags);
+  FileHandle* handle = co_await open_files_.open_handle(node, std::move(file), flags, caller.thread_id);
   entry.attributes.set_size(node.content.size_bounds.get_expected_range().minimum);
   co_return CreatedFile{std::move(entry), handle};
 }

@@ -6,6 +6,7 @@
 #include "client/open_file.h"
 #include "fuse/kernel_cache.h"
 #include "fuse/page_bases.h"
+#include "fuse/page_readers.h"
 #include "runtime/synchronization.h"
 
 namespace hlfs {
@@ -20,6 +21,7 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   struct Context {
     Runtime& runtime;
     KernelCache& kernel_cache;
+    ProcessInspector& processes;
     NodeTable& nodes;
     PageBases::Budget budget;
     TaskScope invalidations;
@@ -31,6 +33,7 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   void add_handle(int access_mode);
   void remove_handle(int access_mode);
   bool has_read_write_handle() const { return read_write_count_ != 0; }
+  PageReaders& get_readers() { return readers_; }
 
   // ---- Requests of the kernel ----
 
@@ -78,6 +81,7 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   uint64_t dropped_foreign_count_ = 0;
   Semaphore revalidation_mutex_{1};
   PageBases bases_{context_.budget};
+  PageReaders readers_{context_.runtime, context_.processes};
 };
 
 }  // namespace hlfs

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "event_loop/process_status.h"
 #include "fuse/node_table.h"
 #include "fuse/system_call.h"
 #include "runtime/task.h"
@@ -17,6 +18,13 @@ namespace hlfs {
 struct NodeReference {
   NodeId node_id = 0;
   ReferenceLevel level = ReferenceLevel::kHeld;
+};
+
+struct SchedulingState {
+  bool operator==(const SchedulingState&) const = default;
+
+  bool is_runnable = false;
+  uint64_t voluntary_switch_count = 0;
 };
 
 // A `thread_id` is that of a caller whose request has no reply yet.
@@ -40,6 +48,13 @@ class ProcessInspector {
   virtual Task<std::vector<std::vector<std::string>>> list_mount_points() = 0;
   // Returns the value of the sysctl fs.protected_`kind`.
   virtual int read_protection_level(std::string_view kind) = 0;
+
+  // ---- For any thread ----
+
+  // Returns nothing if the thread does not exist.
+  virtual std::optional<SchedulingState> read_scheduling_state(uint32_t thread_id) = 0;
+  // May wait for a FLUSH of the thread's process.
+  virtual Task<ProcessorTime> read_processor_time(uint32_t thread_id) = 0;
 };
 
 }  // namespace hlfs

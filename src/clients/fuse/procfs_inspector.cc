@@ -74,6 +74,17 @@ Task<SystemCall> ProcfsInspector::read_call(uint32_t thread_id) {
   co_return SystemCall();
 }
 
+std::optional<SchedulingState> ProcfsInspector::read_scheduling_state(uint32_t thread_id) {
+  const ProcessStatus status(thread_id);
+  const std::string switch_count(status.get_value("voluntary_ctxt_switches"));
+  if (switch_count.empty()) return std::nullopt;
+  return SchedulingState{status.get_value("State").starts_with('R'), std::stoull(switch_count)};
+}
+
+Task<ProcessorTime> ProcfsInspector::read_processor_time(uint32_t thread_id) {
+  return threads_.run([thread_id] { return hlfs::read_processor_time(thread_id); });
+}
+
 Task<std::optional<std::vector<std::string>>> ProcfsInspector::read_paths(uint32_t thread_id, SystemCall call) {
   return executor_.run([thread_id, call] { return read_path_arguments(thread_id, call); });
 }

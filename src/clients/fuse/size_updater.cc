@@ -60,6 +60,7 @@ Task<> SizeUpdater::prepare_extension(uint32_t thread_id, ByteRange range) {
       size < range.begin && file_->get_changes().get_foreign_count() != 0) {
     co_await page_cache_.drop_pages_unless_locked({size, size + 1});
   }
+  if (bounds_.get_expected_range().minimum < range.end) co_await page_cache_.get_readers().wait_for_threads(thread_id);
   bounds_.record_extension(thread_id, range.end);
 }
 
@@ -145,6 +146,7 @@ Task<> SizeUpdater::raise_size() {
     co_await page_cache_.drop_outdated_pages();
     // Drops the zeros beyond the former size, and makes the kernel discard the pending replies.
     co_await kernel_cache_.invalidate_pages(node_.id, bounds_.get_expected_range().minimum, 0);
+    co_await page_cache_.get_readers().wait_for_threads();
   }
   const ScopeGuard on_end([this] { confirm_raise(); });
   do {

@@ -1,6 +1,7 @@
 #include "event_loop/process_status.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <charconv>
 #include <csignal>
@@ -19,6 +20,7 @@ constexpr uint64_t kNonfatalSignals = to_mask(SIGCHLD) | to_mask(SIGCONT) | to_m
 constexpr uint64_t kSignaledExitFlags = 0x4 | 0x400;
 // The fields of /proc/PID/stat between the command's name and the flags.
 constexpr int kFieldsBeforeFlags = 6;
+constexpr int kFieldsBeforeUserTime = 11;
 
 std::string read_process_file(pid_t thread_id, std::string_view name) {
   std::string text;
@@ -26,12 +28,17 @@ std::string read_process_file(pid_t thread_id, std::string_view name) {
   return text;
 }
 
-// The signal is no longer pending while the thread closes its files.
-bool is_exiting_after_signal(pid_t thread_id) {
-  const std::string text = read_process_file(thread_id, "stat");
+std::istringstream read_stat_fields(pid_t thread_id, int skipped_count) {
+  const std::string text = read_process_file(thread_id, fmt::format("task/{}/stat", thread_id));
   std::istringstream fields(text.substr(text.rfind(')') + 1));
   std::string skipped_field;
-  for (int index = 0; index < kFieldsBeforeFlags; ++index) fields >> skipped_field;
+  for (int index = 0; index < skipped_count; ++index) fields >> skipped_field;
+  return fields;
+}
+
+// The signal is no longer pending while the thread closes its files.
+bool is_exiting_after_signal(pid_t thread_id) {
+  std::istringstream fields = read_stat_fields(thread_id, kFieldsBeforeFlags);
   uint64_t flags = 0;
   return fields >> flags && (flags & kSignaledExitFlags) == kSignaledExitFlags;
 }
@@ -61,6 +68,14 @@ uint64_t ProcessStatus::get_mask(std::string_view field) const {
   uint64_t mask = 0;
   std::from_chars(value.data(), value.data() + value.size(), mask, 16);
   return mask;
+}
+
+ProcessorTime read_processor_time(pid_t thread_id) {
+  int64_t user_ticks = 0;
+  int64_t system_ticks = 0;
+  read_stat_fields(thread_id, kFieldsBeforeUserTime) >> user_ticks >> system_ticks;
+  const Duration tick = Duration(1s) / sysconf(_SC_CLK_TCK);
+  return {user_ticks * tick, system_ticks * tick};
 }
 
 // complete_signal turns a fatal signal into SIGKILL only if it dumps no core and no other signal is pending.

@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "common/time.h"
+
 namespace hlfs {
 
 // One reading of /proc/`thread_id`/status. Every field is empty or 0 if the thread does not exist.
@@ -18,12 +20,19 @@ class ProcessStatus {
   std::vector<uint32_t> get_numbers(std::string_view field) const;
   // For fields with a hexadecimal number, such as "CapEff".
   uint64_t get_mask(std::string_view field) const;
-
- private:
   std::string_view get_value(std::string_view field) const;
 
+ private:
   std::string text_;
 };
+
+struct ProcessorTime {
+  Duration user{};
+  Duration system{};
+};
+
+// Returns zeros if the thread does not exist. Blocks while its process closes files in execve.
+ProcessorTime read_processor_time(pid_t thread_id);
 
 // Whether a signal is terminating the thread's process, or will do so as soon as the thread leaves the kernel. False if
 // the thread does not exist.

@@ -22,7 +22,11 @@ class FakeProcessInspector final : public ProcessInspector {
   Task<std::vector<NodeReference>> list_all_references() override { co_return references; }
   Task<std::vector<std::vector<std::string>>> list_mount_points() override { co_return mount_points; }
   int read_protection_level(std::string_view) override { return protection_level; }
+  std::optional<SchedulingState> read_scheduling_state(uint32_t) override { return scheduling_state; }
+  Task<ProcessorTime> read_processor_time(uint32_t) override { co_return processor_time; }
 
+  std::optional<SchedulingState> scheduling_state;
+  ProcessorTime processor_time;
   SystemCall call;
   std::vector<std::string> paths{".."};
   std::vector<NodeReference> references;

@@ -113,8 +113,8 @@ class LargeReadTest : public FileSystemTest {
     return lookup(name).node_id;
   }
 
-  FileHandle& open_file(NodeId node_id) {
-    return *cluster_.run_task(file_system_.get_open_operations().open_file(make_caller(), node_id, O_RDONLY)).value();
+  FileHandle& open_file(NodeId node_id, int flags = O_RDONLY) {
+    return *cluster_.run_task(file_system_.get_open_operations().open_file(make_caller(), node_id, flags)).value();
   }
 
   std::string read_content(FileHandle& handle, size_t length) {
@@ -123,29 +123,20 @@ class LargeReadTest : public FileSystemTest {
             .get_view());
   }
 
-  void read_large_files() {
-    file_system_.get_open_files().enable_uncached_reads();
-    EXPECT_FALSE(open_file(create_large_file()).bypasses_page_cache);
-    for (int count = 0; count < 16; ++count) read_content(open_file(create_large_file()), 128 << 10);
-  }
-
   int file_count_ = 0;
 };
 
-TEST_F(LargeReadTest, OnlyTheFirstOpenBypassesThePageCacheAndASmallReadEndsThat) {
-  read_large_files();
-  const NodeId node_id = create_large_file();
-  FileHandle& handle = open_file(node_id);
-  EXPECT_TRUE(handle.bypasses_page_cache);
-  EXPECT_FALSE(open_file(node_id).bypasses_page_cache);
-  EXPECT_EQ(read_content(handle, 4), "xxxx");
+TEST_F(LargeReadTest, NoReadOnlyOpenBypassesThePageCache) {
+  file_system_.get_open_files().enable_uncached_reads();
+  for (int count = 0; count < 16; ++count) read_content(open_file(create_large_file()), 128 << 10);
   EXPECT_FALSE(open_file(create_large_file()).bypasses_page_cache);
+  EXPECT_FALSE(open_file(lookup("file").node_id).bypasses_page_cache);
 }
 
 TEST_F(LargeReadTest, LockDropsTheMappedPagesOfADescriptorThatBypassesThePageCache) {
-  read_large_files();
+  file_system_.get_open_files().enable_uncached_reads();
   for (const NodeId node_id : {lookup("file").node_id, create_large_file()}) {
-    FileHandle& handle = open_file(node_id);
+    FileHandle& handle = open_file(node_id, O_RDWR | O_APPEND);
     ASSERT_TRUE(handle.bypasses_page_cache);
     ASSERT_OK(cluster_.run_task(other_.set_attributes(handle.open_node.node.file_id, {.size = 1})));
     ASSERT_OK(cluster_.run_task(file_system_.get_open_files().change_lock(handle, {proto::LOCK_MODE_SHARED}, {})));

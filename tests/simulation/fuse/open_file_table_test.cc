@@ -6,6 +6,7 @@
 #include "fuse/orphan_keeper.h"
 #include "simulation/client/client_fixture.h"
 #include "simulation/fuse/fake_kernel_cache.h"
+#include "simulation/fuse/fake_process_inspector.h"
 #include "support/expected_events.h"
 
 namespace hlfs {
@@ -39,7 +40,8 @@ class OpenFileTableTest : public ClientFixture {
 
   NodeTable nodes_;
   FakeKernelCache kernel_cache_;
-  OpenFileTable open_files_{first_.get_client(), kernel_cache_, nodes_, /*page_base_bytes=*/0};
+  FakeProcessInspector processes_;
+  OpenFileTable open_files_{first_.get_client(), kernel_cache_, processes_, nodes_, /*page_base_bytes=*/0};
 };
 
 TEST_F(OpenFileTableTest, ConflictWaitsForAReleaseThatTheKernelHasQueued) {
@@ -70,6 +72,38 @@ TEST_F(OpenFileTableTest, SizeIsRaisedOnlyAfterTheKernelHasAppliedASetattrReply)
   EXPECT_TRUE(kernel_cache_.raised_sizes.empty());
   EXPECT_EQ(run_task(updater.prepare_assignment(/*thread_id=*/101)), 6);
   EXPECT_EQ(kernel_cache_.raised_sizes, std::vector<uint64_t>{6});
+}
+
+TEST_F(OpenFileTableTest, SizeIsRaisedOnlyAfterAReaderOfTheLastPageHasBlocked) {
+  FileHandle& handle = open_file(create_file("file"));
+  processes_.scheduling_state = {.is_runnable = true};
+  ASSERT_OK(run_task(open_files_.get_handle_attributes(/*thread_id=*/100, handle)));
+  ASSERT_OK(run_task(second_.write_file("/file", Buffer("longer"))));
+  simulator_.run_for(10s);
+  EXPECT_TRUE(kernel_cache_.raised_sizes.empty());
+  processes_.scheduling_state = {.is_runnable = true, .voluntary_switch_count = 1};
+  simulator_.run_for(10ms);
+  EXPECT_EQ(kernel_cache_.raised_sizes, std::vector<uint64_t>{6});
+}
+
+TEST_F(OpenFileTableTest, ReaderThatComputesDelaysOnlyOneExtendingWrite) {
+  FileHandle& handle = open_file(create_file("file"));
+  const auto write_byte = [&](uint64_t offset) {
+    return open_files_.write({.thread_id = 101}, handle, offset, Buffer("w"), O_RDWR, TransferMode::kDirect);
+  };
+  processes_.scheduling_state = {.is_runnable = true};
+  ASSERT_OK(run_task(open_files_.read(handle, 0, get_page_size(), TransferMode::kPageCache, /*thread_id=*/100)));
+  ASSERT_OK(run_task(write_byte(3)));
+  std::optional<Status> status;
+  TaskScope scope;
+  scope.spawn(store_result(write_byte(4), status));
+  simulator_.run_for(10s);
+  EXPECT_FALSE(status);
+  processes_.processor_time.user = 20ms;
+  simulator_.run_for(10ms);
+  EXPECT_TRUE(std::exchange(status, {}));
+  scope.spawn(store_result(write_byte(5), status));
+  EXPECT_TRUE(status);
 }
 
 TEST_F(OpenFileTableTest, ShortReadWaitsUntilTheKernelHasLoweredTheSize) {

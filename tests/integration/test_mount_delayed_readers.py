@@ -1,0 +1,88 @@
+"""Reads that are delayed inside the kernel while the mount drops pages or raises the size."""
+import mmap
+import os
+import time
+
+import pytest
+
+from known_issues import expect_failure
+from mount_support import MIB, requires_fuse
+from test_mount_concurrent_content import iterate_until_deadline, open_and_close, repeat_call, run_processes
+
+pytestmark = requires_fuse
+
+
+def make_splice_reader():
+    read_end, write_end = os.pipe()
+    return lambda descriptor, length, offset: os.read(read_end, os.splice(descriptor, write_end, length, offset))
+
+
+def read_growing_file(directories, writer_index, access_mode, open_file, make_reader):
+    """The readers are preempted inside filemap_read only on a kernel with preempt=full."""
+    def append_records():
+        descriptor = os.open(directories[writer_index] / "file", access_mode | os.O_APPEND | os.O_SYNC)
+        repeat_call(os.write, descriptor, b"x" * 10)
+
+    def read_last_bytes():
+        os.sched_setaffinity(0, processors)
+        os.nice(5)
+        descriptor, read_range, offset = open_file(), make_reader(), 100_000 - 1
+        for _ in iterate_until_deadline():
+            data = read_range(descriptor, 400, offset)
+            assert data and 0 not in data
+            offset += len(data) - 1
+
+    def preempt_readers():
+        os.sched_setaffinity(0, processors)
+        repeat_call(time.sleep, 0.00002)
+
+    processors = [sorted(os.sched_getaffinity(0))[os.getpid() % len(os.sched_getaffinity(0))]]
+    path = directories[0] / "file"
+    path.write_bytes(b"x" * 100_000)
+    run_processes([append_records], [repeat_call, os.stat, path], [preempt_readers], *[[read_last_bytes]] * 8)
+
+
+@pytest.mark.native_only
+@pytest.mark.parametrize("make_reader", [lambda: os.pread, make_splice_reader], ids=["pread", "splice"])
+@pytest.mark.parametrize("writer_index, access_mode", [(0, os.O_WRONLY), (0, os.O_RDWR), (1, os.O_WRONLY)])
+def test_preempted_reader_of_a_growing_file_sees_no_zeros(directories, writer_index, access_mode, make_reader):
+    read_growing_file(directories, writer_index, access_mode, lambda: os.open(directories[0] / "file", os.O_RDONLY),
+                      make_reader)
+
+
+@pytest.mark.native_only
+def test_preempted_splice_of_an_inherited_descriptor_sees_no_zeros(directories):
+    (directories[0] / "file").touch()
+    with open(directories[0] / "file", "rb") as file, expect_failure("unknown-reader-gets-zeros"):
+        read_growing_file(directories, 0, os.O_WRONLY, file.fileno, make_splice_reader)
+
+
+def count_bytes_lost_in_mapping(directories, size, mode):
+    """A read past the page cache pins the pages of its buffer, which another open of the mapped file then drops."""
+    def read_into_mapping():
+        with open(output_path, "r+b") as output, mmap.mmap(output.fileno(), 0) as mapping:
+            for index in range(read_count):
+                with open(directories[0] / f"input-{index % input_count}", mode) as file:
+                    assert os.preadv(file.fileno(), [memoryview(mapping)[index * size:(index + 1) * size]], 0) == size
+            mapping.flush()
+
+    input_count, read_count, output_path = 32, 16 * MIB // size, directories[0] / "output"
+    for index in range(input_count):
+        (directories[1] / f"input-{index}").write_bytes(b"x" * size)
+    output_path.touch()
+    os.truncate(output_path, read_count * size)
+    run_processes([read_into_mapping], *[[repeat_call, open_and_close, output_path]] * 2)
+    return read_count * size - (directories[1] / "output").read_bytes().count(b"x")
+
+
+@pytest.mark.native_only
+@pytest.mark.parametrize("size", [16384, MIB // 2])
+def test_read_into_a_shared_mapping_is_stored(directories, size):
+    assert count_bytes_lost_in_mapping(directories, size, "rb") == 0
+
+
+@pytest.mark.native_only
+def test_direct_read_into_a_shared_mapping_is_stored(directories):
+    lost_count = count_bytes_lost_in_mapping(directories, 16384, "a+b")
+    with expect_failure("direct-read-into-mapping-is-lost"):
+        assert lost_count == 0
