@@ -96,7 +96,7 @@ class Benchmark {
 
   // The same workload without the write-back buffer.
   void measure_database(uint64_t file_count) {
-    const auto database = open_rocksdb_database(directory_).value();
+    const auto database = open_rocksdb_database(directory_, /*may_create=*/true).value();
     run_file_workload(
         *database, file_count, [&](std::span<const RowChange> changes) { HLFS_CHECK(database->write(changes)); },
         [] {});

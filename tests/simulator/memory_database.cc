@@ -42,6 +42,14 @@ class MemoryDatabase final : public RowMapReader<Database> {
     return {};
   }
 
+  std::vector<std::string> list_table_files() override { return {"database"}; }
+
+  Result<uint64_t> verify_table_file(const std::string& name) override {
+    HLFS_TRY(files_.begin_operation());
+    if (inode_->is_corrupt) return make_error(ErrorCode::kCorruption, "{} is corrupt", name);
+    return inode_->flushed_rows.get_memory_bytes();
+  }
+
  private:
   SimulatedFileSystem& files_;
   SimulatedInode::Pointer inode_;

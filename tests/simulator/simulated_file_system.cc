@@ -32,6 +32,11 @@ void assign_entry(std::map<std::string, Inode::Pointer>& entries, const std::str
   }
 }
 
+void make_entries_durable(Inode& directory) {
+  for (auto& [name, inode] : directory.unsynced_entries) assign_entry(directory.durable_entries, name, inode);
+  directory.unsynced_entries.clear();
+}
+
 std::string expand_block(const Inode::Block& block) {
   std::string bytes(block.get_view());
   bytes.resize(kDiskBlockBytes);
@@ -185,11 +190,17 @@ Result<std::unique_ptr<File>> SimulatedFileSystem::open_file(const std::string& 
 
 Status SimulatedFileSystem::rename_file(const std::string& source, const std::string& destination) {
   HLFS_TRY(begin_operation());
-  HLFS_TRY_ASSIGN(Inode::Pointer inode, find_inode(source, Inode::Type::kFile));
+  const Result<Inode::Pointer> directory = find_inode(source, Inode::Type::kDirectory);
+  HLFS_TRY_ASSIGN(Inode::Pointer inode, directory ? directory : find_inode(source, Inode::Type::kFile));
   HLFS_TRY_ASSIGN(const auto source_parent, find_parent(source));
   HLFS_TRY_ASSIGN(const auto destination_parent, find_parent(destination));
   set_entry(*source_parent.first, source_parent.second, nullptr);
   set_entry(*destination_parent.first, destination_parent.second, std::move(inode));
+  if (directory) {
+    // A power loss never leaves a directory with two names, or with none.
+    make_entries_durable(*source_parent.first);
+    make_entries_durable(*destination_parent.first);
+  }
   return {};
 }
 
@@ -221,8 +232,7 @@ Status SimulatedFileSystem::sync_directory(const std::string& path) {
   count_device_operation();
   HLFS_TRY(begin_operation());
   HLFS_TRY_ASSIGN(const Inode::Pointer directory, find_inode(path, Inode::Type::kDirectory));
-  for (auto& [name, inode] : directory->unsynced_entries) assign_entry(directory->durable_entries, name, inode);
-  directory->unsynced_entries.clear();
+  make_entries_durable(*directory);
   return {};
 }
 
@@ -234,10 +244,11 @@ Result<std::vector<std::string>> SimulatedFileSystem::list_directory(const std::
   return names;
 }
 
-Result<std::unique_ptr<Database>> SimulatedFileSystem::open_database(const std::string& path) {
+Result<std::unique_ptr<Database>> SimulatedFileSystem::open_database(const std::string& path, bool may_create) {
   HLFS_TRY(begin_operation());
   HLFS_TRY_ASSIGN(const Inode::Pointer directory, find_inode(path, Inode::Type::kDirectory));
   if (!directory->entries.contains(kDatabaseName)) {
+    if (!may_create) return make_error(ErrorCode::kCorruption, "the database {} is missing", path);
     set_entry(*directory, kDatabaseName, make_inode(Inode::Type::kDatabase));
   }
   HLFS_TRY(sync_directory(path));

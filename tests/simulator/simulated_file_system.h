@@ -52,7 +52,7 @@ class SimulatedFileSystem final : public FileSystem {
   Status create_directory(const std::string& path) override;
   Status sync_directory(const std::string& path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
-  Result<std::unique_ptr<Database>> open_database(const std::string& path) override;
+  Result<std::unique_ptr<Database>> open_database(const std::string& path, bool may_create) override;
   DiskSpace get_space() override;
   Result<std::optional<uint32_t>> find_root_depth() override { return options_.is_mounted ? 1 : 2; }
   Result<uint64_t> open_root() override;

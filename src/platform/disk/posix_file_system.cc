@@ -12,6 +12,7 @@
 #include <cstdlib>
 #include <cstring>
 #include <mutex>
+#include <thread>
 
 #include "disk/disk_space.h"
 #include "disk/mount_table.h"
@@ -24,6 +25,7 @@ namespace {
 // The largest single read or write that is not paced.
 constexpr size_t kChunkBytes = 256 << 10;
 constexpr size_t kMinimumPacedBytes = 128 << 10;
+constexpr std::chrono::milliseconds kReadRetryDelay{200};
 
 // Divides `remaining_bytes` evenly, so that no small last chunk costs a request of its own.
 size_t compute_chunk_bytes(size_t remaining_bytes, size_t maximum_bytes) {
@@ -107,7 +109,14 @@ class PosixFile final : public File {
   }
 
   Result<size_t> read_blocks(uint64_t offset, std::span<char> blocks) {
-    const ssize_t count = pread(descriptor_.get_value(), blocks.data(), blocks.size(), offset);
+    ssize_t count = pread(descriptor_.get_value(), blocks.data(), blocks.size(), offset);
+    if (count < 0 && errno == EIO && (mode_ == OpenMode::kReadState || mode_ == OpenMode::kWriteLog)) {
+      std::this_thread::sleep_for(kReadRetryDelay);
+      count = pread(descriptor_.get_value(), blocks.data(), blocks.size(), offset);
+      if (count < 0 && errno == EIO) {
+        return make_error(ErrorCode::kCorruption, "{} is unreadable after offset {}", path_.string(), offset);
+      }
+    }
     HLFS_TRY(check_call(count, "read", path_));
     return count;
   }
@@ -220,7 +229,7 @@ class PosixFileSystem final : public FileSystem {
     HLFS_TRY_ASSIGN(const auto root, get_root());
     HLFS_TRY_ASSIGN(auto file, root->open_path(path, get_open_flags(mode)));
     // A file system that refuses O_DIRECT is only slower, so the result is ignored.
-    if (mode != OpenMode::kRead) fcntl(file.get_value(), F_SETFL, O_DIRECT);
+    if (mode != OpenMode::kRead && mode != OpenMode::kReadState) fcntl(file.get_value(), F_SETFL, O_DIRECT);
     return std::make_unique<PosixFile>(std::move(file), root_path_ / path, mode, scheduler_);
   }
 
@@ -250,7 +259,7 @@ class PosixFileSystem final : public FileSystem {
 
   Status create_directory(const std::string& path) override {
     HLFS_TRY_ASSIGN(const auto root, get_root());
-    const int result = mkdirat(root->descriptor.get_value(), path.c_str(), 0777);
+    const int result = mkdirat(root->descriptor.get_value(), path.c_str(), 0700);
     return result < 0 && errno == EEXIST ? Status() : root->check_result(result, "create", path);
   }
 
@@ -265,10 +274,12 @@ class PosixFileSystem final : public FileSystem {
     return root->list_directory(path);
   }
 
-  Result<std::unique_ptr<Database>> open_database(const std::string& path) override {
+  Result<std::unique_ptr<Database>> open_database(const std::string& path, bool may_create) override {
     // RocksDB would create a missing directory.
-    HLFS_TRY(open_descriptor(root_path_ / path, O_RDONLY | O_DIRECTORY));
-    return open_rocksdb_database(root_path_ / path);
+    HLFS_TRY_ASSIGN(const auto directory, open_descriptor(root_path_ / path, O_RDONLY | O_DIRECTORY));
+    // RocksDB's files are readable by everyone, and so is a directory of data format 1.
+    HLFS_TRY(check_call(fchmod(directory.get_value(), 0700), "change the mode of", root_path_ / path));
+    return open_rocksdb_database(root_path_ / path, may_create);
   }
 
   DiskSpace get_space() override {

@@ -1,6 +1,8 @@
 #include "disk/rocksdb_database.h"
 
+#include <fcntl.h>
 #include <rocksdb/cache.h>
+#include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
@@ -10,7 +12,9 @@
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <rocksdb/write_buffer_manager.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <chrono>
 #include <cmath>
 #include <cstdio>
@@ -20,6 +24,7 @@
 #include "common/event_counter.h"
 #include "disk/compaction_rate_limiter.h"
 #include "disk/disk_space.h"
+#include "event_loop/file_descriptor.h"
 
 namespace hlfs {
 namespace {
@@ -45,10 +50,29 @@ constexpr const char* kCorruptionMarker = "CORRUPT";
   std::_Exit(EXIT_FAILURE);
 }
 
+bool has_unreadable_file(const std::filesystem::path& directory) {
+  std::vector<char> buffer(1 << 20);
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
+    const FileDescriptor file(open(entry->path().c_str(), O_RDONLY | O_CLOEXEC));
+    while (const ssize_t count = read(file.get_value(), buffer.data(), buffer.size())) {
+      if (count < 0 && errno == EIO) return true;
+      if (count < 0) break;
+    }
+  }
+  return false;
+}
+
+// RocksDB's status does not distinguish an unreadable sector from a failed write or a transient error.
+bool is_damage(const std::filesystem::path& directory, const rocksdb::Status& status) {
+  return status.IsCorruption() || status.IsPathNotFound() ||
+         (status.IsIOError() && !status.IsNoSpace() && has_unreadable_file(directory));
+}
+
 Failure make_database_error(const std::filesystem::path& directory, const rocksdb::Status& status) {
   ErrorCode code = ErrorCode::kIoError;
   if (status.IsNoSpace()) code = ErrorCode::kNoSpace;
-  if (status.IsCorruption() || status.IsPathNotFound()) code = ErrorCode::kCorruption;
+  if (is_damage(directory, status)) code = ErrorCode::kCorruption;
   return make_error(code, "database {}: {}", directory.string(), status.ToString());
 }
 
@@ -60,7 +84,7 @@ class ErrorListener final : public rocksdb::EventListener {
   // instead. A compaction that finds no space has changed nothing, and RocksDB repeats it.
   void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* status) override {
     if (reason != rocksdb::BackgroundErrorReason::kCompaction || !status->IsNoSpace()) {
-      exit_process(directory_, *status, status->IsCorruption());
+      exit_process(directory_, *status, is_damage(directory_, *status));
     }
     count_event<"store.compaction_without_space">();
     *status = rocksdb::Status::OK();
@@ -94,7 +118,6 @@ rocksdb::Options make_shared_options() {
   rocksdb::Options options;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.write_buffer_manager = std::make_shared<rocksdb::WriteBufferManager>(kTotalMemtableBytes);
-  options.create_if_missing = true;
   options.write_buffer_size = kMemtableBytes;
   options.max_write_buffer_number = 3;
   // The rows of one file, or the entries of one directory, are in few table files; a scan skips the others.
@@ -267,6 +290,26 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
     return convert_status(instance_->database->Flush(options));
   }
 
+  std::vector<std::string> list_table_files() override {
+    std::vector<rocksdb::LiveFileMetaData> files;
+    instance_->database->GetLiveFilesMetaData(&files);
+    std::vector<std::string> names(files.size());
+    std::ranges::transform(files, names.begin(), &rocksdb::LiveFileMetaData::relative_filename);
+    return names;
+  }
+
+  Result<uint64_t> verify_table_file(const std::string& name) override {
+    const std::filesystem::path path = instance_->directory / name;
+    const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    // The page cache would hide damage on the device. The verification reports a file that cannot be opened.
+    posix_fadvise(file.get_value(), 0, 0, POSIX_FADV_DONTNEED);
+    const rocksdb::Status status = rocksdb::VerifySstFileChecksum(rocksdb::Options(), rocksdb::EnvOptions(), path);
+    // A compaction may have deleted or truncated the file.
+    if (std::ranges::count(list_table_files(), name) == 0) return 0;
+    HLFS_TRY(convert_status(status));
+    return std::max<off_t>(0, lseek(file.get_value(), 0, SEEK_END));
+  }
+
  private:
   // Refuses a call whose flush could run out of space, because a failed flush ends the process.
   Status check_space_for_flush(size_t added_bytes) const {
@@ -292,13 +335,18 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
 
 }  // namespace
 
-Result<std::unique_ptr<Database>> open_rocksdb_database(const std::filesystem::path& directory) {
+Result<std::unique_ptr<Database>> open_rocksdb_database(const std::filesystem::path& directory, bool may_create) {
   std::error_code ignored;
   if (std::filesystem::exists(directory / kCorruptionMarker, ignored)) {
     return make_error(ErrorCode::kCorruption, "database {} is marked as corrupt", directory.string());
   }
+  if (!may_create &&
+      std::filesystem::status(directory / "CURRENT", ignored).type() == std::filesystem::file_type::not_found) {
+    return make_error(ErrorCode::kCorruption, "database {}: CURRENT is missing", directory.string());
+  }
   static const rocksdb::Options kSharedOptions = make_shared_options();
   rocksdb::Options options = kSharedOptions;
+  options.create_if_missing = may_create;
   options.listeners.push_back(std::make_shared<ErrorListener>(directory));
   CompactionPacer pacer;
   options.rate_limiter = pacer.get_limiter();

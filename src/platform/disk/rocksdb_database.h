@@ -8,12 +8,12 @@
 
 namespace hlfs {
 
-// Opens or creates a RocksDB instance in the existing `directory`. All instances of the process share one block cache
-// and one memtable budget.
+// Opens a RocksDB instance in the existing `directory`, like FileSystem::open_database(). All instances of the process
+// share one block cache and one memtable budget.
 //
 // A read cannot return an error. On corruption, the database creates the file CORRUPT in `directory` and ends the
 // process with status 1; this function then fails with kCorruption. A failed background write ends the process too,
 // without that file.
-Result<std::unique_ptr<Database>> open_rocksdb_database(const std::filesystem::path& directory);
+Result<std::unique_ptr<Database>> open_rocksdb_database(const std::filesystem::path& directory, bool may_create);
 
 }  // namespace hlfs

@@ -11,6 +11,7 @@ inline constexpr Method<proto::ScanRowsRequest, proto::ScanRowsReply> kScanRowsM
 inline constexpr Method<proto::CheckBlobsRequest, proto::CheckBlobsReply> kCheckBlobsMethod{82, Role::kAdministrator};
 inline constexpr Method<proto::CountUnreferencedBlobsRequest, proto::CountUnreferencedBlobsReply>
     kCountUnreferencedBlobsMethod{83, Role::kAdministrator};
+inline constexpr Method<proto::VerifyRowsRequest, proto::VerifyRowsReply> kVerifyRowsMethod{84, Role::kAdministrator};
 
 // A snapshot is released when it has not been pinned again for this long.
 inline constexpr Duration kSnapshotPinLifetime = 60s;

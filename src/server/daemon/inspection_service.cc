@@ -35,6 +35,7 @@ InspectionService::InspectionService(Runtime& runtime, RpcEndpoint& rpc, Replica
   };
   register_method(kPinRowsMethod, &InspectionService::pin_rows);
   register_method(kScanRowsMethod, &InspectionService::scan_rows);
+  register_method(kVerifyRowsMethod, &InspectionService::verify_rows);
   register_method(kCheckBlobsMethod, &InspectionService::check_blobs);
   register_method(kCountUnreferencedBlobsMethod, &InspectionService::count_unreferenced_blobs);
 }
@@ -93,6 +94,15 @@ Task<Result<proto::ScanRowsReply>> InspectionService::scan_rows(proto::ScanRowsR
     }
     return true;
   });
+  co_return reply;
+}
+
+Task<Result<proto::VerifyRowsReply>> InspectionService::verify_rows(proto::VerifyRowsRequest request) {
+  const Status status = co_await host_.verify_rows(ShardId{request.shard()});
+  if (has_error(status, ErrorCode::kNotFound)) co_return make_no_replica_error(request.shard());
+  if (!has_error(status, ErrorCode::kCorruption)) HLFS_CO_TRY(status);
+  proto::VerifyRowsReply reply;
+  reply.set_is_damaged(!status);
   co_return reply;
 }
 

@@ -1,4 +1,4 @@
-// The server side of fsck: RPC methods 80-83, for administrators. It changes nothing.
+// The server side of fsck: RPC methods 80-84, for administrators. It changes no file of a user.
 #pragma once
 
 #include <cstdint>
@@ -30,6 +30,7 @@ class InspectionService {
 
   Task<Result<proto::PinRowsReply>> pin_rows(proto::PinRowsRequest request);
   Task<Result<proto::ScanRowsReply>> scan_rows(proto::ScanRowsRequest request);
+  Task<Result<proto::VerifyRowsReply>> verify_rows(proto::VerifyRowsRequest request);
   Task<Result<proto::CheckBlobsReply>> check_blobs(proto::CheckBlobsRequest request);
   Task<bool> is_blob_intact(const proto::CheckBlobsRequest& request, const proto::BlobReference& blob);
   Task<Result<proto::CountUnreferencedBlobsReply>> count_unreferenced_blobs(

@@ -120,7 +120,7 @@ void Replica::tick(bool is_disk_full) {
   const bool is_blocked = (gate_.get_error() && !node_.is_leader()) ||
                           (node_.get_snapshot_source() && snapshot_failure_count_ >= kSnapshotFailureLimit);
   node_.set_declines_leadership(node_.is_stopping() || context_.disks.count_receiving_disks() == 0 || is_blocked ||
-                                (has_upload_failure && may_decline));
+                                (has_upload_failure && may_decline) || row_scrubber_.get_damage());
   node_.set_may_lack_blobs(sweeper_.is_checking() || sweeper_.count_missing_blobs() > 0);
   node_.tick(now);
   handle_node_change();
@@ -135,6 +135,10 @@ void Replica::tick(bool is_disk_full) {
   compact_log();
   if (checkpoint_task_.empty() && is_checkpoint_due(now)) checkpoint_task_.spawn(write_checkpoint());
   flush_output();
+}
+
+bool Replica::has_current_rows() const {
+  return node_.get_leader() && state_.get_applied().term == node_.get_term() && !row_scrubber_.get_damage();
 }
 
 void Replica::release_entries(Urgency urgency) {
@@ -371,6 +375,7 @@ proto::ReplicaStatus Replica::get_status() const {
   report_error("flush the rows", checkpoint_error_);
   report_error("store a blob", gate_.get_error());
   if (node_.get_snapshot_source()) report_error("receive a snapshot", snapshot_error_);
+  report_error("read all rows", row_scrubber_.get_damage());
   return status;
 }
 

@@ -11,6 +11,7 @@
 #include "replication/append_gate.h"
 #include "replication/blob_scrubber.h"
 #include "replication/leader_term.h"
+#include "replication/row_scrubber.h"
 #include "replication/shared_log.h"
 #include "replication/snapshot_download.h"
 #include "replication/snapshot_source.h"
@@ -47,7 +48,12 @@ class Replica {
   bool is_exclusion_pending() const { return node_.is_exclusion_pending(); }
   bool has_unconfirmed_writes() const { return !unconfirmed_writes_.empty(); }
   bool has_diverged() const { return node_.has_diverged(); }
-  // The task may outlive the replica.
+  // Whether the rows, with no known damage, include an entry of the current leader.
+  bool has_current_rows() const;
+  // Whether the rows are damaged, and another server leads.
+  bool should_replace_rows() const { return row_scrubber_.get_damage() && node_.get_leader() && !node_.is_leader(); }
+  // These tasks may outlive the replica.
+  Task<Status> verify_rows() { return row_scrubber_.verify_rows(); }
   Task<Result<Buffer>> read_blob(const proto::BlobReference& blob, uint32_t offset, uint32_t length);
 
  private:
@@ -82,6 +88,7 @@ class Replica {
   AppendGate gate_;
   BlobSweeper sweeper_;
   BlobScrubber scrubber_;
+  RowScrubber row_scrubber_{context_, shard_, state_};
   SnapshotSource snapshot_source_;
 
   std::deque<LogSequence> unconfirmed_writes_;

@@ -12,11 +12,14 @@
 
 #include "common/event_counter.h"
 #include "replication/replica.h"
+#include "storage/quarantine.h"
 
 namespace hlfs {
 namespace {
 
 constexpr Duration kRetryDelay = 500ms;
+// With this file, an operator accepts that the log is missing.
+constexpr const char* kLogResetPath = "log/reset";
 
 std::string get_rows_directory(ShardId shard) { return get_replica_directory(shard) + "/rows"; }
 
@@ -34,6 +37,14 @@ Task<Result<std::vector<ShardId>>> list_stored_shards(Disk& disk) {
     if (name == fmt::to_string(shard)) shards.push_back(shard);
   }
   co_return shards;
+}
+
+// Fails with kCorruption if `directory` is missing or empty.
+Task<Status> require_files(Disk& disk, std::string directory) {
+  const Result<std::vector<std::string>> names = co_await disk.list_directory(directory);
+  if (!has_error(names, ErrorCode::kNotFound)) HLFS_CO_TRY(names);
+  if (!names || names->empty()) co_return make_error(ErrorCode::kCorruption, "the files of {} are missing", directory);
+  co_return Status{};
 }
 
 class LocalReplicaHost final : public ReplicaHost {
@@ -58,6 +69,7 @@ class LocalReplicaHost final : public ReplicaHost {
   std::optional<proto::ReplicaStatus> get_status(ShardId shard) const override;
   const KeyValueReader* find_rows(ShardId shard) const override;
   std::shared_ptr<const KeyValueReader> pin_rows(ShardId shard) const override;
+  Task<Status> verify_rows(ShardId shard) override;
   BlobStore* find_blobs(ShardId shard) override;
   Task<Result<Buffer>> read_blob(ShardId shard, proto::BlobReference blob, uint32_t offset, uint32_t length) override;
 
@@ -75,14 +87,22 @@ class LocalReplicaHost final : public ReplicaHost {
     bool is_reconciling = false;
     Cleanup cleanup = Cleanup::kNone;
     std::optional<Error> error;
+    bool may_have_quarantined_rows = false;
+    // What the messages since the replica was closed have shown.
+    std::set<ServerId> contacts;
+    bool has_other_voter = false;
   };
 
   Replica* find_replica(ShardId shard) const;
   void run_replica(ShardId shard, StateMachine state);
   Task<Result<StateMachine>> open_state(ShardId shard);
+  Task<Result<std::unique_ptr<SharedLog>>> open_expected_log();
   Task<Status> open_log();
   Task<Status> open_replica(ShardId shard);
+  void probe_peers(ShardId shard);
+  void record_contact(const proto::RaftMessage& message);
   Task<Status> remove_replica_files(ShardId shard);
+  void remove_replaced_files();
   Task<> remove_orphaned_blobs();
   void start_reconciling(ShardId shard);
   Task<> reconcile_slot(ShardId shard);
@@ -97,38 +117,56 @@ class LocalReplicaHost final : public ReplicaHost {
   std::map<ShardId, Slot> slots_;
   bool is_stopped_ = false;
   bool is_slow_ = false;
+  bool may_have_quarantined_log_ = true;
   Timer timer_;
   TaskScope tasks_;
 };
 
 Task<Result<StateMachine>> LocalReplicaHost::open_state(ShardId shard) {
+  // A replica's rows precede its first log record, outlast its last one, and are flushed before entries are released.
+  std::optional<LogIndex> released_index;
+  if (log_ && log_->get_replayed_states().contains(shard)) {
+    released_index = log_->get_replayed_states().at(shard).log.get_base().index;
+    HLFS_CO_TRY(co_await require_files(context_.disks.get_primary(), get_rows_directory(shard)));
+  }
   HLFS_CO_TRY_ASSIGN(std::shared_ptr<KeyValueStore> store,
                      co_await KeyValueStore::open(partitions_.get_runtime(shard), context_.disks.get_primary(),
                                                   get_rows_directory(shard), context_.options.store));
   slots_.at(shard).store = store;
+  if (store->get_applied_index() < released_index.value_or(0)) {
+    co_return make_error(ErrorCode::kCorruption, "{} ends at index {}, but the log begins after index {}",
+                         get_rows_directory(shard), store->get_applied_index(), released_index.value_or(0));
+  }
   co_return StateMachine::create(std::move(store));
 }
 
+// The log precedes the first replica.
+Task<Result<std::unique_ptr<SharedLog>>> LocalReplicaHost::open_expected_log() {
+  if (!slots_.empty()) HLFS_CO_TRY(co_await require_files(context_.disks.get_primary(), kLogDirectory));
+  co_return co_await SharedLog::open(context_);
+}
+
 Task<Status> LocalReplicaHost::open_log() {
-  Result<std::unique_ptr<SharedLog>> log = co_await SharedLog::open(context_);
+  Result<std::unique_ptr<SharedLog>> log = co_await open_expected_log();
   if (has_error(log, ErrorCode::kCorruption)) {
     for (const auto& [shard, slot] : slots_) {
       const Result<StateMachine> state = co_await open_state(shard);
+      if (!has_error(state, ErrorCode::kCorruption)) HLFS_CO_TRY(state);
       if (!state || state->get_state().configuration().voters_size() != 1) continue;
       if (state->get_state().configuration().voters(0) != context_.self) continue;
       co_return make_error(ErrorCode::kCorruption,
-                           "{}; shard {} has no other voter to rebuild from. Delete the directory 'log' to continue "
-                           "without the latest writes",
-                           describe_error(log.error()), shard);
+                           "{}; shard {} has no other voter to rebuild from. Restore the log, or continue without the "
+                           "latest writes: move the directory 'log' away and create the empty file '{}'",
+                           describe_error(log.error()), shard, kLogResetPath);
     }
-    spdlog::error("discarding the log, to rebuild it from the peers: {}", describe_error(log.error()));
+    spdlog::error("quarantining the log, to rebuild it from the peers: {}", describe_error(log.error()));
     count_event<"replication.corrupt_log_discarded">();
-    HLFS_CO_TRY(co_await WriteAheadLog::discard(context_.disks.get_primary()));
+    HLFS_CO_TRY(co_await quarantine_directory(context_.disks.get_primary(), kLogDirectory));
     log = co_await SharedLog::open(context_);
   }
   HLFS_CO_TRY_ASSIGN(log_, std::move(log));
-  log_->discard_unknown_shards([this](ShardId shard) { return slots_.contains(shard); });
-  co_return Status{};
+  for (const auto& [shard, state] : log_->get_replayed_states()) slots_.try_emplace(shard);
+  co_return co_await context_.disks.get_primary().remove_path(kLogResetPath);
 }
 
 Task<Status> LocalReplicaHost::recover_from_disk() {
@@ -139,8 +177,9 @@ Task<Status> LocalReplicaHost::recover_from_disk() {
   // No replica runs before the caller has the host, because its handlers would run too.
   std::map<ShardId, StateMachine> states;
   for (auto& [shard, slot] : slots_) {
+    slot.may_have_quarantined_rows = true;
     Result<StateMachine> opened = co_await open_state(shard);
-    if (has_error(opened, ErrorCode::kCorruption)) continue;
+    if (has_error(opened, ErrorCode::kCorruption) || has_error(opened, ErrorCode::kNoSpace)) continue;
     HLFS_CO_TRY(opened.map([](const StateMachine&) {}));
     states.emplace(shard, std::move(*opened));
   }
@@ -164,6 +203,8 @@ Task<Status> LocalReplicaHost::recover_from_disk() {
 
 void LocalReplicaHost::run_replica(ShardId shard, StateMachine state) {
   Slot& slot = slots_.at(shard);
+  slot.contacts.clear();
+  slot.has_other_voter = false;
   slot.context.emplace(context_, partitions_.get_runtime(shard));
   slot.replica = std::make_unique<Replica>(*slot.context, *log_, shard, std::move(state));
   if (!slot.placement.members.empty()) slot.replica->set_placement(slot.placement, slot.mode);
@@ -172,9 +213,14 @@ void LocalReplicaHost::run_replica(ShardId shard, StateMachine state) {
 Task<Status> LocalReplicaHost::open_replica(ShardId shard) {
   Result<StateMachine> state = co_await open_state(shard);
   Slot& slot = slots_.at(shard);
-  // Corrupt rows are kept until the placement names a peer to rebuild from.
-  if (has_error(state, ErrorCode::kCorruption) && slot.placement.members.size() > 1) {
-    spdlog::error("shard {}: discarding the rows, to rebuild them: {}", shard, describe_error(state.error()));
+  const auto is_peer = [this](ServerId member) { return member != context_.self; };
+  if (has_error(state, ErrorCode::kCorruption) && std::ranges::any_of(slot.placement.members, is_peer)) {
+    // The last copy keeps its files and its log records, however damaged it is. A new group has no data.
+    if (!slot.has_other_voter && slot.mode != StartMode::kBootstrap) {
+      probe_peers(shard);
+      co_return make_error(ErrorCode::kCorruption, "{}; no peer has reported a copy", state.error().message);
+    }
+    spdlog::error("shard {}: quarantining the rows, to rebuild them: {}", shard, describe_error(state.error()));
     count_event<"replication.corrupt_store_discarded">();
     slot.cleanup = std::max(slot.cleanup, Cleanup::kRows);
     co_return Status{};
@@ -184,6 +230,30 @@ Task<Status> LocalReplicaHost::open_replica(ShardId shard) {
   co_return Status{};
 }
 
+void LocalReplicaHost::probe_peers(ShardId shard) {
+  Slot& slot = slots_.at(shard);
+  slot.contacts.insert(slot.placement.members.begin(), slot.placement.members.end());
+  slot.contacts.erase(context_.self);
+  proto::RaftMessage message;
+  message.set_shard(shard);
+  message.set_sender(context_.self);
+  message.mutable_probe();
+  for (const ServerId peer : slot.contacts) {
+    message.set_receiver(peer);
+    const std::optional<Address> address = context_.handlers.resolve_address(peer);
+    if (address) context_.rpc.send(*address, kRaftMessageMethod, message);
+  }
+}
+
+// Runs in the partition of the message's shard, whose replica is closed.
+void LocalReplicaHost::record_contact(const proto::RaftMessage& message) {
+  const auto found = slots_.find(ShardId{message.shard()});
+  if (found == slots_.end()) return;
+  found->second.contacts.emplace(message.sender());
+  found->second.has_other_voter |= std::ranges::any_of(message.probe_reply().configuration().voters(),
+                                                       [this](uint32_t voter) { return voter != context_.self; });
+}
+
 // After a crash at any step, what remains is a consistent older state of the replica.
 Task<Status> LocalReplicaHost::remove_replica_files(ShardId shard) {
   Slot& slot = slots_.at(shard);
@@ -191,7 +261,8 @@ Task<Status> LocalReplicaHost::remove_replica_files(ShardId shard) {
   slot.replica.reset();
   while (!slot.store.expired()) co_await sleep_for(context_.runtime, kRetryDelay);
   co_await log_->get_file().wait_until_durable(log_->discard_shard(shard));
-  HLFS_CO_TRY(co_await KeyValueStore::destroy(context_.disks.get_primary(), get_rows_directory(shard)));
+  HLFS_CO_TRY(co_await quarantine_directory(context_.disks.get_primary(), get_rows_directory(shard)));
+  slot.may_have_quarantined_rows = true;
   if (cleanup == Cleanup::kEverything) {
     std::vector<Task<Status>> removals;
     for (size_t index = 0; index < context_.disks.get_disk_count(); ++index) {
@@ -203,6 +274,23 @@ Task<Status> LocalReplicaHost::remove_replica_files(ShardId shard) {
   }
   if (slot.cleanup == cleanup) slot.cleanup = Cleanup::kNone;
   co_return Status{};
+}
+
+// The jobs run although nothing awaits them. The next start repeats one that fails.
+void LocalReplicaHost::remove_replaced_files() {
+  Disk& disk = context_.disks.get_primary();
+  bool is_log_replaced = !slots_.empty();
+  for (auto& [shard, slot] : slots_) {
+    const Replica* replica = find_replica(shard);
+    if (replica == nullptr || !replica->has_current_rows()) {
+      is_log_replaced = false;
+    } else if (std::exchange(slot.may_have_quarantined_rows, false)) {
+      std::ignore = remove_quarantined_directories(disk, get_rows_directory(shard), get_rows_directory(shard));
+    }
+  }
+  if (is_log_replaced && std::exchange(may_have_quarantined_log_, false)) {
+    std::ignore = remove_quarantined_directories(disk, kLogDirectory, /*order_key=*/"quarantined logs");
+  }
 }
 
 // A blob disk keeps the files of a replica that was removed while it was unavailable, or that the server has forgotten
@@ -239,7 +327,9 @@ Task<> LocalReplicaHost::reconcile_slot(ShardId shard) {
     Task<Status> step = slot.cleanup != Cleanup::kNone ? remove_replica_files(shard) : open_replica(shard);
     const Status status = co_await step;
     if (status) continue;
-    if (!slot.error) spdlog::error("shard {}: {}", shard, describe_error(status.error()));
+    if (!slot.error || (has_error(status, ErrorCode::kCorruption) && slot.error->message != status.error().message)) {
+      spdlog::error("shard {}: {}", shard, describe_error(status.error()));
+    }
     slot.error = status.error();
     co_await sleep_for(context_.runtime, kRetryDelay);
   }
@@ -263,7 +353,8 @@ void LocalReplicaHost::register_methods() {
     if (message.receiver() != context_.self) return;
     const ShardId shard{message.shard()};
     partitions_.post_event(shard, [this, shard, message = std::move(message)]() mutable {
-      if (Replica* replica = find_replica(shard)) replica->handle_message(std::move(message));
+      if (Replica* replica = find_replica(shard)) return replica->handle_message(std::move(message));
+      record_contact(message);
     });
   });
   const auto register_replica_method = [this](const auto& method, auto serve) {
@@ -290,12 +381,21 @@ void LocalReplicaHost::tick() {
     if (!slot.replica) continue;
     slot.replica->set_slow(is_slow_);
     slot.replica->tick(is_disk_full);
-    if (!slot.replica->has_diverged() || slot.cleanup != Cleanup::kNone) continue;
-    spdlog::error("shard {}: the leader's log contradicts committed entries; discarding the local rows", shard);
-    count_event<"replication.diverged_replica_discarded">();
+    if (slot.cleanup != Cleanup::kNone) continue;
+    if (slot.replica->has_diverged()) {
+      spdlog::error("shard {}: the leader's log contradicts committed entries; quarantining the local rows", shard);
+      count_event<"replication.diverged_replica_discarded">();
+    } else if (slot.replica->should_replace_rows()) {
+      spdlog::error("shard {}: quarantining the damaged rows, to rebuild them", shard);
+      count_event<"replication.corrupt_store_discarded">();
+    } else {
+      continue;
+    }
     slot.cleanup = Cleanup::kRows;
     start_reconciling(shard);
   }
+  log_->rewrite_replayed_states();
+  remove_replaced_files();
 }
 
 void LocalReplicaHost::stop_replicas() {
@@ -420,6 +520,12 @@ const KeyValueReader* LocalReplicaHost::find_rows(ShardId shard) const {
 std::shared_ptr<const KeyValueReader> LocalReplicaHost::pin_rows(ShardId shard) const {
   const Replica* replica = find_replica(shard);
   return replica == nullptr ? nullptr : replica->get_state().pin_rows();
+}
+
+Task<Status> LocalReplicaHost::verify_rows(ShardId shard) {
+  Replica* replica = find_replica(shard);
+  if (replica == nullptr) co_return make_missing_replica_error(shard);
+  co_return co_await replica->verify_rows();
 }
 
 BlobStore* LocalReplicaHost::find_blobs(ShardId shard) {

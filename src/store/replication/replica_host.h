@@ -59,8 +59,9 @@ struct ReplicaHostHandlers {
 
 class ReplicaHost {
  public:
-  // Reads the log and starts the recovery of every replica on `disks`. A corrupt log or store is discarded and rebuilt
-  // from the peers. The references must outlive the host, and must deliver no request or event after its destruction.
+  // Reads the log and starts the recovery of every replica on `disks`. A corrupt log or store is quarantined and
+  // rebuilt from the peers. The references must outlive the host, and must deliver no request or event after its
+  // destruction.
   static Task<Result<std::unique_ptr<ReplicaHost>>> open(PartitionScheduler& partitions, RpcEndpoint& rpc,
                                                          const DiskSet& disks, ServerId server_id,
                                                          ReplicationOptions options, ReplicaHostHandlers handlers);
@@ -103,6 +104,8 @@ class ReplicaHost {
   virtual const KeyValueReader* find_rows(ShardId shard) const = 0;
   // Returns a snapshot of the applied rows, or nullptr. It delays the replica's removal and must not outlive the host.
   virtual std::shared_ptr<const KeyValueReader> pin_rows(ShardId shard) const = 0;
+  // Verifies the checksums of all rows of the local replica. After kCorruption, they are rebuilt from another leader.
+  virtual Task<Status> verify_rows(ShardId shard) = 0;
   // Returns the blob files of the local replica, or nullptr. The pointer is valid until the return to the event loop.
   virtual BlobStore* find_blobs(ShardId shard) = 0;
   // Reads verified bytes on any replica, and repairs the local copy from a peer if necessary. Fails with kNotFound if

@@ -37,12 +37,6 @@ RaftNode::DurableState SharedLog::take_replayed_state(ShardId shard) {
   return replayed ? std::move(replayed.mapped()) : RaftNode::DurableState{};
 }
 
-void SharedLog::discard_unknown_shards(const std::function<bool(ShardId)>& has_replica) {
-  for (const auto& [shard, sequence] : std::map(first_sequences_)) {
-    if (!has_replica(shard)) discard_shard(shard);
-  }
-}
-
 LogSequence SharedLog::append_record(const proto::ReplicaRecord& record) {
   const std::string bytes = record.SerializeAsString();
   const SharedStateLock lock;
@@ -59,20 +53,41 @@ LogSequence SharedLog::append_write(ShardId shard, proto::LogWrite write) {
   return append_record(record);
 }
 
-void SharedLog::append_checkpoint(ShardId shard, const RaftNode& node, LogIndex previous_index) {
+void SharedLog::rewrite_records(ShardId shard, Term term, const RaftLog& log, LogIndex previous_index,
+                                LogIndex last_index, LogIndex commit_index) {
   const SharedStateLock lock;
   first_sequences_.erase(shard);
   do {
     proto::LogWrite write;
-    write.set_term(node.get_term());
-    *write.mutable_previous() = encode_position(node.get_log().get_position(previous_index));
-    previous_index = node.get_log().copy_entries(previous_index, node.get_written_index(),
-                                                 options_.raft.maximum_append_bytes, *write.mutable_entries());
-    const LogIndex commit_index = std::min(node.get_commit_index(), previous_index);
-    *write.mutable_committed() = encode_position(node.get_log().get_position(commit_index));
+    write.set_term(term);
+    *write.mutable_previous() = encode_position(log.get_position(previous_index));
+    previous_index =
+        log.copy_entries(previous_index, last_index, options_.raft.maximum_append_bytes, *write.mutable_entries());
+    *write.mutable_committed() = encode_position(log.get_position(std::min(commit_index, previous_index)));
     append_write(shard, std::move(write));
-  } while (previous_index < node.get_written_index());
+  } while (previous_index < last_index);
   file_->release_before(get_first_required_sequence());
+}
+
+void SharedLog::append_checkpoint(ShardId shard, const RaftNode& node, LogIndex previous_index) {
+  rewrite_records(shard, node.get_term(), node.get_log(), previous_index, node.get_written_index(),
+                  node.get_commit_index());
+}
+
+void SharedLog::rewrite_replayed_states() {
+  // The rewritten entries alone must not reach the threshold again.
+  uint64_t threshold_bytes = options_.maximum_log_bytes;
+  for (const auto& [shard, state] : replayed_states_) {
+    threshold_bytes += 2 * state.log.get_bytes_after(state.log.get_base().index);
+  }
+  if (file_->get_retained_bytes() <= threshold_bytes || file_->get_durable_sequence() < rewrite_sequence_) return;
+  for (const auto& [shard, state] : replayed_states_) {
+    if (!is_blocked_by(shard)) continue;
+    const LogIndex base_index = state.log.get_base().index;
+    rewrite_records(shard, state.term, state.log, base_index, state.log.get_last_index(),
+                    state.log.contains(state.committed) ? state.committed.index : base_index);
+    rewrite_sequence_ = file_->get_last_sequence();
+  }
 }
 
 LogSequence SharedLog::discard_shard(ShardId shard) {

@@ -20,13 +20,15 @@ class SharedLog {
   WriteAheadLog& get_file() { return *file_; }
   // Returns what the replay found for `shard`, once. The log still needs RaftLog::rebase().
   RaftNode::DurableState take_replayed_state(ShardId shard);
-  // Voids the records of the replayed shards for which `has_replica` returns false.
-  void discard_unknown_shards(const std::function<bool(ShardId)>& has_replica);
+  // The states that take_replayed_state() has not returned yet.
+  const std::map<ShardId, RaftNode::DurableState>& get_replayed_states() const { return replayed_states_; }
 
   // Appends `write` and requests a sync.
   LogSequence append_write(ShardId shard, proto::LogWrite write);
   // Appends the term and the written entries after `previous_index` again, and releases the shard's earlier records.
   void append_checkpoint(ShardId shard, const RaftNode& node, LogIndex previous_index);
+  // Appends the replayed states that keep the log from shrinking again. Their replicas cannot be opened.
+  void rewrite_replayed_states();
   // Voids and releases the records of `shard`. Returns the sequence at which that is durable.
   LogSequence discard_shard(ShardId shard);
   // Whether the log is too large, and cannot shrink before `shard` appends a checkpoint.
@@ -36,6 +38,8 @@ class SharedLog {
   explicit SharedLog(const ReplicationOptions& options) : options_(options) {}
 
   void replay_record(LogSequence sequence, std::string_view bytes);
+  void rewrite_records(ShardId shard, Term term, const RaftLog& log, LogIndex previous_index, LogIndex last_index,
+                       LogIndex commit_index);
   LogSequence append_record(const proto::ReplicaRecord& record);
   LogSequence get_first_required_sequence() const;
 
@@ -43,6 +47,7 @@ class SharedLog {
   std::unique_ptr<WriteAheadLog> file_;
   std::map<ShardId, RaftNode::DurableState> replayed_states_;
   std::map<ShardId, LogSequence> first_sequences_;  // Of the records that each shard needs.
+  LogSequence rewrite_sequence_ = 0;                // Of the last record of rewrite_replayed_states().
   bool has_malformed_record_ = false;
 };
 

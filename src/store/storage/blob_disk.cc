@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "storage/foreign_files.h"
+
 namespace hlfs {
 namespace {
 
@@ -56,6 +58,8 @@ Result<OpenedBlobDirectory> open_blob_directory(FileSystem& files, const proto::
     HLFS_TRY(check_identity(*opened.identity, owner));
   } else if (has_name("replicas")) {
     return make_error(kInvalid, "it contains 'replicas' but no '{}', so its owner is unknown", kIdentityPath);
+  } else {
+    HLFS_TRY(reject_foreign_file(files, kProbePath));
   }
   return opened;
 }

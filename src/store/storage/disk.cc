@@ -18,6 +18,11 @@ void Disk::abandon_jobs() {
   }
 }
 
+std::optional<uint64_t> Disk::find_oldest_job(DiskQueue queue) const {
+  const std::list<uint64_t>& job_ids = started_job_ids_[static_cast<size_t>(queue)];
+  return job_ids.empty() ? std::nullopt : std::optional(job_ids.front());
+}
+
 Task<Status> Disk::write_durably(std::string order_key, DurableWrite write) {
   const auto shared_write = std::make_shared<DurableWrite>(std::move(write));
   const Future<Status> future;
@@ -43,7 +48,9 @@ void Disk::enqueue_job(std::string order_key, QueuedJob job) {
 
 void Disk::start_first_job(JobsByKey::iterator jobs) {
   QueuedJob& first = jobs->second.front();
-  const auto finish_job = [this, jobs] {
+  std::list<uint64_t>& job_ids = started_job_ids_[static_cast<size_t>(first.queue)];
+  const auto finish_job = [this, jobs, &job_ids, job_id = job_ids.insert(job_ids.end(), ++last_job_id_)] {
+    job_ids.erase(job_id);
     const Callback on_finished = std::move(jobs->second.front().on_finished);
     jobs->second.pop_front();
     if (jobs->second.empty()) {

@@ -1,6 +1,7 @@
 // One directory of a server, on its own device: PosixDisk in production, SimulatedDrive::open_disk() in the simulator.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -75,6 +76,9 @@ class Disk {
   // Fails the tasks of all jobs that return a Result with kIoError. The jobs themselves still run.
   void abandon_jobs();
   bool has_jobs() const { return !jobs_by_key_.empty(); }
+  // Identifies the oldest job that has been passed to the threads of `queue` and has not finished. They start jobs in
+  // order, so that job is running.
+  std::optional<uint64_t> find_oldest_job(DiskQueue queue) const;
   // The number of jobs that have returned kIoError.
   uint64_t get_io_error_count() const { return io_error_count_; }
 
@@ -115,7 +119,9 @@ class Disk {
   void enqueue_job(std::string order_key, QueuedJob job);
   void start_first_job(JobsByKey::iterator jobs);
 
-  JobsByKey jobs_by_key_;  // The first job of each list is running.
+  JobsByKey jobs_by_key_;                                             // The first job of each list is running.
+  std::array<std::list<uint64_t>, kDiskQueueCount> started_job_ids_;  // Oldest first.
+  uint64_t last_job_id_ = 0;
   std::atomic<uint64_t> blob_transfer_count_ = 0;
   uint64_t io_error_count_ = 0;
 };

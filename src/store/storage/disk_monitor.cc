@@ -6,6 +6,7 @@
 
 #include "common/event_counter.h"
 #include "storage/disk_set.h"
+#include "storage/foreign_files.h"
 
 namespace hlfs {
 namespace {
@@ -21,6 +22,9 @@ constexpr uint64_t kMinimumAvailablePercent = 15;
 Task<Status> DiskSet::open_blob_disks(DiskOwner owner) {
   monitor_tasks_.cancel_all();
   owner_ = owner;
+  if (!owner.server_id) {
+    HLFS_CO_TRY(co_await primary_.run_job(DiskQueue::kMetadata, kIdentityPath, reject_foreign_data_files));
+  }
   HLFS_CO_TRY(co_await load_records());
   std::vector<Task<bool>> first_attempts;
   for (BlobDisk& disk : blob_disks_) {

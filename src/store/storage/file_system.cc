@@ -16,12 +16,12 @@ struct StateFileHeader {
   uint32_t header_checksum;
 };
 
+}  // namespace
+
 std::string get_parent_path(const std::string& path) {
   const size_t separator = path.rfind('/');
   return separator == std::string::npos ? "." : path.substr(0, separator);
 }
-
-}  // namespace
 
 Result<std::vector<std::string>> list_directory_if_exists(FileSystem& files, const std::string& path) {
   Result<std::vector<std::string>> names = files.list_directory(path);
@@ -57,7 +57,7 @@ Status write_state_file(FileSystem& files, const std::string& path, std::string_
 }
 
 Result<std::string> read_state_file(FileSystem& files, const std::string& path) {
-  HLFS_TRY_ASSIGN(const auto file, files.open_file(path, OpenMode::kRead));
+  HLFS_TRY_ASSIGN(const auto file, files.open_file(path, OpenMode::kReadState));
   // A process that crashed after the rename has left a name that a power loss could still revert.
   HLFS_TRY(files.sync_directory(get_parent_path(path)));
   HLFS_TRY_ASSIGN(const uint64_t size, file->get_size());

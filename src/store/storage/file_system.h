@@ -72,11 +72,17 @@ class Database : public KeyValueReader {
   // Applies `changes` atomically. A failed write changes nothing and may be repeated.
   virtual Status write(std::span<const RowChange> changes) = 0;
   virtual Status flush() = 0;
+  // Returns the names of the immutable files that hold the flushed rows.
+  virtual std::vector<std::string> list_table_files() = 0;
+  // Reads one of them from the device, and returns its size, or 0 if it is no longer used. Fails with kCorruption.
+  virtual Result<uint64_t> verify_table_file(const std::string& name) = 0;
 };
 
-// Every mode but kRead bypasses the page cache.
+// Every mode but kRead and kReadState bypasses the page cache. With kReadState and kWriteLog, a block that is
+// repeatedly unreadable is kCorruption instead of kIoError.
 enum class OpenMode : uint8_t {
   kRead,
+  kReadState,
   kReadUncached,
   kReadInBackground,    // Its large reads are background work, which yields to the log and to client data.
   kWriteLog,            // An existing file, whose writes are latency-critical.
@@ -95,7 +101,7 @@ class FileSystem {
   virtual ~FileSystem() = default;
 
   virtual Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) = 0;
-  // Replaces `destination` atomically.
+  // Replaces `destination` atomically. `source` may be a directory if `destination` does not exist.
   virtual Status rename_file(const std::string& source, const std::string& destination) = 0;
   // Removes a file or a directory tree. Succeeds if `path` does not exist.
   virtual Status remove_path(const std::string& path) = 0;
@@ -106,8 +112,9 @@ class FileSystem {
   virtual Status sync_directory(const std::string& path) = 0;
   // Returns the sorted names.
   virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
-  // Opens or creates the database that occupies the existing directory `path`. Fails with kCorruption if it is damaged.
-  virtual Result<std::unique_ptr<Database>> open_database(const std::string& path) = 0;
+  // Opens the database that occupies the existing directory `path`. Fails with kCorruption if it is damaged, or if it
+  // is missing and not `may_create`.
+  virtual Result<std::unique_ptr<Database>> open_database(const std::string& path, bool may_create) = 0;
   virtual DiskSpace get_space() = 0;
 
   // Returns the number of names between the data directory, which need not exist, and the root of its file system, if
@@ -119,6 +126,8 @@ class FileSystem {
   // Releases the directory. The operations on files then fail with kIoError.
   virtual void close_root() = 0;
 };
+
+std::string get_parent_path(const std::string& path);
 
 // Like FileSystem::list_directory(), but a missing directory is empty.
 Result<std::vector<std::string>> list_directory_if_exists(FileSystem& files, const std::string& path);

@@ -93,6 +93,11 @@ class BufferedStore final : public KeyValueStore {
   }
   LogIndex get_durable_index() const override { return durable_index_; }
 
+  Task<std::vector<std::string>> list_table_files() override { return generation_->list_table_files(); }
+  Task<Result<uint64_t>> verify_table_file(std::string name) override {
+    return generation_->verify_table_file(std::move(name));
+  }
+
   Task<Result<std::unique_ptr<KeyValueLoader>>> begin_replacement() override {
     HLFS_CO_TRY_ASSIGN(auto generation, co_await StoreGeneration::create(disk_, directory_, ++last_generation_number_));
     co_return std::make_unique<Loader>(*this, std::move(generation));
@@ -225,10 +230,6 @@ Task<Result<std::unique_ptr<KeyValueStore>>> KeyValueStore::open(Runtime& runtim
   StoreGeneration::Content content = co_await generation->load_content(options.resident_table_bytes);
   co_return std::make_unique<BufferedStore>(runtime, disk, std::move(directory), options, std::move(generation),
                                             std::move(content));
-}
-
-Task<Status> KeyValueStore::destroy(Disk& disk, std::string directory) {
-  return StoreGeneration::destroy_all(disk, directory);
 }
 
 }  // namespace hlfs

@@ -47,11 +47,9 @@ class KeyValueLoader {
 class KeyValueStore : public KeyValueReader {
  public:
   // Opens the store in `directory`, or creates an empty one with applied index 0. Fails with kCorruption if the store
-  // is damaged: call destroy(), open again and rebuild from peers.
+  // is damaged: call quarantine_directory(), open again and rebuild from peers.
   static Task<Result<std::unique_ptr<KeyValueStore>>> open(Runtime& runtime, Disk& disk, std::string directory,
                                                            KeyValueOptions options = {});
-  // Deletes the store in `directory`, atomically. Its object and its snapshots must have been destroyed.
-  static Task<Status> destroy(Disk& disk, std::string directory);
 
   // Applies `changes` in order, atomically with `applied_index`, which never decreases. Never blocks on a write.
   virtual void apply(std::span<const RowChange> changes, LogIndex applied_index) = 0;
@@ -64,6 +62,10 @@ class KeyValueStore : public KeyValueReader {
   virtual Task<Result<LogIndex>> flush() = 0;
   // The log may be truncated up to this applied index.
   virtual LogIndex get_durable_index() const = 0;
+
+  // See Database. The store writes nothing while it verifies a file.
+  virtual Task<std::vector<std::string>> list_table_files() = 0;
+  virtual Task<Result<uint64_t>> verify_table_file(std::string name) = 0;
 
   // The store keeps its content, and stays usable, until the loader commits.
   virtual Task<Result<std::unique_ptr<KeyValueLoader>>> begin_replacement() = 0;

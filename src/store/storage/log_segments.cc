@@ -4,6 +4,7 @@
 #include <array>
 #include <charconv>
 #include <map>
+#include <set>
 #include <span>
 
 #include "common/event_counter.h"
@@ -45,10 +46,46 @@ struct ReplayPlan {
   std::deque<BatchRun> runs;
 };
 
+std::optional<uint64_t> parse_segment_name(const std::string& name) {
+  uint64_t file_number = 0;
+  std::from_chars(name.data(), name.data() + name.size(), file_number);
+  if (get_log_segment_path(file_number) != fmt::format("{}/{}", kLogDirectory, name)) return std::nullopt;
+  return file_number;
+}
+
+Result<std::set<uint64_t>> list_segment_numbers(FileSystem& files) {
+  HLFS_TRY_ASSIGN(const auto names, list_directory_if_exists(files, kLogDirectory));
+  std::set<uint64_t> file_numbers;
+  for (const std::string& name : names) {
+    if (const std::optional<uint64_t> file_number = parse_segment_name(name)) file_numbers.insert(*file_number);
+  }
+  return file_numbers;
+}
+
+// The manifest holds no data, so a damaged one counts as empty. A log of data format 1 has none.
+Result<std::set<uint64_t>> read_manifest(FileSystem& files) {
+  Result<std::string> content = read_state_file(files, kLogManifestPath);
+  if (has_error(content, ErrorCode::kNotFound) || has_error(content, ErrorCode::kCorruption)) content.emplace();
+  HLFS_TRY(content);
+  std::set<uint64_t> file_numbers;
+  for (std::string_view bytes = *content; const auto file_number = parse_fixed<uint64_t>(bytes);
+       bytes.remove_prefix(sizeof(uint64_t))) {
+    file_numbers.insert(*file_number);
+  }
+  return file_numbers;
+}
+
+Status write_manifest(FileSystem& files, const std::set<uint64_t>& file_numbers) {
+  std::string content;
+  for (const uint64_t& file_number : file_numbers) content += view_bytes(file_number);
+  return write_state_file(files, kLogManifestPath, content);
+}
+
 Result<uint64_t> load_log_id(FileSystem& files, uint64_t new_log_id) {
   Result<std::string> content = read_state_file(files, kIdentityPath);
   if (has_error(content, ErrorCode::kNotFound)) {
-    HLFS_TRY(discard_log(files));
+    HLFS_TRY_ASSIGN(const auto file_numbers, list_segment_numbers(files));
+    if (!file_numbers.empty()) return make_error(ErrorCode::kCorruption, "{} is missing", kIdentityPath);
     HLFS_TRY(write_state_file(files, kIdentityPath, view_bytes(LogIdentity{kLogFormatVersion, new_log_id})));
     return new_log_id;
   }
@@ -83,13 +120,17 @@ Status scan_segment(FileSystem& files, uint64_t file_number, LogScan& scan) {
 Result<LogScan> scan_log(FileSystem& files, uint64_t new_log_id) {
   LogScan scan;
   HLFS_TRY_ASSIGN(scan.log_id, load_log_id(files, new_log_id));
-  HLFS_TRY_ASSIGN(const auto names, files.list_directory(kLogDirectory));
-  for (const std::string& name : names) {
-    uint64_t file_number = 0;
-    std::from_chars(name.data(), name.data() + name.size(), file_number);
-    if (get_log_segment_path(file_number) == fmt::format("{}/{}", kLogDirectory, name)) {
-      HLFS_TRY(scan_segment(files, file_number, scan));
-    }
+  HLFS_TRY_ASSIGN(const auto file_numbers, list_segment_numbers(files));
+  HLFS_TRY_ASSIGN(const auto expected_numbers, read_manifest(files));
+  for (const uint64_t file_number : expected_numbers) {
+    if (file_numbers.contains(file_number)) continue;
+    return make_error(ErrorCode::kCorruption, "{} is missing", get_log_segment_path(file_number));
+  }
+  for (const uint64_t file_number : file_numbers) HLFS_TRY(scan_segment(files, file_number, scan));
+  if (file_numbers != expected_numbers) {
+    // The other files become spare segments. A full disk must not prevent the start.
+    if (const Status status = write_manifest(files, file_numbers); !has_error(status, ErrorCode::kNoSpace))
+      HLFS_TRY(status);
   }
   return scan;
 }
@@ -164,6 +205,15 @@ Status fill_with_zeros(File& file, size_t size) {
   return file.sync();
 }
 
+Status create_zeroed_file(FileSystem& files, const std::string& path, size_t size) {
+  HLFS_TRY_ASSIGN(const auto file, files.open_file(path, OpenMode::kCreateOrTruncate));
+  if (Status status = fill_with_zeros(*file, size); !status) {
+    HLFS_TRY(files.remove_path(path));
+    return status;
+  }
+  return files.sync_directory(kLogDirectory);
+}
+
 }  // namespace
 
 std::string get_log_segment_path(uint64_t file_number) {
@@ -172,15 +222,21 @@ std::string get_log_segment_path(uint64_t file_number) {
 
 Result<LogSegment> create_log_segment(FileSystem& files, uint64_t file_number, size_t capacity_bytes) {
   const std::string path = get_log_segment_path(file_number);
-  LogSegment segment{.file_number = file_number, .capacity_bytes = capacity_bytes};
-  HLFS_TRY_ASSIGN(const auto new_file, files.open_file(path, OpenMode::kCreateOrTruncate));
-  if (Status status = fill_with_zeros(*new_file, capacity_bytes); !status) {
-    HLFS_TRY(files.remove_path(path));
-    return Failure(status.error());
-  }
-  HLFS_TRY(files.sync_directory(kLogDirectory));
+  HLFS_TRY_ASSIGN(auto file_numbers, read_manifest(files));
+  // A failed attempt may have listed the file, which must exist from then on.
+  if (file_numbers.insert(file_number).second) HLFS_TRY(create_zeroed_file(files, path, capacity_bytes));
+  HLFS_TRY(write_manifest(files, file_numbers));
+  LogSegment segment{.file_number = file_number};
   HLFS_TRY_ASSIGN(segment.file, files.open_file(path, OpenMode::kWriteLog));
+  HLFS_TRY_ASSIGN(segment.capacity_bytes, segment.file->get_size());
   return segment;
+}
+
+Status remove_log_segment(FileSystem& files, uint64_t file_number) {
+  HLFS_TRY_ASSIGN(auto file_numbers, read_manifest(files));
+  file_numbers.erase(file_number);
+  HLFS_TRY(write_manifest(files, file_numbers));
+  return files.remove_path(get_log_segment_path(file_number));
 }
 
 Task<Result<LogState>> recover_log(Disk& disk, uint64_t new_log_id, const WriteAheadLog::RecordVisitor& visitor) {
@@ -199,9 +255,12 @@ Task<Result<LogState>> recover_log(Disk& disk, uint64_t new_log_id, const WriteA
   co_return std::move(plan.state);
 }
 
-Status discard_log(FileSystem& files) {
-  HLFS_TRY(remove_durably(files, kIdentityPath));
-  return remove_durably(files, kLogDirectory);
+bool is_log_file_name(const std::string& name) {
+  const std::string path = fmt::format("{}/{}", kLogDirectory, name);
+  const auto is_state_file = [&](const std::string& state_path) {
+    return path == state_path || path == state_path + ".new";
+  };
+  return is_state_file(kIdentityPath) || is_state_file(kLogManifestPath) || parse_segment_name(name);
 }
 
 }  // namespace hlfs

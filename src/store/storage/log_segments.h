@@ -14,7 +14,9 @@
 
 namespace hlfs {
 
-inline constexpr const char* kLogDirectory = "log";
+// Lists the segments that must exist: without its newest segment, a log would only look shorter. This is also the order
+// key of the jobs that create and remove segments.
+inline constexpr const char* kLogManifestPath = "log/manifest";
 
 // The name of a file says nothing about its position in the log, so recycling it changes no directory.
 struct LogSegment {
@@ -37,10 +39,12 @@ std::string get_log_segment_path(uint64_t file_number);
 
 // Creates a durable file of zeros, so that a later sync of it writes no file system metadata.
 Result<LogSegment> create_log_segment(FileSystem& files, uint64_t file_number, size_t capacity_bytes);
+Status remove_log_segment(FileSystem& files, uint64_t file_number);
 
 // Replays the log, or creates one with the id `new_log_id`. See WriteAheadLog::open().
 Task<Result<LogState>> recover_log(Disk& disk, uint64_t new_log_id, const WriteAheadLog::RecordVisitor& visitor);
 
-Status discard_log(FileSystem& files);
+// Whether a log can have created the entry `name` of its directory.
+bool is_log_file_name(const std::string& name);
 
 }  // namespace hlfs

@@ -12,7 +12,7 @@ constexpr std::string_view kAppliedIndexKey = kFirstReservedKey;
 
 struct CurrentFile {
   uint64_t version;
-  uint64_t generation_number;
+  uint64_t generation_number;  // 0 while the first generation is being created.
 };
 
 std::string get_current_path(const std::string& directory) { return fmt::format("{}/{}", directory, kCurrentFileName); }
@@ -22,7 +22,7 @@ std::string get_current_path(const std::string& directory) { return fmt::format(
 Status StoreGeneration::State::create_database(FileSystem& files) {
   HLFS_TRY(files.remove_path(get_path()));
   HLFS_TRY(create_directories(files, get_path()));
-  HLFS_TRY_ASSIGN(database, files.open_database(get_path()));
+  HLFS_TRY_ASSIGN(database, files.open_database(get_path(), /*may_create=*/true));
   return {};
 }
 
@@ -30,23 +30,35 @@ Status StoreGeneration::State::write_current_file(FileSystem& files) const {
   return write_state_file(files, get_current_path(directory), view_bytes(CurrentFile{kStoreFormatVersion, number}));
 }
 
-Status StoreGeneration::State::open_current(FileSystem& files) {
-  const Result<std::string> content = read_state_file(files, get_current_path(directory));
+// The file precedes the first generation, so a generation without it is damage.
+Result<uint64_t> StoreGeneration::State::load_current_number(FileSystem& files) const {
+  const std::string path = get_current_path(directory);
+  const Result<std::string> content = read_state_file(files, path);
   if (has_error(content, ErrorCode::kNotFound)) {
+    HLFS_TRY_ASSIGN(const auto names, list_directory_if_exists(files, directory));
+    for (const std::string& name : names) {
+      if (!name.starts_with(kCurrentFileName)) return make_error(ErrorCode::kCorruption, "{} is missing", path);
+    }
+    HLFS_TRY(write_current_file(files));
+    return 0;
+  }
+  HLFS_TRY(content);
+  const CurrentFile current = parse_fixed<CurrentFile>(*content).value_or(CurrentFile{});
+  if (current.version != kStoreFormatVersion) {
+    return make_error(ErrorCode::kUnknownVersion, "{}: store format version {}, expected {}", directory,
+                      current.version, kStoreFormatVersion);
+  }
+  return current.generation_number;
+}
+
+Status StoreGeneration::State::open_current(FileSystem& files) {
+  HLFS_TRY_ASSIGN(number, load_current_number(files));
+  if (number == 0) {
     number = 1;
-    // The absence of the file must be durable before the generation that it named is replaced.
-    HLFS_TRY(remove_durably(files, get_current_path(directory)));
     HLFS_TRY(create_database(files));
     HLFS_TRY(write_current_file(files));
   } else {
-    HLFS_TRY(content);
-    const CurrentFile current = parse_fixed<CurrentFile>(*content).value_or(CurrentFile{});
-    if (current.version != kStoreFormatVersion) {
-      return make_error(ErrorCode::kUnknownVersion, "{}: store format version {}, expected {}", directory,
-                        current.version, kStoreFormatVersion);
-    }
-    number = current.generation_number;
-    auto opened = files.open_database(get_path());
+    auto opened = files.open_database(get_path(), /*may_create=*/false);
     if (has_error(opened, ErrorCode::kNotFound)) return make_error(ErrorCode::kCorruption, "{} is missing", get_path());
     HLFS_TRY_ASSIGN(database, std::move(opened));
   }
@@ -73,13 +85,6 @@ Task<Result<std::shared_ptr<StoreGeneration>>> StoreGeneration::create(Disk& dis
   HLFS_CO_TRY(
       co_await generation->run_job([](State& state, FileSystem& files) { return state.create_database(files); }));
   co_return generation;
-}
-
-Task<Status> StoreGeneration::destroy_all(Disk& disk, const std::string& directory) {
-  return disk.run_job(DiskQueue::kMetadata, directory, [directory](FileSystem& files) -> Status {
-    HLFS_TRY(remove_durably(files, get_current_path(directory)));
-    return remove_durably(files, directory);
-  });
 }
 
 StoreGeneration::StoreGeneration(Disk& disk, std::string directory)
@@ -130,6 +135,15 @@ Task<Result<std::shared_ptr<const TableCache>>> StoreGeneration::write_buffer(
 
 Task<Status> StoreGeneration::flush_database() {
   return run_job([](State& state, FileSystem&) { return state.database->flush(); });
+}
+
+Task<std::vector<std::string>> StoreGeneration::list_table_files() {
+  return run_job([](State& state, FileSystem&) { return state.database->list_table_files(); });
+}
+
+Task<Result<uint64_t>> StoreGeneration::verify_table_file(std::string name) {
+  return run_job(
+      [name = std::move(name)](State& state, FileSystem&) { return state.database->verify_table_file(name); });
 }
 
 Task<Status> StoreGeneration::make_current() {

@@ -21,11 +21,10 @@ class StoreGeneration {
     LogIndex applied_index = 0;
   };
 
-  // Opens the current generation, or creates the first, and deletes all others.
+  // Opens the current generation and deletes all others. Creates the first one if `directory` has no store.
   static Task<Result<std::shared_ptr<StoreGeneration>>> open_current(Disk& disk, std::string directory);
   // Creates an empty generation, which is marked as obsolete.
   static Task<Result<std::shared_ptr<StoreGeneration>>> create(Disk& disk, std::string directory, uint64_t number);
-  static Task<Status> destroy_all(Disk& disk, const std::string& directory);
 
   StoreGeneration(Disk& disk, std::string directory);
   StoreGeneration(const StoreGeneration&) = delete;
@@ -43,6 +42,8 @@ class StoreGeneration {
   Task<Result<std::shared_ptr<const TableCache>>> write_buffer(WriteBuffer buffer, LogIndex applied_index,
                                                                std::shared_ptr<const TableCache> tables);
   Task<Status> flush_database();
+  Task<std::vector<std::string>> list_table_files();
+  Task<Result<uint64_t>> verify_table_file(std::string name);
   // After a failure, either this generation or the previous one is current.
   Task<Status> make_current();
 
@@ -55,6 +56,7 @@ class StoreGeneration {
 
     std::string get_path() const { return fmt::format("{}/{}", directory, number); }
     Status create_database(FileSystem& files);
+    Result<uint64_t> load_current_number(FileSystem& files) const;
     Status open_current(FileSystem& files);
     Status write_current_file(FileSystem& files) const;
   };

@@ -178,9 +178,8 @@ class SegmentedLog final : public WriteAheadLog {
 
   // The job closes the file, because that is what frees its blocks. A file that remains is a spare after a restart.
   void delete_segment(LogSegment segment) {
-    const std::string path = get_log_segment_path(segment.file_number);
-    disk_.submit_job(DiskQueue::kMetadata, path, [path, file = std::move(segment.file)](FileSystem& files) {
-      if (files.remove_path(path)) count_event<"log.segment_deleted">();
+    disk_.submit_job(DiskQueue::kMetadata, kLogManifestPath, [segment = std::move(segment)](FileSystem& files) {
+      if (remove_log_segment(files, segment.file_number)) count_event<"log.segment_deleted">();
     });
   }
 
@@ -211,7 +210,7 @@ class SegmentedLog final : public WriteAheadLog {
       const auto create_segment = [file_number, size = choose_segment_bytes()](FileSystem& files) {
         return create_log_segment(files, file_number, size);
       };
-      auto segment = co_await disk_.run_job(DiskQueue::kMetadata, get_log_segment_path(file_number), create_segment);
+      auto segment = co_await disk_.run_job(DiskQueue::kMetadata, kLogManifestPath, create_segment);
       if (segment) {
         state_.last_file_number = file_number;
         state_.spare_segments.push_back(std::move(*segment));
@@ -254,7 +253,5 @@ Task<Result<std::unique_ptr<WriteAheadLog>>> WriteAheadLog::open(Runtime& runtim
   HLFS_CO_TRY_ASSIGN(LogState state, co_await recover_log(disk, runtime.generate_random(), visitor));
   co_return std::make_unique<SegmentedLog>(runtime, disk, options, std::move(state));
 }
-
-Task<Status> WriteAheadLog::discard(Disk& disk) { return disk.run_job(DiskQueue::kLog, kLogDirectory, discard_log); }
 
 }  // namespace hlfs

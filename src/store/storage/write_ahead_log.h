@@ -17,6 +17,7 @@ namespace hlfs {
 // Numbers the records consecutively from 1, across restarts.
 using LogSequence = uint64_t;
 
+inline constexpr const char* kLogDirectory = "log";
 inline constexpr size_t kMaximumLogRecordBytes = 64 << 20;
 
 struct LogOptions {
@@ -52,11 +53,9 @@ class WriteAheadLog {
   // A crash can undo a release that was not durable yet.
   //
   // Damage to the last write alone is a torn tail, and is dropped. Other damage fails with kCorruption, normally before
-  // any record is visited, and changes nothing: call discard(), open again and rebuild from peers.
+  // any record is visited, and changes nothing: call quarantine_directory(), open again and rebuild from peers.
   static Task<Result<std::unique_ptr<WriteAheadLog>>> open(Runtime& runtime, Disk& disk, RecordVisitor visitor,
                                                            LogOptions options = {});
-  // Deletes the log, which must not be open. Sequences restart at 1.
-  static Task<Status> discard(Disk& disk);
 
   virtual ~WriteAheadLog() = default;
 

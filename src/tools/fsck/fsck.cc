@@ -15,6 +15,7 @@ constexpr size_t kConcurrentShardCount = 32;
 constexpr int kBlobsPerRequest = 128;
 const CallOptions kPinCallOptions{.timeout = 3s};
 const CallOptions kScanCallOptions{.timeout = 5min};
+const CallOptions kVerifyCallOptions{.timeout = 2h};  // One call reads all rows of a replica.
 
 struct Replica {
   uint32_t server = 0;
@@ -60,6 +61,8 @@ class ClusterCheck {
     renewal.cancel_all();
     HLFS_CO_TRY(row_checker_.finish());
     if (report_.get_violation_count() > 0) HLFS_CO_TRY(quiet_status);
+    // This comes last, because a replica that finds damage closes.
+    if (options_.verify_content) HLFS_CO_TRY(co_await run_on_all_shards(&ClusterCheck::verify_row_copies));
     co_return report_;
   }
 
@@ -216,6 +219,28 @@ class ClusterCheck {
       } else if (copy_counts[index] < answer_count) {
         ++report_.pending_counts["blob_copy"];
       }
+    }
+    co_return Status{};
+  }
+
+  Task<Status> verify_row_copies(Shard& shard) {
+    const ScopeGuard permit = co_await scan_permits_.acquire();
+    proto::VerifyRowsRequest request;
+    request.set_shard(shard.id);
+    std::vector<Task<Result<proto::VerifyRowsReply>>> tasks;
+    for (const Replica& replica : shard.replicas) {
+      if (replica.snapshot) tasks.push_back(rpc_.call(replica.address, kVerifyRowsMethod, request, kVerifyCallOptions));
+    }
+    size_t damaged_count = 0;
+    for (const auto& reply : co_await wait_for_all(std::move(tasks))) {
+      HLFS_CO_TRY(reply);
+      damaged_count += reply->is_damaged();
+    }
+    if (2 * damaged_count >= shard.replicas.size()) {
+      report_.add_violation("rows_without_majority", "shard={} has damaged rows on {} of {} replicas", shard.id,
+                            damaged_count, shard.replicas.size());
+    } else if (damaged_count > 0) {
+      report_.pending_counts["row_copy"] += damaged_count;
     }
     co_return Status{};
   }

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "common/event_counter.h"
+#include "storage/quarantine.h"
 #include "unit/storage/test_machine.h"
 
 namespace hlfs {
@@ -123,7 +124,7 @@ TYPED_TEST(KeyValueStoreTest, RestartKeepsOnlyFlushedRowsAndDestroyNone) {
   EXPECT_EQ(scan_rows(*store), (std::vector<Row>{{"flushed", ""}}));
 
   store.reset();
-  ASSERT_OK(this->run_task(KeyValueStore::destroy(this->get_disk(), "replica/rows")));
+  ASSERT_OK(this->run_task(quarantine_directory(this->get_disk(), "replica/rows")));
   ASSERT_OK_AND_ASSIGN(store, open_store(*this));
   EXPECT_EQ(store->get_applied_index(), 0);
   EXPECT_TRUE(scan_rows(*store).empty());
@@ -249,7 +250,7 @@ TEST(RocksDbStoreDeathTest, CorruptBlockEndsProcessAndFailsNextOpen) {
 
   machine.restart();
   EXPECT_ERROR(open_store(machine), ErrorCode::kCorruption);
-  ASSERT_OK(machine.run_task(KeyValueStore::destroy(machine.get_disk(), "replica/rows")));
+  ASSERT_OK(machine.run_task(quarantine_directory(machine.get_disk(), "replica/rows")));
   EXPECT_OK(open_store(machine));
 }
 

@@ -5,6 +5,7 @@
 #include "common/event_counter.h"
 #include "storage/fixed_layout.h"
 #include "storage/log_segments.h"
+#include "storage/quarantine.h"
 #include "unit/storage/test_machine.h"
 
 namespace hlfs {
@@ -128,7 +129,7 @@ TEST(SimulatedLogTest, ReportsDamageToEveryBatchButTheLast) {
       Records records;
       if (index < kBatchCount - 1) {
         EXPECT_ERROR(open_log(machine, records), ErrorCode::kCorruption);
-        ASSERT_OK(machine.run_task(WriteAheadLog::discard(machine.get_disk())));
+        ASSERT_OK(machine.run_task(quarantine_directory(machine.get_disk(), kLogDirectory)));
       }
       ASSERT_OK(open_log(machine, records));
       EXPECT_EQ(records.size(), index < kBatchCount - 1 ? 0 : kBatchCount - 1);

@@ -1,0 +1,93 @@
+// Damaged rows and logs stay on the disk until they have a replacement.
+#include <gmock/gmock.h>
+
+#include "replica_cluster.h"
+
+namespace hlfs {
+namespace {
+
+constexpr const char* kCurrentPath = "replicas/0/rows/current";
+
+class DamagedStateTest : public testing::Test {
+ protected:
+  void start_cluster(const ReplicaClusterOptions& options) {
+    cluster_.emplace(options);
+    ASSERT_EQ(cluster_->wait_for_convergence(), "");
+    write_rows(100, /*shard=*/0);
+    ASSERT_EQ(cluster_->wait_for_convergence(), "");
+  }
+  Simulator& get_simulator() { return cluster_->get_simulator(); }
+  SimulatedDrive& get_drive(uint32_t server) { return cluster_->get_server(server).drive; }
+  // On the drive of server 0, which is down.
+  void rename_file(const std::string& source, const std::string& destination) {
+    const std::unique_ptr<Disk> disk = get_drive(0).open_disk(get_simulator());
+    const auto rename = [&](FileSystem& files) { return files.rename_file(source, destination); };
+    ASSERT_TRUE(get_simulator().run_task(disk->run_job(DiskQueue::kMetadata, source, rename)));
+  }
+  void write_rows(int row_count, uint32_t shard) {
+    ASSERT_TRUE(get_simulator().run_until([&] { return cluster_->find_leader(shard).has_value(); }, 10s));
+    CheckedService& service = *cluster_->find_service(*cluster_->find_leader(shard), shard);
+    for (int index = 0; index < row_count; ++index) {
+      get_simulator().run_task(service.write_row(fmt::format("row{}", index), std::string(500, 'v')));
+    }
+  }
+
+  std::optional<ReplicaCluster> cluster_;
+};
+
+TEST_F(DamagedStateTest, ScrubReplacesTheRowsOfAFollowerAndOfALeader) {
+  start_cluster({});
+  for (const uint32_t server : {1, 0}) {
+    const auto has_quarantined_rows = [&] { return !get_drive(server).list_paths("replicas/0/rows.").empty(); };
+    ASSERT_TRUE(get_drive(server).corrupt_random_file("database"));
+    ASSERT_TRUE(get_simulator().run_until(has_quarantined_rows, 15s));
+    ASSERT_TRUE(get_simulator().run_until(std::not_fn(has_quarantined_rows), 5s));
+    EXPECT_GE(cluster_->get_status(server)->applied_index(), 100);
+    EXPECT_EQ(cluster_->wait_for_convergence(), "");
+  }
+}
+
+TEST_F(DamagedStateTest, LogIsKeptUntilItsReplicasHaveCaughtUp) {
+  start_cluster({});
+  for (const uint32_t server : {0, 1, 2}) cluster_->crash_server(server);
+  get_drive(0).corrupt_file("log/identity", 20);
+  cluster_->start_server(0);
+  get_simulator().run_for(1min);
+  EXPECT_FALSE(get_drive(0).list_paths("log.quarantine-1/").empty());
+  for (const uint32_t server : {1, 2}) cluster_->start_server(server);
+  EXPECT_EQ(cluster_->wait_for_convergence(), "");
+  EXPECT_TRUE(get_simulator().run_until([&] { return get_drive(0).list_paths("log.").empty(); }, 1s));
+}
+
+TEST_F(DamagedStateTest, RowsAreKeptWhileTheOtherMembersAreEmpty) {
+  start_cluster({.group_size = 1});
+  cluster_->crash_server(0);
+  cluster_->move_group(0, {0, 1, 2});
+  rename_file(kCurrentPath, "removed");
+  cluster_->start_server(0);
+  get_simulator().run_for(1min);
+  EXPECT_THAT(cluster_->get_status(0)->blocked_reason(), testing::HasSubstr("no peer has reported a copy"));
+  cluster_->crash_server(0);
+  rename_file("removed", kCurrentPath);
+  cluster_->start_server(0);
+  EXPECT_EQ(cluster_->wait_for_convergence(), "");
+}
+
+TEST_F(DamagedStateTest, ClosedReplicaKeepsItsEntriesButDoesNotPinTheLog) {
+  start_cluster({.server_count = 1, .group_count = 2, .group_size = 1});
+  cluster_->crash_server(0);
+  rename_file(kCurrentPath, "removed");
+  cluster_->start_server(0);
+  write_rows(5000, /*shard=*/1);
+  get_simulator().run_for(2s);
+  // The 5,000 syncs have written 20 MB.
+  EXPECT_LT(get_drive(0).list_paths("log/").size(), 16);
+  cluster_->crash_server(0);
+  rename_file("removed", kCurrentPath);
+  cluster_->start_server(0);
+  EXPECT_EQ(cluster_->wait_for_convergence(), "");
+  EXPECT_GE(cluster_->get_status(0)->applied_index(), 100);
+}
+
+}  // namespace
+}  // namespace hlfs
