@@ -45,7 +45,7 @@ class Client:
         config = config or os.environ.get("HLFS_CONFIG")
         self._config = os.path.abspath(os.fsdecode(config)) if config else ""
         self._timeout = timeout
-        self._connection: _native.Connection | None = _native.Connection(self._config, timeout)
+        self._connection: _native.Connection | None = _native.Connection(self._config, timeout, False)
 
     def close(self) -> None:
         """Ends the connection, once the files that it opened are gone too."""
@@ -61,14 +61,15 @@ class Client:
         return self._config, self._timeout
 
     def __setstate__(self, state: tuple[str, float]) -> None:
-        Client.__init__(self, state[0], timeout=state[1])
+        self._config, self._timeout = state
+        self._connection = _native.Connection(self._config, self._timeout, True)
 
     def _get_connection(self) -> _native.Connection:
         connection = self._connection
         if connection is None:
             raise ValueError("the client is closed")
         if connection.is_inherited():
-            connection = self._connection = _native.Connection(self._config, self._timeout)
+            connection = self._connection = _native.Connection(self._config, self._timeout, True)
         return connection
 
     def open(

@@ -14,7 +14,7 @@ from . import _native
 from .layered_file import LayeredFile
 
 if TYPE_CHECKING:
-    from _typeshed import ReadableBuffer, StrOrBytesPath, WriteableBuffer
+    from _typeshed import StrOrBytesPath, WriteableBuffer
 
 # The values of hlfs.proto.LockMode.
 _LOCK_MODES = {fcntl.LOCK_UN: 0, fcntl.LOCK_SH: 1, fcntl.LOCK_EX: 2}
@@ -28,8 +28,6 @@ class File(io.RawIOBase):
         self._handle = handle
         self.name = name
         self.mode = mode
-        # None after an append, until the position is needed.
-        self._position: int | None = None if "a" in mode else 0
 
     def readable(self) -> bool:
         return "r" in self.mode or "+" in self.mode
@@ -47,47 +45,21 @@ class File(io.RawIOBase):
             raise io.UnsupportedOperation(f"not supported by a file with mode={self.mode!r}")
         return self._handle
 
-    def tell(self) -> int:
-        handle = self._get_handle()
-        if self._position is None:
-            self._position = handle.stat().st_size
-        return self._position
-
     def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
-        handle = self._get_handle()
-        if whence == os.SEEK_CUR:
-            offset += self.tell()
-        elif whence == os.SEEK_END:
-            offset += handle.stat().st_size
-        elif whence not in (os.SEEK_SET, os.SEEK_DATA, os.SEEK_HOLE):
+        if whence not in (os.SEEK_SET, os.SEEK_CUR, os.SEEK_END, os.SEEK_DATA, os.SEEK_HOLE):
             raise ValueError(f"whence={whence} is not supported")
-        if offset < 0:
-            raise OSError(errno.EINVAL, f"offset={offset} is negative", self.name)
-        if whence in (os.SEEK_DATA, os.SEEK_HOLE):
-            offset = handle.seek(offset, whence == os.SEEK_HOLE)
-        self._position = offset
-        return offset
+        return self._get_handle().seek(offset, whence)
 
     def read(self, size: int | None = -1, /) -> bytes:
-        position = self.tell()
-        data = self._get_handle(self.readable()).read(position, sys.maxsize if size is None or size < 0 else size)
-        self._position = position + len(data)
-        return data
+        return self._get_handle(self.readable()).read(sys.maxsize if size is None or size < 0 else size)
 
     def readall(self) -> bytes:
         return self.read()
 
     def readinto(self, buffer: WriteableBuffer, /) -> int:
-        position = self.tell()
-        byte_count = self._get_handle(self.readable()).read_into(position, buffer)
-        self._position = position + byte_count
-        return byte_count
+        return self._get_handle(self.readable()).read_into(buffer)
 
-    def write(self, data: ReadableBuffer, /) -> int:
-        position = None if "a" in self.mode else self.tell()
-        byte_count = self._get_handle(self.writable()).write(position, data)
-        self._position = None if position is None else position + byte_count
-        return byte_count
+    write = _native.write_raw_file
 
     def truncate(self, size: int | None = None, /) -> int:
         size = self.tell() if size is None else size
@@ -156,7 +128,7 @@ def open_file(
             raise ValueError("text mode requires buffering")
         io.TextIOWrapper(io.BytesIO(), **text_options)
 
-    handle = connection.open(path, "r" not in letters, "x" in letters, "w" in letters, permissions)
+    handle = connection.open(path, "r" not in letters, "x" in letters, "w" in letters, "a" in letters, permissions)
     raw = File(handle, path, mode)
     if buffering == 0:
         return raw

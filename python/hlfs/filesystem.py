@@ -52,7 +52,16 @@ def _call_concurrently(function: Callable[[str], Any], paths: Any) -> list[concu
     return futures
 
 
-class HlfsFileSystem(fsspec.AbstractFileSystem):
+class _InstanceCache(fsspec.spec._Cached):
+    def __call__(cls, *arguments: Any, **options: Any) -> Any:
+        """fsspec reuses an instance with equal arguments, so `config` must not depend on the state of the process."""
+        options = fsspec.config.apply_config(cls, options)
+        options.update(zip(("config", "timeout", "auto_mkdir"), arguments))
+        config = options.pop("config", None) or os.environ.get("HLFS_CONFIG")
+        return super().__call__(config=config and os.path.abspath(config), **options)
+
+
+class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
     """hlfs:///runs/1 and hlfs://runs/1 both name /runs/1. Nothing about names is cached."""
 
     protocol = "hlfs"
@@ -66,7 +75,7 @@ class HlfsFileSystem(fsspec.AbstractFileSystem):
         """`config` and `timeout` are those of hlfs.Client. With `auto_mkdir`, writing a file creates its parents."""
         super().__init__(**options)
         self.auto_mkdir = auto_mkdir
-        key = (os.path.abspath(config or os.environ.get("HLFS_CONFIG") or ""), timeout)
+        key = (config or "", timeout)
         self.client = _clients.get(key) or _clients.setdefault(key, Client(config, timeout=timeout))
 
     @classmethod

@@ -26,6 +26,14 @@ class FileSystemFile(LayeredFile):
         self.fs, self.path = filesystem, path
 
     @property
+    def closed(self) -> bool:
+        return super().closed
+
+    @closed.setter
+    def closed(self, is_closed: bool) -> None:
+        """fsspec's blockcache assigns True after close()."""
+
+    @property
     def size(self) -> int:
         if self.closed:
             return self.fs.size(self.path)

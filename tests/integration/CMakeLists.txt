@@ -31,3 +31,6 @@ set_target_properties(stopped_clocks PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE
 # test_installation.py builds this program against the installed files. This target gives it a compile command for lint.
 add_library(consumer OBJECT EXCLUDE_FROM_ALL consumer/consumer.cc)
 target_link_libraries(consumer PRIVATE hlfs_library)
+
+add_executable(library_process library_process.cc)
+target_link_libraries(library_process PRIVATE hlfs_library)

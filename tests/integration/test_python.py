@@ -76,8 +76,9 @@ def test_paths_resolve_as_on_linux(client, directory, tmp_path, seed):
         name, paths = generator.choice(operations), (generate_path(), generate_path())
         expected = run_path_operation(os, open, name, *(f"{tmp_path}{path}" for path in paths))
         actual = run_path_operation(client, client.open, name, *(f"{directory}{path}" for path in paths))
-        # With two faulty paths, POSIX leaves the choice of the error open.
-        if name in ("rename", "link") and isinstance(expected, tuple) and isinstance(actual, tuple):
+        # For a file with a trailing slash and a target that is its ancestor, the error depends on the kernel's version.
+        if name == "rename" and (actual, expected) == ((NotADirectoryError, "ENOTDIR"), (OSError, "ENOTEMPTY")):
+            assert any(path.endswith("/") for path in paths)
             continue
         assert actual == expected, f"step {step}: {name}{paths}"
 
@@ -420,3 +421,44 @@ atexit.register(hlfs.filesystem.HlfsFileSystem(sys.argv[1]).pipe, {sys.argv[2]: 
     subprocess.run([sys.executable, "-B", "-c", program, shared_cluster.client_config, f"{directory}/file"],
                    env={"PYTHONPATH": pathlib.Path(hlfs.__file__).parents[1]}, check=True)
     assert client.read_bytes(f"{directory}/file") == b"data"
+
+
+def test_threads_share_the_position_of_an_unbuffered_file(client, directory):
+    records = [b"%08d" % index for index in range(2000)]
+    with client.open(f"{directory}/file", "w+b", buffering=0) as file, concurrent.futures.ThreadPoolExecutor(8) as pool:
+        list(pool.map(file.write, records))
+        file.seek(0)
+        assert sorted(pool.map(file.read, [8] * len(records))) == records
+
+
+@pytest.mark.parametrize("own_data", [b"", b"request"])
+def test_append_position_precedes_the_appends_of_others(client, directory, own_data):
+    client.write_bytes(f"{directory}/file", b"old")
+    with client.open(f"{directory}/file", "a+b", buffering=0) as file:
+        file.write(own_data)
+        file.fsync()
+        with pickle.loads(pickle.dumps(client)).open(f"{directory}/file", "ab") as other_file:
+            other_file.write(b"reply")
+        assert (file.tell(), file.read()) == (3 + len(own_data), b"reply")
+
+
+def test_existing_target_precedes_a_cycle_without_replacement(client, directory):
+    client.makedirs(f"{directory}/a/b")
+    with pytest.raises(FileExistsError):
+        client.rename(f"{directory}/a", f"{directory}/a/b", replace=False)
+
+
+def test_fsspec_blockcache_closes_its_file(filesystem, directory):
+    filesystem.pipe_file(f"{directory}/file", b"data")
+    with fsspec.filesystem("blockcache", fs=filesystem).open(f"{directory}/file") as file:
+        assert file.read() == b"data"
+    assert file.closed
+
+
+@pytest.mark.parametrize("config", [None, "client.conf"])
+def test_fsspec_instance_follows_the_current_configuration(shared_cluster, start_cluster, directory, monkeypatch,
+                                                           config):
+    for cluster, has_directory in ((shared_cluster, True), (start_cluster(1), False)):
+        monkeypatch.setenv("HLFS_CONFIG", str(cluster.client_config))
+        monkeypatch.chdir(cluster.directory)
+        assert fsspec.filesystem("hlfs", config=config).exists(directory) == has_directory

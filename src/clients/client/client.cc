@@ -343,6 +343,8 @@ Result<std::unique_ptr<OpenFile>> Client::open_file(const Attributes& attributes
 
 Task<Status> Client::flush_file(FileId file_id) { return state_->files.flush_file(file_id); }
 
+Task<Status> Client::flush_files() { return state_->files.flush_files(); }
+
 void Client::set_file_observer(FileObserver* observer) { state_->files.set_observer(observer); }
 
 Task<Result<SpaceUsage>> Client::get_space_usage() { return state_->space_usage.get_usage(); }

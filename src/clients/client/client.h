@@ -118,6 +118,8 @@ class Client {
   Result<std::unique_ptr<OpenFile>> open_file(const Attributes& attributes);
   // Waits for the file's buffered writes. Its handles still report their errors.
   Task<Status> flush_file(FileId file_id);
+  // The same for every file.
+  Task<Status> flush_files();
   // Null removes the observer.
   void set_file_observer(FileObserver* observer);
 

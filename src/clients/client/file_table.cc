@@ -64,14 +64,19 @@ Task<Status> FileTable::flush_file(FileId file_id) {
   co_return file->take_error_since(error_count);
 }
 
-Task<Status> FileTable::flush_all() {
+Task<Status> FileTable::flush_files() {
   std::vector<Task<Status>> flushes;
   flushes.reserve(files_.size());
   for (const auto& [file_id, file] : files_) flushes.push_back(flush_file(file_id));
   const std::vector<Status> statuses = co_await wait_for_all(std::move(flushes));
-  co_await write_tasks_.wait_until_empty();
   for (const Status& status : statuses) HLFS_CO_TRY(status);
   co_return Status();
+}
+
+Task<Status> FileTable::flush_all() {
+  const Status status = co_await flush_files();
+  co_await write_tasks_.wait_until_empty();
+  co_return status;
 }
 
 void FileTable::observe_attributes(const Attributes& attributes) {

@@ -21,6 +21,18 @@ Task<Result<Attributes>> resolve_attributes(Client& client, std::string_view pat
   });
 }
 
+bool is_plain_leaf(const PathLeaf& leaf) { return leaf.has_ordinary_name() && !leaf.has_trailing_slash; }
+
+// Whether `name` refers to the directory `directory_id` or to one of its ancestors.
+Task<Result<bool>> is_ancestor(Client& client, PathWalker& walker, const EntryName& name, FileId directory_id) {
+  HLFS_CO_TRY_ASSIGN(const Attributes candidate, co_await client.lookup(name));
+  while (directory_id != get_file_id(candidate) && directory_id != kRootId) {
+    HLFS_CO_TRY_ASSIGN(const Attributes directory, co_await walker.get_directory_attributes(directory_id));
+    directory_id = FileId{directory.parent_id()};
+  }
+  co_return directory_id != kRootId;
+}
+
 // Checks the leaf that a link or a symlink is to create.
 Task<Status> check_new_leaf(Client& client, const PathLeaf& leaf) {
   if (!leaf.has_ordinary_name()) co_return make_error(ErrorCode::kExists);
@@ -248,14 +260,20 @@ Task<Result<std::string>> PathClient::read_symlink(std::string path) {
 Task<Result<Attributes>> PathClient::link(std::string source, std::string target) {
   co_return co_await PathWalker::run_operation(client_, [&](PathWalker& walker) -> Task<Result<Attributes>> {
     HLFS_CO_TRY_ASSIGN(PathLeaf source_leaf, co_await walker.walk_to_leaf(source));
-    if (!source_leaf.has_ordinary_name() || source_leaf.has_trailing_slash) {
-      HLFS_CO_TRY(co_await resolve_directory(source));
-      co_return make_error(ErrorCode::kNotPermitted);
+    const Result<PathLeaf> target_leaf = co_await walker.walk_to_leaf(target);
+    if (is_plain_leaf(source_leaf) && target_leaf && is_plain_leaf(*target_leaf)) {
+      Result<Attributes> linked =
+          co_await client_.link(source_leaf.entry, target_leaf->entry, {}, walker.get_lease_use());
+      if (!has_error(linked, ErrorCode::kNotPermitted)) co_return linked;
     }
-    HLFS_CO_TRY_ASSIGN(PathLeaf target_leaf, co_await walker.walk_to_leaf(target));
-    HLFS_CO_TRY(co_await check_new_leaf(client_, target_leaf));
-    co_return co_await client_.link(std::move(source_leaf.entry), std::move(target_leaf.entry), {},
-                                    walker.get_lease_use());
+    // The call fails. Linux checks the source, the target and the source's type in this order.
+    if (!target_leaf && !is_permanent(target_leaf.error().code)) co_return Failure(target_leaf.error());
+    HLFS_CO_TRY(co_await walker.resolve_existing(source, FinalSymlink::kNoFollow, {}));
+    HLFS_CO_TRY(target_leaf);
+    HLFS_CO_TRY(co_await check_new_leaf(client_, *target_leaf));
+    const Result<Attributes> existing = co_await client_.lookup(target_leaf->entry);
+    if (!existing && existing.error().code != ErrorCode::kNotFound) co_return existing;
+    co_return make_error(existing ? ErrorCode::kExists : ErrorCode::kNotPermitted);
   });
 }
 
@@ -283,8 +301,13 @@ Task<Result<Attributes>> PathClient::rename(std::string source, std::string targ
       HLFS_CO_TRY_ASSIGN(const Attributes attributes, co_await client_.lookup(source_leaf.entry));
       if (!is_directory(attributes)) co_return make_error(ErrorCode::kNotDirectory);
     }
-    co_return co_await client_.rename(std::move(source_leaf.entry), std::move(target_leaf.entry), mode, {},
-                                      walker.get_lease_use());
+    Result<Attributes> renamed =
+        co_await client_.rename(source_leaf.entry, target_leaf.entry, mode, {}, walker.get_lease_use());
+    if (has_error(renamed, ErrorCode::kIsDirectory) &&
+        (co_await is_ancestor(client_, walker, target_leaf.entry, source_leaf.entry.directory_id)).value_or(false)) {
+      co_return make_error(ErrorCode::kNotEmpty);
+    }
+    co_return renamed;
   });
 }
 

@@ -33,7 +33,8 @@ enum class FinalSymlink : uint8_t { kFollow, kNoFollow };
 // the file system, and so does an absolute symlink target. The contract of Client applies to every operation.
 class PathClient {
  public:
-  explicit PathClient(Client& client, FileOwner owner = {}) : client_(client), owner_(owner) {}
+  explicit PathClient(Client& client, FileOwner owner = {})
+      : client_(client), owner_source_([owner] { return owner; }) {}
 
   // stat, or lstat with kNoFollow.
   Task<Result<Attributes>> get_attributes(std::string path, FinalSymlink symlink = FinalSymlink::kFollow);
@@ -69,11 +70,13 @@ class PathClient {
   Task<Result<Attributes>> rename(std::string source, std::string target, RenameMode mode = RenameMode::kReplace);
 
   Client& get_client() { return client_; }
-  FileOwner get_owner() const { return owner_; }
+  FileOwner get_owner() const { return owner_source_(); }
+  // `source` is called for each new file.
+  void set_owner_source(std::function<FileOwner()> source) { owner_source_ = std::move(source); }
 
  private:
   Client& client_;
-  FileOwner owner_;
+  std::function<FileOwner()> owner_source_;
 };
 
 }  // namespace hlfs

@@ -51,6 +51,10 @@ Result<Attributes> BlockingFile::get_attributes() const {
   return run_on_file([&](OpenFile& file) { return thread_->get_client().get_attributes(file.get_file_id()); });
 }
 
+Result<uint64_t> BlockingFile::get_cached_size() const {
+  return run_on_file([](OpenFile& file) -> Task<Result<uint64_t>> { co_return file.get_cached_attributes().size(); });
+}
+
 Result<Buffer> BlockingFile::read(uint64_t offset, size_t length) const {
   return read_buffers(offset, length).map(concatenate_buffers);
 }

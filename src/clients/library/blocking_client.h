@@ -19,6 +19,7 @@ class BlockingFile {
   ~BlockingFile();
 
   Result<Attributes> get_attributes() const;
+  Result<uint64_t> get_cached_size() const;  // No round trip.
   Result<Buffer> read(uint64_t offset, size_t length) const;
   Result<BufferList> read_buffers(uint64_t offset, size_t length) const;
   Status write(uint64_t offset, std::string_view data) const;

@@ -8,6 +8,8 @@
 #include "client/tree_removal.h"
 #include "library/blocking_client.h"
 #include "library/temporary_path.h"
+#include "network/openssl_guard.h"
+#include "positioned_file.h"
 
 namespace hlfs {
 namespace {
@@ -29,11 +31,30 @@ std::string encode_path(py::handle path) {
   throw py::error_already_set();
 }
 
+// Like py::gil_scoped_release. While the interpreter exits, a daemon thread that requests the GIL gets pthread_exit,
+// whose unwinding would abort the process in a destructor. Here the thread sleeps instead, as in Python 3.14.
+class GilRelease {
+ public:
+  GilRelease() = default;
+  GilRelease(const GilRelease&) = delete;
+  GilRelease& operator=(const GilRelease&) = delete;
+  ~GilRelease() {
+    try {
+      PyEval_RestoreThread(thread_state_);
+    } catch (...) {
+      while (true) pause();
+    }
+  }
+
+ private:
+  PyThreadState* thread_state_ = PyEval_SaveThread();
+};
+
 // Runs `function` without the GIL, and returns the value of its Result.
 template <class Function>
 auto call_without_gil(Function function, py::handle path = py::none(), py::handle second_path = py::none()) {
   auto result = [&] {
-    const py::gil_scoped_release release;
+    const GilRelease release;
     return function();
   }();
   if (!result) raise_error(result.error(), path, second_path);
@@ -67,9 +88,8 @@ class ProcessLocal {
   ~ProcessLocal() {
     if (is_inherited()) std::ignore = value_.release();
     if (!value_) return;
-    PyThreadState* thread_state = PyEval_SaveThread();
+    const GilRelease release;
     value_.reset();
-    PyEval_RestoreThread(thread_state);
   }
 
   bool is_inherited() const { return process_id_ != getpid(); }
@@ -85,7 +105,7 @@ class ProcessLocal {
 };
 
 using ClientConnection = ProcessLocal<BlockingClient>;
-using Handle = ProcessLocal<BlockingFile>;
+using Handle = ProcessLocal<PositionedFile>;
 
 template <class Method, class... Arguments>
 auto call_path(const ClientConnection& connection, Method method, py::handle path, const Arguments&... arguments) {
@@ -105,7 +125,13 @@ void call_two_paths(const ClientConnection& connection, Method method, py::handl
 
 template <class Method, class... Arguments>
 auto call_file(const Handle& handle, Method method, const Arguments&... arguments) {
-  BlockingFile& file = handle.get_value();
+  BlockingFile& file = handle.get_value().get_file();
+  return call_without_gil([&] { return std::invoke(method, file, arguments...); });
+}
+
+template <class Method, class... Arguments>
+auto call_positioned_file(const Handle& handle, Method method, const Arguments&... arguments) {
+  PositionedFile& file = handle.get_value();
   return call_without_gil([&] { return std::invoke(method, file, arguments...); });
 }
 
@@ -113,7 +139,7 @@ py::bytes to_bytes(const BufferList& buffers) {
   const size_t size = count_bytes(buffers);
   auto bytes = py::reinterpret_steal<py::bytes>(PyBytes_FromStringAndSize(nullptr, size));
   if (!bytes) throw py::error_already_set();
-  std::optional<py::gil_scoped_release> release;
+  std::optional<GilRelease> release;
   if (size >= kTransferBlockBytes) release.emplace();
   copy_bytes(buffers, PyBytes_AS_STRING(bytes.ptr()));
   release.reset();
@@ -136,9 +162,10 @@ py::object to_stat_result(const Attributes& attributes) {
                                     (attributes.allocated_bytes() + S_BLKSIZE - 1) / S_BLKSIZE, attributes.device()));
 }
 
-ClientConnection connect_to_cluster(py::handle config_path, double timeout_seconds) {
+ClientConnection connect_to_cluster(py::handle config_path, double timeout_seconds, bool is_reconnection) {
   ClientOptions options;
   options.operation_timeout = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(timeout_seconds));
+  if (is_reconnection) options.connect_timeout = std::max(options.connect_timeout, options.operation_timeout);
   const std::string path = encode_path(config_path);
   return ClientConnection(call_without_gil([&] { return BlockingClient::connect(path, options); }));
 }
@@ -165,43 +192,45 @@ Result<bool> try_flock(BlockingFile& file, int mode, uint64_t owner, bool may_wa
   return status.map([] { return true; });
 }
 
+// hlfs.File.write. In Python code, a signal handler could raise after the write, and io.BufferedWriter would repeat it.
+size_t write_raw_file(py::handle file, py::handle data) {
+  const py::object handle = file.attr("_get_handle")(file.attr("writable")());
+  const ByteView view(data);
+  call_positioned_file(handle.cast<const Handle&>(), &PositionedFile::write, view.get_view());
+  return view.get_size();
+}
+
 void define_handle(py::class_<Handle> type) {
   type.def("is_inherited", &Handle::is_inherited);
   type.def("stat", [](const Handle& self) { return to_stat_result(call_file(self, &BlockingFile::get_attributes)); });
-  type.def("read", [](const Handle& self, uint64_t offset, size_t length) {
-    return to_bytes(call_file(self, &BlockingFile::read_buffers, offset, length));
+  type.def("read", [](const Handle& self, size_t length) {
+    return to_bytes(call_positioned_file(self, &PositionedFile::read, length));
   });
-  type.def("read_into", [](const Handle& self, uint64_t offset, py::handle buffer) {
+  type.def("read_into", [](const Handle& self, py::handle buffer) {
     const ByteView view(buffer, PyBUF_WRITABLE);
-    return call_file(self, [&](BlockingFile& file) {
-      return file.read_buffers(offset, view.get_size()).map([&](const BufferList& buffers) {
+    return call_positioned_file(self, [&](PositionedFile& file) {
+      return file.read(view.get_size()).map([&](const BufferList& buffers) {
         return copy_bytes(buffers, view.get_data());
       });
     });
   });
-  type.def("write", [](const Handle& self, std::optional<uint64_t> offset, py::handle data) {
-    const ByteView view(data);
-    call_file(self, [&](BlockingFile& file) {
-      return offset ? file.write(*offset, view.get_view()) : file.append(view.get_view());
-    });
-    return view.get_size();
-  });
-  type.def("seek", [](const Handle& self, uint64_t offset, bool finds_hole) {
-    return call_file(self, &BlockingFile::seek, offset, finds_hole ? SeekTarget::kHole : SeekTarget::kData);
+  type.def("seek", [](const Handle& self, int64_t offset, int whence) {
+    return call_positioned_file(self, &PositionedFile::seek, offset, whence);
   });
   type.def("truncate", [](const Handle& self, uint64_t size) { call_file(self, &BlockingFile::truncate, size); });
   type.def("try_flock", [](const Handle& self, int mode, bool may_wait) {
     return call_file(self, try_flock, mode, reinterpret_cast<uintptr_t>(&self), may_wait);
   });
-  type.def("flush", [](const Handle& self) { call_file(self, &BlockingFile::flush); });
+  type.def("flush", [](const Handle& self) { call_positioned_file(self, &PositionedFile::flush); });
   type.def("close", [](const Handle& self) { call_file(self, &BlockingFile::close); });
 }
 
 void define_content_methods(py::class_<ClientConnection>& type) {
   type.def("open", [](const ClientConnection& self, py::handle path, bool may_create, bool must_create, bool truncates,
-                      uint32_t mode) {
+                      bool appends, uint32_t mode) {
     return Handle(
-        call_path(self, &BlockingClient::open_file, path, OpenOptions{may_create, must_create, truncates, mode}));
+        {call_path(self, &BlockingClient::open_file, path, OpenOptions{may_create, must_create, truncates, mode}),
+         appends});
   });
   type.def("read_file", [](const ClientConnection& self, py::handle path) {
     return to_bytes(call_path(self, &BlockingClient::read_file_buffers, path));
@@ -298,6 +327,8 @@ void define_name_methods(py::class_<ClientConnection>& type) {
 
 PYBIND11_MODULE(_native, module) {
   module.def("make_temporary_path", [](py::handle path) { return py::bytes(make_temporary_path(encode_path(path))); });
+  std::atexit(block_openssl_calls);
+  module.attr("write_raw_file") = py::cpp_function(write_raw_file, py::is_method(py::none()));
   define_handle({module, "Handle"});
   py::class_<ClientConnection> connection(module, "Connection");
   connection.def(py::init(&connect_to_cluster));

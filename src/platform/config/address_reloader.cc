@@ -25,7 +25,11 @@ std::vector<Address> AddressReloader::poll_addresses() {
   }
   std::packaged_task read_task([path = config_.path] { return reread_config(path); });
   next_config_ = read_task.get_future();
-  std::thread(std::move(read_task)).detach();
+  try {
+    std::thread(std::move(read_task)).detach();
+  } catch (const std::system_error&) {
+    next_config_ = {};  // The next call tries again.
+  }
   return config_.addresses;
 }
 

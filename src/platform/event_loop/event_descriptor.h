@@ -3,16 +3,18 @@
 #include <sys/eventfd.h>
 
 #include <cerrno>
+#include <system_error>
 
-#include "common/check.h"
 #include "event_loop/file_descriptor.h"
 
 namespace hlfs {
 
-// A non-blocking eventfd, which is readable while it is set.
+// A non-blocking eventfd, which is readable while it is set. Like std::thread, it throws without resources.
 class EventDescriptor {
  public:
-  EventDescriptor() { HLFS_CHECK(descriptor_.is_open(), "eventfd: errno={}", errno); }
+  EventDescriptor() {
+    if (!descriptor_.is_open()) throw std::system_error(errno, std::generic_category(), "eventfd");
+  }
 
   int get_value() const { return descriptor_.get_value(); }
   // Thread-safe and async-signal-safe.

@@ -2,6 +2,7 @@
 
 #include <cerrno>
 #include <span>
+#include <system_error>
 
 #include "common/check.h"
 
@@ -48,7 +49,9 @@ class Poller::Watch final : public DescriptorWatch {
   std::unique_ptr<Registration> registration_;
 };
 
-Poller::Poller() : descriptor_(epoll_create1(EPOLL_CLOEXEC)) { HLFS_CHECK(descriptor_.is_open(), "errno={}", errno); }
+Poller::Poller() : descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
+  if (!descriptor_.is_open()) throw std::system_error(errno, std::generic_category(), "epoll_create1");
+}
 
 Poller::~Poller() = default;
 

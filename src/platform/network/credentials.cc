@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "common/check.h"
+#include "network/openssl_guard.h"
 
 namespace hlfs {
 namespace {
@@ -23,6 +24,7 @@ using KeyPair = std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)>;
 using DigestContext = std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)>;
 
 Key derive_key(const Key& parent_key, std::string_view label) {
+  const OpenSslGuard guard;
   Key key;
   HLFS_CHECK(HMAC(EVP_sha256(), parent_key.data(), parent_key.size(), reinterpret_cast<const uint8_t*>(label.data()),
                   label.size(), key.data(), nullptr) != nullptr);
@@ -44,6 +46,7 @@ bool parse_key(const std::string& text, Key& key) {
 }  // namespace
 
 Credentials generate_credentials() {
+  const OpenSslGuard guard;
   Credentials credentials{.role = Role::kServer};
   HLFS_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(&credentials.cluster_id), sizeof(credentials.cluster_id)) == 1);
   HLFS_CHECK(RAND_priv_bytes(credentials.role_key.data(), credentials.role_key.size()) == 1);
@@ -91,6 +94,7 @@ Result<Credentials> decode_credentials(std::string_view text) {
 }
 
 Signature sign_as_server(const Credentials& credentials, const Key& challenge) {
+  const OpenSslGuard guard;
   const KeyPair key_pair = derive_signing_key(credentials);
   const DigestContext context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
   Signature signature;
@@ -101,6 +105,7 @@ Signature sign_as_server(const Credentials& credentials, const Key& challenge) {
 }
 
 bool verify_server_signature(const Credentials& credentials, const Key& challenge, const Signature& signature) {
+  const OpenSslGuard guard;
   const Key& key = credentials.server_public_key;
   const KeyPair key_pair(EVP_PKEY_new_raw_public_key(EVP_PKEY_ED25519, nullptr, key.data(), key.size()), EVP_PKEY_free);
   const DigestContext context(EVP_MD_CTX_new(), EVP_MD_CTX_free);

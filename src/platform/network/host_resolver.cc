@@ -38,7 +38,7 @@ Task<Result<SocketAddress>> HostResolver::resolve_address(Address address) {
   co_return *entry.last_address;
 }
 
-void HostResolver::start_lookup(const Address& address) {
+void HostResolver::start_lookup(const Address& address) try {
   std::thread([owner = owner_, lookup_function = lookup_function_, address] {
     const Result<SocketAddress> result = lookup_function(address);
     const std::lock_guard lock(owner->mutex);
@@ -47,6 +47,13 @@ void HostResolver::start_lookup(const Address& address) {
       if (owner->resolver != nullptr) owner->resolver->finish_lookup(address, result);
     });
   }).detach();
+} catch (const std::system_error& error) {
+  loop_.post([owner = owner_, address, error_number = error.code().value()] {
+    if (owner->resolver != nullptr)
+      owner->resolver->finish_lookup(
+          address,
+          make_error(ErrorCode::kUnreachable, "cannot start a thread to resolve {}: errno={}", address, error_number));
+  });
 }
 
 void HostResolver::finish_lookup(const Address& address, const Result<SocketAddress>& result) {

@@ -3,7 +3,6 @@
 
 #include <pthread.h>
 
-#include <optional>
 #include <utility>
 
 #include "event_loop/event_loop.h"
@@ -13,10 +12,12 @@
 namespace hlfs {
 
 // Takes TLS and the socket calls from an event loop while that is saturated. Used from the thread of `loop` only. The
-// thread starts with the first job, and the destructor waits for all jobs.
+// destructor waits for all jobs.
 class SocketThread {
  public:
-  SocketThread(EventLoop& loop, SocketThreadThresholds thresholds) : loop_(loop), thresholds_(thresholds) {}
+  SocketThread(EventLoop& loop, SocketThreadThresholds thresholds) : loop_(loop), thresholds_(thresholds) {
+    thread_.get_loop().post([] { pthread_setname_np(pthread_self(), "hlfs-socket"); });
+  }
 
   // Whether the loop is so busy that a job is worth its latency.
   bool should_write() const { return loop_.get_saturation() >= thresholds_.write; }
@@ -26,8 +27,7 @@ class SocketThread {
   // the order of the calls.
   template <class Job, class Completion>
   void run_job(Job job, Completion on_finished) {
-    if (!thread_) thread_.emplace().get_loop().post([] { pthread_setname_np(pthread_self(), "hlfs-socket"); });
-    thread_->get_loop().post([&loop = loop_, job = std::move(job), on_finished = std::move(on_finished)]() mutable {
+    thread_.get_loop().post([&loop = loop_, job = std::move(job), on_finished = std::move(on_finished)]() mutable {
       loop.post([result = job(), on_finished = std::move(on_finished)]() mutable { on_finished(std::move(result)); });
     });
   }
@@ -35,7 +35,7 @@ class SocketThread {
  private:
   EventLoop& loop_;
   SocketThreadThresholds thresholds_;
-  std::optional<LoopThread> thread_;
+  LoopThread thread_;
 };
 
 }  // namespace hlfs

@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <deque>
 #include <map>
+#include <system_error>
 
 #include "common/check.h"
 #include "common/event_counter.h"
@@ -63,7 +64,11 @@ class Transport {
   // Returns the loop that runs the stream of a new connection.
   EventLoop& select_loop(Lane lane) {
     if (lane == Lane::kControl) return loop_;
-    if (bulk_threads_.size() < options_.bulk_thread_count) bulk_threads_.emplace_back();
+    try {
+      if (bulk_threads_.size() < options_.bulk_thread_count) bulk_threads_.emplace_back();
+    } catch (const std::system_error&) {  // The process is at its limit of descriptors or threads.
+      if (bulk_threads_.empty()) return get_handshake_loop();
+    }
     return bulk_threads_[bulk_connection_count_++ % bulk_threads_.size()].get_loop();
   }
 
@@ -95,9 +100,7 @@ class Transport {
   }
 
   // A handshake computes for as long as hundreds of requests, so it runs on another thread.
-  EventLoop& get_handshake_loop() {
-    return (handshake_thread_ ? *handshake_thread_ : handshake_thread_.emplace()).get_loop();
-  }
+  EventLoop& get_handshake_loop() { return handshake_thread_.get_loop(); }
 
  private:
   using StreamStarter = std::function<void(const Result<SocketAddress>&)>;
@@ -113,7 +116,7 @@ class Transport {
   std::optional<SocketThread> socket_thread_;
   size_t bulk_connection_count_ = 0;
   std::deque<LoopThread> bulk_threads_;
-  std::optional<LoopThread> handshake_thread_;
+  LoopThread handshake_thread_;
   HostResolver resolver_;
   DescriptorBudget descriptor_budget_;
   TaskScope resolutions_;

@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 
 #include "common/check.h"
+#include "network/openssl_guard.h"
 
 namespace hlfs {
 namespace {
@@ -30,6 +31,12 @@ std::string take_error_text() {
   const char* reason = ERR_reason_error_string(ERR_peek_error());
   ERR_clear_error();
   return reason == nullptr ? "closed by the peer" : reason;
+}
+
+template <class Object, void (*FreeFunction)(Object*)>
+void free_object(Object* object) {
+  const OpenSslGuard guard;
+  FreeFunction(object);
 }
 
 }  // namespace
@@ -97,8 +104,9 @@ struct TlsCallbacks {
   }
 };
 
-TlsContext::TlsContext(const Credentials& process_credentials)
-    : credentials(process_credentials), settings(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
+TlsContext::TlsContext(const Credentials& process_credentials) : credentials(process_credentials) {
+  const OpenSslGuard guard;
+  settings.reset(SSL_CTX_new(TLS_method()), free_object<SSL_CTX, SSL_CTX_free>);
   SSL_CTX* const context = settings.get();
   HLFS_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
                  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
@@ -118,7 +126,9 @@ TlsSession::TlsSession(const TlsContext& context, std::optional<Lane> lane)
     : context_(context),
       is_initiator_(lane.has_value()),
       lane_(lane.value_or(Lane::kControl)),
-      ssl_(SSL_new(context.settings.get()), SSL_free) {
+      ssl_(nullptr, free_object<SSL, SSL_free>) {
+  const OpenSslGuard guard;
+  ssl_.reset(SSL_new(context.settings.get()));
   BIO* const bio = BIO_new(TlsCallbacks::get_bio_method());
   HLFS_CHECK(ssl_ && bio != nullptr, "{}", take_error_text());
   BIO_set_data(bio, this);
@@ -135,6 +145,7 @@ TlsSession::TlsSession(const TlsContext& context, std::optional<Lane> lane)
 }
 
 Result<bool> TlsSession::continue_handshake(std::string_view& input) {
+  const OpenSslGuard guard;
   input_ = input;
   const int result = SSL_do_handshake(ssl_.get());
   input = input_;
@@ -194,6 +205,7 @@ Failure TlsSession::make_handshake_error() const {
 }
 
 Result<size_t> TlsSession::decrypt(std::string_view& input, std::span<char> plaintext) {
+  const OpenSslGuard guard;
   if (input.empty() && SSL_pending(ssl_.get()) == 0) return 0;
   input_ = input;
   size_t byte_count = 0;
@@ -205,6 +217,7 @@ Result<size_t> TlsSession::decrypt(std::string_view& input, std::span<char> plai
 }
 
 Status TlsSession::encrypt(std::string_view plaintext) {
+  const OpenSslGuard guard;
   record_count_ += plaintext.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1;
   if (record_count_ > context_.maximum_records_per_key && SSL_is_init_finished(ssl_.get()) == 1) {
     HLFS_CHECK(SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1, "{}", take_error_text());

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <mutex>
+
+#include "library/blocking_client.h"
+
+namespace hlfs {
+
+// A file with a position, like an open file description. Thread-safe.
+class PositionedFile {
+ public:
+  PositionedFile(BlockingFile file, bool appends);
+  PositionedFile(PositionedFile&&) noexcept = default;
+
+  BlockingFile& get_file() { return file_; }
+  Result<BufferList> read(size_t length);
+  // A failed call has not written `data`. An append waits for the server, which assigns its position.
+  Status write(std::string_view data);
+  // The parameters are those of lseek.
+  Result<uint64_t> seek(int64_t offset, int whence);
+  Status flush();
+
+ private:
+  BlockingFile file_;
+  bool appends_;
+  std::unique_ptr<std::mutex> mutex_ = std::make_unique<std::mutex>();
+  uint64_t position_ = 0;
+  // Reported by the next call, because Python's buffered files repeat a failed write, and this one may have an effect.
+  Status append_status_;
+};
+
+}  // namespace hlfs

@@ -1,0 +1,35 @@
+// An application for test_library_process.py. Usage: library_process SCENARIO PATH
+#include <cstdio>
+#include <cstdlib>
+
+#include "library/blocking_client.h"
+
+namespace {
+
+std::optional<hlfs::BlockingFile> global_file;
+
+hlfs::Status run_scenario(const std::string& scenario, const std::string& path) {
+  hlfs::ClientOptions options;
+  if (scenario == "no_buffer") options.write_buffer_bytes = 0;
+  if (scenario == "no_timeout") options.connect_timeout = options.operation_timeout = hlfs::Duration::max();
+  if (scenario == "no_renewal_interval") options.handle_renewal_interval = {};
+  HLFS_TRY_ASSIGN(const hlfs::BlockingClient client, hlfs::BlockingClient::connect({}, options));
+  if (scenario == "no_timeout") {
+    std::puts("connected");
+    std::fflush(stdout);
+    std::getchar();
+  }
+  HLFS_TRY_ASSIGN(hlfs::BlockingFile file, client.open_file(path, {.may_create = true}));
+  HLFS_TRY(file.write(0, std::string(100'000, 'x')));
+  if (scenario == "exit") std::exit(0);
+  if (scenario == "global") global_file.emplace(std::move(file));
+  return {};
+}
+
+}  // namespace
+
+int main(int /*argument_count*/, char** arguments) {
+  const hlfs::Status status = run_scenario(arguments[1], arguments[2]);
+  if (!status) fmt::print(stderr, "{}\n", hlfs::describe_error(status.error()));
+  return status ? 0 : 1;
+}
