@@ -32,7 +32,7 @@ void RaftNode::start_pre_vote(Instant now) {
                        generate_duration(options_.election_jitter);
   // Entries that wait for their blobs were never acknowledged, and a leader must have the blobs of its log.
   if (log_.get_last_index() > 1) truncate_log_after(std::max<LogIndex>(written_index_, 1));
-  if (!contains_id(list_electors(), self_) || log_.get_last() < get_required_position()) return;
+  if (!contains_id(list_electors(), self_) || log_.get_last() < get_required_position() || has_obsolete_log()) return;
   role_ = Role::kPreCandidate;
   is_transfer_election_ = false;
   votes_ = {self_};

@@ -38,6 +38,9 @@ void RaftNode::set_placement(const std::vector<ServerId>& members, uint64_t vers
   if (std::exchange(placement_, members) != members) next_probe_time_ = Instant::min();
   if (is_sole_leader() && placement_.size() > 1 && get_configuration().placement_version() < settled_version_) {
     abandon_obsolete_log(last_tick_time_);
+  } else if (is_leader() && has_obsolete_log()) {
+    // It would add the current members to its own group, and its term might exceed theirs.
+    become_follower(term_, last_tick_time_);
   }
 }
 

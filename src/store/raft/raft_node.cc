@@ -211,7 +211,10 @@ proto::ReplicaStatus RaftNode::get_status(Instant now) const {
     status.set_role(role_ == Role::kFollower ? proto::REPLICA_FOLLOWER : proto::REPLICA_CANDIDATE);
   }
   for (const ServerId voter : list_awaited_voters(now)) status.add_unanswered_voters(voter);
-  if (!status.unanswered_voters().empty()) {
+  for (const ServerId voter : list_empty_majority()) status.add_empty_voters(voter);
+  if (!status.empty_voters().empty()) {
+    status.set_blocked_reason(fmt::format("servers {} have no log", fmt::join(status.empty_voters(), ", ")));
+  } else if (!status.unanswered_voters().empty()) {
     status.set_blocked_reason(
         fmt::format("recovery waits for an answer from server {}", fmt::join(status.unanswered_voters(), ", ")));
   } else if (!leader_) {

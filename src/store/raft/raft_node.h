@@ -194,6 +194,10 @@ class RaftNode {
   proto::ProbeReply describe_log() const;
   proto::ProbeReply get_best_report() const;
   std::vector<ServerId> list_unanswered_voters() const;
+  // Returns the voters whose report is empty, if they are a majority.
+  std::vector<ServerId> list_empty_majority() const;
+  // Whether the cluster map proves that the group has committed a later configuration than that of this log.
+  bool has_obsolete_log() const;
   // Also covers, after the recovery, the silent voters that reported entries which this replica may have lost.
   std::vector<ServerId> list_awaited_voters(Instant now) const;
   void finish_recovery_if_answered(Instant now);
@@ -295,7 +299,8 @@ class RaftNode {
   std::map<ServerId, Instant> report_times_;
   std::set<ServerId> contacts_;  // Servers that sent a message during the recovery.
   std::optional<proto::RaftMessage> postponed_vote_request_;
-  std::optional<ServerId> lost_voter_;  // One of two voters, from force_recovery() until there is a leader.
+  std::optional<ServerId> lost_voter_;   // One of two voters, from force_recovery() until there is a leader.
+  uint64_t forced_settled_version_ = 0;  // settled_version_ at the last forced recovery.
   bool may_have_issued_lease_ = false;
   Instant next_probe_time_;
   Duration probe_delay_;

@@ -1,6 +1,7 @@
 // The restart rule. A replica cannot tell that its disk is empty or old, so it learns from its peers what it may have
 // promised before it promises anything else.
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "common/event_counter.h"
@@ -43,12 +44,14 @@ void RaftNode::bootstrap(const std::vector<ServerId>& voters, Instant now) {
 }
 
 bool RaftNode::force_recovery(const std::vector<ServerId>& lost_servers, Instant now, Term minimum_term) {
-  const std::vector<ServerId> awaited_voters = list_awaited_voters(now);
+  std::vector<ServerId> awaited_voters = list_awaited_voters(now);
+  std::ranges::copy(list_empty_majority(), std::back_inserter(awaited_voters));
   if (awaited_voters.empty()) return accept_lost_voter(lost_servers);
   if (!std::ranges::all_of(awaited_voters, [&](ServerId voter) { return contains_id(lost_servers, voter); })) {
     return false;
   }
   count_event<"raft.recovery_forced">();
+  forced_settled_version_ = settled_version_;
   const Term term = std::max(term_ + kForcedTermIncrement, minimum_term);
   if (is_recovering()) {
     term_ = term;
@@ -92,6 +95,7 @@ proto::ProbeReply RaftNode::describe_log() const {
   *report.mutable_last() = encode_position(log_.get_position(std::max(durable_index_, commit_index_)));
   *report.mutable_configuration() = get_configuration();
   if (log_.get_latest_configuration_index() <= commit_index_) report.mutable_configuration()->clear_removed_voter();
+  report.set_is_empty(is_recovering() && log_.get_last_index() == 0);
   return report;
 }
 
@@ -168,6 +172,23 @@ std::vector<ServerId> RaftNode::list_unanswered_voters() const {
   return {voters.begin(), voters.end()};
 }
 
+// These servers have either lost their disks together, and with them any entry that only they stored, or were removed
+// and emptied after the best log's disk was saved. Only an operator can tell which.
+std::vector<ServerId> RaftNode::list_empty_majority() const {
+  if (!is_recovering()) return {};
+  const proto::ProbeReply best = get_best_report();
+  std::vector<ServerId> voters(best.configuration().voters().begin(), best.configuration().voters().end());
+  std::erase_if(voters, [this](ServerId voter) {
+    return voter == self_ ? log_.get_last_index() > 0 : !reports_.contains(voter) || !reports_.at(voter).is_empty();
+  });
+  if (2 * std::ssize(voters) <= best.configuration().voters_size()) voters.clear();
+  return voters;
+}
+
+bool RaftNode::has_obsolete_log() const {
+  return settled_version_ > forced_settled_version_ && get_configuration().placement_version() < settled_version_;
+}
+
 std::vector<ServerId> RaftNode::list_awaited_voters(Instant now) const {
   if (is_recovering()) return list_unanswered_voters();
   std::vector<ServerId> voters;
@@ -179,7 +200,7 @@ std::vector<ServerId> RaftNode::list_awaited_voters(Instant now) const {
 }
 
 void RaftNode::finish_recovery_if_answered(Instant now) {
-  if (!is_recovering()) return;
+  if (!is_recovering() || !list_empty_majority().empty()) return;
   const proto::ProbeReply best = get_best_report();
   const auto& voters = best.configuration().voters();
   // The voters of an obsolete configuration may have deleted the logs that would have led to the current one.

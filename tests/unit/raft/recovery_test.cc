@@ -150,6 +150,41 @@ TEST(RaftRecoveryTest, OldDiskAndRecreatedReplicaDoNotReviveObsoleteConfiguratio
   EXPECT_EQ(group.get_node(group.wait_for_leader()).get_log().get_entry(index).command(), "acknowledged");
 }
 
+TEST(RaftRecoveryTest, EmptyMajorityEndsNoRecoveryUntilItIsForced) {
+  for (const bool restarts_survivor : {false, true}) {
+    ScriptedGroup group(3);
+    const LogIndex index = group.propose(0, "acknowledged");
+    group.run_until_idle();
+    for (const uint32_t id : {1, 2}) {
+      group.members[id].disk = {};
+      group.restart_node(id);
+    }
+    if (restarts_survivor) group.restart_node(0);
+    group.set_placement({0, 1, 2}, 0);
+    group.run_for(10s);
+    for (const uint32_t id : {1, 2}) {
+      ASSERT_TRUE(group.get_node(id).is_recovering());
+      EXPECT_EQ(group.get_node(id).get_status(group.now).empty_voters_size(), 2);
+    }
+    EXPECT_FALSE(group.get_node(1).force_recovery({ServerId{1}}, group.now));
+    EXPECT_TRUE(group.get_node(1).force_recovery({ServerId{1}, ServerId{2}}, group.now));
+    group.run_for(10s);
+    EXPECT_EQ(group.get_node(2).get_log().get_entry(index).command(), "acknowledged");
+  }
+}
+
+TEST(RaftRecoveryTest, GroupThatTheMapProvesObsoleteHasNoLeader) {
+  ScriptedGroup group(3);
+  for (const uint32_t id : {0, 1, 2}) {
+    group.get_node(id).set_placement({ServerId{0}, ServerId{3}, ServerId{4}}, 5, /*settled_version=*/5);
+  }
+  group.run_for(10s);
+  for (const uint32_t id : {0, 1, 2}) {
+    EXPECT_FALSE(group.get_node(id).is_leader());
+    EXPECT_TRUE(group.get_node(id).get_status(group.now).learners().empty());
+  }
+}
+
 // Grows a group from server 0 to three voters, of which server 1 leads. Returns the disk of server 0 from before.
 RaftNode::DurableState grow_from_sole_voter(ScriptedGroup& group) {
   RaftNode::DurableState old_disk = group.members[0].disk;

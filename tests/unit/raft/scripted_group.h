@@ -31,7 +31,7 @@ class ScriptedGroup {
     std::vector<ServerId> voters;
     while (voters.size() < voter_count) voters.emplace_back(voters.size());
     for (const ServerId voter : voters) restart_node(voter).set_placement(voters, 0);
-    get_node(0).bootstrap(voters, now);
+    for (const ServerId voter : voters) get_node(voter).bootstrap(voters, now);
     run_until_idle();
     // Leadership moves only where a test moves it.
     for (const ServerId voter : voters) get_node(voter).set_placement({}, 0);
