@@ -8,6 +8,7 @@ import tempfile
 import pytest
 
 from local_cluster import create_local_cluster
+from machine_support import machines  # noqa: F401
 from stopped_clocks import pause_machine  # noqa: F401
 
 CLONE_NEWNS = 0x20000

@@ -14,16 +14,17 @@
 namespace hlfs {
 
 // Outlives crashes, and the wiping or restoring of the drive.
-class SimulatedWitness final : public MapWitness {
+class SimulatedWitness final : public MapWitness, public MapIdentity {
  public:
-  Result<uint64_t> read_version(ServerId /*server*/) override { return version; }
-  Status write_version(ServerId /*server*/, uint64_t map_version) override {
-    if (map_version > maximum_writable_version) return make_error(ErrorCode::kIoError, "injected witness error");
-    version = map_version;
+  Result<MapIdentity> read_version(ServerId /*server*/) override {
+    return MapIdentity{version, creation_id, creation_version};
+  }
+  Status write_version(ServerId /*server*/, const MapIdentity& map) override {
+    if (map.version > maximum_writable_version) return make_error(ErrorCode::kIoError, "injected witness error");
+    MapIdentity::operator=(map);
     return {};
   }
 
-  uint64_t version = 0;
   uint64_t maximum_writable_version = UINT64_MAX;
 };
 

@@ -7,17 +7,21 @@
 
 namespace hlfs {
 
-inline constexpr Method<proto::GetServerStatusRequest, proto::ServerStatus> kGetServerStatusMethod{40, Role::kClient};
-inline constexpr Method<proto::InstallMapRequest, proto::EmptyReply> kInstallMapMethod{41, Role::kServer};
+inline constexpr Method<proto::GetServerStatusRequest, proto::ServerStatus> kGetServerStatusMethod{
+    40, Role::kClient, /*allows_missing_creation_id=*/true};
+inline constexpr Method<proto::InstallMapRequest, proto::EmptyReply> kInstallMapMethod{
+    41, Role::kServer, /*allows_missing_creation_id=*/true};
 // From the map leader: creates the groups of new shards.
 inline constexpr Method<proto::BootstrapRequest, proto::EmptyReply> kBootstrapShardsMethod{42, Role::kServer};
 // From the administrator who creates the cluster: creates the map group.
-inline constexpr Method<proto::BootstrapRequest, proto::EmptyReply> kBootstrapMapMethod{43, Role::kAdministrator};
+inline constexpr Method<proto::BootstrapRequest, proto::EmptyReply> kBootstrapMapMethod{
+    43, Role::kAdministrator, /*allows_missing_creation_id=*/true};
 inline constexpr Method<proto::ChangeClusterRequest, proto::ChangeClusterReply> kChangeClusterMethod{
     44, Role::kAdministrator};
 inline constexpr Method<proto::ForceRecoveryRequest, proto::ForceRecoveryReply> kForceRecoveryMethod{
     45, Role::kAdministrator};
 inline constexpr Method<proto::GetLatenciesRequest, proto::ServerLatencies> kGetLatenciesMethod{50, Role::kServer};
-inline constexpr Method<proto::GetMetricsRequest, proto::ServerMetrics> kGetMetricsMethod{60, Role::kClient};
+inline constexpr Method<proto::GetMetricsRequest, proto::ServerMetrics> kGetMetricsMethod{
+    60, Role::kClient, /*allows_missing_creation_id=*/true};
 
 }  // namespace hlfs

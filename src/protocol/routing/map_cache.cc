@@ -1,9 +1,12 @@
 #include "routing/map_cache.h"
 
+#include <algorithm>
 #include <set>
+#include <utility>
 
 #include "common/check.h"
 #include "common/event_counter.h"
+#include "routing/map_identity.h"
 #include "routing/methods.h"
 #include "runtime/parallel_phase.h"
 
@@ -31,7 +34,26 @@ MapCache::~MapCache() {
 }
 
 const proto::LayoutTable* MapCache::find_table(LayoutEpoch epoch) const {
-  return epoch == 0 || epoch > get_newest_epoch() ? nullptr : &map_->tables(static_cast<int>(epoch) - 1);
+  if (epoch == 0 || epoch > get_newest_epoch()) return nullptr;
+  const proto::LayoutTable& table = map_->tables(static_cast<int>(epoch) - 1);
+  return table.run_owners().empty() ? nullptr : &table;
+}
+
+Status MapCache::check_cluster(const proto::ClusterMap& map) const {
+  // A server whose stored map is damaged still has its creation id.
+  const uint64_t creation_id = rpc_.get_creation_id();
+  const auto has_same_address = [&map](const proto::ServerRecord& server) {
+    return std::cmp_greater_equal(server.id(), map.servers_size()) ||
+           map.servers(static_cast<int>(server.id())).address() == server.address();
+  };
+  if (creation_id != 0 ? map.creation_id() == creation_id
+                       : may_be_same_cluster(get_map_identity(*map_), get_map_identity(map)) &&
+                             std::ranges::all_of(map_->servers(), has_same_address)) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the map belongs to another cluster: its creation id is {:016x}, not {:016x}", map.creation_id(),
+                    creation_id);
 }
 
 void MapCache::install_map(proto::ClusterMap map) {
@@ -49,7 +71,9 @@ Status MapCache::install_update(proto::MapUpdate update) {
     count_event<"cluster.map_changes_refused">();
     return Failure(map.error());
   }
+  HLFS_TRY(check_cluster(*map));
   if (map_filter_) HLFS_TRY(map_filter_(*map));
+  rpc_.set_creation_id(map->creation_id());
   changes_ = std::move(changes);
   publish_map(std::make_shared<const proto::ClusterMap>(std::move(*map)));
   return {};

@@ -31,15 +31,17 @@ class MapCache {
 
   // Never null; version 0 until the first map arrives. Keep the handle to use a map across a suspension.
   const ClusterMapHandle& get_map() const { return map_; }
-  // Returns null if the map has no such table yet.
+  // Returns null if the map has no such table yet, or no longer.
   const proto::LayoutTable* find_table(LayoutEpoch epoch) const;
   LayoutEpoch get_newest_epoch() const { return LayoutEpoch{static_cast<uint32_t>(map_->tables_size())}; }
 
   // A newer map is installed only if `filter` succeeds.
   void set_map_filter(std::function<Status(const proto::ClusterMap&)> filter) { map_filter_ = std::move(filter); }
-  // Ignores a map that is not newer than the current one.
+  // Fails with kInvalidArgument if `map` belongs to another cluster than this process.
+  Status check_cluster(const proto::ClusterMap& map) const;
+  // Ignores a map that is not newer than the current one, or that belongs to another cluster.
   void install_map(proto::ClusterMap map);
-  // The same. Fails with the filter's error, or with kConflict if the sender must send its whole map.
+  // The same. Fails for a newer map that is refused, and with kConflict if the sender must send its whole map.
   Status install_update(proto::MapUpdate update);
   // Returns the current map for a process that has at least `base_version`, which may be 0.
   proto::MapUpdate make_update(uint64_t base_version) const { return changes_.make_update(*map_, base_version); }

@@ -128,7 +128,8 @@ ShardId Router::guess_holder(FileId directory_id, std::string_view name) {
   if (layout == nullptr && (directory_id == kRootId || !has_seen_anchor_)) layout = &kWideLayout;
   // Most directories are narrow, and the shard that created them is their holder or redirects to it.
   if (layout == nullptr) return get_birth_shard(directory_id);
-  const proto::LayoutTable* table = maps_.find_table(std::min(layout->epoch, maps_.get_newest_epoch()));
+  const proto::LayoutTable* table = maps_.find_table(layout->epoch);
+  if (table == nullptr) table = maps_.find_table(maps_.get_newest_epoch());
   if (table == nullptr) return get_birth_shard(directory_id);
   const Bucket bucket = get_bucket(hash_name(directory_id, name));
   return find_bucket_owner(*table, directory_id, layout->narrow_buckets, layout->anchor_bucket, bucket);

@@ -1,6 +1,7 @@
-// The body of an RPC message: an 18-byte header, then a protobuf message or an error. Integers are little-endian.
+// The body of an RPC message: a 26-byte header, then a protobuf message or an error. Integers are little-endian.
 //
-//   header: version (1 byte), kind (1), method id (2), call id (8), traffic class (1), flags (1), byte count (4)
+//   header: version (1 byte), kind (1), method id (2), call id (8), traffic class (1), flags (1), byte count (4),
+//           creation id (8)
 //   error:  code (1), has redirect (1), redirect target (4), redirect epoch (4), message
 #pragma once
 
@@ -48,7 +49,8 @@ struct RpcHeader {
   uint64_t call_id = 0;  // 0 in a request that has no reply.
   TrafficClass traffic_class = TrafficClass::kControl;
   uint8_t flags = 0;
-  uint32_t byte_count = 0;  // Of a transfer: the size of its payload, or else the limit for that of its reply.
+  uint32_t byte_count = 0;   // Of a transfer: the size of its payload, or else the limit for that of its reply.
+  uint64_t creation_id = 0;  // Of a request: see RpcEndpoint::set_creation_id().
 
   bool has_flag(uint8_t flag) const { return (flags & flag) != 0; }
 };
@@ -58,7 +60,7 @@ constexpr uint8_t get_contention_flag(TrafficClass traffic_class) {
                                                     : RpcHeader::kReplicationContended;
 }
 
-inline constexpr size_t kRpcHeaderBytes = 18;
+inline constexpr size_t kRpcHeaderBytes = 26;
 
 // Returns the header, followed by `content_bytes` bytes for the caller to fill.
 std::string encode_rpc_header(const RpcHeader& header, size_t content_bytes = 0);

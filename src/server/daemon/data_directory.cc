@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
+#include "replication/replica_context.h"
 
 namespace hlfs {
 namespace {
@@ -63,13 +64,40 @@ Task<Result<std::optional<ServerId>>> read_identity(Disk& disk, const ServerOpti
   co_return ServerId{identity->server_id()};
 }
 
-Task<Status> write_identity(Disk& disk, const ServerOptions& options, ServerId id) {
+Task<Status> write_identity(Disk& disk, const ServerOptions& options, ServerId id, uint64_t creation_id) {
   proto::ServerIdentity identity;
   identity.set_format_version(kDiskFormatVersion);
   identity.set_cluster_id(options.cluster_id);
   identity.set_server_id(id);
+  identity.set_creation_id(creation_id);
   identity.set_address(options.advertised_address);
   return disk.write_state_file(kIdentityPath, identity.SerializeAsString());
+}
+
+Task<Result<uint64_t>> read_creation_id(Disk& disk) {
+  HLFS_CO_TRY_ASSIGN(const auto identity, co_await read_message<proto::ServerIdentity>(disk, kIdentityPath));
+  HLFS_CO_TRY_ASSIGN(const proto::ClusterMap map, co_await read_stored_map(disk));
+  const uint64_t creation_id = identity && identity->creation_id() != 0 ? identity->creation_id() : map.creation_id();
+  if (map.creation_id() != 0 && map.creation_id() != creation_id) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the file '{}' belongs to another cluster ({:016x}) than '{}' ({:016x})", kMapPath,
+                         map.creation_id(), kIdentityPath, creation_id);
+  }
+  if (identity || creation_id != 0) co_return creation_id;
+  const Result<std::vector<std::string>> replica_names = co_await disk.list_directory(kReplicasDirectory);
+  if (!has_error(replica_names, ErrorCode::kNotFound)) HLFS_CO_TRY(replica_names);
+  if (!replica_names || replica_names->empty()) co_return creation_id;
+  co_return make_error(ErrorCode::kInvalidArgument,
+                       "the data directory contains '{}' but no intact '{}', so its cluster is unknown. Restore that "
+                       "file, or start the server with an empty data directory",
+                       kReplicasDirectory, kIdentityPath);
+}
+
+Task<Status> write_creation_id(Disk& disk, uint64_t creation_id) {
+  HLFS_CO_TRY_ASSIGN(auto identity, co_await read_message<proto::ServerIdentity>(disk, kIdentityPath));
+  if (!identity || identity->creation_id() == creation_id) co_return Status();
+  identity->set_creation_id(creation_id);
+  co_return co_await disk.write_state_file(kIdentityPath, identity->SerializeAsString());
 }
 
 Task<Result<proto::ClusterMap>> read_stored_map(Disk& disk) {

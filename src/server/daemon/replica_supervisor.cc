@@ -25,7 +25,7 @@ bool was_sole_server(const proto::ClusterMap& map, ServerId id) {
 
 ReplicaSupervisor::ReplicaSupervisor(Runtime& runtime, Disk& disk, MapWitness& witness, ReplicaHost& host,
                                      MapCache& maps, MapDistributor& distributor, const ClusterOptions& options,
-                                     ServerId id, ClusterMapHandle stored_map, uint64_t witnessed_version)
+                                     ServerId id, ClusterMapHandle stored_map, MapIdentity witnessed_map)
     : runtime_(runtime),
       disk_(disk),
       witness_(witness),
@@ -35,7 +35,7 @@ ReplicaSupervisor::ReplicaSupervisor(Runtime& runtime, Disk& disk, MapWitness& w
       options_(options),
       id_(id),
       stored_map_(std::move(stored_map)),
-      witnessed_version_(witnessed_version) {
+      witnessed_map_(witnessed_map) {
   tasks_.spawn(follow_map());
   tasks_.spawn(repair_peers());
 }
@@ -49,10 +49,10 @@ bool ReplicaSupervisor::permit_bootstrap(ShardId shard) {
 }
 
 Task<> ReplicaSupervisor::follow_map() {
-  while (maps_.get_map()->version() < witnessed_version_) {
+  while (maps_.get_map()->version() < get_witnessed_version()) {
     count_event<"server.outdated_map_detected_by_witness">();
     spdlog::warn("cluster map {} is older than version {} of the witness file; waiting for another server",
-                 maps_.get_map()->version(), witnessed_version_);
+                 maps_.get_map()->version(), get_witnessed_version());
     co_await maps_.wait_for_change();
   }
   Backoff backoff(runtime_, 100ms, 5s);
@@ -96,8 +96,10 @@ Task<Status> ReplicaSupervisor::store_and_apply_map() {
   // This does not wait for the disk, because a leader that the map proves obsolete must not act on that map.
   set_placements(*map);
   Status status;
-  if (map->version() > stored_map_->version()) status = co_await write_stored_map(disk_, *map);
+  if (map->creation_id() != stored_map_->creation_id()) status = co_await write_creation_id(disk_, map->creation_id());
+  if (status && map->version() > stored_map_->version()) status = co_await write_stored_map(disk_, *map);
   if (status) stored_map_ = map;
+  update_witness();
   HLFS_CO_TRY(apply_stored_map());
   co_return status;
 }
@@ -109,7 +111,7 @@ void ReplicaSupervisor::set_placements(const proto::ClusterMap& map) {
 }
 
 Status ReplicaSupervisor::apply_stored_map() {
-  if (stored_map_->version() < witnessed_version_) return {};
+  if (stored_map_->version() < get_witnessed_version()) return {};
   Status first_failure;
   for (const proto::ShardRecord* group : list_groups(*stored_map_)) {
     if (Status status = apply_group(*group); first_failure) first_failure = std::move(status);
@@ -139,7 +141,7 @@ GroupPlacement ReplicaSupervisor::get_placement(const proto::ShardRecord& group)
   return {.members = std::vector<ServerId>(group.members().begin(), group.members().end()),
           .version = group.placement_version(),
           .settled_version = group.settled_version(),
-          .sole_voter_may_grow = is_alone || group.placement_version() <= witnessed_version_};
+          .sole_voter_may_grow = is_alone || group.placement_version() <= get_witnessed_version()};
 }
 
 bool ReplicaSupervisor::is_sole_voter() const {
@@ -150,7 +152,7 @@ bool ReplicaSupervisor::is_sole_voter() const {
 }
 
 Status ReplicaSupervisor::check_growth() {
-  const Status status = is_sole_voter() ? witness_.write_version(id_, witnessed_version_) : Status();
+  const Status status = is_sole_voter() ? witness_.write_version(id_, witnessed_map_) : Status();
   if (status) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "server {} must record outside its data directory that it is no longer the only server: {}. "
@@ -161,10 +163,12 @@ Status ReplicaSupervisor::check_growth() {
 // The witness follows the stored map, so a crash between the two writes never makes a current disk look old.
 void ReplicaSupervisor::update_witness() {
   const uint64_t version = stored_map_->version();
-  if (stored_map_->servers_size() <= 1 || version <= witnessed_version_) return;
-  if (!is_sole_voter() && (witnessed_version_ > 0 || !was_sole_server(*stored_map_, id_))) return;
-  if (const Status status = witness_.write_version(id_, version); status) {
-    witnessed_version_ = version;
+  if (stored_map_->servers_size() <= 1 || version <= get_witnessed_version()) return;
+  const proto::ServerRecord* server = find_server(*stored_map_, id_);
+  const bool was_removed = server != nullptr && is_removed(*server);
+  if (!was_removed && !is_sole_voter() && (get_witnessed_version() > 0 || !was_sole_server(*stored_map_, id_))) return;
+  if (const Status status = witness_.write_version(id_, get_map_identity(*stored_map_)); status) {
+    witnessed_map_ = get_map_identity(*stored_map_);
     set_placements(*maps_.get_map());
   } else if (!std::exchange(has_logged_witness_error_, true)) {
     spdlog::error("cannot write the witness file: {}", describe_error(status.error()));

@@ -13,10 +13,10 @@ namespace hlfs {
 // Stores each new map, then starts, moves and deletes replicas as that map says. The references must outlive it.
 class ReplicaSupervisor {
  public:
-  // `stored_map` is the map on `disk`, and `witnessed_version` the version in `witness`.
+  // `stored_map` is the map on `disk`, and `witnessed_map` the content of `witness`.
   ReplicaSupervisor(Runtime& runtime, Disk& disk, MapWitness& witness, ReplicaHost& host, MapCache& maps,
                     MapDistributor& distributor, const ClusterOptions& options, ServerId id,
-                    ClusterMapHandle stored_map, uint64_t witnessed_version);
+                    ClusterMapHandle stored_map, MapIdentity witnessed_map);
 
   // Lets this process create the group, for as long as the map says that it needs a bootstrap. Returns whether
   // the local replica has its first entry.
@@ -34,6 +34,7 @@ class ReplicaSupervisor {
   Status apply_group(const proto::ShardRecord& group);
   GroupPlacement get_placement(const proto::ShardRecord& group) const;
 
+  uint64_t get_witnessed_version() const { return get_minimum_version(witnessed_map_, *maps_.get_map()); }
   bool is_sole_voter() const;
   void update_witness();
 
@@ -49,7 +50,7 @@ class ReplicaSupervisor {
   const ClusterOptions& options_;
   ServerId id_;
   ClusterMapHandle stored_map_;
-  uint64_t witnessed_version_;  // No replica gets a placement from an older map.
+  MapIdentity witnessed_map_;  // No replica gets a placement from an older map.
   bool has_logged_witness_error_ = false;
   std::set<ShardId> permitted_bootstraps_;
   std::set<ServerId> peers_in_repair_;

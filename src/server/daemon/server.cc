@@ -76,6 +76,8 @@ class Server::Implementation {
     status.set_is_descriptor_limit_reached(rpc_.get_network().is_descriptor_limit_reached());
     status.set_is_full(disks_.is_full(kMaximumBlobBytes));
     status.set_map_version(maps_.get_map()->version());
+    status.set_creation_id(rpc_.get_creation_id());
+    status.set_creation_version(maps_.get_map()->creation_version());
     if (options_.location) *status.mutable_location() = *options_.location;
     if (id_) status.set_server_id(*id_);
     if (!host_) return status;
@@ -120,6 +122,8 @@ class Server::Implementation {
       HLFS_CO_TRY_ASSIGN(proto::ClusterMap map, co_await read_stored_map(disks_.get_primary()));
       maps_.install_map(std::move(map));
     }
+    HLFS_CO_TRY_ASSIGN(const uint64_t creation_id, co_await read_creation_id(disks_.get_primary()));
+    rpc_.set_creation_id(creation_id);
     HLFS_CO_TRY(co_await disks_.open_blob_disks({options_.cluster_id, id}));
     HLFS_CO_TRY(rpc_.listen(options_.listen_address));
     if (id) co_return co_await open_replicas(*id);
@@ -131,7 +135,7 @@ class Server::Implementation {
     id_ = id;
     maps_.set_map_filter([this, id](const proto::ClusterMap& map) { return require_mounted_disk(id, map); });
     const ClusterMapHandle stored_map = maps_.get_map();
-    HLFS_CO_TRY_ASSIGN(const uint64_t witnessed_version, witness_.read_version(id));
+    HLFS_CO_TRY_ASSIGN(const MapIdentity witnessed_map, witness_.read_version(id));
     ReplicaHostHandlers handlers;
     handlers.create_service = std::bind_front(&Implementation::create_service, this);
     handlers.resolve_address = [this](ServerId server) -> std::optional<Address> {
@@ -149,7 +153,7 @@ class Server::Implementation {
     latency_monitor_.emplace(runtime_, rpc_, maps_, *host_, id);
     inspection_.emplace(runtime_, rpc_, *host_);
     supervisor_.emplace(runtime_, disks_.get_primary(), witness_, *host_, maps_, distributor_, options_.cluster, id,
-                        stored_map, witnessed_version);
+                        stored_map, witnessed_map);
     tasks_.spawn(update_link_role(id));
     spdlog::info("server {} is listening on {}", id, options_.listen_address);
     co_return Status();
@@ -264,6 +268,17 @@ class Server::Implementation {
     call.send_reply(reply);
   }
 
+  // Fails if a data directory without an id must not take `id` from `map`.
+  Status check_adoption(ServerId id, const proto::ClusterMap& map) {
+    HLFS_TRY(maps_.check_cluster(map));
+    HLFS_TRY_ASSIGN(const MapIdentity witnessed_map, witness_.read_version(id));
+    if (map.version() < get_minimum_version(witnessed_map, map)) {
+      return make_error(ErrorCode::kInvalidArgument, "cluster map {} is older than version {} of the witness file",
+                        map.version(), witnessed_map.version);
+    }
+    return require_mounted_disk(id, map);
+  }
+
   // Adopts `id` if the data directory has none.
   Task<Status> join_as(ServerId id) {
     const ScopeGuard lock = co_await join_mutex_.acquire();
@@ -271,7 +286,7 @@ class Server::Implementation {
     if (own_id != id) co_return make_error(ErrorCode::kExists, "this is server {}, not server {}", own_id, id);
     if (host_) co_return Status();
     if (id_) co_return make_error(ErrorCode::kIoError, "the server has failed to open its replicas");
-    HLFS_CO_TRY(co_await write_identity(disks_.get_primary(), options_, id));
+    HLFS_CO_TRY(co_await write_identity(disks_.get_primary(), options_, id, rpc_.get_creation_id()));
     HLFS_CO_TRY(co_await disks_.open_blob_disks({options_.cluster_id, id}));
     count_event<"server.identity_adopted">();
     const Status status = co_await open_replicas(id);
@@ -285,7 +300,7 @@ class Server::Implementation {
     // disk.
     if (!id_ && request.update().map().version() > maps_.get_map()->version()) {
       if (base_version != 0) co_return make_error(ErrorCode::kConflict, "the server has no cluster map");
-      HLFS_CO_TRY(require_mounted_disk(ServerId{request.recipient()}, request.update().map()));
+      HLFS_CO_TRY(check_adoption(ServerId{request.recipient()}, request.update().map()));
     }
     HLFS_CO_TRY(co_await join_as(ServerId{request.recipient()}));
     HLFS_CO_TRY(maps_.install_update(std::move(*request.mutable_update())));
@@ -309,6 +324,7 @@ class Server::Implementation {
   Task<Status> bootstrap_map_group(proto::BootstrapRequest request) {
     HLFS_CO_TRY(check_initial_map(request.map()));
     if (maps_.get_map()->version() > 1) co_return Status();
+    HLFS_CO_TRY(maps_.check_cluster(request.map()));
     request.clear_shards();
     HLFS_CO_TRY(co_await bootstrap_groups(request));
     maps_.install_map(request.map());

@@ -5,6 +5,7 @@
 #include "cluster_map/map_queries.h"
 #include "cluster_map/methods.h"
 #include "common/event_counter.h"
+#include "routing/map_identity.h"
 
 namespace hlfs {
 namespace {
@@ -50,11 +51,16 @@ Task<Result<proto::ServerStatus>> MapDistributor::synchronize_server(ServerId se
   request.set_includes_reports(includes_reports);
   HLFS_CO_TRY_ASSIGN(proto::ServerStatus status, co_await rpc_.call(address, kGetServerStatusMethod, request,
                                                                     {.timeout = options_.request_timeout}));
-  if (status.has_server_id() && status.server_id() != server) co_return make_error(ErrorCode::kNotFound);
+  if (!may_be_same_cluster(get_map_identity(*maps_.get_map()), get_map_identity(status))) {
+    co_return make_error(ErrorCode::kNotFound);
+  }
+  // A machine that has joined again under another id tells a removed server of its removal.
   if (status.map_version() > maps_.get_map()->version()) {
     count_event<"cluster.newer_map_fetched">();
     HLFS_CO_TRY(co_await maps_.refresh_map(address));
-  } else if (status.map_version() < version) {
+  }
+  if (status.has_server_id() && status.server_id() != server) co_return make_error(ErrorCode::kNotFound);
+  if (status.map_version() < version) {
     count_event<"cluster.outdated_map_replaced">();
     HLFS_CO_TRY(co_await send_map(server, {}, status.map_version()));
   }

@@ -57,10 +57,14 @@ Task<> MapService::supervise_servers() {
     start_polls();
     if (running_poll_count_ > 0) co_await wait_with_timeout(runtime_, polls_finished_, kRoundTimeout);
     const Status status = co_await update_map([this](proto::ClusterMap& map) {
+      if (map.creation_id() == 0) {
+        map.set_creation_id(std::max<uint64_t>(runtime_.generate_random(), 1));
+        map.set_creation_version(map.version());
+      }
       advance_map(map, get_observations(), options_);
       return Status();
     });
-    HLFS_CHECK(status.has_value());
+    if (!status) spdlog::error("cannot change the cluster map: {}", describe_error(status.error()));
     if (maps_.get_map()->version() == version) co_await wait_with_timeout(runtime_, map_changed_, interval);
     interval = std::min(interval * 5 / 4, options_.poll_interval);
     if (maps_.get_map()->version() == version) continue;
@@ -180,6 +184,10 @@ Task<Status> MapService::update_map(std::function<Status(proto::ClusterMap&)> ch
   proto::RowWrite& write = *command.add_writes();
   write.set_key(std::string(kMapKey));
   write.set_value(next.SerializeAsString());
+  if (command.ByteSizeLong() > kMaximumCommandBytes) {
+    co_return make_error(ErrorCode::kTooLarge, "the cluster map would have {} bytes, and the limit is {}",
+                         command.ByteSizeLong(), kMaximumCommandBytes);
+  }
   co_await leadership_.wait_until_applied(leadership_.propose(command, Urgency::kImmediate));
   log_server_changes(*previous, next);
 

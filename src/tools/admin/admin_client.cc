@@ -8,6 +8,7 @@
 #include "cluster_map/map_changes.h"
 #include "cluster_map/map_queries.h"
 #include "cluster_map/methods.h"
+#include "routing/map_identity.h"
 
 namespace hlfs {
 namespace {
@@ -43,6 +44,30 @@ Status check_mounted_disks(const proto::ClusterMap& map, const std::vector<Serve
   return check_added_locations(map, records);
 }
 
+Status check_same_cluster(const proto::ClusterMap& map, const Address& address, const proto::ServerStatus& status) {
+  if (may_be_same_cluster(get_map_identity(map), get_map_identity(status))) return {};
+  return make_error(ErrorCode::kExists, "{} has a data directory of another cluster", address);
+}
+
+// Whether a group waits for an operator because server `id` and others have lost their logs.
+bool is_empty_voter(const ClusterSnapshot& snapshot, uint32_t id) {
+  return std::ranges::any_of(snapshot.servers, [id](const Result<proto::ServerStatus>& status) {
+    return status && std::ranges::any_of(status->replicas(), [id](const proto::ReplicaStatus& replica) {
+             return contains_id(replica.empty_voters(), id);
+           });
+  });
+}
+
+Status check_lost_servers(const ClusterSnapshot& snapshot, const std::vector<ServerId>& ids) {
+  for (const ServerId id : ids) {
+    if (id >= snapshot.servers.size()) return make_error(ErrorCode::kNotFound, "there is no server {}", id);
+    if (snapshot.servers[id] && !is_empty_voter(snapshot, id)) {
+      return make_error(ErrorCode::kInvalidArgument, "server {} is up, not lost", id);
+    }
+  }
+  return {};
+}
+
 std::string describe_joining_servers(const proto::ClusterMap& map, const std::vector<ServerId>& ids) {
   for (const ServerId id : ids) {
     if (map.servers(id).membership() == proto::MEMBERSHIP_JOINING) return fmt::format("server {} is joining", id);
@@ -63,10 +88,20 @@ Failure make_timeout_error(const ClusterStatus& status) {
 AdminClient::AdminClient(Runtime& runtime, Network& network, std::vector<Address> seed_addresses)
     : runtime_(runtime),
       rpc_(runtime, network),
-      maps_(runtime, rpc_, std::move(seed_addresses)),
+      seed_addresses_(std::move(seed_addresses)),
+      maps_(runtime, rpc_, seed_addresses_),
       router_(runtime, rpc_, maps_) {}
 
 Task<Status> AdminClient::load_map() { return maps_.wait_for_map(kMapTimeout); }
+
+Task<Status> AdminClient::fetch_map_version(Address address, uint64_t version) {
+  // The first attempt may share a request to another server that is in progress.
+  for (int attempt = 0; attempt < 2 && maps_.get_map()->version() < version; ++attempt) {
+    const Status status = co_await maps_.refresh_map(address);
+    if (attempt > 0) co_return status;
+  }
+  co_return Status();
+}
 
 Task<Result<proto::ServerStatus>> AdminClient::query_server(Address address, bool includes_reports) {
   proto::GetServerStatusRequest request;
@@ -78,11 +113,29 @@ Task<Result<proto::ServerStatus>> AdminClient::query_server(Address address, boo
 Task<Result<proto::ServerStatus>> AdminClient::query_member(proto::ServerRecord server) {
   if (is_removed(server)) co_return make_error(ErrorCode::kNotFound, "the server was removed");
   HLFS_CO_TRY_ASSIGN(proto::ServerStatus status, co_await query_server(server.address(), true));
+  HLFS_CO_TRY(check_same_cluster(*maps_.get_map(), server.address(), status));
   if (status.has_server_id() && status.server_id() != server.id()) {
+    // The map may be that of a removed server, and this machine may have joined again since.
+    std::ignore = co_await fetch_map_version(server.address(), status.map_version());
     co_return make_error(ErrorCode::kNotFound, "{} has the data directory of server {}", server.address(),
                          status.server_id());
   }
   co_return status;
+}
+
+// The map of a removed server may name no current member.
+Task<> AdminClient::fetch_map_from_other_seeds() {
+  std::vector<Address> addresses;
+  std::vector<Task<Result<proto::ServerStatus>>> queries;
+  for (const Address& address : seed_addresses_) {
+    if (find_server_by_address(*maps_.get_map(), address) != nullptr) continue;
+    addresses.push_back(address);
+    queries.push_back(query_server(address, false));
+  }
+  const auto statuses = co_await wait_for_all(std::move(queries));
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    if (statuses[index]) std::ignore = co_await fetch_map_version(addresses[index], statuses[index]->map_version());
+  }
 }
 
 Task<Result<proto::ServerStatus>> AdminClient::wait_for_server(Address address, Instant deadline) {
@@ -139,6 +192,7 @@ Task<Status> AdminClient::attempt_creation(const std::vector<ServerSpecification
   const proto::ClusterMap& map = request.map();
   for (int id = 0; id < records.servers_size(); ++id) {
     const Address& address = records.servers(id).address();
+    if (map.version() > 1) HLFS_CO_TRY(check_same_cluster(map, address, statuses[id]));
     if (id < map.servers_size() && map.servers(id).address() == address) continue;
     co_return make_error(ErrorCode::kExists, "a cluster exists already, and {} is not its server {}", address, id);
   }
@@ -179,6 +233,7 @@ Task<Result<std::vector<ServerId>>> AdminClient::add_servers(std::vector<ServerS
   *request.mutable_added() = make_server_records(servers, statuses);
   for (size_t index = 0; index < statuses.size(); ++index) {
     const Address& address = request.added().servers(index).address();
+    HLFS_CO_TRY(check_same_cluster(*maps_.get_map(), address, statuses[index]));
     const proto::ServerRecord* member = find_server_by_address(*maps_.get_map(), address);
     if (!statuses[index].has_server_id() || (member != nullptr && member->id() == statuses[index].server_id()))
       continue;
@@ -236,10 +291,6 @@ Task<Status> AdminClient::change_cluster(proto::ChangeClusterRequest request, Du
 
 Task<Status> AdminClient::force_recovery(const ClusterSnapshot& snapshot, const proto::ForceRecoveryRequest& request,
                                          std::set<ShardId>& unblocked_groups) {
-  for (const uint32_t id : request.lost_servers()) {
-    if (id >= snapshot.servers.size()) co_return make_error(ErrorCode::kNotFound, "there is no server {}", id);
-    if (snapshot.servers[id]) co_return make_error(ErrorCode::kInvalidArgument, "server {} is up, not lost", id);
-  }
   std::vector<Task<Result<proto::ForceRecoveryReply>>> calls;
   for (const proto::ServerRecord& server : snapshot.map->servers()) {
     if (snapshot.servers[server.id()]) calls.push_back(rpc_.call(server.address(), kForceRecoveryMethod, request));
@@ -256,16 +307,21 @@ Task<Result<std::vector<ShardId>>> AdminClient::recover_without(std::vector<Serv
   const Instant deadline = runtime_.get_time() + timeout;
   proto::ForceRecoveryRequest request;
   request.mutable_lost_servers()->Assign(lost_servers.begin(), lost_servers.end());
+  HLFS_CO_TRY_ASSIGN(const ClusterSnapshot first_snapshot, co_await wait_for_snapshot(deadline));
+  HLFS_CO_TRY(check_lost_servers(first_snapshot, lost_servers));
+  // A server that has lost only its disk is not replaced.
+  std::erase_if(lost_servers, [&](ServerId id) { return first_snapshot.servers[id].has_value(); });
   std::set<ShardId> unblocked_groups;
   for (Backoff backoff = create_backoff(runtime_);; co_await backoff.wait()) {
     HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await wait_for_snapshot(deadline));
+    HLFS_CO_TRY(check_lost_servers(snapshot, lost_servers));
     HLFS_CO_TRY(co_await force_recovery(snapshot, request, unblocked_groups));
     const ClusterStatus status = summarize_cluster(snapshot);
     if (status.is_serving) break;
     if (runtime_.get_time() >= deadline) co_return make_timeout_error(status);
   }
   proto::ChangeClusterRequest change;
-  *change.mutable_lost_servers() = request.lost_servers();
+  change.mutable_lost_servers()->Assign(lost_servers.begin(), lost_servers.end());
   HLFS_CO_TRY(co_await change_cluster(change, deadline - runtime_.get_time()));
   co_return std::vector(unblocked_groups.begin(), unblocked_groups.end());
 }
@@ -283,15 +339,15 @@ Task<Result<ClusterSnapshot>> AdminClient::collect_snapshot() {
     std::ranges::move(co_await wait_for_all(std::move(queries)), std::back_inserter(snapshot.servers));
     const auto newest = std::ranges::max_element(
         snapshot.servers, {}, [](const auto& status) { return status ? status->map_version() + 1 : 0; });
+    if (find_leader(snapshot.map->map_group(), index_statuses(snapshot)).replica == nullptr) {
+      co_await fetch_map_from_other_seeds();
+    }
+    if (snapshot.map != maps_.get_map()) continue;
     if (!*newest) {
       co_return make_error(ErrorCode::kUnreachable, "no server answers: {}", describe_error(newest->error()));
     }
     const Address& address = snapshot.map->servers(newest - snapshot.servers.begin()).address();
-    // The first attempt may share a request to another server that is in progress.
-    for (int attempt = 0; attempt < 2 && maps_.get_map()->version() < (*newest)->map_version(); ++attempt) {
-      const Status status = co_await maps_.refresh_map(address);
-      if (!status && attempt > 0) co_return Failure(status.error());
-    }
+    HLFS_CO_TRY(co_await fetch_map_version(address, (*newest)->map_version()));
   }
   co_return snapshot;
 }

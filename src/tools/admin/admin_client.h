@@ -31,8 +31,9 @@ class AdminClient {
   Task<Status> remove_servers(std::vector<ServerId> servers, Duration timeout = 30s);
   // Changes settings, such as is_paused and bytes_per_second.
   Task<Status> change_cluster(proto::ChangeClusterRequest request, Duration timeout = 30s);
-  // Ends the wait of every replica for `lost_servers`, which must be down, and has them replaced. Acknowledged writes
-  // are lost if only those servers have them. Works while the map group is blocked. Returns the unblocked groups.
+  // Ends the wait of every replica for `lost_servers`, which must be down or an empty majority, and has those that are
+  // down replaced. Acknowledged writes are lost if only those servers have them. Works while the map group is blocked.
+  // Returns the unblocked groups.
   Task<Result<std::vector<ShardId>>> recover_without(std::vector<ServerId> lost_servers, Duration timeout = 1min);
 
   // Asks every server, and fails only if none answers.
@@ -55,6 +56,9 @@ class AdminClient {
   using ServerStatuses = std::vector<proto::ServerStatus>;
 
   Task<Status> load_map();
+  // Asks `address` for its map, unless the cached one has at least `version`.
+  Task<Status> fetch_map_version(Address address, uint64_t version);
+  Task<> fetch_map_from_other_seeds();
   Task<Result<ClusterSnapshot>> wait_for_snapshot(Instant deadline);
   Task<Result<proto::ServerStatus>> query_server(Address address, bool includes_reports);
   Task<Result<proto::ServerStatus>> query_member(proto::ServerRecord server);
@@ -71,6 +75,7 @@ class AdminClient {
 
   Runtime& runtime_;
   RpcEndpoint rpc_;
+  std::vector<Address> seed_addresses_;
   MapCache maps_;
   Router router_;
 };

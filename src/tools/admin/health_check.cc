@@ -28,6 +28,9 @@ struct ProblemType {
 constexpr ProblemType kProblemTypes[] = {
     {"SHARD_BLOCKED",
      "Start the awaited servers. If one will never return: hlfs cluster recover ID --accept-data-loss"},
+    {"SHARD_LOGS_LOST",
+     "If those servers were removed, start the cluster's other servers. If their disks are lost: hlfs cluster recover "
+     "ID ID --accept-data-loss"},
     {"SHARD_NO_LEADER", "Start the members that are down. With two of three up, an election takes about a second."},
     {"MAP_UNAVAILABLE", "Start the members of the map group. Files are served, but the cluster cannot change."},
     {"SHARD_NOT_CREATED", "Start its members, or remove one that is lost: hlfs server remove ID"},
@@ -194,6 +197,9 @@ class HealthCheck {
     for (const ServerId host : hosts) {
       const proto::ReplicaStatus* replica = find_replica(statuses_[host], group.id());
       if (replica == nullptr) continue;
+      if (!replica->empty_voters().empty()) {
+        return add_group_cause("SHARD_LOGS_LOST", group, "{}", replica->blocked_reason());
+      }
       std::ranges::copy_if(replica->unanswered_voters(), output, is_down);
       // A learner replaces one of two voters only by the operator's override.
       if (replica->voters_size() == 2 && has_two_survivors) std::ranges::copy_if(replica->voters(), output, is_down);

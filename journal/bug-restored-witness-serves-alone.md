@@ -1,0 +1,16 @@
+# A first server that is restored with its witness directory serves alone
+
+Status: open
+
+**Found by** a developer model, while it added the witness file.
+
+**Effect.** A cluster starts with one server and grows. That whole machine, not only its data directory, returns to an image from
+before the growth. If no other server reaches it, it answers new clients from the old rows and acknowledges their writes. It
+discards them at the first contact with the cluster.
+
+**Cause.** Every byte of that machine, and every message that it receives, equals those of a one-server cluster after a restart.
+
+**No fix.** A rule that stops this server also stops every restart of a one-server cluster. The options that were tried are in
+[raft-recovery.md](raft-recovery.md#an-old-disk-from-the-time-of-one-voter). A cluster that is created with three servers is not affected.
+
+**Test.** `test_former_members.py::test_restored_first_machine_does_not_serve_alone`, with `restores_witness`.

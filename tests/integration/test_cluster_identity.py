@@ -1,0 +1,109 @@
+"""A server or a data directory of another cluster changes nothing, also if both clusters have the same keys."""
+import shutil
+import tarfile
+import time
+
+import pytest
+
+from format_fixture import FLUSHED_ROOT, LOGGED_ROOT, SERVER_COUNT, verify_tree
+from local_cluster import REPOSITORY, LocalCluster, import_hlfs, wait_until
+from machine_support import Machines
+
+hlfs = import_hlfs()
+
+
+def raise_map_version(cluster, minimum_version):
+    while (version := cluster.run_json("status")["map_version"]) < minimum_version:
+        cluster.run("rebalance", "limit", 1000 + version)
+
+
+@pytest.mark.parametrize("is_at_member_address", [False, True])
+def test_disk_of_an_earlier_cluster_with_the_same_keys_is_ignored(machines, tmp_path, is_at_member_address):
+    machines.create_cluster(0, 1, 2, 3)
+    raise_map_version(machines, 30)
+    time.sleep(2)  # A server stores a map within a second.
+    machines.kill_machines(0, 1, 2, 3)
+    shutil.copytree(machines.get_data_directory(3), tmp_path / "earlier")
+    machines.reinstall_machines(0, 1, 2, 3)
+    machines.create_cluster(*range(4 if is_at_member_address else 3))
+    contents = machines.write_files("/data")
+    if is_at_member_address:
+        machines.kill_machines(3)
+        machines.reinstall_machines(3)
+    shutil.copytree(tmp_path / "earlier", machines.get_data_directory(3))
+    machines.start_machines(3)
+    time.sleep(3)
+    shutil.copy(machines.write_config(0, 1, 2), machines.admin_config)
+    assert machines.run_json("status")["map_version"] < 30
+    machines.verify_files(contents, 0, 1, 2)
+    assert ("another cluster" in machines.run("status").stdout) == is_at_member_address
+    assert "another cluster" in machines.run("cluster", "join", machines.addresses[3], check=False).stderr
+
+
+def corrupt_identity(data_directory):
+    with open(data_directory / "identity", "r+b") as file:
+        file.seek(17)
+        file.write(b"\xff")
+
+
+def test_replicas_without_an_identity_join_only_their_own_cluster(machines, tmp_path):
+    with Machines(tmp_path / "other", 7) as other:
+        other.create_cluster(3, 4, 5)
+        other_contents = other.write_files("/other")
+        other.kill_machines(3)
+        corrupt_identity(other.get_data_directory(3))
+        shutil.copytree(other.get_data_directory(3), machines.get_data_directory(3))
+        other.start_machines(3)
+        other.wait_until_healthy()
+        other.verify_files(other_contents)
+    machines.create_cluster(0, 1, 2)
+    machines.start_machines(3)
+    assert "another cluster" in machines.run("cluster", "join", machines.addresses[3], "--timeout", 20,
+                                             check=False).stderr
+    assert machines.list_server_ids() == [0, 1, 2]
+    machines.kill_machines(3)
+    for name in ("identity", "cluster_map"):
+        (machines.get_data_directory(3) / name).unlink()
+    assert machines.launch_machine(3).wait(60) == 1
+
+
+def test_server_with_other_keys_at_a_member_address_counts_as_down(machines, tmp_path):
+    machines.create_cluster(0, 1, 2)
+    contents = machines.write_files("/data")
+    machines.kill_machines(0)
+    with Machines(tmp_path / "other", 1) as other:
+        other.start_machines(0)
+        for limit in range(6):
+            machines.verify_files(contents, 0, 1, 2)
+            machines.run("rebalance", "limit", limit)
+
+
+def test_upgraded_cluster_accepts_its_own_backup_and_no_other_cluster(tmp_path):
+    cluster, other, backup = (LocalCluster(tmp_path / name) for name in ("cluster", "other", "backup"))
+    with tarfile.open(REPOSITORY / "tests/fixtures/format-1.tar.xz") as archive:
+        for target in (cluster, other, backup):
+            archive.extractall(target.directory)
+    try:
+        other.start()
+        raise_map_version(other, 60)
+        time.sleep(2)
+        other.stop()
+        cluster.start()
+        cluster.wait_until_healthy()
+        for source in (other, backup):
+            cluster.kill_server(1)
+            shutil.rmtree(cluster.get_data_directory(1))
+            shutil.copytree(source.get_data_directory(1), cluster.get_data_directory(1))
+            with hlfs.Client(cluster.client_config) as client:
+                cluster.start_server(1)
+                if source is other:
+                    wait_until(lambda: "another cluster" in cluster.run("status", check=False).stdout, 30)
+                else:
+                    cluster.wait_until_healthy()
+                verify_tree(client, FLUSHED_ROOT)
+                verify_tree(client, LOGGED_ROOT)
+        status = cluster.run_json("status")
+        assert status["map_version"] < 60 and len(status["servers"]) == SERVER_COUNT
+    finally:
+        other.stop()
+        cluster.stop()
