@@ -15,6 +15,16 @@ namespace {
 constexpr auto kInvalid = ErrorCode::kInvalidArgument;
 constexpr uint64_t kMaximumWeight = uint64_t{1} << 32;
 constexpr size_t kMaximumNameBytes = 300;
+// Half of the limit for the whole map, which is one log entry. A table has less than 1 MiB.
+constexpr size_t kMaximumTableBytes = 4 << 20;
+// Other changes leave space for the tables of failed servers, and of joins that a blocked rebalance may need.
+constexpr size_t kMaximumOperatorTableBytes = 3 << 20;
+
+size_t count_table_bytes(const proto::ClusterMap& map) {
+  size_t byte_count = 0;
+  for (const proto::LayoutTable& table : map.tables()) byte_count += table.ByteSizeLong();
+  return byte_count;
+}
 
 Status validate_server(const proto::ServerRecord& server) {
   if (server.weight() == 0 || server.weight() > kMaximumWeight) {
@@ -155,6 +165,7 @@ void update_layout_table(proto::ClusterMap& map) {
     }
   }
   if (weights.empty() || std::ranges::equal(map.shards(), shard_weights, {}, &proto::ShardRecord::table_weight)) return;
+  if (count_table_bytes(map) > kMaximumTableBytes) return;
   for (proto::ShardRecord& shard : *map.mutable_shards()) {
     shard.set_table_weight(shard_weights[shard.id()]);
     if (shard.table_weight() != 0) shard.set_is_drained(false);
@@ -165,6 +176,18 @@ void update_layout_table(proto::ClusterMap& map) {
   table.set_shards_per_server(shard_count);
   table.mutable_shards()->Assign(table_shards.begin(), table_shards.end());
   *map.add_tables() = std::move(table);
+}
+
+// The shards' reports are not simultaneous, so a directory that moves meanwhile can still have an older epoch. Its
+// update needs only the newest table, and until then its first entry on another shard waits. The first table shows
+// whether the cluster began with one server.
+bool drop_unused_tables(proto::ClusterMap& map) {
+  bool has_changed = false;
+  for (int index = 1; index < map.tables_size() - 2; ++index) {
+    has_changed |= !map.tables(index).run_owners().empty();
+    map.mutable_tables(index)->Clear();
+  }
+  return has_changed;
 }
 
 uint64_t convert_capacity_to_weight(uint64_t capacity_bytes) {
@@ -206,6 +229,15 @@ Status check_initial_map(const proto::ClusterMap& map) {
 
 Status apply_change(proto::ClusterMap& map, const proto::ChangeClusterRequest& request, const StatusIndex& statuses) {
   if (map.tables().empty()) return make_error(ErrorCode::kOverloaded, "the creation of the cluster has not finished");
+  const bool needs_table = request.has_shards_per_server() || request.has_added() ||
+                           !request.removed_servers().empty() || request.server_change().has_weight();
+  const size_t byte_limit = request.has_added() ? kMaximumTableBytes : kMaximumOperatorTableBytes;
+  if (needs_table && count_table_bytes(map) > byte_limit) {
+    return make_error(ErrorCode::kBusy,
+                      "the layout tables of unfinished rebalances have {} bytes, and the limit is {}; run `hlfs "
+                      "rebalance wait` first",
+                      count_table_bytes(map), byte_limit);
+  }
   if (request.has_shards_per_server()) HLFS_TRY(set_shards_per_server(map, request.shards_per_server()));
   HLFS_TRY(add_servers(map, request.added()));
   for (const uint32_t id : request.removed_servers()) HLFS_TRY(remove_server(map, id));

@@ -31,8 +31,13 @@ void activate_joined_servers(proto::ClusterMap& map);
 
 // Makes map.planned_table, which must exist, the newest table.
 void publish_planned_table(proto::ClusterMap& map);
-// If the shards' weights have changed, publishes any planned table and then one with the new weights.
+// If the shards' weights have changed, publishes any planned table and then one with the new weights. That is postponed
+// while the map has no space for a table.
 void update_layout_table(proto::ClusterMap& map);
+
+// Empties the tables that no directory uses, given that all shards have finished their layout work. Returns whether
+// there was one.
+bool drop_unused_tables(proto::ClusterMap& map);
 
 // Appends a layout table if the weights or the shards of the servers have changed, then places the replicas.
 void plan_layout_and_replicas(proto::ClusterMap& map, const StatusIndex& statuses);

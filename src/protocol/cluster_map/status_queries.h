@@ -1,6 +1,7 @@
 // Facts that follow from the statuses of servers.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "proto/management.pb.h"
@@ -35,6 +36,13 @@ bool has_finished_precopy(const proto::ClusterMap& map, const LeaderView& leader
 
 inline bool may_lack_blobs(const proto::ReplicaStatus& replica) {
   return replica.is_checking_blobs() || replica.missing_blob_count() > 0;
+}
+
+template <class Predicate>
+bool holds_for_all_shards(const proto::ClusterMap& map, const StatusIndex& statuses, Predicate predicate) {
+  return std::ranges::all_of(map.shards(), [&](const proto::ShardRecord& shard) {
+    return shard.needs_bootstrap() || predicate(map, find_leader(shard, statuses));
+  });
 }
 
 }  // namespace hlfs

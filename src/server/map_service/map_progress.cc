@@ -59,6 +59,10 @@ bool record_drained_shards(proto::ClusterMap& map, const Observations& observati
   return has_changed;
 }
 
+bool record_finished_layout_work(proto::ClusterMap& map, const Observations& observations) {
+  return holds_for_all_shards(map, observations.statuses, has_finished_layout_work) && drop_unused_tables(map);
+}
+
 bool record_failed_servers(proto::ClusterMap& map, const Observations& observations, const ClusterOptions& options) {
   const Duration replacement_timeout = map.replacement_timeout_ms() == 0
                                            ? options.replacement_timeout
@@ -170,6 +174,7 @@ void advance_map(proto::ClusterMap& map, const Observations& observations, const
   map.mutable_map_group()->set_needs_bootstrap(false);
   bool needs_planning = record_finished_moves(map, observations);
   needs_planning |= record_drained_shards(map, observations);
+  needs_planning |= record_finished_layout_work(map, observations);
   if (record_created_shards(map, observations, options)) {
     needs_planning = true;
     if (!map.tables().empty()) plan_precopy(map, observations.statuses, options);

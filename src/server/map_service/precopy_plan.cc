@@ -22,13 +22,6 @@ bool is_any_server_short_of_space(const StatusIndex& statuses) {
   });
 }
 
-template <class Predicate>
-bool holds_for_all_shards(const proto::ClusterMap& map, const StatusIndex& statuses, Predicate predicate) {
-  return std::ranges::all_of(map.shards(), [&](const proto::ShardRecord& shard) {
-    return shard.needs_bootstrap() || predicate(map, find_leader(shard, statuses));
-  });
-}
-
 bool is_precopy_worthwhile(const proto::ClusterMap& map, const proto::LayoutTable& old_table,
                            const StatusIndex& statuses, const ClusterOptions& options) {
   const proto::LayoutTable& new_table = *map.tables().rbegin();

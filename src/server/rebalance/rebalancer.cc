@@ -65,9 +65,8 @@ void Rebalancer::adopt_newest_table() {
   Batch rows(shard_.store);
   update_shard_state(rows, [&](proto::ShardState& state) {
     const MapCache& maps = shard_.router.get_maps();
-    if (state.adopted_epoch() > 0) {
-      estimate_undiscovered_moves(shard_.id, *maps.find_table(LayoutEpoch{state.adopted_epoch()}),
-                                  *maps.find_table(epoch), state);
+    if (const proto::LayoutTable* old_table = maps.find_table(LayoutEpoch{state.adopted_epoch()})) {
+      estimate_undiscovered_moves(shard_.id, *old_table, *maps.find_table(epoch), state);
     }
     state.set_outdated_directory_count(state.directory_count());
     state.set_adopted_epoch(epoch);

@@ -244,13 +244,18 @@ void FileChecker::check_grants() {
                          settled_epoch, newest_epoch);
   }
   is_misplaced_ |= settled_epoch < newest_epoch;
-  const proto::LayoutTable table = make_directory_table(map_.tables(layout_epoch - 1), inode_->attributes());
+  // A directory whose table was dropped receives the newest one like any other.
+  proto::LayoutTable table;
+  if (const proto::LayoutTable& cluster_table = map_.tables(layout_epoch - 1); !cluster_table.run_owners().empty()) {
+    table = make_directory_table(cluster_table, inode_->attributes());
+  }
   std::vector<std::pair<uint32_t, uint32_t>> runs;
   for (const auto& [shard, facts] : shards_) {
     if (!facts.grant) continue;
     const auto& bounds = facts.grant->bounds();
     for (int index = 0; index < bounds.size(); index += 2) runs.emplace_back(bounds[index], bounds[index + 1]);
-    if (settled_epoch == layout_epoch && !is_owned_in_table(*facts.grant, shard, table)) {
+    if (settled_epoch == layout_epoch && !table.run_owners().empty() &&
+        !is_owned_in_table(*facts.grant, shard, table)) {
       add_violation("grant_outside_table", "shard={} epoch={}", shard, layout_epoch);
     }
   }
