@@ -1,6 +1,8 @@
 #include "routing/map_cache.h"
 
 #include <algorithm>
+#include <map>
+#include <random>
 #include <set>
 #include <utility>
 
@@ -15,6 +17,9 @@ namespace {
 
 constexpr Duration kFetchTimeout = 1s;
 constexpr Duration kSeedReloadInterval = 500ms;
+// Of the requests for the first map. A silent address occupies one for kFetchTimeout.
+constexpr Duration kConcurrencyDoublingInterval = 250ms;
+constexpr size_t kMaximumConcurrency = 32;
 
 }  // namespace
 
@@ -148,25 +153,51 @@ Task<Status> MapCache::refresh_map(std::optional<Address> address) {
 }
 
 Task<Status> MapCache::wait_for_map(Duration timeout) {
-  Instant deadline = runtime_.get_time() + timeout;
-  TaskScope resolutions;
-  Backoff backoff(runtime_, 1ms, 100ms);
-  for (size_t attempt_count = 1; map_->tables().empty(); ++attempt_count) {
-    const Status status = co_await refresh_map();
-    if (!map_->tables().empty()) break;
-    if (attempt_count == 1) {
-      for (const Address& address : seed_addresses_) resolutions.spawn(rpc_.get_network().wait_for_resolution(address));
+  if (!map_->tables().empty()) co_return Status{};
+  HLFS_CHECK(parent_ == nullptr);
+  size_t attempt_count = 0;
+  std::map<Address, Error> rejections;
+  Status status = make_error(ErrorCode::kUnreachable, "no server has answered");
+  Notifier finished;
+  const auto request_maps = [&]() -> Task<> {
+    for (Backoff backoff(runtime_, 1ms, 100ms); map_->tables().empty();) {
+      const Address address = select_address();
+      co_await fetch_map(address, map_->version());
+      status = last_status_;
+      if (has_error(status, ErrorCode::kUnauthenticated)) rejections.emplace(address, status.error());
+      finished.notify_all();
+      if (++attempt_count >= seed_addresses_.size()) co_await backoff.wait();
     }
-    if (!resolutions.empty()) deadline = runtime_.get_time() + timeout;
-    const bool has_tried_all = attempt_count >= seed_addresses_.size();
-    if (has_error(status, ErrorCode::kUnauthenticated) && has_tried_all) co_return status;
-    if (runtime_.get_time() >= deadline) {
+  };
+  Instant deadline = runtime_.get_time() + timeout;
+  Instant doubling_time = runtime_.get_time() + kConcurrencyDoublingInterval;
+  size_t concurrency = 1;
+  TaskScope resolutions;
+  TaskScope requests;
+  requests.spawn(request_maps());
+  for (bool is_first_wait = true;; is_first_wait = false) {
+    co_await wait_with_timeout(runtime_, finished, doubling_time - runtime_.get_time());
+    if (!map_->tables().empty()) co_return Status{};
+    if (is_first_wait) {
+      for (const Address& address : seed_addresses_) resolutions.spawn(rpc_.get_network().wait_for_resolution(address));
+      // Consecutive addresses tend to share a failure domain.
+      std::ranges::shuffle(seed_addresses_, std::minstd_rand(next_address_index_));
+    }
+    const Instant now = runtime_.get_time();
+    if (!resolutions.empty()) deadline = now + timeout;
+    const bool has_expired = now >= deadline && attempt_count > 0;
+    if (!rejections.empty() && (has_expired || 2 * rejections.size() > seed_addresses_.size())) {
+      co_return Failure(rejections.begin()->second);
+    }
+    if (has_expired) {
       co_return make_error(ErrorCode::kUnreachable, "cluster is unreachable: {}",
                            status ? "the servers have not formed a cluster yet" : describe_error(status.error()));
     }
-    if (has_tried_all) co_await backoff.wait();
+    if (now < doubling_time) continue;
+    doubling_time = now + kConcurrencyDoublingInterval;
+    const size_t limit = std::min({2 * concurrency, seed_addresses_.size(), kMaximumConcurrency});
+    for (; concurrency < limit; ++concurrency) requests.spawn(request_maps());
   }
-  co_return Status{};
 }
 
 }  // namespace hlfs
