@@ -43,10 +43,10 @@ TEST(TlsSessionTest, CertificateDoesNotReplaceKey) {
 
 TEST(TlsSessionTest, UnknownProtocolVersionIsRefused) {
   const TlsContext context(generate_credentials());
-  const TlsContext newer_context(context.credentials);
-  const unsigned char protocols[] = "\x06hlfs/2";
-  ASSERT_EQ(SSL_CTX_set_alpn_protos(newer_context.settings.get(), protocols, sizeof(protocols) - 1), 0);
-  TlsSession initiator(newer_context, Lane::kControl);
+  const TlsContext older_context(context.credentials);
+  const unsigned char protocols[] = "\x06hlfs/1";
+  ASSERT_EQ(SSL_CTX_set_alpn_protos(older_context.settings.get(), protocols, sizeof(protocols) - 1), 0);
+  TlsSession initiator(older_context, Lane::kControl);
   TlsSession acceptor(context, std::nullopt);
   std::string_view input;
   ASSERT_OK(initiator.continue_handshake(input));
