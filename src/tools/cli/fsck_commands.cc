@@ -25,6 +25,7 @@ std::string encode_report(const FsckReport& report) {
                                        {"blob_count", report.blob_count},
                                        {"row_count", report.row_count},
                                        {"uncompared_replica_count", report.uncompared_replica_count},
+                                       {"unanswered_replica_count", report.unanswered_replica_count},
                                        {"misplaced_count", report.misplaced_count},
                                        {"pending_count", report.get_pending_count()},
                                        {"violation_count", report.get_violation_count()},
@@ -46,10 +47,14 @@ Status run_fsck_command(const std::string& config_path, FsckArguments arguments)
                   session.loop.run_task(
                       check_file_system(session.loop, session.admin.get_rpc(), *snapshot.map, arguments.options)));
   print_text("{}", arguments.prints_json ? encode_report(report) : describe_report(report));
-  if (report.is_clean()) return {};
   if (report.get_violation_count() > 0) {
     return make_error(ErrorCode::kCorruption, "{} violations", report.get_violation_count());
   }
+  if (arguments.options.verify_content && report.unanswered_replica_count > 0) {
+    return make_error(ErrorCode::kUnreachable, "{} replicas did not answer and were not verified; see `hlfs status`",
+                      report.unanswered_replica_count);
+  }
+  if (report.is_clean()) return {};
   return make_error(ErrorCode::kBusy,
                     "{} files or directories are misplaced; `hlfs rebalance wait` waits for their moves",
                     report.misplaced_count);

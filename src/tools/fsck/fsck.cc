@@ -4,6 +4,9 @@
 #include <vector>
 
 #include "cluster_map/inspection_methods.h"
+#include "cluster_map/map_queries.h"
+#include "cluster_map/methods.h"
+#include "cluster_map/status_queries.h"
 #include "fsck/row_checker.h"
 #include "replication/blob_rows.h"
 #include "runtime/synchronization.h"
@@ -25,6 +28,8 @@ struct Replica {
 
 struct Shard {
   uint32_t id = 0;
+  bool is_moving = false;
+  std::vector<uint32_t> members;  // During a move: the voters, since the other replicas may be incomplete.
   std::vector<Replica> replicas;
   const Replica* leader = nullptr;
 };
@@ -39,19 +44,24 @@ class ClusterCheck {
         check_id_(runtime.generate_random()),
         row_checker_(map, {options.sort_memory_bytes, options.temporary_directory}, report_) {
     for (const proto::ShardRecord& record : map.shards()) {
-      if (record.members().empty()) continue;
-      Shard& shard = shards_.emplace_back(Shard{record.id()});
-      for (const uint32_t server : record.members()) shard.replicas.push_back({server, map.servers(server).address()});
+      if (record.members().empty() || record.needs_bootstrap()) continue;
+      Shard& shard = shards_.emplace_back(
+          Shard{record.id(), record.is_moving(), {record.members().begin(), record.members().end()}});
+      for (const uint32_t server : list_hosts(record))
+        shard.replicas.push_back({server, map.servers(server).address()});
     }
   }
 
   // Snapshots of a changing cluster need not agree with each other, so their violations prove nothing: kBusy.
-  Task<Result<FsckReport>> run(bool accepts_intents) {
+  Task<Result<FsckReport>> run(bool is_last_attempt) {
     HLFS_CO_TRY(co_await run_on_all_shards(&ClusterCheck::pin_shard));
+    if (options_.verify_content && report_.unanswered_replica_count > 0 && !is_last_attempt) {
+      co_return make_error(ErrorCode::kUnreachable);
+    }
     const Status quiet_status = co_await run_on_all_shards(&ClusterCheck::confirm_unchanged);
     const auto busy_shard =
         std::ranges::find_if(shards_, [](const Shard& shard) { return shard.leader->snapshot->has_intents(); });
-    if (busy_shard != shards_.end() && !(accepts_intents && quiet_status)) {
+    if (busy_shard != shards_.end() && !(is_last_attempt && quiet_status)) {
       co_return make_error(ErrorCode::kBusy, "the cluster is not quiet: shard {} has transactions in progress",
                            busy_shard->id);
     }
@@ -105,6 +115,16 @@ class ClusterCheck {
       if (replica.snapshot->is_serving() && is_newest) shard.leader = &replica;
     }
     if (shard.leader == nullptr) co_return make_error(ErrorCode::kUnreachable, "shard {} has no leader", shard.id);
+    if (shard.is_moving) {
+      HLFS_CO_TRY_ASSIGN(const proto::ServerStatus status,
+                         co_await rpc_.call(shard.leader->address, kGetServerStatusMethod, {}, kPinCallOptions));
+      const proto::ReplicaStatus* leader = find_replica(&status, shard.id);
+      if (leader == nullptr) co_return make_error(ErrorCode::kBusy, "the leader of shard {} has changed", shard.id);
+      shard.members.assign(leader->voters().begin(), leader->voters().end());
+    }
+    report_.unanswered_replica_count += std::ranges::count_if(shard.replicas, [&](const Replica& replica) {
+      return !replica.snapshot && contains_id(shard.members, replica.server);
+    });
     co_return Status{};
   }
 
@@ -212,9 +232,9 @@ class ClusterCheck {
     }
     for (int index = 0; index < request.blobs_size(); ++index) {
       const proto::BlobId& id = request.blobs(index).id();
-      if (2 * copy_counts[index] <= shard.replicas.size()) {
+      if (2 * copy_counts[index] <= shard.members.size()) {
         report_.add_violation("blob_without_majority", "shard={} blob={}.{} is on {} of {} replicas ({} answered)",
-                              shard.id, id.term(), id.sequence(), copy_counts[index], shard.replicas.size(),
+                              shard.id, id.term(), id.sequence(), copy_counts[index], shard.members.size(),
                               answer_count);
       } else if (copy_counts[index] < answer_count) {
         ++report_.pending_counts["blob_copy"];

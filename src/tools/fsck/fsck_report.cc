@@ -28,6 +28,9 @@ std::string describe_report(const FsckReport& report) {
   if (report.uncompared_replica_count > 0) {
     text += fmt::format("uncompared   {} replicas\n", report.uncompared_replica_count);
   }
+  if (report.unanswered_replica_count > 0) {
+    text += fmt::format("unanswered   {} replicas\n", report.unanswered_replica_count);
+  }
   text += describe_counts("pending", report.pending_counts) + describe_counts("violations", report.violation_counts);
   for (const std::string& example : report.violation_examples) text += example + "\n";
   return text;

@@ -23,6 +23,7 @@ struct FsckReport {
   uint64_t row_count = 0;
   // Followers that compare_replicas skipped because they were unreachable or at another log index.
   uint64_t uncompared_replica_count = 0;
+  uint64_t unanswered_replica_count = 0;  // Their blobs were not checked.
 
   // Queued rebalancing work: inodes whose home has none of their entries or whose pointers await repair, and
   // directories that do not follow the newest table yet.
