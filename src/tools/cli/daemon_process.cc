@@ -8,10 +8,13 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 #include <fstream>
+#include <map>
 
 #include "event_loop/process_status.h"
+#include "runtime/synchronization.h"
 
 namespace hlfs {
 namespace {
@@ -36,6 +39,20 @@ std::string read_last_record(const std::filesystem::path& path, char delimiter) 
 std::string get_program_name(pid_t pid) {
   std::error_code error;
   return std::filesystem::read_symlink(fmt::format("/proc/{}/exe", pid), error).filename();
+}
+
+// No command could find a process whose pid file was not written. A signal mask would cover only this thread.
+ScopeGuard defer_termination_signals() {
+  static std::atomic<int> pending_signal;
+  std::map<int, struct sigaction> previous_actions;
+  struct sigaction action{};
+  action.sa_handler = [](int signal_number) { pending_signal = signal_number; };
+  action.sa_flags = SA_RESTART;
+  for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGQUIT}) sigaction(number, &action, &previous_actions[number]);
+  return ScopeGuard([previous_actions] {
+    for (const auto& [number, previous_action] : previous_actions) sigaction(number, &previous_action, nullptr);
+    if (const int number = pending_signal.exchange(0)) kill(getpid(), number);
+  });
 }
 
 Result<pid_t> spawn_detached(std::vector<std::string> arguments, const std::filesystem::path& log_file) {
@@ -67,6 +84,7 @@ Result<DaemonProcess> DaemonProcess::launch(const Identity& identity, std::vecto
   std::error_code error;
   arguments.insert(arguments.begin(), std::filesystem::read_symlink("/proc/self/exe", error));
   arguments.push_back(identity.last_argument);
+  const ScopeGuard deferral = defer_termination_signals();
   HLFS_TRY_ASSIGN(const pid_t pid, spawn_detached(std::move(arguments), identity.log_file));
   DaemonProcess process(identity, pid);
   if (!process.descriptor_.is_open() || !(std::ofstream(identity.pid_file) << pid << '\n' << std::flush)) {

@@ -5,6 +5,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <memory>
 #include <set>
 #include <thread>
@@ -17,6 +18,7 @@
 #include "config/cluster_configs.h"
 #include "config/text_file.h"
 #include "library/blocking_client.h"
+#include "network/tcp_socket.h"
 
 namespace hlfs {
 namespace {
@@ -29,6 +31,7 @@ constexpr Duration kStartTimeout = 2min;
 // the replicas, though not for long: the cluster serves already.
 constexpr Duration kCatchUpTimeout = 10s;
 constexpr Duration kExitTimeout = 30s;
+constexpr const char* kFirstAddedIdFile = "first_added_id";  // Exists until `cluster add` has finished.
 
 Status make_directory(const fs::path& path) {
   std::error_code error;
@@ -118,6 +121,7 @@ class LocalCluster {
 
   Status start(uint32_t mount_count, std::optional<uint32_t> shards_per_server) {
     if (!has_file(directory_ / "client.conf")) HLFS_TRY(write_cluster_configs(directory_, config_));
+    HLFS_TRY(check_ports());
     HLFS_TRY(launch_servers(0));
     if (!has_file(directory_ / "created")) {
       HLFS_TRY(run_while_launched(session_->admin.create_cluster(list_servers(0), shards_per_server, kStartTimeout)));
@@ -126,7 +130,7 @@ class LocalCluster {
     }
     HLFS_TRY(run_while_launched(session_->admin.wait_until_serving(kStartTimeout)));
     HLFS_TRY(require_shards_per_server(*session_->admin.get_maps().get_map(), shards_per_server));
-    HLFS_TRY(join_new_servers());
+    HLFS_TRY(join_servers(get_member_count()));
     const Status health = run_while_launched(session_->admin.wait_until_healthy(kCatchUpTimeout));
     if (!has_error(health, ErrorCode::kTimeout)) HLFS_TRY(health);
     HLFS_TRY(start_mounts(std::max<size_t>(mount_count, list_mounts().size())));
@@ -136,16 +140,24 @@ class LocalCluster {
   }
 
   Status grow(uint32_t added_count) {
+    HLFS_TRY(check_ports());
     HLFS_TRY(session_->loop.run_task(session_->admin.change_cluster({})));
     if (get_member_count() > get_server_count()) {
       return make_error(ErrorCode::kInvalidArgument, "the cluster has servers outside {}; use `hlfs cluster join`",
                         directory_.string());
     }
-    HLFS_TRY_ASSIGN(ports_, reserve_ports(added_count, config_.addresses));
+    // The servers of an interrupted call count toward `added_count`.
+    size_t first_id = 0;
+    if (!(std::ifstream(directory_ / kFirstAddedIdFile) >> first_id) || first_id > get_member_count()) {
+      first_id = get_member_count();
+      HLFS_TRY(write_private_file(directory_ / kFirstAddedIdFile, std::to_string(first_id)));
+    }
+    const size_t missing_count = added_count - std::min<size_t>(added_count, get_server_count() - first_id);
+    HLFS_TRY_ASSIGN(ports_, reserve_ports(missing_count, config_.addresses));
     config_.addresses.insert(config_.addresses.end(), ports_.addresses.begin(), ports_.addresses.end());
     HLFS_TRY(write_cluster_configs(directory_, config_));
-    HLFS_TRY(launch_servers(get_member_count()));
-    HLFS_TRY(join_new_servers());
+    HLFS_TRY(launch_servers(first_id));
+    HLFS_TRY(join_servers(first_id));
     print_text("The cluster has {} servers. To follow the rebalance: hlfs rebalance wait\n", get_server_count());
     return {};
   }
@@ -203,9 +215,22 @@ class LocalCluster {
     return {};
   }
 
-  Status join_new_servers() {
-    if (get_member_count() >= get_server_count()) return {};
-    return run_while_launched(session_->admin.add_servers(list_servers(get_member_count()), kStartTimeout));
+  // Otherwise the servers of a copy of this directory would answer in place of its own.
+  Status check_ports() const {
+    for (size_t id = 0; id < get_server_count(); ++id) {
+      if (!DaemonProcess::find(get_identity("server", id))) HLFS_TRY(open_listening_socket(config_.addresses[id]));
+    }
+    return {};
+  }
+
+  Status join_servers(size_t first_id) {
+    if (first_id < get_server_count()) {
+      HLFS_TRY(run_while_launched(session_->admin.add_servers(list_servers(first_id), kStartTimeout)));
+    }
+    std::error_code error;
+    fs::remove(directory_ / kFirstAddedIdFile, error);
+    if (error) return make_system_error(error.value(), "cannot remove " + (directory_ / kFirstAddedIdFile).string());
+    return {};
   }
 
   Status start_mounts(size_t mount_count) {
