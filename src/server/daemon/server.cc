@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <utility>
 
 #include "cluster_map/data_location.h"
 #include "cluster_map/map_changes.h"
@@ -24,6 +25,7 @@ namespace hlfs {
 namespace {
 
 constexpr size_t kClientChannelCount = 8192;
+constexpr Duration kAddressCheckInterval = 1s;
 
 Task<> reply_when_finished(Task<Status> task, IncomingCall call) {
   const Status status = co_await task;
@@ -155,12 +157,30 @@ class Server::Implementation {
     supervisor_.emplace(runtime_, disks_.get_primary(), witness_, *host_, maps_, distributor_, options_.cluster, id,
                         stored_map, witnessed_map);
     tasks_.spawn(update_link_role(id));
+    if (options_.advertised_address.empty()) tasks_.spawn(verify_own_address(id));
     spdlog::info("server {} is listening on {}", id, options_.listen_address);
     co_return Status();
   }
 
   Task<> update_link_role(ServerId id) {
     for (;; co_await maps_.wait_for_change()) rpc_.set_link_role(select_link_role(*maps_.get_map(), id));
+  }
+
+  // With a wildcard, only a request tells whether the address of the data directory is that of this process.
+  Task<> verify_own_address(ServerId id) {
+    while (find_server(*maps_.get_map(), id) == nullptr) co_await maps_.wait_for_change();
+    const Address address = find_server(*maps_.get_map(), id)->address();
+    if (address == options_.listen_address) co_return;
+    for (Backoff backoff(runtime_, 100ms, kAddressCheckInterval);; co_await backoff.wait()) {
+      const auto status = co_await rpc_.call(address, kGetServerStatusMethod, {});
+      if (status && status->incarnation() == incarnation_) co_return;
+      if (status) break;
+    }
+    // If two disks were exchanged, the other server needs this one's answer too.
+    co_await sleep_for(runtime_, 3 * kAddressCheckInterval);
+    report_failure(
+        {ErrorCode::kInvalidArgument,
+         fmt::format("the data directory belongs to server {} at {}, where another process listens", id, address)});
   }
 
   Status require_mounted_disk(ServerId id, const proto::ClusterMap& next_map) {
@@ -315,6 +335,8 @@ class Server::Implementation {
     for (const uint32_t id : request.shards()) {
       const ShardId shard{id};
       if (!supervisor_->permit_bootstrap(shard)) continue;
+      const auto& records = maps_.get_map()->shards();
+      if (std::cmp_greater_equal(id, records.size()) || !records[static_cast<int>(id)].needs_bootstrap()) continue;
       // No table names the shard, so it has no acknowledged write that a forced recovery could lose.
       if (force_recovery(shard, request.lost_servers())) count_event<"server.bootstrap_without_failed_member">();
     }
