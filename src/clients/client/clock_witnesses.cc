@@ -70,9 +70,10 @@ void ClockWitnesses::start_discovery() {
   if (!discovery_shard_ || !discovery_.empty()) return;
   const ClusterMapHandle map = router_.get_maps().get_map();
   for (const uint32_t member : map->shards(*discovery_shard_).members()) {
-    const auto shard = std::ranges::find(map->shards(), ServerId{member}, get_shard_server);
-    HLFS_CHECK(shard != map->shards().end(), "server {} has no shard", member);
-    discovery_.spawn(request_reading(ShardId{shard->id()}));
+    const auto shard = std::ranges::find_if(map->shards(), [member](const proto::ShardRecord& record) {
+      return get_shard_server(record) == member && !is_abandoned(record);
+    });
+    if (shard != map->shards().end()) discovery_.spawn(request_reading(ShardId{shard->id()}));
   }
 }
 

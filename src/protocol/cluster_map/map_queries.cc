@@ -4,7 +4,9 @@ namespace hlfs {
 
 std::vector<std::vector<ShardId>> list_shards_by_server(const proto::ClusterMap& map) {
   std::vector<std::vector<ShardId>> shards(map.servers_size());
-  for (const proto::ShardRecord& shard : map.shards()) shards[get_shard_server(shard)].emplace_back(shard.id());
+  for (const proto::ShardRecord& shard : map.shards()) {
+    if (!is_abandoned(shard)) shards[get_shard_server(shard)].emplace_back(shard.id());
+  }
   return shards;
 }
 

@@ -22,6 +22,8 @@ inline uint32_t get_shards_per_server(const proto::ClusterMap& map) { return std
 inline ServerId get_shard_server(const proto::ShardRecord& shard) {
   return ServerId{shard.has_server() ? shard.server() : shard.id()};
 }
+// Whether the shard lost most members before its creation. It has no members, and another shard has its ordinal.
+inline bool is_abandoned(const proto::ShardRecord& shard) { return shard.needs_bootstrap() && shard.is_drained(); }
 // Indexed by server id, and then by the shard's ordinal.
 std::vector<std::vector<ShardId>> list_shards_by_server(const proto::ClusterMap& map);
 

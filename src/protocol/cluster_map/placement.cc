@@ -73,11 +73,12 @@ class Planner {
     const std::vector<std::vector<ShardId>> shards = list_shards_by_server(map);
     std::map<std::string, size_t> domains;
     for (const proto::ServerRecord& server : map.servers()) {
-      hosts_.push_back({.domain = domains.try_emplace(server.failure_domain(), domains.size()).first->second,
-                        .weight = static_cast<double>(server.weight()),
-                        .is_usable = is_usable(server),
-                        .is_new = map.shards(shards[server.id()].front()).members().empty(),
-                        .loads = std::vector<double>(get_shards_per_server(map))});
+      hosts_.push_back(
+          {.domain = domains.try_emplace(server.failure_domain(), domains.size()).first->second,
+           .weight = static_cast<double>(server.weight()),
+           .is_usable = is_usable(server),
+           .is_new = !shards[server.id()].empty() && map.shards(shards[server.id()].front()).members().empty(),
+           .loads = std::vector<double>(get_shards_per_server(map))});
     }
     std::set<size_t> usable_domains;
     for (const Host& host : hosts_) {

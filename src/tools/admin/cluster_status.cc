@@ -31,6 +31,7 @@ ServerSummary summarize_server(const proto::ClusterMap& map, const StatusIndex& 
                         .shards = std::vector<uint32_t>(shards.begin(), shards.end())};
   for (const ShardId shard : shards) {
     const proto::ShardReport* report = find_leader(map.shards(shard), statuses).report;
+    if (report == nullptr && !map.shards(shard).needs_bootstrap()) ++summary.uncounted_shard_count;
     if (report == nullptr) continue;
     summary.file_count += report->state().file_count();
     summary.data_bytes += report->state().data_bytes();
@@ -81,6 +82,7 @@ std::string describe_map_work(const proto::ClusterMap& map) {
     if (server.membership() == proto::MEMBERSHIP_REMOVING) return fmt::format("server {} is draining", server.id());
   }
   for (const proto::ShardRecord& shard : map.shards()) {
+    if (is_abandoned(shard)) continue;
     if (shard.needs_bootstrap()) return fmt::format("shard {} is being created", shard.id());
     if (shard.lacks_space()) return fmt::format("no server has space for a replica of shard {}", shard.id());
   }
@@ -97,6 +99,7 @@ RebalanceStatus summarize_rebalance(const ClusterSnapshot& snapshot) {
   status.moving_group_count = std::ranges::count_if(list_groups(map), &proto::ShardRecord::is_moving);
   std::vector<const proto::ShardReport*> reports;
   for (const proto::ShardRecord& shard : map.shards()) {
+    if (is_abandoned(shard)) continue;
     const LeaderView leader = find_leader(shard, statuses);
     if (leader.report != nullptr) reports.push_back(leader.report);
     if (has_finished_layout_work(map, leader) && (!map.has_planned_table() || has_finished_precopy(map, leader))) {

@@ -35,6 +35,7 @@ struct ServerSummary {
   uint64_t led_shard_count = 0;
   uint64_t file_count = 0;  // What the server's own shards store.
   uint64_t data_bytes = 0;
+  uint64_t uncounted_shard_count = 0;  // Shards without a leader, which file_count and data_bytes lack.
   uint64_t capacity_bytes = 0;
   uint64_t available_bytes = 0;
   uint64_t replica_count = 0;

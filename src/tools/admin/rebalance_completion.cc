@@ -56,6 +56,7 @@ Task<Status> wait_for_rebalance(Router& router, Instant deadline) {
   for (const Stage stage : kStages) {
     std::vector<Task<Status>> waits;
     for (const proto::ShardRecord& shard : router.get_maps().get_map()->shards()) {
+      if (shard.needs_bootstrap()) continue;  // No table names it.
       waits.push_back(wait_for_stage(router, ShardId{shard.id()}, stage, epoch, deadline));
     }
     for (const Status& status : co_await wait_for_all(std::move(waits))) HLFS_CO_TRY(status);

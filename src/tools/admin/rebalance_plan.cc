@@ -47,7 +47,7 @@ Result<proto::ClusterMap> compute_planned_map(proto::ClusterMap map, const Plann
 proto::LayoutTable compute_planned_table(const proto::ClusterMap& map, proto::ClusterMap planned_map) {
   *planned_map.mutable_tables() = map.tables();
   for (proto::ShardRecord& shard : *planned_map.mutable_shards()) {
-    shard.set_needs_bootstrap(false);
+    shard.set_needs_bootstrap(is_abandoned(shard));
     shard.set_table_weight(0);
   }
   activate_joined_servers(planned_map);
@@ -84,6 +84,7 @@ Result<RebalancePlan> plan_rebalance(const ClusterSnapshot& snapshot, const Plan
     if (find_owner(table, bucket) != find_owner(old_table, bucket)) plan.moving_bucket_fraction += 1.0 / kBucketCount;
   }
   for (const proto::ShardRecord& shard : map.shards()) {
+    if (is_abandoned(shard)) continue;
     const proto::ShardReport* report = find_leader(shard, statuses).report;
     if (report == nullptr)
       return make_error(ErrorCode::kUnreachable, "shard {} has no leader that answers", shard.id());

@@ -17,6 +17,7 @@ std::string describe_outage(const proto::ShardRecord& group, const StatusIndex& 
                             const std::vector<uint32_t>& stopped_servers) {
   const auto is_stopped = [&](uint32_t id) { return contains_id(stopped_servers, id); };
   if (std::ranges::none_of(list_hosts(group), is_stopped)) return "";
+  if (is_abandoned(group)) return {};
   if (group.needs_bootstrap()) return "is being created";
   const LeaderView leader = find_leader(group, statuses);
   if (leader.replica == nullptr) return "has no leader";

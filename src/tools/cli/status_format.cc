@@ -39,9 +39,11 @@ std::string format_server_table(const std::vector<ServerSummary>& servers) {
   std::string text = fmt::format(kRow, "ID", "STATE", "ADDRESS", "DOMAIN", "WEIGHT", "REPLICAS", "FILES", "DATA",
                                  "FREE", "LEADS", "SHARDS");
   for (const ServerSummary& server : servers) {
+    const bool is_counted = server.uncounted_shard_count == 0;
     text += fmt::format(kRow, server.id, server.state, server.address, server.failure_domain, server.weight,
-                        server.replica_count, server.file_count, format_bytes(server.data_bytes),
-                        format_bytes(server.available_bytes), server.led_shard_count, format_id_ranges(server.shards));
+                        server.replica_count, is_counted ? std::to_string(server.file_count) : "unknown",
+                        is_counted ? format_bytes(server.data_bytes) : "unknown", format_bytes(server.available_bytes),
+                        server.led_shard_count, format_id_ranges(server.shards));
   }
   return text;
 }
@@ -53,13 +55,15 @@ std::string format_totals(const std::vector<ServerSummary>& servers) {
     ++counts_by_state[server.state];
     total.file_count += server.file_count;
     total.data_bytes += server.data_bytes;
+    total.uncounted_shard_count += server.uncounted_shard_count;
     total.capacity_bytes += server.capacity_bytes;
     total.available_bytes += server.available_bytes;
   }
   std::string text = fmt::format("servers:    {} of {} up", counts_by_state["up"], servers.size());
   for (const auto& [state, count] : counts_by_state) text += state == "up" ? "" : fmt::format(", {} {}", count, state);
-  return text + fmt::format("\ndata:       {} files, {}\ndisks:      {} free of {}, for all replicas\n",
-                            total.file_count, format_bytes(total.data_bytes), format_bytes(total.available_bytes),
+  return text + fmt::format("\ndata:       {}{} files, {}\ndisks:      {} free of {}, for all replicas\n",
+                            total.uncounted_shard_count > 0 ? "at least " : "", total.file_count,
+                            format_bytes(total.data_bytes), format_bytes(total.available_bytes),
                             format_bytes(total.capacity_bytes));
 }
 
@@ -153,6 +157,7 @@ std::string format_json(const ClusterStatus& status) {
                        {"in_maintenance", server.is_in_maintenance},
                        {"file_count", server.file_count},
                        {"data_bytes", server.data_bytes},
+                       {"uncounted_shard_count", server.uncounted_shard_count},
                        {"address", server.address},
                        {"failure_domain", server.failure_domain},
                        {"weight", server.weight},

@@ -1,0 +1,80 @@
+"""An address that is silent, or at which another process than the expected one listens."""
+import contextlib
+import shutil
+import signal
+import socket
+import subprocess
+
+import pytest
+
+from local_cluster import HLFS_BINARY, run_hlfs, wait_until
+from separate_servers import SeparateServers
+
+
+def test_one_answering_address_among_silent_ones_is_enough(machines):
+    machines.create_cluster(0)
+    config = machines.write_config(0)
+    with contextlib.ExitStack() as stack:
+        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(24)]
+        with open(config, "a") as file:
+            file.writelines(f"address = 127.0.0.1:{listener.getsockname()[1]}\n" for listener in listeners)
+        for _ in range(5):
+            run_hlfs("--config", config, "ls", "/")
+
+
+def test_servers_on_a_wildcard_refuse_exchanged_disks(tmp_path):
+    with SeparateServers(tmp_path, 3) as cluster:
+        def start_server(address_index, disk_index):
+            process = cluster.enter_context(subprocess.Popen([
+                HLFS_BINARY, "--config", tmp_path / "server.conf", "server", "run",
+                "--listen", cluster.addresses[address_index].replace("127.0.0.1", "0.0.0.0"),
+                "--data-directory", cluster.get_data_directory(disk_index)]))
+            cluster.callback(process.kill)
+            return process
+
+        processes = [start_server(index, index) for index in range(3)]
+        cluster.run("cluster", "create", *cluster.addresses)
+        for process in processes[1:]:
+            process.kill()
+            process.wait()
+        assert [process.wait(30) for process in [start_server(1, 2), start_server(2, 1)]] == [1, 1]
+        for index in (1, 2):
+            start_server(index, index)
+        cluster.wait_until_healthy()
+
+
+def test_copy_of_a_running_cluster_neither_starts_nor_grows(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    cluster.stop()
+    shutil.copytree(cluster.directory, tmp_path / "copy")
+    cluster.start()
+    try:
+        for arguments in (["start"], ["add", "--servers", 1]):
+            result = run_hlfs("cluster", *arguments, tmp_path / "copy", check=False)
+            assert result.returncode == 1 and "in use" in result.stderr
+    finally:
+        run_hlfs("cluster", "stop", tmp_path / "copy")
+    assert len(cluster.run_json("status")["servers"]) == 3
+
+
+@pytest.mark.parametrize("awaited_path", ["server/3", "server/3/identity"])
+def test_interrupted_addition_can_be_repeated(start_cluster, awaited_path):
+    cluster = start_cluster(3)
+    with subprocess.Popen([HLFS_BINARY, "cluster", "add", cluster.directory, "--servers", "3"]) as process:
+        while not (cluster.directory / awaited_path).exists() and process.poll() is None:
+            pass
+        process.send_signal(signal.SIGTERM)
+    if process.returncode != 0:
+        cluster.add_servers(3)
+    assert len(cluster.run_json("status")["servers"]) == 6
+    cluster.stop()
+    for server_id in range(6):
+        socket.create_server(("127.0.0.1", int(cluster.get_server_address(server_id).split(":")[1]))).close()
+
+
+def test_status_does_not_count_an_unreachable_shard_as_empty(machines):
+    machines.create_cluster(0, 1, 2)
+    machines.write_files("/data")
+    machines.kill_machines(1, 2)
+    wait_until(lambda: "at least 0 files" in machines.run("status", check=False).stdout, 30)
+    assert machines.run("status", check=False).stdout.count("unknown") == 6
