@@ -2,7 +2,7 @@
 
 Status: open
 
-**Found by** a developer model, while it added the witness file.
+**Found by** a model.
 
 **Effect.** A cluster starts with one server and grows. That whole machine, not only its data directory, returns to an image from
 before the growth. If no other server reaches it, it answers new clients from the old rows and acknowledges their writes. It
