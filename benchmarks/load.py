@@ -9,7 +9,7 @@ import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from local_cluster import ExperimentError, Json, LocalCluster, wait_until
+from local_cluster import ExperimentError, Json, LocalCluster, start_process, wait_until
 
 SETUP_TIMEOUT_SECONDS = 7200
 UNLIMITED_SECONDS = 86400
@@ -63,11 +63,8 @@ def start_load(command: Sequence[object]) -> Iterator[Load]:
         words = [str(word) for word in command]
         for name in ("ready", "start", "stop", "verify"):
             words += [f"--{name}-file", str(directory / name)]
-        with open(directory / "report.json", "wb") as output, subprocess.Popen(words, stdout=output) as process:
-            try:
-                yield Load(process, directory)
-            finally:
-                process.kill()
+        with open(directory / "report.json", "wb") as output, start_process(words, stdout=output) as process:
+            yield Load(process, directory)
 
 
 def start_bench(cluster: LocalCluster, *options: object) -> contextlib.AbstractContextManager[Load]:

@@ -2,6 +2,7 @@
 import json
 import signal
 import subprocess
+import sys
 
 import pytest
 
@@ -86,3 +87,21 @@ def test_interrupted_demo_cleans_up(tmp_path):
     assert demo.returncode == 130
     assert str(tmp_path) not in subprocess.check_output(["ps", "-eww", "-o", "args"], errors="replace")
     assert not list(tmp_path.iterdir())
+
+
+def test_interrupt_during_the_start_of_a_load_ends_its_process():
+    source = """if True:
+        import load, signal, subprocess, sys
+        def start_and_interrupt(*arguments, start_process=subprocess.Popen, **options):
+            global process
+            process = start_process(*arguments, **options)
+            signal.raise_signal(signal.SIGINT)
+            return process
+        subprocess.Popen = start_and_interrupt
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        try:
+            load.start_load(["sh", "-c", "exec sleep 20"]).__enter__()
+        except KeyboardInterrupt:
+            sys.exit(process.poll() is None)
+        sys.exit("no KeyboardInterrupt")"""
+    subprocess.run([sys.executable, "-B", "-c", source], cwd=REPOSITORY / "benchmarks", check=True)
