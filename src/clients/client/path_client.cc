@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "client/path_walker.h"
+#include "client/session.h"
 #include "runtime/synchronization.h"
 
 namespace hlfs {
@@ -212,7 +213,7 @@ Task<Result<FileId>> PathClient::create_directories(std::string path, uint32_t m
     HLFS_CO_TRY(co_await create_directories(path.substr(0, last_slash)));
   }
   const Result<Attributes> created = co_await create_directory(path, mode);
-  if (!has_error(created, ErrorCode::kExists)) co_return created.map(get_file_id);
+  if (!has_error(created, ErrorCode::kExists)) co_return created.map(get_file_id).map_error(mark_partial_effect);
   co_return co_await resolve_directory(path);
 }
 

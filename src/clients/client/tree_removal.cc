@@ -1,6 +1,7 @@
 #include "client/tree_removal.h"
 
 #include "client/path_walker.h"
+#include "client/session.h"
 #include "runtime/synchronization.h"
 
 namespace hlfs {
@@ -110,7 +111,7 @@ Task<Status> remove_tree(PathClient& paths, std::string path, std::atomic<uint64
   TreeRemover remover(client, removed_count);
   co_await remover.remove_entry(nullptr, name.directory_id,
                                 {name.name, get_file_id(*tree.attributes), tree.attributes->type()});
-  co_return remover.get_status();
+  co_return remover.get_status().map_error(mark_partial_effect);
 }
 
 }  // namespace hlfs

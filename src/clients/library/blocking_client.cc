@@ -1,5 +1,7 @@
 #include "library/blocking_client.h"
 
+#include "client/session.h"
+
 namespace hlfs {
 namespace {
 
@@ -26,7 +28,7 @@ Result<Attributes> write_large_file(const BlockingClient& client, const std::str
   HLFS_TRY_ASSIGN(const BlockingFile file, client.open_file(path, options));
   HLFS_TRY(file.write(0, content));
   HLFS_TRY(file.flush());
-  return file.get_attributes();
+  return file.get_attributes().map_error(mark_partial_effect);
 }
 
 }  // namespace
@@ -79,7 +81,12 @@ Status BlockingFile::write(uint64_t offset, std::string_view data) const {
 }
 
 Status BlockingFile::append(std::string_view data) const {
-  return run_on_file([buffer = copy_to_buffer(data)](OpenFile& file) { return file.append(buffer); });
+  do {
+    const Buffer block = copy_to_buffer(data.substr(0, kTransferBlockBytes));
+    HLFS_TRY(run_on_file([&](OpenFile& file) { return file.append(block); }));
+    data.remove_prefix(block.size());
+  } while (!data.empty());
+  return {};
 }
 
 Status BlockingFile::flush() const {
