@@ -1,6 +1,8 @@
 """Which descriptors and processes a lock belongs to."""
+import errno
 import fcntl
 import os
+import signal
 import subprocess
 import sys
 
@@ -8,12 +10,15 @@ import pytest
 
 from known_issues import expect_failure
 from local_cluster import pause_processes, wait_until
-from mount_support import MIB
+from mount_support import MIB, expect_errno
 from test_mount_locks import try_lock
 
 WORKER_SCRIPT = """
 import fcntl, os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
 fcntl.lockf(0, fcntl.LOCK_EX)
+print(flush=True)
+signal.sigwait([signal.SIGUSR1])
 os.write(0, b"output")
 print(flush=True)
 signal.pause()
@@ -53,9 +58,12 @@ def test_record_lock_ends_with_a_worker_that_is_killed_during_an_outage(mounted_
         with subprocess.Popen([sys.executable, "-c", WORKER_SCRIPT], stdin=file, stdout=subprocess.PIPE) as worker:
             assert worker.stdout.readline() == b"\n"
             with pause_processes(*map(mounted_cluster.get_server_pid, range(4))):
+                worker.send_signal(signal.SIGUSR1)
+                assert worker.stdout.readline() == b"\n"
                 worker.kill()
                 worker.wait(timeout=60)
         wait_until(lambda: try_lock(fcntl.lockf, contender))
+        expect_errno(errno.EIO, os.fsync, file)  # The worker's write was discarded.
 
 
 def test_flock_of_a_directory_excludes_other_mounts(directories):

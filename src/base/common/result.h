@@ -52,6 +52,7 @@
   X(kOverloaded, 70, EAGAIN)                                                                         \
   X(kRecordsExpired, 71, EAGAIN)   /* The request predates the shard's oldest client record. */      \
   X(kLeaseUnconfirmed, 72, ESTALE) /* A lease on which the request relies may have expired. */       \
+  X(kRequestExpired, 80, EAGAIN)   /* See routing/request_expiry.h. */                               \
   /* Unknown outcome: the request may have been executed. */                                         \
   X(kTimeout, 128, EIO)                                                                              \
   X(kInterrupted, 129, EIO) /* The connection or the leadership ended before the reply. */           \

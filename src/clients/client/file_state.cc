@@ -188,6 +188,7 @@ Task<ShardResult> FileState::send_change(ShardCall& call) {
     changes_.end_change(sequence, data_version);
     change_finished_.notify_all();
   });
+  call.request.set_known_data_version(attributes_.data_version());
   ShardResult reply = co_await table_.fence_.call_home(file_id_, call);
   // An extension to a size that the file already has produces no version.
   if (reply && !call.request.set_attributes().has_minimum_size()) data_version = reply->attributes().data_version();
@@ -214,8 +215,11 @@ Task<ShardResult> FileState::call_write(const PendingWrite& write, bool has_pred
     streamed_sequences_.insert(write.sequence);
     write_advanced_.notify_all();
   }
+  const ScopeGuard end_call([&] {
+    streamed_sequences_.erase(write.sequence);
+    if (later) later->result.set_value(make_error(ErrorCode::kOutcomeUnknown));
+  });
   ShardResult reply = co_await send_change(call);
-  streamed_sequences_.erase(write.sequence);
   if (later) later->result.set_value(reply.map([](const proto::ShardReply& value) { return value.attributes(); }));
   co_return reply;
 }
@@ -239,10 +243,21 @@ Task<ShardResult> FileState::write_in_order(const PendingWrite& write) {
   co_return co_await call_write(write, /*has_predecessor=*/false);
 }
 
+Task<ShardResult> FileState::write_unless_discarded(const PendingWrite& write) {
+  std::optional<ShardResult> reply;
+  Notifier& finished = write_waits_[write.sequence];
+  TaskScope scope;
+  scope.spawn(store_result(write_in_order(write), reply, &finished));
+  if (!reply) co_await finished.wait();
+  write_waits_.erase(write.sequence);
+  if (reply) co_return std::move(*reply);
+  co_return Failure(last_error_.value());
+}
+
 Task<> FileState::send_write(std::shared_ptr<FileState> /*self*/, const PendingWrite& write) {
   ++sent_write_count_;
   table_.sent_bytes_ += write.get_size();
-  const ShardResult reply = co_await write_in_order(write);
+  const ShardResult reply = co_await write_unless_discarded(write);
   --sent_write_count_;
   table_.sent_bytes_ -= write.get_size();
   if (reply) {
@@ -272,6 +287,22 @@ Task<> FileState::wait_for_writes() {
   const uint64_t sequence = writes_.get_last_sequence();
   send_all_writes();
   while (writes_.has_write_up_to(sequence)) co_await write_advanced_.wait();
+}
+
+Task<bool> FileState::wait_while_writes_advance(Duration timeout) {
+  const uint64_t sequence = writes_.get_last_sequence();
+  send_all_writes();
+  while (writes_.has_write_up_to(sequence)) {
+    if (!co_await wait_with_timeout(session_.get_runtime(), write_advanced_, timeout)) co_return false;
+  }
+  co_return true;
+}
+
+Task<> FileState::discard_writes() {
+  last_error_ = Error{ErrorCode::kOutcomeUnknown, "the buffered writes were discarded"};
+  fail_buffered_writes();
+  for (auto& [sequence, finished] : write_waits_) finished.notify_all();
+  co_await wait_for_writes();
 }
 
 Task<> FileState::wait_for_changes() {

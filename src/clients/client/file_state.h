@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -41,6 +42,10 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Task<ShardResult> send_change(ShardCall& call);
   // Sends the writes that are buffered now, and waits until each has succeeded or failed.
   Task<> wait_for_writes();
+  // The same, but returns false once no write has finished for `timeout`.
+  Task<bool> wait_while_writes_advance(Duration timeout);
+  // Fails the buffered writes, and abandons the requests of those that were sent.
+  Task<> discard_writes();
   bool has_writes() const { return writes_.get_write_count() > 0; }
   bool has_single_unsent_write() const { return writes_.get_write_count() == 1 && sent_write_count_ == 0; }
   // Sends that write and `changes`, which must leave the size alone, in one request.
@@ -75,6 +80,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
   void send_sealed_writes();
   Task<ShardResult> call_write(const PendingWrite& write, bool has_predecessor);
   Task<ShardResult> write_in_order(const PendingWrite& write);
+  Task<ShardResult> write_unless_discarded(const PendingWrite& write);
   Task<> send_write(std::shared_ptr<FileState> self, const PendingWrite& write);
   Task<> close_handle(std::shared_ptr<FileState> self, uint64_t handle_id);
   void report_foreign_changes();
@@ -102,6 +108,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
   WriteQueue writes_;
   std::optional<LaterChanges> later_changes_;
   size_t sent_write_count_ = 0;
+  std::map<uint64_t, Notifier> write_waits_;  // By sequence. Notified when a sent write has finished or is discarded.
   std::set<uint64_t>
       streamed_sequences_;        // Of the writes in flight on the bulk lane, which start in order at the home.
   Notifier write_advanced_;       // A write has finished, or was added to streamed_sequences_.

@@ -96,6 +96,12 @@ Task<Status> OpenFile::flush_and_keep_error() {
   co_return file_->take_error_since(error_count);
 }
 
+bool OpenFile::has_writes() const { return file_->has_writes(); }
+
+Task<bool> OpenFile::wait_while_writes_advance(Duration timeout) { return file_->wait_while_writes_advance(timeout); }
+
+Task<> OpenFile::discard_writes() { return file_->discard_writes(); }
+
 Task<Status> OpenFile::close() {
   const Status flush_status = co_await flush_and_keep_error();
   if (has_written_) std::ignore = file_->take_unreported_error();

@@ -67,6 +67,11 @@ class OpenFile {
   Task<Status> flush();
   // For a caller that may ignore the result. Reports no error from before the handle was opened.
   Task<Status> flush_and_keep_error();
+  bool has_writes() const;
+  // Sends the buffered writes of all handles of the file. Returns false once none has finished for `timeout`.
+  Task<bool> wait_while_writes_advance(Duration timeout);
+  // Fails those writes with kOutcomeUnknown. See RequestExpiry for the ones that were sent.
+  Task<> discard_writes();
   // Flushes, and releases the locks that were last taken through this handle.
   Task<Status> close();
 

@@ -33,12 +33,21 @@ void start_lock_change(fuse_req_t request, const fuse_file_info* info, const Fil
                 send_success);
 }
 
+Task<> close_after_kill(RequestContext& context, FileHandle& handle, uint64_t lock_owner) {
+  // The flush may have been canceled before it started the unlock, which continues in the background.
+  std::ignore = co_await run_with_timeout(context.client.get_runtime(), 0s,
+                                          handle.file->release_locks(lock_owner, /*is_flock=*/false));
+  if (handle.is_writable()) co_await context.writers.settle_writes(*handle.file);
+}
+
 void add_close_handlers(fuse_lowlevel_ops& handlers) {
   handlers.flush = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
     start_request(request, get_open_files(request).flush(get_handle(info), info->lock_owner), send_success,
-                  SignalDetection::kPolling);
+                  SignalDetection::kPolling,
+                  close_after_kill(get_context(request), get_handle(info), info->lock_owner));
   };
   handlers.release = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
+    get_context(request).writers.prune_writers(*get_handle(info).file);
     start_request(request, get_open_files(request).release_file(get_handle(info)), send_success);
   };
 }
@@ -54,6 +63,7 @@ void add_content_handlers(fuse_lowlevel_ops& handlers) {
                       fuse_file_info* info) {
     FileHandle& handle = get_handle(info);
     const Buffer data(std::string(bytes, size));
+    if (!info->writepage) get_context(request).writers.record_write(*handle.file, fuse_req_ctx(request)->pid);
     start_request(request,
                   info->writepage ? handle.get_page_cache().write_back(*handle.file, offset, data)
                                   : get_open_files(request).write(get_caller(request), handle, offset, data,

@@ -10,6 +10,8 @@
 #include "event_loop/process_status.h"
 #include "fuse/file_system.h"
 #include "fuse/libfuse.h"
+#include "fuse/writer_tracker.h"
+#include "routing/router.h"
 #include "runtime/synchronization.h"
 
 namespace hlfs {
@@ -27,6 +29,7 @@ struct RequestContext {
   MountedFileSystem& file_system;
   bool has_default_permissions = false;  // The mount option.
   BufferList reply_content;              // Owns the bytes of the READ reply that is being sent.
+  WriterTracker writers;
   // Destroying an unfinished request answers it with ENOTCONN.
   TaskScope requests;
 };
@@ -40,9 +43,11 @@ Caller get_caller(fuse_req_t request);
 inline void send_success(fuse_req_t request) { fuse_reply_err(request, 0); }
 
 // Runs `task` and passes its value to `send_reply`, or replies with its error. Cancels it only if the caller is being
-// killed: after EINTR a program repeats the call, although a canceled mutation may have taken effect.
+// killed: after EINTR a program repeats the call, although a canceled mutation may have taken effect. The caller
+// then ends after `cleanup` has run and the canceled mutations have expired.
 template <class T, class SendReply>
-Task<> serve_request(fuse_req_t request, Task<Result<T>> task, SendReply send_reply, SignalDetection detection) {
+Task<> serve_request(fuse_req_t request, Task<Result<T>> task, SendReply send_reply, SignalDetection detection,
+                     std::optional<Task<>> cleanup) {
   int error_number = ENOTCONN;
   const ScopeGuard reply_with_error([&] {
     if (error_number != 0) fuse_reply_err(request, error_number);
@@ -62,6 +67,9 @@ Task<> serve_request(fuse_req_t request, Task<Result<T>> task, SendReply send_re
     co_await wait_with_timeout(get_context(request).client.get_runtime(), changed, kSignalPollInterval);
     if (!result && is_being_killed(fuse_req_ctx(request)->pid)) {
       count_event<"fuse.request_canceled">();
+      scope.cancel_all();
+      if (cleanup) co_await *cleanup;
+      co_await get_context(request).client.get_router().get_request_expiry().wait_for_expiry();
       error_number = EINTR;
       co_return;
     }
@@ -77,8 +85,9 @@ Task<> serve_request(fuse_req_t request, Task<Result<T>> task, SendReply send_re
 
 template <class T, class SendReply>
 void start_request(fuse_req_t request, Task<Result<T>> task, SendReply send_reply,
-                   SignalDetection detection = SignalDetection::kInterrupt) {
-  get_context(request).requests.spawn(serve_request(request, std::move(task), std::move(send_reply), detection));
+                   SignalDetection detection = SignalDetection::kInterrupt, std::optional<Task<>> cleanup = {}) {
+  get_context(request).requests.spawn(
+      serve_request(request, std::move(task), std::move(send_reply), detection, std::move(cleanup)));
 }
 
 }  // namespace hlfs

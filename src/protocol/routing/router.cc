@@ -23,7 +23,8 @@ constexpr int kUndelayedRetryCount = 3;
 constexpr LayoutEpoch kNewestEpoch{std::numeric_limits<uint32_t>::max()};
 
 bool is_transient_refusal(ErrorCode code) {
-  return code == ErrorCode::kConflict || code == ErrorCode::kOverloaded || code == ErrorCode::kRecordsExpired;
+  return code == ErrorCode::kConflict || code == ErrorCode::kOverloaded || code == ErrorCode::kRecordsExpired ||
+         code == ErrorCode::kRequestExpired;
 }
 
 uint32_t get_reply_payload_bytes(const proto::ShardRequest& request) {
@@ -164,6 +165,7 @@ proto::NameReference Router::make_name_reference(FileId directory_id, std::strin
 
 void Router::record_reply_hints(const proto::ShardReply& reply) {
   clock_.observe_timestamp(reply.time());
+  request_expiry_.record_reply(reply);
   if (reply.wall_time() != 0) clock_.observe_wall_time(reply.wall_time());
   KnownIndex& known = known_indexes_[ShardId{reply.shard()}];
   known = {std::max(known.index, reply.log_index()), runtime_.get_time() + kKnownIndexLifetime};
@@ -194,10 +196,16 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
   Duration copy_timeout = kCopyTimeout;
   Backoff backoff(runtime_, 5 * kInitialRetryDelay, kMaximumRetryDelay);
   Backoff overload_backoff(runtime_, 5 * kInitialRetryDelay, kMaximumOverloadDelay);
+  Instant expiry = Instant::min();  // Of the latest copy, until one is answered.
+  const ScopeGuard on_end([this, &expiry] { request_expiry_.record_abandonment(expiry); });
   for (int copy_count = 1;; ++copy_count) {
     call.request.set_time(clock_.generate_timestamp());
     call.request.set_map_version(maps_.get_map()->version());
     const Instant send_time = copy_count == 1 ? start_time : runtime_.get_time();
+    if (call.delivery == Delivery::kExactlyOnce) {
+      expiry = std::min(send_time + call.lifetime, call.deadline);
+      request_expiry_.set_expiry(call.request, expiry);
+    }
     Instant progress_time = send_time;
     Duration timeout = std::max<Duration>(call.deadline - send_time, 1ms);
     if (call.delivery != Delivery::kAtMostOnce) timeout = std::min(timeout, copy_timeout);
@@ -212,12 +220,16 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
                                                           .stream_id = call.request.write().file_id()});
     call.deadline += std::min(progress_time - send_time, Instant::max() - call.deadline);
     if (status) {
+      expiry = Instant::min();
       record_reply_hints(reply);
       // One passed check covers the later attempts, also at other shards.
       if (reply.error().code() != static_cast<uint32_t>(ErrorCode::kLeaseUnconfirmed))
         call.request.clear_clock_limit_ns();
       if (!reply.has_error()) co_return status;
       Error error = decode_error(reply.error());
+      if (error.code == ErrorCode::kRequestExpired && reply.term() == call.request.expiry_term()) {
+        call.lifetime = 2 * std::max(call.lifetime, progress_time - send_time);
+      }
       // The record of an earlier copy may be among the expired ones, however little time this clock shows.
       if (error.code == ErrorCode::kRecordsExpired && may_have_executed) {
         co_return make_deadline_error(ErrorCode::kOutcomeUnknown, shard, error);

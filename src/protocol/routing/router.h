@@ -13,6 +13,7 @@
 #include "routing/hybrid_clock.h"
 #include "routing/leader_tracker.h"
 #include "routing/map_cache.h"
+#include "routing/request_expiry.h"
 
 namespace hlfs {
 
@@ -33,6 +34,7 @@ struct ShardCall {
   Lane lane = Lane::kControl;  // kBulk for more than about 64 KiB in either direction.
   Buffer payload;
   Buffer reply_payload;
+  Duration lifetime = kRequestLifetime;  // Of each copy of an exactly-once request. Grows if a copy arrives too late.
 };
 
 using ShardResult = Result<proto::ShardReply>;
@@ -66,6 +68,7 @@ class Router {
 
   void set_reply_observer(LeaderTracker::ReplyObserver observer) { leaders_.set_reply_observer(std::move(observer)); }
   void set_reply_hook(std::function<Task<>()> hook) { leaders_.set_reply_hook(std::move(hook)); }
+  RequestExpiry& get_request_expiry() { return request_expiry_; }
   HybridClock& get_clock() { return clock_; }
   MapCache& get_maps() { return maps_; }
   Runtime& get_runtime() { return runtime_; }
@@ -96,6 +99,7 @@ class Router {
   Runtime& runtime_;
   MapCache& maps_;
   HybridClock clock_;
+  RequestExpiry request_expiry_{runtime_};
   LeaderTracker leaders_;
   uint64_t client_id_;
   uint64_t next_sequence_ = 1;

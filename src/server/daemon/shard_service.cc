@@ -190,6 +190,9 @@ class ShardService::Implementation {
     if (request.message.has_clock_limit_ns() && !is_within_clock_limit(request.message)) {
       return make_ready_task<Status>(make_error(ErrorCode::kLeaseUnconfirmed));
     }
+    if (request.call.get_payload().size() <= kMetadataPayloadBytes && has_expired(shard_, request.message)) {
+      return make_ready_task<Status>(make_error(ErrorCode::kRequestExpired));
+    }
     switch (request.message.operation_case()) {
       case Operation::kLookup:
         return handle_lookup(shard_, request);

@@ -11,10 +11,19 @@
 namespace hlfs {
 namespace {
 
+// The sender of an expired request may have been killed, and its retry on another client may have written the file.
+Status check_expiry(const Shard& shard, const proto::ShardRequest& message, const proto::Inode& inode) {
+  const uint64_t foreign_version =
+      inode.writer_id() == message.client_id() ? inode.writer_base_version() : inode.attributes().data_version();
+  if (foreign_version <= message.known_data_version() || !has_expired(shard, message)) return {};
+  return make_error(ErrorCode::kRequestExpired);
+}
+
 // Returns an inode without truncated blocks, which a larger size would make visible again.
 Task<Result<Inode>> wait_for_file(NamespaceShard& shard, Request& request, FileId file_id, bool requires_lock) {
   while (true) {
     HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_writable_inode(shard, request.rows, file_id));
+    HLFS_CO_TRY(check_expiry(shard, request.message, inode.row));
     if (requires_lock) HLFS_CO_TRY(check_holds_lock(request, file_id));
     if (!inode.row.has_truncated_blocks()) co_return inode;
     co_await delete_truncated_blocks(shard, request.rows, inode);
@@ -28,6 +37,9 @@ void record_content_change(NamespaceShard& shard, const Request& request, Inode&
   proto::Attributes& attributes = inode.get_attributes();
   attributes.set_modify_time(std::max(*time, std::min(attributes.modify_time(), attributes.change_time()) + 1));
   inode.record_change(*time);
+  if (inode.row.writer_id() != request.message.client_id())
+    inode.row.set_writer_base_version(attributes.data_version());
+  inode.row.set_writer_id(request.message.client_id());
   attributes.set_data_version(attributes.data_version() + 1);
   shard.handles.announce_change(inode.get_id(), request.message.client_id());
 }

@@ -17,6 +17,12 @@ inline void put_client_record(Batch& rows, uint64_t client_id, uint32_t slot, ui
   record.unsafe_arena_release_reply();
 }
 
+// See ShardRequest.expiry_ns.
+inline bool has_expired(const Shard& shard, const proto::ShardRequest& message) {
+  return message.has_expiry_ns() && (message.expiry_term() != shard.leadership.get_term() ||
+                                     shard.runtime.get_time() >= Instant(Duration(message.expiry_ns())));
+}
+
 // One request while it executes. A handler fills in `reply`, or fails before it has written anything. The reply is
 // sent once `rows` is committed.
 struct Request {

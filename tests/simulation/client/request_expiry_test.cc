@@ -1,0 +1,70 @@
+// Changes that the network delivers after their caller has given up.
+#include "routing/router.h"
+#include "simulation/client/client_fixture.h"
+
+namespace hlfs {
+namespace {
+
+class RequestExpiryTest : public ClientFixture {
+ protected:
+  RequestExpiryTest() : ClientFixture({.server = {.cluster_id = 1}}) {}
+
+  void SetUp() override {
+    ASSERT_OK(run_task(first_.write_file("/file", large_content_)));
+    ASSERT_OK_AND_ASSIGN(file_, run_task(first_.open_file("/file")));
+  }
+
+  // Cancels `change` during a partition, as a mount does for a killed process. Then `second_` rewrites the file.
+  template <class T>
+  void expect_no_late_effect(Task<T> change) {
+    Client& client = first_.get_client();
+    cluster_.get_network().isolate(first_machine_.get_process());
+    ASSERT_FALSE(run_task(run_with_timeout(client.get_runtime(), 100ms, std::move(change))));
+    run_task(file_->discard_writes());
+    run_task(client.get_router().get_request_expiry().wait_for_expiry());
+    ASSERT_OK(run_task(second_.write_file("/file", Buffer("retry"))));
+    cluster_.heal_faults();
+    simulator_.run_for(30s);
+    EXPECT_EQ(describe_content(run_task(second_.read_file("/file"))).substr(0, 20), "retry");
+  }
+
+  const Buffer large_content_{std::string(2 * kMetadataPayloadBytes, 'x')};
+  std::unique_ptr<OpenFile> file_;
+};
+
+TEST_F(RequestExpiryTest, AbandonedTruncationExpires) { expect_no_late_effect(file_->truncate(0)); }
+
+TEST_F(RequestExpiryTest, AbandonedUnlinkExpires) {
+  expect_no_late_effect(first_.get_client().unlink({kRootId, "file"}));
+}
+
+TEST_F(RequestExpiryTest, AbandonedRenameExpires) {
+  expect_no_late_effect(first_.get_client().rename({kRootId, "file"}, {kRootId, "other"}));
+}
+
+TEST_F(RequestExpiryTest, DiscardedWritesExpire) {
+  for (const Buffer& content : {Buffer("late"), large_content_}) {
+    ASSERT_OK(run_task(file_->write(0, content)));
+    expect_no_late_effect(file_->flush());
+    EXPECT_ERROR(run_task(file_->flush()), ErrorCode::kOutcomeUnknown);
+    ASSERT_OK(run_task(file_->truncate(0)));
+  }
+}
+
+TEST_F(RequestExpiryTest, SlowWriteSucceedsBesideTheWritesOfAnotherClient) {
+  ASSERT_OK_AND_ASSIGN(const auto other_file, run_task(second_.open_file("/file")));
+  cluster_.get_network().limit_bandwidth(first_machine_.get_process(), 200'000);
+  ASSERT_OK(run_task(file_->write(kTransferBlockBytes, Buffer(std::string(kTransferBlockBytes, 's')))));
+  std::optional<Status> status;
+  TaskScope scope;
+  scope.spawn(store_result(file_->flush(), status));
+  for (int second = 0; second < 60 && !status; ++second) {
+    ASSERT_OK(run_task(other_file->write(0, Buffer("other"))));
+    simulator_.run_for(1s);
+  }
+  ASSERT_TRUE(status);
+  EXPECT_OK(*status);
+}
+
+}  // namespace
+}  // namespace hlfs
