@@ -61,12 +61,18 @@ def compute_crc32c(content):
     return checksum ^ 0xffffffff
 
 
+def to_file_id(inode_number):
+    """The inverse of the mount's to_inode_number."""
+    shard = inode_number >> 32 & 0xffff
+    return shard << 48 | inode_number >> 48 << 32 | (inode_number - shard * 0x9e3779b9) & 0xffffffff
+
+
 def format_name(directory_id, name):
     return f'{{directory_id: {directory_id} name: "{name}"}}'
 
 
 def format_identity(status):
-    return f"file {{file_id: {status.st_ino}}}"
+    return f"file {{file_id: {to_file_id(status.st_ino)}}}"
 
 
 @contextlib.contextmanager
@@ -121,10 +127,11 @@ class Directory:
         status = self.history.record(f"kind: LOOKUP name {self.format_name(name)}",
                                      lambda: os.stat(name, dir_fd=self.descriptor), format_identity)
         file_type = "DIRECTORY" if stat.S_ISDIR(status.st_mode) else "REGULAR"
-        outcome = (f"file {{file_id: {status.st_ino} type: FILE_TYPE_{file_type} link_count: {status.st_nlink} "
+        file_id = to_file_id(status.st_ino)
+        outcome = (f"file {{file_id: {file_id} type: FILE_TYPE_{file_type} link_count: {status.st_nlink} "
                    f"mode: {stat.S_IMODE(status.st_mode)} size: {status.st_size} "
                    f"modify_time: {status.st_mtime_ns} change_time: {status.st_ctime_ns}}}")
-        self.history.record(f"kind: GET_ATTRIBUTES file_id: {status.st_ino}", lambda: outcome, str, invoke_time)
+        self.history.record(f"kind: GET_ATTRIBUTES file_id: {file_id}", lambda: outcome, str, invoke_time)
 
     @contextlib.contextmanager
     def open_entry(self, name, flags, kind="LOOKUP"):
@@ -182,7 +189,7 @@ class Directory:
         """Returns the names."""
         def read_entries():
             with open_descriptor(".", os.O_RDONLY, self.descriptor) as descriptor, os.scandir(descriptor) as entries:
-                return {entry.name: entry.inode() for entry in entries}
+                return {entry.name: to_file_id(entry.inode()) for entry in entries}
 
         def format_entries(file_ids):
             return " ".join(f'entries {{name: "{name}" file_id: {file_id}}}' for name, file_id in file_ids.items())
@@ -195,7 +202,7 @@ def get_file_id(descriptor):
     buffer = ctypes.create_string_buffer(256)
     if libc.statx(descriptor, b"", at_empty_path | at_statx_dont_sync, statx_ino, buffer) != 0:
         raise OSError(ctypes.get_errno(), "statx has failed")
-    return int.from_bytes(buffer[32:40], sys.byteorder)
+    return to_file_id(int.from_bytes(buffer[32:40], sys.byteorder))
 
 
 def publish_file(source, target, private_name):

@@ -14,10 +14,10 @@ from test_mount_isolation import mount_with_options
 pytestmark = [requires_fuse, pytest.mark.skipif(os.geteuid() != 0, reason="umount requires root")]
 
 
-@pytest.fixture(params=["rw", "default_permissions"])
-def run_directories(request, mounted_cluster, directories, tmp_path):
+@pytest.fixture
+def run_directories(mounted_cluster, directories, tmp_path):
     (directories[1] / "run").mkdir()
-    with mount_with_options(mounted_cluster, tmp_path, request.param):
+    with mount_with_options(mounted_cluster, tmp_path, "rw"):
         yield tmp_path / directories[0].name / "run", directories[1] / "run"
 
 

@@ -88,7 +88,7 @@ def test_bind_mount_survives_a_denied_search(directories):
     create_linked_file(run_directory)
     with expect_read_only_bind_mount_to_last(run_directory / "input"):
         with contextlib.chdir(directories[0]), switch_user(OTHER):
-            expect_errno(errno.ENOMEM, os.stat, "private/run 1")
+            expect_errno(errno.EACCES, os.stat, "private/run 1")
 
 
 @requires_root

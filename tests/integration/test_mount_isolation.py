@@ -45,7 +45,12 @@ def require_namespaces():
 
 
 @pytest.fixture
-def user_directory():
+def has_fusectl():
+    return True
+
+
+@pytest.fixture
+def user_directory(has_fusectl):
     """A directory of NOBODY, in a private mount namespace with /dev/fuse and fusectl as under systemd."""
     libc = ctypes.CDLL(None)
     with tempfile.TemporaryDirectory() as path, open("/proc/thread-self/ns/mnt") as namespace, contextlib.chdir("/"):
@@ -56,7 +61,9 @@ def user_directory():
             os.mknod(f"{path}/fuse", stat.S_IFCHR, os.stat("/dev/fuse").st_rdev)
             os.chmod(f"{path}/fuse", 0o666)
             run_command("mount", "--bind", f"{path}/fuse", "/dev/fuse")
-            if not os.path.ismount("/sys/fs/fuse/connections"):
+            if not has_fusectl:
+                run_command("mount", "-t", "tmpfs", "tmpfs", "/sys/fs/fuse/connections")
+            elif not os.path.ismount("/sys/fs/fuse/connections"):
                 run_command("mount", "-t", "fusectl", "fusectl", "/sys/fs/fuse/connections")
             run_command("mount", "--bind", path, "/mnt")  # The ancestors of `path` may belong to root.
             yield pathlib.Path("/mnt")
@@ -88,6 +95,7 @@ def has_uninterruptible_thread(pid):
     return any("State:\tD" in path.read_text() for path in pathlib.Path(f"/proc/{pid}/task").glob("*/status"))
 
 
+@pytest.mark.parametrize("has_fusectl", [True, False])
 def test_killed_mount_of_a_user_exits_during_an_invalidation(user_cluster):
     path = user_cluster.get_mount(0) / "file"
     run_command(*AS_NOBODY, "dd", "if=/dev/urandom", f"of={user_cluster.get_mount(1)}/file", f"bs={MIB}", "count=1")

@@ -2,7 +2,6 @@
 import contextlib
 import errno
 import os
-import pathlib
 import socket
 import stat
 
@@ -35,14 +34,6 @@ def enter_directory(directories, monkeypatch):
     """Tests use relative paths, because the ancestors of the mount point belong to root."""
     directories[0].chmod(0o777)
     monkeypatch.chdir(directories[0])
-
-
-@pytest.fixture
-def require_checks_by_the_mount(mounted_cluster):
-    mounts = [line.split() for line in pathlib.Path("/proc/self/mounts").read_text().splitlines()]
-    options = next(fields[3] for fields in mounts if fields[1] == str(mounted_cluster.get_mount(0)))
-    if "default_permissions" in options:
-        pytest.skip("in a container the kernel checks permissions")
 
 
 def create_file(path, mode, user_id=OWNER, group_id=PROJECT_GROUP):
@@ -144,20 +135,21 @@ def test_only_the_owner_changes_attributes():
         os.chown("file", -1, 3001)
 
 
-@pytest.mark.usefixtures("require_checks_by_the_mount")
 @pytest.mark.parametrize("open_file", [os.open, open_with_openat2, open_with_io_uring])
 @pytest.mark.parametrize("mode", [0o600, 0o604, 0o602, 0o606])
-def test_fifo_of_another_user_requires_both_permissions(mode, open_file):
-    """A descriptor for one direction, or with O_PATH, could be reopened for the other through /proc/self/fd."""
+def test_fifo_of_another_user_opens_only_in_the_permitted_directions(mode, open_file):
     os.mkfifo("fifo")
     os.chmod("fifo", mode)
     with open("fifo", "r+b", buffering=0), switch_user(OTHER):
         assert get_mode("fifo") == mode
-        for flags in (os.O_RDONLY | os.O_NONBLOCK, os.O_WRONLY | os.O_NONBLOCK, os.O_RDWR, os.O_PATH):
-            if mode == 0o606:
-                os.close(open_file("fifo", flags))
-            else:
-                expect_errno(errno.EACCES, open_file, "fifo", flags)
+        descriptor = open_file("fifo", os.O_PATH)
+        for flags, required_bits in ((os.O_RDONLY, 0o4), (os.O_WRONLY, 0o2), (os.O_RDWR, 0o6)):
+            for function, path in ((open_file, "fifo"), (os.open, f"/proc/self/fd/{descriptor}")):
+                if mode & required_bits == required_bits:
+                    os.close(function(path, flags | os.O_NONBLOCK))
+                else:
+                    expect_errno(errno.EACCES, function, path, flags | os.O_NONBLOCK)
+        os.close(descriptor)
         os.unlink("fifo")
 
 
@@ -170,7 +162,6 @@ def test_mode_of_a_fifo_applies_to_its_owner():
         os.chmod("fifo", 0o600)
 
 
-@pytest.mark.usefixtures("require_checks_by_the_mount")
 def test_path_descriptor_does_not_reach_a_protected_socket():
     with socket.socket(socket.AF_UNIX) as server, socket.socket(socket.AF_UNIX) as client:
         server.bind("socket")
@@ -178,7 +169,7 @@ def test_path_descriptor_does_not_reach_a_protected_socket():
         os.chmod("socket", 0o755)
         with switch_user(OTHER):
             descriptor = os.open("socket", os.O_PATH)
-        expect_errno(errno.ECONNREFUSED, client.connect, f"/proc/self/fd/{descriptor}")
+            expect_errno(errno.EACCES, client.connect, f"/proc/self/fd/{descriptor}")
         os.close(descriptor)
         client.connect("socket")
 

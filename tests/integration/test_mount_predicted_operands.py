@@ -1,4 +1,4 @@
-"""The mount answers the last lookups of a change without a server. Here another mount has made each answer wrong."""
+"""Another mount has changed the operands of a call since this one last saw them."""
 import ctypes
 import errno
 import os

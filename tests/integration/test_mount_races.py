@@ -118,6 +118,7 @@ def test_late_mount_refuses_only_paths_through_the_outdated_parent(start_cluster
         os.rename(second / "a/run", second / "b/run")
         for path in ("../file", "link", "/proc/self/cwd/../file"):
             expect_errno(errno.ESTALE, os.stat, path)
+        expect_errno(errno.ESTALE, os.open, "..", os.O_PATH)
         for path in ("other/links/link", "other/links/../file"):
             os.stat(tmp_path / path)
         for call in (os.link, os.rename, os.symlink):

@@ -68,6 +68,7 @@ void encode_changes(const AttributeChanges& changes, proto::SetAttributes& reque
   if (changes.modify_time) request.set_modify_time(*changes.modify_time);
   request.set_sets_access_time_to_now(changes.sets_access_time_to_now);
   request.set_sets_modify_time_to_now(changes.sets_modify_time_to_now);
+  request.set_privilege_removal(changes.privilege_removal);
 }
 
 Task<Result<std::vector<DirectoryEntry>>> read_all_pages(DirectoryListing& listing) {

@@ -119,7 +119,8 @@ Task<Result<BufferList>> FileState::read_uncached(uint64_t offset, size_t length
   co_return pieces;
 }
 
-Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data, std::string byte_mask) {
+Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data, std::string byte_mask,
+                                     proto::PrivilegeRemoval privilege_removal) {
   if (offset && *offset > kMaximumFileBytes - data.size()) {
     co_return make_error(ErrorCode::kFileTooLarge, "offset={} and length={} exceed the maximum file size", *offset,
                          data.size());
@@ -133,7 +134,8 @@ Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data
     if (locks_.is_lost()) co_return make_lock_lost_error();
     table_.buffered_bytes_ -= writes_.get_byte_count();
     const Timestamp time = session_.get_router().get_clock().generate_local_timestamp();
-    const size_t length = writes_.add_write(offset, data, {locks_.holds_lock(), time, std::exchange(byte_mask, {})});
+    const size_t length =
+        writes_.add_write(offset, data, {locks_.holds_lock(), time, std::exchange(byte_mask, {}), privilege_removal});
     table_.buffered_bytes_ += writes_.get_byte_count();
     table_.has_unsealed_writes_ = true;
     data = data.get_slice(length);
@@ -207,6 +209,7 @@ Task<ShardResult> FileState::call_write(const PendingWrite& write, bool has_pred
   request.set_is_append(!write.offset);
   request.set_requires_lock(write.properties.requires_lock);
   request.set_write_time(write.properties.time);
+  request.set_privilege_removal(write.properties.privilege_removal);
   request.set_byte_mask(write.properties.byte_mask);
   const std::optional<LaterChanges> later = std::exchange(later_changes_, {});
   if (later) *request.mutable_later_changes() = later->changes;

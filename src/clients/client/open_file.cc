@@ -69,7 +69,8 @@ Task<Result<BufferList>> OpenFile::read_buffers(uint64_t offset, size_t length) 
 Task<Status> OpenFile::buffer_write(std::optional<uint64_t> offset, Buffer data, std::string byte_mask) {
   HLFS_CO_TRY(take_write_error());
   has_written_ = true;
-  const Status status = co_await file_->buffer_write(offset, std::move(data), std::move(byte_mask));
+  const proto::PrivilegeRemoval removal = byte_mask.empty() ? privilege_removal_ : proto::PRIVILEGE_REMOVAL_NONE;
+  const Status status = co_await file_->buffer_write(offset, std::move(data), std::move(byte_mask), removal);
   if (!status) HLFS_CO_TRY(take_write_error());
   co_return status;
 }
@@ -116,6 +117,7 @@ Task<Status> OpenFile::truncate(uint64_t size) {
   proto::SetAttributes& request = *call.request.mutable_set_attributes();
   request.set_file_id(get_file_id());
   request.set_size(size);
+  request.set_privilege_removal(privilege_removal_);
   request.set_sets_modify_time_to_now(true);
   request.set_requires_lock(file_->get_locks().holds_lock());
   HLFS_CO_TRY(co_await file_->send_change(call));
@@ -130,6 +132,7 @@ Task<Status> OpenFile::punch_hole(uint64_t offset, uint64_t length) {
   request.set_file_id(get_file_id());
   request.set_offset(offset);
   request.set_length(length);
+  request.set_privilege_removal(privilege_removal_);
   request.set_requires_lock(file_->get_locks().holds_lock());
   HLFS_CO_TRY(co_await file_->send_change(call));
   co_return Status();

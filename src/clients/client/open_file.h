@@ -50,6 +50,8 @@ class OpenFile {
   bool has_own_locks() const;
   // As of the latest grant of a lock; see FileLocks.was_shared_memory in proto/rows.proto.
   bool is_shared_memory() const;
+  // Applies to the following changes of the content through this handle, except write_masked.
+  void set_privilege_removal(proto::PrivilegeRemoval removal) { privilege_removal_ = removal; }
 
   // Short only at the end of the file. Sees this client's writes, and all writes that were flushed before the file
   // was opened or last locked, or over a second ago. A read at the known end asks the home whether the file has grown.
@@ -102,6 +104,7 @@ class OpenFile {
   uint64_t reported_error_count_;  // The file's error count when a change or a flush last checked it.
   uint64_t flushed_error_count_;   // The same for a flush alone.
   bool has_written_ = false;
+  proto::PrivilegeRemoval privilege_removal_ = proto::PRIVILEGE_REMOVAL_NONE;
   uint64_t next_read_offset_ = 0;
   uint64_t sequential_bytes_ = 0;
   uint64_t read_data_version_ = 0;

@@ -10,6 +10,7 @@
 #include "common/ids.h"
 #include "common/time.h"
 #include "proto/rows.pb.h"
+#include "proto/shard.pb.h"
 #include "runtime/task.h"
 
 namespace hlfs {
@@ -83,6 +84,7 @@ struct AttributeChanges {
   std::optional<Timestamp> modify_time;
   bool sets_access_time_to_now = false;
   bool sets_modify_time_to_now = false;
+  proto::PrivilegeRemoval privilege_removal = proto::PRIVILEGE_REMOVAL_NONE;
 };
 
 struct LookupOptions {

@@ -8,6 +8,7 @@
 
 #include "common/buffer.h"
 #include "common/time.h"
+#include "proto/shard.pb.h"
 
 namespace hlfs {
 
@@ -16,6 +17,7 @@ struct WriteProperties {
   Timestamp time = 0;
   // Unless it is empty, only the bytes that it selects are written (common/byte_mask.h). They lie within one block.
   std::string byte_mask;
+  proto::PrivilegeRemoval privilege_removal = proto::PRIVILEGE_REMOVAL_NONE;
 };
 
 // Contiguous bytes within one block, or for the end of the file, that become one Write request.

@@ -4,16 +4,34 @@
 // closing it would fail those reads. So the process would never end, and every user of the mount would hang.
 #pragma once
 
+#include <sys/types.h>
+
+#include <atomic>
+#include <cstdint>
 #include <string>
 
 #include "common/result.h"
-#include "runtime/synchronization.h"
 
 namespace hlfs {
 
-// Starts a child process that lasts until the guard is destroyed, which the calling thread must outlive. The abort
-// needs fusectl on /sys/fs/fuse/connections, or else the privilege to unmount `mount_point`. It leaves the mount in
-// place, where calls then fail with ENOTCONN.
-Result<ScopeGuard> start_abort_watchdog(const std::string& mount_point);
+class AbortWatchdog {
+ public:
+  AbortWatchdog() = default;
+  AbortWatchdog(const AbortWatchdog&) = delete;
+  AbortWatchdog& operator=(const AbortWatchdog&) = delete;
+  ~AbortWatchdog();
+
+  // Starts a child process that lasts as long as this object, which the calling thread must outlive. The abort leaves
+  // the mount in place, where calls then fail with ENOTCONN.
+  Status start(const std::string& mount_point, int fuse_descriptor);
+  // For each request that is read from the descriptor after start().
+  void record_request(uint64_t request_id) {
+    if (request_id > *latest_request_id_) latest_request_id_->store(request_id, std::memory_order_relaxed);
+  }
+
+ private:
+  std::atomic<uint64_t>* latest_request_id_ = nullptr;  // Shared with the child.
+  pid_t child_id_ = -1;
+};
 
 }  // namespace hlfs

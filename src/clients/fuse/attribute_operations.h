@@ -14,8 +14,6 @@ class AttributeOperations {
   Task<Result<Attributes>> get_attributes(Caller caller, NodeId node_id);
   Task<Result<Attributes>> set_attributes(Caller caller, NodeId node_id, AttributeChanges changes,
                                           bool is_open_for_writing);
-  // For access(2) and chdir(2).
-  Task<Status> check_access(Caller caller, NodeId node_id, int access_mask);
   // For readlink(2), and whenever the kernel follows the link.
   Task<Result<std::string>> read_symlink(Caller caller, NodeId node_id);
   Task<Result<std::string>> get_xattr(Caller caller, NodeId node_id, std::string name);
@@ -25,12 +23,10 @@ class AttributeOperations {
   Task<Status> remove_xattr(Caller caller, NodeId node_id, std::string name);
 
  private:
-  Task<Result<Attributes>> read_attributes(const Caller& caller, const Node& node);
+  Task<Result<Attributes>> read_attributes(const Caller& caller, Node& node);
   Task<Result<Attributes>> change_attributes(const Caller& caller, Node& node, AttributeChanges changes,
                                              bool is_open_for_writing);
   Task<Status> authorize_xattr(const Caller& caller, NodeId node_id, const std::string& name, int access_mask);
-  // Whether the caller follows a symbolic link with this name as the last component of a path.
-  Task<bool> follows_trailing_link(const Caller& caller, const std::string& name);
   // Returns attributes whose mode and owner are current.
   Task<Result<Attributes>> get_permission_attributes(const Node& node);
 

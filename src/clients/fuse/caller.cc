@@ -57,7 +57,6 @@ Credentials read_credentials(const Caller& caller) {
   const bool is_overridden = user_ids.empty() || user_ids.back() != caller.user_id;
   Credentials credentials = get_default_credentials(caller);
   credentials.group_ids = status.get_numbers("Groups");
-  credentials.has_no_new_privileges = status.get_mask("NoNewPrivs") != 0;
   if (is_overridden) return credentials;
   credentials.capabilities = status.get_mask("CapEff");
   if (credentials.capabilities != 0) credentials.user_namespace = read_user_namespace(caller.thread_id);
@@ -88,11 +87,6 @@ bool Caller::may_act_as_owner(const Attributes& file) const {
   const std::optional<UserNamespace>& scope = get_credentials().user_namespace;
   return (get_credentials().capabilities & to_mask(CAP_FOWNER)) != 0 &&
          (!scope || scope->user_ids.contains(file.user_id()));
-}
-
-bool Caller::is_namespace_root() const {
-  const std::optional<UserNamespace>& scope = get_credentials().user_namespace;
-  return scope ? scope->user_ids.root_id == user_id : user_id == 0;
 }
 
 Caller Caller::without_kernel_checks() const {

@@ -32,7 +32,6 @@ struct Credentials {
   std::vector<uint32_t> group_ids;
   uint64_t capabilities = 0;                    // The effective set, with one bit for each CAP_ constant.
   std::optional<UserNamespace> user_namespace;  // Empty for that of the mount.
-  bool has_no_new_privileges = false;           // The precondition of an unprivileged sandbox.
 };
 
 struct Caller;
@@ -55,16 +54,15 @@ struct Caller {
   bool may_act_as_owner(const Attributes& file) const;
   // Whether no mode or owner denies a search or a change, so that they need not be fetched.
   bool is_superuser() const;
-  // Whether the user id is 0 in the caller's own user namespace.
-  bool is_namespace_root() const;
-  // For a file that the kernel has not seen.
+  // For a file whose mode and owner the kernel may not have seen.
   Caller without_kernel_checks() const;
 
   uint32_t user_id = 0;
   uint32_t group_id = 0;
   uint32_t thread_id = 0;             // 0 if the thread is outside the mount's PID namespace.
-  bool is_checked_by_kernel = false;  // The mount has default_permissions.
+  bool is_checked_by_kernel = false;  // The kernel has applied the right mode and owner.
   Credentials (*credential_reader)(const Caller&) = get_default_credentials;
+  std::optional<bool> has_fsetid;  // capable(CAP_FSETID), which a WRITE request tells.
   mutable std::optional<Credentials> credentials;
 };
 

@@ -22,9 +22,17 @@ NewFile to_new_file(mode_t mode, dev_t device) {
   return {.type = get_file_type(mode), .mode = mode & ALLPERMS, .device = device};
 }
 
+ino_t to_inode_number(FileId file_id) {
+  // 2^32 divided by the golden ratio, whose multiples are evenly spaced for any number of shards.
+  constexpr uint64_t kShardOffset = 0x9e3779b9;
+  const uint64_t shard = get_birth_shard(file_id);
+  const uint64_t index = file_id - make_file_id(get_birth_shard(file_id), 0);
+  return index >> 32 << 48 | shard << 32 | static_cast<uint32_t>(index + shard * kShardOffset);
+}
+
 struct stat to_stat(const Attributes& attributes) {
   struct stat status{};
-  status.st_ino = attributes.file_id();
+  status.st_ino = to_inode_number(get_file_id(attributes));
   status.st_mode = get_full_mode(attributes);
   status.st_nlink = attributes.link_count();
   status.st_uid = attributes.user_id();

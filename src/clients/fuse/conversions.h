@@ -13,6 +13,8 @@ namespace hlfs {
 
 // `mode` has type and permission bits.
 NewFile to_new_file(mode_t mode, dev_t device = 0);
+// A bijection. All shards count through the same indexes, but cpio keeps only 32 bits of st_ino, and JavaScript 53.
+ino_t to_inode_number(FileId file_id);
 struct stat to_stat(const Attributes& attributes);
 struct statvfs to_statvfs(const SpaceUsage& usage);
 FileLock to_file_lock(const struct flock& lock, uint64_t owner);

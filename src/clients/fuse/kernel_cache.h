@@ -46,6 +46,8 @@ class KernelCache {
   virtual Task<bool> resolve_path(std::vector<std::string> names) = 0;
   // Makes the kernel send GETATTR for a node from a thread of this process.
   virtual Task<> refresh_attributes(NodeAddress address) = 0;
+  // The same. Returns the mode and the owner that the kernel has afterwards.
+  virtual Task<std::optional<Attributes>> refresh_permissions(NodeAddress address) = 0;
   // The same with a REMOVEXATTR, during which the kernel holds the inode's lock. Returns true.
   virtual Task<bool> send_locked_request(NodeAddress address) = 0;
   // Returns the kernel's size of a node.

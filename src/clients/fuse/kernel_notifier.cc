@@ -113,6 +113,21 @@ Task<> KernelNotifier::refresh_attributes(NodeAddress address) {
   });
 }
 
+Task<std::optional<Attributes>> KernelNotifier::refresh_permissions(NodeAddress address) {
+  return threads_.run([this, address = std::move(address)]() -> std::optional<Attributes> {
+    const FileDescriptor file = open_address(address);
+    struct statx status{};
+    for (const int flag : {AT_STATX_FORCE_SYNC, AT_STATX_DONT_SYNC}) {
+      if (statx(file.get_value(), "", AT_EMPTY_PATH | flag, STATX_MODE, &status) != 0) return std::nullopt;
+    }
+    Attributes attributes;
+    attributes.set_mode(status.stx_mode & ALLPERMS);
+    attributes.set_user_id(status.stx_uid);
+    attributes.set_group_id(status.stx_gid);
+    return attributes;
+  });
+}
+
 // xattr_permission checks nothing for this prefix.
 Task<bool> KernelNotifier::send_locked_request(NodeAddress address) {
   return threads_.run([this, address = std::move(address)] {

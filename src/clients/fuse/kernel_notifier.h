@@ -31,6 +31,7 @@ class KernelNotifier final : public KernelCache {
   Task<bool> wait_for_lock(NodeId node_id) override;
   Task<bool> resolve_path(std::vector<std::string> names) override;
   Task<> refresh_attributes(NodeAddress address) override;
+  Task<std::optional<Attributes>> refresh_permissions(NodeAddress address) override;
   Task<bool> send_locked_request(NodeAddress address) override;
   Task<std::optional<uint64_t>> read_size(NodeAddress address) override;
   bool is_own_thread(uint32_t thread_id) const override;

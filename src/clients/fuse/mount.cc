@@ -5,10 +5,12 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstdlib>
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <random>
 
 #include "event_loop/processor_budget.h"
 #include "fuse/abort_watchdog.h"
@@ -38,12 +40,14 @@ class KernelSession : public RequestContext {
   Status mount(EventLoop& loop, const MountOptions& options);
   fuse_session* get_session() const { return session_; }
   // Starts the handlers of the pending requests. Returns false once the file system is unmounted.
-  bool receive_requests();
+  bool receive_requests(AbortWatchdog& watchdog);
 
  private:
   static ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* context);
 
   fuse_session* session_ = nullptr;
+  std::string mount_point_;
+  dev_t device_ = 0;
   fuse_buf buffer_{};
   std::optional<ReplyWriter> reply_writer_;
   bool is_initialized_ = false;
@@ -54,21 +58,20 @@ KernelSession::~KernelSession() {
   reply_writer_.reset();
   std::free(buffer_.mem);
   if (session_ == nullptr) return;
+  // libfuse unmounts whatever is at the path, unless its descriptor reports POLLERR, as a pipe without a reader does.
+  if (std::array<int, 2> ends{}; get_device(mount_point_.c_str()) != device_ && pipe2(ends.data(), O_CLOEXEC) == 0) {
+    dup2(ends[1], fuse_session_fd(session_));
+    for (const int descriptor : ends) close(descriptor);
+  }
   fuse_session_unmount(session_);
   fuse_session_destroy(session_);
 }
 
 Status KernelSession::mount(EventLoop& loop, const MountOptions& options) {
   // Reads do not change access times; without noatime the kernel would invalidate them.
-  std::string option_list = "-ofsname=hlfs,subtype=hlfs,noatime";
+  std::string option_list = "-ofsname=hlfs,subtype=hlfs,noatime,default_permissions";
   if (geteuid() == 0) option_list += ",allow_other";
   if (!options.kernel_options.empty()) option_list += "," + options.kernel_options;
-  const auto has_option = [&](std::string_view name) {
-    return (option_list + ",").find(fmt::format(",{},", name)) != std::string::npos;
-  };
-  // Only the kernel knows the groups of a caller outside the PID namespace, and only it sees the open of a device.
-  if (!is_in_initial_pid_namespace() || has_option("dev")) option_list += ",default_permissions";
-  has_default_permissions = has_option("default_permissions");
   std::string program_name = "hlfs";
   char* argument_values[] = {program_name.data(), option_list.data()};
   fuse_args arguments = FUSE_ARGS_INIT(2, argument_values);
@@ -76,10 +79,13 @@ Status KernelSession::mount(EventLoop& loop, const MountOptions& options) {
   session_ = fuse_session_new(&arguments, &handlers, sizeof handlers, static_cast<RequestContext*>(this));
   fuse_opt_free_args(&arguments);
   if (session_ == nullptr) return make_error(ErrorCode::kInvalidArgument, "invalid mount options: {}", option_list);
+  HLFS_TRY(check_not_mounted(options.mount_point));  // Another process may have waited for the servers too.
   if (fuse_session_mount(session_, options.mount_point.c_str()) != 0) {
     return make_error(ErrorCode::kIoError, "cannot mount on {}: FUSE requires /dev/fuse, and root or fusermount3",
                       options.mount_point);
   }
+  mount_point_ = options.mount_point;
+  device_ = get_device(mount_point_.c_str());
   const int descriptor = fuse_session_fd(session_);
   reply_writer_.emplace(loop, descriptor, !options.disables_busy_polling);
   const fuse_custom_io io{.writev = write_reply, .read = [](int descriptor, void* buffer, size_t size, void*) {
@@ -91,10 +97,16 @@ Status KernelSession::mount(EventLoop& loop, const MountOptions& options) {
   return {};
 }
 
-bool KernelSession::receive_requests() {
+bool KernelSession::receive_requests(AbortWatchdog& watchdog) {
   for (int count = 0; count < kRequestsPerEvent; ++count) {
     const int size = fuse_session_receive_buf(session_, &buffer_);
     if (size <= 0) return size == -EAGAIN || size == -EINTR;
+    const auto* header = static_cast<const fuse_in_header*>(buffer_.mem);
+    watchdog.record_request(header->unique);
+    has_fsetid.reset();
+    if (header->opcode == FUSE_WRITE) {
+      has_fsetid = (reinterpret_cast<const fuse_write_in*>(header + 1)->write_flags & FUSE_WRITE_KILL_SUIDGID) == 0;
+    }
     fuse_session_process_buf(session_, &buffer_);
     is_initialized_ = true;
   }
@@ -146,12 +158,13 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
   const ScopeGuard deactivation([&active_file_system] { active_file_system = nullptr; });
   KernelSession session(client, file_system);
   HLFS_CO_TRY(session.mount(loop, options));
-  HLFS_CO_TRY_ASSIGN(const ScopeGuard watchdog, start_abort_watchdog(options.mount_point));
+  AbortWatchdog watchdog;
+  HLFS_CO_TRY(watchdog.start(options.mount_point, fuse_session_fd(session.get_session())));
   notifier.start(session.get_session(), options.mount_point);
   processes.start(get_device(options.mount_point.c_str()));
   std::unique_ptr<DescriptorWatch> watch;
   watch = loop.watch_descriptor(fuse_session_fd(session.get_session()), [&] {
-    if (session.receive_requests()) return;
+    if (session.receive_requests(watchdog)) return;
     is_stopping.set_value(true);
     watch.reset();
   });
@@ -167,8 +180,10 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
 }  // namespace
 
 Status run_mount(const MountOptions& options, const Callback& on_mounted) {
+  HLFS_TRY(check_not_mounted(options.mount_point));
   MountOptions resolved_options = options;
-  resolved_options.file_system.can_refresh_attributes = geteuid() == 0;
+  std::random_device random;
+  resolved_options.file_system.node_id_offset = std::uniform_int_distribution<int64_t>()(random);
   std::error_code error;
   resolved_options.mount_point = std::filesystem::canonical(options.mount_point, error);
   if (!error && !std::filesystem::is_directory(resolved_options.mount_point, error) && !error) {

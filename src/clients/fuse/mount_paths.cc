@@ -7,16 +7,14 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-#include <cerrno>
+#include <fstream>
 #include <utility>
 
 #include "event_loop/file_descriptor.h"
+#include "fuse/path_arguments.h"
 
 namespace hlfs {
 namespace {
-
-// The kernel's PROC_PID_INIT_INO.
-constexpr ino_t kInitialPidNamespaceInode = 0xeffffffc;
 
 // A file_handle with the fields of the kernel's fuse_encode_fh.
 struct NodeHandle {
@@ -36,6 +34,19 @@ dev_t get_device_at(int directory, const char* path) {
 }  // namespace
 
 dev_t get_device(const char* path) { return get_device_at(AT_FDCWD, path); }
+
+Status check_not_mounted(const std::string& path) {
+  struct statx status{};
+  statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT, 0, &status);
+  if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) return {};
+  std::ifstream table("/proc/self/mountinfo");
+  for (std::string line; std::getline(table, line);) {
+    if (line.starts_with(fmt::format("{} ", status.stx_mnt_id)) && line.find(" - fuse.hlfs ") != std::string::npos) {
+      return make_error(ErrorCode::kExists, "hlfs is already mounted on {}", path);
+    }
+  }
+  return {};
+}
 
 // A whole path may exceed PATH_MAX.
 bool resolve_directory(const std::string& mount_point, dev_t device, const std::vector<std::string>& names) {
@@ -59,19 +70,16 @@ NodeId find_node_id(dev_t device, int directory, const char* path) {
   return NodeId{handle.node_id_high} << 32 | handle.node_id_low;
 }
 
-NodeId find_writable_node_id(dev_t device, const std::string& start, const std::string& path) {
-  constexpr int kFlags = O_PATH | O_DIRECTORY | O_CLOEXEC;
-  FileDescriptor directory(open(start.c_str(), kFlags));
-  if (!path.empty()) {
-    const uint64_t scope = path.starts_with('/') ? RESOLVE_IN_ROOT : RESOLVE_BENEATH;
-    const open_how how{.flags = kFlags, .resolve = RESOLVE_CACHED | scope};
-    directory = FileDescriptor(syscall(SYS_openat2, directory.get_value(), path.c_str(), &how, sizeof how));
+NodeId find_first_node_id(dev_t device, const std::string& root, const std::string& path) {
+  const open_how how{.flags = O_PATH | O_DIRECTORY | O_CLOEXEC, .resolve = RESOLVE_CACHED | RESOLVE_IN_ROOT};
+  const FileDescriptor root_directory(open(root.c_str(), static_cast<int>(how.flags)));
+  for (const std::string_view component : split_path(path)) {
+    const std::string prefix(std::string_view(path).begin(), component.begin());
+    const FileDescriptor directory(syscall(SYS_openat2, root_directory.get_value(), prefix.c_str(), &how, sizeof how));
+    if (!directory.is_open()) break;
+    if (const NodeId node_id = find_node_id(device, directory.get_value(), ""); node_id != 0) return node_id;
   }
-  const NodeId node_id = find_node_id(device, directory.get_value(), "");
-  if (node_id == 0) return 0;
-  // fstatvfs and access would send a request. do_tmpfile fails with EROFS before it finds the operation unsupported.
-  const FileDescriptor file(openat(directory.get_value(), ".", O_TMPFILE | O_WRONLY | O_CLOEXEC, 0));
-  return !file.is_open() && errno == EOPNOTSUPP ? node_id : 0;
+  return 0;
 }
 
 FileDescriptor open_node(const std::string& mount_point, dev_t device, NodeId node_id) {
@@ -81,11 +89,6 @@ FileDescriptor open_node(const std::string& mount_point, dev_t device, NodeId no
   const FileDescriptor root(open(mount_point.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   return FileDescriptor(
       open_by_handle_at(root.get_value(), reinterpret_cast<file_handle*>(&handle), O_PATH | O_CLOEXEC));
-}
-
-bool is_in_initial_pid_namespace() {
-  struct stat status{};
-  return stat("/proc/self/ns/pid", &status) == 0 && status.st_ino == kInitialPidNamespaceInode;
 }
 
 }  // namespace hlfs

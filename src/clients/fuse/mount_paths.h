@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "common/result.h"
 #include "event_loop/file_descriptor.h"
 #include "fuse/node_table.h"
 
@@ -13,6 +14,9 @@ namespace hlfs {
 
 // Sends no request to the file system, and allocates no memory. Returns 0 if `path` cannot be resolved.
 dev_t get_device(const char* path);
+
+// Fails if `path` is the root of an hlfs mount. Sends no request for that root.
+Status check_not_mounted(const std::string& path);
 
 // Resolves `names` below `mount_point`, if `device` is mounted there. Blocks until the mount has answered the lookups.
 bool resolve_directory(const std::string& mount_point, dev_t device, const std::vector<std::string>& names);
@@ -25,12 +29,8 @@ NodeId find_node_id(dev_t device, int directory, const char* path);
 // directory. The result is invalid without CAP_DAC_READ_SEARCH.
 FileDescriptor open_node(const std::string& mount_point, dev_t device, NodeId node_id);
 
-// Resolves `path` from the directory `start`, which is also its root, with only the kernel's cached entries. Returns 0
-// unless that leads to a directory of `device` on a writable mount. Sends requests until the mount has refused
-// O_TMPFILE.
-NodeId find_writable_node_id(dev_t device, const std::string& start, const std::string& path);
-
-// Otherwise the kernel reports thread id 0 for the callers outside the namespace.
-bool is_in_initial_pid_namespace();
+// Resolves the directories of the absolute `path` from `root`, with only the kernel's cached entries, and returns the
+// first one on `device`, or 0. Sends no request.
+NodeId find_first_node_id(dev_t device, const std::string& root, const std::string& path);
 
 }  // namespace hlfs

@@ -3,16 +3,16 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/event_counter.h"
+
 namespace hlfs {
 
-Task<Status> MountState::admit_request(const Caller& caller, Node& node, NodeId revalidated_id) {
-  references.observe_request(caller.thread_id, node);
-  return guard.check_request(caller.thread_id, node, revalidated_id);
-}
-
-Task<Status> MountState::admit_file_request(const Caller& caller, Node& node) {
-  if (node.is_directory()) HLFS_CO_TRY(co_await leased_paths.confirm_path(caller.thread_id, node));
-  co_return co_await admit_request(caller, node);
+Failure MountState::refuse_private_node(const Caller& caller, const Node& node) {
+  count_event<"fuse.private_open_refused">();
+  threads.take_state(caller.thread_id);
+  threads.remove_anonymous_lookups(node.file_id);
+  refused_calls.remove_refusals(caller.thread_id);
+  return make_error(ErrorCode::kUnexpectedFile);
 }
 
 Task<Result<Attributes>> MountState::get_parent_attributes(const Caller& caller, FileId directory_id) {
@@ -23,26 +23,28 @@ Task<Result<Attributes>> MountState::get_parent_attributes(const Caller& caller,
   co_return directory;
 }
 
-Task<Result<std::optional<Attributes>>> MountState::authorize_directory(const Caller& caller, const Node& directory,
-                                                                        int access_mask) {
-  // Confirmed attributes are cheaper than the credentials, and those are cheaper than a request.
-  if (caller.user_id == 0 && !leased_paths.find_confirmed_directory(caller.thread_id, directory.file_id) &&
-      caller.is_superuser()) {
-    co_return std::optional<Attributes>();
-  }
+Task<Result<Attributes>> MountState::authorize_directory(const Caller& caller, const Node& directory, int access_mask) {
   HLFS_CO_TRY_ASSIGN(Attributes attributes, co_await get_parent_attributes(caller, directory.file_id));
-  HLFS_CO_TRY(check_access(caller, attributes, access_mask));
-  co_return std::optional(std::move(attributes));
+  HLFS_CO_TRY(check_access(directory.permissions.select_checks(caller, attributes), attributes, access_mask));
+  co_return attributes;
 }
 
-// Without default_permissions, fuse_change_attributes_common hides the sticky bit from the kernel's own checks.
-Task<Result<bool>> MountState::is_protected(const Caller& caller, FileId directory_id, uint32_t owner_id,
-                                            std::string_view kind) {
-  if (caller.is_checked_by_kernel || caller.user_id == owner_id) co_return false;
-  const int level = processes.read_protection_level(kind);
-  if (level == 0) co_return false;
-  HLFS_CO_TRY_ASSIGN(const Attributes directory, co_await get_parent_attributes(caller, directory_id));
-  co_return is_protected_by_directory(directory, owner_id, level);
+Task<> MountState::store_permissions(const Caller& caller, Node& node, const Attributes& attributes) {
+  // The resolution of the path, by a mount of another user than root, can wait for a lock of the caller.
+  constexpr Duration kRefreshTimeout = 2s;
+  constexpr int kMaximumAttemptCount = 16;
+  node.permissions.record_reply(attributes);
+  if (!node.permissions.has_changed() || kernel_cache.is_own_thread(caller.thread_id)) co_return;
+  node.change_time = std::max<int64_t>(node.change_time, attributes.change_time());
+  const NodeAddress address{node.id, nodes.get_path(node.id)};
+  for (int count = 0; count < kMaximumAttemptCount; ++count) {
+    const auto stored =
+        co_await run_with_timeout(client.get_runtime(), kRefreshTimeout, kernel_cache.refresh_permissions(address));
+    Node* refreshed = nodes.find_node(address.node_id);
+    if (refreshed == nullptr || !stored || !*stored) co_return;
+    refreshed->permissions.record_kernel_values(**stored);
+    if (!refreshed->permissions.has_changed()) co_return;
+  }
 }
 
 NodeEntry MountState::add_entry(const Caller& caller, const Node& parent, const std::string& name,

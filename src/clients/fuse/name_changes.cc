@@ -15,22 +15,19 @@ std::optional<FileId> get_expected_id(const Node* node) {
   return node->file_id;
 }
 
-bool is_writable(const Caller& caller, const ResolvedDirectory& directory) {
-  Attributes attributes;
-  attributes.set_type(proto::FILE_TYPE_DIRECTORY);
-  attributes.set_mode(directory.mode);
-  attributes.set_user_id(directory.user_id);
-  attributes.set_group_id(directory.group_id);
-  return check_access(caller, attributes, W_OK).has_value();
-}
-
-// What the kernel does to a deleted file does not matter. Resets `expected_id` in that case, and returns true.
-Task<Result<bool>> reset_if_deleted(Client& client, std::optional<FileId>& expected_id) {
+// Resets `expected_id` and returns true if the kernel's update of that file does no harm, as for a deleted one.
+Task<Result<bool>> reset_if_harmless(MountState& mount, const Caller& caller, std::optional<FileId>& expected_id) {
   if (!expected_id) co_return false;
-  const Result<Attributes> file = co_await client.get_attributes(*expected_id);
+  const Result<Attributes> file = co_await mount.client.get_attributes(*expected_id);
   if (!file && !has_error(file, ErrorCode::kFileDeleted)) co_return Failure(file.error());
-  if (file && file->link_count() != 0) co_return false;
-  count_event<"fuse.resolved_file_deleted">();
+  if (!file || file->link_count() == 0) {
+    count_event<"fuse.resolved_file_deleted">();
+  } else if (caller.thread_id != 0 || is_directory(*file)) {
+    co_return false;
+  } else if (const Node* node = mount.nodes.find_file(*expected_id)) {
+    // Without a thread id, the repetition after a refusal could not be told from another call.
+    co_await mount.link_counts.correct_count(node->id, *file);
+  }
   expected_id.reset();
   co_return true;
 }
@@ -39,16 +36,14 @@ Task<Result<bool>> reset_if_deleted(Client& client, std::optional<FileId>& expec
 
 Task<Result<Attributes>> NameChanges::create_entry(const Caller& caller, Node& parent, const std::string& name,
                                                    NewFile file) {
-  HLFS_CO_TRY(mount_.leased_paths.check_creation(caller.thread_id));
-  HLFS_CO_TRY(co_await mount_.admit_request(caller, parent));
+  HLFS_CO_TRY(mount_.leased_paths.admit_change(caller.thread_id));
+  mount_.observe_request(caller, parent);
   mount_.threads.take_state(caller.thread_id);
   mount_.refused_calls.remove_refusals(caller.thread_id);
-  HLFS_CO_TRY_ASSIGN(const Attributes directory, co_await mount_.get_parent_attributes(caller, parent.file_id));
-  HLFS_CO_TRY(check_access(caller, directory, W_OK | X_OK));
-  assign_ownership(caller, directory, file);
+  HLFS_CO_TRY_ASSIGN(const Attributes directory, co_await mount_.authorize_directory(caller, parent, W_OK | X_OK));
+  assign_ownership(parent.permissions.select_checks(caller, directory), directory, file);
   parent.expects_create = true;
-  co_return co_await mount_.leased_paths.send_change(
-      caller.thread_id, [&](LeaseUse* use) { return mount_.client.create({parent.file_id, name}, file, {}, use); });
+  co_return co_await mount_.client.create({parent.file_id, name}, std::move(file));
 }
 
 Task<Result<NodeEntry>> NameChanges::create_node(Caller caller, NodeId parent_id, std::string name, NewFile file) {
@@ -64,25 +59,25 @@ Task<Result<NodeEntry>> NameChanges::create_node(Caller caller, NodeId parent_id
 Task<Result<NodeEntry>> NameChanges::link(Caller caller, NodeId node_id, NodeId parent_id, std::string name) {
   Node& source = mount_.nodes.get_node(node_id);
   Node& parent = mount_.nodes.get_node(parent_id);
-  HLFS_CO_TRY(mount_.leased_paths.check_creation(caller.thread_id));
-  for (Node* node : {&source, &parent}) HLFS_CO_TRY(co_await mount_.admit_request(caller, *node));
+  HLFS_CO_TRY(mount_.leased_paths.admit_change(caller.thread_id));
+  for (Node* node : {&source, &parent}) mount_.observe_request(caller, *node);
   const EntryName target{parent.file_id, name};
   const auto refusal = mount_.refused_calls.take_refusal(caller.thread_id, Refusal::Kind::kLink, target);
   const ThreadState thread = mount_.threads.take_state(caller.thread_id, source.file_id);
   // The revalidation of the target may have found a file that the lookup after it no longer found.
   const ResolvedFile& resolved = thread.resolved_file.node_id == node_id ? thread.resolved_file : thread.previous_file;
-  HLFS_CO_TRY(co_await authorize_link(caller, source, resolved));
-  HLFS_CO_TRY(co_await mount_.authorize_directory(caller, parent, W_OK | X_OK));
+  HLFS_CO_TRY(co_await authorize_link(caller, source));
+  if (parent.permissions.has_changed()) HLFS_CO_TRY(co_await mount_.authorize_directory(caller, parent, W_OK | X_OK));
 
   const bool is_name_known = resolved.node_id == node_id || source.kernel_link_count == 1;
   const bool may_be_name = is_name_known && (!refusal || refusal->node_ids[0] != node_id);
   const EntryName source_name = resolved.node_id == node_id ? resolved.name : source.name;
-  const auto start_link = [&](LeaseUse* use) {
-    if (!may_be_name) return mount_.client.link(source.file_id, target, use);
-    if (refusal) return link_current_file(caller, source_name, target);  // No repetition has a prediction.
-    return mount_.client.link(source_name, target, source.file_id, use);
+  const auto start_link = [&] {
+    if (!may_be_name) return mount_.client.link(source.file_id, target);
+    if (refusal) return link_current_file(caller, source_name, target);
+    return mount_.client.link(source_name, target, source.file_id);
   };
-  Result<Attributes> file = co_await mount_.leased_paths.send_change(caller.thread_id, start_link);
+  Result<Attributes> file = co_await start_link();
   if (file) {
     if (file->file_id() == source.file_id) {
       co_await mount_.sizes.prepare_assigning_reply(caller.thread_id, source, *file, /*is_truncation=*/false);
@@ -96,16 +91,12 @@ Task<Result<NodeEntry>> NameChanges::link(Caller caller, NodeId node_id, NodeId 
   co_return mount_.refused_calls.add_refusal(caller.thread_id, {Refusal::Kind::kLink, target, {node_id}});
 }
 
-// The kernel has applied fs.protected_hardlinks, but without the check of the read and write permission.
-Task<Status> NameChanges::authorize_link(const Caller& caller, const Node& source, const ResolvedFile& resolved) {
-  if (caller.is_checked_by_kernel || (resolved.node_id == source.id && may_link(caller, resolved.attributes)) ||
-      mount_.processes.read_protection_level("hardlinks") == 0) {
-    co_return {};
-  }
+Task<Status> NameChanges::authorize_link(const Caller& caller, const Node& source) {
+  if (!source.permissions.has_changed() || mount_.processes.read_protection_level("hardlinks") == 0) co_return {};
   const Result<Attributes> file = co_await mount_.client.get_attributes(source.file_id);
   if (!file) co_return Failure(file.error());
-  if (!may_link(caller, *file)) co_return make_error(ErrorCode::kNotPermitted);
-  co_return {};
+  if (source.permissions.select_checks(caller, *file).is_checked_by_kernel || may_link(caller, *file)) co_return {};
+  co_return make_error(ErrorCode::kNotPermitted);
 }
 
 // No repetition is left, so this links whichever file has the name, of which the kernel has checked nothing.
@@ -132,10 +123,10 @@ Task<Status> NameChanges::remove_directory(Caller caller, NodeId parent_id, std:
 
 Task<Status> NameChanges::remove_entry(Caller caller, NodeId parent_id, std::string name, bool is_directory) {
   Node& parent = mount_.nodes.get_node(parent_id);
-  HLFS_CO_TRY(co_await mount_.admit_request(caller, parent));
+  HLFS_CO_TRY(mount_.leased_paths.admit_change(caller.thread_id));
+  mount_.observe_request(caller, parent);
   const EntryName entry{parent.file_id, name};
   const Operand removed = find_operand(mount_.threads.take_state(caller.thread_id), parent_id, name);
-  const bool is_predicted = mount_.leased_paths.has_predicted_file(caller.thread_id);
   std::optional<FileId> expected_id;
   if (!mount_.refused_calls.take_refusal(caller.thread_id, Refusal::Kind::kRemoval, entry)) {
     if (removed.is_uncertain) co_return refuse_removal(caller, entry);
@@ -145,33 +136,21 @@ Task<Status> NameChanges::remove_entry(Caller caller, NodeId parent_id, std::str
   const NodeId removed_id = removed.node == nullptr ? 0 : removed.node->id;
   const ScopeGuard change = mount_.paths.register_change(removed.node);
   const ScopeGuard removal = mount_.link_counts.register_removal(caller.thread_id, removed.node, parent_id, name);
-  // A predicted file is no precondition, because a refusal would take the call's only repetition.
-  const std::optional<FileId> predicted_id = is_predicted ? std::exchange(expected_id, {}) : std::nullopt;
   while (true) {
     std::optional<FileId> authorized_id = expected_id;
     Status status = co_await authorize_removal(caller, parent, name, authorized_id);
     if (status) {
-      const Result<Attributes> file = co_await mount_.leased_paths.send_change(caller.thread_id, [&](LeaseUse* use) {
-        return mount_.client.remove_entry(entry, is_directory, authorized_id, use);
-      });
+      const Result<Attributes> file = co_await mount_.client.remove_entry(entry, is_directory, authorized_id, nullptr);
       if (!file) status = Failure(file.error());
-      if (file && predicted_id) co_await correct_link_count(removed_id, *predicted_id, *file);
     }
     if (Node* node = mount_.nodes.find_node(removed_id); node != nullptr && status && is_directory && expected_id) {
       node->is_deleted = true;
     }
     if (status || has_error(status, ErrorCode::kNotFound)) mount_.nodes.remove_entry(parent_id, name);
     if (!has_error(status, ErrorCode::kUnexpectedFile)) co_return status;
-    HLFS_CO_TRY_ASSIGN(const bool is_deleted, co_await reset_if_deleted(mount_.client, expected_id));
-    if (!is_deleted && expected_id) co_return refuse_removal(caller, entry);
+    HLFS_CO_TRY_ASSIGN(const bool is_reset, co_await reset_if_harmless(mount_, caller, expected_id));
+    if (!is_reset && expected_id) co_return refuse_removal(caller, entry);
   }
-}
-
-// The kernel decrements the count of the predicted file, whichever file has lost the name.
-Task<> NameChanges::correct_link_count(NodeId node_id, FileId predicted_id, const Attributes& unlinked_file) {
-  Result<Attributes> file = unlinked_file;
-  if (unlinked_file.file_id() != predicted_id) file = co_await mount_.client.get_attributes(predicted_id);
-  if (file) co_await mount_.link_counts.correct_count(node_id, *file);
 }
 
 Task<Status> NameChanges::rename(Caller caller, NodeId parent_id, std::string name, NodeId new_parent_id,
@@ -180,7 +159,8 @@ Task<Status> NameChanges::rename(Caller caller, NodeId parent_id, std::string na
   const RenameMode mode = rename_flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace;
   Node& parent = mount_.nodes.get_node(parent_id);
   Node& new_parent = mount_.nodes.get_node(new_parent_id);
-  for (Node* node : {&parent, &new_parent}) HLFS_CO_TRY(co_await mount_.admit_request(caller, *node));
+  HLFS_CO_TRY(mount_.leased_paths.admit_change(caller.thread_id));
+  for (Node* node : {&parent, &new_parent}) mount_.observe_request(caller, *node);
   const EntryName target{new_parent.file_id, new_name};
   const ThreadState thread = mount_.threads.take_state(caller.thread_id);
   Node* source = find_operand(thread, parent_id, name).node;
@@ -188,15 +168,10 @@ Task<Status> NameChanges::rename(Caller caller, NodeId parent_id, std::string na
   const NodeId source_id = source == nullptr ? 0 : source->id;
   const bool may_be_directory = source == nullptr || source->is_directory();
 
-  const bool is_predicted =
-      mount_.leased_paths.has_predicted_file(caller.thread_id) && !may_be_directory && replaced.node == nullptr;
-  const proto::FileType source_type = is_predicted ? source->type : proto::FILE_TYPE_DIRECTORY;
-
   RenamePreconditions preconditions;
   if (!mount_.refused_calls.take_refusal(caller.thread_id, Refusal::Kind::kRemoval, target)) {
     // The kernel would give a directory that another mount has moved a path that it never had.
-    preconditions = {may_be_directory || is_predicted ? get_expected_id(source) : std::nullopt,
-                     get_expected_id(replaced.node)};
+    preconditions = {may_be_directory ? get_expected_id(source) : std::nullopt, get_expected_id(replaced.node)};
     // Through two nodes of one directory, the kernel takes the rename of an entry to itself for a replacement.
     const bool is_same_entry = EntryName{parent.file_id, name} == target;
     if (replaced.is_uncertain || (is_same_entry && preconditions.target_id)) co_return refuse_removal(caller, target);
@@ -207,19 +182,10 @@ Task<Status> NameChanges::rename(Caller caller, NodeId parent_id, std::string na
       mount_.link_counts.register_removal(caller.thread_id, replaced.node, new_parent_id, new_name);
   while (true) {
     // The ".." entry of a directory changes. The precondition ties the call's own lookup to the renamed file.
-    const bool needs_source_check = may_be_directory && parent.file_id != new_parent.file_id &&
-                                    (preconditions.source_id != thread.resolved_directory.file_id ||
-                                     !is_writable(caller, thread.resolved_directory));
+    const bool needs_source_check =
+        may_be_directory && parent.file_id != new_parent.file_id && !preconditions.source_id;
     const Status status =
         co_await rename_entry(caller, parent, name, new_parent, new_name, mode, needs_source_check, preconditions);
-    if (is_predicted && has_error(status, ErrorCode::kUnexpectedFile)) {
-      count_event<"fuse.rename_source_mispredicted">();
-      HLFS_CO_TRY_ASSIGN(const Attributes file, co_await mount_.client.lookup({parent.file_id, name}));
-      // The kernel's checks depend on the type.
-      if (file.type() != source_type) co_return refuse_removal(caller, target);
-      preconditions.source_id = get_file_id(file);
-      continue;
-    }
     if (status || has_error(status, ErrorCode::kNotFound)) {
       mount_.nodes.remove_entry(parent_id, name);
       mount_.nodes.remove_entry(new_parent_id, new_name);
@@ -229,10 +195,10 @@ Task<Status> NameChanges::rename(Caller caller, NodeId parent_id, std::string na
       if (node->is_directory()) mount_.references.observe_move(*node);
     }
     if (!has_error(status, ErrorCode::kUnexpectedFile)) co_return status;
-    HLFS_CO_TRY_ASSIGN(const bool is_source_deleted, co_await reset_if_deleted(mount_.client, preconditions.source_id));
-    HLFS_CO_TRY_ASSIGN(const bool is_target_deleted, co_await reset_if_deleted(mount_.client, preconditions.target_id));
+    HLFS_CO_TRY_ASSIGN(const bool is_source_reset, co_await reset_if_harmless(mount_, caller, preconditions.source_id));
+    HLFS_CO_TRY_ASSIGN(const bool is_target_reset, co_await reset_if_harmless(mount_, caller, preconditions.target_id));
     const bool has_precondition = preconditions.source_id || preconditions.target_id;
-    if (!is_source_deleted && !is_target_deleted && has_precondition) co_return refuse_removal(caller, target);
+    if (!is_source_reset && !is_target_reset && has_precondition) co_return refuse_removal(caller, target);
   }
 }
 
@@ -251,15 +217,13 @@ Task<Status> NameChanges::rename_entry(const Caller& caller, const Node& parent,
     HLFS_CO_TRY(co_await mount_.authorize_directory(caller, new_parent, W_OK | X_OK));
   }
   if (needs_source_check && !caller.is_superuser()) {
-    // An error needs a confirmed path too.
-    const auto lookup_source = [&](LeaseUse* use) { return mount_.client.lookup(source, {}, use); };
-    HLFS_CO_TRY_ASSIGN(const auto file, co_await mount_.leased_paths.send_change(caller.thread_id, lookup_source));
-    if (is_directory(file)) HLFS_CO_TRY(check_access(caller, file, W_OK));
+    HLFS_CO_TRY_ASSIGN(const Attributes file, co_await mount_.client.lookup(source));
+    const Node* node = mount_.nodes.find_directory(parent.id, name, get_file_id(file));
+    const bool is_checked = caller.thread_id == 0 && node != nullptr;
+    if (is_directory(file) && !is_checked) HLFS_CO_TRY(check_access(caller.without_kernel_checks(), file, W_OK));
   }
-  const Result<Attributes> renamed = co_await mount_.leased_paths.send_change(caller.thread_id, [&](LeaseUse* use) {
-    return mount_.client.rename(source, target, requires_missing_target ? RenameMode::kNoReplace : mode, preconditions,
-                                use);
-  });
+  const Result<Attributes> renamed = co_await mount_.client.rename(
+      source, target, requires_missing_target ? RenameMode::kNoReplace : mode, preconditions);
   // The target appeared after the check of the sticky bit.
   if (requires_missing_target && has_error(renamed, ErrorCode::kExists))
     co_return make_error(ErrorCode::kUnexpectedFile);
@@ -284,7 +248,7 @@ NameChanges::Operand NameChanges::find_operand(const ThreadState& thread, NodeId
 Task<Status> NameChanges::authorize_removal(const Caller& caller, const Node& parent, const std::string& name,
                                             std::optional<FileId>& expected_id) {
   HLFS_CO_TRY_ASSIGN(const auto directory, co_await mount_.authorize_directory(caller, parent, W_OK | X_OK));
-  if (!directory || !is_restricted_by_sticky_bit(caller, *directory)) co_return {};
+  if (!is_restricted_by_sticky_bit(caller, directory)) co_return {};
   const EntryName entry{parent.file_id, name};
   HLFS_CO_TRY_ASSIGN(const Attributes file, co_await mount_.client.lookup(entry));
   if (!may_remove_from_sticky_directory(caller, file)) co_return make_error(ErrorCode::kNotPermitted);

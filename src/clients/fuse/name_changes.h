@@ -34,8 +34,7 @@ class NameChanges {
   };
 
   Operand find_operand(const ThreadState& thread, NodeId parent_id, const std::string& name);
-  Task<> correct_link_count(NodeId node_id, FileId predicted_id, const Attributes& unlinked_file);
-  Task<Status> authorize_link(const Caller& caller, const Node& source, const ResolvedFile& resolved);
+  Task<Status> authorize_link(const Caller& caller, const Node& source);
   Task<Result<Attributes>> link_current_file(const Caller& caller, const EntryName& source, const EntryName& target);
   Task<Status> remove_entry(Caller caller, NodeId parent_id, std::string name, bool is_directory);
   Task<Status> rename_entry(const Caller& caller, const Node& parent, const std::string& name, const Node& new_parent,

@@ -1,8 +1,5 @@
 #include "fuse/name_lookup.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -12,16 +9,6 @@ namespace hlfs {
 namespace {
 
 constexpr int kPrefetchingLookupsPerRead = 16;
-
-// Returns the permissions that `call` needs to the FIFO or socket at the end of its path, as far as they are known.
-int get_special_access_mask(const SystemCall& call) {
-  if (call.is_connection()) return W_OK;
-  const int flags = call.get_open_flags().value_or(O_PATH);
-  // These calls succeed, or fail with another error, before the permission matters.
-  if ((flags & (O_PATH | O_DIRECTORY)) != 0 || (flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL)) return F_OK;
-  if ((flags & O_ACCMODE) == O_WRONLY) return W_OK;
-  return (flags & O_ACCMODE) == O_RDONLY && (flags & O_TRUNC) == 0 ? R_OK : R_OK | W_OK;
-}
 
 }  // namespace
 
@@ -46,9 +33,6 @@ Task<Result<NodeEntry>> NameLookup::lookup(Caller caller, NodeId parent_id, std:
     co_return make_error(ErrorCode::kOutOfMemory);
   }
   mount_.nodes.remove_entry(parent_id, name);
-  if (has_error(entry, ErrorCode::kAccessDenied)) {
-    for (const Node* node : mount_.nodes.find_displaced_directories(parent_id, name)) mount_.paths.restore_entry(*node);
-  }
   co_return entry;
 }
 
@@ -72,13 +56,12 @@ Task<Result<NodeEntry>> NameLookup::resolve_name(const Caller& caller, Node& par
       .name = {parent.file_id, name},
       .start_time = mount_.get_time(),
       .previous = mount_.threads.get_recent_lookups(caller.thread_id).get_previous_lookup(parent.id, name)};
-  const Node* revalidated = mount_.nodes.find_entry(parent.id, name);
-  HLFS_CO_TRY(co_await mount_.admit_request(caller, parent, revalidated == nullptr ? 0 : revalidated->id));
+  mount_.observe_request(caller, parent);
   Result<Attributes> file = co_await find_file(caller, parent, name);
-  if (file && is_predicted_file(*file)) {
-    NodeEntry entry = mount_.add_entry(caller, parent, name, std::move(*file));
-    mount_.kernel_cache.invalidate_attributes(entry.node_id);
-    co_return entry;
+  if (file) {
+    Node* node = is_directory(*file) ? mount_.nodes.find_directory(parent.id, name, get_file_id(*file))
+                                     : mount_.nodes.find_file(get_file_id(*file));
+    if (node != nullptr) co_await mount_.store_permissions(caller, *node, *file);
   }
   if (file && is_regular_file(*file)) co_await mount_.sizes.prepare_lookup(caller.thread_id, get_file_id(*file));
   HLFS_CO_TRY_ASSIGN(const NodeVisibility visibility, co_await select_visibility(caller, std::move(target), file));
@@ -100,34 +83,21 @@ Task<Result<NodeEntry>> NameLookup::resolve_name(const Caller& caller, Node& par
 
 Task<Result<Attributes>> NameLookup::find_file(const Caller& caller, const Node& parent, const std::string& name) {
   const LookupOptions options{.expects_create = parent.expects_create, .expects_read = prefetching_lookup_count_ > 0};
-  return mount_.leased_paths.lookup(caller, parent, {parent.file_id, name}, options);
+  return mount_.leased_paths.lookup(caller.thread_id, parent, {parent.file_id, name}, options);
 }
 
 void NameLookup::record_result(const Caller& caller, const Node& parent, const std::string& name,
                                const NodeEntry* entry) {
   mount_.threads.get_recent_lookups(caller.thread_id).record_lookup(parent.id, name, entry ? entry->node_id : 0);
-  ThreadState& thread = mount_.threads.get_state(caller.thread_id);
-  if (entry == nullptr) {
-    // The other state stays, because this may be the target of a link or rename.
-    thread.parent_link_directory_id = 0;
-    return;
-  }
-  mount_.nodes.get_node(entry->node_id).may_be_held_without_handle |=
-      mount_.leased_paths.may_hold_without_handle(caller.thread_id);
+  if (entry == nullptr || is_directory(entry->attributes)) return;
   const Attributes& file = entry->attributes;
-  if (is_directory(file)) {
-    thread.resolved_directory = {get_file_id(file), file.mode(), file.user_id(), file.group_id()};
-    return;
-  }
   if (prefetching_lookup_count_ > 0) --prefetching_lookup_count_;
   if (caller.thread_id == 0) {
     mount_.threads.record_anonymous_lookup(get_file_id(file), {parent.file_id, name}, mount_.get_time());
   }
-  if (!is_symlink(file)) {
-    thread.previous_file = std::exchange(thread.resolved_file, {entry->node_id, {parent.file_id, name}, file});
-  } else if (may_leave_start_directory(file.symlink_target())) {
-    thread.parent_link_directory_id = parent.id;
-  }
+  if (is_symlink(file)) return;
+  ThreadState& thread = mount_.threads.get_state(caller.thread_id);
+  thread.previous_file = std::exchange(thread.resolved_file, {entry->node_id, {parent.file_id, name}});
 }
 
 Task<Result<NodeVisibility>> NameLookup::select_visibility(const Caller& caller, TargetLookup lookup,
@@ -135,10 +105,6 @@ Task<Result<NodeVisibility>> NameLookup::select_visibility(const Caller& caller,
   if (!file) {
     if (!has_error(file, ErrorCode::kNotFound)) co_return NodeVisibility::kPublic;
     co_return co_await ancestor_check_.check_lookup(std::move(lookup));
-  }
-  if (!is_regular_file(*file) && !is_directory(*file) && !is_symlink(*file)) {
-    const Result<NodeVisibility> visibility = co_await authorize_special_file(caller, lookup.name.directory_id, *file);
-    if (!visibility || *visibility == NodeVisibility::kPrivate) co_return visibility;
   }
   if (is_directory(*file)) {
     lookup.directory_id = get_file_id(*file);
@@ -155,34 +121,6 @@ Task<Result<NodeVisibility>> NameLookup::select_visibility(const Caller& caller,
   }
   if (!is_directory(*file) && !ancestor_check_.follows_other_directory(lookup)) co_return NodeVisibility::kPublic;
   co_return co_await ancestor_check_.check_lookup(std::move(lookup));
-}
-
-// The kernel opens FIFOs and connects to sockets without a request, so only the lookup can check them. A descriptor can
-// be reopened with any access mode, so the public node is only for a caller that has every permission or can grant it.
-// A private node reaches no process.
-Task<Result<NodeVisibility>> NameLookup::authorize_special_file(const Caller& caller, FileId directory_id,
-                                                                const Attributes& file) {
-  const bool is_fifo = file.type() == proto::FILE_TYPE_FIFO;
-  bool is_protected = false;
-  if (is_fifo) {
-    HLFS_CO_TRY_ASSIGN(is_protected, co_await mount_.is_protected(caller, directory_id, file.user_id(), "fifos"));
-  }
-  const bool has_full_access =
-      check_access(caller, file, file.type() == proto::FILE_TYPE_SOCKET ? W_OK : R_OK | W_OK).has_value();
-  if (has_full_access && !is_protected) co_return NodeVisibility::kPublic;
-
-  if (is_protected && co_await mount_.processes.is_opening_or_creating(caller.thread_id)) {
-    co_return make_error(ErrorCode::kAccessDenied);
-  }
-  if (has_full_access) co_return NodeVisibility::kPublic;
-  const SystemCall call = co_await mount_.processes.read_call(caller.thread_id);
-  HLFS_CO_TRY(check_access(caller, file, get_special_access_mask(call)));
-  if (is_fifo) {
-    if (caller.may_act_as_owner(file) && !call.has_hidden_open_flags()) co_return NodeVisibility::kPublic;
-    const bool may_open = call.is_unknown() || call.get_open_flags() || call.has_hidden_open_flags();
-    if (may_open) co_return make_error(ErrorCode::kAccessDenied);
-  }
-  co_return NodeVisibility::kPrivate;
 }
 
 // vfs_rename succeeds without a request if both names have resolved to one inode. That is wrong if the file never had

@@ -25,8 +25,6 @@ class NameLookup {
   Task<Result<Attributes>> find_file(const Caller& caller, const Node& parent, const std::string& name);
   Task<Result<NodeVisibility>> select_visibility(const Caller& caller, TargetLookup lookup,
                                                  const Result<Attributes>& file);
-  Task<Result<NodeVisibility>> authorize_special_file(const Caller& caller, FileId directory_id,
-                                                      const Attributes& file);
   Task<bool> is_renamed_source(const TargetLookup& lookup, const Attributes& file);
   Node* find_own_private_node(const Caller& caller, const Node& parent, const std::string& name);
   void record_result(const Caller& caller, const Node& parent, const std::string& name, const NodeEntry* entry);

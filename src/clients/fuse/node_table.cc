@@ -4,7 +4,7 @@
 
 namespace hlfs {
 
-NodeTable::NodeTable() {
+NodeTable::NodeTable(uint64_t id_offset) : next_id_(kRootNodeId + 1 + id_offset) {
   nodes_[kRootNodeId] =
       std::make_unique<Node>(Node{.id = kRootNodeId, .file_id = kRootId, .type = proto::FILE_TYPE_DIRECTORY});
 }
@@ -101,7 +101,7 @@ Node& NodeTable::add_lookup(const Node& parent, const std::string& name, const A
   }
   if (node == nullptr) node = &create_node(file, visibility);
   ++node->lookup_count;
-  node->user_id = file.user_id();
+  node->permissions.record_reply(file);
   if (node->parent_id != parent.id || node->name.name != name) set_name(*node, parent, name);
   // A revalidation that returns another node only drops the entry, and the kernel looks up the name again.
   if (node->is_private && find_entry(parent.id, name) != nullptr) {

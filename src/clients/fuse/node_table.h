@@ -14,6 +14,7 @@
 
 #include "client/types.h"
 #include "fuse/node_content_state.h"
+#include "fuse/reported_permissions.h"
 
 namespace hlfs {
 
@@ -55,24 +56,21 @@ struct Node {
   proto::FileType type = proto::FILE_TYPE_REGULAR;
   std::string symlink_target;
   bool is_private = false;
-  bool may_be_held_without_handle = false;  // By O_PATH or a mount.
   uint64_t lookup_count = 0;
   KernelEntry::List<&KernelEntry::node_hook> entries;
 
   // As of the latest lookup or rename.
   NodeId parent_id = 0;  // 0 for the root.
   EntryName name;
-  uint32_t user_id = 0;
-  int64_t change_time = 0;  // The highest one in a reply with an entry.
+  int64_t change_time = 0;  // The highest one in a reply with an entry or with changed permissions.
 
+  ReportedPermissions permissions;
   NodeContentState content;
   uint32_t kernel_link_count = 1;                // Belongs to LinkCounts.
   std::array<uint32_t, 3> reference_expiries{};  // Belongs to NodeReferences.
-  Instant changed_at = Instant::min();           // When the latest successful SETATTR began.
 
   // Directories only.
-  Instant reparented_at = Instant::min();  // Requests up to this time may have passed an outdated "..".
-  bool is_being_changed = false;           // A rename or rmdir through this mount is in progress.
+  bool is_being_changed = false;  // A rename or rmdir through this mount is in progress.
   bool is_deleted = false;
   bool expects_create = false;  // This mount has created the directory or an entry in it.
 };
@@ -80,7 +78,7 @@ struct Node {
 // A reference to a node stays valid until the kernel forgets it, which it does not do during a request for that node.
 class NodeTable {
  public:
-  NodeTable();
+  explicit NodeTable(uint64_t id_offset = 0);
 
   Node& get_node(NodeId id);
   Node* find_node(NodeId id);
@@ -128,7 +126,7 @@ class NodeTable {
   void add_entry(Node& node);
   void remove_from_index(const Node& node);
 
-  NodeId next_id_ = kRootNodeId + 1;
+  NodeId next_id_;
   boost::unordered_flat_map<NodeId, std::unique_ptr<Node>> nodes_;
   boost::unordered_flat_map<FileId, Node*> public_files_;
   std::map<std::pair<EntryKey, FileId>, Node*> public_directories_;

@@ -15,6 +15,12 @@ constexpr int kExecuteFlag = 040;
 // The kernel cannot lower its size while an extending write waits for the page of a READ.
 constexpr uint64_t kMaximumFailedLoweringCount = 20;
 
+proto::PrivilegeRemoval set_writer(const Caller& caller, OpenFile& file) {
+  const proto::PrivilegeRemoval removal = get_removal_for_write(caller, file.get_cached_attributes());
+  file.set_privilege_removal(removal);
+  return removal;
+}
+
 bool is_for_writing(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
 // The kernel drops the pages after it has received the reply to the open. Until then, another open must drop them too.
@@ -114,7 +120,7 @@ Task<Result<BufferList>> OpenFileTable::read_content(FileHandle& handle, uint64_
 Task<Status> OpenFileTable::write(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags,
                                   TransferMode mode) {
   OpenFile& file = *handle.file;
-  HLFS_CO_TRY(co_await remove_privileges(caller, file));
+  set_writer(caller, file);
   const bool is_append = (flags & O_APPEND) != 0;
   const uint64_t end_offset = offset + data.size();
   if (mode == TransferMode::kPageCache) {
@@ -136,13 +142,14 @@ Task<Status> OpenFileTable::allocate(Caller caller, FileHandle& handle, int mode
   if (operation != 0 && operation != FALLOC_FL_PUNCH_HOLE && operation != FALLOC_FL_ZERO_RANGE) {
     co_return make_error(ErrorCode::kNotSupported);
   }
-  HLFS_CO_TRY(co_await remove_privileges(caller, *handle.file));
+  const proto::PrivilegeRemoval removal = set_writer(caller, *handle.file);
   if (operation != 0) {
     HLFS_CO_TRY(co_await handle.get_page_cache().change_directly({offset, offset + length},
                                                                  handle.file->punch_hole(offset, length)));
   }
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0) {
-    HLFS_CO_TRY(co_await client_.set_attributes(handle.file->get_file_id(), {.minimum_size = offset + length}));
+    HLFS_CO_TRY(co_await client_.set_attributes(handle.file->get_file_id(),
+                                                {.minimum_size = offset + length, .privilege_removal = removal}));
     co_await handle.open_node.size_updater.prepare_extension(caller.thread_id, {offset + length, offset + length});
   }
   co_return {};
@@ -151,15 +158,8 @@ Task<Status> OpenFileTable::allocate(Caller caller, FileHandle& handle, int mode
 Task<Status> OpenFileTable::prepare_existing_file(const Caller& caller, OpenFile& file, int flags) {
   HLFS_CO_TRY(hlfs::check_access(caller, file.get_cached_attributes(), get_access_mask(flags)));
   if ((flags & O_TRUNC) == 0) co_return {};
-  HLFS_CO_TRY(co_await remove_privileges(caller, file));
+  set_writer(caller, file);
   co_return co_await file.truncate(0);
-}
-
-Task<Status> OpenFileTable::remove_privileges(const Caller& caller, OpenFile& file) {
-  const Attributes attributes = file.get_cached_attributes();
-  const uint32_t mode = get_mode_after_write(caller, attributes);
-  if (mode != attributes.mode()) HLFS_CO_TRY(co_await client_.set_attributes(file.get_file_id(), {.mode = mode}));
-  co_return {};
 }
 
 // A read past the page cache pins its buffer. If that is a mapping of another file, whose pages are dropped meanwhile,

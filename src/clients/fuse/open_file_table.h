@@ -67,7 +67,6 @@ class OpenFileTable : private FileObserver {
   FileHandle* add_handle(Node& node, std::unique_ptr<OpenFile> file, int flags);
   void remove_handle(FileHandle& handle);
   Task<Result<BufferList>> read_content(FileHandle& handle, uint64_t offset, size_t length);
-  Task<Status> remove_privileges(const Caller& caller, OpenFile& file);
   bool should_bypass_page_cache(int flags) const;
   bool is_size_recent(const FileHandle& handle) { return get_time() < handle.validated_at + kSizeTimeout; }
   Instant get_time() { return client_.get_runtime().get_time(); }

@@ -11,23 +11,9 @@ namespace hlfs {
 
 Task<Result<FileHandle*>> OpenOperations::open_file(Caller caller, NodeId node_id, int flags) {
   Node& node = mount_.nodes.get_node(node_id);
-  HLFS_CO_TRY(co_await mount_.admit_request(caller, node));
-  const ResolvedFile resolved = mount_.threads.take_state(caller.thread_id, node.file_id).resolved_file;
-  if (node.is_private) {
-    // It would have a second page cache. After ESTALE the kernel resolves the path again, and gets the public node.
-    count_event<"fuse.private_open_refused">();
-    mount_.threads.remove_anonymous_lookups(node.file_id);
-    mount_.refused_calls.remove_refusals(caller.thread_id);
-    co_return make_error(ErrorCode::kUnexpectedFile);
-  }
-  if (resolved.node_id == node_id) {
-    HLFS_CO_TRY_ASSIGN(const bool is_protected,
-                       co_await mount_.is_protected(caller, resolved.name.directory_id, node.user_id, "regular"));
-    // The kernel removes O_CREAT from `flags`.
-    if (is_protected && co_await mount_.processes.is_opening_or_creating(caller.thread_id)) {
-      co_return make_error(ErrorCode::kAccessDenied);
-    }
-  }
+  mount_.observe_request(caller, node);
+  mount_.threads.take_state(caller.thread_id, node.file_id);
+  if (node.is_private) co_return mount_.refuse_private_node(caller, node);  // It would have a second page cache.
   const bool expects_read = (flags & O_ACCMODE) != O_WRONLY && (flags & O_TRUNC) == 0;
   if (expects_read) name_lookup_.expect_reads();
   std::unique_ptr<OpenFile> file;
@@ -37,6 +23,7 @@ Task<Result<FileHandle*>> OpenOperations::open_file(Caller caller, NodeId node_i
   } else {
     HLFS_CO_TRY_ASSIGN(file, co_await mount_.client.open_file(node.file_id, expects_read));
   }
+  caller = node.permissions.select_checks(caller, file->get_cached_attributes());
   HLFS_CO_TRY(co_await open_files_.prepare_existing_file(caller, *file, flags));
   co_return co_await open_files_.open_handle(node, std::move(file), flags, caller.thread_id);
 }
@@ -75,9 +62,11 @@ Task<Result<std::unique_ptr<OpenFile>>> OpenOperations::open_unchecked_file(cons
       (caller.thread_id == 0 && !check_access(unchecked_caller, file, get_access_mask(flags)))) {
     co_return make_error(ErrorCode::kUnexpectedFile);
   }
-  HLFS_CO_TRY_ASSIGN(const bool is_protected,
-                     co_await mount_.is_protected(unchecked_caller, parent.file_id, file.user_id(), "regular"));
-  if (is_protected) co_return make_error(ErrorCode::kAccessDenied);
+  HLFS_CO_TRY_ASSIGN(const Attributes directory, co_await mount_.get_parent_attributes(caller, parent.file_id));
+  if (caller.user_id != file.user_id() &&
+      is_protected_by_directory(directory, file.user_id(), mount_.processes.read_protection_level("regular"))) {
+    co_return make_error(ErrorCode::kAccessDenied);
+  }
   HLFS_CO_TRY_ASSIGN(std::unique_ptr<OpenFile> opened, mount_.client.open_file(file));
   HLFS_CO_TRY(co_await open_files_.prepare_existing_file(unchecked_caller, *opened, flags));
   co_return opened;
@@ -85,9 +74,11 @@ Task<Result<std::unique_ptr<OpenFile>>> OpenOperations::open_unchecked_file(cons
 
 Task<Result<DirectoryStream*>> OpenOperations::open_directory(Caller caller, NodeId node_id) {
   Node& node = mount_.nodes.get_node(node_id);
-  HLFS_CO_TRY(co_await mount_.admit_file_request(caller, node));
+  mount_.observe_request(caller, node);
   mount_.threads.take_state(caller.thread_id);
-  HLFS_CO_TRY(co_await mount_.authorize_directory(caller, node, R_OK));
+  if (node.permissions.has_changed() && !mount_.kernel_cache.is_own_thread(caller.thread_id)) {
+    HLFS_CO_TRY(co_await mount_.authorize_directory(caller, node, R_OK));
+  }
   mount_.references.observe_open(node_id);
   auto stream = std::make_unique<DirectoryStream>(mount_.client, node.file_id);
   DirectoryStream* result = stream.get();

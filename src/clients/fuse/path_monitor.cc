@@ -16,11 +16,9 @@ constexpr int kAgePerPollInterval = 8;
 constexpr Duration kMinimumPollInterval = 200us;
 constexpr Duration kMaximumPollInterval = 1s;
 constexpr Duration kRetryInterval = 1ms;
-// For the requests that the kernel had queued before it moved the entry. The loop reads them between two timers.
-constexpr int kDrainTimerCount = 3;
-constexpr Duration kDrainInterval = 1ms;
 // The request itself may hold a lock that the repair waits for.
 constexpr Duration kAttemptTimeout = 250ms;
+constexpr Duration kParentTimeout = 1s;
 // A directory's rename through this mount may itself wait for the other mount's repair, and block this one's.
 constexpr Duration kMutualWaitTimeout = 20ms;
 // Afterwards no request waits for the repair.
@@ -71,7 +69,7 @@ void PathMonitor::start_check(const Node& node) {
   if (node.is_being_changed && references_.get_level(node) < ReferenceLevel::kHeld) return;
   if (checks_.contains(node.id) || is_confirmed(node)) return;
   const auto check = checks_[node.id] = std::make_shared<Check>();
-  update_indexes(node, *check);
+  resume_if_held(node, *check);
   tasks_.spawn(run_check(node.id, check));
 }
 
@@ -80,13 +78,10 @@ std::shared_ptr<PathMonitor::Check> PathMonitor::find_check(NodeId node_id) cons
   return position == checks_.end() ? nullptr : position->second;
 }
 
-void PathMonitor::update_indexes(const Node& node, Check& check) {
-  for (const Node* ancestor : nodes_.get_path_to_root(node.parent_id)) {
-    if (check.ancestor_ids.insert(ancestor->id).second) ++check_counts_by_ancestor_[ancestor->id];
-  }
-  if (references_.get_level(node) >= ReferenceLevel::kHeld && !std::exchange(check.is_held, true)) {
-    ++held_check_count_;
-    if (std::exchange(check.is_deferred, false)) check.detected_at = get_time();
+void PathMonitor::resume_if_held(const Node& node, Check& check) {
+  if (references_.get_level(node) >= ReferenceLevel::kHeld && !std::exchange(check.is_held, true) &&
+      std::exchange(check.is_deferred, false)) {
+    check.detected_at = get_time();
   }
 }
 
@@ -104,7 +99,7 @@ Task<> PathMonitor::run_check(NodeId node_id, std::shared_ptr<Check> check) {
   while (!co_await detect_move(node_id, *check) || !co_await attempt_repair(node_id, *check)) {
     const Node* node = nodes_.find_node(node_id);
     if (node == nullptr || is_confirmed(*node) || references_.get_level(*node) == ReferenceLevel::kNone) break;
-    update_indexes(*node, *check);
+    resume_if_held(*node, *check);
     const Duration interval = std::min((get_time() - start_time) / kAgePerPollInterval,
                                        is_repair_expected(*check) ? kRetryInterval : kMaximumPollInterval);
     co_await wait_with_timeout(runtime_, check->poll_requested, kMinimumPollInterval + interval);
@@ -117,14 +112,9 @@ Task<> PathMonitor::run_check(NodeId node_id, std::shared_ptr<Check> check) {
 }
 
 void PathMonitor::finish_check(NodeId node_id, Check& check) {
-  for (const NodeId ancestor_id : check.ancestor_ids) {
-    if (--check_counts_by_ancestor_.at(ancestor_id) == 0) check_counts_by_ancestor_.erase(ancestor_id);
-  }
-  if (check.is_held) --held_check_count_;
   checks_.erase(node_id);
   check.is_finished = true;
   if (Node* node = nodes_.find_node(node_id)) {
-    if (check.has_other_parent) node->reparented_at = get_time();
     // The directory may have been moved again.
     if (references_.get_level(*node) != ReferenceLevel::kNone) start_check(*node);
   }
@@ -141,21 +131,14 @@ Task<bool> PathMonitor::detect_move(NodeId node_id, Check& check) {
   node->is_deleted |= has_error(name, ErrorCode::kFileDeleted);
   if (!name || *name == former_name) co_return false;
   if (!check.detected_at) check.detected_at = get_time();
-  check.has_other_parent |= name->directory_id != former_name.directory_id;
   co_return true;
 }
 
 Task<bool> PathMonitor::attempt_repair(NodeId node_id, Check& check) {
   const RepairResult result = co_await repair_.move_entry(node_id);
   check.is_deferred = result == RepairResult::kDeferred;
-  if (result != RepairResult::kMoved) {
-    check.attempt_finished.notify_all();
-    co_return false;
-  }
-  for (int count = 0; check.has_other_parent && count < kDrainTimerCount; ++count) {
-    co_await sleep_for(runtime_, kDrainInterval);
-  }
-  co_return true;
+  if (result != RepairResult::kMoved) check.attempt_finished.notify_all();
+  co_return result == RepairResult::kMoved;
 }
 
 bool PathMonitor::is_repair_expected(const Check& check) {
@@ -167,7 +150,7 @@ Task<> PathMonitor::wait_for_change(FileId directory_id) {
   std::vector<std::shared_ptr<Check>> checks;
   for (const Node* node : references_.list_directories(directory_id)) {
     if (auto check = find_check(node->id)) {
-      update_indexes(*node, *check);
+      resume_if_held(*node, *check);
       checks.push_back(std::move(check));
     }
   }
@@ -192,17 +175,6 @@ void PathMonitor::check_expired_leases() {
   if (get_time() >= confirmed_until_) start_checks();
 }
 
-bool PathMonitor::has_check_below(const Node& node) {
-  check_expired_leases();
-  return check_counts_by_ancestor_.contains(node.id);
-}
-
-bool PathMonitor::is_path_confirmed(NodeId directory_id, Instant time) {
-  return std::ranges::none_of(nodes_.get_path_to_root(directory_id), [&](const Node* node) {
-    return checks_.contains(node->id) || node->reparented_at >= time;
-  });
-}
-
 Task<> PathMonitor::wait_for_repairs(NodeId directory_id) {
   check_expired_leases();
   for (bool has_finished_repair = !checks_.empty(); std::exchange(has_finished_repair, false);) {
@@ -211,11 +183,11 @@ Task<> PathMonitor::wait_for_repairs(NodeId directory_id) {
       const std::shared_ptr<Check> check = find_check(node->id);
       if (!check) continue;
       references_.mark_node(*node, ReferenceLevel::kHeld);
-      update_indexes(*node, *check);
+      resume_if_held(*node, *check);
       checks.emplace_back(node->id, check);
     }
     for (const auto& [node_id, check] : checks) {
-      if (!check->has_other_parent) co_await detect_move(node_id, *check);
+      if (!check->detected_at) co_await detect_move(node_id, *check);
       if (check->detected_at) check->poll_requested.notify_all();
       if (!is_repair_expected(*check)) continue;
       if (!check->is_finished) co_await wait_with_timeout(runtime_, check->attempt_finished, kAttemptTimeout);
@@ -224,12 +196,31 @@ Task<> PathMonitor::wait_for_repairs(NodeId directory_id) {
   }
 }
 
-bool PathMonitor::has_outdated_exit(NodeId directory_id, NodeId destination_id, Instant time) {
-  return std::ranges::any_of(nodes_.get_path_to_root(directory_id), [&](const Node* node) {
-    const std::shared_ptr<Check> check = find_check(node->id);
-    return (node->reparented_at >= time || (check && check->has_other_parent)) &&
-           !nodes_.is_within(destination_id, node->id);
-  });
+Task<> PathMonitor::enter_directory(Node& directory) {
+  references_.mark_node(directory, ReferenceLevel::kWorkingDirectory);
+  return wait_for_repairs(directory.id);
+}
+
+Task<Status> PathMonitor::confirm_parent(Node& directory, const Attributes& attributes) {
+  FileId parent_id{attributes.parent_id()};
+  const Instant deadline = get_time() + kParentTimeout;
+  while (directory.id != kRootNodeId && parent_id != 0 && parent_id != directory.name.directory_id) {
+    const std::shared_ptr<Check> check = find_check(directory.id);
+    if (get_time() >= deadline || (check && check->is_held && check->detected_at && !is_repair_expected(*check))) {
+      count_event<"fuse.outdated_parent_refused">();
+      co_return make_error(ErrorCode::kUnexpectedFile);
+    }
+    if (is_confirmed(directory)) client_.expire_leases();  // The clocks have been stopped.
+    mark_held(directory);
+    start_check(directory);
+    co_await wait_for_repairs(directory.id);
+    if (parent_id == directory.name.directory_id) break;
+    const Result<EntryName> name = co_await client_.get_directory_name(directory.file_id);
+    if (has_error(name, ErrorCode::kFileDeleted)) co_return make_error(ErrorCode::kNotFound);
+    if (!name) co_return Failure(name.error());
+    parent_id = name->directory_id;
+  }
+  co_return {};
 }
 
 }  // namespace hlfs

@@ -3,12 +3,10 @@
 // journal/fuse-paths.md.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 
 #include "fuse/node_references.h"
 #include "fuse/path_repair.h"
@@ -26,26 +24,19 @@ class PathMonitor {
   Task<> wait_for_change(FileId directory_id);
   // For the duration of a rename or removal of `node`, which may be null, through this mount.
   ScopeGuard register_change(Node* node);
-  // The kernel drops an entry after any failed revalidation, and getcwd then fails. Undoes that for a held directory.
-  void restore_entry(const Node& node);
 
-  // Whether ".." may have led to `node` from a directory that is being checked.
-  bool has_check_below(const Node& node);
-  bool has_check_of_held_directory() const { return held_check_count_ != 0; }
-  // Whether the parent of the directory, and of each ancestor, has been right since `time`.
-  bool is_path_confirmed(NodeId directory_id, Instant time);
-  // For a directory that the caller holds. Waits until each check on its path has a result and has attempted the
-  // repair.
-  Task<> wait_for_repairs(NodeId directory_id);
-  // Whether ".." may have led from `directory_id` to `destination_id` through a parent that was outdated at `time`.
-  bool has_outdated_exit(NodeId directory_id, NodeId destination_id, Instant time);
+  // For a request after which a process may hold the directory without being visible to the scans.
+  void mark_held(Node& directory) { references_.mark_node(directory, ReferenceLevel::kHeld); }
+  // For chdir. Waits for the repairs of the directory's path.
+  Task<> enter_directory(Node& directory);
+  // Before the kernel follows ".." from `directory`, whose current attributes are given. Waits until its entry has the
+  // right parent, or fails with ESTALE.
+  Task<Status> confirm_parent(Node& directory, const Attributes& attributes);
 
  private:
   // Of a node whose name no lease confirms.
   struct Check {
-    std::set<NodeId> ancestor_ids;       // At any time since the check began.
     std::optional<Instant> detected_at;  // When the node was found to be outdated.
-    bool has_other_parent = false;
     bool is_held = false;
     bool is_deferred = false;  // The result of the latest attempt was RepairResult::kDeferred.
     bool is_finished = false;
@@ -56,7 +47,12 @@ class PathMonitor {
   void check_expired_leases();
   void start_check(const Node& node);
   std::shared_ptr<Check> find_check(NodeId node_id) const;
-  void update_indexes(const Node& node, Check& check);
+  // The kernel drops an entry after any failed revalidation, and getcwd then fails. Undoes that for a held directory.
+  void restore_entry(const Node& node);
+  // For a directory that the caller holds. Waits until each check on its path has a result and has attempted the
+  // repair.
+  Task<> wait_for_repairs(NodeId directory_id);
+  void resume_if_held(const Node& node, Check& check);
   Task<> run_check(NodeId node_id, std::shared_ptr<Check> check);
   void finish_check(NodeId node_id, Check& check);
   // Asks the directory's home, and returns whether the node is outdated.
@@ -74,8 +70,6 @@ class PathMonitor {
   NodeReferences& references_;
   PathRepair& repair_;
   std::map<NodeId, std::shared_ptr<Check>> checks_;
-  boost::unordered_flat_map<NodeId, size_t> check_counts_by_ancestor_;
-  size_t held_check_count_ = 0;
   size_t own_change_count_ = 0;
   Instant confirmed_until_ = Instant::max();  // The earliest expiry of a lease that start_checks has relied on.
   TaskScope tasks_;

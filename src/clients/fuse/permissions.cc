@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 namespace hlfs {
 namespace {
 
@@ -35,6 +37,11 @@ uint32_t restrict_setgid_bit(const Caller& caller, const Attributes& file, uint3
 uint32_t remove_privilege_bits(const Caller& caller, const Attributes& file) {
   if (is_setgid_executable(file.mode())) return file.mode() & ~(S_ISUID | S_ISGID);
   return restrict_setgid_bit(caller, file, file.group_id(), file.mode() & ~S_ISUID);
+}
+
+proto::PrivilegeRemoval get_removal(const Caller& caller, const Attributes& file) {
+  const bool keeps_setgid = caller.group_id == file.group_id() || (remove_privilege_bits(caller, file) & S_ISGID) != 0;
+  return keeps_setgid ? proto::PRIVILEGE_REMOVAL_EXECUTABLE : proto::PRIVILEGE_REMOVAL_ALL;
 }
 
 bool may_change_ownership(const Caller& caller, const Attributes& file, const AttributeChanges& changes) {
@@ -92,18 +99,24 @@ void assign_ownership(const Caller& caller, const Attributes& directory, NewFile
   }
 }
 
-uint32_t get_mode_after_write(const Caller& caller, const Attributes& file) {
-  const uint32_t mode = remove_privilege_bits(caller, file);
-  return mode == file.mode() || caller.has_capability(CAP_FSETID) ? file.mode() : mode;
+proto::PrivilegeRemoval get_removal_for_write(const Caller& caller, const Attributes& file) {
+  if (caller.has_fsetid ? *caller.has_fsetid : caller.has_capability(CAP_FSETID)) return proto::PRIVILEGE_REMOVAL_NONE;
+  return get_removal(caller, file);
+}
+
+Result<proto::PrivilegeRemoval> get_removal_for_chown(const Caller& caller, const Attributes& file) {
+  if (!is_directory(file) && remove_privilege_bits(caller, file) != file.mode() && !caller.may_act_as_owner(file)) {
+    return make_error(ErrorCode::kNotPermitted);
+  }
+  return get_removal(caller, file);
 }
 
 Status authorize_changes(const Caller& caller, const Attributes& file, bool is_open_for_writing,
                          AttributeChanges& changes) {
   const bool changes_ownership = changes.user_id || changes.group_id;
-  const auto change_mode = [&](uint32_t mode) {
-    if (!changes.mode && mode != file.mode()) changes.mode = mode;
-  };
-  if (changes_ownership && !is_directory(file)) change_mode(remove_privilege_bits(caller, file));
+  if (changes_ownership) {
+    HLFS_TRY_ASSIGN(changes.privilege_removal, get_removal_for_chown(caller, file));
+  }
   if (!caller.is_checked_by_kernel) {
     if (changes_ownership && !may_change_ownership(caller, file, changes)) return make_error(ErrorCode::kNotPermitted);
     if (changes.mode) {
@@ -113,7 +126,8 @@ Status authorize_changes(const Caller& caller, const Attributes& file, bool is_o
     if (changes.size && !is_open_for_writing) HLFS_TRY(check_access(caller, file, W_OK));
     HLFS_TRY(check_time_changes(caller, file, changes));
   }
-  if (changes.size) change_mode(get_mode_after_write(caller, file));
+  if (changes.size)
+    changes.privilege_removal = std::max(changes.privilege_removal, get_removal_for_write(caller, file));
   return {};
 }
 

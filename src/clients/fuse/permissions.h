@@ -1,4 +1,4 @@
-// The kernel's permission rules, which it does not apply to a FUSE mount without default_permissions. Each function
+// The kernel's permission rules, for a file whose current mode and owner it may not have seen. Each function
 // names its counterpart in fs/namei.c or fs/attr.c.
 #pragma once
 
@@ -20,15 +20,17 @@ bool may_remove_from_sticky_directory(const Caller& caller, const Attributes& fi
 // may_linkat under fs.protected_hardlinks.
 bool may_link(const Caller& caller, const Attributes& file);
 
-// may_follow_link and may_create_in_sticky, for a file whose `owner_id` is not the caller's. `level` is the value of
-// fs.protected_symlinks, fs.protected_regular or fs.protected_fifos.
+// may_create_in_sticky, for a file whose `owner_id` is not the caller's. `level` is the value of fs.protected_regular.
 bool is_protected_by_directory(const Attributes& directory, uint32_t owner_id, int level);
 
 // inode_init_owner and mode_strip_sgid, for a new file in `directory`.
 void assign_ownership(const Caller& caller, const Attributes& directory, NewFile& file);
 
-// setattr_should_drop_suidgid. Returns the mode of `file` after the caller has changed its content.
-uint32_t get_mode_after_write(const Caller& caller, const Attributes& file);
+// setattr_should_drop_suidgid, for a change of the content. The mode of `file` may be outdated.
+proto::PrivilegeRemoval get_removal_for_write(const Caller& caller, const Attributes& file);
+
+// chown_common. Fails if that would change the mode of another user's file, which fuse_setattr leaves to the mount.
+Result<proto::PrivilegeRemoval> get_removal_for_chown(const Caller& caller, const Attributes& file);
 
 // setattr_prepare. Checks chmod, chown, truncate and utimensat, and adds their effect on the mode to `changes`.
 Status authorize_changes(const Caller& caller, const Attributes& file, bool is_open_for_writing,

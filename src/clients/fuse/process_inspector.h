@@ -35,14 +35,11 @@ class ProcessInspector {
   virtual Task<SystemCall> read_call(uint32_t thread_id) = 0;
   // Returns the paths that `call` resolves, or nothing if they cannot be read.
   virtual Task<std::optional<std::vector<std::string>>> read_paths(uint32_t thread_id, SystemCall call) = 0;
-  // Whether the thread's call is an open with O_CREAT that accepts an existing file.
-  virtual Task<bool> is_opening_or_creating(uint32_t thread_id) = 0;
-  // Resolves `path` as the thread would from `descriptor`, which may be AT_FDCWD. Returns 0 unless that needs no
-  // request, and leads to a directory of this file system on a mount that is not read-only.
-  virtual Task<NodeId> find_writable_directory(uint32_t thread_id, int descriptor, std::string path) = 0;
+  // Returns the directory at which the thread's absolute `path` enters this file system, if a component follows and
+  // the kernel's cached entries lead there. Returns 0 otherwise.
+  virtual Task<NodeId> find_first_directory(uint32_t thread_id, std::string path) = 0;
   // Returns the directories at which the relative paths of `call` start.
   virtual std::vector<NodeReference> find_start_directories(uint32_t thread_id, const SystemCall& call) = 0;
-  virtual Task<std::vector<NodeReference>> list_thread_references(uint32_t thread_id) = 0;
   virtual Task<std::vector<NodeReference>> list_all_references() = 0;
   // Returns the names from the root to each file on which any mount namespace has a mount.
   virtual Task<std::vector<std::vector<std::string>>> list_mount_points() = 0;

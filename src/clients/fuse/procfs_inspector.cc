@@ -89,21 +89,10 @@ Task<std::optional<std::vector<std::string>>> ProcfsInspector::read_paths(uint32
   return executor_.run([thread_id, call] { return read_path_arguments(thread_id, call); });
 }
 
-Task<bool> ProcfsInspector::is_opening_or_creating(uint32_t thread_id) {
-  const SystemCall call = co_await read_call(thread_id);
-  co_return co_await executor_.run([thread_id, call] { return hlfs::is_opening_or_creating(thread_id, call); });
-}
-
-Task<NodeId> ProcfsInspector::find_writable_directory(uint32_t thread_id, int descriptor, std::string path) {
-  std::string link =
-      path.starts_with('/') ? fmt::format("/proc/{}/root", thread_id) : get_directory_link(thread_id, descriptor);
-  auto function = [device = device_, link = std::move(link), path = std::move(path)] {
-    return find_writable_node_id(device, link, path);
-  };
-  if (has_refused_temporary_file_) co_return co_await executor_.run(std::move(function));
-  const NodeId node_id = co_await threads_.run(std::move(function));
-  has_refused_temporary_file_ |= node_id != 0;
-  co_return node_id;
+Task<NodeId> ProcfsInspector::find_first_directory(uint32_t thread_id, std::string path) {
+  return executor_.run([device = device_, thread_id, path = std::move(path)] {
+    return find_first_node_id(device, fmt::format("/proc/{}/root", thread_id), path);
+  });
 }
 
 std::vector<NodeReference> ProcfsInspector::find_start_directories(uint32_t thread_id, const SystemCall& call) {
@@ -115,14 +104,6 @@ std::vector<NodeReference> ProcfsInspector::find_start_directories(uint32_t thre
     if (node_id != 0) references.push_back({node_id});
   }
   return references;
-}
-
-Task<std::vector<NodeReference>> ProcfsInspector::list_thread_references(uint32_t thread_id) {
-  return threads_.run([device = device_, thread_id] {
-    std::vector<NodeReference> references;
-    add_references(device, fmt::format("/proc/{}/", thread_id), references);
-    return references;
-  });
 }
 
 Task<std::vector<NodeReference>> ProcfsInspector::list_all_references() {

@@ -20,10 +20,8 @@ class ProcfsInspector final : public ProcessInspector {
 
   Task<SystemCall> read_call(uint32_t thread_id) override;
   Task<std::optional<std::vector<std::string>>> read_paths(uint32_t thread_id, SystemCall call) override;
-  Task<bool> is_opening_or_creating(uint32_t thread_id) override;
-  Task<NodeId> find_writable_directory(uint32_t thread_id, int descriptor, std::string path) override;
+  Task<NodeId> find_first_directory(uint32_t thread_id, std::string path) override;
   std::vector<NodeReference> find_start_directories(uint32_t thread_id, const SystemCall& call) override;
-  Task<std::vector<NodeReference>> list_thread_references(uint32_t thread_id) override;
   Task<std::vector<NodeReference>> list_all_references() override;
   Task<std::vector<std::vector<std::string>>> list_mount_points() override;
   int read_protection_level(std::string_view kind) override;
@@ -33,7 +31,6 @@ class ProcfsInspector final : public ProcessInspector {
  private:
   EventLoop& loop_;
   dev_t device_ = 0;
-  bool has_refused_temporary_file_ = false;
   SystemCallReader calls_;
   HelperThreads threads_;
   InlineExecutor executor_{loop_, threads_};

@@ -27,8 +27,8 @@ enum class SignalDetection : uint8_t { kInterrupt, kPolling };
 struct RequestContext {
   Client& client;
   MountedFileSystem& file_system;
-  bool has_default_permissions = false;  // The mount option.
-  BufferList reply_content;              // Owns the bytes of the READ reply that is being sent.
+  std::optional<bool> has_fsetid;  // Of the request that is being dispatched. libfuse 3.14 drops that flag.
+  BufferList reply_content;        // Owns the bytes of the READ reply that is being sent.
   WriterTracker writers;
   // Destroying an unfinished request answers it with ENOTCONN.
   TaskScope requests;

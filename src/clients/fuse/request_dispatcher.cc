@@ -35,7 +35,9 @@ void send_attributes(fuse_req_t request, const Attributes& attributes) {
 // For replies that no program sees.
 auto make_hidden_attribute_sender(NodeId node_id) {
   return [node_id](fuse_req_t request, Attributes& attributes) {
-    attributes.set_link_count(get_file_system(request).get_state().link_counts.get_hidden_count(node_id, attributes));
+    MountState& mount = get_file_system(request).get_state();
+    mount.nodes.get_node(node_id).permissions.record_reply(attributes);
+    attributes.set_link_count(mount.link_counts.get_hidden_count(node_id, attributes));
     send_attributes(request, attributes);
   };
 }
@@ -71,7 +73,7 @@ Task<Result<std::string>> read_directory(fuse_req_t request, DirectoryStream* st
     const size_t entry_size = fuse_add_direntry(request, nullptr, 0, entry.name.c_str(), nullptr, 0);
     if (used_size + entry_size > size) return false;
     struct stat status{};
-    status.st_ino = entry.file_id;
+    status.st_ino = to_inode_number(entry.file_id);
     status.st_mode = get_type_bits(entry.type);
     buffer.resize(used_size + entry_size);
     fuse_add_direntry(request, &buffer[used_size], entry_size, entry.name.c_str(), &status, next_offset);
@@ -165,11 +167,6 @@ void add_attribute_handlers(fuse_lowlevel_ops& handlers) {
                   get_file_system(request).get_attribute_operations().set_attributes(
                       get_caller(request), node, to_attribute_changes(*status, fields), info != nullptr),
                   make_hidden_attribute_sender(node));
-  };
-  handlers.access = [](fuse_req_t request, fuse_ino_t node, int mask) {
-    start_request(request,
-                  get_file_system(request).get_attribute_operations().check_access(get_caller(request), node, mask),
-                  send_success);
   };
   handlers.readlink = [](fuse_req_t request, fuse_ino_t node) {
     start_request(request, get_file_system(request).get_attribute_operations().read_symlink(get_caller(request), node),

@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <cerrno>
 #include <climits>
-#include <cstdio>
 #include <cstring>
 #include <initializer_list>
 
@@ -88,20 +87,9 @@ std::optional<int> SystemCall::get_open_flags() const {
   return std::nullopt;
 }
 
-bool SystemCall::has_hidden_open_flags() const {
-#ifdef __x86_64__
-  // open, creat and openat of i386. The native calls with these numbers resolve no path.
-  if (is_one_of(number, {SYS_fstat, SYS_lseek, SYS_preadv})) return true;
-#endif
-  return is_one_of(number, {SYS_openat2, SYS_open_tree, SYS_io_uring_enter, SYS_io_uring_setup});
-}
+bool SystemCall::may_create_file() const { return (get_open_flags().value_or(0) & (O_CREAT | O_PATH)) == O_CREAT; }
 
 bool SystemCall::opens_file() const { return (get_open_flags().value_or(O_PATH) & O_PATH) == 0; }
-
-bool SystemCall::may_hold_without_handle() const {
-  return is_unknown() || has_hidden_open_flags() || (get_open_flags().value_or(0) & O_PATH) != 0 ||
-         is_one_of(number, {SYS_mount, SYS_move_mount});
-}
 
 bool SystemCall::is_stat() const {
 #ifdef SYS_stat
@@ -141,41 +129,6 @@ bool SystemCall::sends_request_for_directory() const {
          (get_open_flags().value_or(O_PATH) & (O_ACCMODE | O_PATH | O_CREAT | O_TRUNC)) == O_RDONLY;
 }
 
-// mkdir is missing because programs take its EEXIST for success, which a security module's denial would then hide.
-NameChangeKind SystemCall::get_name_change_kind() const {
-  switch (number) {
-#ifdef SYS_symlink
-    case SYS_unlink:
-      return NameChangeKind::kUnlink;
-    case SYS_rmdir:
-      return NameChangeKind::kDirectoryRemoval;
-    case SYS_symlink:
-      return NameChangeKind::kCreation;
-    case SYS_link:
-      return NameChangeKind::kLink;
-    case SYS_rename:
-#endif
-    case SYS_renameat:
-      return NameChangeKind::kRename;
-    case SYS_renameat2:
-      return (static_cast<uint32_t>(arguments[4]) & ~RENAME_NOREPLACE) == 0 ? NameChangeKind::kRename
-                                                                            : NameChangeKind::kNone;
-    case SYS_unlinkat:
-      return (arguments[2] & AT_REMOVEDIR) != 0 ? NameChangeKind::kDirectoryRemoval : NameChangeKind::kUnlink;
-    case SYS_symlinkat:
-      return NameChangeKind::kCreation;
-    case SYS_linkat:
-      return NameChangeKind::kLink;
-    default:
-      const bool is_exclusive = (get_open_flags().value_or(0) & (O_CREAT | O_EXCL | O_PATH)) == (O_CREAT | O_EXCL);
-      return is_exclusive ? NameChangeKind::kCreation : NameChangeKind::kNone;
-  }
-}
-
-bool SystemCall::is_connection() const {
-  return is_one_of(number, {SYS_connect, SYS_sendto, SYS_sendmsg, SYS_sendmmsg});
-}
-
 bool SystemCall::may_rename() const {
 #ifdef __x86_64__
   // Also rename, renameat and renameat2 of i386. The native calls with these numbers resolve no path.
@@ -184,18 +137,27 @@ bool SystemCall::may_rename() const {
   return is_unknown() || is_one_of(number, {SYS_renameat, SYS_renameat2});
 }
 
-bool SystemCall::is_readlink() const {
-#ifdef SYS_readlink
-  if (number == SYS_readlink) return true;
-#endif
-  return number == SYS_readlinkat;
+bool SystemCall::changes_directory() const { return is_one_of(number, {SYS_chdir, SYS_fchdir, SYS_chroot}); }
+
+bool SystemCall::may_read_times() const {
+  return is_stat() || number == SYS_statx || (!has_path_arguments() && !changes_directory());
 }
 
-bool SystemCall::checks_real_user() const {
-#ifdef SYS_access
-  if (number == SYS_access) return true;
+bool SystemCall::has_path_arguments() const {
+#ifdef SYS_chmod
+  if (is_one_of(number, {SYS_chmod, SYS_chown, SYS_lchown, SYS_readlink})) return true;
 #endif
-  return number == SYS_faccessat || (number == SYS_faccessat2 && (arguments[3] & AT_EACCESS) == 0);
+  return get_open_flags() || changes_name() || sends_request_for_directory() ||
+         is_one_of(number, {SYS_statx, SYS_openat2, SYS_fchmodat, SYS_fchownat, SYS_utimensat, SYS_readlinkat,
+                            SYS_truncate, SYS_execve, SYS_statfs}) ||
+         // On i386, the numbers of listxattr and the following calls are those of stat64 and its variants.
+         is_one_of(number, {SYS_setxattr, SYS_lsetxattr, SYS_getxattr, SYS_lgetxattr});
+}
+
+// The number of fstat is that of open on i386, whose first argument is an address.
+bool SystemCall::resolves_no_path() const {
+  return arguments[0] < kMinimumAddress &&
+         is_one_of(number, {SYS_fstat, SYS_fchdir, SYS_fgetxattr, SYS_fsetxattr, SYS_fremovexattr});
 }
 
 std::vector<int> SystemCall::get_directory_descriptors() const {
@@ -215,13 +177,6 @@ std::optional<std::vector<std::string>> read_path_arguments(uint32_t thread_id, 
     }
   }
   return paths;
-}
-
-bool is_opening_or_creating(uint32_t thread_id, const SystemCall& call) {
-  uint64_t flags = call.get_open_flags().value_or(0);
-  // The flags are the first field of struct open_how.
-  if (call.number == SYS_openat2 && !read_memory(thread_id, call.arguments[2], &flags, sizeof flags)) return false;
-  return (flags & (O_CREAT | O_EXCL | O_PATH)) == O_CREAT;
 }
 
 }  // namespace hlfs

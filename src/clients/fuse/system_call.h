@@ -9,9 +9,6 @@
 
 namespace hlfs {
 
-// The calls that send a change if their operands are as expected, and can otherwise only fail.
-enum class NameChangeKind : uint8_t { kNone, kCreation, kLink, kRename, kUnlink, kDirectoryRemoval };
-
 // The registers of a blocked thread. The default is an unknown call: the mount may lack the permission to read them.
 struct SystemCall {
   bool is_unreadable() const { return number < 0; }
@@ -19,12 +16,10 @@ struct SystemCall {
   bool is_unknown() const;
   // Returns the flags of open(2) if the call is an open that has them in a register.
   std::optional<int> get_open_flags() const;
-  // Whether the call may return a descriptor with flags that get_open_flags cannot tell.
-  bool has_hidden_open_flags() const;
+  // Whether it is an open with O_CREAT.
+  bool may_create_file() const;
   // Whether it is an open that sends OPEN for an existing file, unless it fails.
   bool opens_file() const;
-  // Whether it may leave a descriptor or a mount at the end of its path, without sending OPEN.
-  bool may_hold_without_handle() const;
   // Whether it is a stat that sends GETATTR for the file at the end of its path.
   bool is_stat() const;
   // Whether its last path is a new name. filename_create returns an error of that lookup without a repetition.
@@ -36,12 +31,13 @@ struct SystemCall {
   // Whether a request follows the lookup of a directory at the end of its path. Other calls may succeed or fail
   // in the kernel: with O_PATH, EEXIST or EISDIR.
   bool sends_request_for_directory() const;
-  NameChangeKind get_name_change_kind() const;
-  bool is_connection() const;
   bool may_rename() const;
-  bool is_readlink() const;
-  // Whether this is an access(2) for the real user, for which the kernel disables the capabilities of all but user 0.
-  bool checks_real_user() const;
+  bool changes_directory() const;
+  bool may_read_times() const;
+  // Whether read_path_arguments knows which arguments are the paths.
+  bool has_path_arguments() const;
+  // Whether it is known to use only a descriptor.
+  bool resolves_no_path() const;
   // Returns the descriptors, or AT_FDCWD, at which relative paths start.
   std::vector<int> get_directory_descriptors() const;
 
@@ -54,7 +50,5 @@ struct SystemCall {
 // Reads the paths of `call` from the thread's memory. Returns nothing if the call is unknown or that is not permitted.
 // May block on a page of the mount.
 std::optional<std::vector<std::string>> read_path_arguments(uint32_t thread_id, const SystemCall& call);
-// Whether `call` is an open with O_CREAT that accepts an existing file. May block like read_path_arguments.
-bool is_opening_or_creating(uint32_t thread_id, const SystemCall& call);
 
 }  // namespace hlfs

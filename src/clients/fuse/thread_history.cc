@@ -9,6 +9,7 @@ namespace {
 // A rename sends the lookup of its target directly after the reply for its source.
 constexpr Duration kAnonymousLookupTimeout = 1s;
 constexpr size_t kMaximumAnonymousLookupCount = 256;
+constexpr size_t kMaximumStateCount = 1 << 13;
 
 }  // namespace
 
@@ -29,10 +30,11 @@ const RecentLookups::Lookup* RecentLookups::find_lookup(NodeId parent_id, std::s
 }
 
 ThreadState& ThreadHistory::get_state(uint32_t thread_id) {
-  std::unique_ptr<ThreadState>& state = states_[thread_id % states_.size()];
-  if (!state) state = std::make_unique<ThreadState>();
-  if (state->thread_id != thread_id || thread_id == 0) *state = {.thread_id = thread_id};
-  return *state;
+  if (thread_id == 0) return states_[0] = {};
+  if (const auto found = states_.find(thread_id); found != states_.end()) return found->second;
+  auto older = older_states_.extract(thread_id);
+  if (states_.size() >= kMaximumStateCount) older_states_ = std::exchange(states_, {});
+  return older ? states_.insert(std::move(older)).position->second : states_[thread_id];
 }
 
 RecentLookups& ThreadHistory::get_recent_lookups(uint32_t thread_id) {
@@ -45,7 +47,7 @@ ThreadState ThreadHistory::take_state(uint32_t thread_id, FileId file_id) {
     const auto lookup = std::ranges::find(anonymous_lookups_, file_id, &AnonymousLookup::file_id);
     if (lookup != anonymous_lookups_.end()) anonymous_lookups_.erase(lookup);
   }
-  return std::exchange(get_state(thread_id), {.thread_id = thread_id});
+  return std::exchange(get_state(thread_id), {});
 }
 
 void ThreadHistory::record_anonymous_lookup(FileId file_id, EntryName name, Instant now) {

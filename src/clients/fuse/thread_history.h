@@ -4,14 +4,12 @@
 #include <array>
 #include <cstdint>
 #include <deque>
-#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
+#include <unordered_map>
 
 #include "fuse/node_table.h"
-#include "fuse/system_call.h"
 
 namespace hlfs {
 
@@ -37,34 +35,15 @@ class RecentLookups {
 struct ResolvedFile {
   NodeId node_id = 0;
   EntryName name;
-  Attributes attributes;
-};
-
-struct ResolvedDirectory {
-  FileId file_id;
-  uint32_t mode = 0;
-  uint32_t user_id = 0;
-  uint32_t group_id = 0;
-};
-
-// A revalidation that RequestGuard could not refuse.
-struct DeferredRefusal {
-  NodeId parent_id = 0;
-  NodeId child_id = 0;
-  SystemCall call;
 };
 
 struct ThreadState {
-  uint32_t thread_id = 0;
   RecentLookups recent_lookups;
-  ResolvedFile resolved_file;            // Of the latest lookup that found neither a directory nor a symbolic link.
-  ResolvedFile previous_file;            // Of the one before it.
-  ResolvedDirectory resolved_directory;  // Of the latest lookup that found a directory.
-  NodeId parent_link_directory_id = 0;   // Contains the latest symbolic link whose target has "..".
-  std::optional<DeferredRefusal> deferred_refusal;
+  ResolvedFile resolved_file;  // Of the latest lookup that found neither a directory nor a symbolic link.
+  ResolvedFile previous_file;  // Of the one before it.
 };
 
-// A direct-mapped table: a collision resets the state, so an empty state must always be safe.
+// A state lasts until thousands of other threads have sent requests, so an empty one must be safe.
 class ThreadHistory {
  public:
   // The reference is valid until the next suspension. The state of thread id 0 is always empty.
@@ -86,7 +65,9 @@ class ThreadHistory {
     Instant expiry;
   };
 
-  std::vector<std::unique_ptr<ThreadState>> states_{1 << 14};
+  // By thread id. A full states_ replaces older_states_.
+  std::unordered_map<uint32_t, ThreadState> states_;
+  std::unordered_map<uint32_t, ThreadState> older_states_;
   RecentLookups shared_lookups_;
   std::deque<AnonymousLookup> anonymous_lookups_;  // The latest comes first.
 };

@@ -68,9 +68,18 @@ Task<> commit_partial_removal(NamespaceShard& shard, Request& request, Inode& in
   co_await request.rows.wait_until_committed();
 }
 
+void remove_privileges(proto::PrivilegeRemoval removal, Inode& inode) {
+  if (removal == proto::PRIVILEGE_REMOVAL_NONE || inode.is_directory()) return;
+  const uint32_t mode = inode.get_attributes().mode() & ~S_ISUID;
+  const bool keeps_setgid = removal != proto::PRIVILEGE_REMOVAL_ALL && (mode & S_IXGRP) == 0;
+  inode.get_attributes().set_mode(keeps_setgid ? mode : mode & ~S_ISGID);
+}
+
 void apply_attributes(const proto::SetAttributes& message, Inode& inode) {
   proto::Attributes& attributes = inode.get_attributes();
   const Timestamp now = attributes.change_time();
+  remove_privileges(message.privilege_removal(), inode);
+  if (message.has_user_id() || message.has_group_id()) remove_privileges(proto::PRIVILEGE_REMOVAL_EXECUTABLE, inode);
   if (message.has_mode()) attributes.set_mode(message.mode() & ALLPERMS);
   if (message.has_user_id()) attributes.set_user_id(message.user_id());
   if (message.has_group_id()) attributes.set_group_id(message.group_id());
@@ -162,6 +171,7 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
     if (masked_write) record_mapped_write(request, inode.get_id(), message.offset(), message.byte_mask());
     record_content_change(shard, request, inode, get_write_time(shard, message));
     if (message.has_later_changes()) inode.record_change(shard.router.get_clock().generate_timestamp());
+    remove_privileges(message.privilege_removal(), inode);
     apply_attributes(message.later_changes(), inode);
     count_written_bytes(shard, request.rows, inode.get_id(), old_bytes, inode.get_attributes().allocated_bytes());
     commit_inode(shard, request, inode);
@@ -181,6 +191,7 @@ Task<Status> handle_punch_hole(NamespaceShard& shard, Compactor& compactor, Requ
       HLFS_CO_TRY(co_await compactor.compact_block(inode.get_id(), *block_index));
       continue;
     }
+    remove_privileges(message.privilege_removal(), inode);
     end = remove_data(shard, request.rows, inode, begin, end);
     if (end == begin) {
       record_content_change(shard, request, inode);

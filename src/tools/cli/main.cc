@@ -28,6 +28,14 @@ void reserve_descriptors() {
   close(fcntl(STDERR_FILENO, F_DUPFD, static_cast<int>(std::min(limit.rlim_cur, kReservedDescriptorCount) - 1)));
 }
 
+// Otherwise the next file or socket would get the number of a closed stream. Reading the input or writing the output
+// still fails with EBADF.
+void occupy_standard_descriptors() {
+  for (int descriptor = STDIN_FILENO; const int flags : {O_WRONLY, O_RDONLY, O_WRONLY}) {
+    if (fcntl(descriptor++, F_GETFD) < 0) open("/dev/null", flags);
+  }
+}
+
 void register_commands(hlfs::Command root) {
   // In the order of --help.
   hlfs::register_cluster_commands(root);
@@ -46,6 +54,7 @@ void register_commands(hlfs::Command root) {
 }  // namespace
 
 int main(int argument_count, char** arguments) {
+  occupy_standard_descriptors();
   reserve_descriptors();
   return hlfs::Command::run_program(argument_count, arguments, register_commands);
 }

@@ -44,6 +44,7 @@ class FakeKernelCache final : public KernelCache {
     if (!resolve_names) co_return false;
     co_return co_await resolve_names(std::move(names));
   }
+  Task<std::optional<Attributes>> refresh_permissions(NodeAddress) override { co_return std::nullopt; }
   Task<bool> send_locked_request(NodeAddress) override { co_return true; }
   Task<> refresh_attributes(NodeAddress address) override {
     refreshed_node_ids.push_back(address.node_id);

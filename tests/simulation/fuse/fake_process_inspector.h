@@ -12,13 +12,9 @@ class FakeProcessInspector final : public ProcessInspector {
  public:
   Task<SystemCall> read_call(uint32_t) override { co_return call; }
   Task<std::optional<std::vector<std::string>>> read_paths(uint32_t, SystemCall) override { co_return paths; }
-  Task<bool> is_opening_or_creating(uint32_t) override { co_return hlfs::is_opening_or_creating(0, call); }
-  // The file system is the root directory and the working directory.
-  Task<NodeId> find_writable_directory(uint32_t, int, std::string path) override {
-    co_return path.empty() || path == "/" ? kRootNodeId : 0;
-  }
+  // The file system is the root directory.
+  Task<NodeId> find_first_directory(uint32_t, std::string) override { co_return kRootNodeId; }
   std::vector<NodeReference> find_start_directories(uint32_t, const SystemCall&) override { return references; }
-  Task<std::vector<NodeReference>> list_thread_references(uint32_t) override { co_return references; }
   Task<std::vector<NodeReference>> list_all_references() override { co_return references; }
   Task<std::vector<std::vector<std::string>>> list_mount_points() override { co_return mount_points; }
   int read_protection_level(std::string_view) override { return protection_level; }

@@ -230,23 +230,5 @@ TEST_F(FileSystemTest, EvictionSkipsAnExistingDirectory) {
   EXPECT_EQ(kernel_cache_.invalidated_names, std::set<std::string>{"file"});
 }
 
-TEST_F(FileSystemTest, RedundantChangeIsSkippedOnlyDirectlyAfterAnotherChange) {
-  const ExpectedEvents events{"fuse.redundant_change_skipped"};
-  const NodeId node_id = lookup("file").node_id;
-  const auto get_change_time_after = [&](const AttributeChanges& changes) {
-    return cluster_
-        .run_task(file_system_.get_attribute_operations().set_attributes(make_caller(), node_id, changes, false))
-        .value()
-        .change_time();
-  };
-  cluster_.get_simulator().run_for(1s);
-  const Timestamp first_time = get_change_time_after({.modify_time = 1});
-  EXPECT_EQ(get_change_time_after({.user_id = 0}), first_time);
-  const Timestamp second_time = get_change_time_after({.user_id = 1});
-  EXPECT_GT(second_time, first_time);
-  cluster_.get_simulator().run_for(10ms);
-  EXPECT_GT(get_change_time_after({.user_id = 1}), second_time);
-}
-
 }  // namespace
 }  // namespace hlfs

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <ctime>
 
 #include "fuse/file_system.h"
 #include "simulation/fuse/fake_kernel_cache.h"
@@ -80,6 +81,18 @@ class NameRaceTest : public testing::Test {
   int rename_source(uint32_t thread_id = kThreadId) {
     return get_error_number(cluster_.run_task(file_system_.get_name_changes().rename(
         make_caller(thread_id), kRootNodeId, "source", kRootNodeId, "target", 0)));
+  }
+
+  int get_attributes(NodeId node_id) {
+    return get_error_number(
+        cluster_.run_task(file_system_.get_attribute_operations().get_attributes(make_caller(), node_id)));
+  }
+
+  void change_directory(NodeId node_id) {
+    processes_.call = {SYS_fchdir};
+    ASSERT_EQ(get_attributes(node_id), 0);
+    processes_.call = {};
+    processes_.references = {{node_id, ReferenceLevel::kWorkingDirectory}};
   }
 
   int remove_target() {
@@ -347,6 +360,13 @@ TEST_F(HardLinkRaceTest, RenameGetsTwoNodesIfItsSourceWasRenamedToItsTarget) {
   }
 }
 
+TEST_F(HardLinkRaceTest, ThreadWithASimilarIdDoesNotHideTheSourceOfARename) {
+  const NodeId public_id = resolve_name("source");
+  lookup_names({"other"}, kThreadId + (1 << 14));
+  rename_remotely("source", "target");
+  EXPECT_NE(resolve_name("target"), public_id);
+}
+
 TEST_F(HardLinkRaceTest, RenameBetweenTwoNamesOfAFileGetsOneNode) {
   link_remotely();
   processes_.call = {SYS_renameat2};
@@ -388,13 +408,9 @@ TEST_F(NameRaceTest, OutdatedParentIsRefusedUntilTheEntryHasMoved) {
   ASSERT_OK(cluster_.run_task(other_.create({parent_id, "y"}, {proto::FILE_TYPE_DIRECTORY})));
   const NodeId parent_node_id = resolve_name("x");
   const NodeId working_directory_id = resolve_name("y", kThreadId, parent_node_id);
-  processes_.references = {{working_directory_id, ReferenceLevel::kWorkingDirectory}};
-  ASSERT_OK(cluster_.run_task(
-      file_system_.get_attribute_operations().check_access(make_caller(), working_directory_id, X_OK)));
-  const auto stat_parent = [&] {
-    return get_error_number(
-        cluster_.run_task(file_system_.get_attribute_operations().get_attributes(make_caller(), parent_node_id)));
-  };
+  change_directory(working_directory_id);
+  // The check of the search permission precedes "..".
+  const auto stat_parent = [&] { return get_attributes(working_directory_id); };
   ASSERT_OK(cluster_.run_task(other_.rename({parent_id, "y"}, {kRootId, "moved"})));
   EXPECT_EQ(stat_parent(), ESTALE);
   EXPECT_EQ(stat_parent(), ESTALE);
@@ -405,29 +421,24 @@ TEST_F(NameRaceTest, OutdatedParentIsRefusedUntilTheEntryHasMoved) {
   EXPECT_EQ(resolve_name("moved"), working_directory_id);
 }
 
-TEST_F(NameRaceTest, OutdatedParentIsRefusedIfTheCallerIsDelayedAfterARevalidation) {
+TEST_F(NameRaceTest, OutdatedParentRefusesOnlyACallThatMayFollowIt) {
   const FileId parent_id{create_remotely("x")};
   ASSERT_OK(cluster_.run_task(other_.create({parent_id, "y"}, {proto::FILE_TYPE_DIRECTORY})));
-  ASSERT_OK(cluster_.run_task(other_.create({parent_id, "file"}, {proto::FILE_TYPE_REGULAR})));
-  const NodeId parent_node_id = resolve_name("x");
-  const NodeId file_node_id = resolve_name("file", kThreadId, parent_node_id);
-  const NodeId working_directory_id = resolve_name("y", kThreadId, parent_node_id);
-  processes_.references = {{working_directory_id, ReferenceLevel::kWorkingDirectory}};
-  ASSERT_OK(cluster_.run_task(
-      file_system_.get_attribute_operations().check_access(make_caller(), working_directory_id, X_OK)));
+  const NodeId node_id = resolve_name("y", kThreadId, resolve_name("x"));
+  cluster_.get_simulator().run_for(10s);  // No scan finds the reference.
   ASSERT_OK(cluster_.run_task(other_.rename({parent_id, "y"}, {kRootId, "moved"})));
-  EXPECT_EQ(resolve_name("file", kThreadId, parent_node_id), file_node_id);
-  cluster_.get_simulator().run_for(1s);
-  EXPECT_EQ(get_error_number(
-                cluster_.run_task(file_system_.get_attribute_operations().get_attributes(make_caller(), file_node_id))),
-            ESTALE);
+  processes_.call = {SYS_openat, {0, 0, O_PATH}};
+  for (const auto& [path, expected_error] : {std::pair("..", ESTALE), {"file", 0}, {"a/../../file", ESTALE}}) {
+    processes_.paths = {path};
+    EXPECT_EQ(get_attributes(node_id), expected_error) << path;
+  }
 }
 
 TEST_F(NameRaceTest, RemoteRenameReturnsAfterTheEntryHasMoved) {
   const ExpectedEvents events{"lease.change_announced"};
   create_remotely("run");
   const NodeId node_id = resolve_name("run");
-  ASSERT_OK(cluster_.run_task(file_system_.get_attribute_operations().check_access(make_caller(), node_id, X_OK)));
+  change_directory(node_id);
   kernel_cache_.resolve_names = [this](std::vector<std::string> names) { return resolve_for_repair(names.at(0)); };
   rename_remotely("run", "done");
   EXPECT_EQ(resolve_name("done"), node_id);
@@ -441,7 +452,7 @@ TEST_F(NameRaceTest, UnmountEndsTheWaitOfARemoteRename) {
   active_file_system_ = mount.get();
   ASSERT_OK_AND_ASSIGN(const NodeEntry entry,
                        cluster_.run_task(mount->get_name_lookup().lookup(make_caller(), kRootNodeId, "run")));
-  ASSERT_OK(cluster_.run_task(mount->get_attribute_operations().check_access(make_caller(), entry.node_id, X_OK)));
+  ASSERT_OK(cluster_.run_task(mount->get_attribute_operations().get_attributes(make_caller(), entry.node_id)));
   std::optional<Result<Attributes>> renamed;
   TaskScope scope;
   scope.spawn(store_result(other_.rename({kRootId, "run"}, {kRootId, "done"}), renamed));
@@ -454,17 +465,25 @@ TEST_F(NameRaceTest, UnmountEndsTheWaitOfARemoteRename) {
   EXPECT_OK(*renamed);
 }
 
-TEST_F(NameRaceTest, DeniedLookupKeepsTheEntryOfAMountPoint) {
-  const ExpectedEvents events{"fuse.mount_point_kept"};
-  ASSERT_OK(cluster_.run_task(other_.set_attributes(kRootId, {.mode = 0700})));
-  processes_.mount_points = {{"mounted"}};
-  for (const auto& [name, expected_error] : {std::pair("mounted", ENOMEM), std::pair("other", EACCES)}) {
-    create_remotely(name);
-    resolve_name(name);
-    EXPECT_EQ(
-        get_error_number(cluster_.run_task(file_system_.get_name_lookup().lookup({.user_id = 1}, kRootNodeId, name))),
-        expected_error);
-  }
+TEST_F(NameRaceTest, ChecksOfADeepPathTakeLinearTime) {
+  MountState& mount = file_system_.get_state();
+  Attributes directory;
+  directory.set_type(proto::FILE_TYPE_DIRECTORY);
+  directory.set_file_id(1 << 20);
+  const auto measure_checks = [&](bool is_deep) {
+    const std::clock_t start_time = std::clock();
+    Node* node = &mount.nodes.get_node(kRootNodeId);
+    for (int count = 0; count < 6000; ++count) {
+      directory.set_file_id(directory.file_id() + 1);
+      node = &mount.nodes.add_lookup(is_deep ? *node : mount.nodes.get_node(kRootNodeId),
+                                     std::to_string(directory.file_id()), directory);
+      mount.references.mark_node(*node, ReferenceLevel::kHeld);
+    }
+    mount.paths.start_checks();
+    return std::clock() - start_time;
+  };
+  const std::clock_t flat_cpu_time = measure_checks(/*is_deep=*/false);
+  EXPECT_LT(measure_checks(/*is_deep=*/true), 10 * flat_cpu_time + CLOCKS_PER_SEC / 4);
 }
 
 TEST_F(NameRaceTest, DirectoryIsMonitoredOnlyWhileScansFindAReference) {
@@ -478,20 +497,19 @@ TEST_F(NameRaceTest, DirectoryIsMonitoredOnlyWhileScansFindAReference) {
   EXPECT_EQ(mount.references.list_directories(), std::vector{&mount.nodes.get_node(held_id)});
 }
 
-TEST_F(NameRaceTest, EntryOfAWorkingDirectoryIsRestoredAfterADeniedLookup) {
+TEST_F(NameRaceTest, EntryOfAWorkingDirectoryIsRestoredAfterAFailedLookup) {
   const ExpectedEvents events{"fuse.entry_restored"};
   create_remotely("run");
-  ASSERT_OK(cluster_.run_task(other_.set_attributes(kRootId, {.mode = 0700})));
-  ASSERT_OK(cluster_.run_task(
-      file_system_.get_attribute_operations().check_access(make_caller(), resolve_name("run"), X_OK)));
+  change_directory(resolve_name("run"));
   std::vector<std::string> resolved_names;
   kernel_cache_.resolve_names = [&](std::vector<std::string> names) {
     resolved_names = std::move(names);
     return resolve_for_repair(resolved_names.at(0));
   };
-  EXPECT_EQ(
-      get_error_number(cluster_.run_task(file_system_.get_name_lookup().lookup({.user_id = 1}, kRootNodeId, "run"))),
-      EACCES);
+  MountState& mount = file_system_.get_state();
+  Node& node = *mount.nodes.find_entry(kRootNodeId, "run");
+  mount.nodes.remove_entry(kRootNodeId, "run");
+  mount.references.on_directory_referenced(node);  // As after a scan.
   cluster_.get_simulator().run_for(10ms);
   EXPECT_EQ(resolved_names, std::vector<std::string>{"run"});
 }

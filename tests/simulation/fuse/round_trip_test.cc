@@ -10,7 +10,6 @@
 #include "simulation/fuse/fake_process_inspector.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
-#include "support/expected_events.h"
 
 namespace hlfs {
 namespace {
@@ -68,11 +67,15 @@ class RoundTripTest : public testing::Test {
   int64_t count_round_trips() {
     return std::lround(to_seconds(cluster_.get_simulator().get_time() - start_time_) / to_seconds(kRoundTrip));
   }
+  void check_permission(NodeId node_id) {
+    EXPECT_OK(cluster_.run_task(file_system_.get_attribute_operations().get_attributes(caller_, node_id)));
+  }
   Operand resolve_parent(const std::string& path) {
     Operand operand;
     for (const std::string_view component : split_path(path)) {
       if (!operand.name.empty()) operand.parent_id = resolve_name(operand).node_id;
       operand.name = component;
+      check_permission(operand.parent_id);
     }
     return operand;
   }
@@ -89,6 +92,7 @@ class RoundTripTest : public testing::Test {
   int64_t create_node(const std::string& path, proto::FileType type) {
     begin_call({type == proto::FILE_TYPE_DIRECTORY ? SYS_mkdirat : SYS_symlinkat}, {path});
     const Operand file = resolve_path(path);
+    check_permission(file.parent_id);
     EXPECT_OK(cluster_.run_task(
         changes_.create_node(caller_, file.parent_id, file.name, {.type = type, .mode = 0755, .symlink_target = "x"})));
     return count_round_trips();
@@ -96,6 +100,7 @@ class RoundTripTest : public testing::Test {
   int64_t create_file(const std::string& path) {
     begin_call({SYS_openat, {0, 0, O_CREAT | O_EXCL | O_WRONLY}}, {path});
     const Operand file = resolve_path(path);
+    check_permission(file.parent_id);
     const Result<CreatedFile> created = cluster_.run_task(
         file_system_.get_open_operations().create_file(caller_, file.parent_id, file.name, {}, O_WRONLY));
     const int64_t round_trip_count = count_round_trips();
@@ -105,6 +110,7 @@ class RoundTripTest : public testing::Test {
   int64_t remove(const std::string& path, bool is_directory = false) {
     begin_call({SYS_unlinkat, {0, 0, is_directory ? AT_REMOVEDIR : 0U}}, {path});
     const Operand file = resolve_path(path);
+    check_permission(file.parent_id);
     EXPECT_OK(cluster_.run_task(is_directory ? changes_.remove_directory(caller_, file.parent_id, file.name)
                                              : changes_.unlink(caller_, file.parent_id, file.name)));
     return count_round_trips();
@@ -113,6 +119,7 @@ class RoundTripTest : public testing::Test {
     begin_call({SYS_linkat}, {source_path, target_path});
     const Operand source = resolve_path(source_path);
     const Operand target = resolve_path(target_path);
+    check_permission(target.parent_id);
     EXPECT_OK(cluster_.run_task(changes_.link(caller_, source.node_id, target.parent_id, target.name)));
     return count_round_trips();
   }
@@ -121,6 +128,7 @@ class RoundTripTest : public testing::Test {
     const Operand source = resolve_parent(source_path);
     const Operand target = resolve_parent(target_path);
     for (const Operand& operand : {source, target}) resolve_name(operand);
+    for (const Operand& operand : {source, target}) check_permission(operand.parent_id);
     EXPECT_OK(
         cluster_.run_task(changes_.rename(caller_, source.parent_id, source.name, target.parent_id, target.name, 0)));
     return count_round_trips();
@@ -138,19 +146,24 @@ class RoundTripTest : public testing::Test {
   NameChanges& changes_ = file_system_.get_name_changes();
 };
 
-TEST_F(RoundTripTest, MutationsOfATaskTakeAtMostFourRoundTrips) {
-  const ExpectedEvents events{"fuse.operand_predicted"};
+TEST_F(RoundTripTest, MutationsOfATaskTakeAtMostFiveRoundTrips) {
   EXPECT_EQ(create_node("/work/task/scratch", proto::FILE_TYPE_DIRECTORY), 3);
-  EXPECT_EQ(link("/references/genome", "/work/task/input"), 4);
-  EXPECT_EQ(create_node("/work/task/index", proto::FILE_TYPE_SYMLINK), 2);
-  EXPECT_EQ(create_file("/work/task/scratch/first"), 2);
-  EXPECT_EQ(rename("/work/task/scratch/first", "/work/task/second"), 2);
-  EXPECT_EQ(rename("/work/task/second", "/work/task/output"), 2);
-  EXPECT_EQ(link("/work/task/output", "/work/task/scratch/link"), 3);
-  EXPECT_EQ(remove("/work/task/scratch/link"), 2);
-  EXPECT_EQ(remove("/work/task/scratch", /*is_directory=*/true), 2);
-  EXPECT_EQ(remove("/work/task/output"), 2);
-  EXPECT_EQ(remove("/work/task/input"), 3);
+  EXPECT_EQ(link("/references/genome", "/work/task/input"), 5);
+  EXPECT_EQ(create_node("/work/task/index", proto::FILE_TYPE_SYMLINK), 3);
+  EXPECT_EQ(create_file("/work/task/scratch/first"), 3);
+  EXPECT_EQ(rename("/work/task/scratch/first", "/work/task/second"), 4);
+  EXPECT_EQ(rename("/work/task/second", "/work/task/output"), 4);
+  EXPECT_EQ(link("/work/task/output", "/work/task/scratch/link"), 4);
+  EXPECT_EQ(remove("/work/task/scratch/link"), 3);
+  EXPECT_EQ(remove("/work/task/scratch", /*is_directory=*/true), 3);
+  EXPECT_EQ(remove("/work/task/output"), 3);
+  EXPECT_EQ(remove("/work/task/input"), 4);
+}
+
+TEST_F(RoundTripTest, StatTakesOneRoundTrip) {
+  begin_call({SYS_newfstatat}, {"/references/genome"});
+  check_permission(resolve_path("/references/genome").node_id);
+  EXPECT_EQ(count_round_trips(), 1);
 }
 
 // The first link ends in the kernel after the lookup of its source, and the second has the same registers.
@@ -227,20 +240,11 @@ TEST_F(RoundTripTest, LinkChecksItsSourceNameAfterTwoLookupsOfItsTarget) {
 }
 
 TEST_F(RoundTripTest, RenameOfAReplacedSourceIsNotRefused) {
-  const ExpectedEvents events{"fuse.rename_source_mispredicted"};
   create_file("/work/task/first");
   ASSERT_OK(cluster_.run_task(other_.rename(get_entry_name("/work/task/first"), get_entry_name("/work/task/moved"))));
   ASSERT_OK_AND_ASSIGN(const Attributes file, cluster_.run_task(other_.create(get_entry_name("/work/task/first"), {})));
   rename("/work/task/first", "/work/task/second");
   EXPECT_EQ(cluster_.run_task(other_.lookup(get_entry_name("/work/task/second"))).value().file_id(), file.file_id());
-}
-
-TEST_F(RoundTripTest, UnlinkCorrectsTheKernelsCountIfAnotherClientAddedAName) {
-  const ExpectedEvents events{"fuse.link_count_corrected"};
-  create_file("/work/task/first");
-  ASSERT_OK(cluster_.run_task(other_.link(get_entry_name("/work/task/first"), get_entry_name("/work/task/second"))));
-  remove("/work/task/first");
-  EXPECT_EQ(kernel_cache_.refreshed_node_ids.size(), 1);
 }
 
 }  // namespace

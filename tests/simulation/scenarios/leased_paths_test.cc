@@ -18,7 +18,7 @@ class LeasedPathsScenario : public Scenario {
   void SetUp() override {
     ASSERT_OK(cluster_.run_task(other_.create_directory("/scenario/run")));
     ASSERT_OK(cluster_.run_task(other_.create_file("/scenario/run/file")));
-    start_call(SYS_newfstatat, "scenario/run/file");
+    start_call(SYS_newfstatat, "/scenario/run/file");
     for (int count = 0; count < 3; ++count) {
       simulator_.run_for(1ms);
       ASSERT_OK(resolve_path({"scenario", "run", "file"}));
@@ -29,11 +29,15 @@ class LeasedPathsScenario : public Scenario {
     processes_.call = {.number = number};
     processes_.paths = {path};
   }
+  Result<NodeId> lookup_name(NodeId parent_id, const std::string& name) {
+    HLFS_TRY_ASSIGN(const NodeEntry entry,
+                    cluster_.run_task(mount_.get_name_lookup().lookup(caller_, parent_id, name)));
+    return entry.node_id;
+  }
   Result<NodeId> resolve_path(const std::vector<std::string>& names, NodeId node_id = kRootNodeId) {
     for (const std::string& name : names) {
-      HLFS_TRY_ASSIGN(const NodeEntry entry,
-                      cluster_.run_task(mount_.get_name_lookup().lookup(caller_, node_id, name)));
-      node_id = entry.node_id;
+      HLFS_TRY(get_attributes(node_id));
+      HLFS_TRY_ASSIGN(node_id, lookup_name(node_id, name));
     }
     return node_id;
   }
@@ -96,7 +100,7 @@ TEST_P(LeasedPathsScenario, ExpiredLeasesOfAPathAreRequestedInParallel) {
 TEST_P(LeasedPathsScenario, LeaseRequestedBelowAnOutdatedEntryIsNotUsed) {
   const ExpectedEvents events{"fuse.lease_prefetched"};
   ASSERT_OK(cluster_.run_task(other_.create_directory("/scenario/run/step")));
-  start_call(SYS_newfstatat, "scenario/run/step/file");
+  start_call(SYS_newfstatat, "/scenario/run/step/file");
   EXPECT_ERROR(resolve_path({"scenario", "run", "step", "file"}), ErrorCode::kNotFound);
   simulator_.run_for(20s);
   ASSERT_OK(cluster_.run_task(other_.rename("/scenario/run", "/archive")));
@@ -113,13 +117,16 @@ TEST_P(LeasedPathsScenario, EachThreadThatPassedAnOutdatedEntryIsRefusedOnce) {
   const ExpectedEvents events{"fuse.outdated_lease_found"};
   rename_during_pause();
   ASSERT_OK_AND_ASSIGN(const NodeId run_id, resolve_path({"scenario", "run"}));
+  ASSERT_OK(get_attributes(run_id));
   caller_.thread_id = 101;
+  start_call(SYS_newfstatat, "/scenario/run");
   ASSERT_OK(resolve_path({"scenario", "run"}));
   EXPECT_ERROR(get_attributes(run_id), ErrorCode::kUnexpectedFile);
   EXPECT_ERROR(resolve_path({"scenario", "run"}), ErrorCode::kNotFound);
   caller_.thread_id = 100;
-  EXPECT_ERROR(resolve_path({"file"}, run_id), ErrorCode::kUnexpectedFile) << "the revalidation";
-  EXPECT_ERROR(resolve_path({"file"}, run_id), ErrorCode::kUnexpectedFile) << "the plain lookup";
+  start_call(SYS_newfstatat, "/scenario/run/file");
+  EXPECT_ERROR(lookup_name(run_id, "file"), ErrorCode::kUnexpectedFile) << "the revalidation";
+  EXPECT_ERROR(lookup_name(run_id, "file"), ErrorCode::kUnexpectedFile) << "the plain lookup";
   EXPECT_ERROR(resolve_path({"scenario", "run"}), ErrorCode::kNotFound);
 }
 
@@ -131,7 +138,7 @@ TEST_P(LeasedPathsScenario, LeaseDoesNotAnswerTheLastLookupOfMkdir) {
 
 TEST_P(LeasedPathsScenario, MkdirBelowAnOutdatedEntryIsRefusedAfterItsLookup) {
   rename_during_pause();
-  start_call(SYS_mkdirat, "scenario/run/new");
+  start_call(SYS_mkdirat, "/scenario/run/new");
   ASSERT_OK_AND_ASSIGN(const NodeId run_id, resolve_path({"scenario", "run"}));
   EXPECT_ERROR(resolve_path({"new"}, run_id), ErrorCode::kNotFound);
   EXPECT_ERROR(
@@ -139,16 +146,19 @@ TEST_P(LeasedPathsScenario, MkdirBelowAnOutdatedEntryIsRefusedAfterItsLookup) {
       ErrorCode::kUnexpectedFile);
 }
 
-TEST_P(LeasedPathsScenario, UnlinkWithAPredictedOperandConfirmsItsPath) {
-  const ExpectedEvents events{"fuse.operand_predicted"};
+TEST_P(LeasedPathsScenario, LookupOfAnUnlinkConfirmsItsPath) {
   rename_during_pause();
-  start_call(SYS_unlinkat, "scenario/run/file");
+  start_call(SYS_unlinkat, "/scenario/run/file");
   ASSERT_OK_AND_ASSIGN(const NodeId run_id, resolve_path({"scenario", "run"}));
-  ASSERT_OK(resolve_path({"file"}, run_id));
-  EXPECT_ERROR(cluster_.run_task(mount_.get_name_changes().unlink(caller_, run_id, "file")),
-               ErrorCode::kLeaseUnconfirmed);
-  EXPECT_OK(cluster_.run_task(other_.get_attributes("/archive/file")));
+  EXPECT_ERROR(resolve_path({"file"}, run_id), ErrorCode::kUnexpectedFile);
   EXPECT_ERROR(resolve_path({"scenario", "run"}), ErrorCode::kNotFound);
+}
+
+TEST_P(LeasedPathsScenario, RefusedLookupKeepsTheEntryOfAMountPoint) {
+  const ExpectedEvents events{"fuse.mount_point_kept"};
+  processes_.mount_points = {{"scenario", "run", "file"}};
+  rename_during_pause();
+  EXPECT_ERROR(resolve_path({"scenario", "run", "file"}), ErrorCode::kOutOfMemory);
 }
 
 // The kernel follows a failed revalidation with a plain lookup, and then keeps the directories that it has resolved.
@@ -156,47 +166,41 @@ TEST_P(LeasedPathsScenario, RefusalOutlastsAnEntryThatAnotherThreadHasRemoved) {
   ASSERT_OK(cluster_.run_task(other_.rename("/scenario/run/file", "/file")));
   rename_during_pause();
   ASSERT_OK_AND_ASSIGN(const NodeId run_id, resolve_path({"scenario", "run"}));
+  ASSERT_OK(get_attributes(run_id));
   caller_.thread_id = 101;
   EXPECT_ERROR(resolve_path({"file"}, run_id), ErrorCode::kNotFound);
   caller_.thread_id = 100;
-  EXPECT_ERROR(resolve_path({"file"}, run_id), ErrorCode::kUnexpectedFile) << "the revalidation";
-  EXPECT_ERROR(resolve_path({"file"}, run_id), ErrorCode::kUnexpectedFile) << "the plain lookup";
+  EXPECT_ERROR(lookup_name(run_id, "file"), ErrorCode::kUnexpectedFile) << "the revalidation";
+  EXPECT_ERROR(lookup_name(run_id, "file"), ErrorCode::kUnexpectedFile) << "the plain lookup";
 }
 
 TEST_P(LeasedPathsScenario, RenameWithOnlyItsSourceInAReplacedDirectoryIsRefused) {
   rename_during_pause();
-  start_call(SYS_renameat, "scenario/run/file");
-  processes_.paths.emplace_back("scenario/run/new");
+  start_call(SYS_renameat, "/scenario/run/file");
+  processes_.paths.emplace_back("/scenario/run/new");
   ASSERT_OK_AND_ASSIGN(const NodeId old_run_id, resolve_path({"scenario", "run"}));
+  ASSERT_OK(get_attributes(old_run_id));
   client_.get_client().expire_leases();
   caller_.thread_id = 101;
   EXPECT_ERROR(resolve_path({"scenario", "run"}), ErrorCode::kNotFound);
   caller_.thread_id = 100;
   ASSERT_OK(cluster_.run_task(other_.create_directory("/scenario/run")));
-  ASSERT_OK(resolve_path({"scenario", "run"}));
-  EXPECT_ERROR(resolve_path({"file"}, old_run_id), ErrorCode::kUnexpectedFile) << "the revalidation";
-  EXPECT_ERROR(resolve_path({"file"}, old_run_id), ErrorCode::kUnexpectedFile) << "the plain lookup";
+  // filename_parentat repeats only the second path.
+  if (!resolve_path({"scenario", "run"})) ASSERT_OK(resolve_path({"scenario", "run"}));
+  EXPECT_ERROR(lookup_name(old_run_id, "file"), ErrorCode::kUnexpectedFile) << "the revalidation";
+  EXPECT_ERROR(lookup_name(old_run_id, "file"), ErrorCode::kUnexpectedFile) << "the plain lookup";
 }
 
-TEST_P(LeasedPathsScenario, PermissionOfAPredictedDirectoryIsDeniedOnlyForAConfirmedPath) {
-  for (const char* path : {"/", "/scenario"}) ASSERT_OK(cluster_.run_task(other_.set_attributes(path, {.mode = 0777})));
+TEST_P(LeasedPathsScenario, SearchIsDeniedOnlyForAConfirmedPath) {
+  ASSERT_OK(cluster_.run_task(other_.set_attributes("/scenario/run", {.mode = 0700})));
   for (int count = 0; count < 3; ++count) {
     simulator_.run_for(1ms);
     ASSERT_OK(resolve_path({"scenario", "run", "file"}));
   }
-  const ExpectedEvents events{"fuse.operand_predicted"};
-  client_.get_process().pause(PauseMode::kStoppedClocks);
-  cluster_.get_network().reset_connections(client_.get_process());
-  ASSERT_OK(cluster_.run_task(other_.rename("/scenario", "/archive")));
-  client_.get_process().resume();
+  rename_during_pause();
   caller_.user_id = caller_.group_id = 1001;
-  start_call(SYS_renameat, "scenario/run");
-  processes_.paths.emplace_back("new");
-  ASSERT_OK_AND_ASSIGN(const NodeId parent_id, resolve_path({"scenario"}));
-  ASSERT_OK(resolve_path({"run"}, parent_id));
-  EXPECT_ERROR(resolve_path({"new"}), ErrorCode::kNotFound);
-  EXPECT_ERROR(cluster_.run_task(mount_.get_name_changes().rename(caller_, parent_id, "run", kRootNodeId, "new", 0)),
-               ErrorCode::kLeaseUnconfirmed);
+  ASSERT_OK_AND_ASSIGN(const NodeId run_id, resolve_path({"scenario", "run"}));
+  EXPECT_ERROR(get_attributes(run_id), ErrorCode::kUnexpectedFile);
 }
 
 TEST_P(LeasedPathsScenario, FormerParentOfTheWorkingDirectoryIsRefused) {
@@ -206,15 +210,20 @@ TEST_P(LeasedPathsScenario, FormerParentOfTheWorkingDirectoryIsRefused) {
   processes_.references = {{run_id, ReferenceLevel::kWorkingDirectory}};
   rename_during_pause();
   start_call(SYS_newfstatat, "..");
-  EXPECT_ERROR(get_attributes(parent_id), ErrorCode::kUnexpectedFile);
+  EXPECT_ERROR(get_attributes(run_id), ErrorCode::kUnexpectedFile);
 }
 
 TEST_P(LeasedPathsScenario, FstatDoesNotReuseTheLookupOfAnotherCall) {
-  start_call(SYS_newfstatat, "scenario/run/file/");
-  ASSERT_OK_AND_ASSIGN(const NodeId file_id, resolve_path({"scenario", "run", "file"}));
-  ASSERT_OK(cluster_.run_task(other_.set_attributes("/scenario/run/file", {.size = 7})));
-  start_call(SYS_fstat, "");
-  EXPECT_EQ(get_attributes(file_id).value().size(), 7);
+  // The stat fails with ENOTDIR, and the open with EACCES.
+  uint64_t size = 0;
+  for (const auto& [number, path] :
+       {std::pair(SYS_newfstatat, "/scenario/run/file/"), {SYS_openat, "/scenario/run/file"}}) {
+    start_call(number, path);
+    ASSERT_OK_AND_ASSIGN(const NodeId file_id, resolve_path({"scenario", "run", "file"}));
+    ASSERT_OK(cluster_.run_task(other_.set_attributes("/scenario/run/file", {.size = ++size})));
+    start_call(SYS_fstat, "");
+    EXPECT_EQ(get_attributes(file_id).value().size(), size);
+  }
 }
 
 }  // namespace
