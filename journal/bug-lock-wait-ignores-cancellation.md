@@ -9,5 +9,5 @@ Status: fixed
   background. A range that was shared may stay exclusive. An unanswered conversion to a shared lock is not abandoned, because its
   owner would rely on a lock that it may have lost.
 - **Test.** `LockRaceTest.CancellationEndsAWaitDuringAnOutage`, `CanceledWaitReleasesItsLateGrantAndKeepsEarlierLocks`.
-- **Cost.** Python's `flock` sends one more request for each second of waiting. That request, like Python's other calls, waits out
-  an outage.
+  `test_signal_handler_ends_a_wait_during_an_outage` covers Python.
+- **Cost.** None.

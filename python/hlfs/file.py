@@ -84,11 +84,7 @@ class File(io.RawIOBase):
         lock_mode = _LOCK_MODES.get(operation & ~fcntl.LOCK_NB)
         if lock_mode is None:
             raise OSError(errno.EINVAL, f"operation={operation} is not LOCK_SH, LOCK_EX or LOCK_UN", self.name)
-        may_wait = not operation & fcntl.LOCK_NB
-        # Each attempt returns within about a second, so that signal handlers run.
-        while not self._get_handle().try_flock(lock_mode, may_wait):
-            if not may_wait:
-                raise BlockingIOError(errno.EAGAIN, os.strerror(errno.EAGAIN), self.name)
+        self._get_handle().change_flock(lock_mode, not operation & fcntl.LOCK_NB)
 
     def close(self) -> None:
         if self.closed:

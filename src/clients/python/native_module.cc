@@ -4,6 +4,9 @@
 #include <pybind11/stl.h>
 #include <unistd.h>
 
+#include <atomic>
+#include <future>
+
 #include "client/file_mode.h"
 #include "client/tree_removal.h"
 #include "library/blocking_client.h"
@@ -176,20 +179,26 @@ Status remove_recursively(const BlockingClient& client, const std::string& path)
   return thread.run([&] { return remove_tree(thread.get_paths(), path, removed_count); });
 }
 
-// Returns false if the lock is not free now; with `may_wait`, only once it is free or after about a second.
-Result<bool> try_flock(BlockingFile& file, int mode, uint64_t owner, bool may_wait) {
+void change_flock(const Handle& handle, int mode, bool may_wait) {
   const FileLock lock{.mode = static_cast<proto::LockMode>(mode),
-                      .owner = owner,
+                      .owner = reinterpret_cast<uintptr_t>(&handle),
                       .is_flock = true,
                       .process_id = static_cast<uint32_t>(getpid())};
-  const auto deadline = std::chrono::steady_clock::now() + 1s;
-  Status status = may_wait
-                      ? file.wait_for_lock(lock, [deadline] { return std::chrono::steady_clock::now() > deadline; })
-                      : file.change_lock(lock);
-  // A grant can take longer than the deadline.
-  if (has_error(status, ErrorCode::kCanceled)) status = file.change_lock(lock);
-  if (has_error(status, ErrorCode::kWouldBlock)) return false;
-  return status.map([] { return true; });
+  if (!may_wait || lock.mode == proto::LOCK_MODE_UNLOCKED) return call_file(handle, &BlockingFile::change_lock, lock);
+  // Another thread waits, so that this one runs signal handlers without leaving the queue of waiters.
+  const BlockingFile& file = handle.get_value().get_file();
+  std::atomic<bool> is_canceled = false;
+  std::future<Status> status =
+      std::async(std::launch::async, [&] { return file.wait_for_lock(lock, [&] { return is_canceled.load(); }); });
+  for (bool is_ready = false; !is_ready && !is_canceled; is_canceled = !is_ready && PyErr_CheckSignals() != 0) {
+    const GilRelease release;
+    is_ready = status.wait_for(100ms) == std::future_status::ready;
+  }
+  call_without_gil([&] {
+    status.wait();
+    return is_canceled ? Status() : status.get();
+  });
+  if (is_canceled) throw py::error_already_set();
 }
 
 // hlfs.File.write. In Python code, a signal handler could raise after the write, and io.BufferedWriter would repeat it.
@@ -218,9 +227,7 @@ void define_handle(py::class_<Handle> type) {
     return call_positioned_file(self, &PositionedFile::seek, offset, whence);
   });
   type.def("truncate", [](const Handle& self, uint64_t size) { call_file(self, &BlockingFile::truncate, size); });
-  type.def("try_flock", [](const Handle& self, int mode, bool may_wait) {
-    return call_file(self, try_flock, mode, reinterpret_cast<uintptr_t>(&self), may_wait);
-  });
+  type.def("change_flock", change_flock);
   type.def("flush", [](const Handle& self) { call_positioned_file(self, &PositionedFile::flush); });
   type.def("close", [](const Handle& self) { call_file(self, &BlockingFile::close); });
 }
