@@ -9,3 +9,5 @@ Status: fixed
 - **Test:** `test_file_commands.py::test_only_a_copy_without_recursion_follows_a_source_symlink` and
   `test_copy_onto_a_named_symlink_updates_its_file`.
 - **Cost:** A script that relied on `put -r LINK` must write `LINK/`.
+- **Mistake in the first fix:** a tester model found that a device behind the symlink was replaced. That is refused
+  (`test_copy_never_replaces_a_special_file_behind_a_symlink`).

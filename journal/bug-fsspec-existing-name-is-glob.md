@@ -7,3 +7,5 @@ Status: fixed
 - **Fix:** hlfs's own `expand_path` looks the name up first.
 - **Test:** `test_python.py::test_fsspec_existing_name_is_no_pattern`.
 - **Cost:** One lookup for each pattern.
+- **Mistake in the first fix:** a tester model found that it missed the sources of `put`, and `fsspec.open`
+  (`test_fsspec_put_and_open_use_the_named_files`).

@@ -11,3 +11,5 @@ Status: fixed
 - **Test:** `test_python.py::test_fsspec_reports_every_error_of_an_outage`, `test_fsspec_transaction_covers_every_write` and
   `test_fsspec_exclusive_write_in_transaction_never_overwrites`.
 - **Cost:** Mode `r+` raises in a transaction.
+- **Mistake in the first fix:** a tester model found that `mv` and `rm`, which act at once, overtook the now deferred `copy`. They
+  refuse a path that the transaction uses (`test_fsspec_transaction_refuses_calls_that_would_precede_its_writes`).

@@ -11,3 +11,5 @@ Status: fixed
 - **Test:** `test_file_commands_races.py::test_long_listing_has_one_name_of_a_renamed_file`;
   `test_long_listing_has_each_file_once_beside_a_rename_into_place` guards against the rejected fix.
 - **Cost:** After 100 attempts that each lost a file, the call fails with `ESTALE`.
+- **Mistake in the first fix:** a tester model saw listed names with link count 0. The count is now at least the file's number of names
+  in the snapshot.

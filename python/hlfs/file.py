@@ -11,7 +11,7 @@ import sys
 from typing import TYPE_CHECKING, Any
 
 from . import _native
-from .layered_file import LayeredFile
+from .layered_file import LayeredFile, add_text_layer
 
 if TYPE_CHECKING:
     from _typeshed import StrOrBytesPath, WriteableBuffer
@@ -129,4 +129,4 @@ def open_file(
     if buffering == 0:
         return raw
     buffered: Any = LayeredFile(add_buffer(raw, buffer_bytes), raw)
-    return buffered if is_binary else io.TextIOWrapper(buffered, line_buffering=buffering == 1, **text_options)
+    return buffered if is_binary else add_text_layer(buffered, line_buffering=buffering == 1, **text_options)

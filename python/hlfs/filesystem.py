@@ -22,7 +22,7 @@ import fsspec
 from .client import Client
 from .filesystem_file import FileSystemFile
 from .filesystem_transaction import Transaction, UncommittedFile
-from .layered_file import LayeredFile
+from .layered_file import LayeredFile, add_text_layer
 
 _TYPE_NAMES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory", stat.S_IFLNK: "link"}
 _BLOCK_BYTES = 4 << 20
@@ -50,6 +50,27 @@ def _call_concurrently(function: Callable[[str], Any], paths: Any) -> list[concu
     for thread in threads:
         thread.join()
     return futures
+
+
+def _expand_pattern(filesystem: Any, path: str) -> list[str]:
+    """A name that exists is never taken as a glob pattern."""
+    path = filesystem._strip_protocol(path)
+    matches = [path] if filesystem.lexists(path) else filesystem.glob(path)
+    if not matches:
+        raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
+    return matches
+
+
+def _expand_paths(filesystem: Any, path: Any, recursive: bool, maxdepth: int | None = None) -> list[str]:
+    """Keeps the order of a list, which a copy pairs with the list of targets."""
+    paths = []
+    for pattern in map(filesystem._strip_protocol, [path] if isinstance(path, (str, os.PathLike)) else path):
+        with contextlib.suppress(FileNotFoundError):
+            for match in _expand_pattern(filesystem, pattern) if recursive or glob.has_magic(pattern) else [pattern]:
+                paths += [match, *(filesystem.find(match, maxdepth, withdirs=True) if recursive else [])]
+    if not paths:
+        raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
+    return list(dict.fromkeys(paths))
 
 
 class _InstanceCache(fsspec.spec._Cached):
@@ -189,41 +210,38 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
     def rmdir(self, path: str) -> None:
         self.client.rmdir(self._strip_protocol(path))
 
-    def _expand_pattern(self, path: str) -> list[str]:
-        """A name that exists is never taken as a glob pattern."""
-        try:
-            return [self.info(path)["name"]]
-        except FileNotFoundError:
-            if matches := self.glob(path):
-                return matches
-            raise
+    def glob(self, path: str, **options: Any) -> Any:
+        name = self._strip_protocol(path)
+        if not glob.has_magic(name) or not self.lexists(name):
+            return super().glob(path, **options)
+        return {name: self.info(name)} if options.get("detail") else [name]
 
     def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> list[str]:
-        """Keeps the order of a list, which get() and copy() pair with the list of targets."""
-        paths = []
-        for pattern in map(self._strip_protocol, [path] if isinstance(path, (str, os.PathLike)) else path):
-            with contextlib.suppress(FileNotFoundError):
-                for match in self._expand_pattern(pattern) if recursive or glob.has_magic(pattern) else [pattern]:
-                    paths += [match, *(self.find(match, maxdepth, withdirs=True) if recursive else [])]
-        if not paths:
-            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
-        return list(dict.fromkeys(paths))
+        return _expand_paths(self, path, recursive, maxdepth)
 
-    def put(self, lpath: Any, rpath: Any, *arguments: Any, **options: Any) -> None:
-        """The inherited method sorts a list of sources, but not the list of their targets."""
-        if not isinstance(lpath, list) or not isinstance(rpath, list):
-            return super().put(lpath, rpath, *arguments, **options)
-        for source, target in list(zip(lpath, rpath, strict=True)):
-            super().put([source], [target], *arguments, **options)
+    def put(self, lpath: Any, rpath: Any, recursive: bool = False, callback: Any = None, **options: Any) -> None:
+        """The inherited method expands `lpath` by fsspec's rules, and not by those of _expand_paths."""
+        sources = _expand_paths(fsspec.filesystem("file"), lpath, recursive)
+        rpath = self._strip_protocol(rpath if isinstance(rpath, (str, os.PathLike)) else list(rpath))
+        targets = fsspec.utils.other_paths(sources, rpath, exists=isinstance(rpath, str) and self.isdir(rpath))
+        callback = fsspec.Callback.as_callback(callback)
+        callback.set_size(len(targets))
+        for source, target in callback.wrap(zip(sources, targets)):
+            callback.branch(source, target, options)
+            self.put_file(source, target, **options)
 
     def rm_file(self, path: str) -> None:
+        self.transaction.check_independence(self._strip_protocol(path), removes_content=True)
         self.client.unlink(self._strip_protocol(path))
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         if maxdepth is not None:
             raise ValueError(f"maxdepth={maxdepth} is not supported by rm")
         patterns = path if isinstance(path, (list, tuple)) else [path]
-        for match in sorted({match for pattern in patterns for match in self._expand_pattern(pattern)}, reverse=True):
+        matches = sorted({match for pattern in patterns for match in _expand_pattern(self, pattern)}, reverse=True)
+        for match in matches:
+            self.transaction.check_independence(match, removes_content=True)
+        for match in matches:
             (self.client.rmtree if recursive else self.client.unlink)(match)
 
     def _plan_renames(self, path1: Any, path2: Any) -> list[tuple[str, str]]:
@@ -231,7 +249,7 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         if isinstance(path2, list):
             return [rename for paths in zip(path1, path2, strict=True) for rename in self._plan_renames(*paths)]
         patterns = path1 if isinstance(path1, list) else [path1]
-        sources = [match for pattern in patterns for match in self._expand_pattern(pattern)]
+        sources = [match for pattern in patterns for match in _expand_pattern(self, pattern)]
         target = self._prepare_target(path2)
         if sources == [target]:
             return []
@@ -246,9 +264,13 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
             if source_count > 1:
                 raise FileExistsError(errno.EEXIST, f"{source_count} sources have this target", target)
         for source, target in renames:
+            self.transaction.check_independence(source)
+            self.transaction.check_independence(target, removes_content=True)
+        for source, target in renames:
             self.client.rename(source, target)
 
     def link(self, source: str, target: str) -> None:
+        self.transaction.check_independence(self._strip_protocol(source))
         self.client.link(self._strip_protocol(source), self._prepare_target(target))
 
     def symlink(self, target: str, path: str) -> None:
@@ -260,10 +282,14 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
             return
         if self.exists(path2) and self.info(path1)["ino"] == self.info(path2)["ino"]:
             raise shutil.SameFileError(f"{path1!r} and {path2!r} are the same file")
+        self.transaction.check_independence(self._strip_protocol(path1))
         with self._open(path1, "rb") as source, self.open(path2, "wb") as target:
+            target.source_path = source.path
             shutil.copyfileobj(source, target, _BLOCK_BYTES)
 
     def touch(self, path: str, truncate: bool = True, **options: Any) -> None:
+        if not truncate and any(file.final_path == self._strip_protocol(path) for file in self.transaction.files):
+            return
         if truncate or not self.exists(path):
             self.open(path, "wb" if truncate else "xb" if self._intrans else "ab").close()
         else:
@@ -330,7 +356,7 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         if compression is not None:
             layer = LayeredFile(fsspec.compression.compr[compression](file, mode=mode[0]), file)
         if "b" not in mode:
-            layer = io.TextIOWrapper(layer, **text_options)
+            layer = add_text_layer(layer, **text_options)
         if isinstance(file, UncommittedFile):
             file.outer_layer = layer
         return layer

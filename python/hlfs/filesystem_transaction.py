@@ -21,7 +21,8 @@ class UncommittedFile(FileSystemFile):
         if not self._may_replace and filesystem.lexists(path):
             raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
         super().__init__(filesystem, make_temporary_path(path), mode.replace("w", "x"))
-        self._final_path = path
+        self.final_path = path
+        self.source_path: str | None = None  # For a copy.
         # The text or compression layer through which the application writes.
         self.outer_layer: Any = self
 
@@ -33,8 +34,8 @@ class UncommittedFile(FileSystemFile):
 
     def commit(self) -> None:
         self.finish_writes()
-        self.fs.client.rename(self.path, self._final_path, replace=self._may_replace)
-        self.path = self._final_path
+        self.fs.client.rename(self.path, self.final_path, replace=self._may_replace)
+        self.path = self.final_path
 
     def discard(self) -> None:
         with contextlib.suppress(OSError):
@@ -47,6 +48,13 @@ class Transaction(fsspec.transaction.Transaction):
     """Also ends after an error. Otherwise the file system would never commit a later write."""
 
     files: list[UncommittedFile]
+
+    def check_independence(self, path: str, *, removes_content: bool = False) -> None:
+        """Refuses an immediate operation on `path` that would precede an earlier, uncommitted one."""
+        for file in self.files:
+            for used_path in (file.final_path, file.source_path if removes_content else None):
+                if used_path and f"{used_path}/".startswith(path.rstrip("/") + "/"):
+                    raise ValueError(f"{used_path!r} is part of a transaction that has not been committed")
 
     def complete(self, commit: bool = True) -> None:
         pending_files, self.files = list(reversed(self.files)), []

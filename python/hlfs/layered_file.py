@@ -64,3 +64,8 @@ class LayeredFile(io.BufferedIOBase):
             self._call_method(self._stream.close)
         finally:
             self._call_method(self.raw.close)
+
+
+def add_text_layer(file: Any, **options: Any) -> io.TextIOWrapper:
+    """Without write_through, the layer would drop its pending text when a signal handler raises in `file.write`."""
+    return io.TextIOWrapper(file, write_through=True, **options)

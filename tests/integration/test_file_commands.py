@@ -257,3 +257,15 @@ def test_unwritable_output_is_an_error(shared_cluster, directory):
             assert result.returncode == 1 and "standard output" in result.stderr, arguments
         command = [HLFS_BINARY, "--config", shared_cluster.client_config, "get", f"{directory}/missing", "."]
         assert subprocess.run(command, stderr=full_device).returncode == 1
+
+
+def test_copy_never_replaces_a_special_file_behind_a_symlink(shared_cluster, directory, tmp_path):
+    shared_cluster.run("put", "-", f"{directory}/log", input="data")
+    os.mkfifo(tmp_path / "fifo")
+    (tmp_path / "log").symlink_to("fifo")
+    assert "special file" in get_error(shared_cluster, "get", f"{directory}/log", tmp_path)
+    assert (tmp_path / "log").is_fifo()
+
+
+def test_usage_error_names_the_unexpected_argument(shared_cluster):
+    assert "/second" in shared_cluster.run("ls", "--", "/first", "/second", check=False).stderr

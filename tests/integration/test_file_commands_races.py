@@ -114,6 +114,8 @@ def test_long_listing_has_each_file_once_beside_a_rename_into_place(shared_clust
         for _ in range(REPETITION_COUNT):
             file_ids = {file["name"]: file["file_id"] for file in shared_cluster.run_json("ls", "/replaced")}
             assert "result" in file_ids and len(set(file_ids.values())) == len(file_ids)
+            for _ in range(10):
+                assert {status.st_nlink for status in client.listdir_stat("/replaced").values()} == {1}
 
 
 def test_killed_get_leaves_no_partial_file_under_the_final_name(shared_cluster, client, tmp_path):

@@ -124,6 +124,25 @@ def test_exception_of_a_signal_handler_repeats_no_append(run_python):
     assert lines and repeated_count == 0
 
 
+@pytest.mark.parametrize("opener", ["client", "hlfs.filesystem.HlfsFileSystem()"], ids=["client", "fsspec"])
+def test_exception_of_a_signal_handler_drops_no_earlier_line(run_python, opener):
+    numbers = list(map(int, run_python(f"""
+        import hlfs.filesystem
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        line_count = 0
+        with {opener}.open(path, "w") as file:
+            for _ in range(200):
+                try:
+                    signal.setitimer(signal.ITIMER_REAL, 0.002)
+                    while True:
+                        file.write("%09d\\n" % line_count)
+                        line_count += 1
+                except KeyboardInterrupt:
+                    pass
+    """).split()))
+    assert len(set(numbers)) == numbers[-1] + 1
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
 def test_new_file_belongs_to_the_current_user(run_python):
     assert run_python("""

@@ -462,3 +462,37 @@ def test_fsspec_instance_follows_the_current_configuration(shared_cluster, start
         monkeypatch.setenv("HLFS_CONFIG", str(cluster.client_config))
         monkeypatch.chdir(cluster.directory)
         assert fsspec.filesystem("hlfs", config=config).exists(directory) == has_directory
+
+
+@pytest.mark.parametrize("mode, expected_mode", [(0o6755, 0o755), (0o2644, 0o2644)])
+def test_chown_clears_privileges(client, directory, mode, expected_mode):
+    client.write_bytes(f"{directory}/file", b"", permissions=mode)
+    client.chown(f"{directory}/file", 7, -1)
+    assert client.stat(f"{directory}/file").st_mode & 0o7777 == expected_mode
+
+
+def test_fsspec_transaction_refuses_calls_that_would_precede_its_writes(filesystem, directory):
+    source, staged, published = (f"{directory}/{name}" for name in ("source", "staged", "published"))
+    contents = {source: b"new", staged: b"old"}
+    filesystem.pipe(contents)
+    for function, *arguments in [(filesystem.mv, staged, published), (filesystem.copy, staged, published),
+                                 (filesystem.link, staged, published), (filesystem.mv, source, staged),
+                                 (filesystem.rm, source), (filesystem.rm, directory, True)]:
+        with pytest.raises(ValueError, match="transaction"), filesystem.transaction:
+            filesystem.copy(source, staged)
+            function(*arguments)
+        assert filesystem.cat(filesystem.ls(directory)) == contents
+    with filesystem.transaction:
+        filesystem.pipe(published, b"data")
+        filesystem.touch(published, truncate=False)
+    assert filesystem.cat(published) == b"data"
+
+
+def test_fsspec_put_and_open_use_the_named_files(filesystem, directory, tmp_path):
+    names = ("sample[1]", "sample1", "s*", "s!")
+    for name in names:
+        (tmp_path / name).write_text(name)
+    filesystem.put(*(tuple(f"{root}/{name}" for name in names) for root in (tmp_path, directory)))
+    for name in names:
+        with fsspec.open(f"hlfs://{directory}/{name}", "r", **filesystem.storage_options) as file:
+            assert file.read() == name

@@ -230,6 +230,12 @@ Task<Result<std::vector<NamedAttributes>>> PathClient::list_with_attributes(std:
     HLFS_CO_TRY_ASSIGN(std::vector<DirectoryEntry> entries, co_await client_.list_directory(directory_id));
     HLFS_CO_TRY(co_await fetch_attributes(client_, entries, attributes_by_id));
     if (!std::ranges::all_of(entries, has_attributes)) continue;
+    // A file that has lost names since the snapshot had this link count in between.
+    std::unordered_map<uint64_t, uint32_t> name_counts;
+    for (const DirectoryEntry& entry : entries) {
+      Attributes& attributes = attributes_by_id.at(entry.file_id);
+      attributes.set_link_count(std::max<uint64_t>(attributes.link_count(), ++name_counts[entry.file_id]));
+    }
     std::vector<NamedAttributes> files;
     files.reserve(entries.size());
     for (DirectoryEntry& entry : entries) files.push_back({std::move(entry.name), attributes_by_id.at(entry.file_id)});

@@ -73,7 +73,10 @@ Result<std::string> resolve_final_symlink(FileTree& tree, std::string path) {
       return make_error(ErrorCode::kNotFound, "the target is a dangling symlink");
     }
     HLFS_TRY(entry);
-    if (!is_symlink(entry->attributes)) return path;
+    if (!is_symlink(entry->attributes)) {
+      if (symlink_count == 0 || is_regular_file(entry->attributes)) return path;
+      return make_error(ErrorCode::kInvalidArgument, "the target is a symlink to a directory or a special file");
+    }
     // The kernel applies fs.protected_symlinks only if it follows the symlink itself.
     if (const auto file = tree.get_entry(path, FinalSymlink::kFollow); !has_error(file, ErrorCode::kNotFound))
       HLFS_TRY(file);

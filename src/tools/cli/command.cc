@@ -145,6 +145,9 @@ int Command::run_program(int argument_count, char** arguments, const std::functi
       .set_action([&app] { return print_completion_script(app); });
   try {
     app.parse(escape_arguments({arguments + 1, arguments + argument_count}));
+  } catch (const CLI::ExtrasError&) {  // Its message would end at kLiteralPrefix.
+    app.exit(CLI::ExtrasError(std::vector{remove_literal_prefix(CLI::detail::join(app.remaining(true), " "))}));
+    return kUsageExitStatus;
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageExitStatus;
   }
