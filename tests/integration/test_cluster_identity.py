@@ -40,6 +40,25 @@ def test_disk_of_an_earlier_cluster_with_the_same_keys_is_ignored(machines, tmp_
     assert "another cluster" in machines.run("cluster", "join", machines.addresses[3], check=False).stderr
 
 
+def test_blob_directory_of_an_earlier_cluster_with_the_same_keys_is_not_used(machines, tmp_path):
+    def create_cluster(*names):
+        for name in names:
+            (tmp_path / name).mkdir(exist_ok=True)
+        machines.launch_machine(0, "--listen", machines.addresses[0],
+                                *(f"--blob-directory={tmp_path / name}" for name in names))
+        machines.run("cluster", "create", machines.addresses[0])
+
+    create_cluster("earlier")
+    contents = machines.write_files("/data", 5)
+    creation_id_field = (machines.get_data_directory(0) / "identity").read_bytes().rstrip(b"\0")[-7:]
+    wait_until(lambda: creation_id_field in (tmp_path / "earlier/identity").read_bytes(), 30)
+    machines.kill_machines(0)
+    machines.reinstall_machines(0)
+    create_cluster("earlier", "new")
+    assert "belongs to another cluster" in machines.run("status").stdout
+    assert len(list(tmp_path.glob("earlier/replicas/*/blobs/??/*"))) == len(contents)
+
+
 def corrupt_identity(data_directory):
     with open(data_directory / "identity", "r+b") as file:
         file.seek(17)

@@ -126,7 +126,7 @@ class Server::Implementation {
     }
     HLFS_CO_TRY_ASSIGN(const uint64_t creation_id, co_await read_creation_id(disks_.get_primary()));
     rpc_.set_creation_id(creation_id);
-    HLFS_CO_TRY(co_await disks_.open_blob_disks({options_.cluster_id, id}));
+    HLFS_CO_TRY(co_await disks_.open_blob_disks({options_.cluster_id, id, creation_id}));
     HLFS_CO_TRY(rpc_.listen(options_.listen_address));
     if (id) co_return co_await open_replicas(*id);
     spdlog::info("listening on {} with an empty data directory; waiting to join", options_.listen_address);
@@ -157,6 +157,7 @@ class Server::Implementation {
     supervisor_.emplace(runtime_, disks_.get_primary(), witness_, *host_, maps_, distributor_, options_.cluster, id,
                         stored_map, witnessed_map);
     tasks_.spawn(update_link_role(id));
+    tasks_.spawn(pass_creation_id_to_disks());
     if (options_.advertised_address.empty()) tasks_.spawn(verify_own_address(id));
     spdlog::info("server {} is listening on {}", id, options_.listen_address);
     co_return Status();
@@ -164,6 +165,11 @@ class Server::Implementation {
 
   Task<> update_link_role(ServerId id) {
     for (;; co_await maps_.wait_for_change()) rpc_.set_link_role(select_link_role(*maps_.get_map(), id));
+  }
+
+  Task<> pass_creation_id_to_disks() {
+    while (rpc_.get_creation_id() == 0) co_await maps_.wait_for_change();
+    disks_.set_creation_id(rpc_.get_creation_id());
   }
 
   // With a wildcard, only a request tells whether the address of the data directory is that of this process.
@@ -300,14 +306,14 @@ class Server::Implementation {
   }
 
   // Adopts `id` if the data directory has none.
-  Task<Status> join_as(ServerId id) {
+  Task<Status> join_as(ServerId id, uint64_t creation_id) {
     const ScopeGuard lock = co_await join_mutex_.acquire();
     const ServerId own_id = id_.value_or(options_.expected_id.value_or(id));
     if (own_id != id) co_return make_error(ErrorCode::kExists, "this is server {}, not server {}", own_id, id);
     if (host_) co_return Status();
     if (id_) co_return make_error(ErrorCode::kIoError, "the server has failed to open its replicas");
-    HLFS_CO_TRY(co_await write_identity(disks_.get_primary(), options_, id, rpc_.get_creation_id()));
-    HLFS_CO_TRY(co_await disks_.open_blob_disks({options_.cluster_id, id}));
+    HLFS_CO_TRY(co_await write_identity(disks_.get_primary(), options_, id, creation_id));
+    HLFS_CO_TRY(co_await disks_.open_blob_disks({options_.cluster_id, id, creation_id}));
     count_event<"server.identity_adopted">();
     const Status status = co_await open_replicas(id);
     if (!status) report_failure(status.error());
@@ -322,7 +328,7 @@ class Server::Implementation {
       if (base_version != 0) co_return make_error(ErrorCode::kConflict, "the server has no cluster map");
       HLFS_CO_TRY(check_adoption(ServerId{request.recipient()}, request.update().map()));
     }
-    HLFS_CO_TRY(co_await join_as(ServerId{request.recipient()}));
+    HLFS_CO_TRY(co_await join_as(ServerId{request.recipient()}, request.update().map().creation_id()));
     HLFS_CO_TRY(maps_.install_update(std::move(*request.mutable_update())));
     distributor_.broadcast_map(
         std::vector<ServerId>(request.further_recipients().begin(), request.further_recipients().end()), base_version);
@@ -331,7 +337,7 @@ class Server::Implementation {
 
   Task<Status> bootstrap_groups(proto::BootstrapRequest request) {
     if (request.incarnation() != incarnation_) co_return make_error(ErrorCode::kConflict, "the server has restarted");
-    HLFS_CO_TRY(co_await join_as(ServerId{request.recipient()}));
+    HLFS_CO_TRY(co_await join_as(ServerId{request.recipient()}, rpc_.get_creation_id()));
     for (const uint32_t id : request.shards()) {
       const ShardId shard{id};
       if (!supervisor_->permit_bootstrap(shard)) continue;

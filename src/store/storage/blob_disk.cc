@@ -26,6 +26,9 @@ Status check_identity(const proto::ServerIdentity& identity, const DiskOwner& ow
   if (identity.cluster_id() != owner.cluster_id) {
     return make_error(kInvalid, "it belongs to another cluster ({:016x})", identity.cluster_id());
   }
+  if (owner.server_id && identity.creation_id() != 0 && identity.creation_id() != owner.creation_id) {
+    return make_error(kInvalid, "it belongs to another cluster (creation id {:016x})", identity.creation_id());
+  }
   if (owner.server_id && identity.server_id() != *owner.server_id) {
     return make_error(kInvalid, "it belongs to server {}", identity.server_id());
   }
@@ -64,11 +67,16 @@ Result<OpenedBlobDirectory> open_blob_directory(FileSystem& files, const proto::
   return opened;
 }
 
-Result<DiskSpace> probe_blob_directory(FileSystem& files, uint64_t disk_id) {
+Result<DiskSpace> probe_blob_directory(FileSystem& files, uint64_t disk_id, uint64_t creation_id) {
   HLFS_TRY(files.open_root());
   if (disk_id != 0) {
-    HLFS_TRY_ASSIGN(const proto::ServerIdentity identity, read_identity(files));
+    HLFS_TRY_ASSIGN(proto::ServerIdentity identity, read_identity(files));
     if (identity.disk_id() != disk_id) return make_error(kInvalid, "its file '{}' was replaced", kIdentityPath);
+    if (identity.creation_id() == 0 && creation_id != 0) {
+      identity.set_creation_id(creation_id);
+      const Status status = write_state_file(files, kIdentityPath, identity.SerializeAsString());
+      if (!has_error(status, ErrorCode::kNoSpace)) HLFS_TRY(status);
+    }
   }
   // A full disk still serves reads and removals.
   if (const Status status = write_probe_file(files); !has_error(status, ErrorCode::kNoSpace)) HLFS_TRY(status);

@@ -17,6 +17,7 @@ inline constexpr const char* kIdentityPath = "identity";
 struct DiskOwner {
   uint64_t cluster_id = 0;
   std::optional<ServerId> server_id;  // Absent until the server has joined.
+  uint64_t creation_id = 0;           // 0 until the server has received it.
 };
 
 struct BlobDisk {
@@ -45,6 +46,7 @@ struct OpenedBlobDirectory {
 Result<OpenedBlobDirectory> open_blob_directory(FileSystem& files, const proto::BlobDiskRecord& record,
                                                 const DiskOwner& owner);
 // Fails unless the directory is still at its path, has `disk_id` (if that is not 0) and completes a durable write.
-Result<DiskSpace> probe_blob_directory(FileSystem& files, uint64_t disk_id);
+// Adds `creation_id` to its identity.
+Result<DiskSpace> probe_blob_directory(FileSystem& files, uint64_t disk_id, uint64_t creation_id);
 
 }  // namespace hlfs

@@ -192,6 +192,7 @@ Result<proto::ServerIdentity> DiskSet::assign_identity(BlobDisk& disk,
   proto::ServerIdentity identity;
   identity.set_format_version(kDiskFormatVersion);
   identity.set_cluster_id(owner_.cluster_id);
+  identity.set_creation_id(owner_.creation_id);
   identity.set_server_id(owner_.server_id.value());
   identity.set_disk_id(disk.disk_id);
   identity.set_slot(disk.record.slot());
@@ -199,7 +200,9 @@ Result<proto::ServerIdentity> DiskSet::assign_identity(BlobDisk& disk,
 }
 
 Task<Status> DiskSet::probe_disk(BlobDisk& disk) {
-  const auto probe = [disk_id = disk.disk_id](FileSystem& files) { return probe_blob_directory(files, disk_id); };
+  const auto probe = [disk_id = disk.disk_id, creation_id = owner_.creation_id](FileSystem& files) {
+    return probe_blob_directory(files, disk_id, creation_id);
+  };
   HLFS_CO_TRY_ASSIGN(disk.space, co_await run_probe_job(disk, probe));
   co_return Status();
 }

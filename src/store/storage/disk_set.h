@@ -48,6 +48,7 @@ class DiskSet {
   // becomes unavailable, and its tasks fail; one that works again, or its replacement, becomes available. Fails only
   // for the primary disk. Call it again once the server has an id, before any blob is stored.
   Task<Status> open_blob_disks(DiskOwner owner);
+  void set_creation_id(uint64_t creation_id) { owner_.creation_id = creation_id; }
 
   Disk& get_primary() const { return primary_; }
   size_t get_disk_count() const { return blob_disks_.size() + 1; }
