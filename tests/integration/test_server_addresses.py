@@ -57,6 +57,18 @@ def test_copy_of_a_running_cluster_neither_starts_nor_grows(start_cluster, tmp_p
     assert len(cluster.run_json("status")["servers"]) == 3
 
 
+def test_renamed_cluster_stops(start_cluster):
+    cluster = start_cluster(1)
+    directory = cluster.directory.rename(f"{cluster.directory}.renamed")
+    pid_text = (directory / "server/0.pid").read_text()
+    try:
+        run_hlfs("cluster", "stop", directory)
+    finally:
+        (directory / "server/0.pid").write_text(pid_text)
+        directory.rename(cluster.directory)
+    socket.create_server(("127.0.0.1", int(cluster.get_server_address(0).split(":")[1]))).close()
+
+
 @pytest.mark.parametrize("awaited_path", ["server/3", "server/3/identity"])
 def test_interrupted_addition_can_be_repeated(start_cluster, awaited_path):
     cluster = start_cluster(3)

@@ -36,6 +36,16 @@ std::string read_last_record(const std::filesystem::path& path, char delimiter) 
   return last_record;
 }
 
+// A server keeps its data directory open, which identifies it after a rename.
+bool has_open_file(pid_t pid, const std::filesystem::path& path) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid), error), end; entry != end;
+       entry.increment(error)) {
+    if (std::filesystem::read_symlink(entry->path(), error) == path) return true;
+  }
+  return false;
+}
+
 std::string get_program_name(pid_t pid) {
   std::error_code error;
   return std::filesystem::read_symlink(fmt::format("/proc/{}/exe", pid), error).filename();
@@ -103,7 +113,10 @@ std::optional<DaemonProcess> DaemonProcess::find(const Identity& identity) {
   if (!process.descriptor_.is_open() || process.wait_for_exit(is_being_killed(pid) ? kKillTimeout : 0s)) {
     return std::nullopt;
   }
-  if (read_last_record(fmt::format("/proc/{}/cmdline", pid), '\0') != identity.last_argument) return std::nullopt;
+  if (read_last_record(fmt::format("/proc/{}/cmdline", pid), '\0') != identity.last_argument &&
+      !has_open_file(pid, identity.last_argument)) {
+    return std::nullopt;
+  }
   // The name has the suffix " (deleted)" after an upgrade.
   const std::string program = get_program_name(pid);
   if (!program.starts_with("hlfs") && !program.starts_with(get_program_name(getpid()))) return std::nullopt;
