@@ -47,7 +47,13 @@ Result<proto::ServerRecord*> get_server(proto::ClusterMap& map, uint32_t id) {
 }
 
 Status add_server(proto::ClusterMap& map, proto::ServerRecord server) {
-  if (find_server_by_address(map, server.address()) != nullptr) return {};
+  if (const proto::ServerRecord* member = find_server_by_address(map, server.address())) {
+    if (member->membership() != proto::MEMBERSHIP_REMOVING) return {};
+    return make_error(
+        ErrorCode::kBusy,
+        "{} is server {}, which is being removed; after `hlfs rebalance wait`, empty its data directory and join it",
+        server.address(), member->id());
+  }
   HLFS_TRY(validate_server(server));
   server.set_id(map.servers_size());
   server.set_membership(proto::MEMBERSHIP_JOINING);
@@ -111,12 +117,16 @@ Status mark_server_lost(proto::ClusterMap& map, uint32_t id) {
   return {};
 }
 
-Status change_server(proto::ClusterMap& map, const proto::ServerChange& change) {
+Status change_server(proto::ClusterMap& map, const proto::ServerChange& change, const StatusIndex& statuses) {
   HLFS_TRY_ASSIGN(proto::ServerRecord * server, get_server(map, change.server_id()));
   if (is_removed(*server)) return make_error(kInvalid, "server {} was removed", server->id());
   if (change.has_failure_domain()) server->set_failure_domain(change.failure_domain());
   if (change.has_weight()) server->set_is_weight_fixed(change.weight() != 0);
-  if (change.weight() != 0) server->set_weight(change.weight());
+  if (change.weight() != 0) {
+    server->set_weight(change.weight());
+  } else if (change.has_weight() && server->id() < statuses.size() && statuses[server->id()] != nullptr) {
+    server->set_weight(convert_capacity_to_weight(statuses[server->id()]->capacity_bytes()));
+  }
   return validate_server(*server);
 }
 
@@ -242,13 +252,29 @@ Status apply_change(proto::ClusterMap& map, const proto::ChangeClusterRequest& r
   HLFS_TRY(add_servers(map, request.added()));
   for (const uint32_t id : request.removed_servers()) HLFS_TRY(remove_server(map, id));
   for (const uint32_t id : request.lost_servers()) HLFS_TRY(mark_server_lost(map, id));
-  if (request.has_server_change()) HLFS_TRY(change_server(map, request.server_change()));
+  if (request.has_server_change()) HLFS_TRY(change_server(map, request.server_change(), statuses));
   HLFS_TRY(change_maintenance(map, request.maintenance_change()));
   if (request.has_is_paused()) map.mutable_rebalance()->set_is_paused(request.is_paused());
   if (request.has_bytes_per_second()) map.mutable_rebalance()->set_bytes_per_second(request.bytes_per_second());
   if (request.has_replacement_timeout_ms()) map.set_replacement_timeout_ms(request.replacement_timeout_ms());
   plan_layout_and_replicas(map, statuses);
   return {};
+}
+
+// A member may have stored the first entry, so other members need another shard id.
+bool replace_uncreatable_shards(proto::ClusterMap& map) {
+  const auto is_failed = [&map](int id) { return map.servers(id).is_failed(); };
+  uint32_t abandoned_count = 0;
+  for (proto::ShardRecord& shard : *map.mutable_shards()) {
+    if (!shard.needs_bootstrap() || is_abandoned(shard) || map.shards_size() + abandoned_count >= kMapShard) continue;
+    if (2 * std::ranges::count_if(shard.members(), is_failed) < shard.members_size()) continue;
+    shard.clear_members();
+    shard.set_is_drained(true);
+    shard.set_lacks_space(false);
+    shard.set_settled_index(UINT64_MAX);
+    ++abandoned_count;
+  }
+  return abandoned_count > 0 && add_missing_shards(map);
 }
 
 void activate_joined_servers(proto::ClusterMap& map) {

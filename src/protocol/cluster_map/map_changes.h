@@ -26,6 +26,9 @@ Status check_initial_map(const proto::ClusterMap& map);
 // Applies `request` and plans its consequences. After a failure, `map` must be discarded.
 Status apply_change(proto::ClusterMap& map, const proto::ChangeClusterRequest& request, const StatusIndex& statuses);
 
+// Replaces each shard that cannot be created because most of its members have failed. Returns whether there was one.
+bool replace_uncreatable_shards(proto::ClusterMap& map);
+
 // Makes each joining server active whose shards all exist.
 void activate_joined_servers(proto::ClusterMap& map);
 

@@ -27,7 +27,7 @@ SpaceBudget::SpaceBudget(const proto::ClusterMap& map, StatusIndex statuses)
     ServerSpace& server = servers_[id];
     const proto::ServerStatus* status = statuses[id];
     // A server that is being added has no status yet. It is empty, and its weight limits its replicas.
-    if (status != nullptr || map.shards(shards[id].front()).members().empty())
+    if (status != nullptr || (!shards[id].empty() && map.shards(shards[id].front()).members().empty()))
       server.available = {kUnlimited, kUnlimited};
     if (status == nullptr) continue;
     server.capacity = {static_cast<int64_t>(status->capacity_bytes()), static_cast<int64_t>(status->inode_count())};

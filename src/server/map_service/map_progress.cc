@@ -27,7 +27,7 @@ bool record_created_shards(proto::ClusterMap& map, const Observations& observati
   const auto is_unresponsive = [&](uint32_t id) { return observations.downtimes[id] >= options.removal_timeout; };
   std::vector<proto::ShardRecord*> created_shards;
   for (proto::ShardRecord& shard : *map.mutable_shards()) {
-    if (!shard.needs_bootstrap()) continue;
+    if (!shard.needs_bootstrap() || is_abandoned(shard)) continue;
     const LeaderView leader = find_leader(shard, observations.statuses);
     // A follower that still recovers would wait for the leader forever if that were lost now.
     const auto is_ready = [&](const proto::FollowerStatus& follower) {
@@ -67,13 +67,13 @@ bool record_failed_servers(proto::ClusterMap& map, const Observations& observati
   const Duration replacement_timeout = map.replacement_timeout_ms() == 0
                                            ? options.replacement_timeout
                                            : std::chrono::milliseconds(map.replacement_timeout_ms());
-  const bool may_replace = allows_replacement(map, std::ranges::count_if(map.servers(), [&](const auto& server) {
-                                                return is_usable(server) && observations.downtimes[server.id()] > 0s;
-                                              }));
+  const bool may_replace = !is_replacement_suspended(map, observations);
   bool has_changed = false;
   for (proto::ServerRecord& server : *map.mutable_servers()) {
     if (is_removed(server) || server.is_failed() || server.is_in_maintenance()) continue;
-    const Duration downtime = observations.downtimes[server.id()];
+    Duration downtime = observations.downtimes[server.id()];
+    const auto exemption = observations.exempt_downtimes.find(server.id());
+    if (is_usable(server) && exemption != observations.exempt_downtimes.end()) downtime -= exemption->second;
     if (is_usable(server) ? !may_replace || downtime < replacement_timeout : downtime < options.removal_timeout)
       continue;
     count_event<"cluster.server_failed">();
@@ -170,6 +170,13 @@ void record_removed_servers(proto::ClusterMap& map) {
 
 }  // namespace
 
+bool is_replacement_suspended(const proto::ClusterMap& map, const Observations& observations) {
+  const auto is_down = [&](const auto& server) {
+    return is_usable(server) && observations.downtimes[server.id()] > 0s;
+  };
+  return !allows_replacement(map, std::ranges::count_if(map.servers(), is_down));
+}
+
 void advance_map(proto::ClusterMap& map, const Observations& observations, const ClusterOptions& options) {
   map.mutable_map_group()->set_needs_bootstrap(false);
   bool needs_planning = record_finished_moves(map, observations);
@@ -183,6 +190,7 @@ void advance_map(proto::ClusterMap& map, const Observations& observations, const
   if (map.tables().empty() && !needs_planning) return;
   needs_planning |= record_returned_servers(map, observations);
   needs_planning |= record_failed_servers(map, observations, options);
+  needs_planning |= replace_uncreatable_shards(map);
   needs_planning |= record_capacities(map, observations);
   needs_planning |= unify_failure_domains(map);
   needs_planning |= std::ranges::any_of(map.shards(), &proto::ShardRecord::lacks_space);

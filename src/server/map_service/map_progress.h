@@ -1,6 +1,7 @@
 // The changes that the map leader makes by itself, from what the servers report. Pure functions.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -13,7 +14,11 @@ namespace hlfs {
 struct Observations {
   StatusIndex statuses;
   std::vector<Duration> downtimes;  // How long each server has not answered, or has had no disk for blobs.
+  // The part of a downtime up to the end of the server's maintenance, or of a suspension of replacements.
+  std::map<uint32_t, Duration> exempt_downtimes;
 };
+
+bool is_replacement_suspended(const proto::ClusterMap& map, const Observations& observations);
 
 // Records created groups, finished drains and replica moves, failed and returned servers and changed capacities, and
 // plans the consequences. `map` is a copy of the committed map with the next version number.

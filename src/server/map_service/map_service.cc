@@ -105,6 +105,7 @@ Task<> MapService::poll_server(ServerId id) {
   ServerState& server = servers_[id];
   if (status && !status->has_no_blob_disk()) {
     server.first_failure_time.reset();
+    server.exempt_downtime = {};
   } else if (!server.first_failure_time) {
     server.first_failure_time = runtime_.get_time();
   }
@@ -129,7 +130,10 @@ Task<> MapService::bootstrap_shards(ServerId id, uint64_t incarnation) {
     if (!shard.needs_bootstrap() || !contains_id(shard.members(), id)) continue;
     request.add_shards(shard.id());
     for (const uint32_t member : shard.members()) {
-      if (map->servers(member).is_failed()) request.add_lost_servers(member);
+      const std::optional<Instant> failure_time =
+          member < servers_.size() ? servers_[member].first_failure_time : std::nullopt;
+      const bool is_unresponsive = failure_time && runtime_.get_time() - *failure_time >= options_.removal_timeout;
+      if (is_unresponsive || map->servers(member).is_failed()) request.add_lost_servers(member);
     }
   }
   if (request.shards().empty() || map->map_group().needs_bootstrap() || update_mutex_.get_used_count() > 0) co_return;
@@ -146,6 +150,12 @@ Observations MapService::get_observations() {
   for (const ServerState& server : servers_) {
     observations.statuses.push_back(server.status ? &*server.status : nullptr);
     observations.downtimes.push_back(now - server.first_failure_time.value_or(now));
+  }
+  const bool is_suspended = is_replacement_suspended(*maps_.get_map(), observations);
+  for (const proto::ServerRecord& server : maps_.get_map()->servers()) {
+    Duration& exempt_downtime = servers_[server.id()].exempt_downtime;
+    if (is_suspended || server.is_in_maintenance()) exempt_downtime = observations.downtimes[server.id()];
+    if (exempt_downtime > 0s) observations.exempt_downtimes[server.id()] = exempt_downtime;
   }
   return observations;
 }

@@ -1,6 +1,7 @@
 #include "admin/admin_client.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <map>
 
 #include "admin/rebalance_completion.h"
@@ -123,19 +124,45 @@ Task<Result<proto::ServerStatus>> AdminClient::query_member(proto::ServerRecord 
   co_return status;
 }
 
-// The map of a removed server may name no current member.
-Task<> AdminClient::fetch_map_from_other_seeds() {
+Task<std::map<Address, proto::ServerStatus>> AdminClient::query_other_seeds(const proto::ClusterMap& map) {
   std::vector<Address> addresses;
   std::vector<Task<Result<proto::ServerStatus>>> queries;
   for (const Address& address : seed_addresses_) {
-    if (find_server_by_address(*maps_.get_map(), address) != nullptr) continue;
+    if (find_server_by_address(map, address) != nullptr) continue;
     addresses.push_back(address);
     queries.push_back(query_server(address, false));
   }
-  const auto statuses = co_await wait_for_all(std::move(queries));
-  for (size_t index = 0; index < statuses.size(); ++index) {
-    if (statuses[index]) std::ignore = co_await fetch_map_version(addresses[index], statuses[index]->map_version());
+  const auto replies = co_await wait_for_all(std::move(queries));
+  std::map<Address, proto::ServerStatus> statuses;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    if (replies[index]) statuses.emplace(addresses[index], *replies[index]);
   }
+  co_return statuses;
+}
+
+// The map of a removed server may name no current member.
+Task<> AdminClient::fetch_map_from_other_seeds() {
+  for (const auto& [address, status] : co_await query_other_seeds(*maps_.get_map())) {
+    std::ignore = co_await fetch_map_version(address, status.map_version());
+  }
+}
+
+Task<Status> AdminClient::check_repeated_join(const ServerSpecification& server, const proto::ServerRecord& record,
+                                              uint64_t incarnation) {
+  const ClusterMapHandle map = maps_.get_map();
+  const proto::ServerRecord* member = find_server_by_address(*map, record.address());
+  if (member == nullptr || member->membership() == proto::MEMBERSHIP_REMOVING) co_return Status();
+  if ((server.weight != 0 && server.weight != member->weight()) ||
+      (!server.failure_domain.empty() && !boost::iequals(server.failure_domain, member->failure_domain()))) {
+    co_return make_error(ErrorCode::kExists,
+                         "{} is server {} already, with domain={} and weight={}; see `hlfs server set`",
+                         record.address(), member->id(), member->failure_domain(), member->weight());
+  }
+  if (server.address == record.address()) co_return Status();
+  const Result<proto::ServerStatus> status = co_await query_server(record.address(), false);
+  if (!status || status->incarnation() == incarnation) co_return Status();
+  co_return make_error(ErrorCode::kExists, "{} advertises {}, which is server {}", server.address, record.address(),
+                       member->id());
 }
 
 Task<Result<proto::ServerStatus>> AdminClient::wait_for_server(Address address, Instant deadline) {
@@ -184,6 +211,11 @@ Task<Status> AdminClient::attempt_creation(const std::vector<ServerSpecification
   const auto newest = std::ranges::max_element(statuses, {}, &proto::ServerStatus::map_version);
   if (newest->map_version() == 0) {
     HLFS_CO_TRY(check_mounted_disks({}, servers, records));
+    for (const auto& [address, status] : co_await query_other_seeds(request.map())) {
+      if (std::ranges::none_of(status.replicas(), &proto::ReplicaStatus::has_leader)) continue;
+      co_return make_error(ErrorCode::kExists,
+                           "{} of the configuration file is in a running cluster; use `hlfs cluster join`", address);
+    }
   } else {
     HLFS_CO_TRY(co_await maps_.refresh_map(servers[newest - statuses.begin()].address));
     if (maps_.get_map()->version() < newest->map_version()) co_return make_error(ErrorCode::kConflict);
@@ -234,6 +266,8 @@ Task<Result<std::vector<ServerId>>> AdminClient::add_servers(std::vector<ServerS
   for (size_t index = 0; index < statuses.size(); ++index) {
     const Address& address = request.added().servers(index).address();
     HLFS_CO_TRY(check_same_cluster(*maps_.get_map(), address, statuses[index]));
+    HLFS_CO_TRY(
+        co_await check_repeated_join(servers[index], request.added().servers(index), statuses[index].incarnation()));
     const proto::ServerRecord* member = find_server_by_address(*maps_.get_map(), address);
     if (!statuses[index].has_server_id() || (member != nullptr && member->id() == statuses[index].server_id()))
       continue;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -58,7 +59,12 @@ class AdminClient {
   Task<Status> load_map();
   // Asks `address` for its map, unless the cached one has at least `version`.
   Task<Status> fetch_map_version(Address address, uint64_t version);
+  // Returns the statuses of the seed addresses that answer and are not members in `map`.
+  Task<std::map<Address, proto::ServerStatus>> query_other_seeds(const proto::ClusterMap& map);
   Task<> fetch_map_from_other_seeds();
+  // Fails if the map has the address of `record` for another process, or with other attributes.
+  Task<Status> check_repeated_join(const ServerSpecification& server, const proto::ServerRecord& record,
+                                   uint64_t incarnation);
   Task<Result<ClusterSnapshot>> wait_for_snapshot(Instant deadline);
   Task<Result<proto::ServerStatus>> query_server(Address address, bool includes_reports);
   Task<Result<proto::ServerStatus>> query_member(proto::ServerRecord server);

@@ -166,6 +166,7 @@ class HealthCheck {
   }
 
   void check_group(const proto::ShardRecord& group) {
+    if (is_abandoned(group)) return;
     const LeaderView leader = find_leader(group, statuses_);
     if (group.needs_bootstrap()) {
       add_group_cause("SHARD_NOT_CREATED", group, "servers {} are needed", fmt::join(group.members(), ", "));

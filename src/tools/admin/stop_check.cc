@@ -25,13 +25,14 @@ std::string describe_outage(const proto::ShardRecord& group, const StatusIndex& 
   const auto remains_current = [&](uint32_t voter) {
     if (is_stopped(voter) || voter >= statuses.size()) return false;
     const proto::ReplicaStatus* replica = find_replica(statuses[voter], group.id());
-    return is_caught_up(leader, replica, voter) && replica->blocked_reason().empty() && !may_lack_blobs(*replica);
+    return is_caught_up(leader, replica, voter) && replica->blocked_reason().empty() && !may_lack_blobs(*replica) &&
+           !statuses[voter]->is_full();
   };
   const auto& voters = leader.replica->voters();
   const auto remaining_count = std::ranges::count_if(voters, remains_current);
   if (2 * remaining_count > voters.size()) return "";
-  return fmt::format("would have {} of its {} voters (servers {}) up and caught up", remaining_count, voters.size(),
-                     fmt::join(voters, ", "));
+  return fmt::format("would have {} of its {} voters (servers {}) up and caught up, with free space", remaining_count,
+                     voters.size(), fmt::join(voters, ", "));
 }
 
 }  // namespace
