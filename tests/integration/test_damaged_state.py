@@ -117,6 +117,9 @@ def test_last_copies_of_damaged_rows_are_kept(start_cluster):
     cluster.kill_server(1)
     flip_bit(cluster.get_data_directory(1) / "replicas/0/rows/current", 0)
     cluster.start_server(1)
+    # Two of the three copies are gone.
+    wait_until(lambda: "SHARD_LOGS_LOST" in cluster.get_problem_codes())
+    cluster.run("cluster", "recover", 0, 2, "--accept-data-loss")
     cluster.wait_until_healthy()
     check_files(cluster, contents)
 

@@ -124,9 +124,11 @@ class Server::Implementation {
       HLFS_CO_TRY_ASSIGN(proto::ClusterMap map, co_await read_stored_map(disks_.get_primary()));
       maps_.install_map(std::move(map));
     }
-    HLFS_CO_TRY_ASSIGN(const uint64_t creation_id, co_await read_creation_id(disks_.get_primary()));
-    rpc_.set_creation_id(creation_id);
-    HLFS_CO_TRY(co_await disks_.open_blob_disks({options_.cluster_id, id, creation_id}));
+    const Result<uint64_t> creation_id = co_await read_creation_id(disks_.get_primary());
+    // Its error comes first, because it names a file of another program.
+    HLFS_CO_TRY(co_await disks_.open_blob_disks({options_.cluster_id, id, creation_id.value_or(0)}));
+    HLFS_CO_TRY(creation_id);
+    rpc_.set_creation_id(*creation_id);
     HLFS_CO_TRY(rpc_.listen(options_.listen_address));
     if (id) co_return co_await open_replicas(*id);
     spdlog::info("listening on {} with an empty data directory; waiting to join", options_.listen_address);
