@@ -134,7 +134,8 @@ Task<Status> OpenFile::punch_hole(uint64_t offset, uint64_t length) {
   request.set_length(length);
   request.set_privilege_removal(privilege_removal_);
   request.set_requires_lock(file_->get_locks().holds_lock());
-  HLFS_CO_TRY(co_await file_->send_change(call));
+  // A large hole takes several log entries, and the file can move between them.
+  HLFS_CO_TRY((co_await file_->send_change(call)).map_error(mark_partial_effect));
   co_return Status();
 }
 

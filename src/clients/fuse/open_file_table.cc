@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "client/session.h"
 #include "common/check.h"
 
 namespace hlfs {
@@ -148,8 +149,9 @@ Task<Status> OpenFileTable::allocate(Caller caller, FileHandle& handle, int mode
                                                                  handle.file->punch_hole(offset, length)));
   }
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0) {
-    HLFS_CO_TRY(co_await client_.set_attributes(handle.file->get_file_id(),
-                                                {.minimum_size = offset + length, .privilege_removal = removal}));
+    const Result<Attributes> extended = co_await client_.set_attributes(
+        handle.file->get_file_id(), {.minimum_size = offset + length, .privilege_removal = removal});
+    HLFS_CO_TRY(extended.map_error(mark_partial_effect));
     co_await handle.open_node.size_updater.prepare_extension(caller.thread_id, {offset + length, offset + length});
   }
   co_return {};
