@@ -13,9 +13,9 @@ Status: fixed
 - **Tests:** `SizeIsRaisedOnlyAfterAReaderOfTheLastPageHasBlocked`, `ReaderThatComputesDelaysOnlyOneExtendingWrite` and
   `test_mount_delayed_readers.py::test_preempted_reader_of_a_growing_file_sees_no_zeros`. The last is sensitive only with `preempt=full`: on
   Linux 6.1 in that mode, with its readers under `SCHED_IDLE`, 2 of 3 cases failed before and none of 4 after. On Linux 7.3 with
-  `preempt=none`, one appender and 8 readers on 2 cores got zeros in 7 of 7.8 million reads before, and in none of 5.3 million after.
+  `preempt=none`, one appender and 8 readers on 2 cores got zeros in 10 of 15.1 million reads before, and in none of 10.7 million after.
 - **Cost:** each extension reads one file in `/proc` for each recorded thread, and waits for those that lack a processor. A thread that
-  computes delays one extension by about 20 ms. In six runs of 110 s each, at a load average above 100, that appender made 61,169 to 76,068
+  computes delays one extension by about 20 ms. In 12 runs of 110 s each, at a load average above 100, that appender made 61,169 to 76,068
   synchronous appends before, and 37,558 to 52,898 after.
 - **Rejected:** `direct_io` for every open. Linux 6.1 then refuses shared mappings, and it [loses reads into
   mappings](bug-read-into-mapping-is-lost.md). Storing the new bytes in the page does not help, because `fuse_notify_store` raises the size

@@ -86,3 +86,22 @@ def test_direct_read_into_a_shared_mapping_is_stored(directories):
     lost_count = count_bytes_lost_in_mapping(directories, 16384, "a+b")
     with expect_failure("direct-read-into-mapping-is-lost"):
         assert lost_count == 0
+
+
+def test_read_within_one_block_returns_the_bytes_of_one_write(directories):
+    def overwrite_file():
+        descriptor = os.open(directories[1] / "file", os.O_WRONLY | os.O_DSYNC)
+        for index in iterate_until_deadline():
+            os.pwrite(descriptor, bytes([index % 256]) * size, 0)
+
+    def read_file():
+        for _ in iterate_until_deadline():
+            with open(directories[0] / "file", "rb", buffering=0) as file:
+                os.pread(file.fileno(), 1, 0)
+                data = file.read(size)
+            assert data.count(data[0]) == size
+
+    size = MIB // 2
+    (directories[0] / "file").write_bytes(bytes(size))
+    with expect_failure("mount-read-mixes-writes"):
+        run_processes([overwrite_file], [read_file])

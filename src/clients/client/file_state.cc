@@ -128,6 +128,8 @@ Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data
   // The kernel divides a large write. The parts of an append or an overwrite should reach the home together.
   const bool extends_file = offset && *offset >= attributes_.size();
   uint64_t error_count = error_count_;
+  // The home ignores masked bytes beyond the size, so they must not overtake the write that extends the file.
+  if (!byte_mask.empty() && offset.value_or(0) + data.size() > attributes_.size()) co_await wait_for_writes();
   while (!data.empty()) {
     co_await wait_for_buffer_space();
     HLFS_CO_TRY(take_error_since(error_count));
@@ -138,6 +140,7 @@ Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data
         writes_.add_write(offset, data, {locks_.holds_lock(), time, std::exchange(byte_mask, {}), privilege_removal});
     table_.buffered_bytes_ += writes_.get_byte_count();
     table_.has_unsealed_writes_ = true;
+    last_write_time_ = session_.get_runtime().get_time();
     data = data.get_slice(length);
     if (offset) *offset += length;
     if (!write_back_timer_.is_running()) {
@@ -210,6 +213,7 @@ Task<ShardResult> FileState::call_write(const PendingWrite& write, bool has_pred
   request.set_requires_lock(write.properties.requires_lock);
   request.set_write_time(write.properties.time);
   request.set_privilege_removal(write.properties.privilege_removal);
+  request.set_write_age((session_.get_runtime().get_time() - last_write_time_).count());
   request.set_byte_mask(write.properties.byte_mask);
   const std::optional<LaterChanges> later = std::exchange(later_changes_, {});
   if (later) *request.mutable_later_changes() = later->changes;

@@ -107,6 +107,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
   uint64_t reported_foreign_count_ = 0;
   Notifier change_finished_;
   WriteQueue writes_;
+  Instant last_write_time_;
   std::optional<LaterChanges> later_changes_;
   size_t sent_write_count_ = 0;
   std::map<uint64_t, Notifier> write_waits_;  // By sequence. Notified when a sent write has finished or is discarded.

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "client/open_file.h"
+#include "fuse/divided_append.h"
 #include "fuse/node_table.h"
 #include "fuse/page_cache.h"
 #include "fuse/size_updater.h"
@@ -18,10 +19,19 @@ struct OpenNode {
   OpenNode(PageCache::Context& context, Node& node, const OpenFile& file)
       : node(node),
         page_cache(std::make_shared<PageCache>(context, node.id)),
-        size_updater(context, node, *page_cache, file) {}
+        size_updater(context, node, *page_cache, file, divided_append) {}
+
+  Task<> wait_for_divided_append() const {
+    if (divided_append) co_await divided_append->is_stored.get_value();
+  }
+  // For a request that holds the inode's lock, which proves that no other part follows.
+  Task<> finish_divided_append() const {
+    if (divided_append) co_await divided_append->finish_call();
+  }
 
   Node& node;
   std::shared_ptr<PageCache> page_cache;
+  std::shared_ptr<DividedAppend> divided_append;
   SizeUpdater size_updater;
   uint32_t writer_count = 0;
   uint32_t closing_count = 0;
@@ -31,6 +41,7 @@ struct OpenNode {
   std::optional<uint64_t> synchronized_foreign_count;
   uint64_t started_read_count = 0;
   uint64_t finished_read_count = 0;
+  TaskScope append_tasks;
 };
 
 // An open file description of the kernel.
@@ -43,6 +54,9 @@ struct FileHandle {
   bool keeps_page_cache = false;
   // Set until the first request on this handle proves that the open has dropped the pages of older versions.
   std::optional<uint64_t> unconfirmed_data_version;
+  // The error of a DividedAppend, for which the kernel reports the earlier parts as written.
+  Status append_status;
+  std::optional<uint32_t> failed_writer_thread_id;  // Unless the latest write with O_DIRECT has succeeded.
 
   bool is_writable() const { return access_mode != O_RDONLY; }
   PageCache& get_page_cache() const { return *open_node.page_cache; }

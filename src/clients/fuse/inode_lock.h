@@ -24,10 +24,11 @@ class InodeLock {
   Task<> serve_own_request();
   // For the duration of another request that holds the lock and may wait for the waiter.
   ScopeGuard register_holder();
-
- private:
+  bool has_holder() const { return holder_count_ != 0; }
+  // For a `task` that may itself wait for the lock.
   Task<> wait_for_holder_or(Task<bool> task);
 
+ private:
   Runtime& runtime_;
   KernelCache& kernel_cache_;
   uint32_t holder_count_ = 0;

@@ -170,6 +170,7 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
   });
   on_mounted();
   co_await is_stopping.take_value();
+  co_await file_system.get_open_files().collect_all_stores();
   TaskScope cancellation;
   cancellation.spawn(cancel_requests_periodically(loop, session));
   co_await notifier.stop();

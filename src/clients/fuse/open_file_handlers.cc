@@ -34,6 +34,7 @@ void start_lock_change(fuse_req_t request, const fuse_file_info* info, const Fil
 }
 
 Task<> close_after_kill(RequestContext& context, FileHandle& handle, uint64_t lock_owner) {
+  context.file_system.get_open_files().discard_killed_append(handle);
   // The flush may have been canceled before it started the unlock, which continues in the background.
   std::ignore = co_await run_with_timeout(context.client.get_runtime(), 0s,
                                           handle.file->release_locks(lock_owner, /*is_flock=*/false));
@@ -66,12 +67,12 @@ void add_content_handlers(fuse_lowlevel_ops& handlers) {
     if (!info->writepage) get_context(request).writers.record_write(*handle.file, fuse_req_ctx(request)->pid);
     start_request(request,
                   info->writepage ? handle.get_page_cache().write_back(*handle.file, offset, data)
-                                  : get_open_files(request).write(get_caller(request), handle, offset, data,
-                                                                  info->flags, get_transfer_mode(info)),
+                                  : get_open_files(request).serve_write(get_caller(request), handle, offset, data,
+                                                                        info->flags, get_transfer_mode(info)),
                   [size](fuse_req_t request) { fuse_reply_write(request, size); });
   };
   handlers.fsync = [](fuse_req_t request, fuse_ino_t, int, fuse_file_info* info) {
-    start_request(request, get_handle(info).file->flush(), send_success);
+    start_request(request, get_open_files(request).sync_file(get_handle(info)), send_success);
   };
   handlers.fallocate = [](fuse_req_t request, fuse_ino_t, int mode, off_t offset, off_t length, fuse_file_info* info) {
     start_request(request,
@@ -80,7 +81,7 @@ void add_content_handlers(fuse_lowlevel_ops& handlers) {
   };
   handlers.lseek = [](fuse_req_t request, fuse_ino_t, off_t offset, int whence, fuse_file_info* info) {
     const SeekTarget target = whence == SEEK_HOLE ? SeekTarget::kHole : SeekTarget::kData;
-    start_request(request, get_handle(info).file->seek(offset, target), fuse_reply_lseek);
+    start_request(request, get_open_files(request).seek(get_handle(info), offset, target), fuse_reply_lseek);
   };
 }
 

@@ -14,6 +14,7 @@ Task<Status> OpenFileTable::change_lock(FileHandle& handle, FileLock lock, std::
   open_node.may_be_database = true;
   // The kernel's owner is the address of its struct file, which the next open can reuse before the RELEASE arrives.
   if (lock.is_flock) lock.owner = file.get_handle_id();
+  co_await open_node.wait_for_divided_append();
   while (open_node.closing_count != 0) co_await handle_closed_.wait();
   // A shared lock may replace an exclusive one.
   const bool may_convert = lock.mode == proto::LOCK_MODE_SHARED && file.holds_lock();
@@ -40,17 +41,21 @@ Task<Status> OpenFileTable::change_lock(FileHandle& handle, FileLock lock, std::
 }
 
 Task<Status> OpenFileTable::flush(FileHandle& handle, uint64_t lock_owner) {
+  co_await handle.open_node.wait_for_divided_append();
+  handle.get_page_cache().record_close(handle.access_mode);
   // The kernel has written back the modified pages.
   if (handle.file->holds_lock()) co_await flush_databases(handle);
   // The unlock waits for the writes, and continues if the caller is killed meanwhile.
   const Status released = co_await handle.file->release_locks(lock_owner, /*is_flock=*/false);
   // Nobody reads the result of the implicit close of an inherited descriptor.
   if (handle.is_writable()) HLFS_CO_TRY(co_await handle.file->flush_and_keep_error());
+  HLFS_CO_TRY(handle.append_status);
   co_return released;
 }
 
 Task<Status> OpenFileTable::release_file(FileHandle& handle) {
   ++handle.open_node.closing_count;
+  co_await handle.open_node.wait_for_divided_append();
   if (handle.file->has_own_locks() && handle.file->holds_lock()) co_await publish_mapped_writes(handle);
   const Status status = co_await handle.file->close();
   --handle.open_node.closing_count;

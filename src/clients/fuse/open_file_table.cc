@@ -83,7 +83,13 @@ Task<Result<Attributes>> OpenFileTable::get_handle_attributes(uint32_t thread_id
   }
   Node& node = handle.open_node.node;
   node.content.size_bounds.observe_request(thread_id);
-  co_await handle.open_node.size_updater.update_size();
+  SizeUpdater& size_updater = handle.open_node.size_updater;
+  if (!size_updater.is_size_current()) {
+    ScopeGuard holder;
+    if ((co_await page_context_.processes.read_call(thread_id)).is_seek())
+      holder = size_updater.get_inode_lock().register_holder();
+    co_await size_updater.update_size();
+  }
   if (node.content.size_bounds.get_exact_size() != attributes.size()) kernel_cache_.invalidate_attributes(node.id);
   co_return attributes;
 }
@@ -101,6 +107,7 @@ Task<Result<BufferList>> OpenFileTable::read(FileHandle& handle, uint64_t offset
   const uint64_t failure_limit = size_updater.get_failed_lowering_count() + kMaximumFailedLoweringCount;
   while (true) {
     HLFS_CO_TRY_ASSIGN(BufferList data, co_await read_content(handle, offset, length));
+    if (handle.open_node.divided_append) handle.open_node.divided_append->extend_read(offset, length, data);
     if (co_await size_updater.prepare_read({offset, offset + length}, offset + count_bytes(data))) {
       if (write_count && std::exchange(write_count, {}) != page_cache.get_write_count()) continue;
       page_cache.record_read({offset, offset + length}, data);
@@ -138,7 +145,20 @@ Task<Status> OpenFileTable::write(Caller caller, FileHandle& handle, uint64_t of
   co_return {};
 }
 
+Task<Result<uint64_t>> OpenFileTable::seek(FileHandle& handle, uint64_t offset, SeekTarget target) {
+  co_await handle.open_node.finish_divided_append();
+  co_await handle.get_page_cache().collect_stores({offset});
+  co_return co_await handle.file->seek(offset, target);
+}
+
+Task<> OpenFileTable::collect_all_stores() {
+  std::vector<std::shared_ptr<PageCache>> page_caches;
+  for (const auto& [file_id, open_node] : open_nodes_) page_caches.push_back(open_node->page_cache);
+  for (const std::shared_ptr<PageCache>& page_cache : page_caches) co_await page_cache->collect_stores({});
+}
+
 Task<Status> OpenFileTable::allocate(Caller caller, FileHandle& handle, int mode, uint64_t offset, uint64_t length) {
+  co_await handle.open_node.finish_divided_append();
   const int operation = mode & ~FALLOC_FL_KEEP_SIZE;
   if (operation != 0 && operation != FALLOC_FL_PUNCH_HOLE && operation != FALLOC_FL_ZERO_RANGE) {
     co_return make_error(ErrorCode::kNotSupported);

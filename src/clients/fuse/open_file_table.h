@@ -40,6 +40,20 @@ class OpenFileTable : private FileObserver {
   Task<Status> write(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags, TransferMode mode);
   // `mode` is that of fallocate(2).
   Task<Status> allocate(Caller caller, FileHandle& handle, int mode, uint64_t offset, uint64_t length);
+  Task<Result<uint64_t>> seek(FileHandle& handle, uint64_t offset, SeekTarget target);
+  // Passes the stores through all mappings to the client.
+  Task<> collect_all_stores();
+
+  // ---- System calls with several requests (open_file_writes.cc) ----
+
+  // For the WRITE of a system call. Calls write() once for all parts of an append.
+  Task<Status> serve_write(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags,
+                           TransferMode mode);
+  // Otherwise an append that waits for buffer space could outlast its process.
+  void discard_killed_append(FileHandle& handle);
+  Task<Status> sync_file(FileHandle& handle);
+  // Precedes a SETATTR with `size` through `handle`.
+  Task<Status> admit_truncation(uint32_t thread_id, FileHandle& handle, uint64_t size);
 
   // ---- Locks and closing (open_file_locks.cc) ----
 
@@ -63,6 +77,7 @@ class OpenFileTable : private FileObserver {
   Task<Status> visit_databases(std::function<Task<Status>(FileId)> visit_file);
   Task<Status> revalidate_file(FileId file_id);
 
+  Task<> store_divided_append(Caller caller, FileHandle& handle, int flags, TransferMode mode);
   OpenNode* find_open_node(FileId file_id) const;
   FileHandle* add_handle(Node& node, std::unique_ptr<OpenFile> file, int flags);
   void remove_handle(FileHandle& handle);

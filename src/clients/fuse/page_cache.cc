@@ -16,6 +16,9 @@ constexpr size_t kMaximumRecentReadCount = 256;
 constexpr Duration kQueuePollInterval = 50us;
 // The kernel's queue is FIFO, and the mount receives a batch from it in each interval.
 constexpr int kMaximumQueuePollCount = 64;
+// An invalidation writes back one page at a time. A commit for each would take minutes for a large mapping.
+constexpr uint32_t kMaximumSerialCommitCount = 16;
+constexpr Duration kSerialPageInterval = 100ms;
 
 }  // namespace
 
@@ -33,8 +36,12 @@ void PageCache::add_handle(int access_mode) {
 void PageCache::remove_handle(int access_mode) {
   reader_count_ -= access_mode != O_WRONLY;
   read_write_count_ -= access_mode == O_RDWR;
-  if (read_write_count_ == 0) bases_.clear();
+  if (read_write_count_ != 0) return;
+  bases_.clear();
+  has_closed_descriptor_ = false;
 }
+
+void PageCache::record_close(int access_mode) { has_closed_descriptor_ |= access_mode == O_RDWR; }
 
 void PageCache::begin_read(uint32_t thread_id, ByteRange range) {
   if (read_write_count_ == 0) return;
@@ -70,13 +77,18 @@ Task<Status> PageCache::write_through(uint32_t thread_id, OpenFile& file, uint64
 
 Task<Status> PageCache::write_back(OpenFile& file, uint64_t offset, Buffer data) {
   has_mapped_writes_ = true;
-  ++write_back_count_;
+  const bool is_serial = ++write_back_count_ == 1 && data.size() <= get_page_size() &&
+                         context_.runtime.get_time() < write_back_end_time_ + kSerialPageInterval;
+  serial_page_count_ = is_serial ? serial_page_count_ + 1 : 0;
   const ScopeGuard on_end([this] {
+    write_back_end_time_ = context_.runtime.get_time();
     if (--write_back_count_ == 0) write_back_finished_.notify_all();
   });
   if (const auto chunks = bases_.find_evicted_chunks({offset, offset + data.size()})) {
     HLFS_CO_TRY_ASSIGN(const Buffer stored, co_await file.read(chunks->begin, chunks->end - chunks->begin));
-    bases_.restore_pages(*chunks, stored, foreign_count_ + file.get_changes().has_unclassified_version());
+    // The replies to the running writes tell whether `stored` has a foreign change.
+    if (file.get_changes().has_unclassified_version()) HLFS_CO_TRY(co_await file.flush_and_keep_error());
+    bases_.restore_pages(*chunks, stored, foreign_count_);
   }
   const std::optional<std::string> mask = bases_.find_stores(offset, data);
   if (!mask) {
@@ -92,7 +104,16 @@ Task<Status> PageCache::write_back(OpenFile& file, uint64_t offset, Buffer data)
     }
     position += piece.size();
   }
+  // munmap may wait for this reply, but never for the RELEASE.
+  if (has_closed_descriptor_ && serial_page_count_ < kMaximumSerialCommitCount)
+    co_return co_await file.flush_and_keep_error();
   co_return {};
+}
+
+void PageCache::record_truncation(uint64_t size) {
+  if (size % get_page_size() == 0) return;
+  bases_.record_write(size, Buffer(std::string(get_page_size() - size % get_page_size(), '\0')),
+                      dropped_foreign_count_);
 }
 
 Task<Status> PageCache::change_directly(ByteRange range, Task<Status> change) {

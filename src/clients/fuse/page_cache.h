@@ -32,6 +32,8 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   // `access_mode` is O_RDONLY, O_WRONLY or O_RDWR. An open with O_RDWR must drop the pages, which have no base.
   void add_handle(int access_mode);
   void remove_handle(int access_mode);
+  // After a close(2), a mapping can keep its handle, and no FLUSH follows its stores.
+  void record_close(int access_mode);
   bool has_read_write_handle() const { return read_write_count_ != 0; }
   PageReaders& get_readers() { return readers_; }
 
@@ -45,6 +47,8 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   Task<Status> write_through(uint32_t thread_id, OpenFile& file, uint64_t offset, Buffer data, bool is_append);
   // Pages that a mapping has modified.
   Task<Status> write_back(OpenFile& file, uint64_t offset, Buffer data);
+  // The kernel zeroes the rest of the page at `size`, which may have stores.
+  void record_truncation(uint64_t size);
   // Runs `change`, which modifies `range` of the file but not the kernel's pages.
   Task<Status> change_directly(ByteRange range, Task<Status> change);
 
@@ -73,6 +77,9 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   uint32_t reader_count_ = 0;      // Even a handle that bypasses the page cache fills it through a mapping.
   uint32_t read_write_count_ = 0;  // Only these handles allow a shared writable mapping.
   bool has_mapped_writes_ = false;
+  bool has_closed_descriptor_ = false;
+  uint32_t serial_page_count_ = 0;  // Of the latest calls of write_back(), if they had one page and ran one at a time.
+  Instant write_back_end_time_;
   uint64_t write_count_ = 0;
   std::vector<RecentRead> recent_reads_;  // Since the latest write_through().
   uint32_t write_back_count_ = 0;         // Of the running calls.

@@ -33,6 +33,8 @@ class ProcessInspector {
   virtual ~ProcessInspector() = default;
 
   virtual Task<SystemCall> read_call(uint32_t thread_id) = 0;
+  // Returns the number of bytes that `call` writes if it starts at `offset`, or 0 if that is unknown.
+  virtual Task<uint64_t> read_write_length(uint32_t thread_id, SystemCall call, uint64_t offset) = 0;
   // Returns the paths that `call` resolves, or nothing if they cannot be read.
   virtual Task<std::optional<std::vector<std::string>>> read_paths(uint32_t thread_id, SystemCall call) = 0;
   // Returns the directory at which the thread's absolute `path` enters this file system, if a component follows and

@@ -74,6 +74,10 @@ Task<SystemCall> ProcfsInspector::read_call(uint32_t thread_id) {
   co_return SystemCall();
 }
 
+Task<uint64_t> ProcfsInspector::read_write_length(uint32_t thread_id, SystemCall call, uint64_t offset) {
+  return executor_.run([=] { return hlfs::read_write_length(thread_id, call, offset); });
+}
+
 std::optional<SchedulingState> ProcfsInspector::read_scheduling_state(uint32_t thread_id) {
   const ProcessStatus status(thread_id);
   const std::string switch_count(status.get_value("voluntary_ctxt_switches"));

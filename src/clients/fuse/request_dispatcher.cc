@@ -83,6 +83,16 @@ Task<Result<std::string>> read_directory(fuse_req_t request, DirectoryStream* st
   co_return buffer;
 }
 
+Task<Result<Attributes>> set_attributes(fuse_req_t request, NodeId node_id, AttributeChanges changes,
+                                        FileHandle* handle) {
+  MountedFileSystem& file_system = get_file_system(request);
+  const Caller caller = get_caller(request);
+  if (handle != nullptr && changes.size) {
+    HLFS_CO_TRY(co_await file_system.get_open_files().admit_truncation(caller.thread_id, *handle, *changes.size));
+  }
+  co_return co_await file_system.get_attribute_operations().set_attributes(caller, node_id, changes, handle != nullptr);
+}
+
 void start_node_creation(fuse_req_t request, fuse_ino_t parent, const char* name, NewFile file) {
   start_request(
       request,
@@ -163,9 +173,8 @@ void add_attribute_handlers(fuse_lowlevel_ops& handlers) {
     }
   };
   handlers.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* status, int fields, fuse_file_info* info) {
-    start_request(request,
-                  get_file_system(request).get_attribute_operations().set_attributes(
-                      get_caller(request), node, to_attribute_changes(*status, fields), info != nullptr),
+    FileHandle* const handle = info == nullptr ? nullptr : &get_handle(info);
+    start_request(request, set_attributes(request, node, to_attribute_changes(*status, fields), handle),
                   make_hidden_attribute_sender(node));
   };
   handlers.readlink = [](fuse_req_t request, fuse_ino_t node) {
@@ -238,6 +247,8 @@ fuse_lowlevel_ops get_request_handlers() {
     connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
     // With this one, fuse_finish_open would reset the size without the inode's lock, at any time after the reply.
     connection->want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
+    // With this one, an asynchronous O_DSYNC write gets no FSYNC, and the parts of an append run concurrently.
+    connection->want &= ~FUSE_CAP_ASYNC_DIO;
     connection->max_background = kMaximumBackgroundRequestCount;
   };
   add_name_handlers(handlers);

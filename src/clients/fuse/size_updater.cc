@@ -9,14 +9,16 @@ constexpr Duration kSizePollInterval = 500us;
 
 }  // namespace
 
-SizeUpdater::SizeUpdater(PageCache::Context& context, Node& node, PageCache& page_cache, const OpenFile& file)
+SizeUpdater::SizeUpdater(PageCache::Context& context, Node& node, PageCache& page_cache, const OpenFile& file,
+                         const std::shared_ptr<DividedAppend>& divided_append)
     : runtime_(context.runtime),
       kernel_cache_(context.kernel_cache),
       nodes_(context.nodes),
       node_(node),
       bounds_(node.content.size_bounds),
       page_cache_(page_cache),
-      file_(file.duplicate_handle()) {
+      file_(file.duplicate_handle()),
+      divided_append_(divided_append) {
   node_.content.size_updater = this;
 }
 
@@ -40,6 +42,7 @@ Task<uint64_t> SizeUpdater::prepare_truncation(uint32_t thread_id) {
     const uint64_t size = self.get_file_size();
     const ScopeGuard on_end([&] { result.set_value(size); });
     ++self.truncation_count_;
+    self.page_cache_.record_truncation(size);
     self.bounds_.record_assignment(thread_id, size);
     const ScopeGuard holder = self.inode_lock_.register_holder();
     if (self.pending_size_) co_await wait_with_timeout(self.runtime_, self.raise_finished_, kDeadlockTimeout);
@@ -62,6 +65,13 @@ Task<> SizeUpdater::prepare_extension(uint32_t thread_id, ByteRange range) {
   }
   if (bounds_.get_expected_range().minimum < range.end) co_await page_cache_.get_readers().wait_for_threads(thread_id);
   bounds_.record_extension(thread_id, range.end);
+}
+
+void SizeUpdater::repair_extension(ByteRange range) {
+  bounds_.include_size(range.begin);
+  bounds_.include_size(range.end);
+  updates_.spawn(page_cache_.drop_pages(range));
+  start_update();
 }
 
 Task<bool> SizeUpdater::prepare_read(ByteRange range, uint64_t end_offset) {
@@ -129,6 +139,12 @@ Task<> SizeUpdater::change_size() {
   co_await wait_for_assignment();
   // A lower size would zero the end of a cached page, even during a read of it.
   co_await page_cache_.drop_outdated_pages();
+  // The kernel's size includes its parts as soon as the call ends.
+  while (divided_append_) {
+    const std::shared_ptr<DividedAppend> append = divided_append_;
+    if (!inode_lock_.has_holder()) co_await inode_lock_.wait_for_holder_or(append->is_stored.get_value());
+    co_await append->finish_call();
+  }
   if (truncation_count_ != truncation_count) co_return;
   if (get_file_size() < bounds_.get_possible_range().maximum) co_await lower_size();
   if (truncation_count_ == truncation_count) co_await raise_size();

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "client/open_file.h"
+#include "fuse/divided_append.h"
 #include "fuse/inode_lock.h"
 #include "fuse/page_cache.h"
 #include "fuse/size_bounds.h"
@@ -16,7 +17,8 @@ namespace hlfs {
 // journal/kernel-file-size.md.
 class SizeUpdater {
  public:
-  SizeUpdater(PageCache::Context& context, Node& node, PageCache& page_cache, const OpenFile& file);
+  SizeUpdater(PageCache::Context& context, Node& node, PageCache& page_cache, const OpenFile& file,
+              const std::shared_ptr<DividedAppend>& divided_append);
   SizeUpdater(const SizeUpdater&) = delete;
   SizeUpdater& operator=(const SizeUpdater&) = delete;
   ~SizeUpdater() { node_.content.size_updater = nullptr; }
@@ -33,6 +35,8 @@ class SizeUpdater {
   Task<uint64_t> prepare_assignment(uint32_t thread_id);
   // For a reply that raises the size to the end of `range`, the bytes that its request has written.
   Task<> prepare_extension(uint32_t thread_id, ByteRange range);
+  // After a write for which the kernel may have any size in `range`, and pages with bytes that are not stored.
+  void repair_extension(ByteRange range);
   // For a READ that fills the pages of `range`, with zeros from `end_offset`. Returns false if it must read again.
   Task<bool> prepare_read(ByteRange range, uint64_t end_offset);
   // Whether a GETATTR of the mount's own thread must return the expected minimum.
@@ -63,6 +67,7 @@ class SizeUpdater {
   SizeBounds& bounds_;
   PageCache& page_cache_;
   std::unique_ptr<OpenFile> file_;
+  const std::shared_ptr<DividedAppend>& divided_append_;
   uint64_t truncation_count_ = 0;
   uint64_t failed_lowering_count_ = 0;
   uint64_t target_size_ = 0;                 // Of the running update.

@@ -1,6 +1,7 @@
 #include "fuse/system_call.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -15,6 +16,7 @@ namespace hlfs {
 namespace {
 
 constexpr uint64_t kMinimumAddress = 1 << 20;  // Descriptors are below the default of fs.nr_open.
+constexpr uint64_t kNoAppendFlag = 0x20;       // RWF_NOAPPEND of Linux 6.9.
 
 struct PathArgument {
   int directory_descriptor = AT_FDCWD;
@@ -91,6 +93,16 @@ bool SystemCall::may_create_file() const { return (get_open_flags().value_or(0) 
 
 bool SystemCall::opens_file() const { return (get_open_flags().value_or(O_PATH) & O_PATH) == 0; }
 
+int SystemCall::apply_write_flags(int flags) const {
+  if (number != SYS_pwritev2) return flags;
+  if ((arguments[5] & RWF_APPEND) != 0) return flags | O_APPEND;
+  return (arguments[5] & kNoAppendFlag) != 0 ? flags & ~O_APPEND : flags;
+}
+
+bool SystemCall::is_ftruncate() const { return number == SYS_ftruncate; }
+
+bool SystemCall::is_seek() const { return number == SYS_lseek; }
+
 bool SystemCall::is_stat() const {
 #ifdef SYS_stat
   if (is_one_of(number, {SYS_stat, SYS_lstat})) return true;
@@ -164,6 +176,20 @@ std::vector<int> SystemCall::get_directory_descriptors() const {
   std::vector<int> descriptors;
   for (const PathArgument& path : get_path_arguments(*this)) descriptors.push_back(path.directory_descriptor);
   return descriptors;
+}
+
+uint64_t read_write_length(uint32_t thread_id, const SystemCall& call, uint64_t offset) {
+  uint64_t length = 0;
+  if (is_one_of(call.number, {SYS_write, SYS_pwrite64})) {
+    length = call.arguments[2];
+  } else if (is_one_of(call.number, {SYS_writev, SYS_pwritev, SYS_pwritev2})) {
+    std::vector<iovec> parts(std::min<uint64_t>(call.arguments[2], IOV_MAX));
+    if (!read_memory(thread_id, call.arguments[1], parts.data(), parts.size() * sizeof(iovec))) return 0;
+    for (const iovec& part : parts) length += part.iov_len;
+  }
+  rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
+  prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit);
+  return std::min(length, limit.rlim_cur - std::min(offset, limit.rlim_cur));
 }
 
 std::optional<std::vector<std::string>> read_path_arguments(uint32_t thread_id, const SystemCall& call) {

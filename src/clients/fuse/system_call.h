@@ -20,6 +20,11 @@ struct SystemCall {
   bool may_create_file() const;
   // Whether it is an open that sends OPEN for an existing file, unless it fails.
   bool opens_file() const;
+  // Returns the descriptor's `flags` with the O_APPEND of this call. fuse_write_flags ignores the flags of pwritev2.
+  int apply_write_flags(int flags) const;
+  bool is_ftruncate() const;
+  // lseek holds the inode's lock during its GETATTR.
+  bool is_seek() const;
   // Whether it is a stat that sends GETATTR for the file at the end of its path.
   bool is_stat() const;
   // Whether its last path is a new name. filename_create returns an error of that lookup without a repetition.
@@ -47,6 +52,9 @@ struct SystemCall {
   std::array<uint64_t, 6> arguments{};
 };
 
+// Returns the number of bytes that `call` writes if it starts at `offset`, or 0 if that is unknown. May block on a page
+// of the mount.
+uint64_t read_write_length(uint32_t thread_id, const SystemCall& call, uint64_t offset);
 // Reads the paths of `call` from the thread's memory. Returns nothing if the call is unknown or that is not permitted.
 // May block on a page of the mount.
 std::optional<std::vector<std::string>> read_path_arguments(uint32_t thread_id, const SystemCall& call);

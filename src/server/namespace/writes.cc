@@ -50,6 +50,14 @@ Timestamp get_write_time(NamespaceShard& shard, const proto::Write& message) {
   return message.has_write_time() ? std::min(message.write_time(), now) : now;
 }
 
+// Whether another client has set modify_time while the data was buffered. The age shows that even if the writer's clock
+// is behind: a later write must always change the time.
+bool precedes_explicit_time(NamespaceShard& shard, const proto::Write& message, const Inode& inode) {
+  const Timestamp set_at = inode.row.modify_time_set_at();
+  const Timestamp now = shard.runtime.get_wall_time();
+  return message.write_time() < set_at && set_at <= now && static_cast<uint64_t>(now - set_at) < message.write_age();
+}
+
 void commit_inode(NamespaceShard& shard, Request& request, Inode& inode) {
   if (shard.active_moves.contains(inode.get_id())) count_event<"race.write_during_move">();
   inode.save(request.rows);
@@ -75,7 +83,7 @@ void remove_privileges(proto::PrivilegeRemoval removal, Inode& inode) {
   inode.get_attributes().set_mode(keeps_setgid ? mode : mode & ~S_ISGID);
 }
 
-void apply_attributes(const proto::SetAttributes& message, Inode& inode) {
+void apply_attributes(NamespaceShard& shard, const proto::SetAttributes& message, Inode& inode) {
   proto::Attributes& attributes = inode.get_attributes();
   const Timestamp now = attributes.change_time();
   remove_privileges(message.privilege_removal(), inode);
@@ -88,6 +96,9 @@ void apply_attributes(const proto::SetAttributes& message, Inode& inode) {
   if (!message.has_modify_time() && !message.sets_modify_time_to_now()) return;
   attributes.set_modify_time(message.sets_modify_time_to_now() ? now : message.modify_time());
   if (inode.is_directory()) inode.row.set_times_set_at(now);
+  if (attributes.type() == proto::FILE_TYPE_REGULAR && message.has_modify_time()) {
+    inode.row.set_modify_time_set_at(shard.runtime.get_wall_time());
+  }
 }
 
 // Returns the first block of [offset, offset + length) that needs compaction.
@@ -125,6 +136,8 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
     }
     uint64_t offset = message.is_append() ? inode.get_attributes().size() : message.offset();
     HLFS_CO_TRY(validate_write(offset, data.size()));
+    // A store through a mapping never extends the file, which another client may have truncated since.
+    if (masked_write) data = data.get_slice(0, std::max(inode.get_attributes().size(), offset) - offset);
     if (data.empty()) {
       *request.reply.mutable_attributes() = inode.get_attributes();
       co_return Status{};
@@ -169,10 +182,12 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
       offset += piece.extent.length();
     }
     if (masked_write) record_mapped_write(request, inode.get_id(), message.offset(), message.byte_mask());
+    const Timestamp modify_time = inode.get_attributes().modify_time();
     record_content_change(shard, request, inode, get_write_time(shard, message));
+    if (precedes_explicit_time(shard, message, inode)) inode.get_attributes().set_modify_time(modify_time);
     if (message.has_later_changes()) inode.record_change(shard.router.get_clock().generate_timestamp());
     remove_privileges(message.privilege_removal(), inode);
-    apply_attributes(message.later_changes(), inode);
+    apply_attributes(shard, message.later_changes(), inode);
     count_written_bytes(shard, request.rows, inode.get_id(), old_bytes, inode.get_attributes().allocated_bytes());
     commit_inode(shard, request, inode);
     co_return Status{};
@@ -226,7 +241,7 @@ Task<Status> handle_set_attributes(NamespaceShard& shard, Request& request) {
     } else {
       inode.record_change(shard.router.get_clock().generate_timestamp());
     }
-    apply_attributes(message, inode);
+    apply_attributes(shard, message, inode);
     commit_inode(shard, request, inode);
     co_return Status{};
   }

@@ -11,6 +11,7 @@ namespace hlfs {
 class FakeProcessInspector final : public ProcessInspector {
  public:
   Task<SystemCall> read_call(uint32_t) override { co_return call; }
+  Task<uint64_t> read_write_length(uint32_t, SystemCall, uint64_t) override { co_return call.arguments[2]; }
   Task<std::optional<std::vector<std::string>>> read_paths(uint32_t, SystemCall) override { co_return paths; }
   // The file system is the root directory.
   Task<NodeId> find_first_directory(uint32_t, std::string) override { co_return kRootNodeId; }

@@ -91,6 +91,7 @@ TEST_F(SharedFileScenario, OwnConcurrentWritesAreNotForeign) {
 
 TEST_F(SharedFileScenario, ConcurrentMaskedWritesKeepEachOthersBytes) {
   constexpr size_t kByteCount = 1 << 16;
+  ASSERT_OK(run_task(first_file_->truncate(kByteCount)));
   ASSERT_OK(
       run_task(first_file_->write_masked(0, Buffer(std::string(kByteCount, 'a')), std::string(kByteCount / 8, 0x03))));
   ASSERT_OK(
@@ -116,6 +117,18 @@ TEST_F(SharedFileScenario, ModifyTimeFollowsTheOrderOfWritesDespiteASlowClock) {
   ASSERT_OK(run_task(file->close()));
   EXPECT_LT(get_modify_time("/earlier"), get_modify_time("/file"));
   EXPECT_LT(get_modify_time("/file"), get_modify_time("/later"));
+}
+
+TEST_F(SharedFileScenario, OnlyALaterWriteReplacesAnExplicitModifyTime) {
+  for (const bool writes_again : {false, true}) {
+    ASSERT_OK(run_task(first_file_->write(0, Buffer("x"))));
+    simulator_.run_for(100ms);
+    ASSERT_OK(run_task(second_.get_client().set_attributes(first_file_->get_file_id(), {.modify_time = 1})));
+    if (writes_again) ASSERT_OK(run_task(first_file_->write(0, Buffer("x"))));
+    simulator_.run_for(100ms);
+    ASSERT_OK(run_task(first_file_->flush()));
+    EXPECT_EQ(get_modify_time("/file") != 1, writes_again);
+  }
 }
 
 TEST_F(SharedFileScenario, LateFlushAdvancesModifyTimeUnlessThatIsInTheFuture) {

@@ -1,0 +1,8 @@
+# The position after an append without a lock is too low
+Status: open
+
+- **Found by:** a tester model.
+- **Symptom:** after another mount's append, the data is at the right offset, but `lseek(SEEK_CUR)` is not its end. Under a lock it is.
+- **Cause:** `generic_write_checks` takes the position from the kernel's size before any request, and the reply has only a byte count. The
+  only refusal would fail every append that follows another mount's.
+- **Test:** `test_mount_appends.py::test_position_after_an_unlocked_append_is_its_end`.

@@ -1,0 +1,102 @@
+// Completes the WRITE requests of OpenFileTable with what only the caller's system call tells.
+#include <fcntl.h>
+
+#include "fuse/open_file_table.h"
+
+namespace hlfs {
+namespace {
+
+// The next part usually arrives sooner, and then no helper thread is needed.
+constexpr Duration kLockWaitDelay = 1ms;
+
+// A write holds the inode's lock until its last part. It ends early after a fatal signal or at an invalid address.
+Task<> detect_end_of_call(PageCache::Context& context, NodeId node_id, Future<bool> has_ended) {
+  co_await sleep_for(context.runtime, kLockWaitDelay);
+  co_await context.kernel_cache.wait_for_lock(node_id);
+  has_ended.set_value(true);
+}
+
+}  // namespace
+
+Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags,
+                                        TransferMode mode) {
+  OpenNode& open_node = handle.open_node;
+  if ((flags & O_DIRECT) != 0) handle.failed_writer_thread_id = caller.thread_id;
+  SystemCall call;
+  if ((flags & O_APPEND) != 0 || offset >= open_node.node.content.size_bounds.get_possible_range().minimum) {
+    call = co_await page_context_.processes.read_call(caller.thread_id);
+    flags = call.apply_write_flags(flags);
+  }
+  std::shared_ptr<DividedAppend> append = open_node.divided_append;
+  if (!append || !append->is_continued_by(caller.thread_id, call, offset)) {
+    co_await open_node.finish_divided_append();
+    HLFS_CO_TRY(std::exchange(handle.append_status, {}));
+    uint64_t length = 0;
+    if ((flags & O_APPEND) != 0)
+      length = co_await page_context_.processes.read_write_length(caller.thread_id, call, offset);
+    if (length <= data.size() || length > kTransferBlockBytes) {
+      HLFS_CO_TRY(co_await write(caller, handle, offset, std::move(data), flags, mode));
+      handle.failed_writer_thread_id.reset();
+      co_return {};
+    }
+    append = open_node.divided_append = std::make_shared<DividedAppend>(caller.thread_id, call, offset, length);
+    open_node.append_tasks.spawn(store_divided_append(caller, handle, flags, mode));
+  }
+  append->data += data.get_view();
+  if (append->data.size() >= append->length) {
+    co_await open_node.finish_divided_append();
+    HLFS_CO_TRY(handle.append_status);
+  } else {
+    // The kernel raises its size if the call ends here.
+    open_node.node.content.size_bounds.include_higher_size(offset + data.size());
+    if (mode == TransferMode::kDirect) co_await handle.get_page_cache().drop_pages({offset});
+    co_await handle.get_page_cache().get_readers().wait_for_threads(caller.thread_id);
+  }
+  handle.failed_writer_thread_id.reset();
+  co_return {};
+}
+
+Task<> OpenFileTable::store_divided_append(Caller caller, FileHandle& handle, int flags, TransferMode mode) {
+  OpenNode& open_node = handle.open_node;
+  const std::shared_ptr<DividedAppend> append = open_node.divided_append;
+  bool is_complete = false;
+  const ScopeGuard on_end([&] {
+    open_node.divided_append.reset();
+    if (!is_complete) open_node.size_updater.repair_extension({append->offset, append->offset + append->data.size()});
+    append->is_stored.set_value(true);
+  });
+  TaskScope scope;
+  scope.spawn(detect_end_of_call(page_context_, open_node.node.id, append->has_ended));
+  co_await append->has_ended.get_value();
+  scope.cancel_all();
+  const Status status = co_await write(caller, handle, append->offset, Buffer(append->data), flags, mode);
+  if (!status) handle.append_status = status;
+  is_complete = status && append->data.size() >= append->length;
+}
+
+void OpenFileTable::discard_killed_append(FileHandle& handle) {
+  if (!handle.open_node.divided_append) return;
+  const uint32_t thread_id = handle.open_node.divided_append->thread_id;
+  if (is_being_killed(thread_id) || !page_context_.processes.read_scheduling_state(thread_id)) {
+    handle.open_node.append_tasks.cancel_all();
+  }
+}
+
+Task<Status> OpenFileTable::sync_file(FileHandle& handle) {
+  co_await handle.open_node.finish_divided_append();
+  HLFS_CO_TRY(co_await handle.file->flush());
+  co_return std::exchange(handle.append_status, {});
+}
+
+// After a failed write beyond its size, fuse_direct_IO sends that size, which may lack the data of other mounts. It
+// ignores the result.
+Task<Status> OpenFileTable::admit_truncation(uint32_t thread_id, FileHandle& handle, uint64_t size) {
+  co_await handle.open_node.finish_divided_append();
+  if (std::exchange(handle.failed_writer_thread_id, {}) != thread_id) co_return {};
+  const SizeBounds::Range kernel_sizes = handle.open_node.node.content.size_bounds.get_possible_range();
+  if (size < kernel_sizes.minimum || size > kernel_sizes.maximum) co_return {};
+  if ((co_await page_context_.processes.read_call(thread_id)).is_ftruncate()) co_return {};
+  co_return make_error(ErrorCode::kIoError, "size={} is the kernel's rollback of a failed write", size);
+}
+
+}  // namespace hlfs

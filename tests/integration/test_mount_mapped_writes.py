@@ -1,0 +1,119 @@
+"""Stores through shared mappings, beside other changes of the file."""
+import ctypes
+import mmap
+import os
+import re
+
+import pytest
+
+from known_issues import expect_failure
+from mount_support import LIBC, MIB, requires_fuse
+from test_mount_concurrent_content import run_processes
+
+pytestmark = requires_fuse
+
+
+@pytest.fixture
+def mapped_file(directories):
+    """An open file of 32 MiB without data on the first mount, and its mapping."""
+    with open(directories[0] / "file", "w+b", buffering=0) as file:
+        file.truncate(32 * MIB)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            yield file, mapping
+
+
+def test_earlier_store_does_not_extend_a_file_that_another_mount_has_rewritten(directories, mapped_file):
+    file, mapping = mapped_file
+    mapping[15_000] = 1
+    (directories[1] / "file").write_bytes(b"new")
+    os.fsync(file.fileno())
+    assert (directories[1] / "file").read_bytes() == b"new"
+
+
+def test_store_does_not_overtake_the_write_that_extends_the_file(directories):
+    with open(directories[0] / "file", "w+b", buffering=0) as file:
+        for offset in range(0, 20 * MIB, MIB):
+            file.truncate(offset + 1)
+            os.pread(file.fileno(), 1, offset)  # A later READ would flush the write.
+            os.pwrite(file.fileno(), bytes(MIB // 2), offset + MIB // 4)
+            with mmap.mmap(file.fileno(), 0) as mapping:
+                mapping[offset + 100] = 1
+    assert (directories[1] / "file").read_bytes().count(1) == 20
+
+
+def test_seek_finds_data_that_a_mapping_has_stored(mapped_file):
+    file, mapping = mapped_file
+    mapping[8 * MIB] = 1
+    assert os.lseek(file.fileno(), 8 * MIB, os.SEEK_HOLE) > 8 * MIB
+    assert os.lseek(file.fileno(), 0, os.SEEK_DATA) <= 8 * MIB
+
+
+def test_mappings_share_their_pages_after_another_mount_has_renamed_the_directory(directories):
+    (directories[0] / "old").mkdir()
+    (directories[0] / "old/file").write_bytes(b"..")
+    with open(directories[0] / "old/file", "r+b") as file, mmap.mmap(file.fileno(), 0) as first:
+        os.rename(directories[1] / "old", directories[1] / "new")
+        with open(directories[0] / "new/file", "r+b") as renamed_file, mmap.mmap(renamed_file.fileno(), 0) as second:
+            first[:1], second[1:] = b"A", b"B"
+            assert first[:] == second[:] == b"AB"
+    assert (directories[1] / "new/file").read_bytes() == b"AB"
+
+
+def evict_page_bases(directory):
+    """The mount keeps 256 MiB of the pages of all files that are open with O_RDWR."""
+    with open(directory / "other", "w+b", buffering=0) as file:
+        file.truncate(280 * MIB)
+        while file.read(MIB):
+            pass
+
+
+@pytest.mark.native_only
+def test_truncation_keeps_the_stores_in_a_page_whose_base_was_evicted(directories, mapped_file):
+    file, mapping = mapped_file
+    mapping[:12_000] = b"x" * 12_000
+    mapping.flush()
+    mapping[:10_000] = b"A" * 10_000
+    evict_page_bases(directories[0])
+    file.truncate(10_000)
+    os.fsync(file.fileno())
+    assert (directories[1] / "file").read_bytes() == b"A" * 10_000
+
+
+@pytest.mark.native_only
+def test_own_writes_keep_the_stores_in_pages_whose_bases_were_evicted(directories, mapped_file):
+    file, mapping = mapped_file
+    for value in (b"A", b"B", b"C"):
+        mapping[:] = value * len(mapping)
+        evict_page_bases(directories[0])
+        for offset in range(0, len(mapping), MIB // 4):
+            os.pwrite(file.fileno(), value, offset)
+        mapping.flush()
+        assert (directories[1] / "file").read_bytes().count(value) == len(mapping)
+
+
+def count_visible_stores_after_exit(directories, before_exit):
+    def store_after_close():
+        descriptor = os.open(directories[0] / "file", os.O_RDWR | os.O_CREAT)
+        os.ftruncate(descriptor, 3 * MIB)
+        LIBC.mmap.restype = ctypes.c_void_p  # mmap.mmap would keep a duplicate of the descriptor.
+        address = LIBC.mmap(None, 3 * MIB, mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+        os.close(descriptor)
+        ctypes.memset(address, 1, 3 * MIB)
+        before_exit(directories[0] / "file")
+
+    run_processes([store_after_close])
+    return (directories[1] / "file").read_bytes().count(1)
+
+
+def test_stores_after_close_are_visible_after_exit(directories):
+    visible_count = count_visible_stores_after_exit(directories, os.stat)
+    if [int(number) for number in re.findall(r"\d+", os.uname().release)] < [6, 16]:
+        with expect_failure("mapped-writes-visible-late"):
+            assert visible_count == 3 * MIB
+    assert visible_count == 3 * MIB
+
+
+def test_stores_that_an_open_has_written_back_are_visible_after_exit(directories):
+    visible_count = count_visible_stores_after_exit(directories, lambda path: open(path, "rb").close())
+    with expect_failure("mapped-writes-visible-late"):
+        assert visible_count == 3 * MIB
