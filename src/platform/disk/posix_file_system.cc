@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -278,7 +279,11 @@ class PosixFileSystem final : public FileSystem {
     // RocksDB would create a missing directory.
     HLFS_TRY_ASSIGN(const auto directory, open_descriptor(root_path_ / path, O_RDONLY | O_DIRECTORY));
     // RocksDB's files are readable by everyone, and so is a directory of data format 1.
-    HLFS_TRY(check_call(fchmod(directory.get_value(), 0700), "change the mode of", root_path_ / path));
+    struct stat attributes{};
+    HLFS_TRY(check_call(fstat(directory.get_value(), &attributes), "stat", root_path_ / path));
+    if ((attributes.st_mode & 077) != 0 && fchmod(directory.get_value(), 0700) != 0) {
+      spdlog::warn("{} stays readable by other users: cannot change its mode", (root_path_ / path).string());
+    }
     return open_rocksdb_database(root_path_ / path, may_create);
   }
 

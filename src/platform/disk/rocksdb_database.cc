@@ -24,6 +24,7 @@
 #include "common/event_counter.h"
 #include "disk/compaction_rate_limiter.h"
 #include "disk/disk_space.h"
+#include "disk/rocksdb_environment.h"
 #include "event_loop/file_descriptor.h"
 
 namespace hlfs {
@@ -116,6 +117,7 @@ rocksdb::Options make_shared_options() {
   table.optimize_filters_for_memory = true;
 
   rocksdb::Options options;
+  options.env = get_rocksdb_environment();
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.write_buffer_manager = std::make_shared<rocksdb::WriteBufferManager>(kTotalMemtableBytes);
   options.write_buffer_size = kMemtableBytes;
