@@ -19,5 +19,5 @@ upgrade.
 
 **Cost.** 8 bytes per message; speed was not measured. A format 1 directory with a damaged `identity` must be emptied.
 
-**Limits.** Two clusters of format 1 with the same keys and addresses cannot be told apart before their upgrade. A new client
-belongs to the cluster of the first listed server that answers.
+**Limits.** Two clusters of format 1 with the same keys and addresses cannot be told apart before their upgrade.
+A client whose addresses name two serving clusters uses the one that answers first.

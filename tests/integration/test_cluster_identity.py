@@ -33,9 +33,10 @@ def test_disk_of_an_earlier_cluster_with_the_same_keys_is_ignored(machines, tmp_
     shutil.copytree(tmp_path / "earlier", machines.get_data_directory(3))
     machines.start_machines(3)
     time.sleep(3)
-    shutil.copy(machines.write_config(0, 1, 2), machines.admin_config)
-    assert machines.run_json("status")["map_version"] < 30
-    machines.verify_files(contents, 0, 1, 2)
+    shutil.copy(machines.write_config(0, 3), machines.admin_config)
+    for _ in range(10):
+        assert machines.run_json("status")["map_version"] < 30
+        machines.verify_files(contents, 0, 3)
     assert ("another cluster" in machines.run("status").stdout) == is_at_member_address
     assert "another cluster" in machines.run("cluster", "join", machines.addresses[3], check=False).stderr
 

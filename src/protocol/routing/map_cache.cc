@@ -122,13 +122,14 @@ void MapCache::reload_seed_addresses() {
   }
 }
 
-Task<> MapCache::fetch_map(Address address, uint64_t known_version) {
+Task<> MapCache::fetch_map(Address address, uint64_t known_version, bool requires_leader) {
   if (address.empty()) {
     last_status_ = make_error(ErrorCode::kUnreachable, "no server address is known");
     co_return;
   }
   proto::GetMapRequest request;
   request.set_known_version(known_version);
+  request.set_requires_leader(requires_leader);
   auto reply = co_await rpc_.call(address, kGetMapMethod, request, {.timeout = kFetchTimeout});
   if (!reply) {
     last_status_ = make_error(reply.error().code, "server {}: {}", address, describe_error(reply.error()));
@@ -159,10 +160,16 @@ Task<Status> MapCache::wait_for_map(Duration timeout) {
   std::map<Address, Error> rejections;
   Status status = make_error(ErrorCode::kUnreachable, "no server has answered");
   Notifier finished;
+  // The first map selects the cluster, and a listed server may have the disk of an earlier one with the same keys.
+  std::set<Address> tried_addresses;
+  const Instant leader_deadline = runtime_.get_time() + std::min(timeout / 2, 3 * kFetchTimeout);
   const auto request_maps = [&]() -> Task<> {
     for (Backoff backoff(runtime_, 1ms, 100ms); map_->tables().empty();) {
       const Address address = select_address();
-      co_await fetch_map(address, map_->version());
+      const bool requires_leader =
+          tried_addresses.size() < seed_addresses_.size() && runtime_.get_time() < leader_deadline;
+      co_await fetch_map(address, map_->version(), requires_leader);
+      tried_addresses.insert(address);
       status = last_status_;
       if (has_error(status, ErrorCode::kUnauthenticated)) rejections.emplace(address, status.error());
       finished.notify_all();

@@ -57,7 +57,7 @@ class MapCache {
   Task<Status> wait_for_map(Duration timeout);
 
  private:
-  Task<> fetch_map(Address address, uint64_t known_version);
+  Task<> fetch_map(Address address, uint64_t known_version, bool requires_leader = false);
   Task<> refresh_parent(std::optional<Address> address);
   void publish_map(const ClusterMapHandle& map);
   Address select_address();

@@ -270,6 +270,10 @@ class Server::Implementation {
   void handle_get_map(const proto::GetMapRequest& request, IncomingCall call) {
     const proto::ClusterMap& map = *maps_.get_map();
     if (map.version() == 0) return call.send_error({ErrorCode::kUnreachable, "the server has not joined a cluster"});
+    const auto has_leader = [this](ShardId shard) { return host_->get_status(shard)->has_leader(); };
+    if (request.requires_leader() && (!host_ || std::ranges::none_of(host_->list_replicas(), has_leader))) {
+      return call.send_error({ErrorCode::kUnreachable, "no replica of the server has a leader"});
+    }
     proto::GetMapReply reply;
     if (map.version() > request.known_version()) *reply.mutable_update() = maps_.make_update(request.known_version());
     call.send_reply(reply);
