@@ -281,13 +281,14 @@ TEST(RaftRecoveryTest, LeaderThatDiesAfterAnsweringBlocksOnlyForCommittedEntries
   }
 }
 
-TEST(RaftRecoveryTest, RecreatedMemberDoesNotRecoverFromAStepOfTheMoveThatRemovedIt) {
+void check_recovery_of_recreated_member(bool restores_old_disk) {
   ScriptedGroup group(3);
   group.restart_node(3);
   group.members[3].is_isolated = true;
   group.set_placement({0, 1, 3}, 1);
   group.run_for(500ms);
   ASSERT_EQ(group.get_node(1).get_status(group.now).learners_size(), 1);
+  const RaftNode::DurableState old_disk = group.members[0].disk;
   group.members[1].is_isolated = true;
   group.members[3].is_isolated = false;
   group.run_for(3s);
@@ -300,13 +301,17 @@ TEST(RaftRecoveryTest, RecreatedMemberDoesNotRecoverFromAStepOfTheMoveThatRemove
   group.members[3].is_isolated = true;
   group.members[1].is_isolated = false;
   for (const uint32_t id : {0, 2}) {
-    group.members[id].disk = {};
+    group.members[id].disk = id == 0 && restores_old_disk ? old_disk : RaftNode::DurableState();
     group.restart_node(id).set_placement({ServerId{0}, ServerId{2}, ServerId{3}}, 2, /*settled_version=*/1);
   }
   group.run_for(5s);
   ASSERT_EQ(group.get_node(1).get_leader(), std::nullopt);
   group.members[3].is_isolated = false;
   EXPECT_EQ(group.get_node(group.wait_for_leader()).get_log().get_entry(index).command(), "acknowledged");
+}
+
+TEST(RaftRecoveryTest, RecreatedMemberDoesNotRecoverFromAStepOfTheMoveThatRemovedIt) {
+  for (const bool restores_old_disk : {false, true}) check_recovery_of_recreated_member(restores_old_disk);
 }
 
 TEST(RaftRecoveryTest, ForcedRecoveryServesAndReturningVoterDetectsDivergence) {
