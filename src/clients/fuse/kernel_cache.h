@@ -11,11 +11,12 @@
 
 namespace hlfs {
 
-// How a thread of the mount opens a node: by its id with CAP_DAC_READ_SEARCH, or else by its path. A call has no effect
-// if both fail.
+// How a thread of the mount opens a node: by its id with CAP_DAC_READ_SEARCH, or else by its path or a reader's
+// descriptor. A call has no effect if all fail.
 struct NodeAddress {
   NodeId node_id = 0;
   std::string path;  // Below the mount point. May be empty or outdated.
+  std::vector<uint32_t> reader_thread_ids;
 };
 
 // Inspects and changes what the kernel has cached. Each task waits for kernel locks that other requests may hold.

@@ -98,10 +98,16 @@ Task<bool> KernelNotifier::resolve_path(std::vector<std::string> names) {
 
 FileDescriptor KernelNotifier::open_address(const NodeAddress& address) const {
   FileDescriptor file = open_node(mount_point_, device_, address.node_id);
-  if (file.get_value() >= 0 || address.path.empty()) return file;
-  file = FileDescriptor(open((mount_point_ + address.path).c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
-  if (find_node_id(device_, file.get_value(), "") != address.node_id) return {};
-  return file;
+  if (file.get_value() >= 0) return file;
+  if (!address.path.empty()) {
+    file = FileDescriptor(open((mount_point_ + address.path).c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    if (find_node_id(device_, file.get_value(), "") == address.node_id) return file;
+  }
+  for (const uint32_t thread_id : address.reader_thread_ids) {
+    file = reopen_node(device_, address.node_id, thread_id);
+    if (file.get_value() >= 0) return file;
+  }
+  return {};
 }
 
 Task<> KernelNotifier::refresh_attributes(NodeAddress address) {

@@ -7,6 +7,7 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <filesystem>
 #include <fstream>
 #include <utility>
 
@@ -80,6 +81,17 @@ NodeId find_first_node_id(dev_t device, const std::string& root, const std::stri
     if (const NodeId node_id = find_node_id(device, directory.get_value(), ""); node_id != 0) return node_id;
   }
   return 0;
+}
+
+FileDescriptor reopen_node(dev_t device, NodeId node_id, uint32_t thread_id) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator link("/proc/" + std::to_string(thread_id) + "/fd", error);
+       link != std::filesystem::directory_iterator(); link.increment(error)) {
+    if (find_node_id(device, AT_FDCWD, link->path().c_str()) != node_id) continue;
+    FileDescriptor file(open(link->path().c_str(), O_PATH | O_CLOEXEC));
+    if (find_node_id(device, file.get_value(), "") == node_id) return file;
+  }
+  return {};
 }
 
 FileDescriptor open_node(const std::string& mount_point, dev_t device, NodeId node_id) {

@@ -28,6 +28,8 @@ NodeId find_node_id(dev_t device, int directory, const char* path);
 // Opens a node of `device`, which is mounted on `mount_point`, with O_PATH and without taking the lock of any
 // directory. The result is invalid without CAP_DAC_READ_SEARCH.
 FileDescriptor open_node(const std::string& mount_point, dev_t device, NodeId node_id);
+// The same through a descriptor of a thread that the mount may trace. The result is invalid if it has none.
+FileDescriptor reopen_node(dev_t device, NodeId node_id, uint32_t thread_id);
 
 // Resolves the directories of the absolute `path` from `root`, with only the kernel's cached entries, and returns the
 // first one on `device`, or 0. Sends no request.

@@ -29,6 +29,12 @@ void PageReaders::remove_handle(const FileHandle& handle) {
   erase_if(readers_, [&handle](const auto& entry) { return entry.second.handle == &handle; });
 }
 
+std::vector<uint32_t> PageReaders::list_thread_ids() const {
+  std::vector<uint32_t> thread_ids;
+  for (const auto& [thread_id, reader] : readers_) thread_ids.push_back(thread_id);
+  return thread_ids;
+}
+
 bool PageReaders::is_latest_request(uint32_t thread_id, uint64_t sequence) const {
   const auto found = readers_.find(thread_id);
   return found != readers_.end() && found->second.sequence == sequence;

@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "fuse/process_inspector.h"
 #include "runtime/synchronization.h"
@@ -20,6 +21,7 @@ class PageReaders {
   // For a request that can precede such a read, and during which the thread holds no dropped page.
   void add_thread(uint32_t thread_id, const FileHandle& handle);
   void remove_handle(const FileHandle& handle);
+  std::vector<uint32_t> list_thread_ids() const;
   // Returns once no thread, apart from the caller of the current request, can combine a page that was dropped before
   // this call with a later size.
   Task<> wait_for_threads(uint32_t caller_thread_id = 0);

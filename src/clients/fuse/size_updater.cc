@@ -23,7 +23,7 @@ SizeUpdater::SizeUpdater(PageCache::Context& context, Node& node, PageCache& pag
 }
 
 NodeAddress SizeUpdater::get_address() const {
-  NodeAddress address{node_.id};
+  NodeAddress address{.node_id = node_.id, .reader_thread_ids = page_cache_.get_readers().list_thread_ids()};
   for (const Node* node : nodes_.get_path_to_root(node_.id)) address.path.insert(0, "/" + node->name.name);
   return address;
 }

@@ -1,0 +1,63 @@
+"""Reads of a file that another mount truncates."""
+import ctypes
+import os
+import random
+
+from known_issues import expect_failure
+from mount_support import LIBC, requires_fuse
+from test_mount_concurrent_content import PAGE_SIZE, iterate_until_deadline, repeat_call, run_processes
+from test_mount_isolation import NOBODY, has_fusectl, user_cluster, user_directory  # noqa: F401
+
+pytestmark = requires_fuse
+
+PR_SET_DUMPABLE = 4
+
+
+def rewrite_file(descriptor):
+    os.ftruncate(descriptor, 0)
+    os.pwrite(descriptor, b"x" * PAGE_SIZE * random.randrange(5, 75), 0)
+    os.fsync(descriptor)
+
+
+def read_unlinked_file_on_user_mount(cluster, is_traceable):
+    """Such a mount can open the file neither by its handle nor by its path."""
+    def read_records(descriptor):
+        for _ in iterate_until_deadline():
+            assert 0 not in os.pread(descriptor, 30_000, random.randrange(300_000))
+
+    def run_as_owner():
+        os.setgid(NOBODY)
+        os.setuid(NOBODY)
+        LIBC.prctl(PR_SET_DUMPABLE, ctypes.c_long(is_traceable))
+        reader, writer = (os.open(cluster.get_mount(index) / "file", flags | os.O_CREAT)
+                          for index, flags in enumerate([os.O_RDONLY, os.O_WRONLY]))
+        os.unlink(cluster.get_mount(1) / "file")
+        run_processes([repeat_call, rewrite_file, writer],
+                      *[[read_records, reader], [repeat_call, os.fstat, reader]] * 2)
+
+    run_processes([run_as_owner])
+
+
+def test_reader_of_an_unlinked_file_on_a_user_mount_sees_no_zeros(user_cluster):  # noqa: F811
+    read_unlinked_file_on_user_mount(user_cluster, is_traceable=True)
+
+
+def test_untraceable_reader_of_an_unlinked_file_sees_no_zeros(user_cluster):  # noqa: F811
+    with expect_failure("untraceable-reader-gets-zeros"):
+        read_unlinked_file_on_user_mount(user_cluster, is_traceable=False)
+
+
+def test_read_beside_an_extending_write_and_a_remote_truncation_succeeds(directories):
+    def read_page():
+        os.posix_fadvise(local.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        # Unlike os.pread, this does not repeat the call after EINTR.
+        assert LIBC.pread(local.fileno(), ctypes.create_string_buffer(1), 1, ctypes.c_long(0)) >= 0, ctypes.get_errno()
+
+    def extend_file():
+        for offset in range(100, PAGE_SIZE, 100):
+            os.pwrite(local.fileno(), b"x", offset)
+
+    with open(directories[0] / "file", "w+b") as local, open(directories[1] / "file", "r+b") as remote:
+        with expect_failure("read-interrupted-by-truncation"):
+            run_processes([repeat_call, os.ftruncate, remote.fileno(), 1], [repeat_call, extend_file],
+                          *[[repeat_call, read_page]] * 2)
