@@ -222,9 +222,11 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
     if (status) {
       expiry = Instant::min();
       record_reply_hints(reply);
-      // One passed check covers the later attempts, also at other shards.
-      if (reply.error().code() != static_cast<uint32_t>(ErrorCode::kLeaseUnconfirmed))
+      // One passed check covers the later attempts, also at other shards. kRecordsExpired precedes the check.
+      if (const auto code = static_cast<ErrorCode>(reply.error().code());
+          code != ErrorCode::kLeaseUnconfirmed && code != ErrorCode::kRecordsExpired) {
         call.request.clear_clock_limit_ns();
+      }
       if (!reply.has_error()) co_return status;
       Error error = decode_error(reply.error());
       if (error.code == ErrorCode::kRequestExpired && reply.term() == call.request.expiry_term()) {
