@@ -111,7 +111,7 @@ class ShardService::Implementation {
     {
       ScopeGuard slot;
       if (request.message.has_request_id()) {
-        slot = co_await records_.lock_slot(request.message.client_id(), request.message.request_id().slot());
+        slot = co_await records_.lock_slot(request.message);
       }
       if (!request.message.has_request_id() || !records_.answer_from_record(request)) {
         finish_execution(request, co_await dispatch_request(request));

@@ -6,8 +6,21 @@ namespace hlfs {
 
 ClientRecords::ClientRecords(Shard& shard) : shard_(shard) { tasks_.spawn(expire_records()); }
 
-Task<ScopeGuard> ClientRecords::lock_slot(uint64_t client_id, uint32_t slot_index) {
-  const std::pair slot{client_id, slot_index};
+ScopeGuard ClientRecords::block_repeats(uint64_t client_id, uint32_t slot_index, uint64_t sequence) {
+  const std::tuple request{client_id, slot_index, sequence};
+  blocked_requests_.insert(request);
+  return ScopeGuard([this, request] {
+    blocked_requests_.erase(request);
+    request_unblocked_.notify_all();
+  });
+}
+
+Task<ScopeGuard> ClientRecords::lock_slot(const proto::ShardRequest& request) {
+  const std::pair slot{request.client_id(), request.request_id().slot()};
+  while (blocked_requests_.lower_bound({slot.first, slot.second, request.request_id().sequence()}) !=
+         blocked_requests_.upper_bound({slot.first, slot.second, UINT64_MAX})) {
+    co_await request_unblocked_.wait();
+  }
   while (!busy_slots_.try_emplace(slot).second) {
     count_event<"client_record.copy_waited_for_running_copy">();
     co_await busy_slots_[slot].wait();

@@ -81,8 +81,10 @@ Task<> Coordinator::recover_transaction(proto::ProvisionalRecord provisional) {
       shard_.locks.restore(std::move(locks), make_lock_owner(transaction_id, std::numeric_limits<Timestamp>::max()));
   guard.block_reads();
   ScopeGuard slot;
-  if (provisional.has_request_sequence())
-    slot = co_await client_records_.lock_slot(provisional.client_id(), provisional.request_slot());
+  if (provisional.has_request_sequence()) {
+    slot = client_records_.block_repeats(provisional.client_id(), provisional.request_slot(),
+                                         provisional.request_sequence());
+  }
   const DecisionOrder::Key order_key{file_id, provisional.log_index()};
   ScopeGuard order_membership = decision_order_.add_member(order_key, shard_.runtime.get_time());
 
@@ -110,7 +112,8 @@ Task<> Coordinator::recover_transaction(proto::ProvisionalRecord provisional) {
   }
   count_event<"transaction.recovery_committed">();
   for (const proto::Action& action : provisional.actions()) actions_.apply_action(action, provisional.time(), rows);
-  if (provisional.has_request_sequence()) {
+  const std::string record_key = make_client_record_key(provisional.client_id(), provisional.request_slot());
+  if (provisional.request_sequence() > rows.get_or_default<proto::ClientRecord>(record_key).sequence()) {
     proto::ShardReply reply;
     reply.set_time(provisional.time());
     *reply.mutable_attributes() = actions_.read_attributes(file_id, rows);
