@@ -135,7 +135,7 @@ Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data
     HLFS_CO_TRY(take_error_since(error_count));
     if (locks_.is_lost()) co_return make_lock_lost_error();
     table_.buffered_bytes_ -= writes_.get_byte_count();
-    const Timestamp time = session_.get_router().get_clock().generate_local_timestamp();
+    const Timestamp time = session_.get_router().get_clock().generate_timestamp();
     const size_t length =
         writes_.add_write(offset, data, {locks_.holds_lock(), time, std::exchange(byte_mask, {}), privilege_removal});
     table_.buffered_bytes_ += writes_.get_byte_count();

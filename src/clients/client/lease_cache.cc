@@ -188,7 +188,7 @@ Task<> LeaseCache::handle_recall(FileId directory_id, IncomingCall call) {
 }
 
 Task<Timestamp> LeaseCache::drop_lease(FileId directory_id) {
-  const Timestamp release_time = session_.get_router().get_clock().generate_timestamp();
+  const Timestamp release_time = session_.get_router().get_clock().generate_request_time();
   const Instant recall_time = runtime_.get_time();
   if (recall_times_.size() >= kMaximumRecallCount) {
     recall_times_.clear();

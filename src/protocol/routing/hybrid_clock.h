@@ -1,44 +1,45 @@
 #pragma once
 
-#include <algorithm>
+#include <optional>
 
 #include "runtime/runtime.h"
 
 namespace hlfs {
 
-// Timestamps near the wall clock that increase along every chain of messages, so that file times follow write order.
+// Timestamps near the cluster's wall time that increase along every chain of messages, so that file times follow write
+// order. Servers take that wall time from the leader of shard 0, and clients from any server.
 class HybridClock {
  public:
-  // A peer cannot advance the clock further than this beyond the local wall clock.
+  // A timestamp that is further ahead of the wall time comes from a wrong clock, and is discarded.
   static constexpr Duration kMaximumLead = 1h;
 
   explicit HybridClock(Runtime& runtime) : runtime_(runtime) {}
 
-  // Returns a timestamp above every one that was generated or observed.
-  Timestamp generate_timestamp() { return latest_ = std::max(latest_ + 1, runtime_.get_wall_time()); }
+  // Returns a timestamp above every one that was generated or observed, and not discarded.
+  Timestamp generate_timestamp();
+  void observe_timestamp(Timestamp timestamp);
+  // Like generate_timestamp(), but never decreases. Only a counter until is_synchronized().
+  Timestamp generate_request_time();
 
-  void observe_timestamp(Timestamp timestamp) {
-    if (timestamp <= latest_) return;
-    latest_ = std::max(latest_, std::min(timestamp, runtime_.get_wall_time() + kMaximumLead.count()));
-  }
-
-  void observe_wall_time(Timestamp wall_time) {
-    peer_wall_time_ = wall_time;
-    observation_time_ = runtime_.get_time();
-  }
-
-  // For an event that no server timestamps. The result also follows the wall clock that was observed last, so that it
-  // is right between two messages even if the local wall clock is behind.
-  Timestamp generate_local_timestamp() {
-    if (peer_wall_time_ != 0) observe_timestamp(peer_wall_time_ + (runtime_.get_time() - observation_time_).count());
-    return generate_timestamp();
-  }
+  // The local wall clock if it agrees with the latest observed wall time, and otherwise that time, extrapolated.
+  Timestamp get_wall_time() const;
+  // `wall_time` is from the reply to a request that was sent at `send_time`.
+  void observe_wall_time(Timestamp wall_time, Instant send_time);
+  // Until then, timestamps depend on the local wall clock alone, and no request may carry them.
+  bool is_synchronized() const { return sample_.has_value(); }
 
  private:
+  struct Sample {
+    Timestamp wall_time;
+    Instant send_time;
+    Instant receive_time;
+  };
+
   Runtime& runtime_;
+  std::optional<Sample> sample_;
   Timestamp latest_ = 0;
-  Timestamp peer_wall_time_ = 0;
-  Instant observation_time_;
+  Instant generation_time_;
+  Timestamp request_time_ = 1;  // See kOldestPriority.
 };
 
 }  // namespace hlfs

@@ -166,7 +166,6 @@ proto::NameReference Router::make_name_reference(FileId directory_id, std::strin
 void Router::record_reply_hints(const proto::ShardReply& reply) {
   clock_.observe_timestamp(reply.time());
   request_expiry_.record_reply(reply);
-  if (reply.wall_time() != 0) clock_.observe_wall_time(reply.wall_time());
   KnownIndex& known = known_indexes_[ShardId{reply.shard()}];
   known = {std::max(known.index, reply.log_index()), runtime_.get_time() + kKnownIndexLifetime};
   if (reply.lookup().has_entry())
@@ -199,7 +198,8 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
   Instant expiry = Instant::min();  // Of the latest copy, until one is answered.
   const ScopeGuard on_end([this, &expiry] { request_expiry_.record_abandonment(expiry); });
   for (int copy_count = 1;; ++copy_count) {
-    call.request.set_time(clock_.generate_timestamp());
+    call.request.set_time(clock_.generate_request_time());
+    if (clock_.is_synchronized()) call.request.set_hybrid_time(clock_.generate_timestamp());
     call.request.set_map_version(maps_.get_map()->version());
     const Instant send_time = copy_count == 1 ? start_time : runtime_.get_time();
     if (call.delivery == Delivery::kExactlyOnce) {
@@ -221,6 +221,7 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
     call.deadline += std::min(progress_time - send_time, Instant::max() - call.deadline);
     if (status) {
       expiry = Instant::min();
+      if (reply.wall_time() != 0) clock_.observe_wall_time(reply.wall_time(), send_time);
       record_reply_hints(reply);
       // One passed check covers the later attempts, also at other shards. kRecordsExpired precedes the check.
       if (const auto code = static_cast<ErrorCode>(reply.error().code());
@@ -273,7 +274,7 @@ Task<Status> Router::refresh_known_index(ShardId shard, Instant deadline) {
 Task<Status> Router::run_attempts(ShardId shard, ShardCall& call, proto::ShardReply& reply) {
   call.request.set_shard(shard);
   call.request.set_client_id(client_id_);
-  if (call.request.priority() == 0) call.request.set_priority(clock_.generate_timestamp());
+  if (call.request.priority() == 0) call.request.set_priority(clock_.generate_request_time());
   ScopeGuard slot;
   if (call.delivery == Delivery::kExactlyOnce) slot = acquire_slot(*call.request.mutable_request_id());
   Backoff backoff(runtime_, kInitialRetryDelay, kMaximumRetryDelay);

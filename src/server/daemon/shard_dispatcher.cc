@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "common/event_counter.h"
+#include "daemon/clock_synchronization.h"
 
 namespace hlfs {
 namespace {
@@ -52,6 +53,7 @@ ShardDispatcher::ShardDispatcher(PartitionScheduler& partitions, ShardId shard, 
   if (partitions.get_partition_count() > 1) {
     router_.set_reply_hook(std::bind_front(&PartitionScheduler::enter_partition, &partitions, shard));
   }
+  tasks_.spawn(synchronize_clock(router_));
 }
 
 std::unique_ptr<LeaderService> ShardDispatcher::create_service(Leadership& leadership) {

@@ -137,7 +137,8 @@ class ShardService::Implementation {
     request.reply.set_shard(shard_.id);
     request.reply.set_clock_ns(start_time.time_since_epoch().count() + latency.count());
     request.reply.set_machine_id(shard_.runtime.get_machine_id());
-    if (request.call.get_role() != Role::kServer) request.reply.set_wall_time(shard_.runtime.get_wall_time());
+    if (request.call.get_role() != Role::kServer)
+      request.reply.set_wall_time(shard_.router.get_clock().get_wall_time());
     request.reply.set_map_version(shard_.router.get_maps().get_map()->version());
     request.reply.set_log_index(shard_.leadership.get_applied_index());
     request.call.send_reply(request.reply, std::move(request.reply_payload), std::move(request.reply_payload_tail));
@@ -241,6 +242,7 @@ class ShardService::Implementation {
       case Operation::kContinueListing:
         return make_ready_task<Status>(listings_.handle_continue(request));
       case Operation::kPing:
+        if (request.message.ping().requests_wall_clock()) request.reply.set_wall_clock(shard_.runtime.get_wall_time());
         return make_ready_task<Status>({});
       case Operation::kGetReport:
         return make_ready_task<Status>(handle_get_report(request));

@@ -30,12 +30,21 @@ Task<Result<Inode>> wait_for_file(NamespaceShard& shard, Request& request, FileI
   }
 }
 
+Timestamp compute_modify_time(HybridClock& clock, const proto::Attributes& attributes, Timestamp time) {
+  const Timestamp previous_time = std::min(attributes.modify_time(), attributes.change_time());
+  if (time > previous_time) return time;
+  const Duration lead(previous_time - clock.generate_timestamp());
+  if (lead > HybridClock::kMaximumLead) return time;
+  // A clock loses its lead in a restart. Programs that compare whole seconds must still see the change.
+  return previous_time + Duration(lead > 1s ? 1s : 1ns).count();
+}
+
 // A buffered write has a `time` in the past. Both times still increase, unless modify_time was set to the future.
 void record_content_change(NamespaceShard& shard, const Request& request, Inode& inode,
                            std::optional<Timestamp> time = {}) {
   if (!time) time = shard.router.get_clock().generate_timestamp();
   proto::Attributes& attributes = inode.get_attributes();
-  attributes.set_modify_time(std::max(*time, std::min(attributes.modify_time(), attributes.change_time()) + 1));
+  attributes.set_modify_time(compute_modify_time(shard.router.get_clock(), attributes, *time));
   inode.record_change(*time);
   if (inode.row.writer_id() != request.message.client_id())
     inode.row.set_writer_base_version(attributes.data_version());

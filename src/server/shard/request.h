@@ -28,7 +28,7 @@ inline bool has_expired(const Shard& shard, const proto::ShardRequest& message) 
 struct Request {
   Request(Shard& shard, proto::ShardRequest request_message, IncomingCall incoming_call)
       : message(std::move(request_message)), call(std::move(incoming_call)), rows(shard.store) {
-    shard.router.get_clock().observe_timestamp(message.time());
+    shard.router.get_clock().observe_timestamp(message.hybrid_time());
     reply.set_time(shard.router.get_clock().generate_timestamp());
   }
 

@@ -1,0 +1,95 @@
+// File times under wrong wall clocks.
+#include "simulation/client/client_fixture.h"
+
+namespace hlfs {
+namespace {
+
+// The parameter is the index of the server whose clock is wrong.
+class FileTimeTest : public ClientFixture, public testing::WithParamInterface<uint32_t> {
+ protected:
+  SimulatedProcess& get_wrong_server() { return cluster_.get_server(GetParam()).get_process(); }
+
+  // Rewrites a file on the shard that is `shard_offset` after that of the wrong server, and returns its modify_time.
+  Duration rewrite_file(PathClient& client, uint32_t shard_offset) {
+    std::string name = "0";
+    const uint32_t shard = (GetParam() + shard_offset) % cluster_.get_server_count();
+    while (cluster_.get_admin().get_router().make_name_reference(kRootId, name).holder_hint() != shard) name += '0';
+    EXPECT_OK(run_task(client.write_file("/" + name, Buffer("content"))));
+    return Duration(run_task(client.get_attributes("/" + name)).value().modify_time());
+  }
+
+  void expect_true_times() {
+    for (uint32_t index = 0; index < 8; ++index) {
+      const Duration time = rewrite_file(index % 3 == 0 ? first_ : second_, index);
+      EXPECT_NEAR(to_seconds(time - Duration(simulator_.get_wall_time())), 0, 0.5) << index;
+      simulator_.run_for(1s);
+    }
+  }
+
+  // The writers alternate, and no message passes between them.
+  void expect_advancing_times() {
+    Duration previous_time = rewrite_file(first_, 0);
+    for (uint32_t index = 1; index < 8; ++index) {
+      simulator_.run_for(3s);
+      const Duration time = rewrite_file(index % 2 == 0 ? first_ : second_, index);
+      EXPECT_NEAR(to_seconds(time - std::exchange(previous_time, time)), 3, 1) << index;
+    }
+  }
+};
+
+// Server 0 leads the shard whose clock the others follow.
+INSTANTIATE_TEST_SUITE_P(, FileTimeTest, testing::Values(0, 2));
+
+TEST_P(FileTimeTest, FastClientClockChangesNoFileTime) {
+  first_machine_.get_process().step_wall_clock(10min);
+  expect_true_times();
+}
+
+TEST_P(FileTimeTest, TimesAreTrueAfterALargeStepIsCorrected) {
+  get_wrong_server().step_wall_clock(2h);
+  simulator_.run_for(3s);
+  rewrite_file(first_, 0);
+  get_wrong_server().step_wall_clock(-2h);
+  simulator_.run_for(5s);
+  expect_true_times();
+}
+
+TEST_P(FileTimeTest, TimesAdvanceAfterASmallStepIsCorrected) {
+  get_wrong_server().step_wall_clock(10min);
+  simulator_.run_for(3s);
+  const Duration time = rewrite_file(first_, 0);
+  get_wrong_server().step_wall_clock(-10min);
+  simulator_.run_for(5s);
+  EXPECT_GT(rewrite_file(second_, 1), time);
+  expect_advancing_times();
+}
+
+TEST_P(FileTimeTest, DirectoryTimeAdvancesAfterAChangeOnAServerThatIsFarAhead) {
+  get_wrong_server().step_wall_clock(24h);
+  simulator_.run_for(3s);
+  Timestamp previous_time = 0;
+  for (uint32_t shard_offset = 0; shard_offset < 4; ++shard_offset) {
+    rewrite_file(first_, shard_offset);
+    const Timestamp time = run_task(second_.get_attributes("/")).value().modify_time();
+    EXPECT_GT(time, std::exchange(previous_time, time));
+  }
+}
+
+TEST_P(FileTimeTest, UnrelatedWritersGetOrderedTimesDespiteSkew) {
+  get_wrong_server().step_wall_clock(30s);
+  simulator_.run_for(3s);
+  expect_advancing_times();
+}
+
+TEST_P(FileTimeTest, TimesStayOrderedAfterTheFastServerFails) {
+  get_wrong_server().step_wall_clock(5min);
+  simulator_.run_for(3s);
+  const Duration time = rewrite_file(first_, 0);
+  get_wrong_server().crash();
+  simulator_.run_for(10s);
+  EXPECT_GT(rewrite_file(second_, 1), time);
+  expect_advancing_times();
+}
+
+}  // namespace
+}  // namespace hlfs
