@@ -58,7 +58,8 @@ class Server::Implementation {
         partitions_(runtime, options_.partitions),
         distributor_(rpc_, maps_, options_.cluster) {
     for (ShardId shard; shard < partitions_.get_partition_count(); ++shard.value) {
-      dispatchers_.emplace_back(partitions_, shard, maps_, ServiceContext{rpc_, options_.shard, client_channels_});
+      dispatchers_.emplace_back(partitions_, shard, maps_,
+                                ServiceContext{rpc_, options_.shard, client_channels_, bandwidth_users_});
     }
     register_handlers();
     tasks_.spawn(start_and_report());
@@ -378,6 +379,7 @@ class Server::Implementation {
   Future<Status> start_status_;
   Semaphore join_mutex_{1};
   ClientChannels client_channels_{kClientChannelCount};
+  BandwidthUsers bandwidth_users_;
   RpcEndpoint rpc_;
   MapCache maps_;
   PartitionScheduler partitions_;

@@ -13,10 +13,9 @@ constexpr Duration kMaximumElectionWait = 50ms;
 // A group elects its leader before the first layout table exists. This starts the file system once there is one.
 class ShardLeader : public LeaderService {
  public:
-  ShardLeader(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options,
-              RequestStatistics& statistics, ClientChannels& channels)
-      : channels_(channels) {
-    task_.spawn(start_service(leadership, rpc, router, options, statistics));
+  ShardLeader(Leadership& leadership, Router& router, RequestStatistics& statistics, const ServiceContext& context)
+      : channels_(context.client_channels) {
+    task_.spawn(start_service(leadership, router, statistics, context));
   }
 
   ShardService* find_service() { return service_ ? &*service_ : nullptr; }
@@ -31,10 +30,9 @@ class ShardLeader : public LeaderService {
   }
 
  private:
-  Task<> start_service(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options,
-                       RequestStatistics& statistics) {
+  Task<> start_service(Leadership& leadership, Router& router, RequestStatistics& statistics, ServiceContext context) {
     while (router.get_maps().get_map()->tables().empty()) co_await router.get_maps().wait_for_change();
-    service_.emplace(leadership, rpc, router, options, statistics);
+    service_.emplace(leadership, context.rpc, router, context.options, statistics, context.bandwidth_users);
   }
 
   ClientChannels& channels_;
@@ -58,8 +56,7 @@ ShardDispatcher::ShardDispatcher(PartitionScheduler& partitions, ShardId shard, 
 
 std::unique_ptr<LeaderService> ShardDispatcher::create_service(Leadership& leadership) {
   service_created_.notify_all();
-  return std::make_unique<ShardLeader>(leadership, context_.rpc, router_, context_.options, statistics_,
-                                       context_.client_channels);
+  return std::make_unique<ShardLeader>(leadership, router_, statistics_, context_);
 }
 
 void ShardDispatcher::handle_request(ReplicaHost& host, proto::ShardRequest&& request, IncomingCall&& call) {

@@ -14,6 +14,7 @@ struct ServiceContext {
   RpcEndpoint& rpc;
   const ShardOptions& options;
   ClientChannels& client_channels;
+  BandwidthUsers& bandwidth_users;
 };
 
 // Creates the services of one partition's shards (runtime/partition_scheduler.h), and delivers their requests. It owns

@@ -65,8 +65,11 @@ bool may_be_outdated(const Request& request) {
 class ShardService::Implementation {
  public:
   Implementation(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options,
-                 RequestStatistics& statistics)
-      : rpc_(rpc), statistics_(statistics), shard_(leadership, rpc, router, options) {
+                 RequestStatistics& statistics, BandwidthUsers& bandwidth_users)
+      : rpc_(rpc),
+        statistics_(statistics),
+        shard_(leadership, rpc, router, options),
+        rebalancer_(shard_, coordinator_, bandwidth_users) {
     create_root(shard_);
     requests_.spawn(shard_.store.shrink_idle_cache(shard_.runtime));
   }
@@ -260,7 +263,7 @@ class ShardService::Implementation {
       case Operation::kQueryIntent:
         return make_ready_task<Status>(Participant::handle_query(request));
       case Operation::kStageRows:
-        return handle_stage_rows(shard_, reclaimer_, rebalancer_.get_limits(), request);
+        return handle_stage_rows(shard_, reclaimer_, rebalancer_.get_limits(), staging_space_, request);
       case Operation::kPrecopyBlobs:
         return handle_precopy_blobs(shard_, rebalancer_.get_limits(), request);
       case Operation::kFetchBlob:
@@ -278,7 +281,7 @@ class ShardService::Implementation {
         make_error(ErrorCode::kUnknownVersion, "the request has no operation that this server knows"));
   }
 
-  const RpcEndpoint& rpc_;
+  RpcEndpoint& rpc_;
   RequestStatistics& statistics_;
   NamespaceShard shard_;
   ClientRecords records_{shard_};
@@ -290,13 +293,15 @@ class ShardService::Implementation {
   FileLockService file_locks_{shard_};
   OrphanRelay orphan_relay_{shard_};
   ListingService listings_{shard_};
-  Rebalancer rebalancer_{shard_, coordinator_};
+  StagingSpace staging_space_{shard_, rpc_};
+  Rebalancer rebalancer_;
   TaskScope requests_;
 };
 
 ShardService::ShardService(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options,
-                           RequestStatistics& statistics)
-    : implementation_(std::make_unique<Implementation>(leadership, rpc, router, options, statistics)) {}
+                           RequestStatistics& statistics, BandwidthUsers& bandwidth_users)
+    : implementation_(std::make_unique<Implementation>(leadership, rpc, router, options, statistics, bandwidth_users)) {
+}
 
 ShardService::~ShardService() = default;
 

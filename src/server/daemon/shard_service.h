@@ -4,6 +4,7 @@
 
 #include "daemon/request_statistics.h"
 #include "proto/shard.pb.h"
+#include "rebalance/bandwidth_limiter.h"
 #include "replication/leadership.h"
 #include "routing/router.h"
 #include "rpc/rpc.h"
@@ -18,7 +19,7 @@ namespace hlfs {
 class ShardService : public LeaderService {
  public:
   ShardService(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options,
-               RequestStatistics& statistics);
+               RequestStatistics& statistics, BandwidthUsers& bandwidth_users);
   ~ShardService() override;
 
   // Handles one call of kShardMethod for this shard.

@@ -201,6 +201,9 @@ void update_placement(Shard& shard, Batch& rows, FileId file_id, int entry_count
     placement.clear_misplaced_index();
     placement.clear_followed_directory_id();
     placement.clear_followed_name();
+    placement.clear_released_directory_id();
+    placement.clear_released_bucket();
+    placement.clear_released_epoch();
   }
   if (placement.entry_count() == 0 && !is_misplaced) {
     rows.erase(std::move(key));

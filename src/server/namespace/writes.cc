@@ -185,6 +185,11 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
       co_await predecessor->wait();
       continue;
     }
+    if (Notifier* const progressed = shard.active_moves.find_write_delay(inode.get_id())) {
+      // A longer wait would keep the transfer budget of the request from other files.
+      if (co_await wait_with_timeout(shard.runtime, *progressed, kPeerTimeout)) continue;
+      co_return make_error(ErrorCode::kConflict, "the move of file_id={} delays its writes", inode.get_id());
+    }
     const uint64_t old_bytes = inode.get_attributes().allocated_bytes();
     for (const StoredData& piece : pieces) {
       insert_data(request.rows, inode, offset, piece);

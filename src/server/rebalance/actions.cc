@@ -30,6 +30,21 @@ BucketSet select_batch(Batch& rows, FileId directory_id, const BucketSet& bucket
   return buckets & BucketSet(0, end);
 }
 
+void record_released_name(const Shard& shard, Batch& rows, FileId file_id, FileId directory_id, Bucket bucket) {
+  const auto inode = rows.peek<proto::Inode>(make_file_key(file_id, FileRow::kInode));
+  if (!inode || inode->attributes().link_count() <= 1) return;
+  auto placement = rows.get<proto::Placement>(make_placement_key(file_id)).value();
+  const LayoutEpoch epoch = shard.router.get_maps().get_newest_epoch();
+  if (placement.released_epoch() == epoch && std::pair(placement.released_directory_id(), placement.released_bucket()) <
+                                                 std::pair(directory_id.value, bucket)) {
+    return;
+  }
+  placement.set_released_epoch(epoch);
+  placement.set_released_directory_id(directory_id);
+  placement.set_released_bucket(bucket);
+  rows.put(make_placement_key(file_id), placement);
+}
+
 FileId get_file_id(const proto::Action::InstallInode& action) { return FileId{action.inode().attributes().file_id()}; }
 
 }  // namespace
@@ -173,6 +188,7 @@ void RebalanceActions::apply_release(const proto::Action::ReleaseBuckets& action
     HLFS_CHECK(range->entry_count() > 0, "directory_id={} has uncounted entries", directory_id);
     rows.erase(std::string(key));
     const FileId file_id{parse_row<proto::Entry>(value).file_id()};
+    record_released_name(shard_, rows, file_id, directory_id, get_bucket(parse_entry_hash(key)));
     if (action.moves_files()) set_followed_name(shard_, rows, file_id, directory_id, parse_entry_name(key));
     update_placement(shard_, rows, file_id, -1, Queue::kLayoutMisplaced);
     range->set_entry_count(range->entry_count() - 1);

@@ -16,6 +16,11 @@ constexpr Duration kBlobStagingTimeout = 60s;
 constexpr size_t kStagingRequestCost = 4;
 // After this many rounds without a lock, the rest is copied under it, so that a busy file still moves.
 constexpr int kCatchUpRoundCount = 4;
+// Further rounds follow while more blocks than this have changed.
+constexpr size_t kLockedBlockCount = 3;
+// Each round halves the written blocks, but holes and truncations are not delayed.
+constexpr int kMaximumRoundCount = 32;
+constexpr int kMaximumSearchedNameCount = 4096;
 
 }  // namespace
 
@@ -42,14 +47,29 @@ bool Move::is_layout_move() {
   return static_cast<Queue>(placement.misplaced_queue()) == Queue::kLayoutMisplaced;
 }
 
-Task<Result<ShardId>> Move::select_destination() {
-  HLFS_CO_TRY(check_misplaced());
+// Prefers a name that this shard has handed off. The holder of another one may have yet to hand it off.
+std::optional<NameInDirectory> Move::select_name(const proto::Placement& placement) {
   std::optional<NameInDirectory> name;
+  if (const FileId directory_id{placement.released_directory_id()}; directory_id != 0) {
+    int name_count = 0;
+    rows_.scan_prefix(make_name_key(file_id_, directory_id, ""), [&](std::string_view key, std::string_view /*value*/) {
+      name = parse_name_key(key);
+      return get_bucket(hash_name(directory_id, name->name)) != placement.released_bucket() &&
+             ++name_count < kMaximumSearchedNameCount;
+    });
+  }
+  if (name) return name;
   rows_.scan_prefix(make_file_key(file_id_, FileRow::kName), [&](std::string_view key, std::string_view /*value*/) {
     name = parse_name_key(key);
     return false;
   });
+  return name;
+}
+
+Task<Result<ShardId>> Move::select_destination() {
+  HLFS_CO_TRY(check_misplaced());
   const auto placement = rows_.get_or_default<proto::Placement>(make_placement_key(file_id_));
+  std::optional<NameInDirectory> name = select_name(placement);
   const bool follows_name = !placement.followed_name().empty();
   if (follows_name) name = {FileId{placement.followed_directory_id()}, placement.followed_name()};
   if (name) {
@@ -73,6 +93,36 @@ Task<Result<ShardId>> Move::select_destination() {
   co_return destination_;
 }
 
+ShardCall Move::make_staging_call(Duration timeout) {
+  ShardCall call = shard_.router.make_call(timeout, Delivery::kAtMostOnce);
+  call.request.mutable_stage_rows()->set_file_id(file_id_);
+  call.request.mutable_stage_rows()->set_move_id(move_id_);
+  call.request.mutable_stage_rows()->set_sequence(next_sequence_);
+  return call;
+}
+
+// A request may wait for its limits for longer than the destination keeps staged rows.
+Task<> Move::renew_staging() {
+  while (true) {
+    co_await sleep_for(shard_.runtime, shard_.options.handle_timeout / 2);
+    if (next_sequence_ == 0) continue;
+    ShardCall call = make_staging_call(kPeerTimeout);
+    std::ignore = co_await shard_.router.call_shard(destination_, call);
+  }
+}
+
+void Move::add_staged_blobs(proto::StageRows::Row& row) {
+  std::vector<proto::BlobReference> blobs = collect_blobs(parse_row<proto::Block>(row.value()));
+  std::vector<proto::BlobReference>& staged_blobs = staged_blobs_[parse_block_key(row.key())];
+  for (const proto::BlobReference& blob : blobs) {
+    const auto staged =
+        std::ranges::find_if(staged_blobs, [&](const auto& other) { return is_same_blob(blob, other); });
+    row.add_staged_blob_indexes(staged == staged_blobs.end() ? -1 : static_cast<int>(staged - staged_blobs.begin()));
+    if (staged == staged_blobs.end()) staged_blob_bytes_ += blob.size();
+  }
+  staged_blobs = std::move(blobs);
+}
+
 bool Move::add_staged_row(std::string_view key, std::optional<std::string_view> value) {
   const FileRow kind = parse_file_row_kind(key);
   if (kind == FileRow::kInode) return true;  // The transaction carries it.
@@ -80,8 +130,7 @@ bool Move::add_staged_row(std::string_view key, std::optional<std::string_view> 
   row.set_key(std::string(key));
   if (value) row.set_value(std::string(*value));
   staged_row_bytes_ += key.size() + row.value().size();
-  if (kind == FileRow::kBlock)
-    staged_blob_bytes_ += count_blob_bytes(collect_blobs(parse_row<proto::Block>(row.value())));
+  if (kind == FileRow::kBlock) add_staged_blobs(row);
   return static_cast<size_t>(staged_rows_.rows_size()) < shard_.options.batch_row_count &&
          staged_row_bytes_ < kRequestRowBytes && staged_blob_bytes_ < kRequestBlobBytes;
 }
@@ -92,26 +141,36 @@ Task<Status> Move::send_staged_rows(bool is_locked) {
   if (staged_rows_.rows().empty() && next_sequence_ > 0) co_return Status{};
   ScopeGuard transfer;
   if (blob_bytes > 0) admission_ = {};  // The destination paces blobs.
-  // Only the expiry of staged rows is a reason to exceed the limit, and the first request has none.
-  const Duration timeout = next_sequence_ == 0 ? Duration::max() : shard_.options.handle_timeout;
-  co_await limits_.bandwidth.charge_bytes(row_bytes + blob_bytes, is_locked ? 0s : timeout);
+  // The excess of a copy for which writers wait delays later copies instead.
+  co_await limits_.bandwidth.charge_bytes(row_bytes + blob_bytes, is_locked || is_urgent_ ? 0s : Duration::max());
   if (next_sequence_ == 0 && limits_.is_paused()) co_return make_error(ErrorCode::kConflict, "the rebalance is paused");
   if (!is_locked) {
-    if (blob_bytes > 0) transfer = co_await limits_.outgoing_blob_bytes.acquire(blob_bytes);
+    if (blob_bytes > 0 && !is_urgent_) transfer = co_await limits_.outgoing_blob_bytes.acquire(blob_bytes);
     HLFS_CO_TRY(check_misplaced());
   }
   co_await rows_.wait_until_committed();  // The destination can fetch only committed blobs.
-  ShardCall call = shard_.router.make_call(blob_bytes > 0 ? kBlobStagingTimeout : kPeerTimeout, Delivery::kAtMostOnce);
+  ShardCall call = make_staging_call(blob_bytes > 0 ? kBlobStagingTimeout : kPeerTimeout);
+  ++next_sequence_;
   proto::StageRows& request = *call.request.mutable_stage_rows();
-  request.Swap(&staged_rows_);
-  request.set_file_id(file_id_);
-  request.set_move_id(move_id_);
-  request.set_sequence(next_sequence_++);
+  request.mutable_rows()->Swap(staged_rows_.mutable_rows());
+  if (const std::optional<Inode> inode = blob_bytes > 0 && !is_locked ? Inode::find(rows_, file_id_) : std::nullopt;
+      inode && inode->row.attributes().allocated_bytes() > kRequestBlobBytes) {
+    request.set_remaining_bytes(std::max(inode->row.attributes().allocated_bytes(), copied_bytes_ + blob_bytes) -
+                                copied_bytes_);
+  }
+  copied_bytes_ += blob_bytes;
+  request.set_is_urgent(is_urgent_);
   request.set_source_shard(shard_.id);
   request.set_is_throttled(blob_bytes > 0 && !is_locked);
   HLFS_CO_TRY_ASSIGN(const proto::ShardReply reply, co_await shard_.router.call_shard(destination_, call));
-  for (const uint32_t index : reply.stage_rows().skipped_indexes())
-    changed_keys_.insert(request.rows().at(static_cast<int>(index)).key());
+  for (const uint32_t index : reply.stage_rows().skipped_indexes()) {
+    const std::string& key = request.rows().at(static_cast<int>(index)).key();
+    changed_keys_.insert(key);
+    staged_blobs_.erase(parse_block_key(key));
+  }
+  round_block_count_ += std::ranges::count(request.rows(), FileRow::kBlock,
+                                           [](const auto& row) { return parse_file_row_kind(row.key()); });
+  if (is_urgent_) shard_.active_moves.report_progress();
   const uint64_t precopied_bytes = reply.stage_rows().precopied_bytes();
   if (precopied_bytes == 0) co_return Status{};
   limits_.bandwidth.refund_bytes(precopied_bytes);
@@ -123,15 +182,17 @@ Task<Status> Move::send_staged_rows(bool is_locked) {
 }
 
 Task<Status> Move::copy_rows() {
+  TaskScope renewal;
+  renewal.spawn(renew_staging());
   const std::string end = make_prefix_end(make_file_prefix(file_id_));
   for (std::string cursor = make_file_prefix(file_id_); !cursor.empty();) {
     if (next_sequence_ > 0) {
       admission_ = {};
       admission_ = co_await limits_.moves.admit_step(kStagingRequestCost, /*is_continuation=*/true);
     }
-    // The scan reads the current value of every later row.
-    changed_keys_.erase(changed_keys_.lower_bound(cursor), changed_keys_.end());
     rows_.scan(std::exchange(cursor, {}), end, [&](std::string_view key, std::string_view value) {
+      // A later round copies a changed row. The scan would otherwise follow a growing file without end.
+      if (changed_keys_.contains(std::string(key))) return true;
       if (!add_staged_row(key, value)) cursor = make_next_key(key);
       return cursor.empty();
     });
@@ -143,9 +204,36 @@ Task<Status> Move::copy_rows() {
 Task<Status> Move::copy_changed_rows(bool is_locked) {
   for (const std::string& key : std::exchange(changed_keys_, {})) {
     count_event<"move.changed_row_copied">();
+    changed_keys_.erase(key);
     if (!add_staged_row(key, rows_.get_bytes(key))) HLFS_CO_TRY(co_await send_staged_rows(is_locked));
   }
   co_return co_await send_staged_rows(is_locked);
+}
+
+size_t Move::count_changed_blocks() const {
+  // Block keys are the first of a file.
+  const auto end = changed_keys_.lower_bound(make_prefix_end(make_file_key(file_id_, FileRow::kBlock)));
+  return changed_keys_.size() - std::distance(end, changed_keys_.end());
+}
+
+Task<Status> Move::catch_up_with_writers() {
+  TaskScope renewal;
+  renewal.spawn(renew_staging());
+  shard_.active_moves.get_move(file_id_).delays_writes = [this] {
+    return is_urgent_ && count_changed_blocks() > round_block_count_ / 3;
+  };
+  const ScopeGuard write_delay([this] {
+    shard_.active_moves.get_move(file_id_).delays_writes = {};
+    shard_.active_moves.report_progress();
+  });
+  for (int round = 0; round < kMaximumRoundCount && !changed_keys_.empty(); ++round) {
+    const size_t block_count = count_changed_blocks();
+    if (round >= kCatchUpRoundCount && block_count <= kLockedBlockCount) break;
+    is_urgent_ |= block_count > kLockedBlockCount && block_count > round_block_count_ / 2;
+    round_block_count_ = 0;
+    HLFS_CO_TRY(co_await copy_changed_rows(false));
+  }
+  co_return Status{};
 }
 
 void Move::add_actions(std::vector<AddressedAction>& actions) {
@@ -236,11 +324,8 @@ Task<Status> Move::commit_move(Batcher<Move*>& batcher) {
 }
 
 Task<> Move::cancel_staging() {
-  ShardCall call = shard_.router.make_call(kPeerTimeout / 10, Delivery::kAtMostOnce);
-  proto::StageRows& request = *call.request.mutable_stage_rows();
-  request.set_file_id(file_id_);
-  request.set_move_id(move_id_);
-  request.set_is_canceled(true);
+  ShardCall call = make_staging_call(kPeerTimeout / 10);
+  call.request.mutable_stage_rows()->set_is_canceled(true);
   // If this fails, the destination deletes the rows after a timeout.
   std::ignore = co_await shard_.router.call_shard(destination_, call);
 }
@@ -249,9 +334,7 @@ Task<Status> Move::transfer_inode(Batcher<Move*>& batcher) {
   co_await shard_.reach_step("move.selected", file_id_);
   Status status = co_await copy_rows();
   if (status) co_await shard_.reach_step("move.staged", file_id_);
-  for (int round = 0; status && round < kCatchUpRoundCount && !changed_keys_.empty(); ++round) {
-    status = co_await copy_changed_rows(false);
-  }
+  if (status) status = co_await catch_up_with_writers();
   if (status) status = co_await commit_move(batcher);
   if (!status) co_await cancel_staging();
   co_return status;

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "namespace/namespace_shard.h"
 #include "rebalance/batcher.h"
@@ -29,10 +31,17 @@ class Move {
  private:
   Status check_misplaced();
   bool is_layout_move();
+  std::optional<NameInDirectory> select_name(const proto::Placement& placement);
+  ShardCall make_staging_call(Duration timeout);
+  Task<> renew_staging();
   Task<Status> copy_rows();
+  size_t count_changed_blocks() const;
+  // Copies changed rows without a lock, until few are left.
+  Task<Status> catch_up_with_writers();
   Task<Status> copy_changed_rows(bool is_locked);
   // Returns false once the request is full.
   bool add_staged_row(std::string_view key, std::optional<std::string_view> value);
+  void add_staged_blobs(proto::StageRows::Row& row);
   Task<Status> send_staged_rows(bool is_locked);
   void add_actions(std::vector<AddressedAction>& actions);
   void erase_source_rows(Batch& rows);
@@ -50,6 +59,10 @@ class Move {
   proto::StageRows staged_rows_;
   uint64_t staged_row_bytes_ = 0;
   uint64_t staged_blob_bytes_ = 0;
+  uint64_t copied_bytes_ = 0;
+  std::map<uint64_t, std::vector<proto::BlobReference>> staged_blobs_;  // The originals, by block index.
+  size_t round_block_count_ = 0;                                        // The blocks that the current round has copied.
+  bool is_urgent_ = false;
   uint32_t next_sequence_ = 0;
   bool is_staging_incomplete_ = false;  // A request has failed, so the move must not commit.
   std::set<std::string> changed_keys_;

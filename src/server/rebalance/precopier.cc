@@ -144,11 +144,15 @@ Task<std::optional<ShardId>> Precopier::predict_destination(const proto::Cluster
     return true;
   });
   std::optional<ShardId> destination;
-  for (NameInDirectory& name : names) {
-    const std::optional<ShardId> holder = co_await predict_holder(map.planned_table(), std::move(name));
+  std::ranges::sort(names, {}, [](const NameInDirectory& name) {
+    return std::pair(name.directory_id, hash_name(name.directory_id, name.name));
+  });
+  for (const NameInDirectory& name : names) {
+    const std::optional<ShardId> holder = co_await predict_holder(map.planned_table(), name);
     if (!holder || holder == shard_.id) co_return std::nullopt;
-    if (!destination && !get_owned_buckets(*map.tables().rbegin(), *holder).empty()) co_return std::nullopt;
-    if (!destination) destination = holder;
+    if (destination || co_await predict_holder(*map.tables().rbegin(), name) != shard_.id) continue;
+    if (!get_owned_buckets(*map.tables().rbegin(), *holder).empty()) co_return std::nullopt;
+    destination = holder;
   }
   co_return destination;
 }

@@ -21,7 +21,8 @@ uint64_t count_blob_bytes(const Blobs& blobs) {
 // Limits the rebalance work of one shard to its part of a server's. The schedulers of its server's link and disk pace
 // the blobs.
 struct RebalanceLimits {
-  explicit RebalanceLimits(Shard& limited_shard) : shard(limited_shard) {}
+  RebalanceLimits(Shard& limited_shard, BandwidthUsers& bandwidth_users)
+      : shard(limited_shard), bandwidth(limited_shard, bandwidth_users) {}
 
   bool is_paused() const { return shard.router.get_maps().get_map()->rebalance().is_paused(); }
 
@@ -58,7 +59,7 @@ struct RebalanceLimits {
   Semaphore incoming_queue{1};
   Semaphore incoming_blob_bytes{transit_bytes};
   Semaphore outgoing_blob_bytes{transit_bytes};
-  BandwidthLimiter bandwidth{shard};
+  BandwidthLimiter bandwidth;
 };
 
 }  // namespace hlfs

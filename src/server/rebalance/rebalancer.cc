@@ -29,11 +29,11 @@ bool is_rebuilding(const Shard& shard) {
 
 }  // namespace
 
-Rebalancer::Rebalancer(NamespaceShard& shard, Coordinator& coordinator)
+Rebalancer::Rebalancer(NamespaceShard& shard, Coordinator& coordinator, BandwidthUsers& bandwidth_users)
     : coordinator_(coordinator),
       shard_(shard),
       adopted_epoch_(shard_.read_state().adopted_epoch()),
-      limits_(shard_),
+      limits_(shard_, bandwidth_users),
       directories_(shard_, {.queue = Queue::kDirectory,
                             .concurrency = handoff_concurrency_,
                             .process = [this](QueueItem item) { return update_directory(item.file_id); },
@@ -155,8 +155,8 @@ Task<Status> Rebalancer::move_file(FileId file_id) {
       make_error(status.error().code, "cannot move to shard {}: {}{}", destination, describe_error(status.error()),
                  state.was_full && !is_full ? "; an earlier attempt found no free space there" : "");
   state.was_full |= is_full;
-  // A damaged file must not block the others.
-  if (status.error().code != ErrorCode::kCorruption) {
+  // A file that is damaged or too large must not block the others.
+  if (status.error().code != ErrorCode::kCorruption && status.error().code != ErrorCode::kFileTooLarge) {
     state.status = failure;
     state.retry_time = shard_.runtime.get_time() + kDestinationRetryDelay;
   }

@@ -16,7 +16,7 @@ namespace hlfs {
 class Rebalancer {
  public:
   // Adopts the newest table before it returns.
-  explicit Rebalancer(NamespaceShard& shard, Coordinator& coordinator);
+  Rebalancer(NamespaceShard& shard, Coordinator& coordinator, BandwidthUsers& bandwidth_users);
 
   RebalanceLimits& get_limits() { return limits_; }
   void expedite_moves() { rename_moves_.expedite_items(); }

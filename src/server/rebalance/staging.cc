@@ -74,18 +74,35 @@ std::vector<Task<Result<BlobCopy>>> make_copy_tasks(Shard& shard, ShardId source
 }
 
 // Copies the blobs of a block row, and makes the row refer to the copies, which it appends to `all_copies`.
-Task<Status> copy_block(Shard& shard, ShardId source_shard, std::string& row, std::vector<BlobCopy>& all_copies) {
-  auto block = parse_row<proto::Block>(row);
+Task<Status> copy_block(Shard& shard, ShardId source_shard, proto::StageRows::Row& row,
+                        std::vector<BlobCopy>& all_copies) {
+  auto block = parse_row<proto::Block>(row.value());
   const std::vector<proto::BlobReference> blobs = collect_blobs(block);
+  if (blobs.empty()) co_return Status{};
+  const std::vector<proto::BlobReference> staged_blobs =
+      collect_blobs(Batch(shard.store).get_or_default<proto::Block>(row.key()));
+  std::vector<std::pair<proto::BlobReference, proto::BlobReference>> replacements;
+  std::vector<proto::BlobReference> missing_blobs;
+  for (int index = 0; const proto::BlobReference& blob : blobs) {
+    const int staged_index = row.staged_blob_indexes().at(index++);
+    if (staged_index < 0) {
+      missing_blobs.push_back(blob);
+    } else if (staged_index < std::ssize(staged_blobs) && staged_blobs[staged_index].size() == blob.size() &&
+               staged_blobs[staged_index].checksum() == blob.checksum()) {
+      replacements.emplace_back(blob, staged_blobs[staged_index]);
+    } else {
+      co_return make_error(ErrorCode::kConflict, "a staged blob of shard {} was discarded", source_shard);
+    }
+  }
   HLFS_CO_TRY_ASSIGN(std::vector<BlobCopy> copies,
-                     co_await wait_for_all_values(make_copy_tasks(shard, source_shard, blobs)));
+                     co_await wait_for_all_values(make_copy_tasks(shard, source_shard, missing_blobs)));
+  for (const BlobCopy& copy : copies) replacements.emplace_back(copy.original, copy.upload.blob);
   for (proto::Extent& extent : *block.mutable_extents()) {
     if (!extent.has_blob()) continue;
-    const auto original =
-        std::ranges::find_if(blobs, [&](const auto& blob) { return is_same_blob(blob, extent.blob()); });
-    *extent.mutable_blob() = copies[original - blobs.begin()].upload.blob;
+    const auto is_original = [&](const auto& replacement) { return is_same_blob(replacement.first, extent.blob()); };
+    *extent.mutable_blob() = std::ranges::find_if(replacements, is_original)->second;
   }
-  if (!copies.empty()) row = block.SerializeAsString();
+  row.set_value(block.SerializeAsString());
   std::ranges::move(copies, std::back_inserter(all_copies));
   co_return Status{};
 }
@@ -100,7 +117,7 @@ Task<Result<std::vector<BlobCopy>>> copy_blocks(Shard& shard, proto::StageRows& 
     proto::StageRows::Row& row = *message.mutable_rows(index);
     if (!is_stored_block(row)) continue;
     row_indexes.push_back(index);
-    tasks.push_back(copy_block(shard, ShardId{message.source_shard()}, *row.mutable_value(), copies));
+    tasks.push_back(copy_block(shard, ShardId{message.source_shard()}, row, copies));
   }
   const std::vector<Status> results = co_await wait_for_all(std::move(tasks));
   for (size_t index = 0; index < results.size(); ++index) {
@@ -160,7 +177,8 @@ Task<Status> wait_for_staging(Shard& shard, Batch& rows, FileId file_id, uint64_
 
 }  // namespace
 
-Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, RebalanceLimits& limits, Request& request) {
+Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, RebalanceLimits& limits, StagingSpace& space,
+                               Request& request) {
   proto::StageRows& message = *request.message.mutable_stage_rows();
   const FileId file_id{message.file_id()};
   Batch& rows = request.rows;
@@ -173,10 +191,11 @@ Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, RebalanceLimi
   HLFS_CO_TRY(check_free_space(shard));
   const ScopeGuard protection = reclaimer.protect_staged_rows(file_id);
   ScopeGuard admission;
-  if (message.is_throttled()) {
+  if (message.is_throttled() && !message.is_urgent()) {
     HLFS_CO_TRY_ASSIGN(admission,
                        co_await admit_transfer(limits, count_staged_blob_bytes(message), message.sequence() > 0));
   }
+  if (message.remaining_bytes() > 0) HLFS_CO_TRY(co_await space.reserve_space(message));
   if (message.sequence() == 0) HLFS_CO_TRY(co_await begin_staging(shard, rows, file_id, message.move_id()));
 
   HLFS_CO_TRY_ASSIGN(const std::vector<BlobCopy> copies, co_await copy_blocks(shard, message, request.reply));

@@ -4,10 +4,12 @@
 
 #include "namespace/reclamation.h"
 #include "rebalance/rebalance_limits.h"
+#include "rebalance/staging_space.h"
 
 namespace hlfs {
 
-Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, RebalanceLimits& limits, Request& request);
+Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, RebalanceLimits& limits, StagingSpace& space,
+                               Request& request);
 Task<Status> handle_precopy_blobs(Shard& shard, RebalanceLimits& limits, Request& request);
 Task<Status> handle_fetch_blob(Shard& shard, Request& request);
 

@@ -73,7 +73,8 @@ class ThrottleTest : public testing::Test {
                       .batch_timeout = 1s,
                       .latency_factor = 1.25,
                       .minimum_slow_latency = 3ms}};
-  BandwidthLimiter bandwidth_{shard_};
+  BandwidthUsers bandwidth_users_;
+  BandwidthLimiter bandwidth_{shard_, bandwidth_users_};
   Duration foreground_latency_ = 1ms;
   size_t step_count_ = 0;
   TaskScope tasks_;

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+
+#include "shard/shard.h"
+
+namespace hlfs {
+
+// Refuses the moves to this shard that would fill the disks of its replicas, and so make other writes fail.
+class StagingSpace {
+ public:
+  StagingSpace(Shard& shard, RpcEndpoint& rpc) : shard_(shard), rpc_(rpc) {}
+
+  // Fails with kFileTooLarge unless a majority has space for request.remaining_bytes. The first request of a move also
+  // leaves space for the shard's other moves. Each later one repeats the check, because other shards share the disks.
+  Task<Status> reserve_space(const proto::StageRows& request);
+
+ private:
+  struct Reservation {
+    uint64_t move_id;
+    uint64_t byte_count;
+  };
+
+  Task<> query_server(ServerId server_id);
+
+  Shard& shard_;
+  RpcEndpoint& rpc_;
+  std::map<FileId, Reservation> reservations_;
+  std::map<ServerId, uint64_t> usable_bytes_;  // Of the servers that have answered the latest query.
+  Instant query_time_ = Instant::min();
+  TaskScope queries_;
+};
+
+}  // namespace hlfs
