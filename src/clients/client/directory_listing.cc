@@ -20,9 +20,9 @@ struct HashedEntry {
   proto::NamedEntry entry;
 };
 
-Task<> close_snapshot(Session& session, ShardId shard, uint64_t listing_id) {
+Task<> close_snapshot(Session& session, ShardId shard, proto::ContinueListing request) {
   ShardCall call = session.make_release_call();
-  call.request.mutable_continue_listing()->set_listing_id(listing_id);
+  *call.request.mutable_continue_listing() = std::move(request);
   call.request.mutable_continue_listing()->set_is_closing(true);
   std::ignore = co_await session.get_router().call_shard(shard, call);
 }
@@ -34,23 +34,27 @@ class ShardCursor {
       : session_(session), directory_id_(directory_id), shard_(shard) {}
   ~ShardCursor() {
     if (listing_id_ && (has_more_ || !is_confirmed_)) {
-      session_.get_background_tasks().spawn(close_snapshot(session_, shard_, *listing_id_));
+      session_.get_background_tasks().spawn(close_snapshot(session_, shard_, make_continuation()));
     }
   }
 
   // With `requires_all_buckets`, has_snapshot() stays false unless the shard holds the whole directory.
-  Task<Status> begin_snapshot(bool delays_writers, bool requires_all_buckets = false) {
+  Task<Status> begin_snapshot(bool requires_all_buckets) {
     ShardCall call = session_.make_call();
     call.request.mutable_begin_listing()->set_directory_id(directory_id_);
-    call.request.mutable_begin_listing()->set_delays_writers(delays_writers);
     call.request.mutable_begin_listing()->set_requires_all_buckets(requires_all_buckets);
     HLFS_CO_TRY_ASSIGN(proto::ShardReply reply, co_await session_.get_router().call_shard(shard_, call));
     if (!reply.has_page()) co_return Status();
     is_confirmed_ = requires_all_buckets;
-    listing_id_ = reply.page().listing_id();
-    entries_version_ = reply.page().entries_version();
-    add_page(*reply.mutable_page());
+    add_first_page(*reply.mutable_page());
     co_return Status();
+  }
+
+  void join_snapshot(proto::ListingPage& page, uint32_t reader_index) {
+    is_confirmed_ = true;
+    reader_index_ = reader_index;
+    add_first_page(page);
+    start_fetch();
   }
 
   Task<ShardResult> confirm_snapshot() {
@@ -84,6 +88,35 @@ class ShardCursor {
   }
 
  private:
+  proto::ContinueListing make_continuation() const {
+    proto::ContinueListing request;
+    request.set_listing_id(*listing_id_);
+    request.set_after_name(last_name_);
+    request.set_directory_id(directory_id_);
+    request.set_entries_version(entries_version_);
+    if (reader_index_) request.set_reader_index(*reader_index_);
+    return request;
+  }
+
+  // The merge may need no page of this shard for hours.
+  Task<> renew_snapshot(Duration interval) {
+    while (true) {
+      co_await sleep_for(session_.get_runtime(), interval);
+      if (!has_more_) co_return;
+      ShardCall call = session_.make_call();
+      *call.request.mutable_continue_listing() = make_continuation();
+      call.request.mutable_continue_listing()->set_is_renewal(true);
+      std::ignore = co_await session_.get_router().call_shard(shard_, call);
+    }
+  }
+
+  void add_first_page(proto::ListingPage& page) {
+    listing_id_ = page.listing_id();
+    entries_version_ = page.entries_version();
+    add_page(page);
+    if (has_more_) renewal_task_.spawn(renew_snapshot(page.timeout_ms() * 1ms / 4));
+  }
+
   void add_page(proto::ListingPage& page) {
     has_more_ = page.has_more();
     page_size_ = page.entries_size();
@@ -100,11 +133,7 @@ class ShardCursor {
 
   Task<> fetch_page() {
     ShardCall call = session_.make_call();
-    proto::ContinueListing& request = *call.request.mutable_continue_listing();
-    request.set_listing_id(*listing_id_);
-    request.set_after_name(last_name_);
-    request.set_directory_id(directory_id_);
-    request.set_entries_version(entries_version_);
+    *call.request.mutable_continue_listing() = make_continuation();
     ShardResult reply = co_await session_.get_router().call_shard(shard_, call);
     fetch_status_ = reply.map([this](proto::ShardReply& value) { add_page(*value.mutable_page()); });
   }
@@ -113,6 +142,7 @@ class ShardCursor {
   FileId directory_id_;
   ShardId shard_;
   std::optional<uint64_t> listing_id_;
+  std::optional<uint32_t> reader_index_;
   uint64_t entries_version_ = 0;
   bool is_confirmed_ = false;
   bool has_more_ = false;
@@ -121,6 +151,7 @@ class ShardCursor {
   std::deque<HashedEntry> entries_;
   Status fetch_status_;
   TaskScope fetch_task_;
+  TaskScope renewal_task_;
 };
 
 // Orders a heap of cursors by their next entries, the lowest on top.
@@ -143,7 +174,8 @@ Task<ShardResult> fetch_layout(Session& session, FileId directory_id) {
 }  // namespace
 
 struct DirectoryListing::State {
-  Task<Status> take_snapshot(bool delays_writers);
+  Task<Status> take_snapshot();
+  Task<Status> request_shared_snapshot();
   DirectoryEntry take_entry(ShardCursor& cursor) {
     return names.accept_listed_entry(directory_id, cursor.take_next_entry());
   }
@@ -157,19 +189,34 @@ struct DirectoryListing::State {
   std::vector<ShardCursor*> empty_cursors;  // Cursors that may need a page before the merge can continue.
 };
 
-Task<Status> DirectoryListing::State::take_snapshot(bool delays_writers) {
+Task<Status> DirectoryListing::State::request_shared_snapshot() {
+  ShardCall call = session.make_call();
+  call.request.mutable_take_snapshot()->set_directory_id(directory_id);
+  ShardResult reply = co_await session.get_router().call_home(directory_id, call);
+  if (has_error(reply, ErrorCode::kFileDeleted) || (reply && reply->snapshot().attributes().link_count() == 0))
+    co_return make_error(ErrorCode::kNotFound);
+  if (!reply) co_return Failure(std::move(reply.error()));
+  proto::SharedSnapshot& snapshot = *reply->mutable_snapshot();
+  attributes = snapshot.attributes();
+  for (proto::SharedSnapshot::Part& part : *snapshot.mutable_parts()) {
+    ShardCursor& cursor = cursors.emplace_back(session, directory_id, ShardId{part.shard()});
+    cursor.join_snapshot(*part.mutable_page(), snapshot.reader_index());
+    empty_cursors.push_back(&cursor);
+  }
+  for (ShardCursor& cursor : cursors) HLFS_CO_TRY(co_await cursor.wait_for_entry());
+  co_return Status();
+}
+
+Task<Status> DirectoryListing::State::take_snapshot() {
   // Most directories have one holder.
   std::optional<Status> ignored_status;
   TaskScope first_page;
-  if (!delays_writers) {
-    ShardCursor& cursor =
-        cursors.emplace_back(session, directory_id, ShardId{session.make_reference({directory_id}).holder_hint()});
-    first_page.spawn(store_result(cursor.begin_snapshot(false, /*requires_all_buckets=*/true), ignored_status));
-  }
+  cursors.emplace_back(session, directory_id, ShardId{session.make_reference({directory_id}).holder_hint()});
+  first_page.spawn(store_result(cursors.front().begin_snapshot(/*requires_all_buckets=*/true), ignored_status));
   HLFS_CO_TRY_ASSIGN(proto::ShardReply layout, co_await fetch_layout(session, directory_id));
   attributes = layout.attributes();
   const auto& grants = layout.get_layout().grants();
-  if (!cursors.empty() && grants.size() == 1 && grants[0].shard() == cursors.front().get_shard()) {
+  if (grants.size() == 1 && grants[0].shard() == cursors.front().get_shard()) {
     co_await first_page.wait_until_empty();
     if (cursors.front().has_snapshot()) {
       empty_cursors.push_back(&cursors.front());
@@ -182,8 +229,8 @@ Task<Status> DirectoryListing::State::take_snapshot(bool delays_writers) {
 
   std::vector<Task<Status>> begins;
   for (const proto::Grant& grant : grants) {
-    begins.push_back(
-        cursors.emplace_back(session, directory_id, ShardId{grant.shard()}).begin_snapshot(delays_writers));
+    begins.push_back(cursors.emplace_back(session, directory_id, ShardId{grant.shard()})
+                         .begin_snapshot(/*requires_all_buckets=*/false));
   }
   for (const Status& status : co_await wait_for_all(std::move(begins))) HLFS_CO_TRY(status);
 
@@ -210,7 +257,9 @@ Task<Result<std::unique_ptr<DirectoryListing>>> DirectoryListing::open(Session& 
   RestartLimit restarts(session);
   while (true) {
     auto state = std::make_unique<State>(session, names, directory_id);
-    const Status status = co_await state->take_snapshot(restarts.get_restart_count() >= kAttemptsWithoutDelay);
+    Task<Status> attempt = restarts.get_restart_count() < kAttemptsWithoutDelay ? state->take_snapshot()
+                                                                                : state->request_shared_snapshot();
+    const Status status = co_await attempt;
     if (status) co_return std::unique_ptr<DirectoryListing>(new DirectoryListing(std::move(state)));
     if (status.error().code != ErrorCode::kSnapshotExpired) co_return Failure(status.error());
     count_event<"client.listing_restarted">();

@@ -21,7 +21,7 @@ class DirectoryListing {
   // The directory's attributes at the snapshot. Its times may be outdated.
   const Attributes& get_attributes() const;
   // Returns the next entries, or none at the end. One call at a time. Fails with kSnapshotExpired if a shard has lost
-  // the snapshot, after a leader change or minutes without use; a listing never continues from another snapshot.
+  // the snapshot, after a leader change or a long outage; a listing never continues from another snapshot.
   Task<Result<std::vector<DirectoryEntry>>> read_page();
   // Like read_page(), but consecutive entries come from different shards, so that concurrent operations on them spread
   // over the cluster. In hash order they would reach one shard at a time. Do not mix it with read_page().

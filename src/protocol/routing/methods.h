@@ -45,6 +45,7 @@ inline bool is_from_server(const proto::ShardRequest& request) {
     case proto::ShardRequest::kBeginListing:
     case proto::ShardRequest::kConfirmListing:
     case proto::ShardRequest::kContinueListing:
+    case proto::ShardRequest::kTakeSnapshot:
     case proto::ShardRequest::kGetEntryChange:
     case proto::ShardRequest::kPing:
     case proto::ShardRequest::kGetReport:

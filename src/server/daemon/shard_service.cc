@@ -8,6 +8,7 @@
 #include "namespace/file_locks.h"
 #include "namespace/grants.h"
 #include "namespace/listing.h"
+#include "namespace/listing_coordinator.h"
 #include "namespace/lookup.h"
 #include "namespace/name_changes.h"
 #include "namespace/orphan_relay.h"
@@ -244,6 +245,8 @@ class ShardService::Implementation {
         return make_ready_task<Status>(listings_.handle_confirm(request));
       case Operation::kContinueListing:
         return make_ready_task<Status>(listings_.handle_continue(request));
+      case Operation::kTakeSnapshot:
+        return listing_coordinator_.handle_take_snapshot(request);
       case Operation::kPing:
         if (request.message.ping().requests_wall_clock()) request.reply.set_wall_clock(shard_.runtime.get_wall_time());
         return make_ready_task<Status>({});
@@ -293,6 +296,7 @@ class ShardService::Implementation {
   FileLockService file_locks_{shard_};
   OrphanRelay orphan_relay_{shard_};
   ListingService listings_{shard_};
+  ListingCoordinator listing_coordinator_{shard_};
   StagingSpace staging_space_{shard_, rpc_};
   Rebalancer rebalancer_;
   TaskScope requests_;

@@ -6,7 +6,6 @@
 namespace hlfs {
 namespace {
 
-constexpr Duration kMaximumBarrierDuration = 250ms;
 constexpr Duration kConfirmationTimeout = 10s;
 constexpr size_t kMaximumListingCount = 1 << 16;
 
@@ -16,16 +15,15 @@ Failure make_expired_error(uint64_t listing_id) {
 
 }  // namespace
 
-Task<> ListingService::run_barrier(FileId directory_id, std::shared_ptr<Barrier> barrier) {
+Task<> ListingService::run_barrier(FileId directory_id, std::shared_ptr<Barrier> barrier, Duration timeout) {
   count_event<"listing.writers_delayed">();
   const Instant start_time = shard_.runtime.get_time();
   {
     // As the oldest owner, the barrier waits for the transactions that hold locks, and later ones fail and retry.
-    const auto guard =
-        co_await run_with_timeout(shard_.runtime, kMaximumBarrierDuration,
-                                  shard_.locks.acquire({make_directory_lock(directory_id)}, {kOldestPriority, 1}));
+    const auto guard = co_await run_with_timeout(
+        shard_.runtime, timeout, shard_.locks.acquire({make_directory_lock(directory_id)}, {kOldestPriority, 1}));
     barrier->became_ready.set_value(true);
-    if (guard && *guard) co_await wait_with_timeout(shard_.runtime, barrier->unused, kMaximumBarrierDuration);
+    if (guard && *guard) co_await wait_with_timeout(shard_.runtime, barrier->unused, timeout);
   }
   barrier->is_in_gap = true;
   co_await sleep_for(shard_.runtime, shard_.runtime.get_time() - start_time);
@@ -33,13 +31,13 @@ Task<> ListingService::run_barrier(FileId directory_id, std::shared_ptr<Barrier>
   barriers_.erase(directory_id);
 }
 
-Task<ScopeGuard> ListingService::join_barrier(FileId directory_id) {
+Task<ScopeGuard> ListingService::join_barrier(FileId directory_id, Duration timeout) {
   while (barriers_.contains(directory_id) && barriers_[directory_id]->is_in_gap)
     co_await barriers_[directory_id]->ended.wait();
   std::shared_ptr<Barrier> barrier = barriers_[directory_id];
   if (!barrier) {
     barrier = barriers_[directory_id] = std::make_shared<Barrier>();
-    tasks_.spawn(run_barrier(directory_id, barrier));
+    tasks_.spawn(run_barrier(directory_id, barrier, timeout));
   }
   ++barrier->lister_count;
   ScopeGuard share([barrier] {
@@ -68,8 +66,9 @@ Task<Status> ListingService::handle_begin(Request& request) {
     co_return make_error(ErrorCode::kOverloaded, "shard {} has {} open listings", shard_.id, listings_.size());
   }
   ScopeGuard barrier_share;
-  if (request.message.begin_listing().delays_writers()) {
-    barrier_share = co_await join_barrier(directory_id);
+  const Duration barrier_duration = request.message.begin_listing().barrier_ms() * 1ms;
+  if (barrier_duration > 0s) {
+    barrier_share = co_await join_barrier(directory_id, std::min(barrier_duration, kMaximumBarrierDuration));
   } else {
     // Intents may overlap without end in a busy directory, which only a barrier stops.
     const Lock lock = make_directory_lock(directory_id);
@@ -90,14 +89,20 @@ Task<Status> ListingService::handle_begin(Request& request) {
   const uint64_t listing_id = shard_.runtime.generate_random();
   Listing& listing = listings_.try_emplace(listing_id, shard_, directory_id).first->second;
   listing.barrier_share = std::move(barrier_share);
+  listing.reader_count = request.message.begin_listing().reader_count();
   restart_expiry(listing_id, needs_confirmation ? kConfirmationTimeout : shard_.options.listing_timeout);
   const std::string begin = make_bucket_key(directory_id, 0);
   std::string end = make_bucket_key(directory_id, kBucketCount);
-  if (range.entry_count() > 0) request.rows.scan(begin, end, make_page_builder(*request.reply.mutable_page()));
+  if (barrier_duration > 0s) {
+    request.reply.mutable_page()->set_has_more(range.entry_count() > 0);
+  } else if (range.entry_count() > 0) {
+    request.rows.scan(begin, end, make_page_builder(*request.reply.mutable_page()));
+  }
   if (request.reply.page().has_more())
     listing.snapshot = std::make_unique<RangeSnapshot>(request.rows, begin, std::move(end));
   request.reply.mutable_page()->set_listing_id(listing_id);
   request.reply.mutable_page()->set_entries_version(range.entries_version());
+  request.reply.mutable_page()->set_timeout_ms(shard_.options.listing_timeout / 1ms);
   if (!needs_confirmation && !listing.snapshot) listings_.erase(listing_id);
   co_return Status{};
 }
@@ -134,17 +139,24 @@ void ListingService::restore_snapshot(Request& request) {
 Status ListingService::handle_continue(Request& request) {
   const proto::ContinueListing& message = request.message.continue_listing();
   if (message.is_closing()) {
-    listings_.erase(message.listing_id());
+    const auto found = listings_.find(message.listing_id());
+    if (found != listings_.end() && found->second.finish_reader(message)) listings_.erase(found);
     return {};
   }
   if (!listings_.contains(message.listing_id())) restore_snapshot(request);
   const auto found = listings_.find(message.listing_id());
   if (found == listings_.end() || !found->second.snapshot) return make_expired_error(message.listing_id());
-  found->second.snapshot->scan_from(make_next_key(make_entry_key(found->second.directory_id, message.after_name())),
-                                    make_page_builder(*request.reply.mutable_page()));
+  Listing& listing = found->second;
+  bool is_finished = false;
+  if (!message.is_renewal()) {
+    const std::string begin = message.after_name().empty()
+                                  ? make_bucket_key(listing.directory_id, 0)
+                                  : make_next_key(make_entry_key(listing.directory_id, message.after_name()));
+    listing.snapshot->scan_from(begin, make_page_builder(*request.reply.mutable_page()));
+    is_finished = !request.reply.page().has_more() && listing.finish_reader(message);
+  }
   // After the last page, the snapshot stays only for a repeated request.
-  restart_expiry(message.listing_id(),
-                 request.reply.page().has_more() ? shard_.options.listing_timeout : kConfirmationTimeout);
+  restart_expiry(message.listing_id(), is_finished ? kConfirmationTimeout : shard_.options.listing_timeout);
   return {};
 }
 

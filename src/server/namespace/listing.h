@@ -3,11 +3,14 @@
 
 #include <boost/unordered_map.hpp>
 #include <memory>
+#include <set>
 
 #include "namespace/namespace_shard.h"
 #include "shard/request.h"
 
 namespace hlfs {
+
+inline constexpr Duration kMaximumBarrierDuration = 2s;
 
 class ListingService {
  public:
@@ -31,15 +34,23 @@ class ListingService {
     Listing(NamespaceShard& shard, FileId id)
         : directory_id(id), watch(shard.entry_watchers, id), expiry_timer(shard.runtime) {}
 
+    // Returns true if no reader is left.
+    bool finish_reader(const proto::ContinueListing& message) {
+      if (message.has_reader_index()) finished_readers.insert(message.reader_index());
+      return !message.has_reader_index() || finished_readers.size() >= reader_count;
+    }
+
     FileId directory_id;
     ChangeWatch watch;
     std::unique_ptr<RangeSnapshot> snapshot;  // Only if there is more than one page.
+    uint32_t reader_count = 0;
+    std::set<uint32_t> finished_readers;
     ScopeGuard barrier_share;
     Timer expiry_timer;
   };
 
-  Task<ScopeGuard> join_barrier(FileId directory_id);
-  Task<> run_barrier(FileId directory_id, std::shared_ptr<Barrier> barrier);
+  Task<ScopeGuard> join_barrier(FileId directory_id, Duration timeout);
+  Task<> run_barrier(FileId directory_id, std::shared_ptr<Barrier> barrier, Duration timeout);
   RowVisitor make_page_builder(proto::ListingPage& page) const;
   void restore_snapshot(Request& request);
   void restart_expiry(uint64_t listing_id, Duration timeout);
