@@ -62,9 +62,10 @@ Task<Result<LockGuard>> lock_entry(NamespaceShard& shard, Batch& rows, const Ent
 
 Status check_bucket_capacity(const Shard& shard, Batch& rows, const EntryAddress& address) {
   const std::string_view name = parse_entry_name(address.key);
-  const size_t limit = shard.options.maximum_bucket_entry_count;
-  if (!has_random_suffix(name) || rows.peek<proto::Range>(make_range_key(address.directory_id))->entry_count() < limit)
-    return {};
+  size_t limit = shard.options.maximum_bucket_entry_count;
+  // The final name of a full bucket's temporary names must still fit.
+  if (!has_random_suffix(name)) limit += std::min(limit / 8, SIZE_MAX - limit);
+  if (rows.peek<proto::Range>(make_range_key(address.directory_id))->entry_count() < limit) return {};
   const Bucket bucket = get_bucket(address.hash);
   size_t entry_count = 0;
   rows.scan(make_bucket_key(address.directory_id, bucket), make_bucket_key(address.directory_id, bucket + 1),

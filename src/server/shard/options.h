@@ -29,7 +29,8 @@ struct ShardOptions {
   size_t hot_request_count = 1024;
   // If a directory's layout has at most this many shards, its second grant goes to all, which saves each a log write.
   size_t grant_all_shard_count = 32;
-  // A bucket with this many entries accepts no further .NAME.XXXXXX name. A handoff moves a bucket in one log entry.
+  // A bucket with this many entries accepts no further .NAME.XXXXXX name, and with an eighth more no name at all.
+  // A handoff moves a bucket in one log entry.
   size_t maximum_bucket_entry_count = 16384;
   size_t listing_page_size = 1024;
   size_t batch_row_count = 256;       // For one handoff, one staging request and one deletion step.

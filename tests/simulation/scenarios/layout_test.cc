@@ -93,7 +93,25 @@ TEST_P(LargeBucketScenario, FullBucketRefusesNamesAndIsHandedOff) {
   EXPECT_EQ(cluster_.run_fsck().value().file_count, limit + 1);
 }
 
-// Without the limit, these names stand for ordinary ones that were searched for a common bucket.
+class SmallBucketScenario : public LargeBucketScenario {
+ protected:
+  SmallBucketScenario() : LargeBucketScenario(8) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(, SmallBucketScenario, testing::Values(Timing{.step = "move.staged"}), get_timing_name);
+
+TEST_P(SmallBucketScenario, FullBucketRefusesOrdinaryNames) {
+  const auto find_colliding_name = [this](int index) {
+    EntryName name{directory_id_, "first"};
+    for (int attempt = 0; attempt == 0 || get_bucket(hash_name(directory_id_, name.name)) != 0; ++attempt)
+      name.name = fmt::format("{}-{}", index, attempt);
+    return name;
+  };
+  for (int index = 0; index < 9; ++index) EXPECT_OK(execute(make_create(find_colliding_name(index))));
+  EXPECT_ERROR(execute(make_create(find_colliding_name(9))), ErrorCode::kNoSpace);
+}
+
+// A bucket that an earlier release has filled without a limit.
 class LargeUnlimitedBucketScenario : public LargeBucketScenario {
  protected:
   LargeUnlimitedBucketScenario() : LargeBucketScenario(SIZE_MAX) {}
