@@ -230,6 +230,7 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
       }
       if (!reply.has_error()) co_return status;
       Error error = decode_error(reply.error());
+      call.retry_delay = reply.error().retry_delay_ms() * 1ms;
       if (error.code == ErrorCode::kRequestExpired && reply.term() == call.request.expiry_term()) {
         call.lifetime = 2 * std::max(call.lifetime, progress_time - send_time);
       }
@@ -291,6 +292,8 @@ Task<Status> Router::run_attempts(ShardId shard, ShardCall& call, proto::ShardRe
     Status status = co_await run_attempt(shard, call, reply);
     if (status || !is_transient_refusal(status.error().code) || call.delivery == Delivery::kAtMostOnce)
       co_return status;
+    if (const Duration delay = std::min(call.retry_delay, call.deadline - runtime_.get_time()); delay > 0s)
+      co_await sleep_for(runtime_, delay);
     if (runtime_.get_time() >= call.deadline)
       co_return make_deadline_error(ErrorCode::kUnreachable, shard, status.error());
     count_event<"routing.refusal_retried">();

@@ -34,6 +34,7 @@ struct ShardCall {
   Lane lane = Lane::kControl;  // kBulk for more than about 64 KiB in either direction.
   Buffer payload;
   Buffer reply_payload;
+  Duration retry_delay{};                // From the latest refusal.
   Duration lifetime = kRequestLifetime;  // Of each copy of an exactly-once request. Grows if a copy arrives too late.
 };
 

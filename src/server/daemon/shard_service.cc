@@ -21,6 +21,7 @@
 #include "rebalance/widening.h"
 #include "routing/methods.h"
 #include "shard/client_records.h"
+#include "shard/retry_schedule.h"
 #include "transaction/participant.h"
 
 namespace hlfs {
@@ -162,7 +163,7 @@ class ShardService::Implementation {
     return is_attested ? TermProof::kAttestation : TermProof::kHeartbeatRound;
   }
 
-  static void finish_execution(Request& request, const Status& status) {
+  void finish_execution(Request& request, const Status& status) {
     HLFS_CHECK(!request.rows.has_writes(), "operation {} left uncommitted writes",
                request.message.operation_case() + 0);
     if (!status) {
@@ -170,6 +171,9 @@ class ShardService::Implementation {
       request.reply.Clear();
       request.reply.set_time(time);
       *request.reply.mutable_error() = encode_error(make_definite_error(status.error()));
+      if (has_error(status, ErrorCode::kConflict) && request.retry_delay == 0s)
+        request.retry_delay = retries_.schedule_retry(request.message, shard_.runtime.get_time());
+      request.reply.mutable_error()->set_retry_delay_ms(request.retry_delay / 1ms);
     }
     // An earlier copy may still arrive, and must then get this answer instead of executing.
     if (request.message.request_id().is_repeat() && !request.is_recorded) {
@@ -288,6 +292,7 @@ class ShardService::Implementation {
   RequestStatistics& statistics_;
   NamespaceShard shard_;
   ClientRecords records_{shard_};
+  RetrySchedule retries_;
   Reclaimer reclaimer_{shard_};
   ShardActions actions_{shard_, reclaimer_};
   Participant participant_{shard_, actions_, shard_.entry_watchers};

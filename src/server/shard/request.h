@@ -54,6 +54,7 @@ struct Request {
   Buffer reply_payload;
   std::vector<Buffer> reply_payload_tail;
   bool is_recorded = false;
+  Duration retry_delay{};                 // See ShardError.retry_delay_ms.
   Urgency urgency = Urgency::kImmediate;  // kDeferred if the reply's latency does not matter.
 };
 

@@ -64,6 +64,7 @@ Task<Result<proto::ActionResult>> Transaction::prepare_remotely(ShardId shard, c
   reference.set_step(step);
   ShardResult reply = co_await shard_.router.call_shard(shard, call);
   if (reply) co_return std::move(*reply->mutable_action_result());
+  if (request_ != nullptr) request_->retry_delay = std::max(request_->retry_delay, call.retry_delay);
   if (!is_outcome_unknown(reply.error().code))
     intents_.erase(std::ranges::find(intents_, step, &proto::IntentReference::step));
   co_return Failure(std::move(reply.error()));

@@ -22,7 +22,9 @@ class Transaction {
   // `rows` collects the reads of local actions and the writes of the decision. `time` goes to the actions.
   Transaction(Coordinator& coordinator, Batch& rows, Timestamp priority, Timestamp time);
   Transaction(Coordinator& coordinator, Request& request)
-      : Transaction(coordinator, request.rows, request.message.priority(), request.get_time()) {}
+      : Transaction(coordinator, request.rows, request.message.priority(), request.get_time()) {
+    request_ = &request;
+  }
   Transaction(const Transaction&) = delete;
   Transaction& operator=(const Transaction&) = delete;
   ~Transaction();
@@ -59,6 +61,7 @@ class Transaction {
   Coordinator& coordinator_;
   Shard& shard_;
   Batch& rows_;
+  Request* request_ = nullptr;
   proto::TransactionId id_;
   LockOwner owner_;
   Timestamp time_;

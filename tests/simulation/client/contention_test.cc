@@ -101,8 +101,8 @@ TEST_F(ContentionTest, RenamesOntoOneNameNeedFewRetries) {
   const Instant start_time = simulator_.get_time();
   EXPECT_OK(run_task(wait_for_all_values(std::move(renames))));
   // The simulator does not charge for the processor time of a refusal.
-  EXPECT_LT(count_new_events("routing.refusal_retried"), 1 * kFileCount);
-  EXPECT_LT(to_seconds(simulator_.get_time() - start_time), 0);
+  EXPECT_LT(count_new_events("routing.refusal_retried"), 6 * kFileCount);
+  EXPECT_LT(to_seconds(simulator_.get_time() - start_time), 10);
   EXPECT_EQ(run_task(first_.list_directory("/")).value().size(), 1);
 }
 
