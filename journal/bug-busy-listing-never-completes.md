@@ -1,0 +1,16 @@
+# A listing of a busy directory never completed
+
+Status: fixed
+
+A tester model found it. It happened to a client with a round trip of 300 ms, and to 20 pollers on 40 servers.
+
+**Cause.** The holders' barriers of 250 ms had to span a round trip of the client, and the barriers that different listers started
+drifted apart.
+
+**Fix.** After two failed attempts, the directory's home takes the snapshot: one round at a time, shared by all waiting clients,
+and without any page under the barrier. The barrier doubles after each failure, up to 2 s.
+
+**Test.** `ContentionTest.DistantClientsListABusyDirectory`.
+
+**Cost.** A new request, `TakeSnapshot`. Writers can wait 2 s instead of 250 ms, but still get half of the time. Speed not
+measured.
