@@ -12,6 +12,7 @@ import struct
 
 import pytest
 
+from known_issues import expect_failure
 from mount_support import call_kernel, requires_fuse
 
 pytestmark = [requires_fuse, pytest.mark.parametrize("seed", range(int(os.environ.get("HLFS_REFERENCE_SEEDS", "2"))))]
@@ -189,7 +190,7 @@ def find_source_type_error(function, source, source_directory, target):
     return errno.ENOTDIR if not is_directory and (source.endswith("/") or target.endswith("/")) else None
 
 
-def call_with_two_paths(function, source, source_directory, target, target_directory):
+def call_with_two_paths(converted_errors, function, source, source_directory, target, target_directory):
     try:
         function(source, target, src_dir_fd=source_directory, dst_dir_fd=target_directory)
     except OSError as error:
@@ -198,6 +199,7 @@ def call_with_two_paths(function, source, source_directory, target, target_direc
         if (error.errno in (errno.EPERM, errno.ENOTDIR) and "/" not in target.rstrip("/")
                 and os.fstat(target_directory).st_nlink == 0
                 and error.errno == find_source_type_error(function, source, source_directory, target)):
+            converted_errors.append((os.fstat(target_directory).st_dev, error))
             raise FileNotFoundError(errno.ENOENT, target) from error
         raise
 
@@ -214,7 +216,7 @@ def test_names_and_held_inodes(directories, tmp_path, seed, holds_directories):
     generator, comparison = random.Random(seed), Comparison()
     tmp_path.chmod(0o755)
     roots = [comparison.open(os.open, (directory, tmp_path), os.O_PATH) for directory in directories]
-    held = [[], []]
+    held, converted_errors = [[], []], []
     for _ in range(STEP_COUNT):
         index = generator.randrange(2)
         if generator.random() < 0.08:
@@ -225,7 +227,7 @@ def test_names_and_held_inodes(directories, tmp_path, seed, holds_directories):
         comparison.compare(*generator.choice([
             *([call_at, function, *choose_operand()]
               for function in (os.mkdir, os.mkdir, os.rmdir, os.unlink, os.unlink, os.readlink)),
-            *([call_with_two_paths, function, *choose_operand(), *choose_operand()]
+            *([call_with_two_paths, converted_errors, function, *choose_operand(), *choose_operand()]
               for function in (os.rename, os.rename, os.link)),
             [write_at, *choose_operand(),
              generator.choice([os.O_CREAT | os.O_APPEND, os.O_CREAT | os.O_EXCL, os.O_TRUNC])],
@@ -233,3 +235,7 @@ def test_names_and_held_inodes(directories, tmp_path, seed, holds_directories):
             [get_status, *choose_operand()], [get_status, generator.choice([roots[index], *held[index]])]]))
     for descriptor in [*roots, *held[0], *held[1]]:
         comparison.compare(os.close, descriptor)
+    local_errors = [error.errno for device, error in converted_errors if device == tmp_path.stat().st_dev]
+    mount_errors = [error.errno for device, error in converted_errors if device != tmp_path.stat().st_dev]
+    with expect_failure("removed-directory-error-order"):
+        assert mount_errors == local_errors

@@ -1,0 +1,12 @@
+# Servers without processor time elect new leaders
+
+Status: open
+
+**Found by** a developer model, at a load average of 180 on 32 cores ([flow-control.md](flow-control.md)), and in a growth to 1,000 servers.
+
+**Effect.** Calls wait for the elections, and uploads in progress are sent again: 1.44 times the traffic in that run. No answer is wrong.
+
+**Cause.** A follower cannot tell a leader that is silent for 0.9 s from one that has failed. A longer timeout would break the failover within 2 s.
+A server could discount its own stalls, which helps only if the members stall together. That was not attempted.
+
+**Test.** `test_cpu_starvation.py::test_stall_of_all_servers_deposes_no_leader`.

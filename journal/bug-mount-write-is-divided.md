@@ -1,0 +1,14 @@
+# A write of over 1 MiB through a mount becomes visible in parts
+
+Status: open
+
+**Found by** a model that compared the documented limits with the promises of 0.1.0.
+
+**Effect.** A write within one 4 MiB block must be atomic. During a `write` of 4 MiB, `stat` shows sizes of 1, 2 or 3 MiB. No byte is lost.
+
+**Cause.** The kernel divides the call into requests of 1 MiB, and does not mark the last one. The mount joins them in its buffer, but a flush
+can fall between two of them.
+
+**Workaround.** Write under a temporary name and rename it, or use a file lock.
+
+**Test.** `test_mount_large_writes.py`.
