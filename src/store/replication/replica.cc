@@ -17,6 +17,8 @@ constexpr size_t kRetainedLogsPerServer = 8;
 constexpr LogIndex kMinimumApplyCount = 8;
 constexpr Duration kMinimumCheckpointInterval = 250ms;
 constexpr Duration kUploadFailureLifetime = 2s;
+// A disk or a store that makes no progress for this many lease durations has stalled.
+constexpr int kLeasesPerStall = 5;
 constexpr Duration kImportIdleDuration = 3s;
 // A leader change fails one snapshot. After this many consecutive failures, the cause is taken to persist.
 constexpr int kSnapshotFailureLimit = 3;
@@ -35,8 +37,9 @@ Task<> store_and_reply(ReplicaBlobs& blobs, proto::StoreBlobRequest request, Inc
 }
 
 Task<> deliver_content(Task<Result<Buffer>> task, Future<Result<Buffer>> future) {
-  const ScopeGuard on_cancel(
-      [future] { future.set_value(make_error(ErrorCode::kNotFound, "the replica was removed")); });
+  const ScopeGuard on_cancel([future] {
+    future.set_value(make_error(ErrorCode::kNotFound, "the replica was removed, or its disk has stalled"));
+  });
   future.set_value(co_await task);
 }
 
@@ -110,8 +113,19 @@ void Replica::handle_durable_log() {
   flush_output();
 }
 
-void Replica::tick(bool is_disk_full) {
+void Replica::detect_stalls(Duration disk_stall_duration) {
+  const Duration timeout = kLeasesPerStall * context_.options.raft.lease_duration;
+  store_backlog_duration_ =
+      state_.get_store().is_backlogged() ? store_backlog_duration_ + context_.options.raft.tick_interval : 0s;
+  is_store_stalled_ = store_backlog_duration_ >= timeout;
+  is_disk_stalled_ = disk_stall_duration >= timeout;
+  // Their clients then ask the leader.
+  if (is_disk_stalled_ && !node_.is_leader()) read_tasks_.cancel_all();
+}
+
+void Replica::tick(bool is_disk_full, Duration disk_stall_duration) {
   const Instant now = context_.runtime.get_time();
+  detect_stalls(disk_stall_duration);
   node_.set_full(is_disk_full || (gate_.get_error() && gate_.get_error()->code == ErrorCode::kNoSpace));
   // An upload needs the leader's own copy, so another leader could still accept it.
   const bool has_upload_failure = now < blobs_.get_upload_failure_time() + kUploadFailureLifetime;
@@ -120,7 +134,8 @@ void Replica::tick(bool is_disk_full) {
   const bool is_blocked = (gate_.get_error() && !node_.is_leader()) ||
                           (node_.get_snapshot_source() && snapshot_failure_count_ >= kSnapshotFailureLimit);
   node_.set_declines_leadership(node_.is_stopping() || context_.disks.count_receiving_disks() == 0 || is_blocked ||
-                                (has_upload_failure && may_decline) || row_scrubber_.get_damage());
+                                (has_upload_failure && may_decline) || row_scrubber_.get_damage() || is_disk_stalled_ ||
+                                is_store_stalled_);
   node_.set_may_lack_blobs(sweeper_.is_checking() || sweeper_.count_missing_blobs() > 0);
   node_.tick(now);
   handle_node_change();
@@ -214,6 +229,7 @@ void Replica::apply_entries() {
           std::min(entry.configuration().voters_size(), state_.get_state().configuration().voters_size()) <= 1;
       blobs_.handle_applied(state_.apply_entry(entry));
     }
+    store_backlog_duration_ = 0s;
     unflushed_bytes_ += log.get_end_offset(index) - start_offset;
     if (index < limit) apply_timer_.start(0s, [this] { apply_entries(); });
     compact_log();
@@ -327,6 +343,7 @@ Task<Status> Replica::install_snapshot(DownloadedSnapshot snapshot) {
 void Replica::serve_store(proto::StoreBlobRequest request, IncomingCall call) {
   // Free space must go to the blob that the log waits for.
   if (gate_.get_error() && gate_.get_error()->code == ErrorCode::kNoSpace) return call.send_error(*gate_.get_error());
+  if (is_disk_stalled_) return call.send_error({ErrorCode::kIoError, "the disk has stalled"});
   blob_tasks_.spawn(store_and_reply(blobs_, std::move(request), std::move(call)));
 }
 
@@ -347,7 +364,7 @@ void Replica::serve_snapshot(const proto::ReadSnapshotRequest& request, Incoming
 
 Task<Result<Buffer>> Replica::read_blob(const proto::BlobReference& blob, uint32_t offset, uint32_t length) {
   const Future<Result<Buffer>> future;
-  blob_tasks_.spawn(deliver_content(blobs_.read_blob(blob, offset, length), future));
+  read_tasks_.spawn(deliver_content(blobs_.read_blob(blob, offset, length), future));
   return future.take_value();
 }
 
@@ -372,10 +389,12 @@ proto::ReplicaStatus Replica::get_status() const {
   const auto report_error = [&](std::string_view activity, const std::optional<Error>& error) {
     if (error) status.set_blocked_reason(fmt::format("cannot {}: {}", activity, describe_error(*error)));
   };
+  if (is_store_stalled_) status.set_blocked_reason("cannot apply entries: the rows are not being written");
   report_error("flush the rows", checkpoint_error_);
   report_error("store a blob", gate_.get_error());
   if (node_.get_snapshot_source()) report_error("receive a snapshot", snapshot_error_);
   report_error("read all rows", row_scrubber_.get_damage());
+  if (is_disk_stalled_) status.set_blocked_reason("the disk of the data directory does not respond");
   return status;
 }
 

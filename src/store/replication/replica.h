@@ -28,11 +28,12 @@ class Replica {
   bool force_recovery(const std::vector<ServerId>& lost_servers);
   void prepare_stop() { node_.prepare_stop(); }
   void set_slow(bool is_slow) { node_.set_slow(is_slow); }
+  void request_log_write() { node_.request_commit_write(); }
 
   // Events. They may create or destroy the leader's service.
   void handle_message(proto::RaftMessage message);
   void handle_durable_log();
-  void tick(bool is_disk_full);
+  void tick(bool is_disk_full, Duration disk_stall_duration);
 
   void serve_store(proto::StoreBlobRequest request, IncomingCall call);
   void serve_fetch(proto::FetchBlobRequest request, IncomingCall call);
@@ -63,6 +64,7 @@ class Replica {
     std::string bytes;
   };
 
+  void detect_stalls(Duration disk_stall_duration);
   void release_entries(Urgency urgency);
   void schedule_output();
   void flush_output();
@@ -94,6 +96,9 @@ class Replica {
   std::deque<LogSequence> unconfirmed_writes_;
   bool should_release_entries_ = false;
   bool had_upload_failure_ = false;  // At the previous tick.
+  bool is_disk_stalled_ = false;
+  bool is_store_stalled_ = false;
+  Duration store_backlog_duration_{};  // Since an entry was last applied. Counted in ticks.
   Timer output_timer_;
   Timer deferral_timer_;
   Timer apply_timer_;
@@ -112,6 +117,7 @@ class Replica {
   TaskScope checkpoint_task_;
   TaskScope snapshot_task_;
   TaskScope blob_tasks_;
+  TaskScope read_tasks_;
   std::unique_ptr<LeaderTerm> leader_term_;
 };
 

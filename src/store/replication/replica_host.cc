@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "common/event_counter.h"
+#include "replication/disk_watchdog.h"
 #include "replication/replica.h"
 #include "storage/quarantine.h"
 
@@ -18,6 +19,8 @@ namespace hlfs {
 namespace {
 
 constexpr Duration kRetryDelay = 500ms;
+// An idle server writes to its log at this interval, which reveals a failed or hung disk.
+constexpr Duration kIdleWriteInterval = 10s;
 // With this file, an operator accepts that the log is missing.
 constexpr const char* kLogResetPath = "log/reset";
 
@@ -108,6 +111,7 @@ class LocalReplicaHost final : public ReplicaHost {
   Task<> reconcile_slot(ShardId shard);
   void handle_durable_log();
   void register_methods();
+  void write_log_if_idle();
   void tick();
   void stop_replicas();
 
@@ -118,6 +122,9 @@ class LocalReplicaHost final : public ReplicaHost {
   bool is_stopped_ = false;
   bool is_slow_ = false;
   bool may_have_quarantined_log_ = true;
+  DiskWatchdog watchdog_{context_.disks.get_primary()};
+  Instant idle_check_time_ = context_.runtime.get_time();
+  LogSequence idle_check_sequence_ = 0;
   Timer timer_;
   TaskScope tasks_;
 };
@@ -370,6 +377,15 @@ void LocalReplicaHost::register_methods() {
   register_replica_method(kReadSnapshotMethod, &Replica::serve_snapshot);
 }
 
+void LocalReplicaHost::write_log_if_idle() {
+  if (context_.runtime.get_time() < idle_check_time_ + kIdleWriteInterval / 2) return;
+  idle_check_time_ = context_.runtime.get_time();
+  const LogSequence sequence = log_->get_file().get_last_sequence();
+  if (std::exchange(idle_check_sequence_, sequence) != sequence) return;
+  const auto found = std::ranges::find_if(slots_, [](const auto& item) { return item.second.replica != nullptr; });
+  if (found != slots_.end()) found->second.replica->request_log_write();
+}
+
 void LocalReplicaHost::tick() {
   timer_.start(context_.runtime.align_delay(context_.options.raft.tick_interval), [this] { tick(); });
   // A waiting message may disprove a timeout.
@@ -377,10 +393,12 @@ void LocalReplicaHost::tick() {
   context_.recent_blobs->remove_expired_blobs(context_.runtime.get_time());
   context_.totals->replica_count = slots_.size();
   const bool is_disk_full = context_.disks.is_full(kDiskBlockBytes);
+  const Duration stall_duration = watchdog_.measure_stall(context_.options.raft.tick_interval);
+  write_log_if_idle();
   for (auto& [shard, slot] : slots_) {
     if (!slot.replica) continue;
     slot.replica->set_slow(is_slow_);
-    slot.replica->tick(is_disk_full);
+    slot.replica->tick(is_disk_full, stall_duration);
     if (slot.cleanup != Cleanup::kNone) continue;
     if (slot.replica->has_diverged()) {
       spdlog::error("shard {}: the leader's log contradicts committed entries; quarantining the local rows", shard);
