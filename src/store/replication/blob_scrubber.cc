@@ -14,6 +14,9 @@ namespace {
 constexpr size_t kRowsPerStep = 64;
 // What a small blob counts against the scrub's rate, for its seeks.
 constexpr uint32_t kMinimumScrubBytes = 512 << 10;
+// The repair of further blobs waits for the next pass.
+constexpr size_t kMaximumRetriedBlobCount = 1024;
+constexpr int kRetriesPerStartDelay = 6;
 constexpr const char* kCursorFile = "/scrub_cursor";
 
 }  // namespace
@@ -43,14 +46,28 @@ std::vector<proto::BlobReference> BlobScrubber::list_blobs(const std::string& st
   return blobs;
 }
 
-Task<bool> BlobScrubber::scrub_blob(proto::BlobReference blob) {
+Task<Status> BlobScrubber::scrub_blob(proto::BlobReference blob) {
   const Status status = co_await blobs_.get_store().verify_blob(blob);
-  if (status || !state_.has_blob_row(blob.id())) co_return true;
+  if (status || !state_.has_blob_row(blob.id())) co_return Status{};
+  // The sweep after the pass reports it as missing, and fetches it once there is space.
+  if (has_error(status, ErrorCode::kNotFound) && context_.disks.is_full(blob.size())) co_return Status{};
   count_event<"replication.scrub_found_damage">();
-  const Result<Buffer> content = co_await blobs_.repair_blob(blob);
-  if (content || has_error(content, ErrorCode::kNotFound)) co_return true;
-  spdlog::error("the scrub cannot repair a blob: {}", describe_error(content.error()));
-  co_return false;
+  co_return co_await blobs_.repair_blob(blob);
+}
+
+Task<> BlobScrubber::retry_repairs_if_due() {
+  if (context_.runtime.get_time() < retry_time_) co_return;
+  const std::vector<proto::BlobReference> blobs = std::exchange(unrepaired_blobs_, {});
+  for (const proto::BlobReference& blob : blobs) {
+    if (!co_await scrub_blob(blob)) unrepaired_blobs_.push_back(blob);
+  }
+  retry_time_ = context_.runtime.get_time() + context_.options.scrub_start_delay / kRetriesPerStartDelay;
+  const uint64_t repaired_count = blobs.size() - unrepaired_blobs_.size();
+  if (repaired_count == 0) co_return;
+  progress_.set_damaged_count(progress_.damaged_count() - repaired_count);
+  if (progress_.pass_damaged_count() > 0)
+    progress_.set_pass_damaged_count(progress_.pass_damaged_count() - repaired_count);
+  co_await store_progress();
 }
 
 Task<> BlobScrubber::load_progress() {
@@ -70,6 +87,7 @@ Task<> BlobScrubber::store_progress() {
 Task<> BlobScrubber::run_pass() {
   const ReplicationOptions& options = context_.options;
   Instant cursor_time = context_.runtime.get_time();
+  unrepaired_blobs_.clear();
   ++context_.totals->scrub_count;
   const ScopeGuard registration([this] { --context_.totals->scrub_count; });
   for (auto batch = list_blobs(progress_.start_key()); !batch.empty(); batch = list_blobs(progress_.start_key())) {
@@ -77,7 +95,13 @@ Task<> BlobScrubber::run_pass() {
     for (const proto::BlobReference& blob : batch) {
       const Instant end_time =
           context_.runtime.get_time() + compute_scrub_duration(blob, space.capacity_bytes - space.available_bytes);
-      const bool is_intact = co_await scrub_blob(blob);
+      co_await retry_repairs_if_due();
+      const Status status = co_await scrub_blob(blob);
+      const bool is_intact = status.has_value();
+      if (!is_intact) {
+        spdlog::error("the scrub cannot repair a blob: {}", describe_error(status.error()));
+        if (unrepaired_blobs_.size() < kMaximumRetriedBlobCount) unrepaired_blobs_.push_back(blob);
+      }
       progress_.set_start_key(encode_blob_key(blob.id()) + '\0');
       progress_.set_pass_damaged_count(progress_.pass_damaged_count() + (is_intact ? 0 : 1));
       progress_.set_damaged_count(std::max(progress_.damaged_count(), progress_.pass_damaged_count()));
@@ -100,7 +124,13 @@ Task<> BlobScrubber::scrub_periodically() {
   while (true) {
     co_await run_pass();
     sweeper_.request_sweep_if_idle();
-    co_await sleep_for(context_.runtime, context_.runtime.add_jitter(context_.options.scrub_interval));
+    const Instant next_pass_time =
+        context_.runtime.get_time() + context_.runtime.add_jitter(context_.options.scrub_interval);
+    while (context_.runtime.get_time() < next_pass_time) {
+      const Instant wakeup_time = unrepaired_blobs_.empty() ? next_pass_time : std::min(next_pass_time, retry_time_);
+      co_await sleep_for(context_.runtime, std::max<Duration>(wakeup_time - context_.runtime.get_time(), 0s));
+      co_await retry_repairs_if_due();
+    }
   }
 }
 

@@ -24,8 +24,9 @@ class BlobScrubber {
   Task<> run_pass();
   Task<> load_progress();
   Task<> store_progress();
-  // Returns false if the blob is damaged and cannot be repaired.
-  Task<bool> scrub_blob(proto::BlobReference blob);
+  Task<> retry_repairs_if_due();
+  // Fails if the blob is damaged and cannot be repaired.
+  Task<Status> scrub_blob(proto::BlobReference blob);
   std::vector<proto::BlobReference> list_blobs(const std::string& start_key) const;
 
   const ReplicaContext& context_;
@@ -34,6 +35,8 @@ class BlobScrubber {
   ReplicaBlobs& blobs_;
   BlobSweeper& sweeper_;
   proto::ScrubState progress_;
+  std::vector<proto::BlobReference> unrepaired_blobs_;  // Of the running or the last pass.
+  Instant retry_time_;
   TaskScope scrub_task_;
 };
 

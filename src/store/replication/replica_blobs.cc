@@ -208,12 +208,31 @@ Task<Status> ReplicaBlobs::run_transfers(std::span<const proto::BlobReference> b
   co_return first_failure;
 }
 
-Task<Result<Buffer>> ReplicaBlobs::repair_blob(proto::BlobReference blob) {
+Task<Status> ReplicaBlobs::replace_file(proto::BlobReference blob, Buffer content) {
+  // A deletion after each of these checks is ordered after the write.
+  if (!state_.has_blob_row(blob.id())) co_return Status{};
+  Status status = co_await store_.put_blob(blob, content);
+  // The replacement of a file returns its space at once.
+  if (has_error(status, ErrorCode::kNoSpace) &&
+      (co_await store_.contains_blob(blob, /*was_durable=*/true)).value_or(false)) {
+    if (!state_.has_blob_row(blob.id())) co_return Status{};
+    status = co_await store_.put_blob(blob, content, ReserveUse::kHalf);
+  }
+  if (status) count_event<"replication.blob_repaired">();
+  co_return status;
+}
+
+Task<Status> ReplicaBlobs::repair_blob(proto::BlobReference blob) {
+  const Result<Buffer> content = co_await fetch_blob({blob, state_.get_applied().index}, /*may_repair=*/false);
+  if (has_error(content, ErrorCode::kNotFound)) co_return Status{};
+  if (!content) co_return Failure(content.error());
+  co_return co_await replace_file(blob, *content);
+}
+
+Task<Result<Buffer>> ReplicaBlobs::fetch_and_repair(proto::BlobReference blob) {
   HLFS_CO_TRY_ASSIGN(const Buffer content,
                      co_await fetch_blob({blob, state_.get_applied().index}, /*may_repair=*/false));
-  // A deletion after this check is ordered after the write.
-  if (!state_.has_blob_row(blob.id())) co_return content;
-  if (co_await store_.put_blob(blob, content)) count_event<"replication.blob_repaired">();
+  std::ignore = co_await replace_file(blob, content);  // The scrub reports a copy that stays damaged.
   co_return content;
 }
 
@@ -233,7 +252,7 @@ Task<Result<Buffer>> ReplicaBlobs::read_or_repair(Task<Result<Buffer>> local_rea
     co_return make_error(ErrorCode::kNotFound, "shard {} has no blob {}-{}", shard_, blob.id().term(),
                          blob.id().sequence());
   }
-  const Result<Buffer> content = co_await repair_blob(blob);
+  const Result<Buffer> content = co_await fetch_and_repair(blob);
   if (content) co_return content->get_slice(offset, length);
   if (!state_.has_blob_row(blob.id())) co_return make_error(ErrorCode::kNotFound, "the blob was deleted");
   // The local error may be transient.
@@ -250,7 +269,7 @@ Task<> ReplicaBlobs::serve_fetch(proto::FetchBlobRequest request, IncomingCall c
   const bool is_local_error_transient = has_error(content, ErrorCode::kIoError);
   if (!content && request.may_repair()) {
     const std::optional<std::string> row = state_.get_store().get(encode_blob_key(request.blob().id()));
-    if (row) content = co_await repair_blob(decode_blob_row(*row).value());
+    if (row) content = co_await fetch_and_repair(decode_blob_row(*row).value());
   }
   proto::FetchBlobResponse response;
   if (content) co_return call.send_reply(response, *content);

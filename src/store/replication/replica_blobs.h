@@ -71,8 +71,8 @@ class ReplicaBlobs {
   Task<Result<Buffer>> read_blob(const proto::BlobReference& blob, uint32_t offset, uint32_t length);
   // See Leadership::export_blob().
   Task<Result<Buffer>> export_blob(const proto::BlobReference& blob);
-  // Replaces the local copy of a blob that has a row, and returns the content. Fails like fetch_blob().
-  Task<Result<Buffer>> repair_blob(proto::BlobReference blob);
+  // Replaces the local copy of a blob that has a row. Fails like fetch_blob() and BlobStore::put_blob().
+  Task<Status> repair_blob(proto::BlobReference blob);
   Task<> serve_fetch(proto::FetchBlobRequest request, IncomingCall call);
 
  private:
@@ -93,6 +93,9 @@ class ReplicaBlobs {
   // Fails with kNotFound if a committed entry has deleted the blob, with kCorruption if every peer has answered and
   // none has a good copy, and otherwise with kUnreachable.
   Task<Result<Buffer>> fetch_blob(RequiredBlob required, bool may_repair);
+  // Like repair_blob(), but returns the content even if it cannot be stored.
+  Task<Result<Buffer>> fetch_and_repair(proto::BlobReference blob);
+  Task<Status> replace_file(proto::BlobReference blob, Buffer content);
   std::vector<ServerId> rank_peers(bool is_rebuild);
   // Fails like fetch_blob() and BlobStore::put_blob().
   Task<Status> acquire_blob(RequiredBlob required, ReserveUse reserve_use);

@@ -138,6 +138,11 @@ Status BlobDirectory::create_partition(FileSystem& files, size_t partition) {
   return {};
 }
 
+void BlobDirectory::forget_directories(FileSystem& files, size_t partition) {
+  if (has_error(files.list_directory(get_incoming_path()), ErrorCode::kNotFound)) has_incoming_directory_ = false;
+  partitions_[partition].is_durable = false;
+}
+
 Status BlobDirectory::sync_name(FileSystem& files, BlobName name, uint64_t ticket) {
   const size_t partition = name.get_partition();
   Status status = partitions_[partition].sync.sync_if_required(
@@ -173,6 +178,7 @@ Status BlobDirectory::write_and_rename(FileSystem& files, const proto::BlobRefer
   Status status = write_file(files, temporary_path, make_header(blob, content, /*is_written_in_place=*/false), content);
   if (status) status = files.rename_file(temporary_path, get_blob_path(name));
   if (status) return sync_name(files, name, partitions_[name.get_partition()].sync.get_ticket());
+  if (has_error(status, ErrorCode::kNotFound)) forget_directories(files, name.get_partition());
   if (!files.remove_path(temporary_path)) {
     const std::lock_guard lock(mutex_);
     abandoned_paths_.push_back(temporary_path);
@@ -195,7 +201,9 @@ Status BlobDirectory::put_upload(FileSystem& files, const proto::BlobReference& 
   if (!has_error(files.open_file(blob_path, OpenMode::kRead), ErrorCode::kNotFound)) {
     return write_and_rename(files, blob, content);
   }
-  HLFS_TRY_ASSIGN(const auto file, files.open_file(blob_path, mode));
+  Result<std::unique_ptr<File>> opened = files.open_file(blob_path, mode);
+  if (has_error(opened, ErrorCode::kNotFound)) forget_directories(files, name.get_partition());
+  HLFS_TRY_ASSIGN(const auto file, std::move(opened));
   const uint64_t ticket = partitions_[name.get_partition()].sync.get_ticket();
   Status status = write_content(*file, make_header(blob, content, /*is_written_in_place=*/true), content);
   if (status) return sync_name(files, name, ticket);

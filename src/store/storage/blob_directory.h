@@ -73,6 +73,8 @@ class BlobDirectory {
   std::string get_incoming_path() const { return path_ + "/incoming"; }
   std::string get_partition_path(size_t partition) const;
   Status create_partition(FileSystem& files, size_t partition);
+  // Makes the next put create the directories that have disappeared.
+  void forget_directories(FileSystem& files, size_t partition);
   Status sync_name(FileSystem& files, BlobName name, uint64_t ticket);
   Status prepare_put(FileSystem& files, const proto::BlobReference& blob, std::string_view content,
                      ReserveUse reserve_use);
