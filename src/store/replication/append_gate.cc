@@ -33,11 +33,18 @@ LogIndex AppendGate::find_writable_index() {
   const LogIndex last_index = node_.get_log().get_last_index();
   std::vector<RequiredBlob> missing;
   if (cleared_generation_ != context_.disks.get_generation()) cleared_ = {};
+  if (is_out_of_space_) is_out_of_space_ = context_.disks.is_full(kMaximumBlobBytes);
   // A leader proposes only what it has stored.
   for (LogIndex index = node_.get_written_index() + 1; !node_.is_leader() && index <= last_index; ++index) {
     if (index <= cleared_.index && node_.get_log().contains(cleared_)) continue;
     collect_missing_blobs(index, missing);
     if (missing.empty()) continue;
+    if (is_out_of_space_ && index <= node_.get_commit_index() &&
+        blobs_.may_defer_blobs(node_.get_log().get_latest_configuration())) {
+      blobs_.defer_blobs(index);
+      missing.clear();
+      continue;
+    }
     if (tasks_.empty()) tasks_.spawn(fetch_missing_blobs(index));
     return index - 1;
   }
@@ -67,6 +74,7 @@ Task<> AppendGate::fetch_missing_blobs(LogIndex first_index) {
     const bool is_full = has_error(status, ErrorCode::kNoSpace);
     if (is_full) remove_deleted_blobs();
     no_space_count_ += is_full;
+    is_out_of_space_ |= is_full && reserve_use != ReserveUse::kNone;
     const LogIndex commit_index = node_.get_commit_index();
     const bool has_uncommitted_entries = commit_index < log.get_last_index();
     co_await sleep_for(context_.runtime,

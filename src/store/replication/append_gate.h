@@ -1,4 +1,5 @@
-// Holds a follower's entries back from its log until their blobs are durable.
+// Holds a follower's entries back from its log until their blobs are durable. A full follower passes the committed
+// ones, whose blobs a majority has, so that it receives deletions and can replace a failed member of that majority.
 #pragma once
 
 #include <optional>
@@ -32,7 +33,8 @@ class AppendGate {
   LogPosition cleared_;              // The blobs of the entries up to here are durable or skipped.
   uint64_t cleared_generation_ = 0;  // Of the disks for which that holds.
   bool blocks_commit_ = false;
-  int no_space_count_ = 0;  // Since no blob was missing.
+  bool is_out_of_space_ = false;  // A blob did not fit in the reserve either, and the disks are still full.
+  int no_space_count_ = 0;        // Since no blob was missing.
   LogIndex reclaimed_index_ = 0;
   TaskScope tasks_;
 };

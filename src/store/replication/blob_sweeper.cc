@@ -25,7 +25,11 @@ void BlobSweeper::tick() {
   if (generation_ != context_.disks.get_generation()) request_sweep();
   request_sweep_after_errors();
   unchecked_partitions_ |= blobs_.take_unconfirmed_partitions();
-  if (task_.empty() && (is_sweep_requested_ || unchecked_partitions_.any())) task_.spawn(run_rounds());
+  const LogIndex deferred_index = blobs_.get_deferred_index();
+  const bool are_deferred_blobs_applied =
+      checked_index_ < deferred_index && deferred_index <= state_.get_applied().index;
+  if (task_.empty() && (is_sweep_requested_ || unchecked_partitions_.any() || are_deferred_blobs_applied))
+    task_.spawn(run_rounds());
 }
 
 void BlobSweeper::request_sweep() {
@@ -121,6 +125,8 @@ Task<Result<BlobSweeper::Findings>> BlobSweeper::compare_partition(size_t partit
 }
 
 Task<Status> BlobSweeper::check_partitions() {
+  const LogIndex applied_index = state_.get_applied().index;
+  unchecked_partitions_ |= blobs_.take_unconfirmed_partitions();
   if (is_sweep_requested_) {
     std::ignore = co_await blobs_.get_store().remove_abandoned_files();  // The next sweep repeats a failed removal.
     HLFS_CO_TRY_ASSIGN(const BlobPartitionSet partitions, co_await blobs_.get_store().list_partitions());
@@ -141,6 +147,7 @@ Task<Status> BlobSweeper::check_partitions() {
     if (findings->missing.empty() && findings->misplaced.empty()) counts_.erase(partition);
   }
   checked_generation_ = generation_;
+  checked_index_ = applied_index;
   co_return Status();
 }
 

@@ -25,11 +25,15 @@ class BlobSweeper {
   // Stops until request_sweep(). A snapshot's files have no rows until it is installed.
   void suspend();
 
-  // Whether the counts may be too low, because the replica has started or a disk has changed. With one disk, the files
-  // are as recent as the rows.
+  // Whether the counts may be too low, because the replica has started, a disk has changed, or blobs were deferred.
+  // With one disk, only the deferred files are less recent than the rows.
   bool is_checking() const {
-    return context_.disks.get_disk_count() > 1 && checked_generation_ != context_.disks.get_generation();
+    return checked_index_ < blobs_.get_deferred_index() ||
+           ((context_.disks.get_disk_count() > 1 || was_full_at_start_) &&
+            checked_generation_ != context_.disks.get_generation());
   }
+  // Also covers a replica that had deferred blobs, and whose disk got space before this start.
+  bool may_lack_blobs() const { return !checked_generation_ || is_checking() || count_missing_blobs() > 0; }
   // The blobs without a file that are still being fetched.
   uint64_t count_missing_blobs() const { return sum_counts(&Counts::missing_count); }
   // The blobs without a file of which no peer has a good copy either.
@@ -64,6 +68,8 @@ class BlobSweeper {
   ReplicaBlobs& blobs_;
   uint64_t generation_;  // Of the disks, when the last sweep was requested.
   std::optional<uint64_t> checked_generation_;
+  LogIndex checked_index_ = 0;  // The counts cover the blobs of the entries up to here.
+  const bool was_full_at_start_ = context_.disks.is_full(kMaximumBlobBytes);
   uint64_t observed_error_count_ = 0;
   Instant next_error_sweep_time_ = Instant::min();
   bool is_sweep_requested_ = true;

@@ -136,7 +136,7 @@ void Replica::tick(bool is_disk_full, Duration disk_stall_duration) {
   node_.set_declines_leadership(node_.is_stopping() || context_.disks.count_receiving_disks() == 0 || is_blocked ||
                                 (has_upload_failure && may_decline) || row_scrubber_.get_damage() || is_disk_stalled_ ||
                                 is_store_stalled_);
-  node_.set_may_lack_blobs(sweeper_.is_checking() || sweeper_.count_missing_blobs() > 0);
+  node_.set_may_lack_blobs(sweeper_.may_lack_blobs());
   node_.tick(now);
   handle_node_change();
   if (!node_.is_leader() && !apply_timer_.is_running()) apply_entries();

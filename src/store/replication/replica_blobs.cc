@@ -168,6 +168,12 @@ Task<Status> ReplicaBlobs::acquire_blobs(std::vector<RequiredBlob> blobs, Reserv
   co_return co_await run_transfers(references, acquire_or_skip);
 }
 
+bool ReplicaBlobs::may_defer_blobs(const proto::Configuration& configuration) const {
+  return contains_id(configuration.voters(), context_.self) ||
+         (contains_id(configuration.learners(), context_.self) && !configuration.has_leaving_member()) ||
+         (configuration.has_removed_voter() && configuration.removed_voter() == context_.self);
+}
+
 Task<Status> ReplicaBlobs::restore_blob(proto::BlobReference blob) {
   if (!state_.has_blob_row(blob.id())) co_return Status();
   if (context_.disks.count_receiving_disks() == 0 || context_.disks.is_full(blob.size())) {

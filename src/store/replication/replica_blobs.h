@@ -62,6 +62,12 @@ class ReplicaBlobs {
   // Makes `blobs` durable here, from any peer, except those that are deleted, or lost on every replica. Unless they
   // belong to a rebuild, it tracks their files until they are added or abandoned.
   Task<Status> acquire_blobs(std::vector<RequiredBlob> blobs, ReserveUse reserve_use = ReserveUse::kNone);
+  // Whether a full replica may continue without the blobs of committed entries. A learner that replaces a member may
+  // not, because that member then deletes its copies.
+  bool may_defer_blobs(const proto::Configuration& configuration) const;
+  // Records that the blobs of the committed entries up to `index` are left to the sweep.
+  void defer_blobs(LogIndex index) { deferred_index_ = std::max(deferred_index_, index); }
+  LogIndex get_deferred_index() const { return deferred_index_; }
   // Makes a blob durable here unless it has lost its row. Fails with kCorruption if it is lost on every replica.
   Task<Status> restore_blob(proto::BlobReference blob);
   // Calls `transfer` with each index of `blobs`, for as many at once as the server's budget of bytes allows. Starts no
@@ -109,6 +115,7 @@ class ReplicaBlobs {
   std::deque<ReleasedFile> released_files_;
   BlobPartitionSet unconfirmed_partitions_;
   std::map<ServerId, Instant> fetch_failure_times_;
+  LogIndex deferred_index_ = 0;
   int64_t fetch_count_ = 0;
   Instant upload_failure_time_ = Instant::min();
   Instant move_upload_time_ = Instant::min();

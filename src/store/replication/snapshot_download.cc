@@ -51,7 +51,15 @@ Task<Status> SnapshotDownload::acquire_blobs(const proto::SnapshotChunk& chunk, 
     if (BlobKey(blob.id()) >= first_id && !state_.has_blob_row(blob.id()))
       required.push_back({blob, chunk.applied_index(), /*is_rebuild=*/true});
   }
-  return blobs_.acquire_blobs(std::move(required));
+  // Each attempt of a full replica would transfer blobs that it cannot store.
+  if (!has_deferred_blobs_) {
+    const Status status = co_await blobs_.acquire_blobs(std::move(required));
+    if (!has_error(status, ErrorCode::kNoSpace) || !blobs_.may_defer_blobs(chunk.state().configuration()))
+      co_return status;
+    has_deferred_blobs_ = true;
+  }
+  blobs_.defer_blobs(chunk.applied_index());
+  co_return Status{};
 }
 
 // A full replica needs the space of the blobs that were deleted while it lagged.

@@ -12,7 +12,7 @@
 
 namespace hlfs {
 
-// Its blobs are durable, and its rows are ready to commit.
+// Its blobs are durable or deferred, and its rows are ready to commit.
 struct DownloadedSnapshot {
   std::unique_ptr<KeyValueLoader> loader;
   LogPosition position;
@@ -43,6 +43,7 @@ class SnapshotDownload {
   const StateMachine& state_;
   ReplicaBlobs& blobs_;
   Term source_term_ = 0;
+  bool has_deferred_blobs_ = false;
 };
 
 }  // namespace hlfs
