@@ -40,6 +40,13 @@ constexpr size_t kFlushMarginBytes = 1 << 20;
 constexpr uint64_t kFlushInodeCount = 8;  // Other databases, compactions and the log create files at the same time.
 constexpr int64_t kDeletionBytesPerSecond = 64 << 20;
 constexpr uint64_t kDeletionChunkBytes = 2 << 20;
+// On a disk with less free space than this many reserves, a file with this share of tombstones is compacted.
+constexpr uint64_t kLowSpaceReserveCount = 4;
+constexpr double kLowSpaceDeletionRatio = 0.1;
+// An open writes a new manifest and other small files. On a full disk, it gets the space of this file.
+constexpr const char* kReserveFileName = "RESERVE";
+constexpr size_t kReserveBaseBytes = 64 << 10;
+constexpr size_t kReserveBytesPerTableFile = 1 << 10;
 constexpr const char* kCorruptionMarker = "CORRUPT";
 
 [[noreturn]] void exit_process(const std::filesystem::path& directory, const rocksdb::Status& status, bool is_corrupt) {
@@ -133,9 +140,6 @@ rocksdb::Options make_shared_options() {
   options.compression = rocksdb::kLZ4Compression;
   // Every file of level 0 spans all tables, so its compaction rewrites the whole next level.
   options.level0_file_num_compaction_trigger = kLevel0CompactionTrigger;
-  // Only a bulk deletion triggers a compaction. Ordinary load leaves several thousand adjacent tombstones in each file.
-  options.table_properties_collector_factories.push_back(rocksdb::NewCompactOnDeletionCollectorFactory(
-      /*sliding_window_size=*/32768, /*deletion_trigger=*/30000));
   // Spreads the writeback of a new file, which would otherwise delay log syncs.
   options.bytes_per_sync = 256 << 10;
   // Otherwise the protocol thread deletes the files that its iterator was the last to use.
@@ -266,8 +270,13 @@ class RocksDbReader : public Interface {
 
 class RocksDbDatabase final : public RocksDbReader<Database> {
  public:
-  RocksDbDatabase(std::shared_ptr<Instance> instance, CompactionPacer pacer)
-      : RocksDbReader(std::move(instance), nullptr), pacer_(std::move(pacer)) {}
+  RocksDbDatabase(std::shared_ptr<Instance> instance, CompactionPacer pacer,
+                  std::shared_ptr<rocksdb::CompactOnDeletionCollectorFactory> deletion_trigger)
+      : RocksDbReader(std::move(instance), nullptr),
+        pacer_(std::move(pacer)),
+        deletion_trigger_(std::move(deletion_trigger)) {
+    allocate_reserve_file();
+  }
 
   Status write(std::span<const RowChange> changes) override {
     size_t batch_bytes = 0;
@@ -287,6 +296,7 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
 
   Status flush() override {
     HLFS_TRY(check_space_for_flush(0));
+    allocate_reserve_file();
     rocksdb::FlushOptions options;
     options.allow_write_stall = true;
     return convert_status(instance_->database->Flush(options));
@@ -313,12 +323,22 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
   }
 
  private:
+  // The next flush repeats an allocation that fails.
+  void allocate_reserve_file() {
+    const FileDescriptor file(
+        open((instance_->directory / kReserveFileName).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+    fallocate(file.get_value(), 0, 0, kReserveBaseBytes + kReserveBytesPerTableFile * list_table_files().size());
+  }
+
   // Refuses a call whose flush could run out of space, because a failed flush ends the process.
   Status check_space_for_flush(size_t added_bytes) const {
     uint64_t memtable_bytes = 0;
     instance_->database->GetIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables, &memtable_bytes);
     const uint64_t required_bytes = memtable_bytes + added_bytes + kFlushMarginBytes;
     const DiskSpace space = read_disk_space(instance_->directory);
+    // Small files are rows, whose space only a compaction returns.
+    const bool is_space_low = space.free_bytes < kLowSpaceReserveCount * space.get_reserved_bytes();
+    deletion_trigger_->SetDeletionRatio(is_space_low ? kLowSpaceDeletionRatio : 0);
     if (!space.has_free_inodes(kFlushInodeCount)) {
       return make_error(ErrorCode::kNoSpace, "database {}: free_inode_count={}, a flush needs {}",
                         instance_->directory.string(), space.free_inode_count, kFlushInodeCount);
@@ -333,6 +353,7 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
   }
 
   CompactionPacer pacer_;
+  std::shared_ptr<rocksdb::CompactOnDeletionCollectorFactory> deletion_trigger_;
 };
 
 }  // namespace
@@ -352,11 +373,18 @@ Result<std::unique_ptr<Database>> open_rocksdb_database(const std::filesystem::p
   options.listeners.push_back(std::make_shared<ErrorListener>(directory));
   CompactionPacer pacer;
   options.rate_limiter = pacer.get_limiter();
+  // Only a bulk deletion triggers a compaction. Ordinary load leaves several thousand adjacent tombstones in each file.
+  auto deletion_trigger =
+      rocksdb::NewCompactOnDeletionCollectorFactory(/*sliding_window_size=*/32768, /*deletion_trigger=*/30000);
+  options.table_properties_collector_factories.push_back(deletion_trigger);
+  if (read_disk_space(directory).get_available_bytes() == 0)
+    std::filesystem::remove(directory / kReserveFileName, ignored);
   rocksdb::DB* database = nullptr;
   const rocksdb::Status status = rocksdb::DB::Open(options, directory, &database);
   if (!status.ok()) return make_database_error(directory, status);
   return std::make_unique<RocksDbDatabase>(
-      std::make_shared<Instance>(Instance{directory, std::unique_ptr<rocksdb::DB>(database)}), std::move(pacer));
+      std::make_shared<Instance>(Instance{directory, std::unique_ptr<rocksdb::DB>(database)}), std::move(pacer),
+      std::move(deletion_trigger));
 }
 
 }  // namespace hlfs

@@ -148,7 +148,7 @@ void Replica::tick(bool is_disk_full, Duration disk_stall_duration) {
   }
   if (blobs_.remove_released_files()) node_.request_commit_write();
   compact_log();
-  if (checkpoint_task_.empty() && is_checkpoint_due(now)) checkpoint_task_.spawn(write_checkpoint());
+  if (checkpoint_task_.empty() && is_checkpoint_due(now, is_disk_full)) checkpoint_task_.spawn(write_checkpoint());
   flush_output();
 }
 
@@ -268,14 +268,16 @@ bool Replica::is_backlogged() const {
 }
 
 // If the log is corrupt, the flushed configuration tells whether there are peers to rebuild it from.
-bool Replica::is_checkpoint_due(Instant now) const {
+bool Replica::is_checkpoint_due(Instant now, bool is_disk_full) const {
   const Duration age = now - last_checkpoint_time_;
   if (age < kMinimumCheckpointInterval) return false;
   // The replicas of a group apply the same entries. Different thresholds keep them from flushing at the same time.
   const size_t threshold_bytes =
       context_.options.flush_threshold_bytes / 64 * (64 - (29 * context_.self + 11 * shard_) % 32);
+  // Deleted rows return their space only after a flush.
+  const Duration flush_interval = context_.options.flush_interval / (is_disk_full ? 6 : 1);
   return has_unflushed_configuration_ || unflushed_bytes_ >= threshold_bytes ||
-         (unflushed_bytes_ > 0 && age >= context_.options.flush_interval) || log_.is_blocked_by(shard_);
+         (unflushed_bytes_ > 0 && age >= flush_interval) || log_.is_blocked_by(shard_);
 }
 
 Task<> Replica::write_checkpoint() {

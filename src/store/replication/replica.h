@@ -75,7 +75,7 @@ class Replica {
   // Whether this follower must stop acknowledging entries, so that the leader's flow control bounds its memory.
   bool is_backlogged() const;
 
-  bool is_checkpoint_due(Instant now) const;
+  bool is_checkpoint_due(Instant now, bool is_disk_full) const;
   Task<> write_checkpoint();
   Task<> catch_up_by_snapshot(ServerId source);
   Task<Status> install_snapshot(DownloadedSnapshot snapshot);
