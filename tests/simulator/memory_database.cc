@@ -42,6 +42,7 @@ class MemoryDatabase final : public RowMapReader<Database> {
     return {};
   }
 
+  uint64_t estimate_size() const override { return rows_.get_memory_bytes(); }
   std::vector<std::string> list_table_files() override { return {"database"}; }
 
   Result<uint64_t> verify_table_file(const std::string& name) override {

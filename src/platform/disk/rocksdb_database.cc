@@ -15,6 +15,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <chrono>
 #include <cmath>
 #include <cstdio>
@@ -276,6 +277,7 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
         pacer_(std::move(pacer)),
         deletion_trigger_(std::move(deletion_trigger)) {
     allocate_reserve_file();
+    update_size_estimate(0);
   }
 
   Status write(std::span<const RowChange> changes) override {
@@ -301,6 +303,8 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
     options.allow_write_stall = true;
     return convert_status(instance_->database->Flush(options));
   }
+
+  uint64_t estimate_size() const override { return estimated_bytes_; }
 
   std::vector<std::string> list_table_files() override {
     std::vector<rocksdb::LiveFileMetaData> files;
@@ -330,10 +334,17 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
     fallocate(file.get_value(), 0, 0, kReserveBaseBytes + kReserveBytesPerTableFile * list_table_files().size());
   }
 
+  void update_size_estimate(uint64_t unflushed_bytes) {
+    uint64_t table_bytes = 0;
+    instance_->database->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &table_bytes);
+    estimated_bytes_ = table_bytes + unflushed_bytes;
+  }
+
   // Refuses a call whose flush could run out of space, because a failed flush ends the process.
-  Status check_space_for_flush(size_t added_bytes) const {
+  Status check_space_for_flush(size_t added_bytes) {
     uint64_t memtable_bytes = 0;
     instance_->database->GetIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables, &memtable_bytes);
+    update_size_estimate(memtable_bytes + added_bytes);
     const uint64_t required_bytes = memtable_bytes + added_bytes + kFlushMarginBytes;
     const DiskSpace space = read_disk_space(instance_->directory);
     // Small files are rows, whose space only a compaction returns.
@@ -353,6 +364,7 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
   }
 
   CompactionPacer pacer_;
+  std::atomic<uint64_t> estimated_bytes_ = 0;
   std::shared_ptr<rocksdb::CompactOnDeletionCollectorFactory> deletion_trigger_;
 };
 

@@ -28,12 +28,16 @@ SpaceBudget::SpaceBudget(const proto::ClusterMap& map, StatusIndex statuses)
     const proto::ServerStatus* status = statuses[id];
     // A server that is being added has no status yet. It is empty, and its weight limits its replicas.
     if (status != nullptr || (!shards[id].empty() && map.shards(shards[id].front()).members().empty()))
-      server.available = {kUnlimited, kUnlimited};
+      server.available = {kUnlimited, kUnlimited, kUnlimited};
     if (status == nullptr) continue;
     server.capacity = {static_cast<int64_t>(status->capacity_bytes()), static_cast<int64_t>(status->inode_count())};
     server.available.bytes = static_cast<int64_t>(status->available_bytes());
     if (status->inode_count() != 0)
       server.available.inode_count = static_cast<int64_t>(status->available_inode_count());
+    if (status->disks_size() <= 1) continue;
+    const proto::DiskStatus& data_disk = *status->disks().rbegin();
+    server.capacity.row_bytes = static_cast<int64_t>(data_disk.capacity_bytes());
+    server.available.row_bytes = static_cast<int64_t>(data_disk.available_bytes());
   }
   for (const proto::ShardRecord& shard : map.shards()) {
     if (shard.needs_bootstrap() || shard.is_drained()) continue;
@@ -52,19 +56,23 @@ SpaceBudget::SpaceBudget(const proto::ClusterMap& map, StatusIndex statuses)
 std::optional<SpaceBudget::Space> SpaceBudget::estimate_replica_size(const proto::ShardRecord& group,
                                                                      const StatusIndex& statuses) {
   std::optional<int64_t> maximum_bytes;  // No replica is larger than the used space of its server.
+  int64_t row_bytes = 0;
   for (const ServerId id : list_hosts(group)) {
     if (statuses[id] == nullptr) continue;
+    if (const proto::ReplicaStatus* replica = find_replica(statuses[id], group.id())) {
+      row_bytes = std::max(row_bytes, static_cast<int64_t>(replica->row_bytes()));
+    }
     const auto used_bytes = static_cast<int64_t>(statuses[id]->capacity_bytes() - statuses[id]->available_bytes());
     maximum_bytes = std::max(maximum_bytes.value_or(0), used_bytes);
   }
   if (!maximum_bytes) return std::nullopt;
   const proto::ShardReport* report = find_leader(group, statuses).report;
-  if (report == nullptr) return Space{*maximum_bytes, *maximum_bytes / kLargestBlobBytes};
+  if (report == nullptr) return Space{*maximum_bytes, *maximum_bytes / kLargestBlobBytes, row_bytes};
   const int64_t file_count = report->state().file_count();
   const int64_t data_bytes = report->state().data_bytes() + report->state().precopied_bytes();
   const int64_t blob_count = std::min(file_count, data_bytes / kSmallestBlobBytes) + data_bytes / kLargestBlobBytes;
   return Space{std::min(data_bytes + file_count * kRowBytesPerFile + blob_count * kBlobOverheadBytes, *maximum_bytes),
-               blob_count};
+               blob_count, row_bytes};
 }
 
 // A margin remains for the writes during the copy, and for the files that drain from a lost server.
@@ -77,8 +85,9 @@ bool SpaceBudget::has_space_for(const proto::ShardRecord& group, uint32_t server
   if (entry == replica_sizes_.end()) return true;
   const std::optional<Space>& size = entry->second;
   const auto& [capacity, available] = servers_[server_id];
-  const int64_t margin_bytes = std::clamp(kLogGrowthBytes, capacity.bytes / 20, capacity.bytes / 10);
-  return size && fits_with_margin(size->bytes, available.bytes, margin_bytes) &&
+  const auto compute_margin = [](int64_t bytes) { return std::clamp(kLogGrowthBytes, bytes / 20, bytes / 10); };
+  return size && fits_with_margin(size->bytes, available.bytes, compute_margin(capacity.bytes)) &&
+         fits_with_margin(size->row_bytes, available.row_bytes, compute_margin(capacity.row_bytes)) &&
          fits_with_margin(size->inode_count, available.inode_count, capacity.inode_count / 20);
 }
 
@@ -87,6 +96,7 @@ void SpaceBudget::add_replicas(const proto::ShardRecord& group, uint32_t server_
   if (entry == replica_sizes_.end() || !entry->second) return;
   servers_[server_id].available.bytes -= replica_count * entry->second->bytes;
   servers_[server_id].available.inode_count -= replica_count * entry->second->inode_count;
+  servers_[server_id].available.row_bytes -= replica_count * entry->second->row_bytes;
 }
 
 }  // namespace hlfs

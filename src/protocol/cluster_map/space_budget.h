@@ -24,6 +24,7 @@ class SpaceBudget {
   struct Space {
     int64_t bytes = 0;
     int64_t inode_count = 0;
+    int64_t row_bytes = 0;  // On a server with blob directories, these are in the data directory.
   };
   struct ServerSpace {
     Space capacity;

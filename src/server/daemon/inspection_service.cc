@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <set>
+
 #include "replication/blob_rows.h"
 #include "storage/blob_store.h"
 
@@ -12,7 +14,7 @@ namespace {
 constexpr size_t kPageBytes = 1 << 20;
 constexpr size_t kPageRowCount = 2048;
 constexpr size_t kListedBlobsPerCall = 20'000;
-constexpr size_t kMaximumSnapshotCount = 256;
+constexpr size_t kMaximumCheckCount = 16;  // Each pins one snapshot of every replica.
 
 Failure make_no_replica_error(uint32_t shard) {
   return make_error(ErrorCode::kUnreachable, "this server has no replica of shard {}", shard);
@@ -51,7 +53,9 @@ Task<Result<proto::PinRowsReply>> InspectionService::pin_rows(proto::PinRowsRequ
   const std::optional<proto::ReplicaStatus> status = host_.get_status(shard);
   if (!status) co_return make_no_replica_error(shard);
   if (!snapshots_.contains(key)) {
-    if (snapshots_.size() >= kMaximumSnapshotCount) co_return make_error(ErrorCode::kOverloaded);
+    std::set<uint64_t> check_ids{request.check_id()};
+    for (const auto& [other_key, snapshot] : snapshots_) check_ids.insert(other_key.first);
+    if (check_ids.size() > kMaximumCheckCount) co_return make_error(ErrorCode::kOverloaded);
     std::shared_ptr<const KeyValueReader> rows = host_.pin_rows(shard);
     if (!rows) co_return make_no_replica_error(shard);
     Snapshot& snapshot = snapshots_.try_emplace(key, runtime_).first->second;

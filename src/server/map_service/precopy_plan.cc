@@ -17,8 +17,12 @@ constexpr uint64_t kMinimumFreePercent = 2;
 
 bool is_any_server_short_of_space(const StatusIndex& statuses) {
   return std::ranges::any_of(statuses, [](const proto::ServerStatus* status) {
-    return status != nullptr &&
-           (status->is_full() || status->available_bytes() < status->capacity_bytes() / 100 * kMinimumFreePercent);
+    const auto is_short = [](const auto& space) {
+      return space.available_bytes() < space.capacity_bytes() / 100 * kMinimumFreePercent;
+    };
+    // The last disk is the data directory.
+    return status != nullptr && (status->is_full() || is_short(*status) ||
+                                 (status->disks_size() > 1 && is_short(*status->disks().rbegin())));
   });
 }
 

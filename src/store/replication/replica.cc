@@ -385,6 +385,7 @@ proto::ReplicaStatus Replica::get_status() const {
   status.set_is_importing(!snapshot_task_.empty() ||
                           context_.runtime.get_time() < blobs_.get_move_upload_time() + kImportIdleDuration);
   status.set_damaged_blob_count(std::max(scrubber_.get_damaged_count(), sweeper_.count_lost_blobs()));
+  status.set_row_bytes(state_.get_store().estimate_size());
   status.set_is_checking_blobs(sweeper_.is_checking());
   status.set_missing_blob_count(sweeper_.count_missing_blobs());
   status.set_misplaced_blob_count(sweeper_.count_misplaced_blobs());

@@ -526,6 +526,7 @@ std::optional<proto::ReplicaStatus> LocalReplicaHost::get_status(ShardId shard) 
   const std::optional<Error>& error = found->second.error;
   proto::ReplicaStatus status;
   status.set_shard(shard);
+  status.set_is_closed(true);
   status.set_blocked_reason(error ? "cannot open the replica: " + describe_error(*error) : "the replica is opening");
   return status;
 }

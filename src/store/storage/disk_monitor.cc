@@ -161,6 +161,7 @@ Task<Status> DiskSet::open_disk(BlobDisk& disk) {
   HLFS_CO_TRY(co_await probe_disk(disk));
   spdlog::info("blob directory {} is available", disk.record.path());
   if (opened.depth) disk.record.set_depth(*opened.depth);
+  disk.owner_server_id = opened.identity ? std::optional(opened.identity->server_id()) : std::nullopt;
   disk.device_id = opened.device_id;
   disk.device_capacity_bytes = disk.space.capacity_bytes;
   disk.failure.reset();

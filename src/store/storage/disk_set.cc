@@ -80,7 +80,11 @@ std::vector<proto::DiskStatus> DiskSet::list_statuses() const {
   std::vector<proto::DiskStatus> statuses(get_disk_count());
   for (size_t index = 0; index < statuses.size(); ++index) {
     proto::DiskStatus& status = statuses[index];
-    if (!is_primary(index)) status.set_path(blob_disks_[index].record.path());
+    if (!is_primary(index)) {
+      const BlobDisk& disk = blob_disks_[index];
+      status.set_path(disk.record.path());
+      if (disk.owner_server_id) status.set_owner_server_id(*disk.owner_server_id);
+    }
     if (!is_available(index)) status.set_failure(describe_error(*blob_disks_[index].failure));
     const DiskSpace space = get_space(index);
     status.set_capacity_bytes(space.capacity_bytes);

@@ -72,6 +72,8 @@ class Database : public KeyValueReader {
   // Applies `changes` atomically. A failed write changes nothing and may be repeated.
   virtual Status write(std::span<const RowChange> changes) = 0;
   virtual Status flush() = 0;
+  // The space of the rows once they are flushed, as of the last write or flush. Does not block.
+  virtual uint64_t estimate_size() const = 0;
   // Returns the names of the immutable files that hold the flushed rows.
   virtual std::vector<std::string> list_table_files() = 0;
   // Reads one of them from the device, and returns its size, or 0 if it is no longer used. Fails with kCorruption.

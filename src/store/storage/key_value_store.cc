@@ -93,6 +93,9 @@ class BufferedStore final : public KeyValueStore {
   }
   LogIndex get_durable_index() const override { return durable_index_; }
 
+  uint64_t estimate_size() const override {
+    return generation_->get_database().estimate_size() + layers_.active_buffer.get_memory_bytes();
+  }
   Task<std::vector<std::string>> list_table_files() override { return generation_->list_table_files(); }
   Task<Result<uint64_t>> verify_table_file(std::string name) override {
     return generation_->verify_table_file(std::move(name));

@@ -64,6 +64,7 @@ class KeyValueStore : public KeyValueReader {
   virtual LogIndex get_durable_index() const = 0;
 
   // See Database. The store writes nothing while it verifies a file.
+  virtual uint64_t estimate_size() const = 0;
   virtual Task<std::vector<std::string>> list_table_files() = 0;
   virtual Task<Result<uint64_t>> verify_table_file(std::string name) = 0;
 

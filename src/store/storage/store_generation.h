@@ -33,7 +33,7 @@ class StoreGeneration {
   ~StoreGeneration();
 
   uint64_t get_number() const { return state_->number; }
-  const KeyValueReader& get_database() const { return *state_->database; }
+  const Database& get_database() const { return *state_->database; }
   void set_obsolete(bool is_obsolete) { is_obsolete_ = is_obsolete; }
 
   Task<Content> load_content(size_t resident_table_bytes);

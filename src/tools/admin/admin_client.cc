@@ -37,6 +37,29 @@ proto::ServerList make_server_records(const std::vector<ServerSpecification>& se
   return records;
 }
 
+// Each server that `map` lacks must be able to store blobs under the id that it will get.
+Status check_blob_directories(const proto::ClusterMap& map, const proto::ServerList& records,
+                              const std::vector<proto::ServerStatus>& statuses) {
+  uint32_t next_id = map.servers_size();
+  for (int index = 0; index < records.servers_size(); ++index) {
+    const Address& address = records.servers(index).address();
+    if (find_server_by_address(map, address) != nullptr) continue;
+    const auto can_store_blobs = [id = next_id++](const proto::DiskStatus& disk) {
+      return !disk.path().empty() && disk.failure().empty() &&
+             (!disk.has_owner_server_id() || disk.owner_server_id() == id);
+    };
+    const auto& disks = statuses[index].disks();
+    if (disks.size() <= 1 || std::ranges::any_of(disks, can_store_blobs)) continue;
+    const std::string reason =
+        disks[0].failure().empty()
+            ? fmt::format("it belongs to server {}; empty it and restart the server", disks[0].owner_server_id())
+            : disks[0].failure();
+    return make_error(ErrorCode::kInvalidArgument, "{} has no available blob directory. {}: {}", address,
+                      disks[0].path(), reason);
+  }
+  return {};
+}
+
 Status check_mounted_disks(const proto::ClusterMap& map, const std::vector<ServerSpecification>& servers,
                            proto::ServerList records) {
   for (int index = 0; index < records.servers_size(); ++index) {
@@ -211,6 +234,7 @@ Task<Status> AdminClient::attempt_creation(const std::vector<ServerSpecification
   const auto newest = std::ranges::max_element(statuses, {}, &proto::ServerStatus::map_version);
   if (newest->map_version() == 0) {
     HLFS_CO_TRY(check_mounted_disks({}, servers, records));
+    HLFS_CO_TRY(check_blob_directories({}, records, statuses));
     for (const auto& [address, status] : co_await query_other_seeds(request.map())) {
       if (std::ranges::none_of(status.replicas(), &proto::ReplicaStatus::has_leader)) continue;
       co_return make_error(ErrorCode::kExists,
@@ -275,6 +299,7 @@ Task<Result<std::vector<ServerId>>> AdminClient::add_servers(std::vector<ServerS
                          address, statuses[index].server_id());
   }
   HLFS_CO_TRY(check_mounted_disks(*maps_.get_map(), servers, request.added()));
+  HLFS_CO_TRY(check_blob_directories(*maps_.get_map(), request.added(), statuses));
   HLFS_CO_TRY(co_await change_cluster(request, deadline - runtime_.get_time()));
   std::vector<ServerId> ids;
   for (const proto::ServerRecord& server : request.added().servers()) {

@@ -46,7 +46,9 @@ constexpr ProblemType kProblemTypes[] = {
     {"DISK_FAILED", "Mount the disk, or an empty replacement, at that path. The server needs no restart.", true},
     {"SERVER_SLOW", "Check its network, disk and processors. Other servers lead its shards until it recovers.", true},
     {"SERVER_IN_MAINTENANCE", "When the work is done: hlfs server maintenance end ID", true},
-    {"BLOB_DAMAGED", "No replica has a good copy. Run hlfs fsck, and restore the affected files from a backup.", true},
+    {"BLOB_DAMAGED",
+     "Free space if the disk is full. Otherwise run hlfs fsck --verify-content, and restore lost files from a backup.",
+     true},
     {"DISK_FULL", "Delete files, add servers, or lower its weight: hlfs server set ID --weight GIB", true},
     {"DISK_NEARLY_FULL", "Delete files or add servers.", true},
     {"INODES_EXHAUSTED", "Delete files, add servers, or enlarge its file system.", true},
@@ -140,6 +142,8 @@ class HealthCheck {
                   server.id());
       }
     }
+    if (status.has_no_blob_disk())
+      add_cause("REPLICA_BLOCKED", "server {} has no available blob directory", server.id());
     uint64_t missing_count = 0;
     for (const proto::ReplicaStatus& replica : status.replicas()) missing_count += replica.missing_blob_count();
     if (missing_count > 0) {
@@ -155,7 +159,7 @@ class HealthCheck {
                 status.available_inode_count());
     } else if (status.is_full()) {
       add_cause("DISK_FULL", "server {} has no space for a blob beyond its reserve", id);
-    } else if (status.available_bytes() < status.capacity_bytes() / 10) {
+    } else if (!status.has_no_blob_disk() && status.available_bytes() < status.capacity_bytes() / 10) {
       add_cause("DISK_NEARLY_FULL", "server {} has less than 10% of its space left", id);
     } else if (status.available_inode_count() < status.inode_count() / 10) {
       add_cause("DISK_NEARLY_FULL", "server {} has less than 10% of its inodes left", id);
@@ -198,6 +202,8 @@ class HealthCheck {
     for (const ServerId host : hosts) {
       const proto::ReplicaStatus* replica = find_replica(statuses_[host], group.id());
       if (replica == nullptr) continue;
+      if (replica->is_closed())
+        add_group_cause("REPLICA_BLOCKED", group, "on server {}: {}", host, replica->blocked_reason());
       if (!replica->empty_voters().empty()) {
         return add_group_cause("SHARD_LOGS_LOST", group, "{}", replica->blocked_reason());
       }
@@ -247,7 +253,7 @@ class HealthCheck {
     for (const proto::ServerRecord& server : map_.servers()) {
       if (!is_usable(server)) continue;
       domains.insert(server.failure_domain());
-      if (statuses_[server.id()] == nullptr) ++down_count;
+      if (statuses_[server.id()] == nullptr || statuses_[server.id()]->has_no_blob_disk()) ++down_count;
     }
     const size_t usable_count = count_usable_servers(map_);
     if (down_count > 0 && !allows_replacement(map_, down_count)) {
