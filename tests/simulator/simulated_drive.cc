@@ -50,6 +50,7 @@ class SimulatedDrive::ProcessDisk final : public Disk {
 
   void start_job(DiskQueue queue, Job job, Callback on_finished) override {
     Duration latency = queue == DiskQueue::kLog ? drive_.options_.log_latency : drive_.options_.job_latency;
+    if (queue == DiskQueue::kBackground) latency += drive_.options_.background_latency;
     if (files_.generate_random(kJobsPerSlowJob) == 0) latency *= 1 + files_.generate_random(kMaximumSlowdown);
     latency -= Duration(files_.generate_random(latency.count() / 2 + 1));
     drive_.last_job_end_time_ = std::max(drive_.last_job_end_time_, runtime_.get_time() + latency);

@@ -21,7 +21,8 @@ struct DriveOptions {
   uint64_t capacity_bytes = uint64_t{1} << 40;
   // A job takes between half of this time and all of it; one job in 100 takes up to 20 times as long.
   Duration log_latency = 300us;
-  Duration job_latency = 2ms;  // For the queues other than DiskQueue::kLog.
+  Duration job_latency = 2ms;        // For the queues other than DiskQueue::kLog.
+  Duration background_latency = 0s;  // Added for DiskQueue::kBackground.
   // The probability that a file or database operation fails with kIoError.
   double error_probability = 0;
   // If not 0, the drive is a hard disk: its jobs run one at a time, from the queues in turn, and each read, write, sync

@@ -21,6 +21,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <fstream>
+#include <mutex>
 
 #include "common/event_counter.h"
 #include "disk/compaction_rate_limiter.h"
@@ -44,6 +45,7 @@ constexpr uint64_t kDeletionChunkBytes = 2 << 20;
 // On a disk with less free space than this many reserves, a file with this share of tombstones is compacted.
 constexpr uint64_t kLowSpaceReserveCount = 4;
 constexpr double kLowSpaceDeletionRatio = 0.1;
+constexpr uint64_t kMinimumCompactionBytes = 16 << 20;
 // An open writes a new manifest and other small files. On a full disk, it gets the space of this file.
 constexpr const char* kReserveFileName = "RESERVE";
 constexpr size_t kReserveBaseBytes = 64 << 10;
@@ -158,6 +160,13 @@ rocksdb::Options make_shared_options() {
       /*status=*/nullptr, /*max_trash_db_ratio=*/2, kDeletionChunkBytes));
   options.env->SetBackgroundThreads(2, rocksdb::Env::LOW);
   return options;
+}
+
+// Two compactions must fit in the reserve, or a full disk could never return the space of deleted rows.
+void limit_compaction_size(const DiskSpace& space, rocksdb::Options& options) {
+  options.max_compaction_bytes = std::max(space.get_reserved_bytes() / 4, kMinimumCompactionBytes);
+  options.max_bytes_for_level_base = options.max_compaction_bytes / 2;
+  options.target_file_size_base = options.max_compaction_bytes / 8;
 }
 
 // Spreads one database's flushes and compactions over time, because a log sync waits for every write that the device
@@ -297,6 +306,10 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
   }
 
   Status flush() override {
+    // Concurrent flushes would count on the same free space.
+    static std::mutex low_space_mutex;
+    std::unique_lock lock(low_space_mutex, std::defer_lock);
+    if (read_disk_space(instance_->directory).free_bytes < kTotalMemtableBytes) lock.lock();
     HLFS_TRY(check_space_for_flush(0));
     allocate_reserve_file();
     rocksdb::FlushOptions options;
@@ -382,6 +395,8 @@ Result<std::unique_ptr<Database>> open_rocksdb_database(const std::filesystem::p
   static const rocksdb::Options kSharedOptions = make_shared_options();
   rocksdb::Options options = kSharedOptions;
   options.create_if_missing = may_create;
+  const DiskSpace space = read_disk_space(directory);
+  limit_compaction_size(space, options);
   options.listeners.push_back(std::make_shared<ErrorListener>(directory));
   CompactionPacer pacer;
   options.rate_limiter = pacer.get_limiter();
@@ -389,8 +404,7 @@ Result<std::unique_ptr<Database>> open_rocksdb_database(const std::filesystem::p
   auto deletion_trigger =
       rocksdb::NewCompactOnDeletionCollectorFactory(/*sliding_window_size=*/32768, /*deletion_trigger=*/30000);
   options.table_properties_collector_factories.push_back(deletion_trigger);
-  if (read_disk_space(directory).get_available_bytes() == 0)
-    std::filesystem::remove(directory / kReserveFileName, ignored);
+  if (space.get_available_bytes() == 0) std::filesystem::remove(directory / kReserveFileName, ignored);
   rocksdb::DB* database = nullptr;
   const rocksdb::Status status = rocksdb::DB::Open(options, directory, &database);
   if (!status.ok()) return make_database_error(directory, status);

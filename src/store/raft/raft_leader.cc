@@ -120,6 +120,10 @@ proto::Append& RaftNode::add_append(ServerId follower, Progress& progress, Insta
   if (progress.needs_heartbeat) progress.heartbeat_time = now;
   append.set_is_heartbeat(std::exchange(progress.needs_heartbeat, false));
   append.set_offers_snapshot(needs_snapshot(progress));
+  const auto is_unimpaired = [&](ServerId voter) {
+    return voter == self_ || (is_replicating_to(voter, now) && !followers_.at(voter).declines_leadership);
+  };
+  append.set_is_needed_for_majority(progress.declines_leadership && !has_majority(is_unimpaired));
   return append;
 }
 

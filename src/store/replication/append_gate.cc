@@ -29,6 +29,10 @@ void AppendGate::collect_missing_blobs(LogIndex index, std::vector<RequiredBlob>
   }
 }
 
+bool AppendGate::may_defer_entry(LogIndex index) const {
+  return index <= node_.get_commit_index() && blobs_.may_defer_blobs(node_.get_log().get_latest_configuration());
+}
+
 LogIndex AppendGate::find_writable_index() {
   const LogIndex last_index = node_.get_log().get_last_index();
   std::vector<RequiredBlob> missing;
@@ -39,8 +43,7 @@ LogIndex AppendGate::find_writable_index() {
     if (index <= cleared_.index && node_.get_log().contains(cleared_)) continue;
     collect_missing_blobs(index, missing);
     if (missing.empty()) continue;
-    if (is_out_of_space_ && index <= node_.get_commit_index() &&
-        blobs_.may_defer_blobs(node_.get_log().get_latest_configuration())) {
+    if (is_out_of_space_ && may_defer_entry(index)) {
       blobs_.defer_blobs(index);
       missing.clear();
       continue;
@@ -62,7 +65,9 @@ Task<> AppendGate::fetch_missing_blobs(LogIndex first_index) {
   while (index <= log.get_last_index() && missing.size() < batch_size) collect_missing_blobs(index++, missing);
   const LogPosition last = log.get_position(index - 1);
   ReserveUse reserve_use = no_space_count_ >= kNoSpaceLimit ? ReserveUse::kQuarter : ReserveUse::kNone;
-  if (std::exchange(blocks_commit_, false)) reserve_use = ReserveUse::kHalf;
+  // The second quarter is kept for the blobs that cannot be deferred.
+  if (std::exchange(blocks_commit_, false))
+    reserve_use = may_defer_entry(first_index) ? ReserveUse::kQuarter : ReserveUse::kHalf;
   const uint64_t generation = context_.disks.get_generation();
   const Status status = co_await blobs_.acquire_blobs(missing, reserve_use);
   if (status) {

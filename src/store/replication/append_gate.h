@@ -22,6 +22,7 @@ class AppendGate {
 
  private:
   void collect_missing_blobs(LogIndex index, std::vector<RequiredBlob>& missing) const;
+  bool may_defer_entry(LogIndex index) const;
   Task<> fetch_missing_blobs(LogIndex first_index);
   void remove_deleted_blobs();
 

@@ -79,6 +79,16 @@ Task<Status> defer_transfer(Runtime& runtime, std::shared_ptr<TransferState> tra
   co_return co_await transfer;
 }
 
+bool may_majority_have_space(const UploadProgress& progress, const proto::Configuration& configuration) {
+  std::vector<uint32_t> members(configuration.voters().begin(), configuration.voters().end());
+  if (members.size() == 2) {
+    members.insert(members.end(), configuration.learners().begin(), configuration.learners().end());
+    if (configuration.has_removed_voter()) members.push_back(configuration.removed_voter());
+  }
+  const auto may_have_space = [&](uint32_t member) { return progress.may_have_space(ServerId{member}); };
+  return 2 * std::ranges::count_if(members, may_have_space) > std::ssize(members);
+}
+
 Task<> record_outcome(std::shared_ptr<UploadProgress> progress, ServerId server, Task<Status> task) {
   co_await store_result(std::move(task), progress->outcomes[server], &progress->changed);
 }
@@ -201,8 +211,8 @@ Task<Status> BlobUploader::replicate_blob(proto::BlobReference blob, Buffer cont
   };
   while (!has_quorum(&UploadProgress::is_stored) || !progress->outcomes.at(context_.self)) {
     if (!has_quorum(&UploadProgress::may_be_stored)) {
-      // One full disk beside an unresponsive replica is a temporary failure.
-      if (has_quorum(&UploadProgress::may_have_space) && !node_.is_majority_full()) {
+      // One full disk beside an unresponsive or excluded replica is a temporary failure.
+      if (may_majority_have_space(*progress, node_.get_log().get_latest_configuration()) && !node_.is_majority_full()) {
         co_return make_error(ErrorCode::kUnreachable, "a majority of the replicas could not store the blob");
       }
       co_return make_error(ErrorCode::kNoSpace, "shard {} has no free space", shard_);

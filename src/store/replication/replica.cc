@@ -94,6 +94,7 @@ bool Replica::force_recovery(const std::vector<ServerId>& lost_servers) {
 void Replica::handle_message(proto::RaftMessage message) {
   if (message.timeout_now().has_service_state())
     service_state_ = {message.term(), message.timeout_now().service_state()};
+  if (message.has_append()) reserve_guard_.set_needed_for_majority(message.append().is_needed_for_majority());
   node_.receive(std::move(message), context_.runtime.get_time());
   handle_node_change();
   schedule_output();
@@ -123,10 +124,15 @@ void Replica::detect_stalls(Duration disk_stall_duration) {
   if (is_disk_stalled_ && !node_.is_leader()) read_tasks_.cancel_all();
 }
 
-void Replica::tick(bool is_disk_full, Duration disk_stall_duration) {
+void Replica::tick(const DiskCondition& disk) {
   const Instant now = context_.runtime.get_time();
-  detect_stalls(disk_stall_duration);
-  node_.set_full(is_disk_full || (gate_.get_error() && gate_.get_error()->code == ErrorCode::kNoSpace));
+  detect_stalls(disk.stall_duration);
+  reserve_guard_.set_low(disk.is_reserve_low);
+  low_reserve_tick_count_ = disk.is_reserve_low ? low_reserve_tick_count_ + 1 : 0;
+  // Disks often fill together. The answers show whether a follower has more space, before the leader declines.
+  if (low_reserve_tick_count_ == 2 && node_.is_leader()) node_.request_confirmation();
+  const bool lacks_reserve = low_reserve_tick_count_ > (node_.is_leader() ? 2 : 0);
+  node_.set_full(disk.is_full || (gate_.get_error() && gate_.get_error()->code == ErrorCode::kNoSpace));
   // An upload needs the leader's own copy, so another leader could still accept it.
   const bool has_upload_failure = now < blobs_.get_upload_failure_time() + kUploadFailureLifetime;
   // A leader waits one tick, so that the upload can still report that its followers are full too.
@@ -135,21 +141,33 @@ void Replica::tick(bool is_disk_full, Duration disk_stall_duration) {
                           (node_.get_snapshot_source() && snapshot_failure_count_ >= kSnapshotFailureLimit);
   node_.set_declines_leadership(node_.is_stopping() || context_.disks.count_receiving_disks() == 0 || is_blocked ||
                                 (has_upload_failure && may_decline) || row_scrubber_.get_damage() || is_disk_stalled_ ||
-                                is_store_stalled_);
+                                is_store_stalled_ || lacks_reserve);
   node_.set_may_lack_blobs(sweeper_.may_lack_blobs());
   node_.tick(now);
   handle_node_change();
   if (!node_.is_leader() && !apply_timer_.is_running()) apply_entries();
   if (leader_term_) leader_term_->log_watermark_if_due(now);
   snapshot_source_.expire_sessions(now);
+  const std::optional<ServerId> leader = node_.get_leader();
+  if (reserve_guard_.is_snapshot_due() && leader && !node_.is_leader() && snapshot_task_.empty() &&
+      node_.get_commit_index() > node_.get_written_index()) {
+    snapshot_task_.spawn(catch_up_by_snapshot(*leader));
+  }
   // Without any row, every file would look like a pending upload. The first sweep also covers the recovered log.
   if (state_.get_applied().index >= std::max<LogIndex>(1, std::min(recovered_index_, node_.get_written_index()))) {
     sweeper_.tick();
   }
   if (blobs_.remove_released_files()) node_.request_commit_write();
   compact_log();
-  if (checkpoint_task_.empty() && is_checkpoint_due(now, is_disk_full)) checkpoint_task_.spawn(write_checkpoint());
+  if (checkpoint_task_.empty() && is_checkpoint_due(now, disk)) checkpoint_task_.spawn(write_checkpoint());
   flush_output();
+}
+
+uint64_t Replica::count_pending_row_bytes() const {
+  const RaftLog& log = node_.get_log();
+  const LogIndex applied_index = std::min(state_.get_applied().index, node_.get_written_index());
+  return flushing_bytes_ + unflushed_bytes_ + log.get_end_offset(node_.get_written_index()) -
+         log.get_end_offset(applied_index);
 }
 
 bool Replica::has_current_rows() const {
@@ -258,6 +276,7 @@ void Replica::compact_log() {
 
 bool Replica::is_backlogged() const {
   if (node_.is_leader() || is_installing_) return is_installing_;
+  if (reserve_guard_.is_paused() && node_.get_leader()) return true;
   const RaftLog& log = node_.get_log();
   const LogIndex applied_index = state_.get_applied().index;
   const LogIndex limit = std::max(applied_index, std::min(node_.get_commit_index(), node_.get_written_index()));
@@ -268,29 +287,31 @@ bool Replica::is_backlogged() const {
 }
 
 // If the log is corrupt, the flushed configuration tells whether there are peers to rebuild it from.
-bool Replica::is_checkpoint_due(Instant now, bool is_disk_full) const {
+bool Replica::is_checkpoint_due(Instant now, const DiskCondition& disk) const {
   const Duration age = now - last_checkpoint_time_;
   if (age < kMinimumCheckpointInterval) return false;
   // The replicas of a group apply the same entries. Different thresholds keep them from flushing at the same time.
   const size_t threshold_bytes =
       context_.options.flush_threshold_bytes / 64 * (64 - (29 * context_.self + 11 * shard_) % 32);
   // Deleted rows return their space only after a flush.
-  const Duration flush_interval = context_.options.flush_interval / (is_disk_full ? 6 : 1);
-  return has_unflushed_configuration_ || unflushed_bytes_ >= threshold_bytes ||
+  const Duration flush_interval =
+      reserve_guard_.is_low() ? 1s : context_.options.flush_interval / (disk.is_full ? 6 : 1);
+  return has_unflushed_configuration_ || unflushed_bytes_ >= std::min(threshold_bytes, disk.maximum_unflushed_bytes) ||
          (unflushed_bytes_ > 0 && age >= flush_interval) || log_.is_blocked_by(shard_);
 }
 
 Task<> Replica::write_checkpoint() {
   const ScopeGuard lock = co_await store_lock_.acquire();
   const LogIndex flushed_index = state_.get_applied().index;
-  const uint64_t flushed_bytes = std::exchange(unflushed_bytes_, 0);
+  flushing_bytes_ = std::exchange(unflushed_bytes_, 0);
+  const ScopeGuard on_finish([this] { flushing_bytes_ = 0; });
   has_unflushed_configuration_ = false;
   if (state_.get_store().get_durable_index() < flushed_index) {
     const Result<LogIndex> flushed = co_await state_.get_store().flush();
     if (!flushed) {
       if (!checkpoint_error_) spdlog::error("shard {}: cannot flush: {}", shard_, describe_error(flushed.error()));
       checkpoint_error_ = flushed.error();
-      unflushed_bytes_ += flushed_bytes;
+      unflushed_bytes_ += flushing_bytes_;
       last_checkpoint_time_ = context_.runtime.get_time();
       co_return;
     }
@@ -303,11 +324,13 @@ Task<> Replica::write_checkpoint() {
 
 Task<> Replica::catch_up_by_snapshot(ServerId source) {
   sweeper_.suspend();
-  SnapshotDownload download(context_, shard_, source, node_, state_, blobs_);
+  const Instant start_time = context_.runtime.get_time();
+  SnapshotDownload download(context_, shard_, source, node_, state_, blobs_, reserve_guard_);
   Result<DownloadedSnapshot> snapshot = co_await download.download_snapshot();
   Status status = snapshot.map([](const DownloadedSnapshot&) {});
   if (snapshot) status = co_await install_snapshot(std::move(*snapshot));
   sweeper_.request_sweep();
+  reserve_guard_.postpone_snapshot(context_.runtime.get_time() - start_time);
   if (status || has_error(status, ErrorCode::kCanceled)) {
     snapshot_error_.reset();
     snapshot_failure_count_ = 0;
@@ -345,7 +368,6 @@ Task<Status> Replica::install_snapshot(DownloadedSnapshot snapshot) {
 void Replica::serve_store(proto::StoreBlobRequest request, IncomingCall call) {
   // Free space must go to the blob that the log waits for.
   if (gate_.get_error() && gate_.get_error()->code == ErrorCode::kNoSpace) return call.send_error(*gate_.get_error());
-  if (is_disk_stalled_) return call.send_error({ErrorCode::kIoError, "the disk has stalled"});
   blob_tasks_.spawn(store_and_reply(blobs_, std::move(request), std::move(call)));
 }
 
@@ -392,6 +414,10 @@ proto::ReplicaStatus Replica::get_status() const {
   const auto report_error = [&](std::string_view activity, const std::optional<Error>& error) {
     if (error) status.set_blocked_reason(fmt::format("cannot {}: {}", activity, describe_error(*error)));
   };
+  if (reserve_guard_.is_paused() && !node_.is_leader() && node_.get_written_index() < node_.get_commit_index()) {
+    status.set_blocked_reason("cannot append entries: no space in the data directory");
+    report_error("append entries or receive a snapshot", snapshot_error_);
+  }
   if (is_store_stalled_) status.set_blocked_reason("cannot apply entries: the rows are not being written");
   report_error("flush the rows", checkpoint_error_);
   report_error("store a blob", gate_.get_error());

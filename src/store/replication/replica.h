@@ -11,12 +11,21 @@
 #include "replication/append_gate.h"
 #include "replication/blob_scrubber.h"
 #include "replication/leader_term.h"
+#include "replication/reserve_guard.h"
 #include "replication/row_scrubber.h"
 #include "replication/shared_log.h"
 #include "replication/snapshot_download.h"
 #include "replication/snapshot_source.h"
 
 namespace hlfs {
+
+// The state of a server's disks at one tick.
+struct DiskCondition {
+  bool is_full = false;
+  bool is_reserve_low = false;
+  Duration stall_duration{};
+  uint64_t maximum_unflushed_bytes = UINT64_MAX;  // Of each replica.
+};
 
 class Replica {
  public:
@@ -33,7 +42,7 @@ class Replica {
   // Events. They may create or destroy the leader's service.
   void handle_message(proto::RaftMessage message);
   void handle_durable_log();
-  void tick(bool is_disk_full, Duration disk_stall_duration);
+  void tick(const DiskCondition& disk);
 
   void serve_store(proto::StoreBlobRequest request, IncomingCall call);
   void serve_fetch(proto::FetchBlobRequest request, IncomingCall call);
@@ -48,6 +57,8 @@ class Replica {
   bool can_stop_safely() const { return node_.can_stop_safely(); }
   bool is_exclusion_pending() const { return node_.is_exclusion_pending(); }
   bool has_unconfirmed_writes() const { return !unconfirmed_writes_.empty(); }
+  // The size of the entries in the log whose rows are not flushed yet.
+  uint64_t count_pending_row_bytes() const;
   bool has_diverged() const { return node_.has_diverged(); }
   // Whether the rows, with no known damage, include an entry of the current leader.
   bool has_current_rows() const;
@@ -75,7 +86,7 @@ class Replica {
   // Whether this follower must stop acknowledging entries, so that the leader's flow control bounds its memory.
   bool is_backlogged() const;
 
-  bool is_checkpoint_due(Instant now, bool is_disk_full) const;
+  bool is_checkpoint_due(Instant now, const DiskCondition& disk) const;
   Task<> write_checkpoint();
   Task<> catch_up_by_snapshot(ServerId source);
   Task<Status> install_snapshot(DownloadedSnapshot snapshot);
@@ -88,6 +99,7 @@ class Replica {
   const LogIndex recovered_index_ = node_.get_written_index();
   ReplicaBlobs blobs_;
   AppendGate gate_;
+  ReserveGuard reserve_guard_{context_.runtime};
   BlobSweeper sweeper_;
   BlobScrubber scrubber_;
   RowScrubber row_scrubber_{context_, shard_, state_};
@@ -96,6 +108,7 @@ class Replica {
   std::deque<LogSequence> unconfirmed_writes_;
   bool should_release_entries_ = false;
   bool had_upload_failure_ = false;  // At the previous tick.
+  int64_t low_reserve_tick_count_ = 0;
   bool is_disk_stalled_ = false;
   bool is_store_stalled_ = false;
   Duration store_backlog_duration_{};  // Since an entry was last applied. Counted in ticks.
@@ -107,6 +120,7 @@ class Replica {
   Semaphore store_lock_{1};
   bool is_installing_ = false;
   uint64_t unflushed_bytes_ = 0;
+  uint64_t flushing_bytes_ = 0;
   bool has_unflushed_configuration_ = false;  // The first one, or one that begins or ends the time of a sole voter.
   Instant last_checkpoint_time_;
   std::optional<Error> checkpoint_error_;

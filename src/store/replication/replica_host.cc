@@ -111,6 +111,7 @@ class LocalReplicaHost final : public ReplicaHost {
   Task<> reconcile_slot(ShardId shard);
   void handle_durable_log();
   void register_methods();
+  DiskCondition check_disks();
   void write_log_if_idle();
   void tick();
   void stop_replicas();
@@ -377,6 +378,20 @@ void LocalReplicaHost::register_methods() {
   register_replica_method(kReadSnapshotMethod, &Replica::serve_snapshot);
 }
 
+DiskCondition LocalReplicaHost::check_disks() {
+  // The log allocates up to two segments ahead.
+  uint64_t pending_bytes = 2 * context_.options.log.maximum_segment_bytes;
+  for (const auto& [shard, slot] : slots_) pending_bytes += slot.replica ? slot.replica->count_pending_row_bytes() : 0;
+  const DiskSpace space = context_.disks.get_primary().get_space();
+  DiskCondition disk{context_.disks.is_full(kDiskBlockBytes), is_reserve_low(space, pending_bytes),
+                     watchdog_.measure_stall(context_.options.raft.tick_interval)};
+  // The rows that are still in memory when the disk becomes full take at most an eighth of the reserve.
+  if (space.get_available_bytes() < pending_bytes && !slots_.empty()) {
+    disk.maximum_unflushed_bytes = 1 + space.get_reserved_bytes() / 8 / slots_.size();
+  }
+  return disk;
+}
+
 void LocalReplicaHost::write_log_if_idle() {
   if (context_.runtime.get_time() < idle_check_time_ + kIdleWriteInterval / 2) return;
   idle_check_time_ = context_.runtime.get_time();
@@ -392,13 +407,12 @@ void LocalReplicaHost::tick() {
   partitions_.run_partitions();
   context_.recent_blobs->remove_expired_blobs(context_.runtime.get_time());
   context_.totals->replica_count = slots_.size();
-  const bool is_disk_full = context_.disks.is_full(kDiskBlockBytes);
-  const Duration stall_duration = watchdog_.measure_stall(context_.options.raft.tick_interval);
+  const DiskCondition disk = check_disks();
   write_log_if_idle();
   for (auto& [shard, slot] : slots_) {
     if (!slot.replica) continue;
     slot.replica->set_slow(is_slow_);
-    slot.replica->tick(is_disk_full, stall_duration);
+    slot.replica->tick(disk);
     if (slot.cleanup != Cleanup::kNone) continue;
     if (slot.replica->has_diverged()) {
       spdlog::error("shard {}: the leader's log contradicts committed entries; quarantining the local rows", shard);

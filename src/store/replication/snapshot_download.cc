@@ -27,7 +27,8 @@ Task<Result<proto::SnapshotChunk>> SnapshotDownload::read_chunk(uint64_t session
   request.set_session(session);
   request.set_start_key(start_key);
   for (int attempt = 1;; ++attempt) {
-    if (node_.get_leader() && !node_.get_snapshot_source()) co_return make_error(ErrorCode::kCanceled);
+    if (node_.get_leader() && !node_.get_snapshot_source() && !reserve_guard_.is_paused())
+      co_return make_error(ErrorCode::kCanceled);
     Buffer payload;
     const auto response =
         co_await context_.call_peer(source_, kReadSnapshotMethod, request, {.reply_payload = &payload});
@@ -94,6 +95,7 @@ Task<Result<DownloadedSnapshot>> SnapshotDownload::download_snapshot() {
   DownloadedSnapshot snapshot;
   HLFS_CO_TRY_ASSIGN(snapshot.loader, co_await state_.get_store().begin_replacement());
   const uint64_t session = context_.runtime.generate_random() | 1;
+  uint64_t loaded_bytes = 0;
   std::string start_key;
   do {
     HLFS_CO_TRY_ASSIGN(proto::SnapshotChunk chunk, co_await read_chunk(session, start_key));
@@ -106,7 +108,13 @@ Task<Result<DownloadedSnapshot>> SnapshotDownload::download_snapshot() {
     HLFS_CO_TRY(co_await acquire_blobs(chunk, first_unfetched_id));
     start_key = get_next_start_key(chunk);
     for (proto::RowWrite& row : *chunk.mutable_rows()) {
+      loaded_bytes += row.key().size() + row.value().size();
       rows.emplace_back(std::move(*row.mutable_key()), std::move(*row.mutable_value()));
+    }
+    // The other replicas must still be able to flush.
+    const DiskSpace space = context_.disks.get_primary().get_space();
+    if (is_reserve_low(space, 0) && loaded_bytes > space.free_bytes) {
+      co_return make_error(ErrorCode::kNoSpace, "no space for the rows: free_bytes={}", space.free_bytes);
     }
     HLFS_CO_TRY(co_await snapshot.loader->add_rows(std::move(rows)));
   } while (!start_key.empty());

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "replication/replica_blobs.h"
+#include "replication/reserve_guard.h"
 
 namespace hlfs {
 
@@ -23,8 +24,14 @@ struct DownloadedSnapshot {
 class SnapshotDownload {
  public:
   SnapshotDownload(const ReplicaContext& context, ShardId shard, ServerId source, const RaftNode& node,
-                   const StateMachine& state, ReplicaBlobs& blobs)
-      : context_(context), shard_(shard), source_(source), node_(node), state_(state), blobs_(blobs) {}
+                   const StateMachine& state, ReplicaBlobs& blobs, const ReserveGuard& reserve_guard)
+      : context_(context),
+        shard_(shard),
+        source_(source),
+        node_(node),
+        state_(state),
+        blobs_(blobs),
+        reserve_guard_(reserve_guard) {}
 
   // Fails with kCanceled if a leader can continue from the local log after all.
   Task<Result<DownloadedSnapshot>> download_snapshot();
@@ -42,6 +49,7 @@ class SnapshotDownload {
   const RaftNode& node_;
   const StateMachine& state_;
   ReplicaBlobs& blobs_;
+  const ReserveGuard& reserve_guard_;
   Term source_term_ = 0;
   bool has_deferred_blobs_ = false;
 };

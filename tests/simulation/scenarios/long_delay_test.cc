@@ -139,7 +139,7 @@ TEST_P(LongDelayScenario, FirstMutationOfClientIsRetriedAfterRecordsExpired) {
   EXPECT_EQ(expect_success(make_get_attributes(file_id)).file().link_count(), 3);
 }
 
-// The log never waits for a new segment, so a leader with slow disk jobs keeps its leadership.
+// The log never waits for a new segment, so a leader whose background jobs are slow keeps its leadership.
 class SlowDiskScenario : public Scenario {
  protected:
   SlowDiskScenario() : Scenario(make_options()) {}
@@ -160,13 +160,14 @@ TEST_P(SlowDiskScenario, MoveThatWaitsTooLongForAdmissionIsRepeated) {
   for (int index = 0; index < 60; ++index)
     file_ids.push_back(create_file(find_name_on(kNewShard, fmt::format("{}-", index))));
   cluster_.set_step_hook([this](ProtocolStep step) -> Task<> {
-    if (step.name == "handoff.committed") cluster_.get_server(kNewShard).get_drive().get_options().job_latency = 30s;
+    if (step.name == "handoff.committed")
+      cluster_.get_server(kNewShard).get_drive().get_options().background_latency = 30s;
     co_return;
   });
   start_rebalance();
   simulator_.run_for(2min);
   cluster_.heal_faults();
-  // The fault lasts until the running jobs end, and one can take 20 times job_latency.
+  // The fault lasts until the running jobs end, and one can take 20 times background_latency.
   SimulatedServer& server = cluster_.get_server(kNewShard);
   simulator_.run_for(server.get_drive().get_last_job_end_time() - server.get_process().get_time());
   finish_rebalance();

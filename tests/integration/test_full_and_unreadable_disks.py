@@ -1,0 +1,91 @@
+"""Servers start on disks that are full or have unreadable files, and deleted rows return their space."""
+import contextlib
+import errno
+import itertools
+import os
+import shutil
+
+import pytest
+
+from local_cluster import import_hlfs, wait_until
+from separate_servers import SeparateServers
+
+hlfs = import_hlfs()
+
+ROW_CONTENT_BYTES = 16 << 10
+
+
+def fill_file_system(directory):
+    with open(directory / "filler", "wb", buffering=0) as filler, contextlib.suppress(OSError):
+        while True:
+            filler.write(bytes(1 << 20))
+    assert shutil.disk_usage(directory).free == 0
+
+
+def test_servers_start_and_serve_without_any_free_space(tmp_path):
+    with SeparateServers(tmp_path, 3) as cluster:
+        cluster.create_cluster(["size=128m"] * 3)
+        content = os.urandom(50_000)
+        with hlfs.Client(cluster.client_config) as client:
+            client.write_bytes("/file", content)
+        for server_id in range(3):
+            cluster.kill_server(server_id)
+        for server_id in range(3):
+            fill_file_system(cluster.get_data_directory(server_id))
+            cluster.start_server(server_id)
+        with hlfs.Client(cluster.client_config, timeout=60) as client:
+            assert client.listdir("/") == ["file"]
+            assert client.read_bytes("/file") == content
+
+
+@pytest.mark.parametrize("pattern", ["log/000001.segment", "cluster_map", "replicas/0/rows/current",
+                                     "replicas/0/rows/1/*.sst"])
+def test_server_with_an_unreadable_file_is_rebuilt(start_cluster, pattern):
+    cluster = start_cluster(3, 0, 1)
+    directory = cluster.get_data_directory(1)
+    wait_until(lambda: list(directory.glob(pattern)))
+    with hlfs.Client(cluster.client_config) as client:
+        # The rebuilt database must not reuse the name of the table file.
+        for index in itertools.takewhile(lambda _: "*" in pattern and len(list(directory.glob(pattern))) < 3,
+                                         itertools.count()):
+            client.write_bytes(f"/{index}", os.urandom(ROW_CONTENT_BYTES))
+    cluster.kill_server(1)
+    path = sorted(directory.glob(pattern))[:2][-1]
+    trace_path = cluster.directory / "trace"
+    process = cluster.start_server(1, "strace", "--daemonize", "--follow-forks", f"--output={trace_path}",
+                                   "--trace=read,pread64", "--inject=read,pread64:error=EIO", f"--trace-path={path}")
+    wait_until(lambda: process.poll() is not None or cluster.run("status", "--wait", 1, check=False).returncode == 0)
+    assert process.poll() is None
+    assert "INJECTED" in trace_path.read_text()
+
+
+def test_deleted_small_files_return_their_space(tmp_path):
+    with SeparateServers(tmp_path, 1) as cluster:
+        cluster.create_cluster(["size=600m"])
+        with hlfs.Client(cluster.client_config) as client:
+            for index in range(3):
+                client.mkdir(f"/{index}")
+            with pytest.raises(OSError) as raised:
+                for index in itertools.count():
+                    client.write_bytes(f"/{index % 3}/{index}", os.urandom(ROW_CONTENT_BYTES))
+            assert raised.value.errno == errno.ENOSPC
+            client.rmtree("/0")
+            wait_until(lambda: cluster.run_json("status")["servers"][0]["available_bytes"] > 50 << 20, timeout=90)
+            client.write_bytes("/new", bytes(1 << 20))
+
+
+@pytest.mark.parametrize("large_file_count, small_file_count", [(90, 2300), (0, 12_000)])
+def test_follower_that_small_files_have_filled_recovers_after_their_deletion(tmp_path, large_file_count,
+                                                                             small_file_count):
+    with SeparateServers(tmp_path, 3) as cluster:
+        cluster.addresses = [f"{address},weight=1" for address in cluster.addresses]
+        processes = cluster.create_cluster(["size=1g", "size=150m", "size=1g"],
+                                           create_options=["--shards-per-server", 1])
+        with hlfs.Client(cluster.client_config) as client:
+            client.mkdir("/run")
+            for index, size in enumerate([2 << 20] * large_file_count + [ROW_CONTENT_BYTES] * small_file_count):
+                client.write_bytes(f"/run/{index}", os.urandom(size))
+            assert "DISK_FULL" in cluster.get_problem_codes()
+            client.rmtree("/run")
+        assert processes[1].poll() is None, cluster.read_log(1)[-1000:]
+        cluster.wait_until_healthy()
