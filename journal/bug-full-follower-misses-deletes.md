@@ -8,4 +8,4 @@ A tester model deleted every file after one disk had filled. That disk stayed fu
 **Fix.** The log and the snapshot both defer the blobs that do not fit (`bug-full-follower-and-crash.md`), so the deletions are applied, and the sweep
 removes the files without a row. A new member that replaces another one still waits for space.
 
-**Tests.** `FailingDiskTest.SnapshotThatFillsTheDisk*`; `test_follower_that_small_files_have_filled_recovers_after_their_deletion`. **Cost.** None.
+**Tests.** `FailingDiskTest.SnapshotThatFillsTheDisk*`; `test_full_follower_receives_deletions_that_follow_many_small_files`. **Cost.** None.

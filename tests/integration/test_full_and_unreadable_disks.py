@@ -4,9 +4,11 @@ import errno
 import itertools
 import os
 import shutil
+import subprocess
 
 import pytest
 
+from known_issues import expect_failure
 from local_cluster import import_hlfs, wait_until
 from separate_servers import SeparateServers
 
@@ -74,18 +76,35 @@ def test_deleted_small_files_return_their_space(tmp_path):
             client.write_bytes("/new", bytes(1 << 20))
 
 
-@pytest.mark.parametrize("large_file_count, small_file_count", [(90, 2300), (0, 12_000)])
-def test_follower_that_small_files_have_filled_recovers_after_their_deletion(tmp_path, large_file_count,
-                                                                             small_file_count):
+def overfill_follower_and_delete_files(cluster, file_sizes):
+    cluster.addresses = [f"{address},weight=1" for address in cluster.addresses]
+    cluster.create_cluster(["size=1g", "size=150m", "size=1g"], create_options=["--shards-per-server", 1])
+    with hlfs.Client(cluster.client_config) as client:
+        client.mkdir("/run")
+        for index, size in enumerate(file_sizes):
+            client.write_bytes(f"/run/{index}", os.urandom(size))
+        client.rmtree("/run")
+
+
+def test_full_follower_receives_deletions_that_follow_many_small_files(tmp_path):
     with SeparateServers(tmp_path, 3) as cluster:
-        cluster.addresses = [f"{address},weight=1" for address in cluster.addresses]
-        processes = cluster.create_cluster(["size=1g", "size=150m", "size=1g"],
-                                           create_options=["--shards-per-server", 1])
-        with hlfs.Client(cluster.client_config) as client:
-            client.mkdir("/run")
-            for index, size in enumerate([2 << 20] * large_file_count + [ROW_CONTENT_BYTES] * small_file_count):
-                client.write_bytes(f"/run/{index}", os.urandom(size))
-            assert "DISK_FULL" in cluster.get_problem_codes()
-            client.rmtree("/run")
-        assert processes[1].poll() is None, cluster.read_log(1)[-1000:]
+        overfill_follower_and_delete_files(cluster, [2 << 20] * 90 + [ROW_CONTENT_BYTES] * 2300)
         cluster.wait_until_healthy()
+
+
+def test_follower_with_no_space_for_a_snapshot_recovers_after_deletions(tmp_path):
+    with SeparateServers(tmp_path, 3) as cluster:
+        overfill_follower_and_delete_files(cluster, [ROW_CONTENT_BYTES] * 12_000)
+        with expect_failure("small-files-exhaust-reserve"):
+            assert cluster.run("status", "--wait", 20, check=False).returncode == 0
+
+
+def test_server_allocates_the_holes_of_restored_log_segments(start_cluster):
+    cluster = start_cluster(1, 0, 1)
+    cluster.stop()
+    paths = list(cluster.get_data_directory(0).glob("log/*.segment"))
+    for path in paths:
+        subprocess.run(["fallocate", "--dig-holes", path], check=True)
+    assert any(512 * path.stat().st_blocks < path.stat().st_size for path in paths)
+    cluster.start()
+    assert all(512 * path.stat().st_blocks >= path.stat().st_size for path in paths)

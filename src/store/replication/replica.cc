@@ -295,7 +295,7 @@ bool Replica::is_checkpoint_due(Instant now, const DiskCondition& disk) const {
       context_.options.flush_threshold_bytes / 64 * (64 - (29 * context_.self + 11 * shard_) % 32);
   // Deleted rows return their space only after a flush.
   const Duration flush_interval =
-      reserve_guard_.is_low() ? 1s : context_.options.flush_interval / (disk.is_full ? 6 : 1);
+      reserve_guard_.is_low() || checkpoint_error_ ? 1s : context_.options.flush_interval / (disk.is_full ? 6 : 1);
   return has_unflushed_configuration_ || unflushed_bytes_ >= std::min(threshold_bytes, disk.maximum_unflushed_bytes) ||
          (unflushed_bytes_ > 0 && age >= flush_interval) || log_.is_blocked_by(shard_);
 }
