@@ -5,5 +5,5 @@ Status: fixed
 - **Cause:** the home let the writeback of a page extend the file.
 - **Fix:** a masked write ends at the current size. The client first flushes the writes that extend the file to its range.
 - **Tests:** `test_mount_mapped_writes.py::test_earlier_store_does_not_extend_a_file_that_another_mount_has_rewritten` and
-  `test_store_does_not_overtake_the_write_that_extends_the_file`.
+  `MaskedWriteDoesNotOvertakeTheWriteThatExtendsTheFile`.
 - **Cost:** not measured.

@@ -30,17 +30,6 @@ def test_earlier_store_does_not_extend_a_file_that_another_mount_has_rewritten(d
     assert (directories[1] / "file").read_bytes() == b"new"
 
 
-def test_store_does_not_overtake_the_write_that_extends_the_file(directories):
-    with open(directories[0] / "file", "w+b", buffering=0) as file:
-        for offset in range(0, 20 * MIB, MIB):
-            file.truncate(offset + 1)
-            os.pread(file.fileno(), 1, offset)  # A later READ would flush the write.
-            os.pwrite(file.fileno(), bytes(MIB // 2), offset + MIB // 4)
-            with mmap.mmap(file.fileno(), 0) as mapping:
-                mapping[offset + 100] = 1
-    assert (directories[1] / "file").read_bytes().count(1) == 20
-
-
 def test_seek_finds_data_that_a_mapping_has_stored(mapped_file):
     file, mapping = mapped_file
     mapping[8 * MIB] = 1

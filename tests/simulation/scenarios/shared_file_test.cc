@@ -103,6 +103,13 @@ TEST_F(SharedFileScenario, ConcurrentMaskedWritesKeepEachOthersBytes) {
   EXPECT_EQ(read_stored().substr(0, 13), std::string("aabb....aabb") + '\0');
 }
 
+TEST_F(SharedFileScenario, MaskedWriteDoesNotOvertakeTheWriteThatExtendsTheFile) {
+  ASSERT_OK(run_task(first_file_->write(100, Buffer(std::string(100'000, 'x')))));
+  ASSERT_OK(run_task(first_file_->write_masked(8, Buffer("mmmmmmmm"), "\x7f")));
+  ASSERT_OK(run_task(first_file_->flush()));
+  EXPECT_EQ(read_stored().substr(8, 7), "mmmmmmm");
+}
+
 TEST_F(SharedFileScenario, ModifyTimeFollowsTheOrderOfWritesDespiteASlowClock) {
   SimulatedClient& slow_machine = cluster_.add_client();
   slow_machine.get_process().step_wall_clock(-10min);
