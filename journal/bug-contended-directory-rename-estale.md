@@ -14,5 +14,6 @@ revalidated, so the name's next entry needs no protection, and no lookup is refu
 
 **Tests.** `FileSystemTest.BlockedDropOfAnEntryRefusesNoLookup` and `DropOfAnEntryKeepsTheNextEntryOfItsName` force the timing.
 The real workload made 75,945 calls without an error, but so did the unfixed build in that run.
+Later runs made 180,905 more without one, including renames between directories.
 
 **Cost.** A few more FUSE requests for each cached file that another client deletes (not measured). `umount` can fail with `EBUSY` during such a lookup.

@@ -25,3 +25,11 @@ intermediate one, or all paths only descend and one starts in that directory. Wi
 | Exclusive create, `symlink`, `unlink`, `rmdir` | 2 | 3 |
 | `rename` | 2 | 4 |
 | `link` within a task, and of a shared reference | 3, 4 | 4, 5 |
+
+Medians in ms of 400 calls at depth 6, in three alternating runs with 4 servers on tmpfs and a load average of 80. "After" has other fixes too.
+
+| | Before | After |
+|---|---|---|
+| `stat` | 0.25, 0.19, 0.22 | 0.43, 0.44, 0.42 |
+| Exclusive create and `close` | 1.23, 1.26, 1.25 | 1.76, 1.53, 2.09 |
+| `rename` | 1.51, 1.45, 1.33 | 3.58, 2.32, 4.21 |

@@ -119,6 +119,9 @@ def test_late_mount_refuses_only_paths_through_the_outdated_parent(start_cluster
         for path in ("../file", "link", "/proc/self/cwd/../file"):
             expect_errno(errno.ESTALE, os.stat, path)
         expect_errno(errno.ESTALE, os.open, "..", os.O_PATH)
+        (cluster.directory / "link").symlink_to("/proc/self/cwd/../file")
+        for flags in (os.O_RDONLY, os.O_CREAT | os.O_WRONLY):
+            expect_errno(errno.ESTALE, os.open, cluster.directory / "link", flags)
         for path in ("other/links/link", "other/links/../file"):
             os.stat(tmp_path / path)
         for call in (os.link, os.rename, os.symlink):

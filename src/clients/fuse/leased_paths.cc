@@ -24,6 +24,14 @@ constexpr size_t kMaximumSymlinkCount = 40 * kMaximumPathCount;
 // A rename checks both parents and both operands.
 constexpr size_t kMaximumDirectoryCount = 2 * kMaximumPathCount;
 
+size_t count_relative_starts(const std::vector<std::string>& paths, const std::vector<int>& descriptors) {
+  std::set<int> used_descriptors;
+  for (size_t index = 0; index < std::min(paths.size(), descriptors.size()); ++index) {
+    if (!paths[index].starts_with('/')) used_descriptors.insert(descriptors[index]);
+  }
+  return used_descriptors.size();
+}
+
 }  // namespace
 
 LeasedPaths::Step::Step(EntryName entry_name, const Attributes& directory)
@@ -50,6 +58,12 @@ Occurrences LeasedPaths::Walk::count_occurrences(std::string_view name) const {
   for (const std::string& path : paths.value()) occurrences.add_path(path, name);
   for (const std::string& path : symlink_targets) occurrences.add_path(path, name);
   return occurrences;
+}
+
+std::vector<std::string> LeasedPaths::Walk::list_all_paths() const {
+  std::vector<std::string> all_paths = paths.value();
+  std::ranges::copy(symlink_targets, std::back_inserter(all_paths));
+  return all_paths;
 }
 
 bool LeasedPaths::Walk::may_follow_parent() const { return !has_all_paths || count_occurrences("..").get_total() != 0; }
@@ -127,29 +141,34 @@ bool LeasedPaths::is_start_directory(uint32_t thread_id, const Walk& walk, NodeI
                             &NodeReference::node_id) != 0;
 }
 
+Task<std::optional<std::set<NodeId>>> LeasedPaths::find_start_ids(uint32_t thread_id, const Walk& walk) {
+  std::set<NodeId> start_ids = walk.symlink_directory_ids;
+  if (std::ranges::any_of(walk.paths.value(), [](const std::string& path) { return !path.starts_with('/'); })) {
+    const std::vector<NodeReference> starts = processes_.find_start_directories(thread_id, walk.call);
+    const std::vector<int> descriptors = walk.call.get_directory_descriptors();
+    if (starts.size() < count_relative_starts(*walk.paths, descriptors)) co_return std::nullopt;
+    for (const NodeReference& start : starts) start_ids.insert(start.node_id);
+  }
+  for (const std::string& path : walk.list_all_paths()) {
+    if (!path.starts_with('/')) continue;
+    const std::optional<NodeId> start_id = co_await run_with_timeout(client_.get_runtime(), kPathReadTimeout,
+                                                                     processes_.find_first_directory(thread_id, path));
+    if (!start_id || *start_id == 0) co_return std::nullopt;
+    start_ids.insert(*start_id);
+  }
+  co_return start_ids;
+}
+
 // If all paths only descend, none ends in the directory where one of them starts.
 Task<bool> LeasedPaths::is_search_check(uint32_t thread_id, Walk& walk, const Node& directory) {
   co_await read_paths(thread_id, walk);
   if (walk.may_have_crossed_mount || walk.may_follow_parent() || walk.paths->empty()) co_return false;
-  std::vector<std::string> paths = *walk.paths;
-  std::ranges::copy(walk.symlink_targets, std::back_inserter(paths));
-  if (std::ranges::any_of(paths, [](const std::string& path) { return split_path(path).empty(); })) co_return false;
+  if (std::ranges::any_of(walk.list_all_paths(), [](const auto& path) { return split_path(path).empty(); }))
+    co_return false;
   // These calls also check the permission to write the directory of a lookup.
   if (walk.call.changes_name() || walk.call.may_create_file()) co_return true;
-  bool is_start = walk.symlink_directory_ids.contains(directory.id);
-  if (!paths.front().starts_with('/')) {
-    const std::vector<NodeReference> starts = processes_.find_start_directories(thread_id, walk.call);
-    if (starts.empty()) co_return false;
-    is_start |= starts.front().node_id == directory.id;
-  }
-  for (const std::string& path : paths) {
-    if (!path.starts_with('/')) continue;
-    const std::optional<NodeId> start_id = co_await run_with_timeout(client_.get_runtime(), kPathReadTimeout,
-                                                                     processes_.find_first_directory(thread_id, path));
-    if (start_id.value_or(0) == 0) co_return false;
-    is_start |= start_id == directory.id;
-  }
-  co_return is_start;
+  const std::optional<std::set<NodeId>> start_ids = co_await find_start_ids(thread_id, walk);
+  co_return start_ids.has_value() && start_ids->contains(directory.id);
 }
 
 Task<Result<Attributes>> LeasedPaths::lookup(uint32_t thread_id, const Node& parent, EntryName name,
@@ -259,10 +278,15 @@ Task<Result<Attributes>> LeasedPaths::get_directory_attributes(const Caller& cal
     const bool needs_times = !is_search && walk->call.may_read_times();
     HLFS_CO_TRY_ASSIGN(attributes, co_await read_confirmed_directory(*walk, directory.file_id, needs_times));
   }
+  // A path that enters the mount in an unknown way may have ".." in a symbolic link of another file system.
+  if (directory.id != kRootNodeId && attributes.parent_id() != directory.name.directory_id &&
+      !(is_search && found_id == directory.file_id) &&
+      (walk->may_follow_parent() || !co_await find_start_ids(caller.thread_id, *walk))) {
+    HLFS_CO_TRY(co_await monitor_.confirm_parent(directory, attributes));
+  }
   if (is_search) {
     walk->searched_directory_id = directory.file_id;
   } else {
-    if (walk->may_follow_parent()) HLFS_CO_TRY(co_await monitor_.confirm_parent(directory, attributes));
     if (walk->call.changes_directory()) co_await monitor_.enter_directory(directory);
     if (walk->call.is_unreadable()) monitor_.mark_held(directory);
   }

@@ -57,7 +57,8 @@ class LeasedPaths {
   // The path resolutions of one thread's latest system call.
   struct Walk {
     void add_confirmed_directory(Attributes directory);
-    // Both require `paths`.
+    // These require `paths`, and include the targets of symbolic links.
+    std::vector<std::string> list_all_paths() const;
     Occurrences count_occurrences(std::string_view name) const;
     bool may_follow_parent() const;
 
@@ -95,6 +96,8 @@ class LeasedPaths {
   Task<bool> is_new_name(uint32_t thread_id, Walk& walk, const std::string& name);
   // For a GETATTR that follows no lookup of `directory`: whether it checks the permission for a lookup in it.
   Task<bool> is_search_check(uint32_t thread_id, Walk& walk, const Node& directory);
+  // Returns the directories at which the paths enter the mount, or nothing if one is unknown.
+  Task<std::optional<std::set<NodeId>>> find_start_ids(uint32_t thread_id, const Walk& walk);
   bool is_start_directory(uint32_t thread_id, const Walk& walk, NodeId node_id);
   Task<Result<Attributes>> lookup_with_leases(uint32_t thread_id, Walk& walk, const EntryName& name,
                                               LookupOptions options);

@@ -29,7 +29,7 @@ ScopeGuard LinkCounts::register_removal(uint32_t thread_id, Node* node, NodeId p
 
 Task<> LinkCounts::correct_count(NodeId node_id, const Attributes& file) {
   Node* node = nodes_.find_node(node_id);
-  if (node == nullptr || node->kernel_link_count != 0) co_return;
+  if (node == nullptr || node->kernel_link_count != 0 || file.link_count() == 0) co_return;
   node->kernel_link_count = file.link_count();
   co_await kernel_cache_.refresh_attributes({node_id});
 }

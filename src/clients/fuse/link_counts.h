@@ -22,8 +22,7 @@ class LinkCounts {
   // For the duration of a request that removes or replaces a name that the kernel has resolved to `node`, or to null.
   ScopeGuard register_removal(uint32_t thread_id, Node* node, NodeId parent_id, const std::string& name);
 
-  // During a removal whose name has gone to another file than that of the node, which is `file`. Keeps the kernel's
-  // decrement from reaching 0.
+  // During a removal after which the node's file is `file`. If it has names, keeps the kernel's count above 0.
   Task<> correct_count(NodeId node_id, const Attributes& file);
 
   // Whether the kernel may hold a count of 0 for a file that a lookup has just found under this name. It would discard

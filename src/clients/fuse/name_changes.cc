@@ -142,6 +142,8 @@ Task<Status> NameChanges::remove_entry(Caller caller, NodeId parent_id, std::str
     if (status) {
       const Result<Attributes> file = co_await mount_.client.remove_entry(entry, is_directory, authorized_id, nullptr);
       if (!file) status = Failure(file.error());
+      // Another mount may have added a name since the lookup.
+      if (file && expected_id && !is_directory) co_await mount_.link_counts.correct_count(removed_id, *file);
     }
     if (Node* node = mount_.nodes.find_node(removed_id); node != nullptr && status && is_directory && expected_id) {
       node->is_deleted = true;

@@ -338,8 +338,18 @@ TEST_F(HardLinkRaceTest, CountIsRefreshedIfTheKernelHasRemovedWhatItTookForTheLa
   const ExpectedEvents events{"fuse.link_count_refreshed"};
   const NodeId node_id = resolve_name("source");
   link_remotely();
-  unlink_source();
+  create_remotely("new", proto::FILE_TYPE_REGULAR);
+  ASSERT_OK(cluster_.run_task(
+      file_system_.get_name_changes().rename(make_caller(), kRootNodeId, "new", kRootNodeId, "source", 0)));
   EXPECT_EQ(resolve_name("target", kThreadId + 1), node_id);
+  EXPECT_EQ(kernel_cache_.refreshed_node_ids, std::vector{node_id});
+}
+
+// linkat of a descriptor sends no lookup.
+TEST_F(HardLinkRaceTest, UnlinkCorrectsTheKernelsCountIfAnotherClientAddedAName) {
+  const NodeId node_id = resolve_name("source");
+  link_remotely();
+  unlink_source();
   EXPECT_EQ(kernel_cache_.refreshed_node_ids, std::vector{node_id});
 }
 
@@ -428,6 +438,7 @@ TEST_F(NameRaceTest, OutdatedParentRefusesOnlyACallThatMayFollowIt) {
   cluster_.get_simulator().run_for(10s);  // No scan finds the reference.
   ASSERT_OK(cluster_.run_task(other_.rename({parent_id, "y"}, {kRootId, "moved"})));
   processes_.call = {SYS_openat, {0, 0, O_PATH}};
+  processes_.references = {{node_id}};  // The start of the paths.
   for (const auto& [path, expected_error] : {std::pair("..", ESTALE), {"file", 0}, {"a/../../file", ESTALE}}) {
     processes_.paths = {path};
     EXPECT_EQ(get_attributes(node_id), expected_error) << path;
