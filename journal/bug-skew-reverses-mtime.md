@@ -3,7 +3,8 @@
 Status: fixed
 
 A tester model found it. With one server 30 s ahead, another client's later write on another server was 27 s older. The tester's
-scripts no longer reach the fast server with 8 shards per server, but the simulator still showed the bug.
+scripts, which use mounts, later passed without a fix. With two library clients, the later write was still 27 s older, and with
+the fix it is 3 s newer.
 
 **Cause.** Each server used its own wall clock, and two clients that are ordered outside the file system exchange no timestamp.
 
