@@ -33,19 +33,20 @@ void start_lock_change(fuse_req_t request, const fuse_file_info* info, const Fil
                 send_success);
 }
 
-Task<> close_after_kill(RequestContext& context, FileHandle& handle, uint64_t lock_owner) {
+Task<> close_after_kill(RequestContext& context, FileHandle& handle, uint64_t lock_owner, uint32_t thread_id) {
   context.file_system.get_open_files().discard_killed_append(handle);
   // The flush may have been canceled before it started the unlock, which continues in the background.
   std::ignore = co_await run_with_timeout(context.client.get_runtime(), 0s,
                                           handle.file->release_locks(lock_owner, /*is_flock=*/false));
-  if (handle.is_writable()) co_await context.writers.settle_writes(*handle.file);
+  if (handle.is_writable()) co_await context.writers.settle_writes(*handle.file, thread_id);
 }
 
 void add_close_handlers(fuse_lowlevel_ops& handlers) {
   handlers.flush = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
-    start_request(request, get_open_files(request).flush(get_handle(info), info->lock_owner), send_success,
-                  SignalDetection::kPolling,
-                  close_after_kill(get_context(request), get_handle(info), info->lock_owner));
+    start_request(
+        request, get_open_files(request).flush(get_handle(info), info->lock_owner), send_success,
+        SignalDetection::kPolling,
+        close_after_kill(get_context(request), get_handle(info), info->lock_owner, fuse_req_ctx(request)->pid));
   };
   handlers.release = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
     get_context(request).writers.prune_writers(*get_handle(info).file);
@@ -64,11 +65,12 @@ void add_content_handlers(fuse_lowlevel_ops& handlers) {
                       fuse_file_info* info) {
     FileHandle& handle = get_handle(info);
     const Buffer data(std::string(bytes, size));
-    if (!info->writepage) get_context(request).writers.record_write(*handle.file, fuse_req_ctx(request)->pid);
-    start_request(request,
-                  info->writepage ? handle.get_page_cache().write_back(*handle.file, offset, data)
-                                  : get_open_files(request).serve_write(get_caller(request), handle, offset, data,
-                                                                        info->flags, get_transfer_mode(info)),
+    const uint32_t thread_id = info->writepage ? WriterTracker::kUnknownId : fuse_req_ctx(request)->pid;
+    Task<Status> write = info->writepage
+                             ? handle.get_page_cache().write_back(*handle.file, offset, data)
+                             : get_open_files(request).serve_write(get_caller(request), handle, offset, data,
+                                                                   info->flags, get_transfer_mode(info));
+    start_request(request, get_context(request).writers.track_write(*handle.file, thread_id, std::move(write)),
                   [size](fuse_req_t request) { fuse_reply_write(request, size); });
   };
   handlers.fsync = [](fuse_req_t request, fuse_ino_t, int, fuse_file_info* info) {

@@ -44,7 +44,8 @@ inline void send_success(fuse_req_t request) { fuse_reply_err(request, 0); }
 
 // Runs `task` and passes its value to `send_reply`, or replies with its error. Cancels it only if the caller is being
 // killed: after EINTR a program repeats the call, although a canceled mutation may have taken effect. The caller
-// then ends after `cleanup` has run and the canceled mutations have expired.
+// then ends after `cleanup` has run and the canceled mutations have expired. A request with a `cleanup` covers calls
+// that have already succeeded, so the normal exit of another thread does not cancel it.
 template <class T, class SendReply>
 Task<> serve_request(fuse_req_t request, Task<Result<T>> task, SendReply send_reply, SignalDetection detection,
                      std::optional<Task<>> cleanup) {
@@ -63,9 +64,10 @@ Task<> serve_request(fuse_req_t request, Task<Result<T>> task, SendReply send_re
     if (detection == SignalDetection::kPolling) timer.start(kSignalPollDelay, [&changed] { changed.notify_all(); });
     if (!fuse_req_interrupted(request)) co_await changed.wait();
   }
+  const auto is_killed = cleanup ? is_process_killed : is_being_killed;
   while (!result) {
     co_await wait_with_timeout(get_context(request).client.get_runtime(), changed, kSignalPollInterval);
-    if (!result && is_being_killed(fuse_req_ctx(request)->pid)) {
+    if (!result && is_killed(fuse_req_ctx(request)->pid)) {
       count_event<"fuse.request_canceled">();
       scope.cancel_all();
       if (cleanup) co_await *cleanup;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "event_loop/process_status.h"
+#include "runtime/synchronization.h"
 
 namespace hlfs {
 namespace {
@@ -11,30 +12,50 @@ namespace {
 // Longer than a failover.
 constexpr Duration kStallTimeout = 3s;
 
-// Returns 0 if the thread does not exist.
 uint32_t read_process_id(uint32_t thread_id) {
   const std::vector<uint32_t> ids = ProcessStatus(thread_id).get_numbers("Tgid");
-  return ids.empty() ? 0 : ids.front();
+  return ids.empty() ? WriterTracker::kUnknownId : ids.front();
 }
-
-bool is_running(uint32_t process_id) { return !is_being_killed(process_id) && read_process_id(process_id) != 0; }
 
 }  // namespace
 
-void WriterTracker::record_write(const OpenFile& file, uint32_t thread_id) {
+Task<Status> WriterTracker::track_write(const OpenFile& file, uint32_t thread_id, Task<Status> write) {
   prune_writers(file);
-  const auto [writer, is_new] = writers_[file.get_file_id()].try_emplace(thread_id);
-  if (is_new) writer->second = read_process_id(thread_id);
+  Writer& writer = writers_[file.get_file_id()][thread_id];
+  // The id of a killed thread can be reused.
+  if (std::exchange(writer.is_killed, false) || (writer.process_id == kUnknownId && thread_id != kUnknownId)) {
+    writer.process_id = read_process_id(thread_id);
+  }
+  ++writer.request_count;
+  const ScopeGuard on_end([&writer] { --writer.request_count; });
+  co_return co_await write;
 }
 
 void WriterTracker::prune_writers(const OpenFile& file) {
-  if (!file.has_writes()) writers_.erase(file.get_file_id());
+  const auto entry = writers_.find(file.get_file_id());
+  if (entry == writers_.end() || file.has_writes()) return;
+  std::erase_if(entry->second, [](const auto& writer) { return writer.second.request_count == 0; });
+  if (entry->second.empty()) writers_.erase(entry);
 }
 
-Task<> WriterTracker::settle_writes(OpenFile& file) {
-  if (co_await file.wait_while_writes_advance(kStallTimeout)) co_return;
-  if (std::ranges::any_of(writers_[file.get_file_id()] | std::views::values, is_running)) co_return;
-  co_await file.discard_writes();
+// Covers all files, because two killed processes can close the same files in opposite orders.
+void WriterTracker::record_kill(uint32_t process_id) {
+  for (Writer& writer : writers_ | std::views::values | std::views::join | std::views::values) {
+    if (writer.process_id == process_id && process_id != kUnknownId) writer.is_killed = true;
+  }
+}
+
+Task<> WriterTracker::settle_writes(OpenFile& file, uint32_t thread_id) {
+  const uint32_t process_id = read_process_id(thread_id);
+  const auto may_be_caller = [process_id](const Writer& writer) {
+    return writer.process_id == process_id || writer.process_id == kUnknownId;
+  };
+  record_kill(process_id);
+  while (!co_await file.wait_while_writes_advance(kStallTimeout)) {
+    const auto writers = writers_[file.get_file_id()] | std::views::values;
+    if (!writers.empty() && std::ranges::all_of(writers, &Writer::is_killed)) co_return co_await file.discard_writes();
+    if (std::ranges::none_of(writers, may_be_caller)) co_return;
+  }
 }
 
 }  // namespace hlfs

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
 #include "client/open_file.h"
@@ -11,17 +10,28 @@ namespace hlfs {
 // scheduler starts the retry, perhaps on another machine, as soon as the job has ended.
 class WriterTracker {
  public:
-  // Call before the write is buffered.
-  void record_write(const OpenFile& file, uint32_t thread_id);
+  // For the pages of a mapping, and for a caller outside the mount's PID namespace.
+  static constexpr uint32_t kUnknownId = 0;
+
+  // Runs `write`, which buffers data of `thread_id` in `file`.
+  Task<Status> track_write(const OpenFile& file, uint32_t thread_id, Task<Status> write);
   // Forgets the writers of a file that has no buffered writes.
   void prune_writers(const OpenFile& file);
-  // For the close of a killed process. Waits while the file's writes advance, and then discards the remaining ones,
-  // unless a running process has written too.
-  Task<> settle_writes(OpenFile& file);
+  // For the close of a killed process. Returns once the file has no buffered write that may be from that process.
+  // Discards stalled writes only if all their writers were killed.
+  Task<> settle_writes(OpenFile& file, uint32_t thread_id);
 
  private:
-  // For each thread, its process id.
-  boost::unordered_flat_map<FileId, std::map<uint32_t, uint32_t>> writers_;
+  struct Writer {
+    uint32_t process_id = kUnknownId;
+    uint32_t request_count = 0;  // Of the running requests, whose data may not be buffered yet.
+    bool is_killed = false;
+  };
+
+  void record_kill(uint32_t process_id);
+
+  // The inner key is the thread id.
+  std::map<FileId, std::map<uint32_t, Writer>> writers_;
 };
 
 }  // namespace hlfs

@@ -16,11 +16,11 @@ constexpr uint64_t to_mask(int signal_number) { return uint64_t{1} << (signal_nu
 // The default action of every other signal terminates the process.
 constexpr uint64_t kNonfatalSignals = to_mask(SIGCHLD) | to_mask(SIGCONT) | to_mask(SIGURG) | to_mask(SIGWINCH) |
                                       to_mask(SIGSTOP) | to_mask(SIGTSTP) | to_mask(SIGTTIN) | to_mask(SIGTTOU);
-// The kernel's PF_EXITING and PF_SIGNALED.
-constexpr uint64_t kSignaledExitFlags = 0x4 | 0x400;
-// The fields of /proc/PID/stat between the command's name and the flags.
-constexpr int kFieldsBeforeFlags = 6;
+// The bits of a wait status that hold the terminating signal.
+constexpr int kExitSignalMask = 0x7f;
+// The fields of /proc/PID/stat are counted from the one after the command's name.
 constexpr int kFieldsBeforeUserTime = 11;
+constexpr int kFieldsBeforeExitCode = 49;
 
 std::string read_process_file(pid_t thread_id, std::string_view name) {
   std::string text;
@@ -28,20 +28,30 @@ std::string read_process_file(pid_t thread_id, std::string_view name) {
   return text;
 }
 
-std::istringstream read_stat_fields(pid_t thread_id, int skipped_count) {
-  const std::string text = read_process_file(thread_id, fmt::format("task/{}/stat", thread_id));
+std::istringstream read_stat_fields(pid_t thread_id, std::string_view name, int skipped_count) {
+  const std::string text = read_process_file(thread_id, name);
   std::istringstream fields(text.substr(text.rfind(')') + 1));
   std::string skipped_field;
   for (int index = 0; index < skipped_count; ++index) fields >> skipped_field;
   return fields;
 }
 
-// The signal is no longer pending while the thread closes its files.
-bool is_exiting_after_signal(pid_t thread_id) {
-  std::istringstream fields = read_stat_fields(thread_id, kFieldsBeforeFlags);
-  uint64_t flags = 0;
-  return fields >> flags && (flags & kSignaledExitFlags) == kSignaledExitFlags;
+// Reads the exit code of the whole process, which is 0 without the permission to trace it. Blocks during execve.
+bool has_exit_signal(pid_t thread_id) {
+  int exit_code = 0;
+  read_stat_fields(thread_id, "stat", kFieldsBeforeExitCode) >> exit_code;
+  return (exit_code & kExitSignalMask) != 0;
 }
+
+// complete_signal turns a fatal signal into SIGKILL only if it dumps no core and no other signal is pending.
+uint64_t get_fatal_signals(const ProcessStatus& status) {
+  // A tracer can discard any other signal, and no other one ends a core dump.
+  if (status.get_mask("TracerPid") != 0 || status.get_mask("CoreDumping") != 0) return to_mask(SIGKILL);
+  return ~(status.get_mask("SigBlk") | status.get_mask("SigIgn") | status.get_mask("SigCgt") | kNonfatalSignals);
+}
+
+// exit_group and execve also end the other threads in this way.
+bool has_thread_sigkill(const ProcessStatus& status) { return (status.get_mask("SigPnd") & to_mask(SIGKILL)) != 0; }
 
 }  // namespace
 
@@ -73,20 +83,26 @@ uint64_t ProcessStatus::get_mask(std::string_view field) const {
 ProcessorTime read_processor_time(pid_t thread_id) {
   int64_t user_ticks = 0;
   int64_t system_ticks = 0;
-  read_stat_fields(thread_id, kFieldsBeforeUserTime) >> user_ticks >> system_ticks;
+  read_stat_fields(thread_id, fmt::format("task/{}/stat", thread_id), kFieldsBeforeUserTime) >> user_ticks >>
+      system_ticks;
   const Duration tick = Duration(1s) / sysconf(_SC_CLK_TCK);
   return {user_ticks * tick, system_ticks * tick};
 }
 
-// complete_signal turns a fatal signal into SIGKILL only if it dumps no core and no other signal is pending.
-bool is_being_killed(pid_t thread_id) {
+bool is_process_killed(pid_t thread_id) {
   const ProcessStatus status(thread_id);
-  const uint64_t pending = status.get_mask("SigPnd") | status.get_mask("ShdPnd");
-  uint64_t fatal =
-      ~(status.get_mask("SigBlk") | status.get_mask("SigIgn") | status.get_mask("SigCgt") | kNonfatalSignals);
-  // A tracer can discard any other signal, and no other one ends a core dump.
-  if (status.get_mask("TracerPid") != 0 || status.get_mask("CoreDumping") != 0) fatal = to_mask(SIGKILL);
-  return (pending & fatal) != 0 || is_exiting_after_signal(thread_id);
+  const uint64_t pending = (status.get_mask("SigPnd") & ~to_mask(SIGKILL)) | status.get_mask("ShdPnd");
+  const std::vector<uint32_t> code_size = status.get_numbers("VmExe");
+  // An exiting thread releases its address space before it closes its files, and handles no further signal.
+  if (code_size.empty()) return (pending & to_mask(SIGKILL)) != 0 || has_exit_signal(thread_id);
+  if ((pending & get_fatal_signals(status)) != 0) return true;
+  // execve closes files after the other threads have ended, and before it maps the new program.
+  const bool is_in_execve = code_size.front() == 0;
+  return has_thread_sigkill(status) && (is_in_execve || has_exit_signal(thread_id));
+}
+
+bool is_being_killed(pid_t thread_id) {
+  return has_thread_sigkill(ProcessStatus(thread_id)) || is_process_killed(thread_id);
 }
 
 }  // namespace hlfs

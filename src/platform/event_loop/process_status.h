@@ -36,6 +36,9 @@ ProcessorTime read_processor_time(pid_t thread_id);
 
 // Whether a signal is terminating the thread's process, or will do so as soon as the thread leaves the kernel. False if
 // the thread does not exist.
+bool is_process_killed(pid_t thread_id);
+
+// Also true if the thread's system call never returns because another thread has called exit_group or execve.
 bool is_being_killed(pid_t thread_id);
 
 }  // namespace hlfs

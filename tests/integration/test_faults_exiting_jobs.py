@@ -1,0 +1,121 @@
+"""Only the writes of killed processes may be discarded, and no process ends while its writes are buffered."""
+import contextlib
+import signal
+import time
+
+from known_issues import expect_failure
+from mount_support import requires_fuse
+from test_faults_killed_jobs import RETRY_CONTENT, isolate_worker, mounts, private_network, start_job  # noqa: F401
+
+pytestmark = requires_fuse
+
+DISCARD_SECONDS = 8  # A killed process with stalled writes ends after about 6 s.
+WRITE = "os.write(descriptor, b'result')\n"
+START_THREADS = """
+import threading, time
+for _ in range(4): threading.Thread(target=time.sleep, args=[100], daemon=True).start()
+"""
+
+
+def start_jobs(stack, directory, statements):
+    for name in statements:
+        (directory / name).write_bytes(b"former")
+    return {name: stack.enter_context(start_job(directory, name, statements[name])) for name in statements}
+
+
+def run_statements(jobs):
+    for job in jobs.values():
+        job.stdin.write(b"\n")
+        assert job.stdout.readline() == b"called\n"
+
+
+def list_ended_jobs(jobs):
+    return [name for name, job in jobs.items() if job.poll() is not None]
+
+
+def test_successful_job_ends_after_its_writes_are_stored(mounts):  # noqa: F811
+    endings = {"main_thread": "os._exit(0)",
+               "other_thread": "threading.Thread(target=os._exit, args=[0]).start()",
+               "execve": "os.execlp('true', 'true')",
+               "exit_during_close": "threading.Timer(0.5, os._exit, [0]).start(); os.close(descriptor)",
+               "execve_during_close":
+                   "threading.Timer(0.5, os.execlp, ['true', 'true']).start(); os.close(descriptor)"}
+    # The last thread that exits closes the files, and the order of the threads varies.
+    statements = {f"{name}{index}": f"{START_THREADS}{WRITE}print('called')\n{ending}"
+                  for name, ending in endings.items() for index in range(3)}
+    with contextlib.ExitStack() as stack:
+        jobs = start_jobs(stack, mounts[0], statements)
+        with isolate_worker():
+            run_statements(jobs)
+            time.sleep(DISCARD_SECONDS)
+            assert list_ended_jobs(jobs) == []
+        for name, job in jobs.items():
+            assert job.wait(timeout=60) == 0
+            assert (mounts[1] / name).read_bytes() == b"result", name
+
+
+def test_killed_job_waits_for_writes_that_it_cannot_discard(mounts):  # noqa: F811
+    statements = {"shared": "print('called'); input(); os.pwrite(descriptor, b'ult', 3)",
+                  "mapped": "import mmap; mapping = mmap.mmap(os.open(name, os.O_RDWR), 6); mapping[3:] = b'ult'\n"
+                            "print('called'); input(); print('called'); mapping.flush()"}
+    with contextlib.ExitStack() as stack:
+        jobs = start_jobs(stack, mounts[0], {"shared": "os.write(descriptor, b'res')", "mapped": "pass"})
+        writers = start_jobs(stack, mounts[0], statements)
+        run_statements(writers)
+        with isolate_worker():
+            run_statements(writers)
+            run_statements(jobs)
+            time.sleep(0.5)
+            for job in jobs.values():
+                job.kill()
+            time.sleep(DISCARD_SECONDS)
+            ended_names = list_ended_jobs(jobs)
+        assert writers["mapped"].stdout.readline() == b"called\n"
+        assert (mounts[1] / "mapped").read_bytes() == b"forult"
+        assert "shared" not in ended_names
+        jobs["shared"].wait(timeout=60)
+        assert (mounts[1] / "shared").read_bytes() == b"result"
+
+
+def test_every_kind_of_fatal_signal_ends_a_job_with_buffered_writes(mounts):  # noqa: F811
+    prefix = (f"{START_THREADS}{WRITE}print('called')\n"
+              "import resource; resource.setrlimit(resource.RLIMIT_CORE, (0, 0))\n")
+    endings = {"process": "os.kill(os.getpid(), signal.SIGTERM)",
+               "thread": "signal.raise_signal(signal.SIGKILL)",
+               "abort": "os.abort()",
+               "abort_during_close": "threading.Timer(0.5, os.abort).start(); os.close(descriptor)"}
+    with contextlib.ExitStack() as stack:
+        jobs = start_jobs(stack, mounts[0], {name: prefix + ending for name, ending in endings.items()})
+        with isolate_worker():
+            run_statements(jobs)
+            for name, job in jobs.items():
+                assert job.wait(timeout=60) < 0
+                (mounts[1] / name).write_bytes(RETRY_CONTENT)
+    for name in endings:
+        assert (mounts[0] / name).read_bytes() == RETRY_CONTENT, name
+
+
+def test_sigkill_ends_the_flush_of_a_normal_exit(mounts):  # noqa: F811
+    with contextlib.ExitStack() as stack:
+        jobs = start_jobs(stack, mounts[0], {"output": WRITE + "print('called'); os._exit(0)"})
+        with isolate_worker():
+            run_statements(jobs)
+            time.sleep(1)
+            jobs["output"].send_signal(signal.SIGKILL)
+            time.sleep(DISCARD_SECONDS)
+            ended_names = list_ended_jobs(jobs)
+    with expect_failure("sigkill-during-exit-is-ignored"):
+        assert ended_names == ["output"]
+
+
+def test_killed_writer_of_a_shared_file_ends_in_an_outage(mounts):  # noqa: F811
+    with contextlib.ExitStack() as stack:
+        jobs, writers = (start_jobs(stack, mounts[0], {"output": WRITE}) for _ in range(2))
+        with isolate_worker():
+            run_statements(writers)
+            run_statements(jobs)
+            jobs["output"].kill()
+            time.sleep(DISCARD_SECONDS)
+            ended_names = list_ended_jobs(jobs)
+    with expect_failure("killed-writer-waits-for-outage"):
+        assert ended_names == ["output"]
