@@ -5,7 +5,6 @@ import stat
 
 import pytest
 
-from fault_support import count_events
 from local_cluster import import_hlfs, wait_until
 from separate_servers import SeparateServers
 
@@ -92,10 +91,7 @@ def test_fsck_has_damaged_rows_of_a_follower_rebuilt(start_cluster):
     for server_id in (1, 2):
         flip_bit(find_largest_table_file(cluster, server_id), 0.4 * server_id)
         assert cluster.run_json("fsck", "--verify-content", "--timeout", 120)["pending"].get("row_copy") == 1
-        wait_until(lambda: "has been replaced" in read_log(cluster, server_id))
-        wait_until(lambda: not list(cluster.get_data_directory(server_id).glob("replicas/*/rows.*")))
         cluster.wait_until_healthy()
-    assert count_events(cluster, "replication.corrupt_store_discarded") == 2
     cluster.kill_server(0)
     shutil.rmtree(cluster.get_data_directory(0))
     cluster.start_server(0)

@@ -19,6 +19,7 @@ constexpr Duration kMinimumCheckpointInterval = 250ms;
 constexpr Duration kUploadFailureLifetime = 2s;
 // A disk or a store that makes no progress for this many lease durations has stalled.
 constexpr int kLeasesPerStall = 5;
+constexpr Duration kReplacementRetryDelay = 2s;
 constexpr Duration kImportIdleDuration = 3s;
 // A leader change fails one snapshot. After this many consecutive failures, the cause is taken to persist.
 constexpr int kSnapshotFailureLimit = 3;
@@ -149,8 +150,10 @@ void Replica::tick(const DiskCondition& disk) {
   if (leader_term_) leader_term_->log_watermark_if_due(now);
   snapshot_source_.expire_sessions(now);
   const std::optional<ServerId> leader = node_.get_leader();
-  if (reserve_guard_.is_snapshot_due() && leader && !node_.is_leader() && snapshot_task_.empty() &&
-      node_.get_commit_index() > node_.get_written_index()) {
+  const bool is_snapshot_due =
+      (has_damaged_rows() && now >= next_replacement_time_) ||
+      (reserve_guard_.is_snapshot_due() && node_.get_commit_index() > node_.get_written_index());
+  if (is_snapshot_due && leader && !node_.is_leader() && snapshot_task_.empty()) {
     snapshot_task_.spawn(catch_up_by_snapshot(*leader));
   }
   // Without any row, every file would look like a pending upload. The first sweep also covers the recovered log.
@@ -168,6 +171,13 @@ uint64_t Replica::count_pending_row_bytes() const {
   const LogIndex applied_index = std::min(state_.get_applied().index, node_.get_written_index());
   return flushing_bytes_ + unflushed_bytes_ + log.get_end_offset(node_.get_written_index()) -
          log.get_end_offset(applied_index);
+}
+
+// The leader reports the need only after this replica has declined the leadership, at kSnapshotFailureLimit.
+bool Replica::may_delete_rows_for_space() const {
+  return snapshot_failure_count_ > kSnapshotFailureLimit && snapshot_error_ &&
+         snapshot_error_->code == ErrorCode::kNoSpace && node_.get_leader() && !node_.is_leader() &&
+         !reserve_guard_.is_needed_for_majority();
 }
 
 bool Replica::has_current_rows() const {
@@ -237,7 +247,8 @@ void Replica::apply_entries() {
   const LogIndex previous_index = state_.get_applied().index;
   const LogIndex limit = std::min(node_.get_commit_index(), node_.get_written_index());
   // The next tick resumes after a pause.
-  if (previous_index < limit && !is_installing_ && !state_.get_store().is_backlogged()) {
+  const bool is_paused = is_installing_ || (is_replacing_damaged_rows_ && !node_.is_leader());
+  if (previous_index < limit && !is_paused && !state_.get_store().is_backlogged()) {
     const uint64_t start_offset = log.get_end_offset(previous_index);
     LogIndex index = previous_index;
     while (index < limit && log.get_end_offset(index) - start_offset < kMaximumApplyBytes) {
@@ -326,11 +337,16 @@ Task<> Replica::catch_up_by_snapshot(ServerId source) {
   sweeper_.suspend();
   const Instant start_time = context_.runtime.get_time();
   SnapshotDownload download(context_, shard_, source, node_, state_, blobs_, reserve_guard_);
-  Result<DownloadedSnapshot> snapshot = co_await download.download_snapshot();
+  is_replacing_damaged_rows_ = has_damaged_rows() && !node_.get_snapshot_source();
+  auto download_task = is_replacing_damaged_rows_ ? download.download_replacement_rows() : download.download_snapshot();
+  Result<DownloadedSnapshot> snapshot = co_await download_task;
   Status status = snapshot.map([](const DownloadedSnapshot&) {});
   if (snapshot) status = co_await install_snapshot(std::move(*snapshot));
   sweeper_.request_sweep();
-  reserve_guard_.postpone_snapshot(context_.runtime.get_time() - start_time);
+  is_replacing_damaged_rows_ = false;
+  const Duration attempt_duration = context_.runtime.get_time() - start_time;
+  reserve_guard_.postpone_snapshot(attempt_duration);
+  next_replacement_time_ = context_.runtime.get_time() + attempt_duration + kReplacementRetryDelay;
   if (status || has_error(status, ErrorCode::kCanceled)) {
     snapshot_error_.reset();
     snapshot_failure_count_ = 0;
@@ -345,10 +361,12 @@ Task<> Replica::catch_up_by_snapshot(ServerId source) {
 Task<Status> Replica::install_snapshot(DownloadedSnapshot snapshot) {
   const ScopeGuard lock = co_await store_lock_.acquire();
   const LogIndex index = snapshot.position.index;
-  if (index <= state_.get_applied().index || node_.is_leader()) co_return make_error(ErrorCode::kCanceled);
+  const LogIndex minimum_index = state_.get_applied().index + (has_damaged_rows() ? 0 : 1);
+  if (index < minimum_index || node_.is_leader()) co_return make_error(ErrorCode::kCanceled);
   is_installing_ = true;
   const Status status = co_await snapshot.loader->commit(index);
   snapshot.loader.reset();
+  if (status) row_scrubber_.clear_damage();
   // After a failure the store has either content, and only a flush makes it certain which.
   while (!status && !co_await state_.get_store().flush()) co_await sleep_for(context_.runtime, 1s);
   is_installing_ = false;
@@ -379,6 +397,8 @@ void Replica::serve_fetch(proto::FetchBlobRequest request, IncomingCall call) {
 void Replica::serve_snapshot(const proto::ReadSnapshotRequest& request, IncomingCall call) {
   // The term of a recovering replica can be older than its rows.
   if (is_installing_ || node_.is_recovering()) return call.send_error({ErrorCode::kBusy, "the replica is recovering"});
+  // A read of the damaged block would end the process.
+  if (has_damaged_rows()) return call.send_error({ErrorCode::kBusy, "the rows of the leader are damaged"});
   Result<std::string> chunk = snapshot_source_.read_chunk(request);
   if (!chunk) return call.send_error(chunk.error());
   proto::ReadSnapshotResponse response;

@@ -62,8 +62,9 @@ class Replica {
   bool has_diverged() const { return node_.has_diverged(); }
   // Whether the rows, with no known damage, include an entry of the current leader.
   bool has_current_rows() const;
-  // Whether the rows are damaged, and another server leads.
-  bool should_replace_rows() const { return row_scrubber_.get_damage() && node_.get_leader() && !node_.is_leader(); }
+  bool has_damaged_rows() const { return row_scrubber_.get_damage().has_value(); }
+  // Whether snapshots keep failing for lack of space, while the leader has a majority without this replica.
+  bool may_delete_rows_for_space() const;
   // These tasks may outlive the replica.
   Task<Status> verify_rows() { return row_scrubber_.verify_rows(); }
   Task<Result<Buffer>> read_blob(const proto::BlobReference& blob, uint32_t offset, uint32_t length);
@@ -119,6 +120,8 @@ class Replica {
   // Held during a checkpoint and during the installation of a snapshot. The log is not compacted meanwhile.
   Semaphore store_lock_{1};
   bool is_installing_ = false;
+  bool is_replacing_damaged_rows_ = false;  // No entry is applied meanwhile, so that the snapshot is not outdated.
+  Instant next_replacement_time_;
   uint64_t unflushed_bytes_ = 0;
   uint64_t flushing_bytes_ = 0;
   bool has_unflushed_configuration_ = false;  // The first one, or one that begins or ends the time of a sole voter.

@@ -290,9 +290,10 @@ void LocalReplicaHost::remove_replaced_files() {
   bool is_log_replaced = !slots_.empty();
   for (auto& [shard, slot] : slots_) {
     const Replica* replica = find_replica(shard);
-    if (replica == nullptr || !replica->has_current_rows()) {
-      is_log_replaced = false;
-    } else if (std::exchange(slot.may_have_quarantined_rows, false)) {
+    const bool is_replaced = replica != nullptr && replica->has_current_rows();
+    is_log_replaced &= is_replaced;
+    const bool may_delete = is_replaced || (replica != nullptr && replica->may_delete_rows_for_space());
+    if (may_delete && std::exchange(slot.may_have_quarantined_rows, false)) {
       std::ignore = remove_quarantined_directories(disk, get_rows_directory(shard), get_rows_directory(shard));
     }
   }
@@ -417,7 +418,7 @@ void LocalReplicaHost::tick() {
     if (slot.replica->has_diverged()) {
       spdlog::error("shard {}: the leader's log contradicts committed entries; quarantining the local rows", shard);
       count_event<"replication.diverged_replica_discarded">();
-    } else if (slot.replica->should_replace_rows()) {
+    } else if (slot.replica->has_damaged_rows() && slot.replica->may_delete_rows_for_space()) {
       spdlog::error("shard {}: quarantining the damaged rows, to rebuild them", shard);
       count_event<"replication.corrupt_store_discarded">();
     } else {

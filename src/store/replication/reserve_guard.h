@@ -26,6 +26,7 @@ class ReserveGuard {
     snapshot_time_ = runtime_.get_time() + snapshot_delay_;
   }
   void set_needed_for_majority(bool is_needed) { is_needed_for_majority_ = is_needed; }
+  bool is_needed_for_majority() const { return is_needed_for_majority_; }
   bool is_low() const { return is_low_; }
   bool is_paused() const { return is_low_ && !is_needed_for_majority_; }
 

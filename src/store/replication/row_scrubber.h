@@ -17,6 +17,8 @@ class RowScrubber {
   // Runs a pass at the disk's full rate. The task may outlive the scrubber, and then fails with kCanceled.
   Task<Status> verify_rows();
   const std::optional<Error>& get_damage() const { return damage_; }
+  // Call once a snapshot has replaced the rows.
+  void clear_damage() { damage_.reset(); }
 
  private:
   Task<Status> run_pass(bool is_paced);

@@ -27,7 +27,7 @@ Task<Result<proto::SnapshotChunk>> SnapshotDownload::read_chunk(uint64_t session
   request.set_session(session);
   request.set_start_key(start_key);
   for (int attempt = 1;; ++attempt) {
-    if (node_.get_leader() && !node_.get_snapshot_source() && !reserve_guard_.is_paused())
+    if (node_.get_leader() && !node_.get_snapshot_source() && !reserve_guard_.is_paused() && !is_replacement_)
       co_return make_error(ErrorCode::kCanceled);
     Buffer payload;
     const auto response =
@@ -92,6 +92,15 @@ Task<Result<BlobKey>> SnapshotDownload::prefetch_blobs() {
 
 Task<Result<DownloadedSnapshot>> SnapshotDownload::download_snapshot() {
   HLFS_CO_TRY_ASSIGN(const BlobKey first_unfetched_id, co_await prefetch_blobs());
+  co_return co_await download_rows(first_unfetched_id);
+}
+
+Task<Result<DownloadedSnapshot>> SnapshotDownload::download_replacement_rows() {
+  is_replacement_ = has_deferred_blobs_ = true;
+  return download_rows({});
+}
+
+Task<Result<DownloadedSnapshot>> SnapshotDownload::download_rows(BlobKey first_unfetched_id) {
   DownloadedSnapshot snapshot;
   HLFS_CO_TRY_ASSIGN(snapshot.loader, co_await state_.get_store().begin_replacement());
   const uint64_t session = context_.runtime.generate_random() | 1;

@@ -35,9 +35,12 @@ class SnapshotDownload {
 
   // Fails with kCanceled if a leader can continue from the local log after all.
   Task<Result<DownloadedSnapshot>> download_snapshot();
+  // For a replica whose log is current: reads no local row, and leaves the blobs to the sweep.
+  Task<Result<DownloadedSnapshot>> download_replacement_rows();
 
  private:
   Task<Result<proto::SnapshotChunk>> read_chunk(uint64_t session, std::string start_key);
+  Task<Result<DownloadedSnapshot>> download_rows(BlobKey first_unfetched_id);
   // Returns an id below which every live blob is now durable here.
   Task<Result<BlobKey>> prefetch_blobs();
   Task<Status> acquire_blobs(const proto::SnapshotChunk& chunk, BlobKey first_id);
@@ -51,6 +54,7 @@ class SnapshotDownload {
   ReplicaBlobs& blobs_;
   const ReserveGuard& reserve_guard_;
   Term source_term_ = 0;
+  bool is_replacement_ = false;
   bool has_deferred_blobs_ = false;
 };
 

@@ -37,7 +37,7 @@ Task<Status> remove_quarantined_directories(Disk& disk, const std::string& path,
     HLFS_TRY_ASSIGN(const auto paths, list_sibling_paths(files, path));
     for (const std::string& sibling_path : paths) {
       if (!sibling_path.starts_with(get_quarantine_prefix(path))) continue;
-      spdlog::info("deleting {}, which has been replaced", sibling_path);
+      spdlog::info("deleting {}", sibling_path);
       HLFS_TRY(files.remove_path(sibling_path));
     }
     return {};

@@ -1,4 +1,4 @@
-// Damaged and diverged state is renamed to PATH.quarantine-N, and deleted only once it has a replacement.
+// Damaged and diverged state is renamed to PATH.quarantine-N, and deleted only once its group has other copies.
 #pragma once
 
 #include <string>

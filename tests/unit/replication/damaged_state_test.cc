@@ -24,6 +24,9 @@ class DamagedStateTest : public testing::Test {
     const auto rename = [&](FileSystem& files) { return files.rename_file(source, destination); };
     ASSERT_TRUE(get_simulator().run_task(disk->run_job(DiskQueue::kMetadata, source, rename)));
   }
+  Status verify_rows(uint32_t server) {
+    return get_simulator().run_task(cluster_->get_server(server).host->verify_rows(ShardId{0}));
+  }
   void write_rows(int row_count, uint32_t shard) {
     ASSERT_TRUE(get_simulator().run_until([&] { return cluster_->find_leader(shard).has_value(); }, 10s));
     CheckedService& service = *cluster_->find_service(*cluster_->find_leader(shard), shard);
@@ -35,15 +38,34 @@ class DamagedStateTest : public testing::Test {
   std::optional<ReplicaCluster> cluster_;
 };
 
-TEST_F(DamagedStateTest, ScrubReplacesTheRowsOfAFollowerAndOfALeader) {
+TEST_F(DamagedStateTest, ScrubReplacesTheRowsOfALeaderAndOfBothFollowersAtOnce) {
   start_cluster({});
-  for (const uint32_t server : {1, 0}) {
-    const auto has_quarantined_rows = [&] { return !get_drive(server).list_paths("replicas/0/rows.").empty(); };
-    ASSERT_TRUE(get_drive(server).corrupt_random_file("database"));
-    ASSERT_TRUE(get_simulator().run_until(has_quarantined_rows, 15s));
-    ASSERT_TRUE(get_simulator().run_until(std::not_fn(has_quarantined_rows), 5s));
-    EXPECT_GE(cluster_->get_status(server)->applied_index(), 100);
-    EXPECT_EQ(cluster_->wait_for_convergence(), "");
+  for (const std::vector<uint32_t>& servers : {std::vector<uint32_t>{0}, std::vector<uint32_t>{1, 2}}) {
+    for (const uint32_t server : servers) ASSERT_TRUE(get_drive(server).corrupt_random_file("database"));
+    if (servers.size() > 1) {
+      for (const uint32_t server : servers) EXPECT_FALSE(verify_rows(server));
+      write_rows(100, /*shard=*/0);
+    }
+    get_simulator().run_for(15s);
+    ASSERT_EQ(cluster_->wait_for_convergence(), "");
+    for (const uint32_t server : servers) EXPECT_TRUE(verify_rows(server));
+  }
+}
+
+TEST_F(DamagedStateTest, RowsThatLeaveNoSpaceForTheirReplacementAreDeletedBesideAMajority) {
+  for (const bool is_restarted : {false, true}) {
+    start_cluster({});
+    write_rows(6000, /*shard=*/0);
+    get_simulator().run_for(5s);
+    get_drive(1).get_options().capacity_bytes = get_drive(1).get_used_bytes() * 5 / 4;
+    ASSERT_TRUE(get_drive(1).corrupt_random_file("database"));
+    if (is_restarted) {
+      cluster_->crash_server(1);
+      cluster_->start_server(1);
+    }
+    get_simulator().run_for(1min);
+    ASSERT_EQ(cluster_->wait_for_convergence(), "");
+    EXPECT_TRUE(verify_rows(1));
   }
 }
 
