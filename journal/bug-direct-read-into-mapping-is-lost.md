@@ -2,7 +2,7 @@
 Status: open
 
 - **Found by:** a developer model, as the remainder of [another bug](bug-read-into-mapping-is-lost.md).
-- **Symptom:** a read with `O_DIRECT`, or since Linux 6.6 from a descriptor that was opened with `O_RDWR` and `O_APPEND`, leaves a mapped
+- **Symptom:** a read with `O_DIRECT` leaves a mapped
   buffer unchanged if the mapped file's pages are dropped meanwhile.
 - **Cause:** `invalidate_inode_pages2_range` removes a page although it is pinned. FUSE has no other way to drop mapped pages, and the mount
   does not see a direct read of another file system.

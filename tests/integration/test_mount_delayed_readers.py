@@ -57,12 +57,12 @@ def test_preempted_splice_of_an_inherited_descriptor_sees_no_zeros(directories):
         read_growing_file(directories, 0, os.O_WRONLY, file.fileno, make_splice_reader)
 
 
-def count_bytes_lost_in_mapping(directories, size, mode):
+def count_bytes_lost_in_mapping(directories, size, flags):
     """A read past the page cache pins the pages of its buffer, which another open of the mapped file then drops."""
     def read_into_mapping():
         with open(output_path, "r+b") as output, mmap.mmap(output.fileno(), 0) as mapping:
             for index in range(read_count):
-                with open(directories[0] / f"input-{index % input_count}", mode) as file:
+                with open(os.open(directories[0] / f"input-{index % input_count}", flags)) as file:
                     assert os.preadv(file.fileno(), [memoryview(mapping)[index * size:(index + 1) * size]], 0) == size
             mapping.flush()
 
@@ -76,14 +76,15 @@ def count_bytes_lost_in_mapping(directories, size, mode):
 
 
 @pytest.mark.native_only
-@pytest.mark.parametrize("size", [16384, MIB // 2])
-def test_read_into_a_shared_mapping_is_stored(directories, size):
-    assert count_bytes_lost_in_mapping(directories, size, "rb") == 0
+@pytest.mark.parametrize("size, flags", [(16384, os.O_RDONLY), (MIB // 2, os.O_RDONLY),
+                                         (16384, os.O_RDWR | os.O_APPEND)])
+def test_read_into_a_shared_mapping_is_stored(directories, size, flags):
+    assert count_bytes_lost_in_mapping(directories, size, flags) == 0
 
 
 @pytest.mark.native_only
 def test_direct_read_into_a_shared_mapping_is_stored(directories):
-    lost_count = count_bytes_lost_in_mapping(directories, 16384, "a+b")
+    lost_count = count_bytes_lost_in_mapping(directories, 16384, os.O_DIRECT)
     with expect_failure("direct-read-into-mapping-is-lost"):
         assert lost_count == 0
 

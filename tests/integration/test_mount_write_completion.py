@@ -1,23 +1,29 @@
 """What is stored after a write has failed or completed, and after a mount has stopped."""
 import contextlib
 import ctypes
+import errno
+import fcntl
 import mmap
 import os
 import signal
 import struct
+import subprocess
+import sys
 import time
 
 import pytest
 
 from known_issues import expect_failure
-from local_cluster import kill_process
-from mount_support import LIBC, call_kernel, requires_fuse
-from test_mount_appends import open_for_appending
+from local_cluster import kill_process, pause_processes, wait_until
+from mount_support import (IORING_ENTER_GETEVENTS, IORING_OFF_SQES, LIBC, SYS_IO_URING_ENTER, SYS_IO_URING_SETUP,
+                           call_kernel, expect_errno, requires_fuse)
+from test_mount_appends import open_for_appending, write_in_vectors
 
 pytestmark = requires_fuse
 
 SYS_IO_SETUP, SYS_IO_DESTROY, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 207, 208, 209
 IOCB_CMD_PWRITE = 1
+IORING_OP_READ, IORING_OP_WRITE = 22, 23
 MAXIMUM_FILE_SIZE = 2**63 - 1
 
 
@@ -94,3 +100,104 @@ def test_write_replaces_an_earlier_mtime_of_another_mount(directories):
         os.utime(directories[1] / "file", (1000, 1000))
         file.write(b"data")
     assert os.stat(directories[1] / "file").st_mtime > 2000
+
+
+def test_failed_asynchronous_append_does_not_truncate(directories):
+    descriptor = os.open(directories[0] / "file", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    os.truncate(directories[1] / "file", MAXIMUM_FILE_SIZE)
+    with contextlib.suppress(OSError):  # The kernel refuses the write once it has the new size.
+        os.write(descriptor, b"x")
+    os.lseek(descriptor, 0, os.SEEK_HOLE)
+    result = write_asynchronously(descriptor, b"x", 0)
+    with contextlib.suppress(OSError):
+        os.close(descriptor)
+    assert (result, os.stat(directories[1] / "file").st_size) == (-errno.EFBIG, MAXIMUM_FILE_SIZE)
+
+
+def transfer_with_io_uring(opcode, descriptor, buffer):
+    """Reads or writes `buffer` at the descriptor's position, and returns the result of the completion."""
+    parameters = ctypes.create_string_buffer(120)
+    ring = call_kernel(SYS_IO_URING_SETUP, 1, parameters)
+    fields = struct.unpack("30I", parameters.raw)
+    tail_offset, completion_offset = fields[11], fields[25]
+    with mmap.mmap(ring, mmap.PAGESIZE) as queues, mmap.mmap(ring, 64, offset=IORING_OFF_SQES) as entry:
+        struct.pack_into("B3xiqQi", entry, 0, opcode, descriptor, -1, ctypes.addressof(buffer), len(buffer))
+        struct.pack_into("I", queues, tail_offset, 1)
+        call_kernel(SYS_IO_URING_ENTER, ring, 1, 1, IORING_ENTER_GETEVENTS, 0, 0)
+        _, result = struct.unpack_from("Qi", queues, completion_offset)
+    os.close(ring)
+    return result
+
+
+def write_twice_with_io_uring(path, flags):
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT | flags), "wb") as file:
+        fcntl.fcntl(file, fcntl.F_SETFL, 0)
+        for data in (b"aaa", b"bbb"):
+            assert transfer_with_io_uring(IORING_OP_WRITE, file.fileno(), ctypes.create_string_buffer(data, 3)) == 3
+
+
+def test_io_uring_advances_the_position(directories):
+    write_twice_with_io_uring(directories[0] / "file", 0)
+    buffer = ctypes.create_string_buffer(3)
+    with open(os.open(directories[1] / "file", os.O_RDWR | os.O_APPEND)) as file:
+        for expected in (b"aaa", b"bbb"):
+            assert (transfer_with_io_uring(IORING_OP_READ, file.fileno(), buffer), buffer.raw) == (3, expected)
+
+
+def test_io_uring_advances_the_position_after_o_append_is_cleared(directories):
+    write_twice_with_io_uring(directories[0] / "file", os.O_APPEND)
+    with expect_failure("io-uring-position-after-append"):
+        assert (directories[1] / "file").read_bytes() == b"aaabbb"
+
+
+def test_error_of_a_divided_append_stays_until_fsync(directories):
+    with open(os.open(directories[0] / "file", os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_SYNC), "wb") as file:
+        os.truncate(directories[1] / "file", MAXIMUM_FILE_SIZE)
+        written_count = 0
+        with contextlib.suppress(OSError):
+            written_count = write_in_vectors(file.fileno(), bytes(3000))
+        if written_count > 0:
+            os.truncate(directories[1] / "file", 0)
+            os.fstat(file.fileno())  # Otherwise the kernel refuses the write itself.
+            expect_errno(errno.EFBIG, os.write, file.fileno(), b"x")
+            expect_errno(errno.EFBIG, os.close, os.dup(file.fileno()))
+            expect_errno(errno.EFBIG, os.fsync, file.fileno())
+    with expect_failure("synchronous-append-short-count"):
+        assert written_count == 0
+
+
+def test_divided_append_fails_at_once_after_the_lock_was_lost(start_cluster):
+    def is_write_refused():
+        return LIBC.write(descriptor, b"x", 1) < 0
+
+    cluster = start_cluster(1, 2)
+    descriptor = os.open(cluster.get_mount(0) / "file", os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_SYNC)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    with pause_processes(cluster.get_mount_pid(0)), open(cluster.get_mount(1) / "file") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+    wait_until(is_write_refused)
+    try:
+        expect_errno(errno.EIO, write_in_vectors, descriptor, bytes(3000))
+    finally:
+        LIBC.close(descriptor)
+
+
+MAPPING_SCRIPT = """
+import mmap, signal, sys
+with open(sys.argv[1], "r+b") as file:
+    mapping = mmap.mmap(file.fileno(), 0)
+mapping[:3] = b"new"
+print(flush=True)
+signal.pause()
+"""
+
+
+def test_killed_process_with_a_dirty_mapping_ends_in_an_outage(start_cluster):
+    cluster = start_cluster(1, 1)
+    path = cluster.get_mount(0) / "file"
+    path.write_bytes(b"old")
+    with subprocess.Popen([sys.executable, "-c", MAPPING_SCRIPT, path], stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline() == b"\n"
+        with pause_processes(cluster.get_server_pid(0)):
+            process.kill()
+            assert process.wait(timeout=25) == -signal.SIGKILL

@@ -83,6 +83,12 @@ Task<Status> OpenFile::write_masked(uint64_t offset, Buffer data, std::string by
 
 Task<Status> OpenFile::append(Buffer data) { return buffer_write(std::nullopt, std::move(data), {}); }
 
+Status OpenFile::check_writable() {
+  HLFS_TRY(take_write_error());
+  if (file_->get_locks().is_lost()) return make_error(ErrorCode::kLockLost);
+  return {};
+}
+
 Task<Status> OpenFile::flush() {
   const Status status = co_await flush_and_keep_error();
   reported_error_count_ = flushed_error_count_ = file_->get_error_count();

@@ -64,6 +64,8 @@ class OpenFile {
   Task<Status> write_masked(uint64_t offset, Buffer data, std::string byte_mask);
   // Buffers `data` for the end of the file, whose offset the home assigns. Up to kTransferBlockBytes stay contiguous.
   Task<Status> append(Buffer data);
+  // Reports the error with which a write would fail at once.
+  Status check_writable();
   // Returns once all earlier writes are durable and visible, or with the latest error of a write since the handle was
   // opened or last flushed, or of an earlier write if no flush or close has reported it. This is also fsync.
   Task<Status> flush();

@@ -55,8 +55,9 @@ struct FileHandle {
   // Set until the first request on this handle proves that the open has dropped the pages of older versions.
   std::optional<uint64_t> unconfirmed_data_version;
   // The error of a DividedAppend, for which the kernel reports the earlier parts as written.
-  Status append_status;
-  std::optional<uint32_t> failed_writer_thread_id;  // Unless the latest write with O_DIRECT has succeeded.
+  Status append_status;  // Until an fsync.
+  Status next_write_status;
+  std::optional<uint32_t> failed_writer_thread_id;  // Unless the latest direct write has succeeded.
 
   bool is_writable() const { return access_mode != O_RDONLY; }
   PageCache& get_page_cache() const { return *open_node.page_cache; }

@@ -26,8 +26,6 @@ namespace {
 
 // Requests that are read before the loop handles other events and sends the batched messages.
 constexpr int kRequestsPerEvent = 32;
-// FUSE_DIRECT_IO_ALLOW_MMAP of protocol 7.39, within `flags2`.
-constexpr uint32_t kDirectIoAllowsMmap = 1U << (36 - 32);
 
 // One connection to the kernel, served by the client's thread.
 class KernelSession : public RequestContext {
@@ -126,10 +124,6 @@ ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count,
     const auto& request = *reinterpret_cast<fuse_init_in*>(static_cast<fuse_in_header*>(session.buffer_.mem) + 1);
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
     reply.flags |= request.flags & (FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_HANDLE_KILLPRIV_V2);
-    if ((request.flags & FUSE_INIT_EXT) != 0 && (request.flags2 & kDirectIoAllowsMmap) != 0) {
-      reply.flags2 |= kDirectIoAllowsMmap;
-      session.file_system.get_open_files().enable_uncached_reads();
-    }
   }
   session.reply_writer_->write_reply({parts, static_cast<size_t>(part_count)}, session.reply_content);
   return header.len;

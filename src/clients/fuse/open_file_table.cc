@@ -24,6 +24,10 @@ proto::PrivilegeRemoval set_writer(const Caller& caller, OpenFile& file) {
 
 bool is_for_writing(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
+// The page cache divides an append at page boundaries. Other descriptors must use it: without it, io_uring does not
+// advance the position, and a read into a mapping is lost if the mapped file's pages are dropped meanwhile.
+bool should_bypass_page_cache(int flags) { return (flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND); }
+
 // The kernel drops the pages after it has received the reply to the open. Until then, another open must drop them too.
 void confirm_page_cache(FileHandle& handle) {
   std::optional<CachedVersion>& version = handle.open_node.node.content.cached_version;
@@ -184,14 +188,6 @@ Task<Status> OpenFileTable::prepare_existing_file(const Caller& caller, OpenFile
   co_return co_await file.truncate(0);
 }
 
-// A read past the page cache pins its buffer. If that is a mapping of another file, whose pages are dropped meanwhile,
-// the data is lost.
-bool OpenFileTable::should_bypass_page_cache(int flags) const {
-  if ((flags & O_ACCMODE) == O_WRONLY) return true;
-  // The kernel would cache appended data at the offset that it assumes, but the home assigns the offset.
-  return are_uncached_reads_enabled_ && is_for_writing(flags) && (flags & O_APPEND) != 0;
-}
-
 FileHandle* OpenFileTable::add_handle(Node& node, std::unique_ptr<OpenFile> file, int flags) {
   const Attributes attributes = file->get_cached_attributes();
   std::unique_ptr<OpenNode>& open_node = open_nodes_[node.file_id];
@@ -199,7 +195,7 @@ FileHandle* OpenFileTable::add_handle(Node& node, std::unique_ptr<OpenFile> file
   HLFS_CHECK(&open_node->node == &node, "file_id={} is open through two nodes", node.file_id);
   auto handle = std::make_unique<FileHandle>(*open_node, std::move(file), get_time(), flags & O_ACCMODE);
   handle->bypasses_page_cache = should_bypass_page_cache(flags);
-  handle->get_page_cache().add_handle(handle->access_mode);
+  if (!handle->bypasses_page_cache) handle->get_page_cache().add_handle(handle->access_mode);
   ++node.content.handle_count;
   open_node->writer_count += handle->is_writable();
   open_node->may_be_database |= handle->access_mode == O_RDWR;
@@ -222,7 +218,8 @@ void OpenFileTable::remove_handle(FileHandle& handle) {
   confirm_page_cache(handle);
   Node& node = handle.open_node.node;
   handle.open_node.writer_count -= handle.is_writable();
-  handle.get_page_cache().remove_handle(handle.access_mode);
+  if (!handle.bypasses_page_cache) handle.get_page_cache().remove_handle(handle.access_mode);
+  handle.get_page_cache().get_readers().remove_handle(handle);
   SizeBounds& bounds = node.content.size_bounds;
   // No write(2) outlasts its descriptor.
   if (handle.open_node.writer_count == 0 && !bounds.has_pending_assignment()) bounds.confirm_reply();

@@ -26,9 +26,6 @@ class OpenFileTable : private FileObserver {
                 size_t page_base_bytes = 256 << 20);
   ~OpenFileTable() override { client_.set_file_observer(nullptr); }
 
-  // Call if the kernel can map files that were opened to bypass the page cache (Linux 6.6).
-  void enable_uncached_reads() { are_uncached_reads_enabled_ = true; }
-
   // Checks the caller's permission and applies O_TRUNC.
   Task<Status> prepare_existing_file(const Caller& caller, OpenFile& file, int flags);
   // Returns once the kernel has the size of `file`.
@@ -82,13 +79,11 @@ class OpenFileTable : private FileObserver {
   FileHandle* add_handle(Node& node, std::unique_ptr<OpenFile> file, int flags);
   void remove_handle(FileHandle& handle);
   Task<Result<BufferList>> read_content(FileHandle& handle, uint64_t offset, size_t length);
-  bool should_bypass_page_cache(int flags) const;
   bool is_size_recent(const FileHandle& handle) { return get_time() < handle.validated_at + kSizeTimeout; }
   Instant get_time() { return client_.get_runtime().get_time(); }
 
   Client& client_;
   KernelCache& kernel_cache_;
-  bool are_uncached_reads_enabled_ = false;
   PageCache::Context page_context_;
   boost::unordered_flat_map<FileId, std::unique_ptr<OpenNode>> open_nodes_;
   boost::unordered_flat_map<FileHandle*, std::unique_ptr<FileHandle>> handles_;

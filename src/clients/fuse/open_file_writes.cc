@@ -21,7 +21,7 @@ Task<> detect_end_of_call(PageCache::Context& context, NodeId node_id, Future<bo
 Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags,
                                         TransferMode mode) {
   OpenNode& open_node = handle.open_node;
-  if ((flags & O_DIRECT) != 0) handle.failed_writer_thread_id = caller.thread_id;
+  if (mode == TransferMode::kDirect) handle.failed_writer_thread_id = caller.thread_id;
   SystemCall call;
   if ((flags & O_APPEND) != 0 || offset >= open_node.node.content.size_bounds.get_possible_range().minimum) {
     call = co_await page_context_.processes.read_call(caller.thread_id);
@@ -30,7 +30,7 @@ Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint6
   std::shared_ptr<DividedAppend> append = open_node.divided_append;
   if (!append || !append->is_continued_by(caller.thread_id, call, offset)) {
     co_await open_node.finish_divided_append();
-    HLFS_CO_TRY(std::exchange(handle.append_status, {}));
+    HLFS_CO_TRY(std::exchange(handle.next_write_status, {}));
     uint64_t length = 0;
     if ((flags & O_APPEND) != 0)
       length = co_await page_context_.processes.read_write_length(caller.thread_id, call, offset);
@@ -39,6 +39,7 @@ Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint6
       handle.failed_writer_thread_id.reset();
       co_return {};
     }
+    HLFS_CO_TRY(handle.file->check_writable());
     append = open_node.divided_append = std::make_shared<DividedAppend>(caller.thread_id, call, offset, length);
     open_node.append_tasks.spawn(store_divided_append(caller, handle, flags, mode));
   }
@@ -70,7 +71,7 @@ Task<> OpenFileTable::store_divided_append(Caller caller, FileHandle& handle, in
   co_await append->has_ended.get_value();
   scope.cancel_all();
   const Status status = co_await write(caller, handle, append->offset, Buffer(append->data), flags, mode);
-  if (!status) handle.append_status = status;
+  if (!status) handle.append_status = handle.next_write_status = status;
   is_complete = status && append->data.size() >= append->length;
 }
 
@@ -84,6 +85,7 @@ void OpenFileTable::discard_killed_append(FileHandle& handle) {
 
 Task<Status> OpenFileTable::sync_file(FileHandle& handle) {
   co_await handle.open_node.finish_divided_append();
+  handle.next_write_status = {};
   HLFS_CO_TRY(co_await handle.file->flush());
   co_return std::exchange(handle.append_status, {});
 }

@@ -19,6 +19,8 @@ constexpr int kMaximumQueuePollCount = 64;
 // An invalidation writes back one page at a time. A commit for each would take minutes for a large mapping.
 constexpr uint32_t kMaximumSerialCommitCount = 16;
 constexpr Duration kSerialPageInterval = 100ms;
+// No signal interrupts a writeback, so a killed process would otherwise wait out an outage.
+constexpr Duration kCommitStallTimeout = 3s;
 
 }  // namespace
 
@@ -30,27 +32,28 @@ Task<> wait_for_queued_requests(Runtime& runtime, KernelCache& kernel_cache) {
 
 void PageCache::add_handle(int access_mode) {
   reader_count_ += access_mode != O_WRONLY;
+  writer_count_ += access_mode != O_RDONLY;
   read_write_count_ += access_mode == O_RDWR;
 }
 
 void PageCache::remove_handle(int access_mode) {
   reader_count_ -= access_mode != O_WRONLY;
+  writer_count_ -= access_mode != O_RDONLY;
   read_write_count_ -= access_mode == O_RDWR;
-  if (read_write_count_ != 0) return;
-  bases_.clear();
-  has_closed_descriptor_ = false;
+  if (!has_reader_and_writer()) bases_.clear();
+  if (read_write_count_ == 0) has_closed_descriptor_ = false;
 }
 
 void PageCache::record_close(int access_mode) { has_closed_descriptor_ |= access_mode == O_RDWR; }
 
 void PageCache::begin_read(uint32_t thread_id, ByteRange range) {
-  if (read_write_count_ == 0) return;
+  if (!has_reader_and_writer()) return;
   if (recent_reads_.size() == kMaximumRecentReadCount) recent_reads_ = {RecentRead()};
   recent_reads_.push_back({thread_id, range});
 }
 
 void PageCache::record_read(ByteRange range, const BufferList& data) {
-  if (read_write_count_ == 0) return;
+  if (!has_reader_and_writer()) return;
   // A piece would keep the whole transfer in memory.
   std::string content;
   for (const Buffer& piece : data) content += piece.get_view();
@@ -60,7 +63,7 @@ void PageCache::record_read(ByteRange range, const BufferList& data) {
 Task<Status> PageCache::write_through(uint32_t thread_id, OpenFile& file, uint64_t offset, Buffer data,
                                       bool is_append) {
   const ByteRange range{offset, offset + data.size()};
-  if (read_write_count_ != 0) bases_.record_write(offset, data, dropped_foreign_count_);
+  if (has_reader_and_writer()) bases_.record_write(offset, data, dropped_foreign_count_);
   Task<Status> task = is_append ? file.append(std::move(data)) : file.write(offset, std::move(data));
   const Status status = co_await task;
   ++write_count_;
@@ -77,6 +80,7 @@ Task<Status> PageCache::write_through(uint32_t thread_id, OpenFile& file, uint64
 
 Task<Status> PageCache::write_back(OpenFile& file, uint64_t offset, Buffer data) {
   has_mapped_writes_ = true;
+  is_commit_stalled_ = is_commit_stalled_ && file.has_writes();
   const bool is_serial = ++write_back_count_ == 1 && data.size() <= get_page_size() &&
                          context_.runtime.get_time() < write_back_end_time_ + kSerialPageInterval;
   serial_page_count_ = is_serial ? serial_page_count_ + 1 : 0;
@@ -105,8 +109,9 @@ Task<Status> PageCache::write_back(OpenFile& file, uint64_t offset, Buffer data)
     position += piece.size();
   }
   // munmap may wait for this reply, but never for the RELEASE.
-  if (has_closed_descriptor_ && serial_page_count_ < kMaximumSerialCommitCount)
-    co_return co_await file.flush_and_keep_error();
+  if (has_closed_descriptor_ && serial_page_count_ < kMaximumSerialCommitCount && !is_commit_stalled_) {
+    is_commit_stalled_ = !co_await file.wait_while_writes_advance(kCommitStallTimeout);
+  }
   co_return {};
 }
 

@@ -29,12 +29,14 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
 
   PageCache(Context& context, NodeId node_id) : context_(context), node_id_(node_id) {}
 
-  // `access_mode` is O_RDONLY, O_WRONLY or O_RDWR. An open with O_RDWR must drop the pages, which have no base.
+  // `access_mode` is O_RDONLY, O_WRONLY or O_RDWR. An open of a file with a writer must drop the pages, which have no
+  // base.
   void add_handle(int access_mode);
   void remove_handle(int access_mode);
   // After a close(2), a mapping can keep its handle, and no FLUSH follows its stores.
   void record_close(int access_mode);
-  bool has_read_write_handle() const { return read_write_count_ != 0; }
+  // Whether pages can be both modified and read. Only then do they have bases.
+  bool has_reader_and_writer() const { return reader_count_ != 0 && writer_count_ != 0; }
   PageReaders& get_readers() { return readers_; }
 
   // ---- Requests of the kernel ----
@@ -74,10 +76,12 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
 
   Context& context_;
   NodeId node_id_;
-  uint32_t reader_count_ = 0;      // Even a handle that bypasses the page cache fills it through a mapping.
+  uint32_t reader_count_ = 0;
+  uint32_t writer_count_ = 0;
   uint32_t read_write_count_ = 0;  // Only these handles allow a shared writable mapping.
   bool has_mapped_writes_ = false;
   bool has_closed_descriptor_ = false;
+  bool is_commit_stalled_ = false;
   uint32_t serial_page_count_ = 0;  // Of the latest calls of write_back(), if they had one page and ran one at a time.
   Instant write_back_end_time_;
   uint64_t write_count_ = 0;

@@ -155,7 +155,7 @@ Task<> SizeUpdater::raise_size() {
   // An append through the page cache copies its data to the former size, although the home puts it elsewhere.
   ScopeGuard lock;
   const bool has_concurrent_changes =
-      page_cache_.has_read_write_handle() && get_file_size() > bounds_.get_expected_range().minimum;
+      page_cache_.has_reader_and_writer() && get_file_size() > bounds_.get_expected_range().minimum;
   if (has_concurrent_changes) lock = co_await inode_lock_.acquire(get_address());
   target_size_ = get_file_size();
   if (target_size_ > bounds_.get_expected_range().minimum) {

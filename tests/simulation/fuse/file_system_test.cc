@@ -127,17 +127,14 @@ class LargeReadTest : public FileSystemTest {
 };
 
 TEST_F(LargeReadTest, NoReadOnlyOpenBypassesThePageCache) {
-  file_system_.get_open_files().enable_uncached_reads();
   for (int count = 0; count < 16; ++count) read_content(open_file(create_large_file()), 128 << 10);
   EXPECT_FALSE(open_file(create_large_file()).bypasses_page_cache);
   EXPECT_FALSE(open_file(lookup("file").node_id).bypasses_page_cache);
 }
 
-TEST_F(LargeReadTest, LockDropsTheMappedPagesOfADescriptorThatBypassesThePageCache) {
-  file_system_.get_open_files().enable_uncached_reads();
+TEST_F(LargeReadTest, LockDropsTheMappedPagesOfAnAppendingDescriptor) {
   for (const NodeId node_id : {lookup("file").node_id, create_large_file()}) {
     FileHandle& handle = open_file(node_id, O_RDWR | O_APPEND);
-    ASSERT_TRUE(handle.bypasses_page_cache);
     ASSERT_OK(cluster_.run_task(other_.set_attributes(handle.open_node.node.file_id, {.size = 1})));
     ASSERT_OK(cluster_.run_task(file_system_.get_open_files().change_lock(handle, {proto::LOCK_MODE_SHARED}, {})));
     EXPECT_TRUE(kernel_cache_.nodes_with_dropped_pages.contains(node_id));
