@@ -8,5 +8,5 @@ the shard stopped although its leader was intact.
 
 **Fix.** It keeps its log and its vote, and replaces its rows atomically by a snapshot. A leader with damaged rows sends none.
 
-**Test.** `DamagedStateTest.ScrubReplacesTheRowsOfALeaderAndOfBothFollowersAtOnce`. **Cost.** The follower applies no entry during the download, and stops
+**Test.** `test_shard_serves_after_fsck_has_found_damage_on_both_followers`. **Cost.** The follower applies no entry during the download, and stops
 acknowledging after 64 MiB of them.

@@ -99,6 +99,17 @@ def test_fsck_has_damaged_rows_of_a_follower_rebuilt(start_cluster):
     check_files(cluster, contents)
 
 
+def test_shard_serves_after_fsck_has_found_damage_on_both_followers(start_cluster):
+    cluster = start_cluster(3, 0, 1)
+    contents = write_flushed_files(cluster, 3)
+    for server_id in (1, 2):
+        flip_bit(find_largest_table_file(cluster, server_id), 0.4 * server_id)
+    assert "rows_without_majority" in cluster.run("fsck", "--verify-content", "--timeout", 120, check=False).stdout
+    cluster.run("status", "--wait", 30)
+    check_files(cluster, contents)
+    assert "row_copy" not in cluster.run_json("fsck", "--verify-content", "--timeout", 120)["pending"]
+
+
 def test_last_copies_of_damaged_rows_are_kept(start_cluster):
     cluster = start_cluster(3, 0, 1)
     contents = write_flushed_files(cluster, 3)
