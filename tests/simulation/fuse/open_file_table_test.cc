@@ -62,6 +62,15 @@ TEST_F(OpenFileTableTest, ConflictWaitsForAReleaseThatTheKernelHasQueued) {
   EXPECT_OK(*locked);
 }
 
+TEST_F(OpenFileTableTest, AllocationDoesNotPromiseThatItHadNoEffect) {
+  FileHandle& handle = open_file(create_file("file"));
+  cluster_.get_network().isolate(first_machine_.get_process());
+  cluster_.get_network().reset_connections(first_machine_.get_process());
+  simulator_.run_for(1min);
+  for (const int mode : {0, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE})
+    EXPECT_ERROR(run_task(open_files_.allocate({}, handle, mode, 0, 100)), ErrorCode::kOutcomeUnknown);
+}
+
 TEST_F(OpenFileTableTest, SizeIsRaisedOnlyAfterTheKernelHasAppliedASetattrReply) {
   FileHandle& handle = open_file(create_file("file"));
   SizeUpdater& updater = handle.open_node.size_updater;
