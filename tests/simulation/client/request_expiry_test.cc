@@ -42,6 +42,26 @@ TEST_F(RequestExpiryTest, AbandonedRenameExpires) {
   expect_no_late_effect(first_.get_client().rename({kRootId, "file"}, {kRootId, "other"}));
 }
 
+TEST_F(RequestExpiryTest, AbandonedRenameExpiresWhileTheServerWaitsForALease) {
+  Client& client = first_.get_client();
+  ASSERT_OK(run_task(first_.create_directories("/source/child")));
+  SimulatedClient& holder_machine = cluster_.add_client();
+  PathClient lease_holder(holder_machine.get_client());
+  simulator_.run_for(5s);
+  ASSERT_OK(run_task(first_.get_attributes("/source/child")));
+
+  cluster_.get_network().set_send_delay(first_machine_.get_process(), 1s);
+  ASSERT_FALSE(
+      run_task(run_with_timeout(client.get_runtime(), 900ms, client.rename({kRootId, "source"}, {kRootId, "target"}))));
+  ASSERT_OK(run_task(lease_holder.get_attributes("/source/child")));
+  cluster_.get_network().isolate(holder_machine.get_process());
+  run_task(client.get_router().get_request_expiry().wait_for_expiry());
+  for (int second = 0; second < 5; ++second) {
+    EXPECT_ERROR(run_task(second_.get_attributes("/target")), ErrorCode::kNotFound) << "second=" << second;
+    simulator_.run_for(1s);
+  }
+}
+
 TEST_F(RequestExpiryTest, DiscardedWritesExpire) {
   for (const Buffer& content : {Buffer("late"), large_content_}) {
     ASSERT_OK(run_task(file_->write(0, content)));
