@@ -19,5 +19,8 @@ server writes its witness file, and takes its former id from no older map.
 **Cost.** A shard that loses two data directories together no longer continues by itself, which could silently lose writes. It
 reports `SHARD_LOGS_LOST` and needs `hlfs cluster recover`.
 
-**Limit.** At least half of a former configuration's voters can return with old disks while all its other voters are empty and
-have lost their witness files. Until one of them learns a newer map, that equals a restart with one lost disk, and they serve.
+**First attempt.** A tester model showed that one empty voter sufficed if the old disk had an excluded member. A restarted voter now
+awaits another log, so a restart of the only reachable copy needs that member or `hlfs cluster recover`.
+
+**Limit.** Two cases equal a restart with one lost disk, and serve until a newer map arrives: two old disks of three beside an empty
+former member, and a disk from the time of two servers beside the emptied other one. Both need that machine to have no witness of its removal.

@@ -178,6 +178,13 @@ std::vector<ServerId> RaftNode::list_empty_majority() const {
   if (!is_recovering()) return {};
   const proto::ProbeReply best = get_best_report();
   std::vector<ServerId> voters(best.configuration().voters().begin(), best.configuration().voters().end());
+  // After an exclusion, one empty voter suffices unless a third server confirms this log with one of its own.
+  const auto has_log = [](const auto& entry) { return !entry.second.configuration().voters().empty(); };
+  if (voters.size() == 2 && contains_id(voters, self_) && !best.configuration().excluded_learners().empty() &&
+      std::ranges::none_of(reports_, has_log)) {
+    const ServerId other_voter = voters[voters[0] == self_ ? 1 : 0];
+    if (reports_.contains(other_voter)) return {other_voter};
+  }
   std::erase_if(voters, [this](ServerId voter) {
     return voter == self_ ? log_.get_last_index() > 0 : !reports_.contains(voter) || !reports_.at(voter).is_empty();
   });

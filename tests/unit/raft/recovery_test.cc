@@ -173,6 +173,21 @@ TEST(RaftRecoveryTest, EmptyMajorityEndsNoRecoveryUntilItIsForced) {
   }
 }
 
+TEST(RaftRecoveryTest, RestartedVoterBesideAnEmptyOneAwaitsTheExcludedMember) {
+  ScriptedGroup group(3);
+  group.set_placement({0, 1, 2}, 1);
+  group.members[2].is_isolated = true;
+  group.run_for(10s);
+  ASSERT_EQ(group.get_node(0).get_status(group.now).excluded_learners_size(), 1);
+  group.members[1].disk = {};
+  for (const uint32_t id : {0, 1}) group.restart_node(id);
+  group.set_placement({0, 1, 2}, 1);
+  group.run_for(10s);
+  ASSERT_TRUE(group.get_node(0).is_recovering());
+  group.members[2].is_isolated = false;
+  EXPECT_EQ(group.wait_for_leader(), 0U);
+}
+
 TEST(RaftRecoveryTest, GroupThatTheMapProvesObsoleteHasNoLeader) {
   ScriptedGroup group(3);
   for (const uint32_t id : {0, 1, 2}) {
