@@ -98,6 +98,28 @@ def test_server_with_other_keys_at_a_member_address_counts_as_down(machines, tmp
             machines.run("rebalance", "limit", limit)
 
 
+def test_upgrade_stores_the_creation_id_only_after_its_map(tmp_path):
+    cluster = LocalCluster(tmp_path)
+    with tarfile.open(REPOSITORY / "tests/fixtures/format-1.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    # A directory at the temporary name makes each write of the map fail.
+    blocker = cluster.get_data_directory(0) / "cluster_map.new"
+    blocker.mkdir()
+
+    def count_identity_bytes():
+        return int.from_bytes((cluster.get_data_directory(0) / "identity").read_bytes()[4:8], "little")
+
+    initial_count = count_identity_bytes()
+    try:
+        cluster.start()
+        wait_until(lambda: "cannot apply cluster map" in (tmp_path / "log/server-0.log").read_text())
+        assert count_identity_bytes() == initial_count
+        blocker.rmdir()
+        wait_until(lambda: count_identity_bytes() > initial_count)
+    finally:
+        cluster.stop()
+
+
 def test_upgraded_cluster_accepts_its_own_backup_and_no_other_cluster(tmp_path):
     cluster, other, backup = (LocalCluster(tmp_path / name) for name in ("cluster", "other", "backup"))
     with tarfile.open(REPOSITORY / "tests/fixtures/format-1.tar.xz") as archive:

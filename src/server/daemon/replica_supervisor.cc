@@ -11,6 +11,8 @@ namespace hlfs {
 namespace {
 
 constexpr Duration kMaximumStoreDelay = 1s;
+// A server that knows no leader may have an old or foreign disk, so a serving cluster gets an empty server first.
+constexpr Duration kUnconfirmedAdoptionDelay = 2s;
 
 bool is_hosted_by(const proto::ShardRecord& group, ServerId id) {
   return contains_id(group.members(), id) || contains_id(group.leaving_members(), id);
@@ -96,11 +98,15 @@ Task<Status> ReplicaSupervisor::store_and_apply_map() {
   // This does not wait for the disk, because a leader that the map proves obsolete must not act on that map.
   set_placements(*map);
   Status status;
-  if (map->creation_id() != stored_map_->creation_id()) status = co_await write_creation_id(disk_, map->creation_id());
-  if (status && map->version() > stored_map_->version()) status = co_await write_stored_map(disk_, *map);
+  if (map->version() > stored_map_->version()) status = co_await write_stored_map(disk_, *map);
   if (status) stored_map_ = map;
   update_witness();
   HLFS_CO_TRY(apply_stored_map());
+  // This follows the map: peers without the creation id can learn it only from a map.
+  if (status && map->creation_id() != 0 && !has_written_creation_id_) {
+    status = co_await write_creation_id(disk_, map->creation_id());
+    has_written_creation_id_ = status.has_value();
+  }
   co_return status;
 }
 
@@ -198,7 +204,9 @@ Task<> ReplicaSupervisor::repair_peers() {
 }
 
 Task<> ReplicaSupervisor::synchronize_peer(ServerId peer) {
-  std::ignore = co_await distributor_.synchronize_server(peer, false);
+  const auto has_leader = [this](ShardId shard) { return host_.get_status(shard)->has_leader(); };
+  const bool is_confirmed = std::ranges::any_of(host_.list_replicas(), has_leader);
+  std::ignore = co_await distributor_.synchronize_server(peer, false, is_confirmed ? 0s : kUnconfirmedAdoptionDelay);
   peers_in_repair_.erase(peer);
 }
 

@@ -51,6 +51,7 @@ class ReplicaSupervisor {
   ServerId id_;
   ClusterMapHandle stored_map_;
   MapIdentity witnessed_map_;  // No replica gets a placement from an older map.
+  bool has_written_creation_id_ = false;
   bool has_logged_witness_error_ = false;
   std::set<ShardId> permitted_bootstraps_;
   std::set<ServerId> peers_in_repair_;

@@ -319,7 +319,7 @@ class Server::Implementation {
     if (own_id != id) co_return make_error(ErrorCode::kExists, "this is server {}, not server {}", own_id, id);
     if (host_) co_return Status();
     if (id_) co_return make_error(ErrorCode::kIoError, "the server has failed to open its replicas");
-    HLFS_CO_TRY(co_await write_identity(disks_.get_primary(), options_, id, creation_id));
+    HLFS_CO_TRY(co_await write_identity(disks_.get_primary(), options_, id, rpc_.get_creation_id()));
     HLFS_CO_TRY(co_await disks_.open_blob_disks({options_.cluster_id, id, creation_id}));
     count_event<"server.identity_adopted">();
     const Status status = co_await open_replicas(id);

@@ -50,6 +50,17 @@ TEST(IdentityTest, OldDisksAndEmptiedServersFormNoSecondCluster) {
   }
 }
 
+TEST(IdentityTest, ServerWithoutALeaderDelaysTheAdoptionOfAnEmptyOne) {
+  SimulatedCluster cluster({.server_count = 3});
+  cluster.get_simulator().run_for(2s);
+  for (size_t index = 0; index < 3; ++index) cluster.get_server(index).crash();
+  cluster.get_server(1).get_drive().wipe();
+  cluster.heal_faults();
+  cluster.get_simulator().run_for(1500ms);
+  EXPECT_EQ(cluster.get_server(1).find_server()->get_id(), std::nullopt);
+  EXPECT_OK(cluster.check_final_state());
+}
+
 TEST(IdentityTest, IdleClientContinuesAfterItsTableWasDropped) {
   SimulatedCluster cluster;
   const auto set_weight = [&](uint64_t weight) {
