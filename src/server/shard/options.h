@@ -12,7 +12,8 @@ namespace hlfs {
 
 // Every server of a cluster must use the same values. Tests shrink them to reach rare paths.
 struct ShardOptions {
-  Duration directory_lease_duration = 2s;
+  // A new leader waits this long before it changes a directory, and a failover must end within 2 s.
+  Duration directory_lease_duration = 1750ms;
   // A file without names, and a client's file locks, survive an outage of this duration; see HandleTable.
   Duration handle_timeout = 10s;
   int maximum_lock_count = 8192;  // Of one file.
