@@ -9,6 +9,9 @@ Status: open
 **Cause.** The kernel divides the call into requests of 1 MiB, and does not mark the last one. The mount joins them in its buffer, but a flush
 can fall between two of them.
 
+**Partial fix.** The client also sent the first block of a growing file after each MiB, for speed. It no longer does
+(`PipelinedRequestTest.FirstBlockIsSentWhole`); the cost was not measured. The write-back timer or a `stat` on the same mount can still flush a part.
+
 **Workaround.** Write under a temporary name and rename it, or use a file lock.
 
 **Test.** `test_mount_large_writes.py`.

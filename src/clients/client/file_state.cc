@@ -125,8 +125,6 @@ Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data
     co_return make_error(ErrorCode::kFileTooLarge, "offset={} and length={} exceed the maximum file size", *offset,
                          data.size());
   }
-  // The kernel divides a large write. The parts of an append or an overwrite should reach the home together.
-  const bool extends_file = offset && *offset >= attributes_.size();
   uint64_t error_count = error_count_;
   // The home ignores masked bytes beyond the size, so they must not overtake the write that extends the file.
   if (!byte_mask.empty() && offset.value_or(0) + data.size() > attributes_.size()) co_await wait_for_writes();
@@ -146,12 +144,6 @@ Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data
     if (!write_back_timer_.is_running()) {
       write_back_timer_.start(session_.get_options().write_back_delay, [this] { send_all_writes(); });
     }
-    send_sealed_writes();
-  }
-  // Each request costs a blob, and an early one gains nothing while a block's size of others is in flight.
-  if (extends_file && writes_.get_byte_count() >= kPipelinedRequestBytes && table_.sent_bytes_ < kTransferBlockBytes &&
-      writes_.compute_final_size(attributes_.size()) <= kTransferBlockBytes) {
-    writes_.seal_writes(kPipelinedRequestBytes);
     send_sealed_writes();
   }
   co_return Status();
@@ -263,10 +255,8 @@ Task<ShardResult> FileState::write_unless_discarded(const PendingWrite& write) {
 
 Task<> FileState::send_write(std::shared_ptr<FileState> /*self*/, const PendingWrite& write) {
   ++sent_write_count_;
-  table_.sent_bytes_ += write.get_size();
   const ShardResult reply = co_await write_unless_discarded(write);
   --sent_write_count_;
-  table_.sent_bytes_ -= write.get_size();
   if (reply) {
     table_.written_versions_.insert(file_id_, attributes_.data_version());
   } else {

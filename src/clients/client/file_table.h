@@ -13,10 +13,6 @@ namespace hlfs {
 
 class FileState;
 
-// A request uses its links and disks one after another. The first block of a new file is therefore sent in requests of
-// this size, which overlap with each other and with the writer.
-inline constexpr size_t kPipelinedRequestBytes = 1 << 20;
-
 // The files that a client has open or is still writing, and the memory that they share.
 class FileTable {
  public:
@@ -55,7 +51,6 @@ class FileTable {
   boost::unordered_flat_map<FileId, FileState*> files_;
   HintCache<FileId, uint64_t> written_versions_{1 << 14};  // Outlasts a file, for lookups that overlap its close.
   size_t buffered_bytes_ = 0;
-  size_t sent_bytes_ = 0;  // The part of `buffered_bytes_` that awaits a reply.
   bool has_unsealed_writes_ = false;
   Notifier write_finished_;
   uint64_t last_handle_id_ = 0;

@@ -75,10 +75,8 @@ size_t WriteQueue::add_write(std::optional<uint64_t> offset, const Buffer& data,
   return piece.size();
 }
 
-void WriteQueue::seal_writes(size_t minimum_bytes) {
-  for (PendingWrite& write : writes_) {
-    if (write.get_size() >= minimum_bytes) seal_write(write);
-  }
+void WriteQueue::seal_writes() {
+  for (PendingWrite& write : writes_) seal_write(write);
 }
 
 std::vector<const PendingWrite*> WriteQueue::take_sendable_writes(uint64_t file_size) {

@@ -40,8 +40,8 @@ class WriteQueue {
  public:
   // Takes as much of `data` as fits one request and returns that length. An absent `offset` appends.
   size_t add_write(std::optional<uint64_t> offset, const Buffer& data, const WriteProperties& properties);
-  // Stops merging into the current writes of at least `minimum_bytes`, which makes them sendable.
-  void seal_writes(size_t minimum_bytes = 0);
+  // Stops merging into the current writes, which makes them sendable.
+  void seal_writes();
   // Marks as sent, and returns, the sealed writes that overlap no earlier one. They are valid until remove_write.
   std::vector<const PendingWrite*> take_sendable_writes(uint64_t file_size);
   void remove_write(uint64_t sequence);

@@ -23,13 +23,13 @@ class PipelinedRequestTest : public ClientFixture {
   }
 };
 
-TEST_F(PipelinedRequestTest, FirstBlockIsSentAfterEachMebibyteAndNoCallIsSplit) {
+TEST_F(PipelinedRequestTest, FirstBlockIsSentWhole) {
   const auto file = create_file("/file");
-  write_bytes(*file, 0, kMebibyte - 1);
-  EXPECT_EQ(get_stored_size("/file"), 0);
-  write_bytes(*file, kMebibyte - 1, 101);
-  write_bytes(*file, kMebibyte + 100, 100);
-  EXPECT_EQ(get_stored_size("/file"), kMebibyte + 100);
+  for (size_t offset = 0; offset < kTransferBlockBytes; offset += kMebibyte) {
+    EXPECT_EQ(get_stored_size("/file"), 0);
+    write_bytes(*file, offset, kMebibyte);
+  }
+  EXPECT_EQ(get_stored_size("/file"), kTransferBlockBytes);
 }
 
 TEST_F(PipelinedRequestTest, LaterBlocksAreSentWhole) {
@@ -47,16 +47,6 @@ TEST_F(PipelinedRequestTest, AppendsAndOverwritesAreNotSentEarly) {
   ASSERT_OK(run_task(file->flush()));
   write_bytes(*file, 0, 2 * kMebibyte);
   EXPECT_EQ(get_stored_size("/file"), kMebibyte);
-}
-
-TEST_F(PipelinedRequestTest, BusyClientSendsWholeBlocks) {
-  const auto file = create_file("/file");
-  const auto other_file = create_file("/other");
-  write_bytes(*other_file, 0, kTransferBlockBytes);
-  write_bytes(*file, 0, kMebibyte);
-  EXPECT_EQ(get_stored_size("/file"), 0);
-  write_bytes(*file, kMebibyte, 1);
-  EXPECT_EQ(get_stored_size("/file"), kMebibyte + 1);
 }
 
 }  // namespace

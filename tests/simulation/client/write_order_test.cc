@@ -49,11 +49,11 @@ TEST_F(WriteOrderTest, ShortWriteAwaitsItsSlowPredecessorWithoutRepetition) {
 }
 
 TEST_F(WriteOrderTest, WritesSucceedAlthoughAnotherClientTruncatesTheirPredecessors) {
-  constexpr size_t kFileBytes = 3 << 20;
+  constexpr size_t kFileBytes = 3 * kTransferBlockBytes;
   ASSERT_OK_AND_ASSIGN(const auto file, run_task(first_.open_file("/file", {.must_create = true})));
   ASSERT_OK(run_task(write_sequentially(*file, kFileBytes)));  // Opens the connections.
   ASSERT_OK(run_task(first_.get_client().set_attributes(file->get_file_id(), {.size = 0})));
-  cluster_.get_network().limit_bandwidth(first_machine_.get_process(), 500'000);
+  cluster_.get_network().limit_bandwidth(first_machine_.get_process(), 2'000'000);
   std::optional<Status> status;
   TaskScope writer;
   writer.spawn(store_result(write_sequentially(*file, kFileBytes), status));
