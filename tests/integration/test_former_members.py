@@ -85,6 +85,22 @@ def test_two_lost_disks_need_the_operator(machines):
     machines.verify_files(contents)
 
 
+def test_disk_from_the_time_of_two_servers_does_not_serve_with_the_reinstalled_other_one(machines, tmp_path):
+    machines.create_cluster(0, 1)
+    machines.kill_machines(0)
+    shutil.copytree(machines.get_data_directory(0), tmp_path / "backup")
+    machines.start_machines(0)
+    machines.join_machines(2, 3)
+    machines.remove_servers(1)
+    machines.kill_machines(0, 1, 2, 3)
+    machines.reinstall_machines(0, 1)
+    shutil.copytree(tmp_path / "backup", machines.get_data_directory(0))
+    machines.start_machines(0, 1)
+    is_served = is_root_served(machines, 0, 1)
+    with expect_failure("former-configuration-serves"):
+        assert not is_served
+
+
 @pytest.mark.parametrize("restores_witness", [False, True])
 def test_restored_first_machine_does_not_serve_alone(machines, tmp_path, restores_witness):
     machines.create_cluster(0)
