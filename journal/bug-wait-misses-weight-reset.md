@@ -14,3 +14,5 @@ later.
 **Test.** `test_membership_commands.py::test_weight_reset_adds_its_table_before_it_returns`.
 
 **Cost.** None.
+
+For that case, and for a restart on another disk, `rebalance wait` also waits until the weights follow the reported capacities.

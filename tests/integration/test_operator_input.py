@@ -67,7 +67,6 @@ def test_member_refuses_to_run_without_its_disk_but_rejoins_with_a_replacement(t
         cluster.mount_disk(2, "size=2g")
         cluster.start_server(2)
         cluster.wait_until_healthy()
-        wait_until(lambda: cluster.run_json("status")["servers"][2]["weight"] == 2)
         cluster.wait_for_rebalance()
         cluster.run("fsck", "--verify-content", "--compare-replicas", "--timeout", 120)
 

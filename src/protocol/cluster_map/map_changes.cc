@@ -204,6 +204,12 @@ uint64_t convert_capacity_to_weight(uint64_t capacity_bytes) {
   return std::clamp<uint64_t>(capacity_bytes >> 30, 1, kMaximumWeight);
 }
 
+bool is_weight_outdated(const proto::ServerRecord& server, const proto::ServerStatus& status) {
+  const uint64_t weight = convert_capacity_to_weight(status.capacity_bytes());
+  return !server.is_weight_fixed() &&
+         10 * (std::max(weight, server.weight()) - std::min(weight, server.weight())) > server.weight();
+}
+
 Status check_shards_per_server(uint32_t shard_count) {
   if (shard_count >= 1 && shard_count <= kMaximumShardsPerServer) return {};
   return make_error(kInvalid, "{} shards per server is not between 1 and {}", shard_count, kMaximumShardsPerServer);

@@ -12,6 +12,8 @@ namespace hlfs {
 
 // Returns the weight of a disk: its capacity in GiB, and at least 1.
 uint64_t convert_capacity_to_weight(uint64_t capacity_bytes);
+// Ignores differences up to a tenth: some file systems report a capacity that varies with their content.
+bool is_weight_outdated(const proto::ServerRecord& server, const proto::ServerStatus& status);
 
 // Fails unless `shard_count` is between 1 and kMaximumShardsPerServer.
 Status check_shards_per_server(uint32_t shard_count);

@@ -95,16 +95,13 @@ bool record_returned_servers(proto::ClusterMap& map, const Observations& observa
   return has_changed;
 }
 
-// Ignores differences up to a tenth: some file systems report a capacity that varies with their content.
 bool record_capacities(proto::ClusterMap& map, const Observations& observations) {
   bool has_changed = false;
   for (proto::ServerRecord& server : *map.mutable_servers()) {
     const proto::ServerStatus* status = find_current_status(map, observations, server.id());
-    if (status == nullptr || server.is_weight_fixed()) continue;
-    const uint64_t weight = convert_capacity_to_weight(status->capacity_bytes());
-    if (10 * (std::max(weight, server.weight()) - std::min(weight, server.weight())) <= server.weight()) continue;
+    if (status == nullptr || !is_weight_outdated(server, *status)) continue;
     count_event<"cluster.capacity_changed">();
-    server.set_weight(weight);
+    server.set_weight(convert_capacity_to_weight(status->capacity_bytes()));
     has_changed = true;
   }
   return has_changed;

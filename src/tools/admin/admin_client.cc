@@ -472,7 +472,18 @@ Task<Status> AdminClient::wait_for_map_work(std::function<std::string(const prot
 
 Task<Status> AdminClient::wait_for_rebalance(Duration timeout) {
   const Instant deadline = runtime_.get_time() + timeout;
-  HLFS_CO_TRY(co_await wait_for_snapshot(deadline));  // Finds the newest map.
+  // This finds the newest map. The map leader notices a changed capacity only at its next poll.
+  for (Backoff backoff = create_backoff(runtime_);; co_await backoff.wait()) {
+    HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await wait_for_snapshot(deadline));
+    const auto server = std::ranges::find_if(snapshot.map->servers(), [&](const proto::ServerRecord& record) {
+      return snapshot.servers[record.id()] && is_usable(record) &&
+             is_weight_outdated(record, *snapshot.servers[record.id()]);
+    });
+    if (server == snapshot.map->servers().end()) break;
+    if (runtime_.get_time() >= deadline) {
+      co_return make_error(ErrorCode::kTimeout, "the weight of server {} has not followed its capacity", server->id());
+    }
+  }
   // A join adds its table only when it ends, so the files are checked again after any work of the map.
   LayoutEpoch finished_epoch;
   do {
