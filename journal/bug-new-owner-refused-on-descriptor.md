@@ -2,9 +2,16 @@
 Status: open
 
 Found by a model that read `fuse_do_setattr` while [making `default_permissions` unconditional](bug-mount-skips-permission-checks.md), which introduced it.
-`fchmod`, `fchown` and `futimens` fail until the next lookup or `fstat` of the file, and change nothing.
+`fchmod`, `fchown` and `futimens` failed until the next lookup or `fstat` of the file, and changed nothing.
 
 **Cause.** `setattr_prepare` compares the caller with the stored owner and sends no request first. No notification sets an owner.
 The former owner passes that check, and the mount refuses it. Undoing the change would restore security holes, which are worse.
 
-**Test.** `test_mount_mode_changes.py::test_new_owner_changes_the_mode_through_an_older_descriptor`.
+**Partial fix.** `fchown` of a file other than a directory first asks for `security.capability`, and the mount stores the owner during that request if it can read
+the caller's system call. For the other calls, each scan of `/proc` compares the owner of a held file with its lease or the latest renewal of its handle.
+
+**What remains.** The calls fail until that scan, which took 7 and 10 s on a loaded machine. An exact fix needs a `chown` that waits for every mount
+that has the file open, which was not built, and which a paused mount would still miss.
+
+**Tests.** In `test_mount_mode_changes.py`: `test_new_owner_changes_the_mode_through_an_older_descriptor` (expected to fail),
+`test_new_owner_changes_the_group_through_an_older_descriptor` and `test_kernel_learns_the_new_owner_of_an_idle_descriptor`.

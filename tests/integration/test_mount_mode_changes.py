@@ -7,6 +7,7 @@ import sys
 import pytest
 
 from known_issues import expect_failure
+from local_cluster import wait_until
 from mount_support import LIBC, expect_errno
 from test_mount_permissions import OTHER, OWNER, PROJECT_GROUP, create_file, get_mode, switch_user
 from test_mount_permissions import enter_directory  # noqa: F401
@@ -82,6 +83,32 @@ def test_new_owner_changes_the_mode_through_an_older_descriptor(directories):
         with expect_failure("new-owner-refused-on-descriptor", errno.EPERM), switch_user(OTHER):
             os.fchmod(file.fileno(), 0o600)
     assert get_mode("file") == 0o600
+
+
+def test_new_owner_changes_the_group_through_an_older_descriptor(directories):
+    create_file("file", 0o644)
+    with open("file", "rb") as file:
+        os.truncate(directories[1] / "file", 100)
+        os.chown(directories[1] / "file", OTHER, OTHER)
+        with switch_user(OTHER, [PROJECT_GROUP]):
+            os.fchown(file.fileno(), -1, PROJECT_GROUP)
+    assert os.stat("file").st_gid == PROJECT_GROUP
+
+
+@pytest.mark.parametrize("create", [os.mknod, os.mkdir])
+def test_kernel_learns_the_new_owner_of_an_idle_descriptor(directories, create):
+    def try_mode_change():
+        with switch_user(OTHER):
+            return LIBC.fchmod(descriptor, 0o750) == 0
+
+    create("file")
+    descriptor = os.open("file", os.O_RDONLY)
+    try:
+        os.chown(directories[1] / "file", OTHER, OTHER)
+        wait_until(try_mode_change, timeout=40)
+    finally:
+        os.close(descriptor)
+    assert get_mode("file") == 0o750
 
 
 @pytest.mark.parametrize("old_mode, new_mode, expected_mode", [(0o2777, 0o600, 0o600), (0o666, 0o6755, 0o755)])

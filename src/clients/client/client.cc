@@ -137,6 +137,11 @@ std::optional<DirectoryLease> Client::find_lease(FileId directory_id, Instant no
   return lease == nullptr ? std::nullopt : std::optional(*lease);
 }
 
+std::optional<Attributes> Client::find_open_attributes(FileId file_id) {
+  const std::shared_ptr<FileState> file = state_->files.find_file(file_id);
+  return file ? std::optional(file->get_cached_attributes()) : std::nullopt;
+}
+
 void Client::expire_leases() { state_->leases.expire_all(); }
 
 Task<Result<Attributes>> Client::lookup(EntryName name, LookupOptions options, LeaseUse* lease_use) {

@@ -66,6 +66,8 @@ class Client {
   // Returns a lease as a hint, which is outdated if the client's clock has stopped, and keeps it renewed.
   std::optional<DirectoryLease> find_lease(const EntryName& name, Instant now);
   std::optional<DirectoryLease> find_lease(FileId directory_id, Instant now);
+  // Returns the latest attributes of an open file as a hint. Each renewal of its handle updates them.
+  std::optional<Attributes> find_open_attributes(FileId file_id);
   // For a caller that has found a lease outdated: the others may be too.
   void expire_leases();
 

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::string_view kUserPrefix = "user.";
 constexpr std::string_view kTrustedPrefix = "trusted.";
+constexpr std::string_view kCapabilityName = "security.capability";
 
 bool is_empty(const AttributeChanges& changes) {
   return !changes.mode && !changes.user_id && !changes.group_id && !changes.size && !changes.access_time &&
@@ -86,8 +87,20 @@ Task<Result<std::string>> AttributeOperations::read_symlink(Caller caller, NodeI
 }
 
 Task<Result<std::string>> AttributeOperations::get_xattr(Caller caller, NodeId node_id, std::string name) {
+  if (name == kCapabilityName) HLFS_CO_TRY(co_await store_owner_for_chown(caller, mount_.nodes.get_node(node_id)));
   HLFS_CO_TRY(co_await authorize_xattr(caller, node_id, name, R_OK));
   co_return co_await mount_.client.get_xattr(mount_.nodes.get_node(node_id).file_id, std::move(name));
+}
+
+// The GETXATTR of cap_inode_need_killpriv is the only request of fchown before setattr_prepare checks the owner.
+Task<Status> AttributeOperations::store_owner_for_chown(const Caller& caller, Node& node) {
+  if (node.permissions.is_stored_owner(caller.user_id) ||
+      !(co_await mount_.processes.read_call(caller.thread_id)).changes_attributes() || caller.is_superuser()) {
+    co_return {};
+  }
+  HLFS_CO_TRY_ASSIGN(const Attributes file, co_await get_permission_attributes(node));
+  co_await mount_.store_permissions(caller, node, file);
+  co_return {};
 }
 
 Task<Result<std::string>> AttributeOperations::list_xattrs(Caller caller, NodeId node_id) {

@@ -23,6 +23,7 @@ class AttributeOperations {
   Task<Status> remove_xattr(Caller caller, NodeId node_id, std::string name);
 
  private:
+  Task<Status> store_owner_for_chown(const Caller& caller, Node& node);
   Task<Result<Attributes>> read_attributes(const Caller& caller, Node& node);
   Task<Result<Attributes>> change_attributes(const Caller& caller, Node& node, AttributeChanges changes,
                                              bool is_open_for_writing);

@@ -17,6 +17,7 @@ struct NodeAddress {
   NodeId node_id = 0;
   std::string path;  // Below the mount point. May be empty or outdated.
   std::vector<uint32_t> reader_thread_ids;
+  bool searches_all_processes = false;  // For a descriptor, which takes as long as a scan of /proc.
 };
 
 // Inspects and changes what the kernel has cached. Each task waits for kernel locks that other requests may hold.
@@ -38,6 +39,8 @@ class KernelCache {
   virtual Task<> invalidate_entries(std::vector<std::pair<NodeId, std::string>> entries) = 0;
   // Looks up `name` on a thread of this process. After ENOENT the kernel drops only the entry that it has revalidated.
   virtual Task<> revalidate_entry(NodeAddress parent, std::string name) = 0;
+  // Ends a series of those calls, during which umount succeeds but does not end the session.
+  virtual Task<> finish_revalidations() = 0;
   // Drops an entry, and marks its inode as removed if that is `node_id`.
   virtual Task<> delete_entry(NodeId parent_id, std::string name, NodeId node_id) = 0;
   // Returns true as soon as no system call holds the lock of a node's inode.

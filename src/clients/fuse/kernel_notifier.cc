@@ -73,11 +73,23 @@ Task<> KernelNotifier::invalidate_entries(std::vector<std::pair<NodeId, std::str
   });
 }
 
+// A lookup below mount_point_ would make umount fail with EBUSY.
 Task<> KernelNotifier::revalidate_entry(NodeAddress parent, std::string name) {
-  return threads_.run([this, parent = std::move(parent), name = std::move(name)] {
-    const FileDescriptor directory = open_address(parent);
+  if (!detached_mount_) detached_mount_ = co_await threads_.run([this] { return clone_mount(mount_point_, device_); });
+  const std::string root_path = detached_mount_->is_open() ? get_descriptor_path(*detached_mount_) : mount_point_;
+  Task<> task = threads_.run([this, root_path, parent = std::move(parent), name = std::move(name)] {
+    const FileDescriptor directory = open_address(parent, root_path);
     const FileDescriptor file(openat(directory.get_value(), name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
   });
+  co_await task;
+}
+
+// After an umount, this close shuts the file system down, which may wait for requests.
+Task<> KernelNotifier::finish_revalidations() {
+  if (!detached_mount_) co_return;
+  const auto mount = std::make_shared<FileDescriptor>(*std::exchange(detached_mount_, {}));
+  Task<> task = threads_.run([mount] { *mount = FileDescriptor(); });
+  co_await task;
 }
 
 Task<> KernelNotifier::delete_entry(NodeId parent_id, std::string name, NodeId node_id) {
@@ -96,18 +108,19 @@ Task<bool> KernelNotifier::resolve_path(std::vector<std::string> names) {
   return threads_.run([this, names = std::move(names)] { return resolve_directory(mount_point_, device_, names); });
 }
 
-FileDescriptor KernelNotifier::open_address(const NodeAddress& address) const {
-  FileDescriptor file = open_node(mount_point_, device_, address.node_id);
-  if (file.get_value() >= 0) return file;
+FileDescriptor KernelNotifier::open_address(const NodeAddress& address, const std::string& root_path) const {
+  // An inode that the kernel lacks needs no update, and its path can block on the lookup that waits for this call.
+  if (std::optional<FileDescriptor> node = open_node(root_path, device_, address.node_id)) return std::move(*node);
+  FileDescriptor file;
   if (!address.path.empty()) {
-    file = FileDescriptor(open((mount_point_ + address.path).c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    file = FileDescriptor(open((root_path + address.path).c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
     if (find_node_id(device_, file.get_value(), "") == address.node_id) return file;
   }
   for (const uint32_t thread_id : address.reader_thread_ids) {
     file = reopen_node(device_, address.node_id, thread_id);
     if (file.get_value() >= 0) return file;
   }
-  return {};
+  return address.searches_all_processes ? reopen_node(device_, address.node_id) : FileDescriptor();
 }
 
 Task<> KernelNotifier::refresh_attributes(NodeAddress address) {

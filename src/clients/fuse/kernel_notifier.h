@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "event_loop/event_loop.h"
@@ -27,6 +28,7 @@ class KernelNotifier final : public KernelCache {
   void invalidate_attributes(NodeId node_id) override;
   Task<> invalidate_entries(std::vector<std::pair<NodeId, std::string>> entries) override;
   Task<> revalidate_entry(NodeAddress parent, std::string name) override;
+  Task<> finish_revalidations() override;
   Task<> delete_entry(NodeId parent_id, std::string name, NodeId node_id) override;
   Task<bool> wait_for_lock(NodeId node_id) override;
   Task<bool> resolve_path(std::vector<std::string> names) override;
@@ -38,12 +40,14 @@ class KernelNotifier final : public KernelCache {
 
  private:
   // For a helper thread. The result is invalid after a failure.
-  FileDescriptor open_address(const NodeAddress& address) const;
+  FileDescriptor open_address(const NodeAddress& address) const { return open_address(address, mount_point_); }
+  FileDescriptor open_address(const NodeAddress& address, const std::string& root_path) const;
   Task<> run_on_thread(HelperThreads& threads, std::function<void(fuse_session*)> notify);
 
   fuse_session* session_ = nullptr;
   std::string mount_point_;
   dev_t device_ = 0;
+  std::optional<FileDescriptor> detached_mount_;  // During a series of revalidations.
   HelperThreads threads_;
   HelperThreads page_threads_;  // A request that waits for these may hold a directory lock, which blocks threads_.
 };

@@ -13,6 +13,11 @@ namespace {
 // The kernel forgets a file without names within about this time, which saves the confirmation.
 constexpr Duration kConfirmationDelay = 200us;
 
+void record_reported_count(Node& node, const Attributes& file) {
+  node.may_have_lower_link_count |= file.link_count() > node.kernel_link_count;
+  node.kernel_link_count = file.link_count();
+}
+
 }  // namespace
 
 ScopeGuard LinkCounts::register_removal(uint32_t thread_id, Node* node, NodeId parent_id, const std::string& name) {
@@ -29,9 +34,12 @@ ScopeGuard LinkCounts::register_removal(uint32_t thread_id, Node* node, NodeId p
 
 Task<> LinkCounts::correct_count(NodeId node_id, const Attributes& file) {
   Node* node = nodes_.find_node(node_id);
-  if (node == nullptr || node->kernel_link_count != 0 || file.link_count() == 0) co_return;
+  if (node == nullptr || !may_reach_zero(*node) || file.link_count() == 0) co_return;
+  count_event<"fuse.link_count_corrected">();
   node->kernel_link_count = file.link_count();
-  co_await kernel_cache_.refresh_attributes({node_id});
+  node->may_have_lower_link_count = false;
+  const NodeAddress address{.node_id = node_id, .searches_all_processes = true};
+  co_await kernel_cache_.refresh_attributes(address);
 }
 
 bool LinkCounts::is_being_removed(const Node& node, NodeId parent_id, const std::string& name) const {
@@ -53,7 +61,8 @@ bool LinkCounts::has_pending_removal(uint32_t thread_id, const Node& node) {
 
 void LinkCounts::prepare_entry_reply(uint32_t thread_id, Node& node, Attributes& file) {
   if (!has_pending_removal(thread_id, node)) {
-    node.kernel_link_count = file.link_count();
+    record_reported_count(node, file);
+    if (node.lookup_count == 1) node.may_have_lower_link_count = false;  // This reply creates the inode.
   } else if (!is_being_removed(node, node.parent_id, node.name.name)) {
     count_event<"fuse.removed_name_counted">();
     file.set_link_count(get_hidden_count(node.id, file));
@@ -62,7 +71,7 @@ void LinkCounts::prepare_entry_reply(uint32_t thread_id, Node& node, Attributes&
 
 void LinkCounts::prepare_stat_reply(uint32_t thread_id, Node& node, Attributes& file) {
   if (!has_pending_removal(thread_id, node) && file.link_count() != 0) {
-    node.kernel_link_count = file.link_count();
+    record_reported_count(node, file);
   } else if (kernel_cache_.is_own_thread(thread_id)) {
     file.set_link_count(get_hidden_count(node.id, file));
   } else {

@@ -22,6 +22,8 @@ class LinkCounts {
   // For the duration of a request that removes or replaces a name that the kernel has resolved to `node`, or to null.
   ScopeGuard register_removal(uint32_t thread_id, Node* node, NodeId parent_id, const std::string& name);
 
+  // During a removal: whether its decrement may leave the kernel's count at 0.
+  static bool may_reach_zero(const Node& node) { return node.kernel_link_count == 0 || node.may_have_lower_link_count; }
   // During a removal after which the node's file is `file`. If it has names, keeps the kernel's count above 0.
   Task<> correct_count(NodeId node_id, const Attributes& file);
 

@@ -2,11 +2,14 @@
 
 #include <fcntl.h>
 #include <linux/openat2.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <cerrno>
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <utility>
@@ -94,13 +97,31 @@ FileDescriptor reopen_node(dev_t device, NodeId node_id, uint32_t thread_id) {
   return {};
 }
 
-FileDescriptor open_node(const std::string& mount_point, dev_t device, NodeId node_id) {
+FileDescriptor reopen_node(dev_t device, NodeId node_id) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator process("/proc", error); process != std::filesystem::directory_iterator();
+       process.increment(error)) {
+    const uint32_t process_id = std::strtoul(process->path().filename().c_str(), nullptr, 10);
+    if (process_id == 0) continue;
+    if (FileDescriptor file = reopen_node(device, node_id, process_id); file.is_open()) return file;
+  }
+  return {};
+}
+
+FileDescriptor clone_mount(const std::string& mount_point, dev_t device) {
+  FileDescriptor root(open_tree(AT_FDCWD, mount_point.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+  if (get_device_at(root.get_value(), "") != device) return {};
+  return root;
+}
+
+std::optional<FileDescriptor> open_node(const std::string& mount_point, dev_t device, NodeId node_id) {
   if (get_device(mount_point.c_str()) != device) return {};
   NodeHandle handle{.node_id_high = static_cast<uint32_t>(node_id >> 32),
                     .node_id_low = static_cast<uint32_t>(node_id)};
   const FileDescriptor root(open(mount_point.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  return FileDescriptor(
-      open_by_handle_at(root.get_value(), reinterpret_cast<file_handle*>(&handle), O_PATH | O_CLOEXEC));
+  FileDescriptor node(open_by_handle_at(root.get_value(), reinterpret_cast<file_handle*>(&handle), O_PATH | O_CLOEXEC));
+  if (!node.is_open() && errno != ESTALE) return std::nullopt;
+  return node;
 }
 
 }  // namespace hlfs

@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -25,11 +26,18 @@ bool resolve_directory(const std::string& mount_point, dev_t device, const std::
 // request for a link of /proc.
 NodeId find_node_id(dev_t device, int directory, const char* path);
 
+// Returns the root of a bind mount of `mount_point` that is attached nowhere. The result is invalid without
+// CAP_SYS_ADMIN, or if `device` is not mounted there.
+FileDescriptor clone_mount(const std::string& mount_point, dev_t device);
+
 // Opens a node of `device`, which is mounted on `mount_point`, with O_PATH and without taking the lock of any
-// directory. The result is invalid without CAP_DAC_READ_SEARCH.
-FileDescriptor open_node(const std::string& mount_point, dev_t device, NodeId node_id);
+// directory. The descriptor is invalid if the kernel has no such inode. Returns nothing after any other failure, as
+// without CAP_DAC_READ_SEARCH.
+std::optional<FileDescriptor> open_node(const std::string& mount_point, dev_t device, NodeId node_id);
 // The same through a descriptor of a thread that the mount may trace. The result is invalid if it has none.
 FileDescriptor reopen_node(dev_t device, NodeId node_id, uint32_t thread_id);
+// The same through a descriptor of any such process.
+FileDescriptor reopen_node(dev_t device, NodeId node_id);
 
 // Resolves the directories of the absolute `path` from `root`, with only the kernel's cached entries, and returns the
 // first one on `device`, or 0. Sends no request.

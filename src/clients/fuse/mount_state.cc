@@ -36,7 +36,9 @@ Task<> MountState::store_permissions(const Caller& caller, Node& node, const Att
   node.permissions.record_reply(attributes);
   if (!node.permissions.has_changed() || kernel_cache.is_own_thread(caller.thread_id)) co_return;
   node.change_time = std::max<int64_t>(node.change_time, attributes.change_time());
-  const NodeAddress address{node.id, nodes.get_path(node.id)};
+  NodeAddress address{node.id, nodes.get_path(node.id)};
+  if ((co_await processes.read_call(caller.thread_id)).changes_name() && !is_directory(attributes))
+    address.path.clear();
   for (int count = 0; count < kMaximumAttemptCount; ++count) {
     const auto stored =
         co_await run_with_timeout(client.get_runtime(), kRefreshTimeout, kernel_cache.refresh_permissions(address));

@@ -13,6 +13,7 @@
 #include "fuse/node_references.h"
 #include "fuse/node_table.h"
 #include "fuse/orphan_keeper.h"
+#include "fuse/owner_monitor.h"
 #include "fuse/path_monitor.h"
 #include "fuse/permissions.h"
 #include "fuse/process_inspector.h"
@@ -62,6 +63,7 @@ struct MountState {
   LinkCounts link_counts{client.get_runtime(), nodes, kernel_cache};
   ReplySizes sizes{nodes, kernel_cache, processes};
   NodeReferences references{client.get_runtime(), nodes, processes};
+  OwnerMonitor owners{client, nodes, references, kernel_cache};
   PathRepair path_repair{client, nodes, references, kernel_cache};
   PathMonitor paths{client, nodes, references, path_repair};
   LeasedPaths leased_paths{client, nodes, paths, processes};

@@ -32,6 +32,14 @@ Task<Result<bool>> reset_if_harmless(MountState& mount, const Caller& caller, st
   co_return true;
 }
 
+// Another mount may have added a name since the lookup, and the reply to a rename does not describe the replaced file.
+Task<> correct_replaced_count(MountState& mount, NodeId node_id) {
+  const Node* node = mount.nodes.find_node(node_id);
+  if (node == nullptr || node->is_directory() || !LinkCounts::may_reach_zero(*node)) co_return;
+  const Result<Attributes> file = co_await mount.client.get_attributes(node->file_id);
+  if (file) co_await mount.link_counts.correct_count(node_id, *file);
+}
+
 }  // namespace
 
 Task<Result<Attributes>> NameChanges::create_entry(const Caller& caller, Node& parent, const std::string& name,
@@ -82,7 +90,9 @@ Task<Result<NodeEntry>> NameChanges::link(Caller caller, NodeId node_id, NodeId 
     if (file->file_id() == source.file_id) {
       co_await mount_.sizes.prepare_assigning_reply(caller.thread_id, source, *file, /*is_truncation=*/false);
     }
-    co_return mount_.add_entry(caller, parent, name, std::move(*file));
+    NodeEntry entry = mount_.add_entry(caller, parent, name, std::move(*file));
+    mount_.nodes.get_node(entry.node_id).may_have_lower_link_count = false;  // The kernel never discards this reply.
+    co_return entry;
   }
   const bool has_name_changed = has_error(file, ErrorCode::kUnexpectedFile) || has_error(file, ErrorCode::kNotFound) ||
                                 has_error(file, ErrorCode::kFileDeleted);
@@ -168,6 +178,7 @@ Task<Status> NameChanges::rename(Caller caller, NodeId parent_id, std::string na
   Node* source = find_operand(thread, parent_id, name).node;
   const Operand replaced = mode == RenameMode::kReplace ? find_operand(thread, new_parent_id, new_name) : Operand();
   const NodeId source_id = source == nullptr ? 0 : source->id;
+  const NodeId replaced_id = replaced.node == nullptr ? 0 : replaced.node->id;
   const bool may_be_directory = source == nullptr || source->is_directory();
 
   RenamePreconditions preconditions;
@@ -196,6 +207,7 @@ Task<Status> NameChanges::rename(Caller caller, NodeId parent_id, std::string na
       mount_.nodes.move_entry(*node, parent_id, name, new_parent, new_name);
       if (node->is_directory()) mount_.references.observe_move(*node);
     }
+    if (status) co_await correct_replaced_count(mount_, replaced_id);
     if (!has_error(status, ErrorCode::kUnexpectedFile)) co_return status;
     HLFS_CO_TRY_ASSIGN(const bool is_source_reset, co_await reset_if_harmless(mount_, caller, preconditions.source_id));
     HLFS_CO_TRY_ASSIGN(const bool is_target_reset, co_await reset_if_harmless(mount_, caller, preconditions.target_id));

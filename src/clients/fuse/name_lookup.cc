@@ -119,7 +119,10 @@ Task<Result<NodeVisibility>> NameLookup::select_visibility(const Caller& caller,
       co_return NodeVisibility::kPrivate;
     }
   }
-  if (!is_directory(*file) && !ancestor_check_.follows_other_directory(lookup)) co_return NodeVisibility::kPublic;
+  // The previous lookup of a caller without a thread id is unknown.
+  if (!is_directory(*file) && caller.thread_id != 0 && !ancestor_check_.follows_other_directory(lookup)) {
+    co_return NodeVisibility::kPublic;
+  }
   co_return co_await ancestor_check_.check_lookup(std::move(lookup));
 }
 

@@ -96,6 +96,7 @@ Task<> NodeReferences::scan_processes() {
     Node* node = nodes_.find_node(reference.node_id);
     if (node == nullptr) continue;
     mark_node(*node, reference.level);
+    on_reference_found(*node);
     if (node->is_directory()) on_directory_referenced(*node);
   }
   std::erase_if(directories_, [this](const auto& element) {

@@ -37,6 +37,8 @@ class NodeReferences {
 
   // Called when the level of a directory rises above kNone, and for each directory that a scan finds.
   std::function<void(Node&)> on_directory_referenced;
+  // Called for each reference that a scan finds.
+  std::function<void(Node&)> on_reference_found;
 
  private:
   void extend_levels(Node& node, ReferenceLevel level, uint32_t scan_count);

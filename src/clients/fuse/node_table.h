@@ -67,6 +67,7 @@ struct Node {
   ReportedPermissions permissions;
   NodeContentState content;
   uint32_t kernel_link_count = 1;                // Belongs to LinkCounts.
+  bool may_have_lower_link_count = false;        // The kernel may have discarded a reply that raised it.
   std::array<uint32_t, 3> reference_expiries{};  // Belongs to NodeReferences.
 
   // Directories only.

@@ -47,6 +47,7 @@ Task<> OrphanKeeper::drop_entries() {
       co_await drop_entry({entry->parent_id, entry->name, entry->node->id});
     }
   }
+  co_await kernel_cache_.finish_revalidations();
 }
 
 // A notification waits for the directory's lock, and then drops whichever entry has the name, with the mounts below it.

@@ -117,6 +117,7 @@ void PathMonitor::finish_check(NodeId node_id, Check& check) {
   if (Node* node = nodes_.find_node(node_id)) {
     // The directory may have been moved again.
     if (references_.get_level(*node) != ReferenceLevel::kNone) start_check(*node);
+    restore_entry(*node);
   }
   check.attempt_finished.notify_all();
 }

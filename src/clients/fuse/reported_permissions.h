@@ -24,6 +24,8 @@ class ReportedPermissions {
   void record_kernel_values(const Attributes& file) { has_changed_ = latest_ != to_values(file); }
   // Whether the kernel may lack the values of the latest reply.
   bool has_changed() const { return has_changed_; }
+  // Whether the kernel is known to have stored `user_id` as the owner.
+  bool is_stored_owner(uint32_t user_id) const { return !has_changed_ && latest_ && (*latest_)[1] == user_id; }
 
   // Returns `caller`, for whom the mount repeats the checks if the kernel may have used other values than those of
   // `file`. Only the kernel knows the groups and capabilities of thread id 0, so for that it must have done so.

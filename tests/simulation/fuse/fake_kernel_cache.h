@@ -35,6 +35,7 @@ class FakeKernelCache final : public KernelCache {
   Task<> revalidate_entry(NodeAddress parent, std::string name) override {
     if (revalidate_name) co_await revalidate_name(parent.node_id, std::move(name));
   }
+  Task<> finish_revalidations() override { co_return; }
   Task<> delete_entry(NodeId, std::string, NodeId) override { co_return; }
   Task<bool> wait_for_lock(NodeId directory_id) override {
     if (locked_node_ids.contains(directory_id)) co_await completion_.wait();

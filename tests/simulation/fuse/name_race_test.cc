@@ -338,18 +338,50 @@ TEST_F(HardLinkRaceTest, CountIsRefreshedIfTheKernelHasRemovedWhatItTookForTheLa
   const ExpectedEvents events{"fuse.link_count_refreshed"};
   const NodeId node_id = resolve_name("source");
   link_remotely();
-  create_remotely("new", proto::FILE_TYPE_REGULAR);
-  ASSERT_OK(cluster_.run_task(
-      file_system_.get_name_changes().rename(make_caller(), kRootNodeId, "new", kRootNodeId, "source", 0)));
+  std::optional<Status> unlinked;
+  TaskScope scope;
+  scope.spawn(store_result(file_system_.get_name_changes().unlink(make_caller(), kRootNodeId, "source"), unlinked));
   EXPECT_EQ(resolve_name("target", kThreadId + 1), node_id);
+  ASSERT_FALSE(unlinked) << "the lookup must precede the correction by the unlink";
   EXPECT_EQ(kernel_cache_.refreshed_node_ids, std::vector{node_id});
 }
 
 // linkat of a descriptor sends no lookup.
 TEST_F(HardLinkRaceTest, UnlinkCorrectsTheKernelsCountIfAnotherClientAddedAName) {
+  const ExpectedEvents events{"fuse.link_count_corrected"};
   const NodeId node_id = resolve_name("source");
   link_remotely();
   unlink_source();
+  EXPECT_EQ(kernel_cache_.refreshed_node_ids, std::vector{node_id});
+}
+
+// The kernel discards the reply for "target" if it stores the one for "source" while that lookup is pending.
+TEST_F(HardLinkRaceTest, UnlinkCorrectsACountThatAConcurrentLookupHasRaised) {
+  const NodeId node_id = resolve_name("source");
+  link_remotely();
+  EXPECT_EQ(lookup_link_count(kThreadId + 1), 2);
+  unlink_source();
+  EXPECT_EQ(kernel_cache_.refreshed_node_ids, std::vector{node_id});
+}
+
+TEST_F(HardLinkRaceTest, UnlinkWithoutAThreadIdCorrectsTheCountOfAFileThatWasMovedAway) {
+  const ExpectedEvents events{"fuse.link_count_corrected"};
+  const NodeId node_id = resolve_name("source", 0);
+  rename_remotely("source", "target");
+  create_remotely("source", proto::FILE_TYPE_REGULAR);
+  ASSERT_OK(cluster_.run_task(file_system_.get_name_changes().unlink(make_caller(0), kRootNodeId, "source")));
+  EXPECT_EQ(kernel_cache_.refreshed_node_ids, std::vector{node_id});
+  EXPECT_EQ(find_file_id("source"), 0);
+  EXPECT_EQ(find_file_id("target"), file_id_);
+}
+
+TEST_F(HardLinkRaceTest, RenameCorrectsTheCountOfTheReplacedFileIfAnotherClientAddedAName) {
+  const ExpectedEvents events{"fuse.link_count_corrected"};
+  const NodeId node_id = resolve_name("source");
+  link_remotely();
+  create_remotely("new", proto::FILE_TYPE_REGULAR);
+  ASSERT_OK(cluster_.run_task(
+      file_system_.get_name_changes().rename(make_caller(), kRootNodeId, "new", kRootNodeId, "source", 0)));
   EXPECT_EQ(kernel_cache_.refreshed_node_ids, std::vector{node_id});
 }
 
@@ -429,6 +461,25 @@ TEST_F(NameRaceTest, OutdatedParentIsRefusedUntilTheEntryHasMoved) {
   cluster_.get_simulator().run_for(1s);
   EXPECT_EQ(stat_parent(), 0);
   EXPECT_EQ(resolve_name("moved"), working_directory_id);
+}
+
+// The call is stat("../file"). Its search check, which precedes "..", is the request that the mount refuses.
+TEST_F(NameRaceTest, OutdatedParentIsRefusedIfTheCallerIsDelayedAfterARevalidation) {
+  const FileId parent_id{create_remotely("x")};
+  ASSERT_OK(cluster_.run_task(other_.create({parent_id, "y"}, {proto::FILE_TYPE_DIRECTORY})));
+  ASSERT_OK(cluster_.run_task(other_.create({parent_id, "file"}, {proto::FILE_TYPE_REGULAR})));
+  const NodeId parent_node_id = resolve_name("x");
+  const NodeId file_node_id = resolve_name("file", kThreadId, parent_node_id);
+  const NodeId working_directory_id = resolve_name("y", kThreadId, parent_node_id);
+  change_directory(working_directory_id);
+  ASSERT_OK(cluster_.run_task(other_.rename({parent_id, "y"}, {kRootId, "moved"})));
+  processes_.paths = {"../file"};
+  for (const SystemCall& call : {SystemCall(), SystemCall{SYS_newfstatat}}) {
+    processes_.call = call;
+    EXPECT_EQ(resolve_name("file", kThreadId, parent_node_id), file_node_id);
+    cluster_.get_simulator().run_for(1s);
+    EXPECT_EQ(get_attributes(working_directory_id), ESTALE);
+  }
 }
 
 TEST_F(NameRaceTest, OutdatedParentRefusesOnlyACallThatMayFollowIt) {
@@ -517,10 +568,13 @@ TEST_F(NameRaceTest, EntryOfAWorkingDirectoryIsRestoredAfterAFailedLookup) {
     resolved_names = std::move(names);
     return resolve_for_repair(resolved_names.at(0));
   };
+  cluster_.get_network().isolate(cluster_.get_clients().back().get_process());
+  ASSERT_FALSE(cluster_.run_task(file_system_.get_name_lookup().lookup(make_caller(), kRootNodeId, "run")));
+  EXPECT_TRUE(resolved_names.empty());
+  cluster_.get_network().heal_all();
   MountState& mount = file_system_.get_state();
-  Node& node = *mount.nodes.find_entry(kRootNodeId, "run");
-  mount.nodes.remove_entry(kRootNodeId, "run");
-  mount.references.on_directory_referenced(node);  // As after a scan.
+  ASSERT_TRUE(cluster_.get_simulator().run_until(
+      [&] { return mount.client.find_lease({kRootId, "run"}, mount.get_time()).has_value(); }, 1min));
   cluster_.get_simulator().run_for(10ms);
   EXPECT_EQ(resolved_names, std::vector<std::string>{"run"});
 }

@@ -1,0 +1,97 @@
+"""The system calls that a mount makes on itself neither keep it busy nor delay their callers."""
+import concurrent.futures
+import contextlib
+import os
+import pathlib
+import random
+import signal
+import time
+
+import pytest
+
+from known_issues import expect_failure
+from local_cluster import wait_until
+from mount_support import LIBC
+from test_mount_isolation import AS_NOBODY, run_command
+from test_mount_isolation import has_fusectl, require_namespaces, user_cluster, user_directory  # noqa: F401
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="umount requires root")
+
+
+def has_open_directory(pid: int, name: str) -> bool:
+    for link in pathlib.Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if link.readlink().name == name:
+                return True
+    return False
+
+
+def unmount_during_drop(cluster, command_prefix: list[str]) -> int:
+    """Returns the result of umount for a mount that is paused while it drops the entry of a deleted file."""
+    first, second = (cluster.get_mount(index) / "scratch" for index in range(2))
+    pid = cluster.get_mount_pid(0)
+    for _ in range(10):
+        run_command(*command_prefix, "sh", "-c", 'mkdir -p "$0" && cd "$0" && touch $(seq 300)', first)
+        run_command(*command_prefix, "find", second, "-type", "f", "-delete")
+        deadline = time.monotonic() + 6
+        while time.monotonic() < deadline:
+            if has_open_directory(pid, first.name):
+                # A thread that waits for a reply does not stop, which pause_processes would wait for.
+                os.kill(pid, signal.SIGSTOP)
+                try:
+                    time.sleep(0.1)
+                    if has_open_directory(pid, first.name):
+                        return LIBC.umount(bytes(first.parent))
+                finally:
+                    os.kill(pid, signal.SIGCONT)
+            time.sleep(0.001)
+    pytest.fail(f"the mount with pid={pid} never opened {first}")
+
+
+def has_exited(pid: int) -> bool:
+    return not os.path.exists(f"/proc/{pid}/exe")
+
+
+def test_unmount_succeeds_while_entries_are_dropped(start_cluster):
+    cluster = start_cluster(1, 2)
+    pid = cluster.get_mount_pid(0)
+    assert unmount_during_drop(cluster, []) == 0
+    wait_until(lambda: has_exited(pid))
+
+
+def test_unmount_by_a_user_succeeds_while_entries_are_dropped(user_cluster):  # noqa: F811
+    result = unmount_during_drop(user_cluster, AS_NOBODY)
+    with expect_failure("user-mount-busy-during-drop"):
+        assert result == 0
+
+
+@pytest.mark.native_only
+def test_renames_and_mode_changes_do_not_stall(directories):
+    def measure_longest_call(index):
+        generator = random.Random(index)
+        durations = []
+        for _ in range(300):
+            first, second = (directories[index % 2] / name for name in generator.sample("abc", 2))
+            mode = 0o700 | generator.getrandbits(6)
+            for call, *arguments in [(os.mknod, first), (os.chmod, first, mode), (os.rename, first, second)]:
+                start_time = time.monotonic()
+                with contextlib.suppress(FileNotFoundError, FileExistsError):
+                    call(*arguments)
+                durations.append(time.monotonic() - start_time)
+        return max(durations)
+
+    with concurrent.futures.ThreadPoolExecutor(6) as executor:
+        assert max(executor.map(measure_longest_call, range(6))) < 2
+
+
+@pytest.mark.native_only
+def test_unlink_by_a_user_does_not_stall_after_a_remote_chmod(user_cluster):  # noqa: F811
+    first, second = map(user_cluster.get_mount, range(2))
+    durations = []
+    for _ in range(3):
+        run_command(*AS_NOBODY, "touch", first / "old")
+        run_command(*AS_NOBODY, "sh", "-c", 'cd "$0" && chmod 700 old && mv old new', second)
+        start_time = time.monotonic()
+        run_command(*AS_NOBODY, "unlink", first / "new")
+        durations.append(time.monotonic() - start_time)
+    assert min(durations) < 2
