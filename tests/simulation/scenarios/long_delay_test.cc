@@ -149,29 +149,36 @@ class SlowDiskScenario : public Scenario {
     options.server.replication.log = {.minimum_segment_bytes = 4 << 20};
     return options;
   }
+
+  void rebalance_onto_slow_disk(Duration DriveOptions::* latency) {
+    std::vector<FileId> file_ids;
+    file_ids.reserve(60);
+    for (int index = 0; index < 60; ++index)
+      file_ids.push_back(create_file(find_name_on(kNewShard, fmt::format("{}-", index))));
+    cluster_.set_step_hook([this, latency](ProtocolStep step) -> Task<> {
+      if (step.name == "handoff.committed") cluster_.get_server(kNewShard).get_drive().get_options().*latency = 30s;
+      co_return;
+    });
+    start_rebalance();
+    simulator_.run_for(2min);
+    cluster_.heal_faults();
+    // The fault lasts until the running jobs end, and one can take 20 times `latency`.
+    SimulatedServer& server = cluster_.get_server(kNewShard);
+    simulator_.run_for(server.get_drive().get_last_job_end_time() - server.get_process().get_time());
+    finish_rebalance();
+    for (const FileId file_id : file_ids) EXPECT_EQ(expect_success(make_read(file_id, 0, 2000)).length(), 1000);
+  }
 };
 
 INSTANTIATE_TEST_SUITE_P(, SlowDiskScenario, testing::Values(Timing{.step = "forced"}), get_timing_name);
 
 TEST_P(SlowDiskScenario, MoveThatWaitsTooLongForAdmissionIsRepeated) {
   const ExpectedEvents events{"move.admission_timed_out"};
-  std::vector<FileId> file_ids;
-  file_ids.reserve(60);
-  for (int index = 0; index < 60; ++index)
-    file_ids.push_back(create_file(find_name_on(kNewShard, fmt::format("{}-", index))));
-  cluster_.set_step_hook([this](ProtocolStep step) -> Task<> {
-    if (step.name == "handoff.committed")
-      cluster_.get_server(kNewShard).get_drive().get_options().background_latency = 30s;
-    co_return;
-  });
-  start_rebalance();
-  simulator_.run_for(2min);
-  cluster_.heal_faults();
-  // The fault lasts until the running jobs end, and one can take 20 times background_latency.
-  SimulatedServer& server = cluster_.get_server(kNewShard);
-  simulator_.run_for(server.get_drive().get_last_job_end_time() - server.get_process().get_time());
-  finish_rebalance();
-  for (const FileId file_id : file_ids) EXPECT_EQ(expect_success(make_read(file_id, 0, 2000)).length(), 1000);
+  rebalance_onto_slow_disk(&DriveOptions::background_latency);
+}
+
+TEST_P(SlowDiskScenario, MovesSurviveADestinationWhoseBlobAndRowJobsAreSlow) {
+  rebalance_onto_slow_disk(&DriveOptions::job_latency);
 }
 
 TEST_P(LongDelayScenario, RefusalsDoNotExtendTheTimeoutOfACopy) {
