@@ -57,8 +57,9 @@ LogIndex AppendGate::find_writable_index() {
 }
 
 Task<> AppendGate::fetch_missing_blobs(LogIndex first_index) {
+  const bool blocks_commit = blocked_commit_index_ == node_.get_commit_index();
   // After a failure only the first entry is retried, so that later blobs do not take the space that it needs.
-  const size_t batch_size = error_ ? 1 : 32;
+  const size_t batch_size = error_ || blocks_commit ? 1 : 32;
   const RaftLog& log = node_.get_log();
   std::vector<RequiredBlob> missing;
   LogIndex index = first_index;
@@ -66,8 +67,7 @@ Task<> AppendGate::fetch_missing_blobs(LogIndex first_index) {
   const LogPosition last = log.get_position(index - 1);
   ReserveUse reserve_use = no_space_count_ >= kNoSpaceLimit ? ReserveUse::kQuarter : ReserveUse::kNone;
   // The second quarter is kept for the blobs that cannot be deferred.
-  if (std::exchange(blocks_commit_, false))
-    reserve_use = may_defer_entry(first_index) ? ReserveUse::kQuarter : ReserveUse::kHalf;
+  if (blocks_commit) reserve_use = may_defer_entry(first_index) ? ReserveUse::kQuarter : ReserveUse::kHalf;
   const uint64_t generation = context_.disks.get_generation();
   const Status status = co_await blobs_.acquire_blobs(missing, reserve_use);
   if (status) {
@@ -82,11 +82,16 @@ Task<> AppendGate::fetch_missing_blobs(LogIndex first_index) {
     is_out_of_space_ |= is_full && reserve_use != ReserveUse::kNone;
     const LogIndex commit_index = node_.get_commit_index();
     const bool has_uncommitted_entries = commit_index < log.get_last_index();
-    co_await sleep_for(context_.runtime,
-                       is_full ? context_.options.raft.lease_duration : context_.options.raft.tick_interval);
+    // A new leader serves nothing, not even reads, before its first commit.
+    const bool awaits_first_commit = has_uncommitted_entries && log.get_position(commit_index).term < node_.get_term();
+    const Duration no_space_delay = context_.options.raft.lease_duration / (awaits_first_commit ? 4 : 1);
+    co_await sleep_for(context_.runtime, is_full ? no_space_delay : context_.options.raft.tick_interval);
     // The group cannot commit without this replica, not even the commands that would free space.
-    blocks_commit_ = is_full && has_uncommitted_entries && commit_index == node_.get_commit_index();
-    if (blocks_commit_) count_event<"replication.reserve_used_for_blob">();
+    blocked_commit_index_.reset();
+    if (is_full && has_uncommitted_entries && commit_index == node_.get_commit_index()) {
+      blocked_commit_index_ = commit_index;
+      count_event<"replication.reserve_used_for_blob">();
+    }
   }
   on_progress_();
 }

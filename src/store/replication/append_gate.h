@@ -33,7 +33,8 @@ class AppendGate {
   std::optional<Error> error_;
   LogPosition cleared_;              // The blobs of the entries up to here are durable or skipped.
   uint64_t cleared_generation_ = 0;  // Of the disks for which that holds.
-  bool blocks_commit_ = false;
+  // The group waits for this replica as long as the commit index has this value.
+  std::optional<LogIndex> blocked_commit_index_;
   bool is_out_of_space_ = false;  // A blob did not fit in the reserve either, and the disks are still full.
   int no_space_count_ = 0;        // Since no blob was missing.
   LogIndex reclaimed_index_ = 0;

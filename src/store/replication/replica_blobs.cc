@@ -19,6 +19,21 @@ constexpr uint32_t kMinimumTransferBytes = 512 << 10;
 // For this long after a failed fetch, a peer is asked last.
 constexpr Duration kFetchFailureLifetime = 1min;
 
+// Returns the result of `call`, or cancels it once `should_cancel` returns true, which is evaluated on every tick.
+Task<Result<proto::FetchBlobResponse>> wait_for_fetch(const ReplicaContext& context,
+                                                      Task<Result<proto::FetchBlobResponse>> call,
+                                                      std::function<bool()> should_cancel) {
+  std::optional<Result<proto::FetchBlobResponse>> response;
+  Notifier finished;
+  TaskScope scope;
+  scope.spawn(store_result(std::move(call), response, &finished));
+  while (!response) {
+    co_await wait_with_timeout(context.runtime, finished, context.options.raft.tick_interval);
+    if (!response && should_cancel()) co_return make_error(ErrorCode::kUnreachable, "the fetch was cancelled");
+  }
+  co_return std::move(*response);
+}
+
 }  // namespace
 
 ReplicaBlobs::ReplicaBlobs(const ReplicaContext& context, ShardId shard, const RaftNode& node,
@@ -110,13 +125,20 @@ Task<Result<Buffer>> ReplicaBlobs::fetch_blob(RequiredBlob required, bool may_re
   request.set_may_repair(may_repair);
   // A responder that repairs its copy fetches in turn, which needs an earlier class.
   const TrafficClass traffic_class = may_repair ? TrafficClass::kBackground : TrafficClass::kReplication;
+  const std::optional<ServerId> initial_leader = node_.get_leader();
   // Without a leader, the list of peers may be outdated.
-  bool have_all_answered = node_.get_leader().has_value();
+  bool have_all_answered = initial_leader.has_value();
   for (const ServerId peer : rank_peers(required.is_rebuild)) {
+    // A new leader may need the waiting entry to commit, and `peer` may be its silent predecessor.
+    const auto delays_new_leader = [&] {
+      const std::optional<ServerId> leader = node_.get_leader();
+      return may_repair && !required.is_rebuild && leader && leader != initial_leader && leader != peer;
+    };
     Buffer content;
-    const auto response = co_await context_.call_peer(
+    auto call = context_.call_peer(
         peer, kFetchBlobMethod, request,
         {.reply_payload = &content, .traffic_class = traffic_class, .reply_payload_bytes = required.blob.size()});
+    const auto response = co_await wait_for_fetch(context_, std::move(call), delays_new_leader);
     have_all_answered &= response.has_value();
     if (!response || response->is_missing()) {
       fetch_failure_times_[peer] = context_.runtime.get_time();

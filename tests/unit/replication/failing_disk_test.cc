@@ -114,6 +114,20 @@ TEST_F(FailingDiskTest, GroupWithAFullFollowerSurvivesACrashAndRecoversAfterDele
   EXPECT_EQ(cluster_.wait_for_convergence(), "");
 }
 
+TEST_F(FailingDiskTest, FullFollowerDoesNotDelayTheFailoverFromASilentLeader) {
+  add_blobs(400);
+  simulator_.run_for(2s);
+  // Most of the reserve is free, and a quarter of it holds the following blobs.
+  get_drive(1).get_options().capacity_bytes = get_drive(1).get_used_bytes() * 111 / 100;
+  for (int index = 0; index < 50; ++index) ASSERT_OK(simulator_.run_task(wait_for_service().add_blob(10'000)));
+  ASSERT_EQ(cluster_.count_blob_files(1), 400);
+  cluster_.get_server(0).process.pause();
+  EXPECT_TRUE(simulator_.run_until([&] { return cluster_.find_service(2) != nullptr; }, 2s));
+  cluster_.get_server(0).process.resume();
+  get_drive(1).get_options() = {};
+  EXPECT_EQ(cluster_.wait_for_convergence(), "");
+}
+
 TEST_F(FailingDiskTest, FullFollowerThatHasCaughtUpAlwaysReportsItsMissingBlobs) {
   overfill_follower();
   const auto appears_complete = [&] {
