@@ -11,8 +11,8 @@ Status: fixed
 - **Fix.** The exit waits while the file's writes advance. After 3 s without progress they are discarded, unless a running process
   has buffered writes in that file too. Each copy of a change expires 2 s after it was sent, on the leader's clock
   (`RequestExpiry`), and a killed process ends only after its canceled requests have expired. The router repeats an expired
-  request that is still awaited, with a longer lifetime. A payload above 16 KiB can be slow for good reasons, so its expiry counts
-  only if another client has changed the content since it was sent.
+  request that is still awaited, with a longer lifetime. A payload above 16 KiB can be slow for good reasons, so its request is
+  [renewed](bug-killed-large-write-arrives-later.md).
 - **Test.** `test_faults_killed_jobs.py`; `RequestExpiryTest`.
 - **Cost.** In an outage a killed process needs up to 2 s to end, and 6 s for each file with buffered writes, which are then lost.
   A client's first change after a leader change takes one more round trip. Requests have three more fields, and the inode of a

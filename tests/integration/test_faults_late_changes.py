@@ -1,4 +1,4 @@
-"""Changes that can still take effect after their killed caller has been reaped."""
+"""Changes that are in a socket buffer when their killed caller is reaped."""
 import os
 import subprocess
 import sys
@@ -14,10 +14,15 @@ pytestmark = requires_fuse
 
 AS_WORKER = ["setpriv", f"--reuid={WORKER_USER_ID}", "--inh-caps=+dac_override", "--ambient-caps=+dac_override"]
 LIBRARY_JOB_SCRIPT = """
-import sys
+import os, select, sys
 from local_cluster import import_hlfs
 client = import_hlfs().Client(sys.argv[1])
 file = client.open("/output", "wb", buffering=0)
+if sys.argv[2:] == ["--fork"] and os.fork() == 0:
+    poller = select.poll()
+    poller.register(0, select.POLLHUP)
+    poller.poll()
+    os._exit(0)
 input("opened\\n")
 file.truncate(1)
 """
@@ -33,15 +38,15 @@ def test_large_write_of_a_killed_job_does_not_arrive_after_its_end(mounts):  # n
         first_byte = (mounts[1] / "output").read_bytes()[:1]
     time.sleep(8)  # Until TCP retransmits.
     later_byte = (mounts[1] / "output").read_bytes()[:1]
-    with expect_failure("killed-large-write-arrives-later"):
-        assert later_byte == first_byte
+    assert later_byte == first_byte
 
 
-def test_truncation_of_a_killed_library_job_does_not_follow_its_retry(private_network, start_cluster):  # noqa: F811
-    cluster = start_cluster(1)
+def retry_killed_library_job(cluster, *job_arguments):
+    """Returns the final content of the file."""
+    command = [*AS_WORKER, sys.executable, "-Buc", LIBRARY_JOB_SCRIPT, cluster.client_config, *job_arguments]
     with (import_hlfs().Client(cluster.client_config) as client,
-          subprocess.Popen([*AS_WORKER, sys.executable, "-Buc", LIBRARY_JOB_SCRIPT, cluster.client_config], bufsize=0,
-                           cwd=os.path.dirname(__file__), stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job):
+          subprocess.Popen(command, bufsize=0, cwd=os.path.dirname(__file__), stdin=subprocess.PIPE,
+                           stdout=subprocess.PIPE) as job):
         assert job.stdout.readline() == b"opened\n"
         with isolate_worker():
             job.stdin.write(b"\n")
@@ -50,6 +55,14 @@ def test_truncation_of_a_killed_library_job_does_not_follow_its_retry(private_ne
             job.wait(timeout=60)
             client.write_bytes("/output", RETRY_CONTENT)
         time.sleep(2)
-        content = client.read_bytes("/output")
-    with expect_failure("killed-client-request-follows-retry"):
+        return client.read_bytes("/output")
+
+
+def test_truncation_of_a_killed_library_job_does_not_follow_its_retry(private_network, start_cluster):  # noqa: F811
+    assert retry_killed_library_job(start_cluster(1)) == RETRY_CONTENT
+
+
+def test_truncation_in_an_inherited_socket_does_not_follow_the_retry(private_network, start_cluster):  # noqa: F811
+    content = retry_killed_library_job(start_cluster(1), "--fork")
+    with expect_failure("delayed-request-follows-retry"):
         assert content == RETRY_CONTENT

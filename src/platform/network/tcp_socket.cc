@@ -91,6 +91,11 @@ Address format_address(const SocketAddress& address) {
 
 Result<FileDescriptor> start_connecting(const SocketAddress& address) {
   HLFS_TRY_ASSIGN(FileDescriptor descriptor, create_socket(address));
+  // The kernel would otherwise keep sending the requests of a killed process, and they could follow those of its retry.
+  const linger abortive_close{.l_onoff = 1, .l_linger = 0};
+  if (setsockopt(descriptor.get_value(), SOL_SOCKET, SO_LINGER, &abortive_close, sizeof(abortive_close)) != 0) {
+    return make_system_error(errno, "setsockopt");
+  }
   if (connect(descriptor.get_value(), get_generic_address(address), address.size) != 0 && errno != EINPROGRESS) {
     return make_system_error(errno, "connect");
   }

@@ -8,12 +8,16 @@
 
 #include "common/ids.h"
 #include "proto/shard.pb.h"
+#include "rpc/traffic_class.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"
 
 namespace hlfs {
 
 inline constexpr Duration kRequestLifetime = 2s;
+
+// The transfer of a large payload can outlast any lifetime, so its sender renews the request while it waits.
+inline bool is_renewable(size_t payload_bytes) { return payload_bytes > kMetadataPayloadBytes; }
 
 class RequestExpiry {
  public:

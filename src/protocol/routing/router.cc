@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kHintGenerationSize = 1 << 16;
 constexpr size_t kMaximumChainHintCount = 512;  // Bounds the size of a Rename request.
 constexpr Duration kCopyTimeout = 10s;
+constexpr Duration kRenewalInterval = kRequestLifetime / 4;
 constexpr Duration kInitialRetryDelay = 200us;
 constexpr Duration kMaximumRetryDelay = 100ms;
 // This and the time for which a request is repeated are together shorter than kClientRecordLifetime.
@@ -186,6 +187,22 @@ ScopeGuard Router::acquire_slot(proto::RequestId& request_id) {
   return ScopeGuard([this, slot] { free_slots_.push_back(slot); });
 }
 
+// Extends `expiry` until it is canceled, but not beyond the timeout of the copy, which runs from `progress_time`.
+Task<> Router::renew_request(const ShardCall& call, Duration timeout, const Instant& progress_time, Instant& expiry) {
+  while (true) {
+    co_await sleep_for(runtime_, kRenewalInterval);
+    expiry = std::max(expiry, std::min(runtime_.get_time() + call.lifetime, progress_time + timeout));
+    proto::ShardRequest ping;
+    ping.set_shard(call.request.shard());
+    ping.set_client_id(client_id_);
+    ping.mutable_ping()->set_renewed_sequence(call.request.request_id().sequence());
+    request_expiry_.set_expiry(ping, expiry);
+    proto::ShardReply reply;
+    if (co_await leaders_.send_request(ping, reply, {.timeout = timeout, .traffic_class = TrafficClass::kControl}))
+      request_expiry_.record_reply(reply);
+  }
+}
+
 // Sends copies of one attempt until the shard's leader answers one. Only that answer is definite: a server's refusal
 // (kNotLeader, say) tells nothing about an earlier copy.
 Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardReply& reply) {
@@ -209,6 +226,9 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
     Instant progress_time = send_time;
     Duration timeout = std::max<Duration>(call.deadline - send_time, 1ms);
     if (call.delivery != Delivery::kAtMostOnce) timeout = std::min(timeout, copy_timeout);
+    TaskScope renewal;
+    if (call.delivery == Delivery::kExactlyOnce && is_renewable(call.payload.size()))
+      renewal.spawn(renew_request(call, timeout, progress_time, expiry));
     const Status status = co_await leaders_.send_request(call.request, reply,
                                                          {.timeout = timeout,
                                                           .lane = call.lane,
@@ -218,6 +238,7 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
                                                           .reply_payload_bytes = get_reply_payload_bytes(call.request),
                                                           .progress_time = &progress_time,
                                                           .stream_id = call.request.write().file_id()});
+    renewal.cancel_all();
     call.deadline += std::min(progress_time - send_time, Instant::max() - call.deadline);
     if (status) {
       expiry = Instant::min();

@@ -90,6 +90,7 @@ class Router {
   ShardId guess_holder(FileId directory_id, std::string_view name);
   Task<> update_layout_hint(FileId directory_id, Redirect redirect, Instant deadline);
   Task<Status> refresh_known_index(ShardId shard, Instant deadline);
+  Task<> renew_request(const ShardCall& call, Duration timeout, const Instant& progress_time, Instant& expiry);
   // These fill in the caller's `reply`: each return through a coroutine would move it twice.
   Task<Status> run_attempt(ShardId shard, ShardCall& call, proto::ShardReply& reply);
   Task<Status> run_attempts(ShardId shard, ShardCall& call, proto::ShardReply& reply);

@@ -199,7 +199,7 @@ class ShardService::Implementation {
     if (request.message.has_clock_limit_ns() && !is_within_clock_limit(request.message)) {
       return make_ready_task<Status>(make_error(ErrorCode::kLeaseUnconfirmed));
     }
-    if (request.call.get_payload().size() <= kMetadataPayloadBytes && has_expired(shard_, request.message)) {
+    if (has_expired(shard_, request.message)) {
       return make_ready_task<Status>(make_error(ErrorCode::kRequestExpired));
     }
     switch (request.message.operation_case()) {
@@ -252,6 +252,8 @@ class ShardService::Implementation {
       case Operation::kTakeSnapshot:
         return listing_coordinator_.handle_take_snapshot(request);
       case Operation::kPing:
+        if (request.message.ping().renewed_sequence() != 0)
+          shard_.renewals.record_renewal(request.message, shard_.runtime.get_time());
         if (request.message.ping().requests_wall_clock()) request.reply.set_wall_clock(shard_.runtime.get_wall_time());
         return make_ready_task<Status>({});
       case Operation::kGetReport:

@@ -12,10 +12,13 @@ namespace hlfs {
 namespace {
 
 // The sender of an expired request may have been killed, and its retry on another client may have written the file.
-Status check_expiry(const Shard& shard, const proto::ShardRequest& message, const proto::Inode& inode) {
+Status check_expiry(const Shard& shard, const Request& request, const proto::Inode& inode) {
+  const proto::ShardRequest& message = request.message;
   const uint64_t foreign_version =
       inode.writer_id() == message.client_id() ? inode.writer_base_version() : inode.attributes().data_version();
-  if (foreign_version <= message.known_data_version() || !has_expired(shard, message)) return {};
+  const bool may_expire =
+      is_renewable(request.call.get_payload().size()) || foreign_version > message.known_data_version();
+  if (!may_expire || !has_expired(shard, message)) return {};
   return make_error(ErrorCode::kRequestExpired);
 }
 
@@ -23,7 +26,7 @@ Status check_expiry(const Shard& shard, const proto::ShardRequest& message, cons
 Task<Result<Inode>> wait_for_file(NamespaceShard& shard, Request& request, FileId file_id, bool requires_lock) {
   while (true) {
     HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_writable_inode(shard, request.rows, file_id));
-    HLFS_CO_TRY(check_expiry(shard, request.message, inode.row));
+    HLFS_CO_TRY(check_expiry(shard, request, inode.row));
     if (requires_lock) HLFS_CO_TRY(check_holds_lock(request, file_id));
     if (!inode.row.has_truncated_blocks()) co_return inode;
     co_await delete_truncated_blocks(shard, request.rows, inode);

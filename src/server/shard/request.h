@@ -19,8 +19,11 @@ inline void put_client_record(Batch& rows, uint64_t client_id, uint32_t slot, ui
 
 // See ShardRequest.expiry_ns.
 inline bool has_expired(const Shard& shard, const proto::ShardRequest& message) {
-  return message.has_expiry_ns() && (message.expiry_term() != shard.leadership.get_term() ||
-                                     shard.runtime.get_time() >= Instant(Duration(message.expiry_ns())));
+  if (!message.has_expiry_ns()) return false;
+  const Instant now = shard.runtime.get_time();
+  const bool is_valid =
+      message.expiry_term() == shard.leadership.get_term() && now < Instant(Duration(message.expiry_ns()));
+  return !is_valid && !shard.renewals.is_renewed(message, now);
 }
 
 // One request while it executes. A handler fills in `reply`, or fails before it has written anything. The reply is

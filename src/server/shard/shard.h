@@ -4,6 +4,7 @@
 #include "routing/router.h"
 #include "shard/lock_table.h"
 #include "shard/options.h"
+#include "shard/request_renewals.h"
 #include "shard/shard_store.h"
 
 namespace hlfs {
@@ -32,6 +33,7 @@ struct Shard {
   ShardStore store{leadership,
                    options.row_cache_bytes / std::max(get_shards_per_server(*router.get_maps().get_map()) / 4, 1U)};
   LockTable locks{runtime};
+  RequestRenewals renewals;
 };
 
 // Changes the ShardState row through `update(proto::ShardState&)`. Most entries change this row, and no reply reveals

@@ -71,6 +71,19 @@ TEST_F(RequestExpiryTest, DiscardedWritesExpire) {
   }
 }
 
+TEST_F(RequestExpiryTest, DiscardedLargeWriteExpiresWithoutAForeignChange) {
+  Client& client = first_.get_client();
+  cluster_.get_network().isolate(first_machine_.get_process());
+  ASSERT_OK(run_task(file_->append(large_content_)));
+  ASSERT_FALSE(run_task(file_->wait_while_writes_advance(3s)));
+  run_task(file_->discard_writes());
+  run_task(client.get_router().get_request_expiry().wait_for_expiry());
+  cluster_.heal_faults();
+  simulator_.run_for(30s);
+  ASSERT_OK_AND_ASSIGN(const Attributes attributes, run_task(second_.get_attributes("/file")));
+  EXPECT_EQ(attributes.size(), large_content_.size());
+}
+
 TEST_F(RequestExpiryTest, SlowWriteSucceedsBesideTheWritesOfAnotherClient) {
   ASSERT_OK_AND_ASSIGN(const auto other_file, run_task(second_.open_file("/file")));
   cluster_.get_network().limit_bandwidth(first_machine_.get_process(), 200'000);
