@@ -1,4 +1,4 @@
-# A write of over 1 MiB through a mount becomes visible in parts
+# A large or unaligned write through a mount becomes visible in parts
 
 Status: open
 
@@ -9,9 +9,16 @@ Status: open
 **Cause.** The kernel divides the call into requests of 1 MiB, and does not mark the last one. The mount joins them in its buffer, but a flush
 can fall between two of them.
 
+The kernel also ends a request after a partial page that it has not cached. The mount [joins these two parts](bug-small-overwrite-is-torn.md)
+for an overwrite, but not for a write that extends the file without `O_APPEND`, or whose system call it cannot read. A killed writer
+can then leave a prefix of its last write, as can a thread that its process's normal exit ends.
+
+**Rejected designs.** Dropping the first part of an extending `write` would leave zeros in the file, because the kernel advances the shared
+position. A flush that waits for the end of the call deadlocks with a `READ` of a page that the next part needs.
+
 **Partial fix.** The client also sent the first block of a growing file after each MiB, for speed. It no longer does
 (`PipelinedRequestTest.FirstBlockIsSentWhole`); the cost was not measured. The write-back timer or a `stat` on the same mount can still flush a part.
 
 **Workaround.** Write under a temporary name and rename it, or use a file lock.
 
-**Test.** `test_mount_large_writes.py`.
+**Test.** `test_mount_large_writes.py`; `test_mount_divided_writes.py::test_terminated_writer_leaves_a_whole_extension`.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 
@@ -10,7 +11,7 @@
 namespace hlfs {
 
 // The parts of one append that the kernel sends in several requests. They are stored together, because the append of
-// another mount could otherwise lie between them.
+// another mount could otherwise lie between them. Also holds the first partial page of an overwrite.
 struct DividedAppend {
   bool is_continued_by(uint32_t next_thread_id, const SystemCall& next_call, uint64_t next_offset) const {
     return !has_ended.is_ready() && next_thread_id == thread_id && next_call == call &&
@@ -24,17 +25,31 @@ struct DividedAppend {
   }
 
   // Adds the parts to the `content` of a READ that fills pages. They lie beyond the kernel's size until the call ends.
-  void extend_read(uint64_t read_offset, size_t read_length, BufferList& content) const {
+  void extend_read(uint64_t read_offset, size_t read_length, BufferList& content) {
+    if (is_overwrite) return overwrite_read(read_offset, content);
     const uint64_t end_offset = read_offset + count_bytes(content);
     if (end_offset < offset || end_offset >= offset + data.size()) return;
     content.emplace_back(data.substr(end_offset - offset, read_offset + read_length - end_offset));
   }
 
+  void overwrite_read(uint64_t read_offset, BufferList& content) {
+    const uint64_t begin = std::max(offset, read_offset);
+    const uint64_t end = std::min(offset + data.size(), read_offset + count_bytes(content));
+    if (begin >= end) return;
+    std::string bytes(concatenate_buffers(content).get_view());
+    bytes.replace(begin - read_offset, end - begin, data, begin - offset, end - begin);
+    content = {Buffer(std::move(bytes))};
+    was_read = true;
+  }
+
   uint32_t thread_id = 0;
   SystemCall call;
   uint64_t offset = 0;  // The one that the kernel assumes.
-  uint64_t length = 0;  // Of the whole call.
+  uint64_t length = 0;  // At which `data` is complete.
+  bool is_overwrite = false;
+  bool was_read = false;
   std::string data;
+  Status status;
   Future<bool> has_ended;
   Future<bool> is_stored;
 };

@@ -22,8 +22,12 @@ Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint6
                                         TransferMode mode) {
   OpenNode& open_node = handle.open_node;
   if (mode == TransferMode::kDirect) handle.failed_writer_thread_id = caller.thread_id;
+  const auto get_kernel_size = [&] { return open_node.node.content.size_bounds.get_possible_range().minimum; };
+  // fuse_fill_write_pages ends a request after a partial page that is not up to date.
+  const bool may_be_first_part = mode == TransferMode::kPageCache && data.size() < get_page_size() &&
+                                 (offset + data.size()) % get_page_size() == 0;
   SystemCall call;
-  if ((flags & O_APPEND) != 0 || offset >= open_node.node.content.size_bounds.get_possible_range().minimum) {
+  if ((flags & O_APPEND) != 0 || offset >= get_kernel_size() || may_be_first_part || open_node.divided_append) {
     call = co_await page_context_.processes.read_call(caller.thread_id);
     flags = call.apply_write_flags(flags);
   }
@@ -32,22 +36,26 @@ Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint6
     co_await open_node.finish_divided_append();
     HLFS_CO_TRY(std::exchange(handle.next_write_status, {}));
     uint64_t length = 0;
-    if ((flags & O_APPEND) != 0)
+    const bool is_overwrite = (flags & O_APPEND) == 0;
+    if (!is_overwrite || may_be_first_part)
       length = co_await page_context_.processes.read_write_length(caller.thread_id, call, offset);
+    // An overwrite is complete with its second part, whose pages are readable at once.
+    if (is_overwrite) length = offset + length <= get_kernel_size() ? std::min(length, data.size() + 1) : 0;
     if (length <= data.size() || length > kTransferBlockBytes) {
       HLFS_CO_TRY(co_await write(caller, handle, offset, std::move(data), flags, mode));
       handle.failed_writer_thread_id.reset();
       co_return {};
     }
     HLFS_CO_TRY(handle.file->check_writable());
-    append = open_node.divided_append = std::make_shared<DividedAppend>(caller.thread_id, call, offset, length);
+    append = open_node.divided_append =
+        std::make_shared<DividedAppend>(caller.thread_id, call, offset, length, is_overwrite);
     open_node.append_tasks.spawn(store_divided_append(caller, handle, flags, mode));
   }
   append->data += data.get_view();
   if (append->data.size() >= append->length) {
     co_await open_node.finish_divided_append();
-    HLFS_CO_TRY(handle.append_status);
-  } else {
+    HLFS_CO_TRY(append->status);
+  } else if (!append->is_overwrite) {
     // The kernel raises its size if the call ends here.
     open_node.node.content.size_bounds.include_higher_size(offset + data.size());
     if (mode == TransferMode::kDirect) co_await handle.get_page_cache().drop_pages({offset});
@@ -63,16 +71,23 @@ Task<> OpenFileTable::store_divided_append(Caller caller, FileHandle& handle, in
   bool is_complete = false;
   const ScopeGuard on_end([&] {
     open_node.divided_append.reset();
-    if (!is_complete) open_node.size_updater.repair_extension({append->offset, append->offset + append->data.size()});
+    const ByteRange range{append->offset, append->offset + append->data.size()};
+    if (!is_complete && append->is_overwrite) open_node.size_updater.start_dropping_pages(range);
+    if (!is_complete && !append->is_overwrite) open_node.size_updater.repair_extension(range);
     append->is_stored.set_value(true);
   });
+  // A killed thread disappears at once, but its process remains until the FLUSH.
+  const uint32_t process_id = append->is_overwrite ? read_process_id(append->thread_id) : 0;
   TaskScope scope;
   scope.spawn(detect_end_of_call(page_context_, open_node.node.id, append->has_ended));
   co_await append->has_ended.get_value();
   scope.cancel_all();
-  const Status status = co_await write(caller, handle, append->offset, Buffer(append->data), flags, mode);
-  if (!status) handle.append_status = handle.next_write_status = status;
-  is_complete = status && append->data.size() >= append->length;
+  // A killed caller never receives the short count, so its record can remain unchanged.
+  const bool may_discard = append->is_overwrite && append->data.size() < append->length && !append->was_read;
+  if (may_discard && is_being_killed(process_id)) co_return;
+  append->status = co_await write(caller, handle, append->offset, Buffer(append->data), flags, mode);
+  if (!append->status) handle.append_status = handle.next_write_status = append->status;
+  is_complete = append->status && append->data.size() >= append->length;
 }
 
 void OpenFileTable::discard_killed_append(FileHandle& handle) {

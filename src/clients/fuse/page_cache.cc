@@ -19,8 +19,6 @@ constexpr int kMaximumQueuePollCount = 64;
 // An invalidation writes back one page at a time. A commit for each would take minutes for a large mapping.
 constexpr uint32_t kMaximumSerialCommitCount = 16;
 constexpr Duration kSerialPageInterval = 100ms;
-// No signal interrupts a writeback, so a killed process would otherwise wait out an outage.
-constexpr Duration kCommitStallTimeout = 3s;
 
 }  // namespace
 
@@ -80,7 +78,6 @@ Task<Status> PageCache::write_through(uint32_t thread_id, OpenFile& file, uint64
 
 Task<Status> PageCache::write_back(OpenFile& file, uint64_t offset, Buffer data) {
   has_mapped_writes_ = true;
-  is_commit_stalled_ = is_commit_stalled_ && file.has_writes();
   const bool is_serial = ++write_back_count_ == 1 && data.size() <= get_page_size() &&
                          context_.runtime.get_time() < write_back_end_time_ + kSerialPageInterval;
   serial_page_count_ = is_serial ? serial_page_count_ + 1 : 0;
@@ -109,9 +106,8 @@ Task<Status> PageCache::write_back(OpenFile& file, uint64_t offset, Buffer data)
     position += piece.size();
   }
   // munmap may wait for this reply, but never for the RELEASE.
-  if (has_closed_descriptor_ && serial_page_count_ < kMaximumSerialCommitCount && !is_commit_stalled_) {
-    is_commit_stalled_ = !co_await file.wait_while_writes_advance(kCommitStallTimeout);
-  }
+  if (has_closed_descriptor_ && serial_page_count_ < kMaximumSerialCommitCount)
+    co_return co_await file.flush_and_keep_error();
   co_return {};
 }
 

@@ -81,7 +81,6 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   uint32_t read_write_count_ = 0;  // Only these handles allow a shared writable mapping.
   bool has_mapped_writes_ = false;
   bool has_closed_descriptor_ = false;
-  bool is_commit_stalled_ = false;
   uint32_t serial_page_count_ = 0;  // Of the latest calls of write_back(), if they had one page and ran one at a time.
   Instant write_back_end_time_;
   uint64_t write_count_ = 0;

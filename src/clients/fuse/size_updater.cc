@@ -70,7 +70,7 @@ Task<> SizeUpdater::prepare_extension(uint32_t thread_id, ByteRange range) {
 void SizeUpdater::repair_extension(ByteRange range) {
   bounds_.include_size(range.begin);
   bounds_.include_size(range.end);
-  updates_.spawn(page_cache_.drop_pages(range));
+  start_dropping_pages(range);
   start_update();
 }
 

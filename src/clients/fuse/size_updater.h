@@ -37,6 +37,7 @@ class SizeUpdater {
   Task<> prepare_extension(uint32_t thread_id, ByteRange range);
   // After a write for which the kernel may have any size in `range`, and pages with bytes that are not stored.
   void repair_extension(ByteRange range);
+  void start_dropping_pages(ByteRange range) { updates_.spawn(page_cache_.drop_pages(range)); }
   // For a READ that fills the pages of `range`, with zeros from `end_offset`. Returns false if it must read again.
   Task<bool> prepare_read(ByteRange range, uint64_t end_offset);
   // Whether a GETATTR of the mount's own thread must return the expected minimum.

@@ -12,11 +12,6 @@ namespace {
 // Longer than a failover.
 constexpr Duration kStallTimeout = 3s;
 
-uint32_t read_process_id(uint32_t thread_id) {
-  const std::vector<uint32_t> ids = ProcessStatus(thread_id).get_numbers("Tgid");
-  return ids.empty() ? WriterTracker::kUnknownId : ids.front();
-}
-
 }  // namespace
 
 Task<Status> WriterTracker::track_write(const OpenFile& file, uint32_t thread_id, Task<Status> write) {

@@ -80,6 +80,11 @@ uint64_t ProcessStatus::get_mask(std::string_view field) const {
   return mask;
 }
 
+uint32_t read_process_id(pid_t thread_id) {
+  const std::vector<uint32_t> ids = ProcessStatus(thread_id).get_numbers("Tgid");
+  return ids.empty() ? 0 : ids.front();
+}
+
 ProcessorTime read_processor_time(pid_t thread_id) {
   int64_t user_ticks = 0;
   int64_t system_ticks = 0;

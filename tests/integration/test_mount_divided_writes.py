@@ -1,0 +1,87 @@
+"""Calls that the kernel divides into several WRITE requests."""
+import contextlib
+import ctypes
+import mmap
+import os
+import subprocess
+import sys
+import time
+
+from known_issues import expect_failure
+
+RECORD_OFFSET = mmap.PAGESIZE - 96
+RECORD_BYTES = 200
+WRITER_SCRIPT = f"""
+import itertools, os, sys, threading
+descriptor = os.open(sys.argv[1], os.O_WRONLY)
+print(flush=True)
+def write_records():
+    for index in itertools.count():
+        os.pwrite(descriptor, bytes([index % 251]) * {RECORD_BYTES}, {RECORD_OFFSET} + index * int(sys.argv[2]))
+threading.Thread(target=write_records).start()
+"""
+
+
+@contextlib.contextmanager
+def run_writer(path, stride=0):
+    with subprocess.Popen([sys.executable, "-Sc", WRITER_SCRIPT, path, str(stride)], stdout=subprocess.PIPE) as writer:
+        try:
+            assert writer.stdout.readline() == b"\n"
+            yield
+        finally:
+            writer.terminate()
+
+
+def test_terminated_writer_leaves_a_whole_overwrite(directories):
+    for name in map(str, range(20)):
+        (directories[0] / name).write_bytes(bytes(2 * mmap.PAGESIZE))
+        with run_writer(directories[0] / name):
+            time.sleep(0.05)
+        content = (directories[1] / name).read_bytes()
+        assert len(set(content[RECORD_OFFSET:RECORD_OFFSET + RECORD_BYTES])) == 1
+        assert (directories[0] / name).read_bytes() == content
+
+
+def test_terminated_writer_leaves_a_whole_extension(directories):
+    sizes = set()
+    for name in map(str, range(20)):
+        (directories[0] / name).touch()
+        with run_writer(directories[0] / name, stride=2 * mmap.PAGESIZE):
+            time.sleep(0.05)
+        sizes.add(os.stat(directories[1] / name).st_size % (2 * mmap.PAGESIZE))
+    with expect_failure("mount-write-is-divided"):
+        assert sizes <= {0, RECORD_OFFSET + RECORD_BYTES}
+
+
+def test_overwrite_that_ends_at_an_invalid_address_stores_its_short_count(directories):
+    libc = ctypes.CDLL(None)
+    source = mmap.mmap(-1, 2 * mmap.PAGESIZE)
+    source.write(b"x" * len(source))
+    address = ctypes.addressof(ctypes.c_char.from_buffer(source))
+    assert libc.mprotect(ctypes.c_void_p(address + mmap.PAGESIZE), mmap.PAGESIZE, 0) == 0
+    (directories[0] / "file").write_bytes(bytes(len(source)))
+    with open(directories[0] / "file", "r+b", buffering=0) as file:
+        count = libc.pwrite(file.fileno(), ctypes.c_void_p(address + RECORD_OFFSET), RECORD_BYTES,
+                            ctypes.c_long(RECORD_OFFSET))
+        assert count == mmap.PAGESIZE - RECORD_OFFSET
+        expected = bytes(RECORD_OFFSET) + b"x" * count + bytes(mmap.PAGESIZE)
+        assert os.pread(file.fileno(), len(expected), 0) == expected
+    assert (directories[1] / "file").read_bytes() == expected
+
+
+def test_append_after_a_failed_one_returns_the_stored_count(directories):
+    descriptor = os.open(directories[0] / "file", os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_SYNC)
+    record = os.urandom(1_500_000)
+    try:
+        os.truncate(directories[1] / "file", 2**63 - 1)
+        with contextlib.suppress(OSError):
+            os.write(descriptor, record)
+        os.ftruncate(descriptor, 0)
+        with contextlib.suppress(OSError):  # Reports the error.
+            os.write(descriptor, b"x")
+        os.ftruncate(descriptor, 0)
+        assert os.write(descriptor, record) == len(record)
+        assert (directories[1] / "file").read_bytes() == record
+    finally:
+        with contextlib.suppress(OSError):
+            os.close(descriptor)
