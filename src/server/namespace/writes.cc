@@ -48,7 +48,7 @@ void record_content_change(NamespaceShard& shard, const Request& request, Inode&
   if (!time) time = shard.router.get_clock().generate_timestamp();
   proto::Attributes& attributes = inode.get_attributes();
   attributes.set_modify_time(compute_modify_time(shard.router.get_clock(), attributes, *time));
-  inode.record_change(*time);
+  inode.record_change(attributes.modify_time());
   if (inode.row.writer_id() != request.message.client_id())
     inode.row.set_writer_base_version(attributes.data_version());
   inode.row.set_writer_id(request.message.client_id());
@@ -66,8 +66,13 @@ Timestamp get_write_time(NamespaceShard& shard, const proto::Write& message) {
 // is behind: a later write must always change the time.
 bool precedes_explicit_time(NamespaceShard& shard, const proto::Write& message, const Inode& inode) {
   const Timestamp set_at = inode.row.modify_time_set_at();
-  const Timestamp now = shard.runtime.get_wall_time();
-  return message.write_time() < set_at && set_at <= now && static_cast<uint64_t>(now - set_at) < message.write_age();
+  if (message.write_time() >= set_at) return false;
+  HybridClock& clock = shard.router.get_clock();
+  const Timestamp now = clock.generate_timestamp();
+  if (set_at > now) return false;
+  // A hybrid clock runs at 7/8 of real time while it is ahead of the wall time.
+  const Timestamp lead_decay = std::clamp<Timestamp>(now - clock.get_wall_time(), 0, (now - set_at) / 7);
+  return static_cast<uint64_t>(now - set_at + lead_decay) < message.write_age();
 }
 
 void commit_inode(NamespaceShard& shard, Request& request, Inode& inode) {
@@ -95,7 +100,7 @@ void remove_privileges(proto::PrivilegeRemoval removal, Inode& inode) {
   inode.get_attributes().set_mode(keeps_setgid ? mode : mode & ~S_ISGID);
 }
 
-void apply_attributes(NamespaceShard& shard, const proto::SetAttributes& message, Inode& inode) {
+void apply_attributes(const proto::SetAttributes& message, Inode& inode) {
   proto::Attributes& attributes = inode.get_attributes();
   const Timestamp now = attributes.change_time();
   remove_privileges(message.privilege_removal(), inode);
@@ -109,7 +114,7 @@ void apply_attributes(NamespaceShard& shard, const proto::SetAttributes& message
   attributes.set_modify_time(message.sets_modify_time_to_now() ? now : message.modify_time());
   if (inode.is_directory()) inode.row.set_times_set_at(now);
   if (attributes.type() == proto::FILE_TYPE_REGULAR && message.has_modify_time()) {
-    inode.row.set_modify_time_set_at(shard.runtime.get_wall_time());
+    inode.row.set_modify_time_set_at(now);
   }
 }
 
@@ -204,7 +209,7 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
     if (precedes_explicit_time(shard, message, inode)) inode.get_attributes().set_modify_time(modify_time);
     if (message.has_later_changes()) inode.record_change(shard.router.get_clock().generate_timestamp());
     remove_privileges(message.privilege_removal(), inode);
-    apply_attributes(shard, message.later_changes(), inode);
+    apply_attributes(message.later_changes(), inode);
     count_written_bytes(shard, request.rows, inode.get_id(), old_bytes, inode.get_attributes().allocated_bytes());
     commit_inode(shard, request, inode);
     co_return Status{};
@@ -258,7 +263,7 @@ Task<Status> handle_set_attributes(NamespaceShard& shard, Request& request) {
     } else {
       inode.record_change(shard.router.get_clock().generate_timestamp());
     }
-    apply_attributes(shard, message, inode);
+    apply_attributes(message, inode);
     commit_inode(shard, request, inode);
     co_return Status{};
   }

@@ -35,6 +35,26 @@ class FileTimeTest : public ClientFixture, public testing::WithParamInterface<ui
       EXPECT_NEAR(to_seconds(time - std::exchange(previous_time, time)), 3, 1) << index;
     }
   }
+
+  // `first_` buffers a write, and `second_` sets modify_time 50 ms before or after it.
+  void expect_later_change_sets_modify_time() {
+    for (int index = 0; index < 24; ++index) {
+      const bool is_write_first = index % 2 == 0;
+      const std::string path = fmt::format("/file-{}", index);
+      ASSERT_OK(run_task(first_.write_file(path, Buffer("x"))));
+      ASSERT_OK_AND_ASSIGN(const auto file, run_task(first_.open_file(path)));
+      for (const bool is_write : {is_write_first, !is_write_first}) {
+        if (is_write) {
+          ASSERT_OK(run_task(file->write(0, Buffer("y"))));
+        } else {
+          ASSERT_OK(run_task(second_.get_client().set_attributes(file->get_file_id(), {.modify_time = 1})));
+        }
+        simulator_.run_for(50ms);
+      }
+      ASSERT_OK(run_task(file->close()));
+      EXPECT_EQ(run_task(second_.get_attributes(path)).value().modify_time() == 1, is_write_first) << path;
+    }
+  }
 };
 
 // Server 0 leads the shard whose clock the others follow.
@@ -89,6 +109,51 @@ TEST_P(FileTimeTest, TimesStayOrderedAfterTheFastServerFails) {
   simulator_.run_for(10s);
   EXPECT_GT(rewrite_file(second_, 1), time);
   expect_advancing_times();
+}
+
+TEST_P(FileTimeTest, ExplicitTimeIsOrderedWithABufferedWriteDespiteSkew) {
+  for (const Duration step : {-10s, 20s}) {
+    get_wrong_server().step_wall_clock(step);
+    simulator_.run_for(3s);
+    expect_later_change_sets_modify_time();
+  }
+}
+
+TEST_P(FileTimeTest, WriterThatHasNotObservedALeadReplacesAnExplicitTime) {
+  ASSERT_OK(run_task(first_.write_file("/file", Buffer("x"))));
+  ASSERT_OK_AND_ASSIGN(const auto file, run_task(first_.open_file("/file")));
+  first_machine_.get_process().pause();
+  for (const Duration step : {10min, -10min}) {
+    get_wrong_server().step_wall_clock(step);
+    simulator_.run_for(2s);
+    ASSERT_OK(run_task(second_.get_client().set_attributes(file->get_file_id(), {.modify_time = 1})));
+  }
+  simulator_.run_for(20ms);
+  first_machine_.get_process().resume();
+  ASSERT_OK(run_task(file->write(0, Buffer("y"))));
+  simulator_.run_for(500ms);
+  ASSERT_OK(run_task(file->close()));
+  EXPECT_NE(run_task(second_.get_attributes("/file")).value().modify_time(), 1);
+}
+
+TEST_P(FileTimeTest, TimesOfAFileIncreaseAfterACorrectionAndARestart) {
+  get_wrong_server().step_wall_clock(10min);
+  simulator_.run_for(3s);
+  const Duration initial_time = rewrite_file(first_, 0);
+  get_wrong_server().step_wall_clock(-10min);
+  // A running client would restore the lead of the hybrid clocks.
+  first_machine_.get_process().pause();
+  for (uint32_t index = 0; index < cluster_.get_server_count(); ++index) cluster_.get_server(index).crash();
+  for (uint32_t index = 0; index < cluster_.get_server_count(); ++index) cluster_.get_server(index).start();
+  simulator_.run_for(10s);
+  Duration previous_time = initial_time;
+  for (int index = 0; index < 4; ++index) {
+    const Duration time = rewrite_file(second_, 0);
+    EXPECT_GE(to_seconds(time - initial_time), 1) << index;
+    EXPECT_GT(time, std::exchange(previous_time, time)) << index;
+    simulator_.run_for(200ms);
+  }
+  first_machine_.get_process().resume();
 }
 
 }  // namespace
