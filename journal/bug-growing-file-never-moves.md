@@ -6,7 +6,8 @@ A tester model found it. A file that grew by 6 MiB/s never moved under a limit o
 
 **Cause.** The first pass followed the file's end, and nothing made the later rounds converge.
 
-**Fix.** The first pass omits changed rows. Once a round fails to halve the changed blocks, the move stops waiting for its limits,
+**Fix.** The first pass omits changed blocks beyond the initial size.
+Once a round fails to halve the changed blocks, the move stops waiting for its limits,
 and writers may change one block for every three that it copies. The lock is taken with at most three changed blocks, or after 32
 rounds.
 

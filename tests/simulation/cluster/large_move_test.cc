@@ -19,8 +19,9 @@ class LargeMoveTest : public testing::Test {
   }
 
   Task<> record_step(ProtocolStep step) {
-    if (step.name == "move.committed") ++move_counts_[step.file_id];
-    co_return;
+    if (step.name != "move.committed") co_return;
+    ++move_counts_[step.file_id];
+    commit_time_ = simulator_.get_time();
   }
 
   // Returns an unused path in the root directory that hashes to `shard`.
@@ -104,6 +105,7 @@ class LargeMoveTest : public testing::Test {
   PathClient other_client_{cluster_.add_client().get_client()};
   size_t next_name_index_ = 0;
   std::map<FileId, int> move_counts_;
+  Instant commit_time_;  // Of the latest move.
 };
 
 TEST_F(LargeMoveTest, StagedRowsSurviveTheWaitBehindOtherMoves) {
@@ -127,6 +129,13 @@ TEST_F(LargeMoveTest, FileThatGrowsFasterThanTheLinkMoves) {
 TEST_F(LargeMoveTest, ScatteredWritesDoNotBlockLinksForATransfer) {
   limit_link(kDestinationShard, 12 * kMebibyte);
   move_busy_file(48 * kMebibyte, 4096, 100ms, /*appends=*/false);
+}
+
+TEST_F(LargeMoveTest, SmallScatteredWritesKeepTheRebalanceLimit) {
+  limit_rebalance(4 * kMebibyte);
+  const Instant start_time = simulator_.get_time();
+  move_busy_file(128 * kMebibyte, 4096, 200ms, /*appends=*/false);
+  EXPECT_GT(to_seconds(commit_time_ - start_time), 27);  // 32 s, less one request of 16 MiB and a burst.
 }
 
 TEST_F(LargeMoveTest, MoveThatDoesNotFitBlocksOnlyItself) {
