@@ -185,6 +185,7 @@ TEST_F(OpenFileTest, WriteUnderALostLockFailsAndChangesNothing) {
   EXPECT_ERROR(run_task(first_file_->flush()), ErrorCode::kLockLost);
   EXPECT_ERROR(run_task(first_file_->write(0, Buffer("stale"))), ErrorCode::kLockLost);
   EXPECT_ERROR(run_task(first_file_->change_lock({.owner = 2})), ErrorCode::kLockLost);
+  EXPECT_GT(count_new_events("client.lock_lost"), 0);
   EXPECT_EQ(read_file(second_, "/file"), "valid");
 
   ASSERT_OK(run_task(first_file_->release_locks(0, false)));
