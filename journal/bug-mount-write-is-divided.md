@@ -11,7 +11,8 @@ can fall between two of them.
 
 The kernel also ends a request after a partial page that it has not cached. The mount [joins these two parts](bug-small-overwrite-is-torn.md)
 for an overwrite, but not for a write that extends the file without `O_APPEND`, or whose system call it cannot read. A killed writer
-can then leave a prefix of its last write, as can a thread that its process's normal exit ends.
+can then leave a prefix of its last write, as can a thread that its process's normal exit ends, and a killed appender whose file
+is open several times on its mount.
 
 **Rejected designs.** Dropping the first part of an extending `write` would leave zeros in the file, because the kernel advances the shared
 position. A flush that waits for the end of the call deadlocks with a `READ` of a page that the next part needs.

@@ -13,18 +13,19 @@ RECORD_OFFSET = mmap.PAGESIZE - 96
 RECORD_BYTES = 200
 WRITER_SCRIPT = f"""
 import itertools, os, sys, threading
-descriptor = os.open(sys.argv[1], os.O_WRONLY)
+descriptor = os.open(sys.argv[1], int(sys.argv[3]))
 print(flush=True)
 def write_records():
     for index in itertools.count():
-        os.pwrite(descriptor, bytes([index % 251]) * {RECORD_BYTES}, {RECORD_OFFSET} + index * int(sys.argv[2]))
+        os.pwrite(descriptor, bytes([index % 251]) * int(sys.argv[4]), {RECORD_OFFSET} + index * int(sys.argv[2]))
 threading.Thread(target=write_records).start()
 """
 
 
 @contextlib.contextmanager
-def run_writer(path, stride=0):
-    with subprocess.Popen([sys.executable, "-Sc", WRITER_SCRIPT, path, str(stride)], stdout=subprocess.PIPE) as writer:
+def run_writer(path, stride=0, flags=os.O_WRONLY, length=RECORD_BYTES):
+    command = [sys.executable, "-Sc", WRITER_SCRIPT, path, str(stride), str(flags), str(length)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as writer:
         try:
             assert writer.stdout.readline() == b"\n"
             yield
@@ -40,6 +41,16 @@ def test_terminated_writer_leaves_a_whole_overwrite(directories):
         content = (directories[1] / name).read_bytes()
         assert len(set(content[RECORD_OFFSET:RECORD_OFFSET + RECORD_BYTES])) == 1
         assert (directories[0] / name).read_bytes() == content
+
+
+def test_terminated_writer_leaves_whole_appends(directories):
+    for name in map(str, range(20)):
+        (directories[0] / name).touch()
+        with run_writer(directories[0] / name, flags=os.O_RDWR | os.O_APPEND, length=5000):
+            time.sleep(0.05)
+        content = (directories[0] / name).read_bytes()
+        assert len(content) % 5000 == 0
+        assert (directories[1] / name).read_bytes() == content
 
 
 def test_terminated_writer_leaves_a_whole_extension(directories):

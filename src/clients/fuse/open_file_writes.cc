@@ -77,14 +77,15 @@ Task<> OpenFileTable::store_divided_append(Caller caller, FileHandle& handle, in
     append->is_stored.set_value(true);
   });
   // A killed thread disappears at once, but its process remains until the FLUSH.
-  const uint32_t process_id = append->is_overwrite ? read_process_id(append->thread_id) : 0;
+  const uint32_t process_id = read_process_id(append->thread_id);
   TaskScope scope;
   scope.spawn(detect_end_of_call(page_context_, open_node.node.id, append->has_ended));
   co_await append->has_ended.get_value();
   scope.cancel_all();
-  // A killed caller never receives the short count, so its record can remain unchanged.
-  const bool may_discard = append->is_overwrite && append->data.size() < append->length && !append->was_read;
-  if (may_discard && is_being_killed(process_id)) co_return;
+  // The kernel has raised its size for an append, so another handle can read the parts from a cached page.
+  const bool may_be_visible = append->was_read || (!append->is_overwrite && open_node.node.content.handle_count > 1);
+  // A killed caller never receives the short count, so its parts need not be stored.
+  if (append->data.size() < append->length && !may_be_visible && is_being_killed(process_id)) co_return;
   append->status = co_await write(caller, handle, append->offset, Buffer(append->data), flags, mode);
   if (!append->status) handle.append_status = handle.next_write_status = append->status;
   is_complete = append->status && append->data.size() >= append->length;
