@@ -10,7 +10,8 @@ Status: open
 can fall between two of them.
 
 The kernel also ends a request after a partial page that it has not cached. The mount [joins these two parts](bug-small-overwrite-is-torn.md)
-for an overwrite, but not for a write that extends the file without `O_APPEND`, or whose system call it cannot read. A killed writer
+for an overwrite, but not for a write that extends the file without `O_APPEND`, a `writev` that continues the previous write,
+a write whose buffer has absent pages, or one whose system call it cannot read. A killed writer
 can then leave a prefix of its last write, as can a thread that its process's normal exit ends, and a killed appender whose file
 is open several times on its mount.
 

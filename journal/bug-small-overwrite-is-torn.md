@@ -8,6 +8,8 @@ Status: fixed
   part if the caller is killed in between, unless a reader on that mount has received it. The parts of a killed append are
   dropped too, if the file is open only once on that mount. [Other writes are still
   divided](bug-mount-write-is-divided.md).
+- **Attempt:** the first version took the last part of a completed call for a first part, and dropped it after a kill
+  (`test_completed_overwrite_from_an_absent_page_survives_a_kill`). A part that can be either is now stored at once.
 - **Test:** `test_mount_divided_writes.py::test_terminated_writer_leaves_a_whole_overwrite` and
   `test_terminated_writer_leaves_whole_appends`.
 - **Cost:** three `/proc` reads for each such overwrite. Speed was not measured. If an earlier write's error arrives between the parts,

@@ -3,6 +3,7 @@ import contextlib
 import ctypes
 import mmap
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -78,6 +79,18 @@ def test_overwrite_that_ends_at_an_invalid_address_stores_its_short_count(direct
         expected = bytes(RECORD_OFFSET) + b"x" * count + bytes(mmap.PAGESIZE)
         assert os.pread(file.fileno(), len(expected), 0) == expected
     assert (directories[1] / "file").read_bytes() == expected
+
+
+def test_completed_overwrite_from_an_absent_page_survives_a_kill(directories):
+    for call in ("write(descriptor, data)", "writev(descriptor, [data])", "pwrite(descriptor, data, offset)"):
+        (directories[0] / "file").write_bytes(b"x" * 2 * mmap.PAGESIZE)
+        script = ("import mmap, os, sys\n"
+                  "descriptor = os.open(sys.argv[1], os.O_WRONLY)\n"
+                  "offset = os.lseek(descriptor, mmap.PAGESIZE - 200, os.SEEK_SET)\n"
+                  "data = memoryview(mmap.mmap(-1, 2 * mmap.PAGESIZE))[mmap.PAGESIZE - 100:][:200]\n"
+                  f"data[0] = 0; os.{call}; os.kill(os.getpid(), 9)")
+        assert subprocess.call([sys.executable, "-Sc", script, directories[0] / "file"]) == -signal.SIGKILL
+        assert (directories[1] / "file").read_bytes().count(0) == 200, call
 
 
 def test_append_after_a_failed_one_returns_the_stored_count(directories):

@@ -26,6 +26,7 @@ Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint6
   // fuse_fill_write_pages ends a request after a partial page that is not up to date.
   const bool may_be_first_part = mode == TransferMode::kPageCache && data.size() < get_page_size() &&
                                  (offset + data.size()) % get_page_size() == 0;
+  const bool is_contiguous = std::exchange(handle.last_write_end_offset, offset + data.size()) == offset;
   SystemCall call;
   if ((flags & O_APPEND) != 0 || offset >= get_kernel_size() || may_be_first_part || open_node.divided_append) {
     call = co_await page_context_.processes.read_call(caller.thread_id);
@@ -37,7 +38,7 @@ Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint6
     HLFS_CO_TRY(std::exchange(handle.next_write_status, {}));
     uint64_t length = 0;
     const bool is_overwrite = (flags & O_APPEND) == 0;
-    if (!is_overwrite || may_be_first_part)
+    if (!is_overwrite || (may_be_first_part && !(is_contiguous && call.may_end_with_part(offset, data.size()))))
       length = co_await page_context_.processes.read_write_length(caller.thread_id, call, offset);
     // An overwrite is complete with its second part, whose pages are readable at once.
     if (is_overwrite) length = offset + length <= get_kernel_size() ? std::min(length, data.size() + 1) : 0;

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -97,6 +98,11 @@ int SystemCall::apply_write_flags(int flags) const {
   if (number != SYS_pwritev2) return flags;
   if ((arguments[5] & RWF_APPEND) != 0) return flags | O_APPEND;
   return (arguments[5] & kNoAppendFlag) != 0 ? flags & ~O_APPEND : flags;
+}
+
+bool SystemCall::may_end_with_part(uint64_t offset, size_t length) const {
+  if (number == SYS_write) return (arguments[1] + arguments[2] - length) % getpagesize() == 0;
+  return number == SYS_writev || arguments[3] != offset;
 }
 
 bool SystemCall::is_ftruncate() const { return number == SYS_ftruncate; }

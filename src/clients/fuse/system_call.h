@@ -22,6 +22,9 @@ struct SystemCall {
   bool opens_file() const;
   // Returns the descriptor's `flags` with the O_APPEND of this call. fuse_write_flags ignores the flags of pwritev2.
   int apply_write_flags(int flags) const;
+  // Whether a request that starts within a page can be the last of several for this write. A request also ends at a
+  // source page that is not present.
+  bool may_end_with_part(uint64_t offset, size_t length) const;
   bool is_ftruncate() const;
   // lseek holds the inode's lock during its GETATTR.
   bool is_seek() const;
