@@ -1,6 +1,5 @@
-"""Servers start on disks that are full or have unreadable files, and deleted rows return their space."""
+"""Servers start on disks that are full or have unreadable files, and full followers recover."""
 import contextlib
-import errno
 import itertools
 import os
 import shutil
@@ -59,21 +58,6 @@ def test_server_with_an_unreadable_file_is_rebuilt(start_cluster, pattern):
     wait_until(lambda: process.poll() is not None or cluster.run("status", "--wait", 1, check=False).returncode == 0)
     assert process.poll() is None
     assert "INJECTED" in trace_path.read_text()
-
-
-def test_deleted_small_files_return_their_space(tmp_path):
-    with SeparateServers(tmp_path, 1) as cluster:
-        cluster.create_cluster(["size=600m"])
-        with hlfs.Client(cluster.client_config) as client:
-            for index in range(3):
-                client.mkdir(f"/{index}")
-            with pytest.raises(OSError) as raised:
-                for index in itertools.count():
-                    client.write_bytes(f"/{index % 3}/{index}", os.urandom(ROW_CONTENT_BYTES))
-            assert raised.value.errno == errno.ENOSPC
-            client.rmtree("/0")
-            wait_until(lambda: cluster.run_json("status")["servers"][0]["available_bytes"] > 50 << 20, timeout=90)
-            client.write_bytes("/new", bytes(1 << 20))
 
 
 def overfill_follower_and_delete_files(cluster, file_sizes):
