@@ -1,0 +1,43 @@
+"""A reader of a file that grows only by appends gets a prefix of its final content."""
+import concurrent.futures
+import os
+import time
+
+from known_issues import expect_failure
+
+
+def append_records(path, writer_index, end_time):
+    content = bytearray()
+    with open(path, "a+b", buffering=0) as file:
+        for index in range(10_000):
+            if time.monotonic() >= end_time:
+                break
+            record = b"%d:%d:" % (writer_index, index) + bytes([65 + index % 26]) * (index * 977 % 6000) + b"\n"
+            assert file.write(record) == len(record)
+            if index % 3 == 2:
+                content += os.pread(file.fileno(), 1 << 20, len(content))
+            if index % 7 == 6:
+                os.fsync(file)
+    return content
+
+
+def follow_file(path, end_time):
+    content = bytearray()
+    with open(path, "rb", buffering=0) as file:
+        while time.monotonic() < end_time:
+            content += file.read(1 << 16)
+            time.sleep(0.0003)
+    return content
+
+
+def test_reader_beside_cached_appends_gets_a_prefix(directories):
+    paths = [directory / "log" for directory in directories]
+    paths[0].touch()
+    end_time = time.monotonic() + 2
+    with concurrent.futures.ProcessPoolExecutor(5) as pool:
+        jobs = [pool.submit(append_records, paths[index % 2], index, end_time) for index in range(3)]
+        jobs += [pool.submit(follow_file, path, end_time) for path in paths]
+    expected = paths[0].read_bytes()
+    wrong_count = sum(not expected.startswith(job.result()) for job in jobs)
+    with expect_failure("append-read-at-assumed-offset"):
+        assert wrong_count == 0
