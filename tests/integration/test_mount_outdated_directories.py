@@ -84,11 +84,13 @@ def call_after_move(pause_machine, start_cluster, monkeypatch):
     assert os.listdir(other / "old") == ["file"]
 
 
+@pytest.mark.native_only
 def test_bind_in_the_parent_succeeds_after_stopped_clocks(call_after_move):
     with socket.socket(socket.AF_UNIX) as listener:
         call_after_move(listener.bind, "../socket")
 
 
+@pytest.mark.native_only
 def test_parent_of_an_unreadable_call_is_current_after_stopped_clocks(call_after_move):
     with open(call_after_move(open_with_io_uring, "../file", os.O_RDONLY)) as file:
         content = file.read()
