@@ -22,11 +22,13 @@ foreach(test_file IN LISTS test_files)
   endif()
 endforeach()
 
-# Programs without a sanitizer's runtime load this library too.
-add_library(stopped_clocks MODULE stopped_clocks.cc)
-target_compile_options(stopped_clocks PRIVATE -fno-sanitize=all)
-target_link_options(stopped_clocks PRIVATE -fno-sanitize=all)
-set_target_properties(stopped_clocks PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+# Programs without a sanitizer's runtime load these libraries too.
+foreach(library stopped_clocks wall_clock_offset)
+  add_library(${library} MODULE ${library}.cc)
+  target_compile_options(${library} PRIVATE -fno-sanitize=all)
+  target_link_options(${library} PRIVATE -fno-sanitize=all)
+  set_target_properties(${library} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+endforeach()
 
 # test_installation.py builds this program against the installed files. This target gives it a compile command for lint.
 add_library(consumer OBJECT EXCLUDE_FROM_ALL consumer/consumer.cc)
