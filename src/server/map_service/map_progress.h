@@ -14,7 +14,7 @@ namespace hlfs {
 struct Observations {
   StatusIndex statuses;
   std::vector<Duration> downtimes;  // How long each server has not answered, or has had no disk for blobs.
-  // The part of a downtime up to the end of the server's maintenance, or of a suspension of replacements.
+  // The part of a downtime up to the end of the server's maintenance, and during suspensions of replacements.
   std::map<uint32_t, Duration> exempt_downtimes;
 };
 

@@ -146,6 +146,7 @@ Task<> MapService::bootstrap_shards(ServerId id, uint64_t incarnation) {
 Observations MapService::get_observations() {
   servers_.resize(maps_.get_map()->servers_size());
   const Instant now = runtime_.get_time();
+  const Duration elapsed_time = now - std::exchange(last_observation_time_, now);
   Observations observations;
   for (const ServerState& server : servers_) {
     observations.statuses.push_back(server.status ? &*server.status : nullptr);
@@ -154,7 +155,10 @@ Observations MapService::get_observations() {
   const bool is_suspended = is_replacement_suspended(*maps_.get_map(), observations);
   for (const proto::ServerRecord& server : maps_.get_map()->servers()) {
     Duration& exempt_downtime = servers_[server.id()].exempt_downtime;
-    if (is_suspended || server.is_in_maintenance()) exempt_downtime = observations.downtimes[server.id()];
+    const Duration downtime = observations.downtimes[server.id()];
+    // A suspension only pauses the timeout. If it restarted it, repeated suspensions would prevent any replacement.
+    if (is_suspended) exempt_downtime = std::min(downtime, exempt_downtime + elapsed_time);
+    if (server.is_in_maintenance()) exempt_downtime = downtime;
     if (exempt_downtime > 0s) observations.exempt_downtimes[server.id()] = exempt_downtime;
   }
   return observations;

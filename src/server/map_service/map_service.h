@@ -50,6 +50,7 @@ class MapService : public LeaderService {
   std::deque<ServerState> servers_;  // Indexed by id.
   uint32_t next_idle_server_ = 0;
   Instant next_idle_poll_time_;
+  Instant last_observation_time_;
   size_t running_poll_count_ = 0;
   Notifier polls_finished_;
   Notifier map_changed_;

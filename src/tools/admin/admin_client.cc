@@ -472,15 +472,20 @@ Task<Status> AdminClient::wait_for_map_work(std::function<std::string(const prot
 
 Task<Status> AdminClient::wait_for_rebalance(Duration timeout) {
   const Instant deadline = runtime_.get_time() + timeout;
-  // This finds the newest map. The map leader notices a changed capacity only at its next poll.
+  // This finds the newest map. The map leader notices a changed capacity or a returned server only at its next poll.
   for (Backoff backoff = create_backoff(runtime_);; co_await backoff.wait()) {
     HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await wait_for_snapshot(deadline));
     const auto server = std::ranges::find_if(snapshot.map->servers(), [&](const proto::ServerRecord& record) {
-      return snapshot.servers[record.id()] && is_usable(record) &&
-             is_weight_outdated(record, *snapshot.servers[record.id()]);
+      const Result<proto::ServerStatus>& status = snapshot.servers[record.id()];
+      if (!status) return false;
+      if (record.is_failed()) return !status->has_no_blob_disk();
+      return is_usable(record) && is_weight_outdated(record, *status);
     });
     if (server == snapshot.map->servers().end()) break;
     if (runtime_.get_time() >= deadline) {
+      if (server->is_failed()) {
+        co_return make_error(ErrorCode::kTimeout, "server {} answers, but is still marked as failed", server->id());
+      }
       co_return make_error(ErrorCode::kTimeout, "the weight of server {} has not followed its capacity", server->id());
     }
   }

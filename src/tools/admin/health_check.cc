@@ -29,8 +29,8 @@ constexpr ProblemType kProblemTypes[] = {
     {"SHARD_BLOCKED",
      "Start the awaited servers. If one will never return: hlfs cluster recover ID --accept-data-loss"},
     {"SHARD_LOGS_LOST",
-     "If those servers were removed, start the cluster's other servers. If their disks are lost: hlfs cluster recover "
-     "ID ID --accept-data-loss"},
+     "Start the cluster's other servers. If no current log returns, name the servers that have no log: hlfs cluster "
+     "recover ID... --accept-data-loss"},
     {"SHARD_NO_LEADER", "Start the members that are down. With two of three up, an election takes about a second."},
     {"MAP_UNAVAILABLE", "Start the members of the map group. Files are served, but the cluster cannot change."},
     {"SHARD_NOT_CREATED", "Start its members, or remove one that is lost: hlfs server remove ID"},
