@@ -3,6 +3,8 @@
 One file for each design decision: the problem, the options with their numbers, and the failures. An entry describes the code and
 the machines of its time. [docs/](../docs/architecture.md) describes the present. An empty last column means that the decision stands.
 
+Each bug has a file `bug-*.md` with its status, cause, fix and test. [correctness-costs](correctness-costs.md) has their total cost.
+
 ## Namespace and transactions
 
 | Entry | Decision | Superseded |

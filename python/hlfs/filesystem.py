@@ -65,8 +65,9 @@ def _expand_paths(filesystem: Any, path: Any, recursive: bool, maxdepth: int | N
     """Keeps the order of a list, which a copy pairs with the list of targets."""
     paths = []
     for pattern in map(filesystem._strip_protocol, [path] if isinstance(path, (str, os.PathLike)) else path):
-        with contextlib.suppress(FileNotFoundError):
-            for match in _expand_pattern(filesystem, pattern) if recursive or glob.has_magic(pattern) else [pattern]:
+        is_pattern = glob.has_magic(pattern)
+        with contextlib.suppress(FileNotFoundError) if is_pattern else contextlib.nullcontext():
+            for match in _expand_pattern(filesystem, pattern) if recursive or is_pattern else [pattern]:
                 paths += [match, *(filesystem.find(match, maxdepth, withdirs=True) if recursive else [])]
     if not paths:
         raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)

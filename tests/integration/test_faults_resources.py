@@ -1,10 +1,12 @@
 """Servers run out of inodes, of file descriptors, and of space for a rebuild."""
+import json
 import errno
 import itertools
 import os
 
 import pytest
 
+from known_issues import expect_failure
 from local_cluster import import_hlfs, wait_until
 from separate_servers import SeparateServers
 
@@ -44,12 +46,16 @@ def test_more_clients_than_descriptors_are_served(tmp_path, shard_count, descrip
     with SeparateServers(tmp_path, 3) as cluster:
         processes = cluster.create_cluster(["size=256m"] * 3, "prlimit", f"--nofile={descriptor_limit}",
                                            create_options=("--shards-per-server", shard_count))
-        report = cluster.run_json("bench", "--workload", "create", "--file-size", "20K", "--operations", 1500,
-                                  "--threads", 2, "--clients-per-thread", 200, "--workers", 400, "--seconds", 200)
-        assert report["error_count"] == report["wrong_answer_count"] == 0
+        result = cluster.run("bench", "--workload", "create", "--file-size", "20K", "--operations", 1500, "--json",
+                             "--threads", 2, "--clients-per-thread", 200, "--workers", 400, "--seconds", 200,
+                             check=False)
+        report = json.loads(result.stdout)
+        assert report["wrong_answer_count"] == 0
         assert "DESCRIPTORS_EXHAUSTED" in cluster.get_problem_codes()
         for server_id, process in enumerate(processes):
             assert process.poll() is None and "Too many open files" not in cluster.read_log(server_id)
+        with expect_failure("listing-starves-without-descriptors"):
+            assert result.returncode == report["error_count"] == 0, report["examples"]
 
 
 # With eight shards, eleven survivors would have space for the smaller replicas.

@@ -496,3 +496,11 @@ def test_fsspec_put_and_open_use_the_named_files(filesystem, directory, tmp_path
     for name in names:
         with fsspec.open(f"hlfs://{directory}/{name}", "r", **filesystem.storage_options) as file:
             assert file.read() == name
+
+
+def test_fsspec_recursive_copy_refuses_a_missing_source(filesystem, directory, tmp_path):
+    (tmp_path / "one").mkdir()
+    (tmp_path / "one/file").touch()
+    with pytest.raises(FileNotFoundError):
+        filesystem.put([f"{tmp_path}/one", f"{tmp_path}/missing"], [f"{directory}/x", f"{directory}/y"], recursive=True)
+    assert filesystem.ls(directory) == []
