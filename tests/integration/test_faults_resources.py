@@ -1,7 +1,7 @@
 """Servers run out of inodes, of file descriptors, and of space for a rebuild."""
-import json
 import errno
 import itertools
+import json
 import os
 
 import pytest
