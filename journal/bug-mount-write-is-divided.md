@@ -24,3 +24,5 @@ position. A flush that waits for the end of the call deadlocks with a `READ` of 
 **Workaround.** Write under a temporary name and rename it, or use a file lock.
 
 **Test.** `test_mount_large_writes.py`; `test_mount_divided_writes.py::test_terminated_writer_leaves_a_whole_extension`.
+
+The parts of a killed call without an explicit offset are [always stored](bug-dropped-part-advances-position.md).

@@ -5,7 +5,7 @@ Status: fixed
 - **Symptom:** a process overwrote a record across a page boundary and got SIGTERM. In 13 of 20 runs the record mixed two writes.
 - **Cause:** `fuse_fill_write_pages` ends a request after a partial page that is not up to date. A killed caller sends no second request.
 - **Fix:** the mount reads the call's length, and stores that first part together with the second, as it does for appends. It drops the
-  part if the caller is killed in between, unless a reader on that mount has received it. The parts of a killed append are
+  part of a `pwrite` if the caller is killed in between, unless a reader on that mount has received it. The parts of a killed append are
   dropped too, if the file is open only once on that mount. [Other writes are still
   divided](bug-mount-write-is-divided.md).
 - **Attempt:** the first version took the last part of a completed call for a first part, and dropped it after a kill

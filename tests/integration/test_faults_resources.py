@@ -51,6 +51,7 @@ def test_more_clients_than_descriptors_are_served(tmp_path, shard_count, descrip
                              check=False)
         report = json.loads(result.stdout)
         assert report["wrong_answer_count"] == 0
+        assert [example for example in report["examples"] if not example.startswith("final:list:")] == []
         assert "DESCRIPTORS_EXHAUSTED" in cluster.get_problem_codes()
         for server_id, process in enumerate(processes):
             assert process.poll() is None and "Too many open files" not in cluster.read_log(server_id)

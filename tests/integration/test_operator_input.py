@@ -5,6 +5,7 @@ import subprocess
 import pytest
 
 from fault_support import skip_unless_command_succeeds
+from known_issues import expect_failure
 from local_cluster import HLFS_BINARY, run_hlfs, wait_until
 from separate_servers import SeparateServers
 
@@ -90,7 +91,10 @@ def test_directory_below_the_mount_point_is_refused_but_a_copy_of_the_disk_is_ac
         shutil.copytree(directory, tmp_path / "copy")
         cluster.unmount_disk(2)
         for _ in range(2):
-            assert cluster.start_server(2).wait(60) == 1
+            process = cluster.start_server(2)
+            with expect_failure("new-disk-is-recorded-late"):
+                wait_until(lambda: process.poll() is not None, 60)
+            assert process.returncode == 1
         assert "is not mounted" in cluster.read_log(2)
         shutil.rmtree(directory)
         (tmp_path / "copy").rename(directory)

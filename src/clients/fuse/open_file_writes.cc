@@ -85,8 +85,10 @@ Task<> OpenFileTable::store_divided_append(Caller caller, FileHandle& handle, in
   scope.cancel_all();
   // The kernel has raised its size for an append, so another handle can read the parts from a cached page.
   const bool may_be_visible = append->was_read || (!append->is_overwrite && open_node.node.content.handle_count > 1);
-  // A killed caller never receives the short count, so its parts need not be stored.
-  if (append->data.size() < append->length && !may_be_visible && is_being_killed(process_id)) co_return;
+  // A killed caller never receives the short count, so its parts need not be stored, unless they have advanced a
+  // position that other processes can share.
+  const bool may_discard = append->data.size() < append->length && append->call.has_explicit_offset();
+  if (may_discard && !may_be_visible && is_being_killed(process_id)) co_return;
   append->status = co_await write(caller, handle, append->offset, Buffer(append->data), flags, mode);
   if (!append->status) handle.append_status = handle.next_write_status = append->status;
   is_complete = append->status && append->data.size() >= append->length;

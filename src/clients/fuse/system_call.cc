@@ -105,6 +105,10 @@ bool SystemCall::may_end_with_part(uint64_t offset, size_t length) const {
   return number == SYS_writev || arguments[3] != offset;
 }
 
+bool SystemCall::has_explicit_offset() const {
+  return is_one_of(number, {SYS_pwrite64, SYS_pwritev, SYS_pwritev2}) && static_cast<int64_t>(arguments[3]) != -1;
+}
+
 bool SystemCall::is_ftruncate() const { return number == SYS_ftruncate; }
 
 bool SystemCall::is_seek() const { return number == SYS_lseek; }

@@ -25,6 +25,8 @@ struct SystemCall {
   // Whether a request that starts within a page can be the last of several for this write. A request also ends at a
   // source page that is not present.
   bool may_end_with_part(uint64_t offset, size_t length) const;
+  // Whether this is a write that leaves the descriptor's position unchanged.
+  bool has_explicit_offset() const;
   bool is_ftruncate() const;
   // lseek holds the inode's lock during its GETATTR.
   bool is_seek() const;

@@ -187,6 +187,8 @@ Task<Status> Move::copy_rows() {
   const std::string end = make_prefix_end(make_file_prefix(file_id_));
   const std::optional<Inode> inode = Inode::find(rows_, file_id_);
   const uint64_t initial_size = inode ? inode->row.attributes().size() : 0;
+  // Without this bound, the scan would follow a writer that fills a hole.
+  int64_t remaining_block_count = inode ? inode->row.attributes().allocated_bytes() / kBlockBytes + 1 : 0;
   for (std::string cursor = make_file_prefix(file_id_); !cursor.empty();) {
     if (next_sequence_ > 0) {
       admission_ = {};
@@ -195,8 +197,8 @@ Task<Status> Move::copy_rows() {
     rows_.scan(std::exchange(cursor, {}), end, [&](std::string_view key, std::string_view value) {
       // A later round copies a changed row. The scan would otherwise follow a growing file without end.
       // That round may exceed the bandwidth limit, so the blocks below initial_size are never left to it.
-      const bool is_initial_block =
-          parse_file_row_kind(key) == FileRow::kBlock && parse_block_key(key) * kBlockBytes < initial_size;
+      const bool is_initial_block = parse_file_row_kind(key) == FileRow::kBlock &&
+                                    parse_block_key(key) * kBlockBytes < initial_size && remaining_block_count-- > 0;
       if (!is_initial_block && changed_keys_.contains(std::string(key))) return true;
       if (!add_staged_row(key, value)) cursor = make_next_key(key);
       return cursor.empty();
