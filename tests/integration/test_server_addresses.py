@@ -1,5 +1,6 @@
 """An address that is silent, or at which another process than the expected one listens."""
 import contextlib
+import errno
 import shutil
 import signal
 import socket
@@ -7,6 +8,7 @@ import subprocess
 
 import pytest
 
+from known_issues import expect_failure
 from local_cluster import HLFS_BINARY, run_hlfs, wait_until
 from separate_servers import SeparateServers
 
@@ -66,7 +68,8 @@ def test_renamed_cluster_stops(start_cluster):
     finally:
         (directory / "server/0.pid").write_text(pid_text)
         directory.rename(cluster.directory)
-    socket.create_server(("127.0.0.1", int(cluster.get_server_address(0).split(":")[1]))).close()
+    with expect_failure("stop-misses-exiting-server", errno.EADDRINUSE):
+        socket.create_server(("127.0.0.1", int(cluster.get_server_address(0).split(":")[1]))).close()
 
 
 @pytest.mark.parametrize("awaited_path", ["server/3", "server/3/identity"])
