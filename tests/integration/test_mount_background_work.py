@@ -10,7 +10,7 @@ import time
 import pytest
 
 from known_issues import expect_failure
-from local_cluster import wait_until
+from local_cluster import pause_processes, wait_until
 from mount_support import LIBC
 from test_mount_isolation import AS_NOBODY, run_command
 from test_mount_isolation import has_fusectl, require_namespaces, user_cluster, user_directory  # noqa: F401
@@ -26,7 +26,7 @@ def has_open_directory(pid: int, name: str) -> bool:
     return False
 
 
-def unmount_during_drop(cluster, command_prefix: list[str]) -> int:
+def unmount_during_drop(cluster, command_prefix: list[str], unmount=LIBC.umount) -> int:
     """Returns the result of umount for a mount that is paused while it drops the entry of a deleted file."""
     first, second = (cluster.get_mount(index) / "scratch" for index in range(2))
     pid = cluster.get_mount_pid(0)
@@ -41,7 +41,7 @@ def unmount_during_drop(cluster, command_prefix: list[str]) -> int:
                 try:
                     time.sleep(0.1)
                     if has_open_directory(pid, first.name):
-                        return LIBC.umount(bytes(first.parent))
+                        return unmount(bytes(first.parent))
                 finally:
                     os.kill(pid, signal.SIGCONT)
             time.sleep(0.001)
@@ -57,6 +57,18 @@ def test_unmount_succeeds_while_entries_are_dropped(start_cluster):
     pid = cluster.get_mount_pid(0)
     assert unmount_during_drop(cluster, []) == 0
     wait_until(lambda: has_exited(pid))
+
+
+def test_unmount_during_a_drop_ends_the_process_in_an_outage(start_cluster):
+    def unmount_in_outage(path):
+        outage.enter_context(pause_processes(cluster.get_server_pid(0)))
+        time.sleep(4)  # The mount's leases expire.
+        return LIBC.umount(path)
+
+    cluster = start_cluster(1, 2)
+    with contextlib.ExitStack() as outage:
+        assert unmount_during_drop(cluster, [], unmount_in_outage) == 0
+        wait_until(lambda: has_exited(cluster.get_mount_pid(0)), timeout=60)
 
 
 def test_unmount_by_a_user_succeeds_while_entries_are_dropped(user_cluster):  # noqa: F811

@@ -14,9 +14,12 @@
 #include <tuple>
 
 #include "fuse/mount_paths.h"
+#include "fuse/request_context.h"
 
 namespace hlfs {
 namespace {
+
+constexpr Duration kUnmountPollInterval = 500ms;
 
 std::string get_descriptor_path(const FileDescriptor& file) {
   return "/proc/self/fd/" + std::to_string(file.get_value());
@@ -24,7 +27,8 @@ std::string get_descriptor_path(const FileDescriptor& file) {
 
 }  // namespace
 
-void KernelNotifier::start(fuse_session* session, const std::string& mount_point) {
+void KernelNotifier::start(fuse_session* session, RequestContext& context, const std::string& mount_point) {
+  context_ = &context;
   session_ = session;
   mount_point_ = mount_point;
   device_ = get_device(mount_point.c_str());
@@ -78,10 +82,25 @@ Task<> KernelNotifier::revalidate_entry(NodeAddress parent, std::string name) {
   if (!detached_mount_) detached_mount_ = co_await threads_.run([this] { return clone_mount(mount_point_, device_); });
   const std::string root_path = detached_mount_->is_open() ? get_descriptor_path(*detached_mount_) : mount_point_;
   Task<> task = threads_.run([this, root_path, parent = std::move(parent), name = std::move(name)] {
+    if (!is_at_mount_point()) return;
+    context_->revalidating_thread_id = gettid();
     const FileDescriptor directory = open_address(parent, root_path);
     const FileDescriptor file(openat(directory.get_value(), name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    context_->revalidating_thread_id = -1;
   });
+  TaskScope cancellation;
+  cancellation.spawn(cancel_revalidation_after_unmount());
   co_await task;
+}
+
+bool KernelNotifier::is_at_mount_point() const { return get_device(mount_point_.c_str()) == device_; }
+
+// detached_mount_ keeps the session alive while its requests wait for an unreachable cluster.
+Task<> KernelNotifier::cancel_revalidation_after_unmount() {
+  while (true) {
+    co_await sleep_for(loop_, kUnmountPollInterval);
+    if (!co_await threads_.run([this] { return is_at_mount_point(); })) context_->revalidation_requests.cancel_all();
+  }
 }
 
 // After an umount, this close shuts the file system down, which may wait for requests.

@@ -12,12 +12,14 @@
 
 namespace hlfs {
 
+struct RequestContext;
+
 // Sends invalidations from other threads, because they block until the loop has answered other requests.
 class KernelNotifier final : public KernelCache {
  public:
-  explicit KernelNotifier(EventLoop& loop) : threads_(loop), page_threads_(loop) {}
+  explicit KernelNotifier(EventLoop& loop) : loop_(loop), threads_(loop), page_threads_(loop) {}
 
-  void start(fuse_session* session, const std::string& mount_point);
+  void start(fuse_session* session, RequestContext& context, const std::string& mount_point);
   // Ignores further invalidations and waits for the started ones. The loop must serve requests meanwhile.
   Task<> stop();
 
@@ -42,9 +44,13 @@ class KernelNotifier final : public KernelCache {
   // For a helper thread. The result is invalid after a failure.
   FileDescriptor open_address(const NodeAddress& address) const { return open_address(address, mount_point_); }
   FileDescriptor open_address(const NodeAddress& address, const std::string& root_path) const;
+  bool is_at_mount_point() const;  // For a helper thread too.
+  Task<> cancel_revalidation_after_unmount();
   Task<> run_on_thread(HelperThreads& threads, std::function<void(fuse_session*)> notify);
 
+  EventLoop& loop_;
   fuse_session* session_ = nullptr;
+  RequestContext* context_ = nullptr;
   std::string mount_point_;
   dev_t device_ = 0;
   std::optional<FileDescriptor> detached_mount_;  // During a series of revalidations.

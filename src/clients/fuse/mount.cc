@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <csignal>
 #include <cstdlib>
 #include <filesystem>
 #include <memory>
@@ -52,7 +53,7 @@ class KernelSession : public RequestContext {
 };
 
 KernelSession::~KernelSession() {
-  requests.cancel_all();
+  cancel_all_requests();
   reply_writer_.reset();
   std::free(buffer_.mem);
   if (session_ == nullptr) return;
@@ -133,8 +134,17 @@ ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count,
 Task<> cancel_requests_periodically(Runtime& runtime, KernelSession& session) {
   while (true) {
     co_await sleep_for(runtime, 2s);
-    session.requests.cancel_all();
+    session.cancel_all_requests();
   }
+}
+
+// Gives SIGHUP the handler of SIGTERM, unless it is ignored, as under nohup.
+void handle_hangup_signal() {
+  struct sigaction action{};
+  sigaction(SIGHUP, nullptr, &action);
+  if (action.sa_handler == SIG_IGN) return;
+  sigaction(SIGTERM, nullptr, &action);
+  sigaction(SIGHUP, &action, nullptr);
 }
 
 // `active_file_system` is set while the kernel may have cached entries.
@@ -145,6 +155,7 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
   Client& client = thread.get_client();
   const Future<bool> is_stopping;
   loop.handle_termination_signals([is_stopping] { is_stopping.set_value(true); });
+  handle_hangup_signal();
   KernelNotifier notifier(loop);
   ProcfsInspector processes(loop);
   MountedFileSystem file_system(client, notifier, processes, options.file_system);
@@ -154,7 +165,7 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
   HLFS_CO_TRY(session.mount(loop, options));
   AbortWatchdog watchdog;
   HLFS_CO_TRY(watchdog.start(options.mount_point, fuse_session_fd(session.get_session())));
-  notifier.start(session.get_session(), options.mount_point);
+  notifier.start(session.get_session(), session, options.mount_point);
   processes.start(get_device(options.mount_point.c_str()));
   std::unique_ptr<DescriptorWatch> watch;
   watch = loop.watch_descriptor(fuse_session_fd(session.get_session()), [&] {
@@ -164,6 +175,9 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
   });
   on_mounted();
   co_await is_stopping.take_value();
+  // The collection waits for the pages of each READ, which may wait for an unreachable cluster.
+  session.refuses_reads = true;
+  session.reads.cancel_all();
   co_await file_system.get_open_files().collect_all_stores();
   TaskScope cancellation;
   cancellation.spawn(cancel_requests_periodically(loop, session));

@@ -56,10 +56,14 @@ void add_close_handlers(fuse_lowlevel_ops& handlers) {
 
 void add_content_handlers(fuse_lowlevel_ops& handlers) {
   handlers.read = [](fuse_req_t request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
-    start_request(request,
-                  get_open_files(request).read(get_handle(info), offset, size, get_transfer_mode(info),
-                                               fuse_req_ctx(request)->pid),
-                  send_content, SignalDetection::kPolling);
+    RequestContext& context = get_context(request);
+    if (context.refuses_reads) {
+      fuse_reply_err(request, ENOTCONN);
+      return;
+    }
+    Task<Result<BufferList>> read = get_open_files(request).read(get_handle(info), offset, size,
+                                                                 get_transfer_mode(info), fuse_req_ctx(request)->pid);
+    context.reads.spawn(serve_request(request, std::move(read), send_content, SignalDetection::kPolling, {}));
   };
   handlers.write = [](fuse_req_t request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
                       fuse_file_info* info) {

@@ -1,6 +1,7 @@
 // What all request handlers share.
 #pragma once
 
+#include <atomic>
 #include <cerrno>
 #include <optional>
 #include <type_traits>
@@ -25,13 +26,21 @@ enum class SignalDetection : uint8_t { kInterrupt, kPolling };
 
 // The `userdata` of a libfuse session that uses get_request_handlers().
 struct RequestContext {
+  void cancel_all_requests() {
+    for (TaskScope* scope : {&reads, &revalidation_requests, &requests}) scope->cancel_all();
+  }
+
   Client& client;
   MountedFileSystem& file_system;
   std::optional<bool> has_fsetid;  // Of the request that is being dispatched. libfuse 3.14 drops that flag.
   BufferList reply_content;        // Owns the bytes of the READ reply that is being sent.
   WriterTracker writers;
+  bool refuses_reads = false;
+  std::atomic<pid_t> revalidating_thread_id = -1;  // While it runs KernelCache::revalidate_entry.
   // Destroying an unfinished request answers it with ENOTCONN.
-  TaskScope requests;
+  TaskScope reads;
+  TaskScope revalidation_requests;  // Those of that thread.
+  TaskScope requests;               // All others.
 };
 
 inline RequestContext& get_context(fuse_req_t request) {
@@ -88,8 +97,10 @@ Task<> serve_request(fuse_req_t request, Task<Result<T>> task, SendReply send_re
 template <class T, class SendReply>
 void start_request(fuse_req_t request, Task<Result<T>> task, SendReply send_reply,
                    SignalDetection detection = SignalDetection::kInterrupt, std::optional<Task<>> cleanup = {}) {
-  get_context(request).requests.spawn(
-      serve_request(request, std::move(task), std::move(send_reply), detection, std::move(cleanup)));
+  RequestContext& context = get_context(request);
+  const bool is_revalidation = fuse_req_ctx(request)->pid == context.revalidating_thread_id;
+  TaskScope& scope = is_revalidation ? context.revalidation_requests : context.requests;
+  scope.spawn(serve_request(request, std::move(task), std::move(send_reply), detection, std::move(cleanup)));
 }
 
 }  // namespace hlfs
