@@ -1,8 +1,11 @@
 """The sequences of test_mount_reference.py keep their results through faults, beside fault_support's load."""
+import contextlib
 import itertools
 import multiprocessing
 import random
 import time
+
+import pytest
 
 import test_mount_reference as reference
 from fault_support import iterate_rounds, run_checked_load
@@ -25,7 +28,8 @@ def run_sequences(cluster, local_directory, kind, is_stopping):
         directories = [cluster.get_mount(index) / name for index in random.sample(range(MOUNT_COUNT), 2)]
         for directory in (directories[0], local_directory / name):
             directory.mkdir(0o755)
-        SEQUENCES[kind](directories, local_directory / name, seed)
+        with contextlib.suppress(pytest.xfail.Exception):  # Raised after the last step, for the order of two errors.
+            SEQUENCES[kind](directories, local_directory / name, seed)
         if is_stopping.is_set():
             return
 

@@ -60,6 +60,26 @@ def test_removed_target_directory_precedes_the_type_of_the_source(mounted_cluste
         assert raised.value.errno == errno.ENOENT
 
 
+@pytest.mark.parametrize("is_source, type_error, ancestor_error",
+                         [(True, errno.ENOTDIR, errno.EINVAL), (False, errno.EISDIR, errno.ENOTEMPTY)])
+def test_new_ancestor_precedes_the_types_of_the_operands(mounted_cluster, directories, is_source, type_error,
+                                                         ancestor_error):
+    first, second = directories
+    for name in ("ancestor", "held"):
+        (second / name).mkdir()
+    (second / "held/file").touch()
+    operands = [("ancestor", os.open(first, os.O_PATH)), ("file", os.open(first / "held", os.O_PATH))]
+    (source, source_directory), (target, target_directory) = operands if is_source else reversed(operands)
+    with concurrent.futures.ThreadPoolExecutor(1) as executor, pause_processes(mounted_cluster.get_mount_pid(0)):
+        (second / "held").rename(second / "ancestor/held")
+        call = executor.submit(os.rename, source, target, src_dir_fd=source_directory, dst_dir_fd=target_directory)
+    for _, descriptor in operands:
+        os.close(descriptor)
+    assert call.exception().errno in (type_error, ancestor_error) and (second / "ancestor/held/file").is_file()
+    with expect_failure("removed-directory-error-order"):
+        assert call.exception().errno == ancestor_error
+
+
 @pytest.fixture
 def call_after_move(pause_machine, start_cluster, monkeypatch):
     """Returns a function that runs a call after its working directory has moved during a pause with stopped clocks."""

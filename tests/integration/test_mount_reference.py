@@ -178,30 +178,34 @@ def create_symlink_at(target, path, directory):
     os.symlink(target, path, dir_fd=directory)
 
 
-def find_source_type_error(function, source, source_directory, target):
-    """Returns the error that the type of the source calls for, or None."""
+def call_with_two_paths(function, source, source_directory, target, target_directory):
+    function(source, target, src_dir_fd=source_directory, dst_dir_fd=target_directory)
+
+
+def find_type_error(function, source, source_directory, target, target_directory):
+    """Returns the name of the error that the types of the operands call for, or None."""
+    def is_directory(path, directory):
+        return stat.S_ISDIR(os.lstat(path, dir_fd=directory).st_mode)
+
     try:
-        is_directory = stat.S_ISDIR(os.lstat(source if function is os.link else source.rstrip("/"),
-                                             dir_fd=source_directory).st_mode)
+        if function is os.link:
+            return "EPERM" if is_directory(source, source_directory) else None
+        if is_directory(source.rstrip("/"), source_directory):
+            return None if is_directory(target.rstrip("/"), target_directory) else "ENOTDIR"
+        if source.endswith("/") or target.endswith("/"):
+            return "ENOTDIR"
+        return "EISDIR" if is_directory(target, target_directory) else None
     except OSError:
         return None
-    if function is os.link:
-        return errno.EPERM if is_directory else None
-    return errno.ENOTDIR if not is_directory and (source.endswith("/") or target.endswith("/")) else None
 
 
-def call_with_two_paths(converted_errors, function, source, source_directory, target, target_directory):
-    try:
-        function(source, target, src_dir_fd=source_directory, dst_dir_fd=target_directory)
-    except OSError as error:
-        # If the target's directory is removed too, POSIX allows either error. The kernel prefers ENOENT only once the
-        # mount has told it of the removal.
-        if (error.errno in (errno.EPERM, errno.ENOTDIR) and "/" not in target.rstrip("/")
-                and os.fstat(target_directory).st_nlink == 0
-                and error.errno == find_source_type_error(function, source, source_directory, target)):
-            converted_errors.append((os.fstat(target_directory).st_dev, error))
-            raise FileNotFoundError(errno.ENOENT, target) from error
-        raise
+def is_reordered_error(result, expected, function, source, source_directory, target, target_directory):
+    """POSIX allows any of the errors that apply. The kernel tests the types of the operands after its own record of
+    removed directories and of ancestors, which can be outdated, and before it sends the request."""
+    is_removed = "/" not in target.rstrip("/") and os.fstat(target_directory).st_nlink == 0
+    return (expected in (["ENOENT"] if is_removed else ["EINVAL", "ENOTEMPTY"])
+            and result == find_type_error(function, source, source_directory, target, target_directory)
+            and result is not None)
 
 
 @pytest.mark.parametrize("holds_directories", [False, True])
@@ -216,7 +220,7 @@ def test_names_and_held_inodes(directories, tmp_path, seed, holds_directories):
     generator, comparison = random.Random(seed), Comparison()
     tmp_path.chmod(0o755)
     roots = [comparison.open(os.open, (directory, tmp_path), os.O_PATH) for directory in directories]
-    held, converted_errors = [[], []], []
+    held, reordered_errors = [[], []], []
     for _ in range(STEP_COUNT):
         index = generator.randrange(2)
         if generator.random() < 0.08:
@@ -224,18 +228,21 @@ def test_names_and_held_inodes(directories, tmp_path, seed, holds_directories):
                 held[index].append(descriptor)
             if len(held[index]) > 3:
                 comparison.compare(os.close, held[index].pop(0))
-        comparison.compare(*generator.choice([
+        call, *operands = generator.choice([
             *([call_at, function, *choose_operand()]
               for function in (os.mkdir, os.mkdir, os.rmdir, os.unlink, os.unlink, os.readlink)),
-            *([call_with_two_paths, converted_errors, function, *choose_operand(), *choose_operand()]
+            *([call_with_two_paths, function, *choose_operand(), *choose_operand()]
               for function in (os.rename, os.rename, os.link)),
             [write_at, *choose_operand(),
              generator.choice([os.O_CREAT | os.O_APPEND, os.O_CREAT | os.O_EXCL, os.O_TRUNC])],
             [create_symlink_at, choose_path(), *choose_operand()], [list_at, *choose_operand()],
-            [get_status, *choose_operand()], [get_status, generator.choice([roots[index], *held[index]])]]))
+            [get_status, *choose_operand()], [get_status, generator.choice([roots[index], *held[index]])]])
+        results = comparison.run(call, *operands)
+        if results[0] != results[1]:
+            local_operands = [value[1] if isinstance(value, tuple) else value for value in operands]
+            comparison.require(call is call_with_two_paths and is_reordered_error(*results, *local_operands), results)
+            reordered_errors.append(results)
     for descriptor in [*roots, *held[0], *held[1]]:
         comparison.compare(os.close, descriptor)
-    local_errors = [error.errno for device, error in converted_errors if device == tmp_path.stat().st_dev]
-    mount_errors = [error.errno for device, error in converted_errors if device != tmp_path.stat().st_dev]
     with expect_failure("removed-directory-error-order"):
-        assert mount_errors == local_errors
+        assert reordered_errors == []
