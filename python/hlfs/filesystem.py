@@ -61,17 +61,41 @@ def _expand_pattern(filesystem: Any, path: str) -> list[str]:
     return matches
 
 
+class _TreeEntryPath(str):
+    """A result of a recursive expansion that was not followed if it is a symlink."""
+
+
+def _copy_symlink(source_filesystem: Any, source: str, target_filesystem: Any, target: str) -> bool:
+    """Copies a _TreeEntryPath as a symlink unless it has a file's content. Returns whether that completes its copy."""
+    if not isinstance(source, _TreeEntryPath):
+        return False
+    source_module, target_module = (getattr(side, "client", os) for side in (source_filesystem, target_filesystem))
+    destination = source_module.readlink(source) if source_filesystem.islink(source) else None
+    target = target_filesystem._strip_protocol(target)
+    if target_filesystem.islink(target):
+        if target_module.readlink(target) != destination:
+            raise FileExistsError(errno.EEXIST, "a recursive copy does not write through a symlink", target)
+        return True
+    if destination is None or source_filesystem.isfile(source):
+        return False
+    target_filesystem.makedirs(posixpath.dirname(target), exist_ok=True)
+    target_module.symlink(destination, target)
+    return True
+
+
 def _expand_paths(filesystem: Any, path: Any, recursive: bool, maxdepth: int | None = None) -> list[str]:
     """Keeps the order of a list, which a copy pairs with the list of targets."""
-    paths = []
+    paths: dict[str, str] = {}
     for pattern in map(filesystem._strip_protocol, [path] if isinstance(path, (str, os.PathLike)) else path):
         is_pattern = glob.has_magic(pattern)
         with contextlib.suppress(FileNotFoundError) if is_pattern else contextlib.nullcontext():
             for match in _expand_pattern(filesystem, pattern) if recursive or is_pattern else [pattern]:
-                paths += [match, *(filesystem.find(match, maxdepth, withdirs=True) if recursive else [])]
+                paths[match] = _TreeEntryPath(match) if recursive and not filesystem.exists(match) else match
+                for descendant in filesystem.find(match, maxdepth, withdirs=True) if recursive else []:
+                    paths.setdefault(descendant, _TreeEntryPath(descendant))
     if not paths:
         raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
-    return list(dict.fromkeys(paths))
+    return list(paths.values())
 
 
 class _InstanceCache(fsspec.spec._Cached):
@@ -231,6 +255,14 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
             callback.branch(source, target, options)
             self.put_file(source, target, **options)
 
+    def put_file(self, lpath: Any, rpath: str, *arguments: Any, **options: Any) -> None:
+        if not _copy_symlink(fsspec.filesystem("file"), lpath, self, rpath):
+            super().put_file(lpath, rpath, *arguments, **options)
+
+    def get_file(self, rpath: str, lpath: Any, *arguments: Any, **options: Any) -> None:
+        if not _copy_symlink(self, rpath, fsspec.filesystem("file"), lpath):
+            super().get_file(rpath, lpath, *arguments, **options)
+
     def rm_file(self, path: str) -> None:
         self.transaction.check_independence(self._strip_protocol(path), removes_content=True)
         self.client.unlink(self._strip_protocol(path))
@@ -278,6 +310,8 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         self.client.symlink(target, self._prepare_target(path))
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
+        if _copy_symlink(self, path1, self, path2):
+            return
         if self.isdir(path1):
             self.makedirs(path2, exist_ok=True)
             return

@@ -19,9 +19,9 @@ class FileSystemFile(LayeredFile):
 
     blocksize = BUFFER_BYTES
 
-    def __init__(self, filesystem: Any, path: str, mode: str) -> None:
+    def __init__(self, filesystem: Any, path: str, mode: str, **open_options: int) -> None:
         """`mode` is a binary mode."""
-        raw = filesystem.client.open(path, mode, buffering=0)
+        raw = filesystem.client.open(path, mode, buffering=0, **open_options)
         super().__init__(add_buffer(raw, BUFFER_BYTES), raw)
         self.fs, self.path = filesystem, path
 

@@ -5,12 +5,29 @@ from __future__ import annotations
 import contextlib
 import errno
 import os
+import posixpath
+import stat
 from typing import Any
 
 import fsspec.transaction
 
-from .client import make_temporary_path
+from .client import Client, make_temporary_path
 from .filesystem_file import FileSystemFile
+
+_MAXIMUM_SYMLINK_COUNT = 40
+
+
+def _find_replaced_file(client: Client, path: str) -> tuple[str, os.stat_result | None]:
+    """Follows final symlinks, as open() does. The status is None for a missing file."""
+    for _ in range(_MAXIMUM_SYMLINK_COUNT + 1):
+        try:
+            status = client.lstat(path)
+        except FileNotFoundError:
+            return path, None
+        if not stat.S_ISLNK(status.st_mode):
+            return path, status
+        path = posixpath.join(posixpath.dirname(path), client.readlink(path))
+    raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), path)
 
 
 class UncommittedFile(FileSystemFile):
@@ -20,7 +37,11 @@ class UncommittedFile(FileSystemFile):
         self._may_replace = "x" not in mode
         if not self._may_replace and filesystem.lexists(path):
             raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
-        super().__init__(filesystem, make_temporary_path(path), mode.replace("w", "x"))
+        self.resolved_path, replaced = _find_replaced_file(filesystem.client, path)
+        open_options = {"permissions": replaced.st_mode & 0o777} if replaced else {}
+        super().__init__(filesystem, make_temporary_path(self.resolved_path), mode.replace("w", "x"), **open_options)
+        if replaced:
+            filesystem.client.chown(self.path, replaced.st_uid, replaced.st_gid)
         self.final_path = path
         self.source_path: str | None = None  # For a copy.
         # The text or compression layer through which the application writes.
@@ -34,7 +55,7 @@ class UncommittedFile(FileSystemFile):
 
     def commit(self) -> None:
         self.finish_writes()
-        self.fs.client.rename(self.path, self.final_path, replace=self._may_replace)
+        self.fs.client.rename(self.path, self.resolved_path, replace=self._may_replace)
         self.path = self.final_path
 
     def discard(self) -> None:
@@ -52,7 +73,7 @@ class Transaction(fsspec.transaction.Transaction):
     def check_independence(self, path: str, *, removes_content: bool = False) -> None:
         """Refuses an immediate operation on `path` that would precede an earlier, uncommitted one."""
         for file in self.files:
-            for used_path in (file.final_path, file.source_path if removes_content else None):
+            for used_path in (file.final_path, file.resolved_path, file.source_path if removes_content else None):
                 if used_path and f"{used_path}/".startswith(path.rstrip("/") + "/"):
                     raise ValueError(f"{used_path!r} is part of a transaction that has not been committed")
 
