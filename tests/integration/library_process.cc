@@ -1,6 +1,7 @@
 // An application for test_library_process.py. Usage: library_process SCENARIO PATH
 #include <cstdio>
 #include <cstdlib>
+#include <thread>
 
 #include "library/blocking_client.h"
 
@@ -22,6 +23,11 @@ hlfs::Status run_scenario(const std::string& scenario, const std::string& path) 
   HLFS_TRY_ASSIGN(hlfs::BlockingFile file, client.open_file(path, {.may_create = true}));
   HLFS_TRY(file.write(0, std::string(100'000, 'x')));
   if (scenario == "exit") std::exit(0);
+  if (scenario == "concurrent_close") {
+    const auto close_and_exit = [&file] { std::_Exit(file.close() ? 0 : 1); };
+    const std::jthread thread(close_and_exit);
+    close_and_exit();
+  }
   if (scenario == "global") global_file.emplace(std::move(file));
   return {};
 }

@@ -34,7 +34,7 @@ def run_python(run_program):
     return lambda source: run_program(sys.executable, "-B", "-c", prologue + textwrap.dedent(source))
 
 
-@pytest.mark.parametrize("scenario", ["exit", "global", "no_buffer"])
+@pytest.mark.parametrize("scenario", ["exit", "global", "no_buffer", "concurrent_close"])
 def test_program_stores_its_buffered_write(run_program, scenario):
     assert len(run_program(BUILD_DIRECTORY / "bin/library_process", scenario)) == 100_000
 

@@ -115,9 +115,14 @@ Status BlockingFile::wait_for_lock(const FileLock& lock, const std::function<boo
 
 Status BlockingFile::close() {
   return thread_->run([this]() -> Task<Status> {
+    if (pending_close_) co_return co_await pending_close_->get_value();
     const std::shared_ptr<OpenFile> file = std::move(file_);
     if (!file) co_return Status();
-    co_return co_await file->close();
+    const Future<Status> result = pending_close_.emplace();
+    const Status status = co_await file->close();
+    pending_close_.reset();
+    result.set_value(status);
+    co_return status;
   });
 }
 

@@ -32,7 +32,7 @@ class BlockingFile {
   Status change_lock(const FileLock& lock) const;
   // `is_canceled` is called on the client's thread.
   Status wait_for_lock(const FileLock& lock, const std::function<bool()>& is_canceled = {}) const;
-  // Later calls fail with kBadHandle, except for close().
+  // Later calls fail with kBadHandle, except for close(). Concurrent calls return the same result.
   Status close();
 
  private:
@@ -40,7 +40,8 @@ class BlockingFile {
   auto run_on_file(Function start_task) const;
 
   std::shared_ptr<ClientThread> thread_;
-  std::shared_ptr<OpenFile> file_;  // Used only on the client's thread.
+  std::shared_ptr<OpenFile> file_;               // Used only on the client's thread.
+  std::optional<Future<Status>> pending_close_;  // Likewise.
 };
 
 // Copies share one connection, which ends with the last copy and the last file.
