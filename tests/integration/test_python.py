@@ -205,6 +205,12 @@ def test_flock_excludes_threads_and_forked_processes(client, directory):
     assert client.read_bytes(path) == b"100"
 
 
+def test_error_of_a_file_method_has_the_filename(client, directory):
+    with client.open(f"{directory}/file", "wb") as file, pytest.raises(OSError) as error:
+        file.seek(1, os.SEEK_DATA)
+    assert (error.value.errno, error.value.filename) == (errno.ENXIO, f"{directory}/file")
+
+
 def test_fsspec_operations(filesystem, directory, tmp_path):
     filesystem.mkdir(f"{directory}/a/b")
     filesystem.pipe({f"{directory}/a/b/one.txt": b"0123456789", f"{directory}/a/two.txt": b"2"})

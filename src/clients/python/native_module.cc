@@ -108,7 +108,13 @@ class ProcessLocal {
 };
 
 using ClientConnection = ProcessLocal<BlockingClient>;
-using Handle = ProcessLocal<PositionedFile>;
+
+struct Handle : ProcessLocal<PositionedFile> {
+  Handle(PositionedFile file, py::handle path)
+      : ProcessLocal(std::move(file)), path(py::reinterpret_borrow<py::object>(path)) {}
+
+  py::object path;  // For the `filename` of errors.
+};
 
 template <class Method, class... Arguments>
 auto call_path(const ClientConnection& connection, Method method, py::handle path, const Arguments&... arguments) {
@@ -129,13 +135,13 @@ void call_two_paths(const ClientConnection& connection, Method method, py::handl
 template <class Method, class... Arguments>
 auto call_file(const Handle& handle, Method method, const Arguments&... arguments) {
   BlockingFile& file = handle.get_value().get_file();
-  return call_without_gil([&] { return std::invoke(method, file, arguments...); });
+  return call_without_gil([&] { return std::invoke(method, file, arguments...); }, handle.path);
 }
 
 template <class Method, class... Arguments>
 auto call_positioned_file(const Handle& handle, Method method, const Arguments&... arguments) {
   PositionedFile& file = handle.get_value();
-  return call_without_gil([&] { return std::invoke(method, file, arguments...); });
+  return call_without_gil([&] { return std::invoke(method, file, arguments...); }, handle.path);
 }
 
 py::bytes to_bytes(const BufferList& buffers) {
@@ -237,7 +243,8 @@ void define_content_methods(py::class_<ClientConnection>& type) {
                       bool appends, uint32_t mode) {
     return Handle(
         {call_path(self, &BlockingClient::open_file, path, OpenOptions{may_create, must_create, truncates, mode}),
-         appends});
+         appends},
+        path);
   });
   type.def("read_file", [](const ClientConnection& self, py::handle path) {
     return to_bytes(call_path(self, &BlockingClient::read_file_buffers, path));
