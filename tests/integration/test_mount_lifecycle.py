@@ -10,6 +10,7 @@ import time
 import pytest
 
 from local_cluster import HLFS_BINARY, REPOSITORY, create_local_cluster, kill_process, pause_processes, run_hlfs
+from local_cluster import wait_until
 from mount_support import create_files_until_eviction, expect_errno
 
 MOUNT_TABLE = pathlib.Path("/proc/self/mounts")
@@ -69,6 +70,26 @@ def test_sigterm_flushes_and_unmounts(mounted_cluster, directories):
     assert not is_mounted(mounted_cluster.get_mount(0))
     assert (directories[1] / "file").read_bytes() == b"buffered"
     mounted_cluster.start()
+
+
+@pytest.mark.parametrize("ignores_hangup", [False, True])
+def test_foreground_mount_flushes_after_losing_its_terminal(mounted_cluster, directories, mount_point, ignores_hangup):
+    command = ["env", f"--{'ignore' if ignores_hangup else 'default'}-signal=HUP", HLFS_BINARY, "--config",
+               mounted_cluster.client_config, "mount", "-f", mount_point]
+    with subprocess.Popen(command) as process:
+        try:
+            wait_until(lambda: is_mounted(mount_point))
+            descriptor = os.open(mount_point / directories[0].name / "file", os.O_CREAT | os.O_WRONLY)
+            process.send_signal(signal.SIGPIPE)
+            if ignores_hangup:
+                process.send_signal(signal.SIGHUP)
+                os.listdir(mount_point)
+            os.write(descriptor, b"buffered")
+        finally:
+            process.send_signal(signal.SIGTERM if ignores_hangup else signal.SIGHUP)
+    expect_errno(errno.ENOTCONN, os.close, descriptor)
+    assert process.returncode == 0 and not is_mounted(mount_point)
+    assert (directories[0] / "file").read_bytes() == b"buffered"
 
 
 def test_lock_of_a_killed_mount_expires(mounted_cluster, directories):

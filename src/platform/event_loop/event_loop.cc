@@ -241,6 +241,8 @@ void EventLoop::handle_termination_signals(Callback callback) {
   action.sa_handler = record_signal;
   action.sa_flags = SA_RESTART;
   for (const int signal_number : {SIGTERM, SIGINT}) HLFS_CHECK(sigaction(signal_number, &action, nullptr) == 0);
+  if (signal(SIGHUP, SIG_IGN) != SIG_IGN) HLFS_CHECK(sigaction(SIGHUP, &action, nullptr) == 0);
+  signal(SIGPIPE, SIG_IGN);  // The reader of the log may exit.
 }
 
 std::unique_ptr<DescriptorWatch> EventLoop::watch_descriptor(int descriptor, Callback on_readable,
