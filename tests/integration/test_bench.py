@@ -62,7 +62,7 @@ def test_verification_finds_changes_by_another_client(shared_cluster, tmp_path):
     (["--prefix", "/"], "cannot create /"), (["--merge", "/dev/null"], "not a report")])
 def test_refuses_invalid_options(shared_cluster, options, expected_message):
     result = shared_cluster.run("bench", *options, check=False)
-    assert result.returncode == 1
+    assert result.returncode == (1 if options[0] in ("--prefix", "--merge") else 2)
     assert expected_message in result.stderr
 
 

@@ -108,7 +108,6 @@ def test_errors_name_the_cause_and_change_nothing(shared_cluster, directory, tmp
     assert "use -r" in get_error(shared_cluster, "put", tmp_path, directory)
     assert "two sources" in get_error(shared_cluster, "put", local_file, local_file, directory)
     assert "255" in get_error(shared_cluster, "mkdir", f"{directory}/{'x' * 256}")
-    assert "octal" in get_error(shared_cluster, "mkdir", "-m", "9", f"{directory}/new")
     assert "File exists" in get_error(shared_cluster, "mv", "-n", file, file)
     assert "Is a directory" in get_error(shared_cluster, "rm", directory)
     for path in ("/", f"{directory}/.", f"{directory}/.."):

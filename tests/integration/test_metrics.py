@@ -138,4 +138,4 @@ def test_bad_arguments_name_their_cause(scraped_server, tmp_path):
                                          (("metrics", 9), "no server 9"),
                                          (("events", "rcae"), "no event name starts with 'rcae'")]:
             result = cluster.run(*arguments, check=False)
-            assert result.returncode == 1 and expected_text in result.stderr
+            assert result.returncode == (2 if arguments[0] == "dashboard" else 1) and expected_text in result.stderr

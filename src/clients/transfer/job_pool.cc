@@ -1,9 +1,17 @@
 #include "transfer/job_pool.h"
 
+#include <system_error>
+
 namespace hlfs {
 
 JobPool::~JobPool() {
   std::unique_lock lock(mutex_);
+  if (threads_.empty()) {
+    is_stopping_ = true;
+    lock.unlock();
+    run_jobs();
+    lock.lock();
+  }
   all_finished_.wait(lock, [this] { return unfinished_count_ == 0; });
   is_stopping_ = true;
   job_added_.notify_all();
@@ -12,7 +20,11 @@ JobPool::~JobPool() {
 void JobPool::add_job(std::function<void()> job) {
   const std::lock_guard lock(mutex_);
   jobs_.push_back(std::move(job));
-  if (threads_.size() < std::min(++unfinished_count_, thread_limit_)) threads_.emplace_back([this] { run_jobs(); });
+  try {
+    if (threads_.size() < std::min(++unfinished_count_, thread_limit_)) threads_.emplace_back([this] { run_jobs(); });
+  } catch (const std::system_error&) {  // RLIMIT_NPROC or pids.max. Without any thread, the destructor runs the jobs.
+    thread_limit_ = threads_.size();
+  }
   job_added_.notify_one();
 }
 

@@ -98,11 +98,12 @@ void run_generator_thread(bench::Bench& run, size_t index, const Config& config,
 Result<BenchReport> generate_load(const std::string& config_path, const BenchArguments& arguments) {
   if (arguments.thread_count < 1 || arguments.thread_count > 256 || arguments.clients_per_thread < 1 ||
       arguments.clients_per_thread > 256) {
-    return make_error(ErrorCode::kInvalidArgument, "--threads and --clients-per-thread must be between 1 and 256");
+    return make_usage_error("--threads and --clients-per-thread must be between 1 and 256");
   }
-  HLFS_TRY_ASSIGN(const bench::BenchOptions options, build_options(arguments));
+  HLFS_TRY_ASSIGN(const bench::BenchOptions options, build_options(arguments).map_error(mark_usage_error));
   const size_t thread_count = std::min(arguments.thread_count, options.worker_count);
-  HLFS_TRY_ASSIGN(const std::unique_ptr<bench::Bench> run, bench::Bench::create(options, thread_count));
+  HLFS_TRY_ASSIGN(const std::unique_ptr<bench::Bench> run,
+                  bench::Bench::create(options, thread_count).map_error(mark_usage_error));
   HLFS_TRY_ASSIGN(const Config config, read_client_config(config_path));
   ClientOptions client_options{.content_cache_bytes = size_t{arguments.content_cache_mib} << 20};
   HLFS_TRY_ASSIGN(client_options.operation_timeout, convert_seconds(arguments.timeout_seconds, "--timeout"));

@@ -68,7 +68,7 @@ ServerListOptions& add_server_list_options(Command command) {
 
 Result<std::vector<ServerSpecification>> read_servers(const ServerListOptions& options) {
   if (options.servers.empty() == options.file.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "name the servers either as arguments or with --file");
+    return make_usage_error("name the servers either as arguments or with --file");
   }
   auto servers = options.file.empty()
                      ? parse_address_list(fmt::format("{}", fmt::join(options.servers, "\n")), "the server arguments")
@@ -140,7 +140,7 @@ void register_set_command(Command cluster) {
                      "A multiple of the present number. Most files then move to the new shards; it cannot be undone");
   set_admin_action(command, [&seconds, &shards_per_server](AdminSession& session) -> Status {
     if (!seconds && !shards_per_server) {
-      return make_error(ErrorCode::kInvalidArgument, "--replacement-timeout or --shards-per-server is required");
+      return make_usage_error("--replacement-timeout or --shards-per-server is required");
     }
     proto::ChangeClusterRequest request;
     if (seconds) {

@@ -159,6 +159,7 @@ int Command::run_program(int argument_count, char** arguments, const std::functi
   if (status && fflush(stdout) != 0) status = make_system_error(errno, "cannot write to standard output");
   if (status && ferror(stdout) != 0) status = make_system_error(EIO, "cannot write to standard output");
   if (!status) print_text(stderr, "hlfs: {}\n", describe_error(status.error()));
+  if (has_error(status, kUsageError)) return kUsageExitStatus;
   return status ? 0 : 1;
 }
 
@@ -206,7 +207,7 @@ Result<Duration> convert_seconds(double seconds, const std::string& option) {
   if (seconds >= 0 && seconds <= to_seconds(std::chrono::years(10))) {
     return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
   }
-  return make_error(ErrorCode::kInvalidArgument, "{} {} is not between 0 seconds and ten years", option, seconds);
+  return make_usage_error("{} {} is not between 0 seconds and ten years", option, seconds);
 }
 
 // NOLINTBEGIN(bugprone-macro-parentheses): the parameter is a type.

@@ -69,6 +69,15 @@ class Command {
   CLI::App* app_;
 };
 
+// For arguments that are invalid in every state of the cluster. The protocol does not use this value.
+inline constexpr ErrorCode kUsageError{0};
+
+template <class... Arguments>
+Failure make_usage_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return make_error(kUsageError, format, std::forward<Arguments>(arguments)...);
+}
+inline Error mark_usage_error(const Error& error) { return {kUsageError, describe_error(error)}; }
+
 // Converts the value of `option`. Fails unless it is between 0 and ten years.
 Result<Duration> convert_seconds(double seconds, const std::string& option);
 

@@ -54,7 +54,7 @@ Error add_paths_to_error(const CopyPaths& paths, const Error& error) {
 }
 
 Result<std::vector<CopyPaths>> pair_with_target(std::vector<std::string> arguments, FileTree& target_tree) {
-  if (arguments.size() < 2) return make_error(ErrorCode::kInvalidArgument, "expected a source and a target");
+  if (arguments.size() < 2) return make_usage_error("expected a source and a target");
   const std::string target = std::move(arguments.back());
   arguments.pop_back();
   const Result<TreeEntry> entry = target_tree.get_entry(target, FinalSymlink::kFollow);

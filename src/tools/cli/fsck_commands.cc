@@ -36,7 +36,7 @@ std::string encode_report(const FsckReport& report) {
 }
 
 Status run_fsck_command(const std::string& config_path, FsckArguments arguments) {
-  if (arguments.sort_memory_mib == 0) return make_error(ErrorCode::kInvalidArgument, "--sort-memory-mib must not be 0");
+  if (arguments.sort_memory_mib == 0) return make_usage_error("--sort-memory-mib must not be 0");
   arguments.options.quiet_timeout = std::chrono::seconds(arguments.timeout_seconds);
   arguments.options.sort_memory_bytes = size_t{arguments.sort_memory_mib} << 20;
   HLFS_TRY_ASSIGN(const Config config, read_client_config(config_path));

@@ -73,8 +73,7 @@ Status stop_processes(const std::vector<DaemonProcess::Identity>& identities) {
 
 Status check_count(const char* option, uint32_t count, uint32_t minimum) {
   if (count >= minimum && count <= kMaximumLocalProcessCount) return {};
-  return make_error(ErrorCode::kInvalidArgument, "{} {} is not between {} and {}", option, count, minimum,
-                    kMaximumLocalProcessCount);
+  return make_usage_error("{} {} is not between {} and {}", option, count, minimum, kMaximumLocalProcessCount);
 }
 
 // The root directory starts with owner 0, and only the calling user can access that user's mounts.

@@ -25,7 +25,7 @@ void register_dashboard_command(Command root) {
   listen_address = "127.0.0.1:7480";
   command.add_option("--listen", listen_address, "[HOST:]PORT; the page has no authentication");
   set_admin_action(command, [&listen_address](AdminSession& session) -> Status {
-    HLFS_TRY_ASSIGN(const Address address, parse_http_address(listen_address));
+    HLFS_TRY_ASSIGN(const Address address, parse_http_address(listen_address).map_error(mark_usage_error));
     Dashboard dashboard(session.loop, session.admin, format_dashboard_json);
     HLFS_TRY_ASSIGN(const auto server, HttpServer::listen(session.loop, address, dashboard.create_routes()));
     session.loop.handle_termination_signals([&session] { session.loop.stop(); });

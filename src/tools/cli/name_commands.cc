@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/file_command.h"
 #include "cli/name_escaping.h"
+#include "cli/output.h"
 #include "client/tree_removal.h"
 
 namespace hlfs {
@@ -24,30 +25,41 @@ Result<uint32_t> parse_mode(const std::string& text) {
   uint32_t mode = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), mode, 8);
   if (error == std::errc() && end == text.data() + text.size() && mode <= 07777) return mode;
-  return make_error(ErrorCode::kInvalidArgument, "--mode is {}, expected an octal number up to 7777",
-                    escape_name(text));
+  return make_usage_error("--mode is {}, expected an octal number up to 7777", escape_name(text));
+}
+
+// Continues after a permanent error. Returns the last error, and prints the earlier ones.
+template <class Operand, class Operation>
+Status apply_to_each(const std::vector<Operand>& operands, const Operation& operation) {
+  Status status;
+  for (const Operand& operand : operands) {
+    const auto result = operation(operand);
+    if (result) continue;
+    if (!status) print_text(stderr, "hlfs: {}\n", describe_error(status.error()));
+    status = Failure(result.error());
+    if (!is_permanent(result.error().code)) break;
+  }
+  return status;
 }
 
 Status create_directories(const BlockingClient& client, const NameArguments& arguments) {
   HLFS_TRY_ASSIGN(const uint32_t mode, parse_mode(arguments.mode));
-  for (const std::string& path : arguments.paths) {
+  return apply_to_each(arguments.paths, [&](const std::string& path) -> Status {
     if (arguments.creates_parents) {
       HLFS_TRY(add_path(path, client.create_directories(path, mode)));
     } else {
       HLFS_TRY(add_path(path, client.create_directory(path, mode)));
     }
-  }
-  return {};
+    return {};
+  });
 }
 
 Status apply_to_pairs(const BlockingClient& client, const NameArguments& arguments,
                       const std::function<Result<Attributes>(const CopyPaths&)>& operation) {
   HLFS_TRY_ASSIGN(const std::vector<CopyPaths> pairs, pair_with_target(arguments.paths, *make_cluster_tree(client)));
-  for (const CopyPaths& pair : pairs) {
-    if (const Result<Attributes> result = operation(pair); !result)
-      return Failure(add_paths_to_error(pair, result.error()));
-  }
-  return {};
+  return apply_to_each(pairs, [&](const CopyPaths& pair) {
+    return operation(pair).map_error([&](const Error& error) { return add_paths_to_error(pair, error); });
+  });
 }
 
 Status rename_files(const BlockingClient& client, const NameArguments& arguments) {
@@ -78,11 +90,14 @@ Status remove_path(const BlockingClient& client, const std::string& path, const 
 Status remove_paths(const BlockingClient& client, const NameArguments& arguments) {
   TransferProgress progress;
   const ProgressLine line(progress);
-  for (const std::string& path : arguments.paths) {
+  return apply_to_each(arguments.paths, [&](const std::string& path) {
     const Status status = remove_path(client, path, arguments, progress);
-    if (!arguments.ignores_missing || !has_error(status, ErrorCode::kNotFound)) HLFS_TRY(add_path(path, status));
-  }
-  return {};
+    // kNotDirectory can also concern a name inside the tree.
+    const bool is_missing =
+        has_error(status, ErrorCode::kNotFound) || (has_error(status, ErrorCode::kNotDirectory) &&
+                                                    has_error(client.get_attributes(path), ErrorCode::kNotDirectory));
+    return arguments.ignores_missing && is_missing ? Status() : add_path(path, status);
+  });
 }
 
 NameArguments& add_name_arguments(Command command, const std::string& paths_description,

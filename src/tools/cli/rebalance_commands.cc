@@ -97,7 +97,7 @@ void register_limit_command(Command rebalance) {
   command.add_required("MIB_PER_SECOND", mebibytes, "0 removes the limit");
   set_admin_action(command, [&mebibytes](AdminSession& session) -> Status {
     if (!(mebibytes >= 0 && mebibytes <= 1e9)) {
-      return make_error(ErrorCode::kInvalidArgument, "the limit {} is not between 0 and 1e9 MiB/s", mebibytes);
+      return make_usage_error("the limit {} is not between 0 and 1e9 MiB/s", mebibytes);
     }
     proto::ChangeClusterRequest request;
     request.set_bytes_per_second(static_cast<uint64_t>(std::ceil(mebibytes * (1 << 20))));

@@ -81,8 +81,7 @@ Status run_server(const std::string& config_path, const RunOptions& options) {
   HLFS_TRY_ASSIGN(const Config config, read_server_config(config_path, options));
   const size_t thread_count = options.protocol_thread_count.value_or(get_default_protocol_thread_count());
   if (thread_count == 0 || thread_count > kPartitionCount) {
-    return make_error(ErrorCode::kInvalidArgument, "--protocol-threads {} is not between 1 and {}", thread_count,
-                      kPartitionCount);
+    return make_usage_error("--protocol-threads {} is not between 1 and {}", thread_count, kPartitionCount);
   }
   spdlog::set_default_logger(spdlog::stderr_logger_mt("server"));
   EventLoop loop;
@@ -188,7 +187,7 @@ void register_set_command(Command server) {
   command.add_option("--domain", options.failure_domain, "The name of its failure domain");
   set_admin_action(command, [&options](AdminSession& session) -> Status {
     if (!options.weight && !options.failure_domain) {
-      return make_error(ErrorCode::kInvalidArgument, "pass --weight or --domain");
+      return make_usage_error("pass --weight or --domain");
     }
     proto::ChangeClusterRequest request;
     proto::ServerChange& change = *request.mutable_server_change();

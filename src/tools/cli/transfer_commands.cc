@@ -21,8 +21,7 @@ struct TransferArguments {
 
 Status copy_paths(FileTree& source, FileTree& target, const TransferArguments& arguments, TransferProgress& progress) {
   if (arguments.job_count == 0 || arguments.job_count > kMaximumJobCount) {
-    return make_error(ErrorCode::kInvalidArgument, "--jobs is {}, expected 1 to {}", arguments.job_count,
-                      kMaximumJobCount);
+    return make_usage_error("--jobs is {}, expected 1 to {}", arguments.job_count, kMaximumJobCount);
   }
   HLFS_TRY_ASSIGN(const std::vector<CopyPaths> pairs, pair_with_target(arguments.paths, target));
   std::atomic<uint64_t> error_count = 0;
