@@ -1,5 +1,5 @@
 BUILD_DIRECTORY := build/release
-TEST_JOB_COUNT := $$((($$(nproc) + 1) / 2))
+TEST_JOB_COUNT := $$(((3 * $$(nproc) + 1) / 4))
 
 .PHONY: build build-all configure demo fixture installed-files package lint test test-debian-kernel test-sanitizers format clean
 

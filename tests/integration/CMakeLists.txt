@@ -22,6 +22,11 @@ foreach(test_file IN LISTS test_files)
   endif()
 endforeach()
 
+# The longest files start first.
+list(APPEND long_tests faults_disks faults_membership faults_processes faults_resources mount_coherence mount_pipelines)
+list(TRANSFORM long_tests PREPEND integration.test_)
+set_tests_properties(${long_tests} PROPERTIES COST 1000)
+
 # Programs without a sanitizer's runtime load these libraries too.
 foreach(library stopped_clocks wall_clock_offset)
   add_library(${library} MODULE ${library}.cc)
