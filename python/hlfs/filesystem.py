@@ -52,10 +52,43 @@ def _call_concurrently(function: Callable[[str], Any], paths: Any) -> list[concu
     return futures
 
 
+class _Subtree(fsspec.AbstractFileSystem):
+    """Hides the name of a directory from the inherited glob(), which has no escape character."""
+
+    cachable = False
+    root_marker = "/"
+
+    def __init__(self, filesystem: Any, root: str) -> None:
+        super().__init__()
+        self._filesystem, self._root = filesystem, root
+
+    def find(self, path: str, **options: Any) -> dict[str, Any]:
+        files = self._filesystem.find(self._root + path, **options)
+        return {name.removeprefix(self._root): details for name, details in files.items()}
+
+
+def _split_pattern(filesystem: Any, path: str) -> tuple[str, str]:
+    """Splits after the last component that exists although it looks like a pattern."""
+    prefix = path
+    while glob.has_magic(prefix):
+        if glob.has_magic(posixpath.basename(prefix)) and filesystem.lexists(prefix):
+            return prefix, path.removeprefix(prefix)
+        prefix = posixpath.dirname(prefix)
+    return "", path
+
+
+def _find_matches(filesystem: Any, path: str, **options: Any) -> dict[str, Any]:
+    """Like glob(detail=True), but a name that exists is never taken as a pattern."""
+    prefix, pattern = _split_pattern(filesystem, path)
+    if not glob.has_magic(pattern):
+        return {path: filesystem.info(path)} if filesystem.lexists(path) else {}
+    matches = _Subtree(filesystem, prefix).glob(pattern, detail=True, **options)
+    return {prefix + name: details for name, details in matches.items()}
+
+
 def _expand_pattern(filesystem: Any, path: str) -> list[str]:
-    """A name that exists is never taken as a glob pattern."""
     path = filesystem._strip_protocol(path)
-    matches = [path] if filesystem.lexists(path) else filesystem.glob(path)
+    matches = [path] if filesystem.lexists(path) else list(_find_matches(filesystem, path))
     if not matches:
         raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
     return matches
@@ -87,8 +120,10 @@ def _expand_paths(filesystem: Any, path: Any, recursive: bool, maxdepth: int | N
     """Keeps the order of a list, which a copy pairs with the list of targets."""
     paths: dict[str, str] = {}
     for pattern in map(filesystem._strip_protocol, [path] if isinstance(path, (str, os.PathLike)) else path):
-        is_pattern = glob.has_magic(pattern)
-        with contextlib.suppress(FileNotFoundError) if is_pattern else contextlib.nullcontext():
+        remainder = _split_pattern(filesystem, pattern)[1]
+        is_pattern = glob.has_magic(remainder)
+        # Brackets without a match are more likely part of a missing name.
+        with contextlib.suppress(FileNotFoundError) if set(remainder) & set("*?") else contextlib.nullcontext():
             for match in _expand_pattern(filesystem, pattern) if recursive or is_pattern else [pattern]:
                 paths[match] = _TreeEntryPath(match) if recursive and not filesystem.exists(match) else match
                 for descendant in filesystem.find(match, maxdepth, withdirs=True) if recursive else []:
@@ -237,9 +272,11 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
 
     def glob(self, path: str, **options: Any) -> Any:
         name = self._strip_protocol(path)
-        if not glob.has_magic(name) or not self.lexists(name):
+        if not glob.has_magic(name):
             return super().glob(path, **options)
-        return {name: self.info(name)} if options.get("detail") else [name]
+        has_detail = options.pop("detail", False)
+        matches = _find_matches(self, name, **options)
+        return matches if has_detail else list(matches)
 
     def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> list[str]:
         return _expand_paths(self, path, recursive, maxdepth)
@@ -259,9 +296,22 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         if not _copy_symlink(fsspec.filesystem("file"), lpath, self, rpath):
             super().put_file(lpath, rpath, *arguments, **options)
 
-    def get_file(self, rpath: str, lpath: Any, *arguments: Any, **options: Any) -> None:
-        if not _copy_symlink(self, rpath, fsspec.filesystem("file"), lpath):
-            super().get_file(rpath, lpath, *arguments, **options)
+    def get_file(self, rpath: str, lpath: Any, callback: Any = None, outfile: Any = None, **options: Any) -> None:
+        """The inherited method truncates the target before it opens the source."""
+        if fsspec.utils.isfilelike(lpath):
+            outfile = lpath
+        elif _copy_symlink(self, rpath, fsspec.filesystem("file"), lpath):
+            return
+        elif self.isdir(rpath):
+            os.makedirs(lpath, exist_ok=True)
+            return
+        callback = fsspec.Callback.as_callback(callback)
+        with self.open(rpath, "rb", **options) as source, contextlib.ExitStack() as stack:
+            callback.set_size(getattr(source, "size", None))
+            target = lpath if outfile is lpath else stack.enter_context(outfile or open(lpath, "wb"))
+            while data := source.read(_BLOCK_BYTES):
+                target.write(data)
+                callback.relative_update(len(data))
 
     def rm_file(self, path: str) -> None:
         self.transaction.check_independence(self._strip_protocol(path), removes_content=True)
@@ -309,7 +359,12 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
     def symlink(self, target: str, path: str) -> None:
         self.client.symlink(target, self._prepare_target(path))
 
-    def cp_file(self, path1: str, path2: str, **options: Any) -> None:
+    def copy(self, path1: Any, path2: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
+        """The inherited method would ignore a missing parent of a target like a source that has vanished."""
+        super().copy(path1, path2, recursive, *arguments, creates_parents=recursive, **options)
+
+    def cp_file(self, path1: str, path2: str, creates_parents: bool = False, **options: Any) -> None:
+        self.transaction.check_independence(self._strip_protocol(path1))
         if _copy_symlink(self, path1, self, path2):
             return
         if self.isdir(path1):
@@ -317,7 +372,8 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
             return
         if self.exists(path2) and self.info(path1)["ino"] == self.info(path2)["ino"]:
             raise shutil.SameFileError(f"{path1!r} and {path2!r} are the same file")
-        self.transaction.check_independence(self._strip_protocol(path1))
+        if creates_parents and not self.isdir(self._parent(path2)):
+            self.makedirs(self._parent(path2), exist_ok=True)
         with self._open(path1, "rb") as source, self.open(path2, "wb") as target:
             target.source_path = source.path
             shutil.copyfileobj(source, target, _BLOCK_BYTES)
@@ -373,6 +429,10 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         if not isinstance(self._transaction, Transaction):
             self._transaction = Transaction(self)
         return self._transaction
+
+    def start_transaction(self) -> Transaction:
+        self.transaction.start()
+        return self.transaction
 
     def open(
         self,

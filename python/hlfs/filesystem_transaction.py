@@ -57,12 +57,18 @@ class UncommittedFile(FileSystemFile):
         self.finish_writes()
         self.fs.client.rename(self.path, self.resolved_path, replace=self._may_replace)
         self.path = self.final_path
+        self._leave_transaction()
 
     def discard(self) -> None:
         with contextlib.suppress(OSError):
             self.outer_layer.close()
         with contextlib.suppress(FileNotFoundError):
             self.fs.client.unlink(self.name)
+        self._leave_transaction()
+
+    def _leave_transaction(self) -> None:
+        with contextlib.suppress(ValueError):
+            self.fs.transaction.files.remove(self)
 
 
 class Transaction(fsspec.transaction.Transaction):
@@ -70,10 +76,34 @@ class Transaction(fsspec.transaction.Transaction):
 
     files: list[UncommittedFile]
 
+    def __init__(self, filesystem: Any) -> None:
+        super().__init__(filesystem)
+        self._savepoints: list[set[UncommittedFile]] = []  # The files at the start of each open `with` block.
+
+    def __enter__(self) -> Transaction:
+        if not self._savepoints:
+            self.start()
+        self._savepoints.append(set(self.files))
+        return self
+
+    def __exit__(self, exception_type: object, *exception_details: object) -> None:
+        earlier_files = self._savepoints.pop()
+        if not self._savepoints:
+            super().__exit__(exception_type, *exception_details)
+        elif exception_type is not None:
+            for file in set(self.files) - earlier_files:
+                file.discard()
+
+    def start(self) -> None:
+        if self.fs._intrans and self.files:
+            raise ValueError(f"a transaction with {len(self.files)} uncommitted files is in progress")
+        super().start()
+
     def check_independence(self, path: str, *, removes_content: bool = False) -> None:
         """Refuses an immediate operation on `path` that would precede an earlier, uncommitted one."""
         for file in self.files:
-            for used_path in (file.final_path, file.resolved_path, file.source_path if removes_content else None):
+            source_path = file.source_path if removes_content else None
+            for used_path in (file.final_path, file.resolved_path, file.path, source_path):
                 if used_path and f"{used_path}/".startswith(path.rstrip("/") + "/"):
                     raise ValueError(f"{used_path!r} is part of a transaction that has not been committed")
 

@@ -1,4 +1,4 @@
-"""What fsspec's recursive copies and transactions keep: symlinks, modes and owners."""
+"""The completeness of fsspec's copies and transactions."""
 import importlib
 import os
 import stat
@@ -76,3 +76,79 @@ def test_transaction_keeps_the_mode_the_owner_and_a_symlink(filesystem, tmp_path
     status = filesystem.client.stat(tmp_path / "file")
     assert (stat.S_IMODE(status.st_mode), status.st_uid, status.st_gid) == (0o600, 1234, 5678)
     assert filesystem.islink(f"{tmp_path}/link") and filesystem.cat(f"{tmp_path}/file") == b"new"
+
+
+@pytest.mark.parametrize("method", ["copy", "put"])
+def test_existing_parent_is_no_pattern(filesystem, tmp_path, method):
+    source, _ = select_file_systems(filesystem, method)
+    for directory, name in (("run[1]", "own.bam"), ("run1", "other.bam")):
+        source.mkdir(f"{tmp_path}/{directory}")
+        source.pipe_file(f"{tmp_path}/{directory}/{name}", name.encode())
+    getattr(filesystem, method)(f"{tmp_path}/run[1]/*.bam", f"{tmp_path}/target/own.bam", recursive=True)
+    assert filesystem.cat(f"{tmp_path}/target/own.bam") == b"own.bam"
+    with pytest.raises(FileNotFoundError):
+        getattr(filesystem, method)(f"{tmp_path}/run[1]/other.bam", f"{tmp_path}/target/other.bam")
+
+
+def test_pattern_below_a_bracketed_directory_removes_only_its_files(filesystem, tmp_path):
+    for directory in ("run[1]", "run1"):
+        filesystem.mkdir(f"{tmp_path}/{directory}")
+        filesystem.pipe_file(f"{tmp_path}/{directory}/a.bam", b"")
+    assert list(filesystem.glob(f"{tmp_path}/run[1]/*", detail=True)) == [f"{tmp_path}/run[1]/a.bam"]
+    filesystem.rm(f"{tmp_path}/run[1]/*.bam")
+    assert filesystem.find(str(tmp_path)) == [f"{tmp_path}/run1/a.bam"]
+    assert filesystem.get_mapper(f"{tmp_path}/run[1]").get("a.bam") is None
+    with pytest.raises(FileNotFoundError):
+        filesystem.cat([f"{tmp_path}/run1/a.bam", f"{tmp_path}/missing[1]"])
+
+
+def test_get_of_a_missing_source_keeps_the_target(filesystem, tmp_path):
+    (tmp_path / "file").write_bytes(b"content")
+    with pytest.raises(FileNotFoundError):
+        filesystem.get("/missing", f"{tmp_path}/file")
+    assert (tmp_path / "file").read_bytes() == b"content"
+
+
+def test_recursive_copy_into_a_new_directory_is_complete(filesystem, tmp_path):
+    names = ["a", "logs/b", "z"]
+    filesystem.makedirs(f"{tmp_path}/source/logs")
+    filesystem.pipe({f"{tmp_path}/source/{name}": b"" for name in names})
+    filesystem.copy(f"{tmp_path}/source/*", f"{tmp_path}/target", recursive=True)
+    assert filesystem.find(f"{tmp_path}/target") == [f"{tmp_path}/target/{name}" for name in names]
+
+
+def test_nested_transaction_is_committed_with_the_outer_one(filesystem, tmp_path):
+    with filesystem.transaction:
+        filesystem.pipe(f"{tmp_path}/first", b"")
+        with filesystem.transaction:
+            filesystem.pipe(f"{tmp_path}/inner", b"")
+        with pytest.raises(KeyError), filesystem.transaction:
+            filesystem.pipe(f"{tmp_path}/discarded", b"")
+            raise KeyError
+        with pytest.raises(ValueError):
+            filesystem.start_transaction()
+        filesystem.pipe(f"{tmp_path}/last", b"")
+        assert filesystem.glob(f"{tmp_path}/[a-z]*") == []
+    assert sorted(filesystem.client.listdir(tmp_path)) == ["first", "inner", "last"]
+
+
+def test_started_transaction_is_a_context_manager(filesystem, tmp_path):
+    with filesystem.start_transaction():
+        filesystem.pipe(f"{tmp_path}/file", b"")
+    assert filesystem.client.listdir(tmp_path) == ["file"]
+
+
+@pytest.mark.parametrize("source", ["source", "source/*"])
+def test_copy_in_a_transaction_publishes_no_temporary_name(filesystem, tmp_path, source):
+    filesystem.mkdir(f"{tmp_path}/source")
+    with filesystem.transaction:
+        filesystem.pipe(f"{tmp_path}/source/file", b"")
+        with pytest.raises(ValueError):
+            filesystem.copy(f"{tmp_path}/{source}", f"{tmp_path}/target/", recursive=True)
+
+
+@pytest.mark.parametrize("method", ["commit", "discard"])
+def test_file_leaves_the_transaction_when_it_ends(filesystem, tmp_path, method):
+    getattr(filesystem.open(f"{tmp_path}/file", "wb", autocommit=False), method)()
+    filesystem.rm(str(tmp_path), recursive=True)
+    assert not filesystem.exists(str(tmp_path))
