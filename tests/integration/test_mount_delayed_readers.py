@@ -1,4 +1,5 @@
 """Reads that are delayed inside the kernel while the mount drops pages or raises the size."""
+import fcntl
 import mmap
 import os
 import time
@@ -57,8 +58,14 @@ def test_preempted_splice_of_an_inherited_descriptor_sees_no_zeros(directories):
         read_growing_file(directories, 0, os.O_WRONLY, file.fileno, make_splice_reader)
 
 
-def count_bytes_lost_in_mapping(directories, size, flags):
-    """A read past the page cache pins the pages of its buffer, which another open of the mapped file then drops."""
+def lock_and_unlock(path):
+    with open(path, "rb") as file:
+        fcntl.flock(file, fcntl.LOCK_SH)
+        fcntl.flock(file, fcntl.LOCK_UN)
+
+
+def count_bytes_lost_in_mapping(directories, size, flags, access_file=open_and_close):
+    """A read past the page cache pins the pages of its buffer, which `access_file` must not drop."""
     def read_into_mapping():
         with open(output_path, "r+b") as output, mmap.mmap(output.fileno(), 0) as mapping:
             for index in range(read_count):
@@ -71,7 +78,7 @@ def count_bytes_lost_in_mapping(directories, size, flags):
         (directories[1] / f"input-{index}").write_bytes(b"x" * size)
     output_path.touch()
     os.truncate(output_path, read_count * size)
-    run_processes([read_into_mapping], *[[repeat_call, open_and_close, output_path]] * 2)
+    run_processes([read_into_mapping], *[[repeat_call, access_file, output_path]] * 2)
     return read_count * size - (directories[1] / "output").read_bytes().count(b"x")
 
 
@@ -84,7 +91,14 @@ def test_read_into_a_shared_mapping_is_stored(directories, size, flags):
 
 @pytest.mark.native_only
 def test_direct_read_into_a_shared_mapping_is_stored(directories):
-    lost_count = count_bytes_lost_in_mapping(directories, 16384, os.O_DIRECT)
+    with open(directories[0] / "output", "w+b", buffering=0) as output:
+        output.write(b"\0")  # Each open before this request drops the pages, perhaps much later.
+        assert count_bytes_lost_in_mapping(directories, 16384, os.O_DIRECT) == 0
+
+
+@pytest.mark.native_only
+def test_direct_read_into_a_shared_mapping_survives_an_unlock(directories):
+    lost_count = count_bytes_lost_in_mapping(directories, 16384, os.O_DIRECT, lock_and_unlock)
     with expect_failure("direct-read-into-mapping-is-lost"):
         assert lost_count == 0
 

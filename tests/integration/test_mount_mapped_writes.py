@@ -8,7 +8,7 @@ import pytest
 
 from known_issues import expect_failure
 from mount_support import LIBC, MIB, requires_fuse
-from test_mount_concurrent_content import run_processes
+from test_mount_concurrent_content import open_and_close, run_processes
 
 pytestmark = requires_fuse
 
@@ -94,8 +94,9 @@ def count_visible_stores_after_exit(directories, before_exit):
     return (directories[1] / "file").read_bytes().count(1)
 
 
-def test_stores_after_close_are_visible_after_exit(directories):
-    visible_count = count_visible_stores_after_exit(directories, os.stat)
+@pytest.mark.parametrize("before_exit", [os.stat, open_and_close])
+def test_stores_after_close_are_visible_after_exit(directories, before_exit):
+    visible_count = count_visible_stores_after_exit(directories, before_exit)
     if [int(number) for number in re.findall(r"\d+", os.uname().release)] < [6, 16]:
         with expect_failure("mapped-writes-visible-late"):
             assert visible_count == 3 * MIB
@@ -103,6 +104,11 @@ def test_stores_after_close_are_visible_after_exit(directories):
 
 
 def test_stores_that_an_open_has_written_back_are_visible_after_exit(directories):
-    visible_count = count_visible_stores_after_exit(directories, lambda path: open(path, "rb").close())
+    def open_after_foreign_change(path):
+        with open(directories[1] / "file", "r+b") as file:
+            file.write(b"\1")
+        open_and_close(path)
+
+    visible_count = count_visible_stores_after_exit(directories, open_after_foreign_change)
     with expect_failure("mapped-writes-visible-late"):
         assert visible_count == 3 * MIB

@@ -23,6 +23,8 @@ class ChangeTracker {
   bool has_change_up_to(uint64_t sequence) const { return !running_.empty() && running_.begin()->first <= sequence; }
   // Increases with each foreign change, once the own changes that overlap it have ended.
   uint64_t get_foreign_count() const { return foreign_count_; }
+  // That count includes all versions up to this one.
+  uint64_t get_classified_version() const { return classified_version_; }
   // Whether an observed version may still turn out to be foreign.
   bool has_unclassified_version() const { return latest_version_ - classified_version_ > own_versions_.size(); }
 

@@ -33,6 +33,7 @@ void confirm_page_cache(FileHandle& handle) {
   std::optional<CachedVersion>& version = handle.open_node.node.content.cached_version;
   if (version && version->data_version == handle.unconfirmed_data_version) version->is_older_content_dropped = true;
   handle.unconfirmed_data_version.reset();
+  handle.get_page_cache().confirm_open(handle.base_epoch);
 }
 
 }  // namespace
@@ -64,11 +65,29 @@ void OpenFileTable::handle_foreign_change(FileId file_id) {
   open_node->size_updater.start_update();
 }
 
+// A direct read into a mapping pins its pages, and its data is lost if the kernel drops them meanwhile.
+Task<bool> OpenFileTable::may_keep_mapped_pages(FileId file_id) {
+  const OpenNode* open_node = find_open_node(file_id);
+  if (open_node == nullptr || !open_node->page_cache->may_keep_pages()) co_return false;
+  const std::shared_ptr<PageCache> page_cache = open_node->page_cache;
+  const std::shared_ptr<OpenFile> file = open_node->size_updater.get_file();
+  const uint64_t data_version = file->get_cached_attributes().data_version();
+  // The replies tell whether another mount has produced that version, and whether the pages have unstored bytes.
+  if (!co_await file->flush_and_keep_error()) co_return false;
+  co_return page_cache->may_keep_pages() && file->get_changes().get_classified_version() >= data_version;
+}
+
 Task<FileHandle*> OpenFileTable::open_handle(Node& node, std::unique_ptr<OpenFile> file, int flags,
                                              uint32_t thread_id) {
+  const bool keeps_mapped_pages = co_await may_keep_mapped_pages(node.file_id);
   FileHandle* handle = add_handle(node, std::move(file), flags);
+  handle->keeps_page_cache |= keeps_mapped_pages;
   const ScopeGuard on_cancel([this, &handle] {
-    if (handle != nullptr) remove_handle(*handle);
+    if (handle == nullptr) return;
+    // A failed open drops no pages.
+    handle->unconfirmed_data_version.reset();
+    handle->base_epoch = 0;
+    remove_handle(*handle);
   });
   co_await handle->open_node.size_updater.update_size();
   // filemap_splice_read sends no request for a cached page.
@@ -131,6 +150,7 @@ Task<Result<BufferList>> OpenFileTable::read_content(FileHandle& handle, uint64_
 
 Task<Status> OpenFileTable::write(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags,
                                   TransferMode mode) {
+  confirm_page_cache(handle);
   OpenFile& file = *handle.file;
   set_writer(caller, file);
   const bool is_append = (flags & O_APPEND) != 0;
@@ -195,7 +215,11 @@ FileHandle* OpenFileTable::add_handle(Node& node, std::unique_ptr<OpenFile> file
   HLFS_CHECK(&open_node->node == &node, "file_id={} is open through two nodes", node.file_id);
   auto handle = std::make_unique<FileHandle>(*open_node, std::move(file), get_time(), flags & O_ACCMODE);
   handle->bypasses_page_cache = should_bypass_page_cache(flags);
-  if (!handle->bypasses_page_cache) handle->get_page_cache().add_handle(handle->access_mode);
+  if (!handle->bypasses_page_cache) {
+    PageCache& page_cache = handle->get_page_cache();
+    page_cache.add_handle(handle->access_mode);
+    if (page_cache.has_reader_and_writer()) handle->base_epoch = page_cache.get_base_epoch();
+  }
   ++node.content.handle_count;
   open_node->writer_count += handle->is_writable();
   open_node->may_be_database |= handle->access_mode == O_RDWR;

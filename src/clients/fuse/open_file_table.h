@@ -76,6 +76,7 @@ class OpenFileTable : private FileObserver {
 
   Task<> store_divided_append(Caller caller, FileHandle& handle, int flags, TransferMode mode);
   OpenNode* find_open_node(FileId file_id) const;
+  Task<bool> may_keep_mapped_pages(FileId file_id);
   FileHandle* add_handle(Node& node, std::unique_ptr<OpenFile> file, int flags);
   void remove_handle(FileHandle& handle);
   Task<Result<BufferList>> read_content(FileHandle& handle, uint64_t offset, size_t length);

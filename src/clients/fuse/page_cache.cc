@@ -38,8 +38,16 @@ void PageCache::remove_handle(int access_mode) {
   reader_count_ -= access_mode != O_WRONLY;
   writer_count_ -= access_mode != O_RDONLY;
   read_write_count_ -= access_mode == O_RDWR;
-  if (!has_reader_and_writer()) bases_.clear();
+  if (!has_reader_and_writer()) {
+    bases_.clear();
+    ++base_epoch_;
+  }
   if (read_write_count_ == 0) has_closed_descriptor_ = false;
+}
+
+bool PageCache::may_keep_pages() const {
+  return read_write_count_ != 0 && confirmed_epoch_ == base_epoch_ && dropped_foreign_count_ == foreign_count_ &&
+         !has_failed_write_back_;
 }
 
 void PageCache::record_close(int access_mode) { has_closed_descriptor_ |= access_mode == O_RDWR; }
@@ -77,6 +85,12 @@ Task<Status> PageCache::write_through(uint32_t thread_id, OpenFile& file, uint64
 }
 
 Task<Status> PageCache::write_back(OpenFile& file, uint64_t offset, Buffer data) {
+  const Status status = co_await write_stores(file, offset, std::move(data));
+  has_failed_write_back_ |= !status;
+  co_return status;
+}
+
+Task<Status> PageCache::write_stores(OpenFile& file, uint64_t offset, Buffer data) {
   has_mapped_writes_ = true;
   const bool is_serial = ++write_back_count_ == 1 && data.size() <= get_page_size() &&
                          context_.runtime.get_time() < write_back_end_time_ + kSerialPageInterval;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <vector>
 
@@ -29,10 +30,16 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
 
   PageCache(Context& context, NodeId node_id) : context_(context), node_id_(node_id) {}
 
-  // `access_mode` is O_RDONLY, O_WRONLY or O_RDWR. An open of a file with a writer must drop the pages, which have no
-  // base.
+  // `access_mode` is O_RDONLY, O_WRONLY or O_RDWR. An open of a file with a writer must drop the pages, unless
+  // may_keep_pages() was true before this call.
   void add_handle(int access_mode);
   void remove_handle(int access_mode);
+  // Whether a mapping can have stores, and each page has a base and all reported changes.
+  bool may_keep_pages() const;
+  // Changes whenever the bases are cleared.
+  uint64_t get_base_epoch() const { return base_epoch_; }
+  // The kernel has finished an open that add_handle() has recorded in `base_epoch`.
+  void confirm_open(uint64_t base_epoch) { confirmed_epoch_ = std::max(confirmed_epoch_, base_epoch); }
   // After a close(2), a mapping can keep its handle, and no FLUSH follows its stores.
   void record_close(int access_mode);
   // Whether pages can be both modified and read. Only then do they have bases.
@@ -74,12 +81,17 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
     ByteRange range;
   };
 
+  Task<Status> write_stores(OpenFile& file, uint64_t offset, Buffer data);
+
   Context& context_;
   NodeId node_id_;
   uint32_t reader_count_ = 0;
   uint32_t writer_count_ = 0;
   uint32_t read_write_count_ = 0;  // Only these handles allow a shared writable mapping.
+  uint64_t base_epoch_ = 1;
+  uint64_t confirmed_epoch_ = 0;
   bool has_mapped_writes_ = false;
+  bool has_failed_write_back_ = false;
   bool has_closed_descriptor_ = false;
   uint32_t serial_page_count_ = 0;  // Of the latest calls of write_back(), if they had one page and ran one at a time.
   Instant write_back_end_time_;

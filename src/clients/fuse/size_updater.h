@@ -43,6 +43,8 @@ class SizeUpdater {
   // Whether a GETATTR of the mount's own thread must return the expected minimum.
   bool is_lowering() const { return lowering_count_ != 0; }
   uint64_t get_failed_lowering_count() const { return failed_lowering_count_; }
+  // A handle that is as old as the first open, and so has seen each write error.
+  std::shared_ptr<OpenFile> get_file() const { return file_; }
   InodeLock& get_inode_lock() { return inode_lock_; }
 
  private:
@@ -67,7 +69,7 @@ class SizeUpdater {
   Node& node_;
   SizeBounds& bounds_;
   PageCache& page_cache_;
-  std::unique_ptr<OpenFile> file_;
+  std::shared_ptr<OpenFile> file_;
   const std::shared_ptr<DividedAppend>& divided_append_;
   uint64_t truncation_count_ = 0;
   uint64_t failed_lowering_count_ = 0;

@@ -62,6 +62,40 @@ TEST_F(OpenFileTableTest, ConflictWaitsForAReleaseThatTheKernelHasQueued) {
   EXPECT_OK(*locked);
 }
 
+TEST_F(OpenFileTableTest, OpenKeepsMappedPagesOnlyWhileTheyAreCurrent) {
+  Node& node = create_file("file");
+  FileHandle& handle = open_file(node);
+  EXPECT_FALSE(open_file(node).keeps_page_cache);
+  read_page(handle);
+  EXPECT_TRUE(open_file(node).keeps_page_cache);
+
+  ASSERT_OK(run_task(second_.write_file("/file", Buffer("new."))));
+  EXPECT_TRUE(!open_file(node).keeps_page_cache || kernel_cache_.nodes_with_dropped_pages.contains(node.id));
+  EXPECT_ERROR(write_back(handle, "...m"), ErrorCode::kIoError);
+  EXPECT_FALSE(open_file(node).keeps_page_cache);
+}
+
+TEST_F(OpenFileTableTest, OpenDropsThePagesOfAFailedWrite) {
+  Node& node = create_file("file");
+  FileHandle& handle = open_file(node);
+  ASSERT_OK(run_task(open_files_.write({}, handle, 0, Buffer("w"), O_RDWR, TransferMode::kPageCache)));
+  run_task(handle.file->discard_writes());
+  EXPECT_FALSE(open_file(node).keeps_page_cache);
+}
+
+TEST_F(OpenFileTableTest, CanceledOpenDoesNotConfirmThatOlderPagesAreDropped) {
+  Node& node = create_file("file");
+  const auto open_handle = [&] {
+    return open_files_.open_handle(node, run_task(first_.get_client().open_file(node.file_id)).value(), O_RDONLY);
+  };
+  ASSERT_OK(run_task(second_.write_file("/file", Buffer("longer"))));
+  node.content.size_bounds.record_assignment(/*thread_id=*/100, 4);
+  kernel_cache_.locked_node_ids.insert(node.id);
+  ASSERT_FALSE(run_task(run_with_timeout(first_.get_client().get_runtime(), 100ms, open_handle())));
+  kernel_cache_.locked_node_ids.clear();
+  EXPECT_FALSE(run_task(open_handle())->keeps_page_cache);
+}
+
 TEST_F(OpenFileTableTest, AllocationDoesNotPromiseThatItHadNoEffect) {
   FileHandle& handle = open_file(create_file("file"));
   cluster_.get_network().isolate(first_machine_.get_process());
