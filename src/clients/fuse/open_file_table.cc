@@ -98,6 +98,7 @@ Task<FileHandle*> OpenFileTable::open_handle(Node& node, std::unique_ptr<OpenFil
 Task<Result<Attributes>> OpenFileTable::get_handle_attributes(uint32_t thread_id, FileHandle& handle) {
   confirm_page_cache(handle);
   handle.get_page_cache().get_readers().add_thread(thread_id, handle);
+  handle.get_page_cache().get_readers().record_new_call(thread_id);
   Attributes attributes = handle.file->get_cached_attributes();
   if (!is_size_recent(handle)) {
     const Instant request_time = get_time();
@@ -112,6 +113,10 @@ Task<Result<Attributes>> OpenFileTable::get_handle_attributes(uint32_t thread_id
     if ((co_await page_context_.processes.read_call(thread_id)).is_seek())
       holder = size_updater.get_inode_lock().register_holder();
     co_await size_updater.update_size();
+  }
+  if (handle.open_node.has_cached_appends) {
+    const SystemCall call = co_await page_context_.processes.read_call(thread_id);
+    if (call.is_read()) co_await size_updater.exclude_writes(thread_id, call);
   }
   if (node.content.size_bounds.get_exact_size() != attributes.size()) kernel_cache_.invalidate_attributes(node.id);
   co_return attributes;
@@ -156,6 +161,7 @@ Task<Status> OpenFileTable::write(Caller caller, FileHandle& handle, uint64_t of
   const bool is_append = (flags & O_APPEND) != 0;
   const uint64_t end_offset = offset + data.size();
   if (mode == TransferMode::kPageCache) {
+    handle.open_node.has_cached_appends |= is_append;
     HLFS_CO_TRY(
         co_await handle.get_page_cache().write_through(caller.thread_id, file, offset, std::move(data), is_append));
   } else {
@@ -218,6 +224,7 @@ FileHandle* OpenFileTable::add_handle(Node& node, std::unique_ptr<OpenFile> file
   if (!handle->bypasses_page_cache) {
     PageCache& page_cache = handle->get_page_cache();
     page_cache.add_handle(handle->access_mode);
+    open_node->has_cached_appends |= handle->is_writable() && (flags & O_APPEND) != 0;
     if (page_cache.has_reader_and_writer()) handle->base_epoch = page_cache.get_base_epoch();
   }
   ++node.content.handle_count;

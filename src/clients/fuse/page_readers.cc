@@ -50,6 +50,26 @@ Task<> PageReaders::wait_for_threads(uint32_t caller_thread_id) {
   co_await scope.wait_until_empty();
 }
 
+void PageReaders::record_new_call(uint32_t thread_id) {
+  if (awaited_thread_id_ == thread_id) awaited_thread_id_.reset();
+}
+
+// /proc shows the call only of a blocked thread.
+Task<bool> PageReaders::wait_for_end_of_call(uint32_t thread_id, SystemCall call) {
+  awaited_thread_id_ = thread_id;
+  std::optional<ProcessorTime> initial_time;
+  for (Duration interval = kMinimumPollInterval;; interval = std::min(2 * interval, kMaximumPollInterval)) {
+    co_await sleep_for(runtime_, interval);
+    const std::optional<SystemCall> current = co_await run_with_timeout(runtime_, 0s, processes_.read_call(thread_id));
+    if (!awaited_thread_id_ || current.value_or(call) != call) co_return true;
+    if (current || interval < kMaximumPollInterval) continue;
+    const ProcessorTime time = co_await processes_.read_processor_time(thread_id);
+    if (!initial_time) initial_time = time;
+    if (time.user >= initial_time->user + kSufficientUserTime) co_return true;
+    if (time.system >= initial_time->system + kSufficientSystemTime) co_return true;
+  }
+}
+
 // Between the page and the size, a thread blocks only on the lock of that page, which its removal has released. So it
 // has read the size once it blocks, sends another request, or has run for long enough.
 Task<> PageReaders::wait_for_thread(uint32_t thread_id, uint64_t sequence) {

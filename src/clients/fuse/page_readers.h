@@ -25,6 +25,10 @@ class PageReaders {
   // Returns once no thread, apart from the caller of the current request, can combine a page that was dropped before
   // this call with a later size.
   Task<> wait_for_threads(uint32_t caller_thread_id = 0);
+  // Returns once a thread has left `call`, a read that now waits for a reply. For one thread at a time. Returns true.
+  Task<bool> wait_for_end_of_call(uint32_t thread_id, SystemCall call);
+  // For a request that is the first one of its call, whose arguments may equal those of the previous call.
+  void record_new_call(uint32_t thread_id);
 
  private:
   struct Reader {
@@ -40,6 +44,7 @@ class PageReaders {
   ProcessInspector& processes_;
   boost::unordered_flat_map<uint32_t, Reader> readers_;
   uint64_t sequence_ = 0;
+  std::optional<uint32_t> awaited_thread_id_;  // Of wait_for_end_of_call().
   size_t cleanup_threshold_ = 64;  // Exited threads are removed when `readers_` has this size.
 };
 

@@ -35,6 +35,21 @@ Task<> SizeUpdater::update_size() {
   co_await result.take_value();
 }
 
+Task<> SizeUpdater::exclude_writes(uint32_t thread_id, SystemCall call) {
+  const Future<bool> is_locked;
+  updates_.spawn(hold_inode_lock(thread_id, call, is_locked));
+  co_await is_locked.take_value();
+}
+
+Task<> SizeUpdater::hold_inode_lock(uint32_t thread_id, SystemCall call, Future<bool> is_locked) {
+  const ScopeGuard on_end([&] { is_locked.set_value(true); });
+  const ScopeGuard guard = co_await update_mutex_.acquire();
+  const ScopeGuard lock = co_await inode_lock_.acquire(get_address());
+  is_locked.set_value(true);
+  co_await run_with_timeout(runtime_, kDeadlockTimeout,
+                            page_cache_.get_readers().wait_for_end_of_call(thread_id, call));
+}
+
 // During a truncation the kernel writes back no page, so this cannot wait for an update that drops pages.
 Task<uint64_t> SizeUpdater::prepare_truncation(uint32_t thread_id) {
   const Future<uint64_t> result;

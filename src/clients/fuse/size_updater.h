@@ -30,6 +30,11 @@ class SizeUpdater {
   // Must precede the destruction, because a notification would otherwise change the size after a later request.
   Task<> wait_for_updates() { return updates_.wait_until_empty(); }
 
+  // Returns once the mount holds the inode's lock, which it keeps until the thread has left `call`, a read that extends
+  // beyond the kernel's size. filemap_read could otherwise take the pages into which an append has just copied its
+  // data, sleep on the last one, and return the others after the size has risen. The home may put that data elsewhere.
+  Task<> exclude_writes(uint32_t thread_id, SystemCall call);
+
   // Both return the size for a reply that assigns it: that of a truncation, or of any other SETATTR or LINK.
   Task<uint64_t> prepare_truncation(uint32_t thread_id);
   Task<uint64_t> prepare_assignment(uint32_t thread_id);
@@ -51,6 +56,7 @@ class SizeUpdater {
   NodeAddress get_address() const;
   uint64_t get_file_size() const { return file_->get_cached_attributes().size(); }
   Task<> run_update(std::optional<uint32_t> assigning_thread_id, Future<uint64_t> result);
+  Task<> hold_inode_lock(uint32_t thread_id, SystemCall call, Future<bool> is_locked);
   Task<bool> prepare_short_read(uint64_t end_offset);
   Task<> exclude_last_page();
   Task<std::optional<uint64_t>> read_kernel_size();

@@ -109,6 +109,10 @@ bool SystemCall::has_explicit_offset() const {
   return is_one_of(number, {SYS_pwrite64, SYS_pwritev, SYS_pwritev2}) && static_cast<int64_t>(arguments[3]) != -1;
 }
 
+bool SystemCall::is_read() const {
+  return is_one_of(number, {SYS_read, SYS_readv, SYS_pread64, SYS_preadv, SYS_preadv2});
+}
+
 bool SystemCall::is_ftruncate() const { return number == SYS_ftruncate; }
 
 bool SystemCall::is_seek() const { return number == SYS_lseek; }

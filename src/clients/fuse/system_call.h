@@ -27,6 +27,8 @@ struct SystemCall {
   bool may_end_with_part(uint64_t offset, size_t length) const;
   // Whether this is a write that leaves the descriptor's position unchanged.
   bool has_explicit_offset() const;
+  // Whether it is read(2) or one of its variants with offsets and vectors.
+  bool is_read() const;
   bool is_ftruncate() const;
   // lseek holds the inode's lock during its GETATTR.
   bool is_seek() const;
