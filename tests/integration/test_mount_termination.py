@@ -1,17 +1,14 @@
 """A mount that is told to end stores all writes, and waits for nothing else."""
 import contextlib
 import os
-import pathlib
 import signal
 import subprocess
 import sys
 
-import pytest
-
-from local_cluster import HLFS_BINARY, pause_processes, wait_until
-from mount_support import LIBC, requires_fuse
+from local_cluster import pause_processes, wait_until
+from mount_support import requires_fuse
 from test_mount_background_work import has_exited
-from test_mount_lifecycle import is_mounted, mount_point  # noqa: F401
+from test_mount_lifecycle import is_mounted
 
 pytestmark = requires_fuse
 
@@ -27,38 +24,6 @@ os.posix_fadvise(descriptor, 0, 1, os.POSIX_FADV_WILLNEED)
 print(flush=True)
 sys.stdin.readline()
 """
-
-
-@contextlib.contextmanager
-def run_foreground_mount(cluster, path: pathlib.Path, signal_option: str = "--default-signal=HUP"):
-    command = ["env", signal_option, HLFS_BINARY, "mount", "-f", "--config", cluster.client_config, path]
-    with subprocess.Popen(command) as process:
-        try:
-            wait_until(lambda: is_mounted(path))
-            yield process
-        finally:
-            process.kill()
-
-
-def test_sighup_flushes_and_unmounts(start_cluster, mount_point):  # noqa: F811
-    cluster = start_cluster(1, 1)
-    with run_foreground_mount(cluster, mount_point) as process:
-        descriptor = os.open(mount_point / "file", os.O_WRONLY | os.O_CREAT)
-        os.write(descriptor, b"buffered")
-        process.send_signal(signal.SIGHUP)
-        process.wait(timeout=60)
-        LIBC.close(descriptor)
-    assert (cluster.get_mount(0) / "file").read_bytes() == b"buffered"
-    assert process.returncode == 0 and not is_mounted(mount_point)
-
-
-def test_ignored_sighup_stays_ignored(start_cluster, mount_point):  # noqa: F811
-    with run_foreground_mount(start_cluster(1), mount_point, "--ignore-signal=HUP") as process:
-        (mount_point / "file").touch()
-        process.send_signal(signal.SIGHUP)
-        with pytest.raises(subprocess.TimeoutExpired):
-            process.wait(timeout=1)
-        assert os.listdir(mount_point) == ["file"]
 
 
 def terminate_during_read(cluster, stack: contextlib.ExitStack, stored_text: str) -> contextlib.ExitStack:

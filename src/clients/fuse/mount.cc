@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <array>
-#include <csignal>
 #include <cstdlib>
 #include <filesystem>
 #include <memory>
@@ -138,15 +137,6 @@ Task<> cancel_requests_periodically(Runtime& runtime, KernelSession& session) {
   }
 }
 
-// Gives SIGHUP the handler of SIGTERM, unless it is ignored, as under nohup.
-void handle_hangup_signal() {
-  struct sigaction action{};
-  sigaction(SIGHUP, nullptr, &action);
-  if (action.sa_handler == SIG_IGN) return;
-  sigaction(SIGTERM, nullptr, &action);
-  sigaction(SIGHUP, &action, nullptr);
-}
-
 // `active_file_system` is set while the kernel may have cached entries.
 Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, const Callback& on_mounted,
                          MountedFileSystem*& active_file_system) {
@@ -155,7 +145,6 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
   Client& client = thread.get_client();
   const Future<bool> is_stopping;
   loop.handle_termination_signals([is_stopping] { is_stopping.set_value(true); });
-  handle_hangup_signal();
   KernelNotifier notifier(loop);
   ProcfsInspector processes(loop);
   MountedFileSystem file_system(client, notifier, processes, options.file_system);
