@@ -11,6 +11,7 @@
 #include <boost/asio/post.hpp>
 #include <cstring>
 #include <deque>
+#include <system_error>
 #include <thread>
 
 #include "event_loop/file_descriptor.h"
@@ -18,8 +19,10 @@
 namespace hlfs {
 namespace {
 
-// A function can block until a later one has finished, so each running one has a thread, up to this number.
-constexpr size_t kMaximumThreadCount = 64;
+// A function can block until a later one has finished, so each running one has a thread, up to this number. As many
+// are added whenever all of them are blocked.
+constexpr size_t kThreadBatchSize = 64;
+constexpr Duration kBlockedCheckInterval = 20ms;
 
 class HelperThread {
  public:
@@ -63,12 +66,31 @@ Task<> HelperThreads::stop() {
   while (running_count_ != 0) co_await finished_.wait();
 }
 
+void HelperThreads::schedule_check() {
+  if (running_count_ <= threads_->threads.size() || check_timer_.is_running()) return;
+  check_timer_.start(kBlockedCheckInterval, [this] {
+    add_threads_if_blocked();
+    schedule_check();
+  });
+}
+
+void HelperThreads::add_threads_if_blocked() {
+  if (has_runnable_thread()) return;
+  const size_t thread_count = std::min(running_count_, threads_->threads.size() + kThreadBatchSize);
+  try {
+    while (threads_->threads.size() < thread_count) threads_->threads.emplace_back(threads_->queue);
+  } catch (const std::system_error&) {
+    return;  // The process is at its limit of threads. The next check tries again.
+  }
+}
+
 Task<> HelperThreads::run_function(std::function<void()> function) {
   if (is_stopped_) co_return;
   const Future<bool> is_done;
-  if (threads_->threads.size() < std::min(++running_count_, kMaximumThreadCount)) {
+  if (threads_->threads.size() < std::min(++running_count_, kThreadBatchSize)) {
     threads_->threads.emplace_back(threads_->queue);
   }
+  schedule_check();
   // The future moves through the other thread without being destroyed there.
   boost::asio::post(threads_->queue, [this, function = std::move(function), future = is_done]() mutable {
     function();

@@ -40,11 +40,14 @@ class HelperThreads {
   struct ThreadPool;
 
   Task<> run_function(std::function<void()> function);
+  void schedule_check();
+  void add_threads_if_blocked();
 
   EventLoop& loop_;
   bool is_stopped_ = false;
   size_t running_count_ = 0;
   Notifier finished_;
+  Timer check_timer_{loop_};
   std::unique_ptr<ThreadPool> threads_;
 };
 
