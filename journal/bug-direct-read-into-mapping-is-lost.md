@@ -2,8 +2,13 @@
 Status: open
 
 - **Found by:** a developer model, as the remainder of [another bug](bug-read-into-mapping-is-lost.md).
-- **Symptom:** a read with `O_DIRECT` leaves a mapped
-  buffer unchanged if the mapped file's pages are dropped meanwhile.
-- **Cause:** `invalidate_inode_pages2_range` removes a page although it is pinned. FUSE has no other way to drop mapped pages, and the mount
-  does not see a direct read of another file system.
-- **Test:** `test_mount_delayed_readers.py::test_direct_read_into_a_shared_mapping_is_stored`.
+- **Symptom:** a read with `O_DIRECT` leaves a mapped buffer unchanged if the mapped file's pages are dropped meanwhile.
+- **Cause:** `invalidate_complete_folio2` removes a page although it is pinned.
+- **Partial fix:** each further open of the file used to drop its pages. It now keeps them once a descriptor has caused a request, unless
+  another mount has changed the file or a write has failed.
+- **Remainder:** another mount's change must drop the pages. `fuse_notify_store` is the only other way to update them, and it would
+  overwrite stores. An unlock, `SEEK_HOLE` and a write past the cache drop them too, because no other notification writes stores back.
+- **No refusal:** a pin causes no request, and the read may be that of another file system. `fuse_file_mmap` sends none either.
+- **Tests:** `test_mount_delayed_readers.py::test_direct_read_into_a_shared_mapping_is_stored`;
+  `test_direct_read_into_a_shared_mapping_survives_an_unlock`, an expected failure.
+- **Cost:** such an open waits for the file's buffered writes (not measured).

@@ -5,10 +5,12 @@ Status: open
 - **Symptom:** after `mmap`, `close`, stores and an exit without `msync`, the next job read zeros on another mount.
 - **Cause:** no `FLUSH` follows those stores, and `fuse_file_release` does not wait for `RELEASE`.
 - **Partial fix:** after a `close` of an `O_RDWR` descriptor, the mount answers a writeback only once it is committed. That fixes the
-  reported case on Linux 7.3.
+  reported case on Linux 7.3. Another open of an unchanged file [no longer writes the pages back](bug-direct-read-into-mapping-is-lost.md).
 - **Remainder:** older kernels write back a copy of the page, so `fuse_vma_close` does not wait for the reply. Pages that an invalidation
   writes one at a time are buffered after the first 16, because a commit for each would take minutes for a gigabyte. Both are sent at the
-  `RELEASE`. A full fix would make each open ask the other mounts.
+  `RELEASE`.
+- **No refusal:** the exit then waits for no request, and `fuse_file_mmap` and `fuse_page_mkwrite` send none. The only fix would make
+  each open wait for all mounts that have the file open with `O_RDWR`. That needs a new protocol, and was not built.
 - **Tests:** `test_mount_mapped_writes.py::test_stores_after_close_are_visible_after_exit` and
   `test_stores_that_an_open_has_written_back_are_visible_after_exit`.
 - **Cost:** not measured.

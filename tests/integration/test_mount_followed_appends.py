@@ -1,9 +1,11 @@
 """A reader of a file that grows only by appends gets a prefix of its final content."""
 import concurrent.futures
+import ctypes
 import os
 import time
 
 from known_issues import expect_failure
+from test_mount_write_completion import IORING_OP_READ, transfer_with_io_uring
 
 
 def append_records(path, writer_index, end_time):
@@ -21,23 +23,38 @@ def append_records(path, writer_index, end_time):
     return content
 
 
-def follow_file(path, end_time):
+def read_with_io_uring(descriptor, length):
+    buffer = ctypes.create_string_buffer(length)
+    count = transfer_with_io_uring(IORING_OP_READ, descriptor, buffer)
+    assert count >= 0
+    return buffer.raw[:count]
+
+
+def follow_file(path, end_time, read_bytes):
     content = bytearray()
     with open(path, "rb", buffering=0) as file:
         while time.monotonic() < end_time:
-            content += file.read(1 << 16)
+            content += read_bytes(file.fileno(), 1 << 16)
             time.sleep(0.0003)
     return content
 
 
-def test_reader_beside_cached_appends_gets_a_prefix(directories):
+def count_wrong_readers(directories, read_bytes):
     paths = [directory / "log" for directory in directories]
     paths[0].touch()
     end_time = time.monotonic() + 2
     with concurrent.futures.ProcessPoolExecutor(5) as pool:
         jobs = [pool.submit(append_records, paths[index % 2], index, end_time) for index in range(3)]
-        jobs += [pool.submit(follow_file, path, end_time) for path in paths]
+        jobs += [pool.submit(follow_file, path, end_time, read_bytes) for path in paths]
     expected = paths[0].read_bytes()
-    wrong_count = sum(not expected.startswith(job.result()) for job in jobs)
+    return sum(not expected.startswith(job.result()) for job in jobs)
+
+
+def test_reader_beside_cached_appends_gets_a_prefix(directories):
+    assert count_wrong_readers(directories, os.read) == 0
+
+
+def test_io_uring_reader_beside_cached_appends_gets_a_prefix(directories):
+    wrong_count = count_wrong_readers(directories, read_with_io_uring)
     with expect_failure("append-read-at-assumed-offset"):
         assert wrong_count == 0

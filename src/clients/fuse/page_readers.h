@@ -45,7 +45,7 @@ class PageReaders {
   boost::unordered_flat_map<uint32_t, Reader> readers_;
   uint64_t sequence_ = 0;
   std::optional<uint32_t> awaited_thread_id_;  // Of wait_for_end_of_call().
-  size_t cleanup_threshold_ = 64;  // Exited threads are removed when `readers_` has this size.
+  size_t cleanup_threshold_ = 64;              // Exited threads are removed when `readers_` has this size.
 };
 
 }  // namespace hlfs

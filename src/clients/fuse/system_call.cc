@@ -110,7 +110,8 @@ bool SystemCall::has_explicit_offset() const {
 }
 
 bool SystemCall::is_read() const {
-  return is_one_of(number, {SYS_read, SYS_readv, SYS_pread64, SYS_preadv, SYS_preadv2});
+  return is_one_of(number, {SYS_read, SYS_readv, SYS_pread64, SYS_preadv, SYS_preadv2, SYS_sendfile, SYS_splice,
+                            SYS_copy_file_range});
 }
 
 bool SystemCall::is_ftruncate() const { return number == SYS_ftruncate; }

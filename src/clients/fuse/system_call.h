@@ -27,7 +27,7 @@ struct SystemCall {
   bool may_end_with_part(uint64_t offset, size_t length) const;
   // Whether this is a write that leaves the descriptor's position unchanged.
   bool has_explicit_offset() const;
-  // Whether it is read(2) or one of its variants with offsets and vectors.
+  // Whether it reads the content of a file.
   bool is_read() const;
   bool is_ftruncate() const;
   // lseek holds the inode's lock during its GETATTR.
