@@ -16,4 +16,4 @@ revalidated, so the name's next entry needs no protection, and no lookup is refu
 The real workload made 75,945 calls without an error, but so did the unfixed build in that run.
 Later runs made 180,905 more without one, including renames between directories.
 
-**Cost.** A few more FUSE requests for each cached file that another client deletes (not measured). A mount that is not root's [is busy](bug-user-mount-busy-during-drop.md) during such a lookup.
+**Cost.** A few more FUSE requests for each cached file that another client deletes (not measured). A mount that is not root's [was busy](bug-user-mount-busy-during-drop.md) during such a lookup.

@@ -9,7 +9,6 @@ import time
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import pause_processes, wait_until
 from mount_support import LIBC
 from test_mount_isolation import AS_NOBODY, run_command
@@ -72,9 +71,9 @@ def test_unmount_during_a_drop_ends_the_process_in_an_outage(start_cluster):
 
 
 def test_unmount_by_a_user_succeeds_while_entries_are_dropped(user_cluster):  # noqa: F811
-    result = unmount_during_drop(user_cluster, AS_NOBODY)
-    with expect_failure("user-mount-busy-during-drop"):
-        assert result == 0
+    pid = user_cluster.get_mount_pid(0)
+    assert unmount_during_drop(user_cluster, AS_NOBODY) == 0
+    wait_until(lambda: has_exited(pid))
 
 
 @pytest.mark.native_only

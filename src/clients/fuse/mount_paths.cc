@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <linux/openat2.h>
+#include <sched.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -33,6 +35,26 @@ dev_t get_device_at(int directory, const char* path) {
   struct statx status{};
   statx(directory, path, AT_STATX_DONT_SYNC | AT_EMPTY_PATH, 0, &status);
   return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
+int open_detached_tree(const char* path) { return open_tree(AT_FDCWD, path, OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC); }
+
+// The same in a child that shares the descriptor table and has CAP_SYS_ADMIN in its own namespaces.
+int open_detached_tree_as_user(const char* path) {
+  struct Call {
+    const char* path;
+    int descriptor = -1;
+  } call{path};
+  const auto run_call = [](void* argument) {
+    Call& child_call = *static_cast<Call*>(argument);
+    child_call.descriptor = open_detached_tree(child_call.path);
+    return 0;
+  };
+  constexpr int kFlags = CLONE_NEWUSER | CLONE_NEWNS | CLONE_FILES | CLONE_VM | CLONE_VFORK;
+  std::vector<char> stack(64 << 10);
+  const pid_t child_id = clone(run_call, stack.data() + stack.size(), kFlags, &call);
+  if (child_id > 0) waitpid(child_id, nullptr, __WALL);
+  return call.descriptor;
 }
 
 }  // namespace
@@ -109,7 +131,7 @@ FileDescriptor reopen_node(dev_t device, NodeId node_id) {
 }
 
 FileDescriptor clone_mount(const std::string& mount_point, dev_t device) {
-  FileDescriptor root(open_tree(AT_FDCWD, mount_point.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+  FileDescriptor root((geteuid() == 0 ? open_detached_tree : open_detached_tree_as_user)(mount_point.c_str()));
   if (get_device_at(root.get_value(), "") != device) return {};
   return root;
 }

@@ -27,7 +27,7 @@ bool resolve_directory(const std::string& mount_point, dev_t device, const std::
 NodeId find_node_id(dev_t device, int directory, const char* path);
 
 // Returns the root of a bind mount of `mount_point` that is attached nowhere. The result is invalid without
-// CAP_SYS_ADMIN, or if `device` is not mounted there.
+// CAP_SYS_ADMIN for root, without user namespaces for others, or if `device` is not mounted there.
 FileDescriptor clone_mount(const std::string& mount_point, dev_t device);
 
 // Opens a node of `device`, which is mounted on `mount_point`, with O_PATH and without taking the lock of any
