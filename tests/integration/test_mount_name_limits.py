@@ -18,11 +18,15 @@ from test_mount_races import start_process
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="a bind mount requires root")
 
-# Prints how often the link of a file failed although another mount had given it a name.
+# Prints how often the link of a file failed although another mount had given it a name. With the source "watch",
+# counts IN_DELETE_SELF instead, which shows the kernel's link count of 0 without a second race.
 LINK_AFTER_REMOVAL = """
-import concurrent.futures, os, sys, time
+import concurrent.futures, ctypes, os, sys, time
 first, second, removal, source = sys.argv[1:]
 failures = []
+IN_DELETE_SELF = 0x400
+libc = ctypes.CDLL(None)
+inotify = libc.inotify_init()
 descriptors = os.open("/proc/self/fd", os.O_PATH)
 os.mkdir(f"{second}/remote")
 
@@ -31,6 +35,10 @@ def link_locally(path):
         os.link(path, f"{first}/local-{index}", src_dir_fd=descriptors)
     except OSError as error:
         failures.append(error)
+
+def poll_until_removed(path):
+    while os.path.lexists(path):
+        pass
 
 def link_remotely():
     try:
@@ -41,17 +49,23 @@ def link_remotely():
         link_locally(f"{first}/remote/{index}")
     return not os.path.isfile(f"{second}/remote/{index}")  # Otherwise the rename came first.
 
-with concurrent.futures.ThreadPoolExecutor(1) as executor:
-    for index in range(100):
+with concurrent.futures.ThreadPoolExecutor(2) as executor:
+    for index in range(20 if removal == "polled_unlink" else 100):
         os.mknod(f"{first}/new-{index}")
         path = f"{first}/{index}"
         os.mkfifo(path)  # For a regular file, may_linkat can refresh the attributes.
         descriptor = os.open(path if source == "descriptor" else "/", os.O_PATH)
+        watch = libc.inotify_add_watch(inotify, os.fsencode(path), IN_DELETE_SELF) if source == "watch" else 0
+        assert watch >= 0
+        if removal == "polled_unlink":
+            executor.submit(poll_until_removed, path)
         link = executor.submit(link_remotely)
         time.sleep(index % 20 / 10000)
-        os.unlink(path) if removal == "unlink" else os.rename(f"{first}/new-{index}", path)
+        os.unlink(path) if removal != "rename" else os.rename(f"{first}/new-{index}", path)
         if link.result() and source == "descriptor":
             link_locally(str(descriptor))
+        if link.result() and watch and libc.inotify_rm_watch(inotify, watch) != 0:  # The event removes the watch.
+            failures.append(path)
         os.close(descriptor)
 print(failures, file=sys.stderr)
 print(len(failures))
@@ -94,7 +108,16 @@ def test_user_links_a_descriptor_after_an_unlink_that_races_with_a_remote_link(u
 
 
 def test_user_links_a_name_during_an_unlink_that_races_with_a_remote_link(user_cluster):  # noqa: F811
-    failure_count = count_failed_links(AS_NOBODY, map(user_cluster.get_mount, range(2)), "unlink", "name")
+    assert count_failed_links(AS_NOBODY, map(user_cluster.get_mount, range(2)), "unlink", "name") == 0
+
+
+@pytest.mark.parametrize("removal", ["rename", "unlink"])
+def test_user_mount_reports_no_deletion_of_a_remotely_linked_file(user_cluster, removal):  # noqa: F811
+    assert count_failed_links(AS_NOBODY, map(user_cluster.get_mount, range(2)), removal, "watch") == 0
+
+
+def test_user_mount_keeps_the_link_count_beside_lookups_of_the_removed_name(user_cluster):  # noqa: F811
+    failure_count = count_failed_links(AS_NOBODY, map(user_cluster.get_mount, range(2)), "polled_unlink", "watch")
     with expect_failure("user-mount-keeps-link-count-zero"):
         assert failure_count == 0
 

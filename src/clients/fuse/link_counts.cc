@@ -12,10 +12,16 @@ namespace {
 
 // The kernel forgets a file without names within about this time, which saves the confirmation.
 constexpr Duration kConfirmationDelay = 200us;
+constexpr Duration kPathTimeout = 1s;
 
 void record_reported_count(Node& node, const Attributes& file) {
   node.may_have_lower_link_count |= file.link_count() > node.kernel_link_count;
   node.kernel_link_count = file.link_count();
+}
+
+Task<bool> refresh_node(KernelCache& kernel_cache, NodeAddress address) {
+  co_await kernel_cache.refresh_attributes(address);
+  co_return true;
 }
 
 }  // namespace
@@ -38,8 +44,24 @@ Task<> LinkCounts::correct_count(NodeId node_id, const Attributes& file) {
   count_event<"fuse.link_count_corrected">();
   node->kernel_link_count = file.link_count();
   node->may_have_lower_link_count = false;
-  const NodeAddress address{.node_id = node_id, .searches_all_processes = true};
+  NodeAddress address{.node_id = node_id, .searches_all_processes = true};
+  // A mount that is not root's may reach the node only through the removed name. The kernel revalidates that entry
+  // without the parent's lock, unless another lookup has dropped it.
+  if (const auto removal = removals_.find(node_id);
+      removal != removals_.end() && nodes_.find_entry(removal->second.parent_id, removal->second.name) == node) {
+    removal->second.is_correcting = true;
+    address.path = nodes_.get_path(removal->second.parent_id) + "/" + removal->second.name;
+    if (co_await run_with_timeout(runtime_, kPathTimeout, refresh_node(kernel_cache_, address))) co_return;
+    address.path.clear();
+  }
   co_await kernel_cache_.refresh_attributes(address);
+}
+
+const Node* LinkCounts::find_corrected_node(NodeId parent_id, const std::string& name) const {
+  const Node* node = removals_.empty() ? nullptr : nodes_.find_entry(parent_id, name);
+  if (node == nullptr || !is_being_removed(*node, parent_id, name)) return nullptr;
+  const Removal& removal = removals_.at(node->id);
+  return removal.is_correcting && !removal.is_answered ? node : nullptr;
 }
 
 bool LinkCounts::is_being_removed(const Node& node, NodeId parent_id, const std::string& name) const {

@@ -26,6 +26,9 @@ class LinkCounts {
   static bool may_reach_zero(const Node& node) { return node.kernel_link_count == 0 || node.may_have_lower_link_count; }
   // During a removal after which the node's file is `file`. If it has names, keeps the kernel's count above 0.
   Task<> correct_count(NodeId node_id, const Attributes& file);
+  // For a lookup by a thread of the mount. Returns the node that correct_count opens through the entry that is being
+  // removed, or null.
+  const Node* find_corrected_node(NodeId parent_id, const std::string& name) const;
 
   // Whether the kernel may hold a count of 0 for a file that a lookup has just found under this name. It would discard
   // the count in that lookup's reply if a removal finished meanwhile, so KernelCache::refresh_attributes must precede
@@ -45,6 +48,7 @@ class LinkCounts {
     NodeId parent_id = 0;
     std::string name;
     bool is_answered = false;
+    bool is_correcting = false;
   };
 
   bool is_being_removed(const Node& node, NodeId parent_id, const std::string& name) const;

@@ -199,6 +199,7 @@ Task<Status> NameChanges::rename(Caller caller, NodeId parent_id, std::string na
         may_be_directory && parent.file_id != new_parent.file_id && !preconditions.source_id;
     const Status status =
         co_await rename_entry(caller, parent, name, new_parent, new_name, mode, needs_source_check, preconditions);
+    if (status) co_await correct_replaced_count(mount_, replaced_id);
     if (status || has_error(status, ErrorCode::kNotFound)) {
       mount_.nodes.remove_entry(parent_id, name);
       mount_.nodes.remove_entry(new_parent_id, new_name);
@@ -207,7 +208,6 @@ Task<Status> NameChanges::rename(Caller caller, NodeId parent_id, std::string na
       mount_.nodes.move_entry(*node, parent_id, name, new_parent, new_name);
       if (node->is_directory()) mount_.references.observe_move(*node);
     }
-    if (status) co_await correct_replaced_count(mount_, replaced_id);
     if (!has_error(status, ErrorCode::kUnexpectedFile)) co_return status;
     HLFS_CO_TRY_ASSIGN(const bool is_source_reset, co_await reset_if_harmless(mount_, caller, preconditions.source_id));
     HLFS_CO_TRY_ASSIGN(const bool is_target_reset, co_await reset_if_harmless(mount_, caller, preconditions.target_id));

@@ -82,6 +82,10 @@ Task<Result<NodeEntry>> NameLookup::resolve_name(const Caller& caller, Node& par
 }
 
 Task<Result<Attributes>> NameLookup::find_file(const Caller& caller, const Node& parent, const std::string& name) {
+  if (const Node* node = mount_.link_counts.find_corrected_node(parent.id, name);
+      node != nullptr && mount_.kernel_cache.is_own_thread(caller.thread_id)) {
+    return mount_.client.get_attributes(node->file_id);
+  }
   const LookupOptions options{.expects_create = parent.expects_create, .expects_read = prefetching_lookup_count_ > 0};
   return mount_.leased_paths.lookup(caller.thread_id, parent, {parent.file_id, name}, options);
 }

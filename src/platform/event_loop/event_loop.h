@@ -56,7 +56,7 @@ class EventLoop final : public Runtime {
   double get_saturation() const;
   // Calls hook.callback once before the loop waits again. Does nothing if `hook` is already scheduled.
   void schedule_flush(FlushHook& hook);
-  // Calls `callback` from the loop on every SIGTERM and SIGINT. For one loop per process.
+  // Calls `callback` from the loop on SIGTERM, SIGINT and an unignored SIGHUP. For one loop per process.
   void handle_termination_signals(Callback callback);
   [[nodiscard]] std::unique_ptr<DescriptorWatch> watch_descriptor(int descriptor, Callback on_readable,
                                                                   Callback on_writable = {});
