@@ -6,7 +6,14 @@ After the repair, `getcwd` gets `ENOENT` in one of them until it changes its dir
 
 **Cause.** Each name of a directory has its own node, only one kernel entry can have the new name, and `getcwd` fails in an unhashed entry without a request.
 
-**Why it is not fixed.** The second lookup could return the first node. But `__d_unalias` only tries its locks, so
-[any such lookup could fail](fuse-nodes.md) with `ESTALE` during an unrelated rename, which is one of the reasons why a mount is late. That was not tried.
+**Partial fix.** After a rename within one parent, the lookup of the new name returns the held node, and the kernel moves its entry; `__d_unalias` needs no
+lock for that. It costs that lookup one more round trip.
+
+**What remains.** A move to another parent. Also a lookup by a rename or an unreadable call, because `vfs_rename` succeeds without a request if both operands are one node.
+
+**Attempt that failed.** A build that returned the first node under any parent passed the test. But between parents `__d_unalias` only tries `s_vfs_rename_mutex`:
+on a late mount beside unrelated renames, 7 of 38 `stat` calls of the new name failed with `ESTALE`, and none of 38 without that change.
+Refusing the second lookup would hide the directory from every process. Two existing nodes cannot be merged, and `getcwd` tests `d_unlinked` and sends
+no request, so the mount can neither delay it nor choose its error (Linux 6.1.197).
 
 **Test.** `test_mount_name_limits.py::test_getcwd_succeeds_under_the_old_and_the_new_name`.

@@ -122,18 +122,20 @@ def test_user_mount_keeps_the_link_count_beside_lookups_of_the_removed_name(user
         assert failure_count == 0
 
 
-def test_getcwd_succeeds_under_the_old_and_the_new_name(mounted_cluster, directories, tmp_path):
+@pytest.mark.parametrize("target", ["done", "archive/done"])
+def test_getcwd_succeeds_under_the_old_and_the_new_name(mounted_cluster, directories, tmp_path, target):
     first, second = tmp_path / "alias" / directories[0].name, directories[1]
     (second / "run").mkdir()
+    (second / "archive").mkdir()
     with bind_privately(mounted_cluster.get_mount(0), first.parent), contextlib.ExitStack() as stack:
         processes = [stack.enter_context(start_process("sleep", "infinity", cwd=first / "run"))]
         with hide_mount_point(mounted_cluster.get_mount(0)):
-            os.rename(second / "run", second / "done")
-            processes.append(stack.enter_context(start_process("sleep", "infinity", cwd=first / "done")))
+            os.rename(second / "run", second / target)
+            processes.append(stack.enter_context(start_process("sleep", "infinity", cwd=first / target)))
         time.sleep(2)  # Until the mount has repaired its tree.
         paths = [os.readlink(f"/proc/{process.pid}/cwd") for process in processes]
-    with expect_failure("getcwd-in-a-second-node"):
-        assert paths == [str(first / "done")] * 2
+    with expect_failure("getcwd-in-a-second-node") if "/" in target else contextlib.nullcontext():
+        assert paths == [str(first / target)] * 2
 
 
 def test_getcwd_succeeds_after_a_repeated_rename(mounted_cluster, directories, tmp_path):

@@ -78,7 +78,39 @@ Task<Result<NodeEntry>> NameLookup::resolve_name(const Caller& caller, Node& par
     count_event<"fuse.link_count_refreshed">();
     co_await mount_.kernel_cache.refresh_attributes({node->id});
   }
+  if (is_directory(*file) && visibility == NodeVisibility::kPublic &&
+      mount_.nodes.find_entry(parent.id, name) == nullptr) {
+    co_await follow_rename(caller, parent, name, get_file_id(*file));
+  }
   co_return mount_.add_entry(caller, parent, name, std::move(*file), visibility);
+}
+
+// Gives `name` to a held node of the directory in the same parent, because getcwd would fail in one of two nodes. The
+// lookup's reply then moves the kernel's entry, for which __d_unalias needs no lock within one parent.
+Task<> NameLookup::follow_rename(const Caller& caller, const Node& parent, const std::string& name,
+                                 FileId directory_id) {
+  const auto find_held_node = [&]() -> Node* {
+    if (mount_.nodes.find_directory(parent.id, name, directory_id) != nullptr) return nullptr;
+    for (Node* node : mount_.nodes.find_nodes(directory_id)) {
+      if (node->parent_id == parent.id && !node->is_private && !node->is_being_changed &&
+          mount_.references.get_level(*node) >= ReferenceLevel::kHeld) {
+        return node;
+      }
+    }
+    return nullptr;
+  };
+  const Node* held = find_held_node();
+  if (held == nullptr) co_return;
+  const EntryName former_name = held->name;
+  // vfs_rename would succeed without a request if the former name is its source.
+  if ((co_await mount_.processes.read_call(caller.thread_id)).may_rename()) co_return;
+  // The lookup may have used an outdated lease.
+  const Result<EntryName> current_name = co_await mount_.client.get_directory_name(directory_id);
+  if (!current_name || *current_name != EntryName{parent.file_id, name}) co_return;
+  if (Node* node = find_held_node();
+      node != nullptr && node->name == former_name && !mount_.path_repair.may_have_moved(*node)) {
+    mount_.nodes.move_entry(*node, parent.id, former_name.name, parent, name);
+  }
 }
 
 Task<Result<Attributes>> NameLookup::find_file(const Caller& caller, const Node& parent, const std::string& name) {

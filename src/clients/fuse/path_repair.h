@@ -35,6 +35,8 @@ class PathRepair {
   bool is_resolving() const { return is_resolving_; }
   // For a lookup by the resolving thread that has found `file`. Returns the node to be moved there, or null.
   Node* find_moved_node(const Node& parent, const std::string& name, const Attributes& file);
+  // Whether the kernel may have moved the entry of `node`, although the node table has not.
+  bool may_have_moved(const Node& node) const { return move_ && move_->node_id == node.id && move_->parent_id != 0; }
   // For any other lookup that has found a directory. If the kernel may just have moved that directory's node, waits
   // until the node table has the result. The node's former name would otherwise move it back.
   Task<> wait_for_move(FileId directory_id);
