@@ -1,14 +1,14 @@
 """An address that is silent, or at which another process than the expected one listens."""
 import contextlib
-import errno
+import pathlib
 import shutil
 import signal
 import socket
 import subprocess
+import sys
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import HLFS_BINARY, run_hlfs, wait_until
 from separate_servers import SeparateServers
 
@@ -68,8 +68,20 @@ def test_renamed_cluster_stops(start_cluster):
     finally:
         (directory / "server/0.pid").write_text(pid_text)
         directory.rename(cluster.directory)
-    with expect_failure("stop-misses-exiting-server", errno.EADDRINUSE):
-        socket.create_server(("127.0.0.1", int(cluster.get_server_address(0).split(":")[1]))).close()
+    socket.create_server(("127.0.0.1", int(cluster.get_server_address(0).split(":")[1]))).close()
+
+
+def test_stop_waits_for_the_last_thread_of_an_exiting_process(start_cluster):
+    cluster = start_cluster(1)
+    cluster.kill_server(0)
+    # An exiting server is in this state only briefly: the main thread has ended, and another one keeps the files open.
+    program = ("import ctypes, os, threading; threading.Timer(2, os._exit, [1]).start(); "
+               "ctypes.CDLL(None).pthread_exit(None)")
+    with subprocess.Popen([sys.executable, "-c", program]) as process:
+        wait_until(lambda: "State:\tZ" in pathlib.Path(f"/proc/{process.pid}/status").read_text())
+        (cluster.directory / "server/0.pid").write_text(f"{process.pid}\n")
+        run_hlfs("cluster", "stop", cluster.directory)
+        assert process.poll() == 1
 
 
 @pytest.mark.parametrize("awaited_path", ["server/3", "server/3/identity"])

@@ -18,7 +18,9 @@ constexpr uint64_t kNonfatalSignals = to_mask(SIGCHLD) | to_mask(SIGCONT) | to_m
                                       to_mask(SIGSTOP) | to_mask(SIGTSTP) | to_mask(SIGTTIN) | to_mask(SIGTTOU);
 // The bits of a wait status that hold the terminating signal.
 constexpr int kExitSignalMask = 0x7f;
+constexpr uint32_t kExitingFlag = 0x4;  // PF_EXITING in the kernel's sched.h.
 // The fields of /proc/PID/stat are counted from the one after the command's name.
+constexpr int kFieldsBeforeFlags = 6;
 constexpr int kFieldsBeforeUserTime = 11;
 constexpr int kFieldsBeforeExitCode = 49;
 
@@ -104,6 +106,12 @@ bool is_process_killed(pid_t thread_id) {
   // execve closes files after the other threads have ended, and before it maps the new program.
   const bool is_in_execve = code_size.front() == 0;
   return has_thread_sigkill(status) && (is_in_execve || has_exit_signal(thread_id));
+}
+
+bool is_thread_exiting(pid_t thread_id) {
+  uint32_t flags = 0;
+  read_stat_fields(thread_id, "stat", kFieldsBeforeFlags) >> flags;
+  return (flags & kExitingFlag) != 0;
 }
 
 bool is_being_killed(pid_t thread_id) {

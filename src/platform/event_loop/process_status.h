@@ -41,6 +41,9 @@ bool is_process_killed(pid_t thread_id);
 // Also true if the thread's system call never returns because another thread has called exit_group or execve.
 bool is_being_killed(pid_t thread_id);
 
+// Whether the thread has begun its exit, for any reason. That precedes the release of its address space and its files.
+bool is_thread_exiting(pid_t thread_id);
+
 // Returns 0 if the thread does not exist.
 uint32_t read_process_id(pid_t thread_id);
 

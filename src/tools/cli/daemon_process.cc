@@ -51,6 +51,16 @@ std::string get_program_name(pid_t pid) {
   return std::filesystem::read_symlink(fmt::format("/proc/{}/exe", pid), error).filename();
 }
 
+bool has_identity(pid_t pid, const DaemonProcess::Identity& identity) {
+  if (read_last_record(fmt::format("/proc/{}/cmdline", pid), '\0') != identity.last_argument &&
+      !has_open_file(pid, identity.last_argument)) {
+    return false;
+  }
+  // The name has the suffix " (deleted)" after an upgrade.
+  const std::string program = get_program_name(pid);
+  return program.starts_with("hlfs") || program.starts_with(get_program_name(getpid()));
+}
+
 // No command could find a process whose pid file was not written. A signal mask would cover only this thread.
 ScopeGuard defer_termination_signals() {
   static std::atomic<int> pending_signal;
@@ -109,17 +119,11 @@ std::optional<DaemonProcess> DaemonProcess::find(const Identity& identity) {
   pid_t pid = 0;
   if (!(std::ifstream(identity.pid_file) >> pid)) return std::nullopt;
   DaemonProcess process(identity, pid);
-  // kill() returns before its target has released its files and ports.
-  if (!process.descriptor_.is_open() || process.wait_for_exit(is_being_killed(pid) ? kKillTimeout : 0s)) {
-    return std::nullopt;
-  }
-  if (read_last_record(fmt::format("/proc/{}/cmdline", pid), '\0') != identity.last_argument &&
-      !has_open_file(pid, identity.last_argument)) {
-    return std::nullopt;
-  }
-  // The name has the suffix " (deleted)" after an upgrade.
-  const std::string program = get_program_name(pid);
-  if (!program.starts_with("hlfs") && !program.starts_with(get_program_name(getpid()))) return std::nullopt;
+  if (!process.descriptor_.is_open()) return std::nullopt;
+  // An exiting process loses its command line before it releases its ports, so the check for an exit comes second.
+  const bool is_expected_process = has_identity(pid, identity);
+  const bool is_exiting = is_being_killed(pid) || is_thread_exiting(pid);
+  if (process.wait_for_exit(is_exiting ? kKillTimeout : 0s) || !is_expected_process) return std::nullopt;
   return process;
 }
 
