@@ -5,7 +5,6 @@ import subprocess
 import pytest
 
 from fault_support import skip_unless_command_succeeds
-from known_issues import expect_failure
 from local_cluster import HLFS_BINARY, run_hlfs, wait_until
 from separate_servers import SeparateServers
 
@@ -92,8 +91,7 @@ def test_directory_below_the_mount_point_is_refused_but_a_copy_of_the_disk_is_ac
         cluster.unmount_disk(2)
         for _ in range(2):
             process = cluster.start_server(2)
-            with expect_failure("new-disk-is-recorded-late"):
-                wait_until(lambda: process.poll() is not None, 60)
+            wait_until(lambda: process.poll() is not None, 60)
             assert process.returncode == 1
         assert "is not mounted" in cluster.read_log(2)
         shutil.rmtree(directory)

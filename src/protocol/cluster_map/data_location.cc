@@ -29,6 +29,12 @@ Status check_member_location(uint32_t id, const proto::DataLocation& location, c
                     id, location.path());
 }
 
+bool is_mount_point_unrecorded(uint32_t id, const proto::DataLocation& location, const proto::ClusterMap& map) {
+  const proto::ServerRecord* server = find_server(map, id);
+  return server != nullptr && !is_removed(*server) && server->location().path() == location.path() &&
+         server->location().depth() > location.depth();
+}
+
 Status check_added_locations(const proto::ClusterMap& map, const proto::ServerList& added) {
   std::vector<const proto::ServerRecord*> servers;
   for (const proto::ServerRecord& server : added.servers()) {

@@ -14,6 +14,9 @@ namespace hlfs {
 Status check_member_location(uint32_t id, const proto::DataLocation& location, const proto::ClusterMap& stored_map,
                              const proto::ClusterMap& next_map);
 
+// Whether `map` records the path of `location` for member `id` at a greater depth, so a disk has been mounted since.
+bool is_mount_point_unrecorded(uint32_t id, const proto::DataLocation& location, const proto::ClusterMap& map);
+
 // Fails if a server of `added` that is no member yet lacks a mount point that at least half of the servers have.
 Status check_added_locations(const proto::ClusterMap& map, const proto::ServerList& added);
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster_map/data_location.h"
 #include "cluster_map/map_queries.h"
 #include "cluster_map/status_queries.h"
 #include "common/event_counter.h"
@@ -27,7 +28,8 @@ bool was_sole_server(const proto::ClusterMap& map, ServerId id) {
 
 ReplicaSupervisor::ReplicaSupervisor(Runtime& runtime, Disk& disk, MapWitness& witness, ReplicaHost& host,
                                      MapCache& maps, MapDistributor& distributor, const ClusterOptions& options,
-                                     ServerId id, ClusterMapHandle stored_map, MapIdentity witnessed_map)
+                                     ServerId id, std::optional<proto::DataLocation> location,
+                                     ClusterMapHandle stored_map, MapIdentity witnessed_map)
     : runtime_(runtime),
       disk_(disk),
       witness_(witness),
@@ -36,6 +38,7 @@ ReplicaSupervisor::ReplicaSupervisor(Runtime& runtime, Disk& disk, MapWitness& w
       distributor_(distributor),
       options_(options),
       id_(id),
+      location_(std::move(location)),
       stored_map_(std::move(stored_map)),
       witnessed_map_(witnessed_map) {
   tasks_.spawn(follow_map());
@@ -110,9 +113,15 @@ Task<Status> ReplicaSupervisor::store_and_apply_map() {
   co_return status;
 }
 
+// A start without a new disk is refused only once the map records that disk, so no shard uses it earlier. The record
+// may need this server's replica of the map group.
+bool ReplicaSupervisor::awaits_location_record(const proto::ShardRecord& group) const {
+  return group.id() != kMapShard && location_ && is_mount_point_unrecorded(id_, *location_, *maps_.get_map());
+}
+
 void ReplicaSupervisor::set_placements(const proto::ClusterMap& map) {
   for (const proto::ShardRecord* group : list_groups(map)) {
-    host_.set_placement(ShardId{group->id()}, get_placement(*group));
+    if (!awaits_location_record(*group)) host_.set_placement(ShardId{group->id()}, get_placement(*group));
   }
 }
 
@@ -120,6 +129,7 @@ Status ReplicaSupervisor::apply_stored_map() {
   if (stored_map_->version() < get_witnessed_version()) return {};
   Status first_failure;
   for (const proto::ShardRecord* group : list_groups(*stored_map_)) {
+    if (awaits_location_record(*group)) continue;
     if (Status status = apply_group(*group); first_failure) first_failure = std::move(status);
   }
   return first_failure;

@@ -1,6 +1,7 @@
 // Makes the replicas of one server follow the cluster map.
 #pragma once
 
+#include <optional>
 #include <set>
 
 #include "daemon/map_witness.h"
@@ -16,7 +17,8 @@ class ReplicaSupervisor {
   // `stored_map` is the map on `disk`, and `witnessed_map` the content of `witness`.
   ReplicaSupervisor(Runtime& runtime, Disk& disk, MapWitness& witness, ReplicaHost& host, MapCache& maps,
                     MapDistributor& distributor, const ClusterOptions& options, ServerId id,
-                    ClusterMapHandle stored_map, MapIdentity witnessed_map);
+                    std::optional<proto::DataLocation> location, ClusterMapHandle stored_map,
+                    MapIdentity witnessed_map);
 
   // Lets this process create the group, for as long as the map says that it needs a bootstrap. Returns whether
   // the local replica has its first entry.
@@ -29,6 +31,7 @@ class ReplicaSupervisor {
   bool are_own_groups_stored() const;
   Task<> wait_until_store_is_due();
   Task<Status> store_and_apply_map();
+  bool awaits_location_record(const proto::ShardRecord& group) const;
   void set_placements(const proto::ClusterMap& map);
   Status apply_stored_map();
   Status apply_group(const proto::ShardRecord& group);
@@ -49,6 +52,7 @@ class ReplicaSupervisor {
   MapDistributor& distributor_;
   const ClusterOptions& options_;
   ServerId id_;
+  std::optional<proto::DataLocation> location_;
   ClusterMapHandle stored_map_;
   MapIdentity witnessed_map_;  // No replica gets a placement from an older map.
   bool has_written_creation_id_ = false;

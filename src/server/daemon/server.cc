@@ -121,14 +121,16 @@ class Server::Implementation {
   Task<Status> start() {
     const ScopeGuard lock = co_await join_mutex_.acquire();
     HLFS_CO_TRY_ASSIGN(const std::optional<ServerId> id, co_await read_identity(disks_.get_primary(), options_));
+    proto::ClusterMap stored_map;
     if (id) {
-      HLFS_CO_TRY_ASSIGN(proto::ClusterMap map, co_await read_stored_map(disks_.get_primary()));
-      maps_.install_map(std::move(map));
+      HLFS_CO_TRY_ASSIGN(stored_map, co_await read_stored_map(disks_.get_primary()));
     }
     const Result<uint64_t> creation_id = co_await read_creation_id(disks_.get_primary());
     // Its error comes first, because it names a file of another program.
     HLFS_CO_TRY(co_await disks_.open_blob_disks({options_.cluster_id, id, creation_id.value_or(0)}));
     HLFS_CO_TRY(creation_id);
+    // A map starts requests that fetch newer ones, so nothing may suspend until open_replicas has set its filter.
+    maps_.install_map(std::move(stored_map));
     rpc_.set_creation_id(*creation_id);
     HLFS_CO_TRY(rpc_.listen(options_.listen_address));
     if (id) co_return co_await open_replicas(*id);
@@ -158,7 +160,7 @@ class Server::Implementation {
     latency_monitor_.emplace(runtime_, rpc_, maps_, *host_, id);
     inspection_.emplace(runtime_, rpc_, *host_);
     supervisor_.emplace(runtime_, disks_.get_primary(), witness_, *host_, maps_, distributor_, options_.cluster, id,
-                        stored_map, witnessed_map);
+                        options_.location, stored_map, witnessed_map);
     tasks_.spawn(update_link_role(id));
     tasks_.spawn(pass_creation_id_to_disks());
     if (options_.advertised_address.empty()) tasks_.spawn(verify_own_address(id));
