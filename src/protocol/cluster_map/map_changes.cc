@@ -19,6 +19,7 @@ constexpr size_t kMaximumNameBytes = 300;
 constexpr size_t kMaximumTableBytes = 4 << 20;
 // Other changes leave space for the tables of failed servers, and of joins that a blocked rebalance may need.
 constexpr size_t kMaximumOperatorTableBytes = 3 << 20;
+constexpr size_t kScarceTableBytes = 256 << 10;
 
 size_t count_table_bytes(const proto::ClusterMap& map) {
   size_t byte_count = 0;
@@ -188,12 +189,14 @@ void update_layout_table(proto::ClusterMap& map) {
   *map.add_tables() = std::move(table);
 }
 
+bool is_table_space_scarce(const proto::ClusterMap& map) { return count_table_bytes(map) > kScarceTableBytes; }
+
 // The shards' reports are not simultaneous, so a directory that moves meanwhile can still have an older epoch. Its
 // update needs only the newest table, and until then its first entry on another shard waits. The first table shows
 // whether the cluster began with one server.
-bool drop_unused_tables(proto::ClusterMap& map) {
+bool drop_unused_tables(proto::ClusterMap& map, int oldest_used_epoch) {
   bool has_changed = false;
-  for (int index = 1; index < map.tables_size() - 2; ++index) {
+  for (int index = 1; index < oldest_used_epoch - 2; ++index) {
     has_changed |= !map.tables(index).run_owners().empty();
     map.mutable_tables(index)->Clear();
   }

@@ -40,9 +40,12 @@ void publish_planned_table(proto::ClusterMap& map);
 // while the map has no space for a table.
 void update_layout_table(proto::ClusterMap& map);
 
-// Empties the tables that no directory uses, given that all shards have finished their layout work. Returns whether
-// there was one.
-bool drop_unused_tables(proto::ClusterMap& map);
+// Whether the tables are so large that dropping the unused ones must not wait for the end of the rebalance.
+bool is_table_space_scarce(const proto::ClusterMap& map);
+
+// Empties the tables that no directory uses, given that no shard has reported one with an epoch below
+// `oldest_used_epoch`. Returns whether there was such a table.
+bool drop_unused_tables(proto::ClusterMap& map, int oldest_used_epoch);
 
 // Appends a layout table if the weights or the shards of the servers have changed, then places the replicas.
 void plan_layout_and_replicas(proto::ClusterMap& map, const StatusIndex& statuses);

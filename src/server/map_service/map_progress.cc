@@ -60,7 +60,18 @@ bool record_drained_shards(proto::ClusterMap& map, const Observations& observati
 }
 
 bool record_finished_layout_work(proto::ClusterMap& map, const Observations& observations) {
-  return holds_for_all_shards(map, observations.statuses, has_finished_layout_work) && drop_unused_tables(map);
+  int oldest_used_epoch = map.tables_size();
+  if (!holds_for_all_shards(map, observations.statuses, has_finished_layout_work)) {
+    // Changes can follow each other so closely that the shards are never idle together.
+    if (!is_table_space_scarce(map)) return false;
+    for (const proto::ShardRecord& shard : map.shards()) {
+      if (shard.needs_bootstrap()) continue;
+      const proto::ShardReport* report = find_leader(shard, observations.statuses).report;
+      if (report == nullptr) return false;
+      oldest_used_epoch = std::min(oldest_used_epoch, static_cast<int>(report->oldest_used_epoch()));
+    }
+  }
+  return drop_unused_tables(map, oldest_used_epoch);
 }
 
 bool record_failed_servers(proto::ClusterMap& map, const Observations& observations, const ClusterOptions& options) {

@@ -167,6 +167,8 @@ void Rebalancer::add_to_report(Batch& rows, proto::ShardReport& report) {
   const uint64_t oldest_epoch = get_first_order(rows, Queue::kDirectory);
   report.set_has_outdated_directories((oldest_epoch != 0 && oldest_epoch < adopted_epoch_) ||
                                       shard_.widening.has_pending_requests());
+  const uint64_t stored_epoch = report.state().adopted_epoch();  // That of new directories.
+  report.set_oldest_used_epoch(oldest_epoch == 0 ? stored_epoch : std::min(oldest_epoch, stored_epoch));
   const uint64_t layout_index =
       report.state().layout_misplaced_count() > 0 ? get_first_order(rows, Queue::kLayoutMisplaced) : 0;
   const uint64_t rename_index =

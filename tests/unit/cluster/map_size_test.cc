@@ -27,6 +27,27 @@ TEST(MapSizeTest, TablesOfFinishedRebalancesAreDropped) {
   EXPECT_EQ(model.map.tables().rbegin()->epoch(), 301);
 }
 
+TEST(MapSizeTest, ContinuousChangesKeepOnlyTheTablesThatDirectoriesUse) {
+  MapModel model(kServerCount, 3);
+  for (int index = 0; index < 300; ++index) {
+    ASSERT_OK(change_weight(model, index));
+    std::vector<proto::ServerStatus> statuses = model.make_statuses();
+    const int oldest_epoch = std::max(model.map.tables_size() - 5, 1);
+    for (proto::ServerStatus& status : statuses) {
+      for (proto::ShardReport& report : *status.mutable_reports()) {
+        report.set_has_layout_work(true);
+        report.set_oldest_used_epoch(report.shard() == 9 ? oldest_epoch : model.map.tables_size());
+      }
+    }
+    // The shard with the oldest directory does not always report.
+    if (index % 2 == 0) statuses[model.map.shards(9).members(0)].clear_reports();
+    model.advance(statuses);
+    for (int epoch = oldest_epoch; epoch <= model.map.tables_size(); ++epoch) {
+      ASSERT_EQ(model.map.tables(epoch - 1).epoch(), epoch) << "index=" << index;
+    }
+  }
+}
+
 TEST(MapSizeTest, UnfinishedRebalancesRefuseChangesAndPostponeTables) {
   MapModel model(kServerCount, 3);
   Status status;
