@@ -145,7 +145,7 @@ class Planner {
     const bool is_frozen = record.needs_bootstrap() && !group.is_new;
     for (const uint32_t id : record.members()) {
       const bool stays = is_frozen || hosts_[id].is_usable || (is_draining(record) && !map_.servers(id).is_failed());
-      if (stays) insert_member(group, group.members.size(), id);
+      if (stays && !contains_id(group.members, id)) insert_member(group, group.members.size(), id);
     }
     if (is_frozen) return;
     if (group.owner) promote_owner(group);
@@ -265,7 +265,8 @@ class Planner {
   bool improve_member(Group& group, size_t index) {
     const uint32_t current = group.members[index];
     erase_member(group, index);
-    const uint32_t best = *select_host(group, false);
+    // Replicas that were planned after this one may have used its margin on `current`.
+    const uint32_t best = select_host(group, false).value_or(current);
     const bool is_better = count_conflicts(group, best) < count_conflicts(group, current) ||
                            (group.owner && get_utilization(group, best, 1) <
                                                kRequiredUtilizationRatio * get_utilization(group, current, 1));
@@ -368,7 +369,7 @@ class Planner {
   void store_members(Group& group) const {
     proto::ShardRecord& record = *group.record;
     if (record.lacks_space()) {
-      for (const uint32_t id : record.members()) {
+      for (const uint32_t id : list_hosts(record)) {
         if (group.members.size() < kReplicaCount && !contains_id(group.members, id)) group.members.push_back(id);
       }
       const bool keeps_leader = !group.owner || group.owner == record.members(0);
