@@ -12,6 +12,9 @@
 namespace hlfs {
 namespace {
 
+// The number of map versions in which a server's downtime reaches the replacement timeout.
+constexpr int kDowntimeStepCount = 16;
+
 // Each function returns whether it has changed an input of plan_layout_and_replicas().
 
 // Returns the status of a server that answers and has the committed map, or null.
@@ -74,17 +77,38 @@ bool record_finished_layout_work(proto::ClusterMap& map, const Observations& obs
   return drop_unused_tables(map, oldest_used_epoch);
 }
 
-bool record_failed_servers(proto::ClusterMap& map, const Observations& observations, const ClusterOptions& options) {
-  const Duration replacement_timeout = map.replacement_timeout_ms() == 0
-                                           ? options.replacement_timeout
+Duration get_replacement_timeout(const proto::ClusterMap& map, const ClusterOptions& options) {
+  return map.replacement_timeout_ms() == 0 ? options.replacement_timeout
                                            : std::chrono::milliseconds(map.replacement_timeout_ms());
+}
+
+// Returns the downtime that counts against the replacement timeout.
+Duration get_counted_downtime(const Observations& observations, uint32_t id) {
+  const auto correction = observations.downtime_corrections.find(id);
+  return observations.downtimes[id] + (correction == observations.downtime_corrections.end() ? 0s : correction->second);
+}
+
+void record_downtimes(proto::ClusterMap& map, const Observations& observations, const ClusterOptions& options) {
+  const Duration step =
+      std::max<Duration>(get_replacement_timeout(map, options) / kDowntimeStepCount, 2 * options.poll_interval);
+  for (proto::ServerRecord& server : *map.mutable_servers()) {
+    const bool was_polled = observations.statuses[server.id()] != nullptr || observations.downtimes[server.id()] > 0s;
+    if (!is_usable(server) || server.is_in_maintenance()) {
+      server.clear_downtime_ms();
+    } else if (was_polled) {
+      server.set_downtime_ms(get_counted_downtime(observations, server.id()) / step * step / 1ms);
+    }
+  }
+}
+
+bool record_failed_servers(proto::ClusterMap& map, const Observations& observations, const ClusterOptions& options) {
+  const Duration replacement_timeout = get_replacement_timeout(map, options);
   const bool may_replace = !is_replacement_suspended(map, observations);
   bool has_changed = false;
   for (proto::ServerRecord& server : *map.mutable_servers()) {
     if (is_removed(server) || server.is_failed() || server.is_in_maintenance()) continue;
-    Duration downtime = observations.downtimes[server.id()];
-    const auto exemption = observations.exempt_downtimes.find(server.id());
-    if (is_usable(server) && exemption != observations.exempt_downtimes.end()) downtime -= exemption->second;
+    const Duration downtime =
+        is_usable(server) ? get_counted_downtime(observations, server.id()) : observations.downtimes[server.id()];
     if (is_usable(server) ? !may_replace || downtime < replacement_timeout : downtime < options.removal_timeout)
       continue;
     count_event<"cluster.server_failed">();
@@ -160,6 +184,11 @@ void reopen_unfinished_moves(proto::ClusterMap& map, const Observations& observa
   }
 }
 
+// An earlier version could plan such a placement, which no server applies.
+bool has_duplicate_member(const proto::ShardRecord& group) {
+  return std::ranges::any_of(group.members(), [&](uint32_t id) { return std::ranges::count(group.members(), id) > 1; });
+}
+
 void record_removed_servers(proto::ClusterMap& map) {
   for (proto::ServerRecord& server : *map.mutable_servers()) {
     if (server.membership() != proto::MEMBERSHIP_REMOVING) continue;
@@ -202,8 +231,10 @@ void advance_map(proto::ClusterMap& map, const Observations& observations, const
   needs_planning |= record_capacities(map, observations);
   needs_planning |= unify_failure_domains(map);
   needs_planning |= std::ranges::any_of(map.shards(), &proto::ShardRecord::lacks_space);
+  needs_planning |= std::ranges::any_of(map.shards(), has_duplicate_member);
   if (needs_planning) plan_layout_and_replicas(map, observations.statuses);
   record_locations(map, observations);
+  record_downtimes(map, observations, options);
   reopen_unfinished_moves(map, observations);
   record_removed_servers(map);
 }

@@ -14,8 +14,9 @@ namespace hlfs {
 struct Observations {
   StatusIndex statuses;
   std::vector<Duration> downtimes;  // How long each server has not answered, or has had no disk for blobs.
-  // The part of a downtime up to the end of the server's maintenance, and during suspensions of replacements.
-  std::map<uint32_t, Duration> exempt_downtimes;
+  // For the replacement timeout of a server that is down: the downtime under earlier leaders, minus the part up to the
+  // end of the server's maintenance and during suspensions of replacements.
+  std::map<uint32_t, Duration> downtime_corrections;
 };
 
 bool is_replacement_suspended(const proto::ClusterMap& map, const Observations& observations);

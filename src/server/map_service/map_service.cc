@@ -45,6 +45,9 @@ MapService::MapService(Runtime& runtime, Leadership& leadership, RpcEndpoint& rp
                        MapDistributor& distributor, const ClusterOptions& options)
     : runtime_(runtime), leadership_(leadership), rpc_(rpc), maps_(maps), distributor_(distributor), options_(options) {
   install_replicated_map(leadership.get_rows(), maps);
+  for (const proto::ServerRecord& server : maps.get_map()->servers()) {
+    servers_.emplace_back().downtime_correction = std::chrono::milliseconds(server.downtime_ms());
+  }
   tasks_.spawn(supervise_servers());
 }
 
@@ -105,7 +108,7 @@ Task<> MapService::poll_server(ServerId id) {
   ServerState& server = servers_[id];
   if (status && !status->has_no_blob_disk()) {
     server.first_failure_time.reset();
-    server.exempt_downtime = {};
+    server.downtime_correction = {};
   } else if (!server.first_failure_time) {
     server.first_failure_time = runtime_.get_time();
   }
@@ -154,12 +157,12 @@ Observations MapService::get_observations() {
   }
   const bool is_suspended = is_replacement_suspended(*maps_.get_map(), observations);
   for (const proto::ServerRecord& server : maps_.get_map()->servers()) {
-    Duration& exempt_downtime = servers_[server.id()].exempt_downtime;
+    Duration& correction = servers_[server.id()].downtime_correction;
     const Duration downtime = observations.downtimes[server.id()];
     // A suspension only pauses the timeout. If it restarted it, repeated suspensions would prevent any replacement.
-    if (is_suspended) exempt_downtime = std::min(downtime, exempt_downtime + elapsed_time);
-    if (server.is_in_maintenance()) exempt_downtime = downtime;
-    if (exempt_downtime > 0s) observations.exempt_downtimes[server.id()] = exempt_downtime;
+    if (is_suspended) correction = std::max(-downtime, correction - std::min(downtime, elapsed_time));
+    if (server.is_in_maintenance()) correction = -downtime;
+    if (downtime > 0s) observations.downtime_corrections[server.id()] = correction;
   }
   return observations;
 }

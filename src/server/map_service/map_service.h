@@ -26,7 +26,7 @@ class MapService : public LeaderService {
   struct ServerState {
     std::optional<proto::ServerStatus> status;
     std::optional<Instant> first_failure_time;
-    Duration exempt_downtime{};  // See Observations.
+    Duration downtime_correction{};  // See Observations.
     bool is_being_polled = false;
   };
 
