@@ -1,6 +1,6 @@
 # `cluster recover` of an excluded server times out beside an empty voter
 
-Status: open
+Status: fixed
 
 **Found by** a tester model. The rule that a restarted voter waits for a third log beside an empty voter introduced it.
 
@@ -9,7 +9,8 @@ Status: open
 
 **Cause.** `RaftNode::list_empty_majority` returns only the empty voter, and `force_recovery` requires that one in `lost_servers`.
 
-**Fix.** None was attempted: there was no time to check a change of Raft's recovery. `force_recovery` could accept the excluded
-learner too. `hlfs status` and docs/operations.md name both remedies.
+**Fix.** `force_recovery` also ends that wait if the excluded member, whose log it awaits, is named.
 
-**Test.** `test_server_replacement.py::test_recovery_without_the_excluded_server_unblocks_its_shards`, an expected failure.
+**Test.** `test_server_replacement.py::test_recovery_without_the_excluded_server_unblocks_its_shards`.
+
+**Cost.** None known.

@@ -1,9 +1,7 @@
 """The replacement, the return and the forced recovery of a server that stays down."""
 import shutil
-import subprocess
 import time
 
-from known_issues import expect_failure
 from local_cluster import wait_until
 
 
@@ -50,12 +48,18 @@ def test_recovery_without_the_excluded_server_unblocks_its_shards(start_cluster)
     cluster.start_server(0)
     cluster.start_server(1)
     wait_until(lambda: "SHARD_LOGS_LOST" in cluster.run("status", "--json", check=False).stdout)
-    try:
-        exit_code = cluster.run("cluster", "recover", 2, "--accept-data-loss", timeout=10, check=False).returncode
-    except subprocess.TimeoutExpired:
-        exit_code = None
-    if exit_code != 0:
-        cluster.run("cluster", "recover", 1, "--accept-data-loss")  # The documented remedy.
+    cluster.run("cluster", "recover", 2, "--accept-data-loss")
     assert cluster.run("ls", "/").stdout.split() == ["directory"]
-    with expect_failure("recover-of-excluded-server-times-out"):
-        assert exit_code == 0
+
+
+def test_dead_server_is_replaced_although_the_map_leader_restarts(start_cluster):
+    cluster = start_cluster(7, 0, 1)
+    cluster.run("cluster", "set", "--replacement-timeout", 10)
+    cluster.kill_server(6)
+    for _ in range(12):
+        time.sleep(7)  # No leader observes a whole timeout.
+        if cluster.run_json("status")["servers"][6]["state"] == "failed":
+            break
+        cluster.kill_server(0)
+        cluster.start_server(0)
+    assert cluster.run_json("status")["servers"][6]["state"] == "failed"

@@ -45,7 +45,14 @@ void RaftNode::bootstrap(const std::vector<ServerId>& voters, Instant now) {
 
 bool RaftNode::force_recovery(const std::vector<ServerId>& lost_servers, Instant now, Term minimum_term) {
   std::vector<ServerId> awaited_voters = list_awaited_voters(now);
-  std::ranges::copy(list_empty_majority(), std::back_inserter(awaited_voters));
+  std::vector<ServerId> empty_voters = list_empty_majority();
+  // Beside one empty voter the replica waits for an excluded member's log, so the loss of that member ends the wait
+  // too.
+  const auto& excluded_learners = get_configuration().excluded_learners();
+  if (empty_voters.size() == 1 && !excluded_learners.empty() && !contains_id(lost_servers, empty_voters.front())) {
+    empty_voters = std::vector<ServerId>(excluded_learners.begin(), excluded_learners.end());
+  }
+  std::ranges::copy(empty_voters, std::back_inserter(awaited_voters));
   if (awaited_voters.empty()) return accept_lost_voter(lost_servers);
   if (!std::ranges::all_of(awaited_voters, [&](ServerId voter) { return contains_id(lost_servers, voter); })) {
     return false;
