@@ -13,6 +13,10 @@ at most 8 MiB, which a fatal check enforced.
 with a dropped epoch guesses by the newest table and is redirected. While unfinished rebalances hold 3 MiB of tables, commands
 that need another one fail; from 4 MiB on, joins fail too and automatic tables are postponed. An oversized map is an error.
 
+**Second fix.** With one weight change after the other on 48 servers, the shards were never idle together, and change 248 was refused.
+Each shard now reports its oldest epoch. Above 256 KiB of tables, the leader drops those before the oldest one's predecessor without
+waiting. All 650 changes then succeeded.
+
 **Test.** `MapSizeTest`, `IdentityTest.IdleClientContinuesAfterItsTableWasDropped`.
 
 **Cost.** An empty table keeps 2 bytes. While tables are postponed, the replicas of a failed server are rebuilt but its files do

@@ -51,6 +51,27 @@ def test_servers_of_a_failed_join_can_be_removed(machines, reachable_count):
     assert machines.run_json("fsck", "--timeout", 120)["file_count"] == len(contents)
 
 
+@pytest.mark.parametrize("server_count, added_count", [(1, 1), (1, 2), (2, 2)])
+def test_failed_join_to_fewer_than_three_servers_can_be_undone(machines, server_count, added_count):
+    machines.create_cluster(*range(server_count))
+    contents = machines.write_files("/data")
+    added_ids = range(server_count, server_count + added_count)
+    for index in added_ids:
+        machines.launch_machine(index, "--listen", machines.addresses[index], "--advertise", f"127.0.2.{index}:7460")
+    wait_until(lambda: all(map(machines.is_listening, added_ids)))
+    machines.run("cluster", "join", *(machines.addresses[index] for index in added_ids), "--timeout", 8, check=False)
+    machines.kill_machines(*added_ids)
+    machines.run("server", "remove", *added_ids)
+    machines.run("rebalance", "wait", "--timeout", 60)
+    machines.wait_until_healthy()
+    assert machines.list_server_ids() == list(range(server_count))
+    machines.kill_machines(0)
+    machines.start_machines(0)
+    machines.join_machines(5, 6)
+    machines.wait_for_rebalance()
+    machines.verify_files(contents)
+
+
 def test_replacement_joins_while_the_old_server_is_down(machines):
     machines.create_cluster(0, 1, 2)
     contents = machines.write_files("/data")

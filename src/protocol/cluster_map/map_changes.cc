@@ -98,10 +98,23 @@ Status add_servers(proto::ClusterMap& map, const proto::ServerList& servers) {
   return add_missing_shards(map);
 }
 
+bool are_shards_created(const proto::ClusterMap& map, const std::vector<ShardId>& shards) {
+  return std::ranges::none_of(shards, [&](ShardId shard) { return map.shards(shard).needs_bootstrap(); });
+}
+
+// Whether the removal of `server` only undoes a join to a cluster that never had servers for all replicas.
+bool cancels_first_growth(const proto::ClusterMap& map, const proto::ServerRecord& server) {
+  const auto has_joined = [&](const std::vector<ShardId>& shards) {
+    return !shards.empty() && are_shards_created(map, shards);
+  };
+  return server.membership() == proto::MEMBERSHIP_JOINING &&
+         std::cmp_less(std::ranges::count_if(list_shards_by_server(map), has_joined), kReplicaCount);
+}
+
 Status remove_server(proto::ClusterMap& map, uint32_t id) {
   HLFS_TRY_ASSIGN(proto::ServerRecord * server, get_server(map, id));
   if (is_removed(*server)) return {};
-  if (is_usable(*server) && count_usable_servers(map) <= kReplicaCount) {
+  if (is_usable(*server) && count_usable_servers(map) <= kReplicaCount && !cancels_first_growth(map, *server)) {
     return make_error(kInvalid, "removing server {} would leave fewer than {} servers for the replicas; add one first",
                       id, kReplicaCount);
   }
@@ -140,10 +153,6 @@ Status change_maintenance(proto::ClusterMap& map, const proto::MaintenanceChange
     server->set_is_in_maintenance(change.is_in_maintenance());
   }
   return {};
-}
-
-bool are_shards_created(const proto::ClusterMap& map, const std::vector<ShardId>& shards) {
-  return std::ranges::none_of(shards, [&](ShardId shard) { return map.shards(shard).needs_bootstrap(); });
 }
 
 }  // namespace
