@@ -4,12 +4,14 @@ Status: open
 
 **Found by** a developer model, as the remainder of [the second cluster](bug-old-disk-forms-second-cluster.md).
 
-**Effect.** All other voters of a former configuration return with old disks: two of three, or one from the time of two servers.
+**Effect.** All other voters of a former configuration return as old images, witness directories included: two of three, or one
+from the time of two servers. A server without a writable witness directory needs only an old disk.
 The last one was removed, is empty, and has no witness file of its removal. Until they reach a current server, they serve old
 names and acknowledge writes that are then lost.
 
 **Cause.** Their disks and messages equal those of a restart with one lost disk, which must recover without an operator.
 
-**No complete fix.** A witness file on every server would cover a restored data directory, but not a reinstalled machine. It was not built.
+**No fix.** Any rule that stops them also stops that restart. [Restored data directories](bug-restored-directories-adopt-former-member.md)
+are recognized, unless all voters of another group were restored too and elect a leader, as in a deliberate restore.
 
 **Test.** `test_former_members.py::test_disk_from_the_time_of_two_servers_does_not_serve_with_the_reinstalled_other_one`.

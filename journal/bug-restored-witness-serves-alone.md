@@ -5,7 +5,8 @@ Status: open
 **Found by** a model.
 
 **Effect.** A cluster starts with one server and grows. That whole machine, not only its data directory, returns to an image from
-before the growth. If no other server reaches it, it answers new clients from the old rows and acknowledges their writes. It
+before the growth. If no other server reaches it, it answers new clients that
+[reach no other server either](bug-client-accepts-restored-first-server.md) from the old rows, and acknowledges their writes. It
 discards them at the first contact with the cluster.
 
 **Cause.** Every byte of that machine, and every message that it receives, equals those of a one-server cluster after a restart.

@@ -85,6 +85,68 @@ def test_two_lost_disks_need_the_operator(machines):
     machines.verify_files(contents)
 
 
+def read_last_map_record(machines, index):
+    """Returns the map version and the creation id."""
+    for path in machines.get_witness_directory(index).glob("*.last-map"):
+        return tuple(int(line) for line in path.read_text().splitlines() if line.isdigit())[:2]
+    return 0, 0
+
+
+@pytest.mark.parametrize("server_count, is_recovery_forced", [(2, False), (2, True), (3, False)])
+def test_restored_data_directories_do_not_serve_with_a_reinstalled_former_member(machines, tmp_path, server_count,
+                                                                                 is_recovery_forced):
+    *restored_ids, removed_id = range(server_count)
+    machines.create_cluster(*range(server_count))
+    old_contents = machines.write_files("/before")
+    machines.kill_machines(*range(server_count))
+    for index in restored_ids:
+        shutil.copytree(machines.get_data_directory(index), tmp_path / f"backup{index}")
+    machines.start_machines(*range(server_count))
+    machines.join_machines(3, 4)
+    join_version = machines.run_json("status")["map_version"]
+    machines.remove_servers(removed_id)
+    new_contents = machines.write_files("/after")
+    wait_until(lambda: all(read_last_map_record(machines, index)[0] >= join_version for index in restored_ids))
+    machines.kill_machines(*machines.processes)
+    machines.reinstall_machines(removed_id)
+    for index in restored_ids:
+        shutil.rmtree(machines.get_data_directory(index))
+        shutil.copytree(tmp_path / f"backup{index}", machines.get_data_directory(index))
+    machines.start_machines(*range(server_count))
+    assert not is_root_served(machines, *range(server_count))
+    if is_recovery_forced:
+        machines.run("cluster", "recover", removed_id, "--accept-data-loss")
+    else:
+        machines.start_machines(3, 4)
+    machines.wait_until_healthy()
+    machines.verify_files(old_contents if is_recovery_forced else old_contents | new_contents)
+
+
+@pytest.mark.parametrize("is_reinstalled", [False, True])
+def test_earlier_cluster_does_not_adopt_an_empty_server(machines, is_reinstalled):
+    machines.create_cluster(3, 4, 2)
+    machines.kill_machines(2, 3, 4)
+    machines.reinstall_machines(2)
+    machines.create_cluster(0, 1, 2)
+    contents = machines.write_files("/data")
+    wait_until(lambda: read_last_map_record(machines, 2)[1] != 0)
+    machines.kill_machines(0, 1, 2)
+    shutil.rmtree(machines.get_data_directory(2))
+    if is_reinstalled:
+        shutil.rmtree(machines.get_witness_directory(2))
+    machines.start_machines(2, 3)
+    time.sleep(5)  # A server without a leader offers its map after 2 s.
+    is_adopted = (machines.get_data_directory(2) / "identity").exists()
+    assert is_reinstalled or not is_adopted
+    with expect_failure("earlier-cluster-adopts-reinstalled-server"):
+        assert not is_adopted
+    if not is_reinstalled:
+        machines.start_machines(0, 1)
+        shutil.copy(machines.write_config(0, 1, 2), machines.admin_config)
+        machines.wait_until_healthy()
+        machines.verify_files(contents)
+
+
 def test_disk_from_the_time_of_two_servers_does_not_serve_with_the_reinstalled_other_one(machines, tmp_path):
     machines.create_cluster(0, 1)
     machines.kill_machines(0)
@@ -119,3 +181,20 @@ def test_restored_first_machine_does_not_serve_alone(machines, tmp_path, restore
     assert restores_witness or not is_served
     with expect_failure("restored-witness-serves-alone"):
         assert not is_served
+
+
+def test_client_with_further_addresses_ignores_a_restored_first_machine(machines, tmp_path):
+    machines.create_cluster(0)
+    machines.kill_machines(0)
+    shutil.copytree(machines.get_data_directory(0), tmp_path / "backup")
+    machines.start_machines(0)
+    machines.join_machines(1, 2, 3)
+    machines.remove_servers(0)  # No server contacts it any more.
+    contents = machines.write_files("/data", 1)
+    machines.kill_machines(0)
+    machines.reinstall_machines(0)
+    shutil.copytree(tmp_path / "backup", machines.get_data_directory(0))
+    machines.start_machines(0)
+    is_root_served(machines, 0)  # Waits for its elections.
+    for _ in range(20):
+        machines.verify_files(contents, 0, 1)

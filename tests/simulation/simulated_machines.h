@@ -24,7 +24,13 @@ class SimulatedWitness final : public MapWitness, public MapIdentity {
     MapIdentity::operator=(map);
     return {};
   }
+  Result<MapIdentity> read_last_map(std::string_view /*server_name*/) override { return last_map; }
+  bool start_last_map_write(std::string_view /*server_name*/, const MapIdentity& map) override {
+    last_map = map;
+    return true;
+  }
 
+  MapIdentity last_map;
   uint64_t maximum_writable_version = UINT64_MAX;
 };
 

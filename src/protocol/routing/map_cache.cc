@@ -20,6 +20,8 @@ constexpr Duration kSeedReloadInterval = 500ms;
 // Of the requests for the first map. A silent address occupies one for kFetchTimeout.
 constexpr Duration kConcurrencyDoublingInterval = 250ms;
 constexpr size_t kMaximumConcurrency = 32;
+// So few machines may have been restored to the time before a growth, which only the other seed addresses reveal.
+constexpr int kMaximumUnconfirmedServerCount = 2;
 
 }  // namespace
 
@@ -184,7 +186,7 @@ Task<Status> MapCache::wait_for_map(Duration timeout) {
   requests.spawn(request_maps());
   for (bool is_first_wait = true;; is_first_wait = false) {
     co_await wait_with_timeout(runtime_, finished, doubling_time - runtime_.get_time());
-    if (!map_->tables().empty()) co_return Status{};
+    if (!map_->tables().empty()) break;
     if (is_first_wait) {
       for (const Address& address : seed_addresses_) resolutions.spawn(rpc_.get_network().wait_for_resolution(address));
       // Consecutive addresses tend to share a failure domain.
@@ -205,6 +207,16 @@ Task<Status> MapCache::wait_for_map(Duration timeout) {
     const size_t limit = std::min({2 * concurrency, seed_addresses_.size(), kMaximumConcurrency});
     for (; concurrency < limit; ++concurrency) requests.spawn(request_maps());
   }
+  if (map_->servers_size() > kMaximumUnconfirmedServerCount) co_return Status{};
+  requests.cancel_all();
+  const ClusterMapHandle first_map = map_;
+  // A failed request replaces seed_addresses_.
+  for (const Address& address : std::set(seed_addresses_.begin(), seed_addresses_.end())) {
+    if (std::ranges::count(first_map->servers(), address, &proto::ServerRecord::address) > 0) continue;
+    requests.spawn(fetch_map(address, first_map->version()));
+  }
+  co_await requests.wait_until_empty();
+  co_return Status{};
 }
 
 }  // namespace hlfs

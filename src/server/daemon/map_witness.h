@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string_view>
+
 #include "common/ids.h"
 #include "common/result.h"
 #include "routing/map_identity.h"
@@ -17,6 +19,11 @@ class MapWitness {
   virtual Result<MapIdentity> read_version(ServerId server) = 0;
   // Atomic and durable.
   virtual Status write_version(ServerId server, const MapIdentity& map) = 0;
+
+  // The storage of LastMapRecord. Returns version 0 if nothing was written.
+  virtual Result<MapIdentity> read_last_map(std::string_view server_name) = 0;
+  // Does not block. Returns false, without effect, while an earlier write is in progress.
+  virtual bool start_last_map_write(std::string_view server_name, const MapIdentity& map) = 0;
 };
 
 // Returns the version that `witnessed` requires of `map`. It is 0 if they belong to different clusters.

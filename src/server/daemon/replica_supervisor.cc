@@ -26,13 +26,15 @@ bool was_sole_server(const proto::ClusterMap& map, ServerId id) {
 
 }  // namespace
 
-ReplicaSupervisor::ReplicaSupervisor(Runtime& runtime, Disk& disk, MapWitness& witness, ReplicaHost& host,
-                                     MapCache& maps, MapDistributor& distributor, const ClusterOptions& options,
-                                     ServerId id, std::optional<proto::DataLocation> location,
-                                     ClusterMapHandle stored_map, MapIdentity witnessed_map)
+ReplicaSupervisor::ReplicaSupervisor(Runtime& runtime, Disk& disk, MapWitness& witness, LastMapRecord& last_map,
+                                     ReplicaHost& host, MapCache& maps, MapDistributor& distributor,
+                                     const ClusterOptions& options, ServerId id,
+                                     std::optional<proto::DataLocation> location, ClusterMapHandle stored_map,
+                                     MapIdentity witnessed_map)
     : runtime_(runtime),
       disk_(disk),
       witness_(witness),
+      last_map_(last_map),
       host_(host),
       maps_(maps),
       distributor_(distributor),
@@ -41,6 +43,11 @@ ReplicaSupervisor::ReplicaSupervisor(Runtime& runtime, Disk& disk, MapWitness& w
       location_(std::move(location)),
       stored_map_(std::move(stored_map)),
       witnessed_map_(witnessed_map) {
+  if (stored_map_->version() > 0 && last_map_.supersedes(*stored_map_)) {
+    spdlog::warn(
+        "the data directory is older than the .last-map file, so it gives no id to an empty server until a "
+        "current server answers or `hlfs cluster recover` names the empty one");
+  }
   tasks_.spawn(follow_map());
   tasks_.spawn(repair_peers());
 }
@@ -191,11 +198,18 @@ void ReplicaSupervisor::update_witness() {
   }
 }
 
+bool ReplicaSupervisor::knows_leader() const {
+  const auto has_leader = [this](ShardId shard) { return host_.get_status(shard)->has_leader(); };
+  return std::ranges::any_of(host_.list_replicas(), has_leader);
+}
+
 // A peer with an empty or old disk answers no probe until it has the map, and the map group itself may be waiting for
 // that answer. So the members of a group repair each other's maps, which costs nothing while they are responsive.
 Task<> ReplicaSupervisor::repair_peers() {
   for (bool is_first_round = true;; is_first_round = false) {
     update_witness();
+    // An old disk that finds a leader either catches up, or was restored together with its peers.
+    if (!last_map_.supersedes(*stored_map_) || knows_leader()) accept_stored_map();
     std::set<uint32_t> peers;
     for (const ShardId shard : host_.list_replicas()) {
       const proto::ReplicaStatus replica = *host_.get_status(shard);
@@ -214,9 +228,10 @@ Task<> ReplicaSupervisor::repair_peers() {
 }
 
 Task<> ReplicaSupervisor::synchronize_peer(ServerId peer) {
-  const auto has_leader = [this](ShardId shard) { return host_.get_status(shard)->has_leader(); };
-  const bool is_confirmed = std::ranges::any_of(host_.list_replicas(), has_leader);
-  std::ignore = co_await distributor_.synchronize_server(peer, false, is_confirmed ? 0s : kUnconfirmedAdoptionDelay);
+  std::optional<Duration> adoption_delay = knows_leader() ? 0s : kUnconfirmedAdoptionDelay;
+  // The empty peer may have left the groups that this map lists, and would complete their former majorities.
+  if (last_map_.supersedes(*maps_.get_map())) adoption_delay.reset();
+  std::ignore = co_await distributor_.synchronize_server(peer, false, adoption_delay);
   peers_in_repair_.erase(peer);
 }
 

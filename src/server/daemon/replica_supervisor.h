@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 
+#include "daemon/last_map_record.h"
 #include "daemon/map_witness.h"
 #include "map_service/map_distributor.h"
 #include "replication/replica_host.h"
@@ -15,8 +16,8 @@ namespace hlfs {
 class ReplicaSupervisor {
  public:
   // `stored_map` is the map on `disk`, and `witnessed_map` the content of `witness`.
-  ReplicaSupervisor(Runtime& runtime, Disk& disk, MapWitness& witness, ReplicaHost& host, MapCache& maps,
-                    MapDistributor& distributor, const ClusterOptions& options, ServerId id,
+  ReplicaSupervisor(Runtime& runtime, Disk& disk, MapWitness& witness, LastMapRecord& last_map, ReplicaHost& host,
+                    MapCache& maps, MapDistributor& distributor, const ClusterOptions& options, ServerId id,
                     std::optional<proto::DataLocation> location, ClusterMapHandle stored_map,
                     MapIdentity witnessed_map);
 
@@ -25,6 +26,8 @@ class ReplicaSupervisor {
   bool permit_bootstrap(ShardId shard);
   // Fails if this server is a sole voter and cannot write its witness, so that its groups could not add members.
   Status check_growth();
+  // Treats the data directory as current, even if this server has stored a later map before.
+  void accept_stored_map() { last_map_.record_map(*stored_map_); }
 
  private:
   Task<> follow_map();
@@ -41,12 +44,14 @@ class ReplicaSupervisor {
   bool is_sole_voter() const;
   void update_witness();
 
+  bool knows_leader() const;
   Task<> repair_peers();
   Task<> synchronize_peer(ServerId peer);
 
   Runtime& runtime_;
   Disk& disk_;
   MapWitness& witness_;
+  LastMapRecord& last_map_;
   ReplicaHost& host_;
   MapCache& maps_;
   MapDistributor& distributor_;

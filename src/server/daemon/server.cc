@@ -52,6 +52,7 @@ class Server::Implementation {
         disks_(disks),
         witness_(witness),
         options_(std::move(options)),
+        last_map_(witness, options_.listen_address + (options_.location ? options_.location->path() : "")),
         incarnation_(runtime.generate_random()),
         rpc_(runtime, network, {.flow = options_.flow}),
         maps_(runtime, rpc_, {}),
@@ -159,8 +160,8 @@ class Server::Implementation {
                        co_await ReplicaHost::open(partitions_, rpc_, disks_, id, options_.replication, handlers));
     latency_monitor_.emplace(runtime_, rpc_, maps_, *host_, id);
     inspection_.emplace(runtime_, rpc_, *host_);
-    supervisor_.emplace(runtime_, disks_.get_primary(), witness_, *host_, maps_, distributor_, options_.cluster, id,
-                        options_.location, stored_map, witnessed_map);
+    supervisor_.emplace(runtime_, disks_.get_primary(), witness_, last_map_, *host_, maps_, distributor_,
+                        options_.cluster, id, options_.location, stored_map, witnessed_map);
     tasks_.spawn(update_link_role(id));
     tasks_.spawn(pass_creation_id_to_disks());
     if (options_.advertised_address.empty()) tasks_.spawn(verify_own_address(id));
@@ -300,12 +301,14 @@ class Server::Implementation {
     for (const ShardId shard : host_ ? host_->list_replicas() : std::vector<ShardId>()) {
       if (force_recovery(shard, request.lost_servers())) reply.add_shards(shard);
     }
+    if (!reply.shards().empty()) supervisor_->accept_stored_map();
     call.send_reply(reply);
   }
 
   // Fails if a data directory without an id must not take `id` from `map`.
   Status check_adoption(ServerId id, const proto::ClusterMap& map) {
     HLFS_TRY(maps_.check_cluster(map));
+    HLFS_TRY(last_map_.check_adoption(id, map));
     HLFS_TRY_ASSIGN(const MapIdentity witnessed_map, witness_.read_version(id));
     if (map.version() < get_minimum_version(witnessed_map, map)) {
       return make_error(ErrorCode::kInvalidArgument, "cluster map {} is older than version {} of the witness file",
@@ -376,6 +379,7 @@ class Server::Implementation {
   DiskSet& disks_;
   MapWitness& witness_;
   ServerOptions options_;
+  LastMapRecord last_map_;
   uint64_t incarnation_;
   std::optional<ServerId> id_;
   Future<Status> start_status_;

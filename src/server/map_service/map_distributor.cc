@@ -43,7 +43,7 @@ Task<Result<proto::EmptyReply>> MapDistributor::send_map(ServerId recipient,
 }
 
 Task<Result<proto::ServerStatus>> MapDistributor::synchronize_server(ServerId server, bool includes_reports,
-                                                                     Duration adoption_delay) {
+                                                                     std::optional<Duration> adoption_delay) {
   const proto::ServerRecord* record = find_server(*maps_.get_map(), server);
   if (record == nullptr || is_removed(*record)) co_return make_error(ErrorCode::kNotFound);
   const Address address = record->address();
@@ -52,10 +52,11 @@ Task<Result<proto::ServerStatus>> MapDistributor::synchronize_server(ServerId se
   request.set_includes_reports(includes_reports);
   HLFS_CO_TRY_ASSIGN(proto::ServerStatus status, co_await rpc_.call(address, kGetServerStatusMethod, request,
                                                                     {.timeout = options_.request_timeout}));
+  if (!adoption_delay && !status.has_server_id()) co_return status;
   for (uint64_t incarnation = 0;
        adoption_delay > 0s && !status.has_server_id() && incarnation != status.incarnation();) {
     incarnation = status.incarnation();
-    std::ignore = co_await maps_.wait_for_change(adoption_delay);
+    std::ignore = co_await maps_.wait_for_change(*adoption_delay);
     HLFS_CO_TRY_ASSIGN(
         status, co_await rpc_.call(address, kGetServerStatusMethod, request, {.timeout = options_.request_timeout}));
   }

@@ -1,6 +1,7 @@
 // Sends the cluster map to other servers, at a cost per server that does not depend on the size of the cluster.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -21,9 +22,9 @@ class MapDistributor {
   void broadcast_map(const std::vector<ServerId>& recipients, uint64_t base_version);
 
   // Returns the status of `server`, after whichever side has the older map has received the newer one. This is also
-  // how a server with an empty disk learns its id, unless it gets one within `adoption_delay`.
+  // how a server with an empty disk learns its id, unless it gets one within `adoption_delay`, or that is absent.
   Task<Result<proto::ServerStatus>> synchronize_server(ServerId server, bool includes_reports,
-                                                       Duration adoption_delay = 0s);
+                                                       std::optional<Duration> adoption_delay = 0s);
 
  private:
   Task<> send_to_subtree(std::vector<ServerId> recipients, uint64_t base_version);

@@ -85,7 +85,7 @@ bool is_empty_voter(const ClusterSnapshot& snapshot, uint32_t id) {
 Status check_lost_servers(const ClusterSnapshot& snapshot, const std::vector<ServerId>& ids) {
   for (const ServerId id : ids) {
     if (id >= snapshot.servers.size()) return make_error(ErrorCode::kNotFound, "there is no server {}", id);
-    if (snapshot.servers[id] && !is_empty_voter(snapshot, id)) {
+    if (snapshot.servers[id] && snapshot.servers[id]->has_server_id() && !is_empty_voter(snapshot, id)) {
       return make_error(ErrorCode::kInvalidArgument, "server {} is up, not lost", id);
     }
   }
