@@ -13,7 +13,7 @@ Result<EntryAddress> EntryAddress::create(const proto::NameReference& name) {
   return EntryAddress{directory_id, ShardId{name.directory_home_hint()}, parse_entry_hash(key), std::move(key)};
 }
 
-// A range's buckets change only to follow the home's committed grants, so this read needs no dependency.
+// Adds no dependency: the home answers for a missing bucket, and wait_for_entry() covers a missing entry of a new one.
 bool holds_bucket(Batch& rows, const EntryAddress& address) {
   const auto range = rows.peek<proto::Range>(make_range_key(address.directory_id));
   return range && contains_bucket(range->buckets(), get_bucket(address.hash));
@@ -39,7 +39,7 @@ Task<Status> wait_for_entry(NamespaceShard& shard, Batch& rows, const EntryAddre
     if (holds_bucket(rows, address)) break;
     HLFS_CO_TRY(co_await shard.ranges.acquire_range(address, access, kOldestPriority));
   }
-  // A deposed leader may have acquired buckets whose entries were handed off to its successor.
+  // A deposed leader may have acquired or adopted buckets whose entries were handed off to its successor.
   if (is_read && shard.ranges.get_latest_index() > shard.leadership.get_applied_index() &&
       !rows.contains(address.key)) {
     rows.set_dependency(std::max(rows.get_dependency(), shard.ranges.get_latest_index()));

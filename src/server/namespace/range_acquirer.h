@@ -18,7 +18,8 @@ class RangeAcquirer {
   Task<Status> acquire_range(const EntryAddress& address, EntryAccess access, Timestamp priority);
   // For a handoff or an rmdir that examines the range: it may commit without knowing of the copies in progress.
   void discard_pending_copies(FileId directory_id) { watchers_.report_change(directory_id); }
-  // Returns the latest log entry that has copied a grant.
+  void record_adoption(LogIndex index) { latest_index_ = index; }
+  // Returns the latest log entry that has copied a grant or adopted buckets.
   LogIndex get_latest_index() const { return latest_index_; }
 
  private:

@@ -207,6 +207,7 @@ void RebalanceActions::apply_adopt(const proto::Action::AdoptBuckets& action, Ba
   range.set_entry_count(range.entry_count() + action.entries_size());
   range.set_directory_home(action.directory_home());
   range.set_is_narrow(action.is_narrow());
+  shard_.ranges.record_adoption(rows.get_next_index());
   record_changed_entries(shard_, rows, directory_id, range);
   save_range(rows, directory_id, range);
   for (const proto::NamedEntry& entry : action.entries()) {
