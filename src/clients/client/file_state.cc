@@ -1,5 +1,7 @@
 #include "client/file_state.h"
 
+#include <spdlog/spdlog.h>
+
 #include <limits>
 
 #include "common/check.h"
@@ -30,7 +32,11 @@ FileState::FileState(FileTable& table, const Attributes& attributes)
   schedule_renewal();
 }
 
-FileState::~FileState() { table_.files_.erase(file_id_); }
+FileState::~FileState() {
+  if (returned_error_count_ < error_count_ && last_error_)
+    spdlog::error("buffered writes of file_id={} were lost: {}", file_id_, describe_error(*last_error_));
+  table_.files_.erase(file_id_);
+}
 
 Attributes FileState::get_cached_attributes() const {
   Attributes attributes = attributes_;
@@ -319,6 +325,7 @@ Task<Result<Attributes>> FileState::flush_with_changes(proto::SetAttributes chan
 
 Status FileState::take_error_since(uint64_t& reported_count) const {
   if (std::exchange(reported_count, error_count_) == error_count_) return {};
+  returned_error_count_ = error_count_;
   return Failure(*last_error_);
 }
 

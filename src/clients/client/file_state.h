@@ -117,6 +117,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
   uint64_t failed_sequence_ = 0;  // The writes up to this one are no longer sent.
   uint64_t error_count_ = 0;
   uint64_t reported_error_count_ = 0;
+  mutable uint64_t returned_error_count_ = 0;  // When take_error_since() last failed, for any caller.
   std::optional<Error> last_error_;
   HeldLocks locks_;
   Semaphore lock_request_mutex_{1};

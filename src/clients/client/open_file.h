@@ -33,7 +33,7 @@ class OpenFile {
   explicit OpenFile(std::shared_ptr<FileState> file);
   OpenFile(const OpenFile&) = delete;
   OpenFile& operator=(const OpenFile&) = delete;
-  // Without close(), the handle is closed in the background, and write errors are lost.
+  // Without close(), the handle is closed in the background, and a write error is only logged.
   ~OpenFile();
 
   // Returns another handle of the file, without locks.
