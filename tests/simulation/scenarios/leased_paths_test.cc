@@ -174,6 +174,20 @@ TEST_P(LeasedPathsScenario, RefusalOutlastsAnEntryThatAnotherThreadHasRemoved) {
   EXPECT_ERROR(lookup_name(run_id, "file"), ErrorCode::kUnexpectedFile) << "the plain lookup";
 }
 
+TEST_P(LeasedPathsScenario, RefusalOutlastsARemovedEntryWhoseNameOccursTwice) {
+  ASSERT_OK(cluster_.run_task(other_.rename("/scenario/run/file", "/file")));
+  rename_during_pause();
+  start_call(SYS_renameat, "/scenario/run/file");
+  processes_.paths.emplace_back("/scenario/other/../file");
+  ASSERT_OK_AND_ASSIGN(const NodeId run_id, resolve_path({"scenario", "run"}));
+  ASSERT_OK(get_attributes(run_id));
+  caller_.thread_id = 101;
+  EXPECT_ERROR(lookup_name(run_id, "file"), ErrorCode::kNotFound);
+  caller_.thread_id = 100;
+  EXPECT_ERROR(lookup_name(run_id, "file"), ErrorCode::kUnexpectedFile) << "the revalidation";
+  EXPECT_ERROR(lookup_name(run_id, "file"), ErrorCode::kUnexpectedFile) << "the plain lookup";
+}
+
 TEST_P(LeasedPathsScenario, RenameWithOnlyItsSourceInAReplacedDirectoryIsRefused) {
   rename_during_pause();
   start_call(SYS_renameat, "/scenario/run/file");
