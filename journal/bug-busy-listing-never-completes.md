@@ -10,7 +10,10 @@ drifted apart.
 **Fix.** After two failed attempts, the directory's home takes the snapshot: one round at a time, shared by all waiting clients,
 and without any page under the barrier. The barrier doubles after each failure, up to 2 s.
 
-**Test.** `ContentionTest.DistantClientsListABusyDirectory`.
+At first each round began again at 250 ms. With 320 holders on a loaded machine, it then failed several times, and listings took up to 25 s.
+A barrier now lasts up to twice as long as the previous attempt. In one run each, the longest listing fell from 12.1 s to 7.3 s.
+
+**Test.** `ContentionTest.DistantClientsListABusyDirectory`; `SlowClusterTest.PolledListingsNeedOneSnapshotAttemptEach`.
 
 **Cost.** A new request, `TakeSnapshot`. Writers can wait 2 s instead of 250 ms, but still get half of the time. Speed not
 measured.

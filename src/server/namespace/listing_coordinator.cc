@@ -22,24 +22,30 @@ Task<Status> ListingCoordinator::handle_take_snapshot(Request& request) {
 }
 
 Task<> ListingCoordinator::run_rounds(FileId directory_id) {
+  Duration barrier_duration = kInitialBarrierDuration;
   while (next_rounds_[directory_id].reader_count > 0) {
     const Round round = std::exchange(next_rounds_[directory_id], {});
-    for (Duration barrier_duration = kInitialBarrierDuration; !round.result.is_ready(); barrier_duration *= 2) {
+    while (!round.result.is_ready()) {
       const Instant start_time = shard_.runtime.get_time();
       proto::BeginListing message;
       message.set_directory_id(directory_id);
       message.set_barrier_ms(barrier_duration / 1ms);
       message.set_reader_count(round.reader_count);
       proto::SharedSnapshot snapshot;
-      if (const Status status = co_await take_snapshot(message, snapshot)) {
+      const Status status = co_await take_snapshot(message, snapshot);
+      if (status) {
         round.result.set_value(std::move(snapshot));
       } else {
         for (const proto::SharedSnapshot::Part& part : snapshot.parts()) tasks_.spawn(close_part(part));
         if (!has_error(status, ErrorCode::kSnapshotExpired) || barrier_duration >= kMaximumBarrierDuration)
           round.result.set_value(Failure(status.error()));
       }
+      const Duration elapsed_time = shard_.runtime.get_time() - start_time;
       // The gaps after the barriers end meanwhile, so that no holder begins the next one late.
-      co_await sleep_for(shard_.runtime, std::min(shard_.runtime.get_time() - start_time, 2 * barrier_duration));
+      co_await sleep_for(shard_.runtime, std::min(elapsed_time, 2 * barrier_duration));
+      // A barrier that is shorter than the latest attempt would delay writers without producing a snapshot.
+      const Duration needed_duration = status ? elapsed_time : std::max(elapsed_time, barrier_duration);
+      barrier_duration = std::clamp(2 * needed_duration, kInitialBarrierDuration, kMaximumBarrierDuration);
     }
   }
   next_rounds_.erase(directory_id);
