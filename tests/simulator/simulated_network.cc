@@ -78,6 +78,7 @@ class SimulatedNetwork::SimulatedConnection final : public Connection {
   size_t get_queued_bytes() const override { return socket_.unsent_bytes + socket_.peer->incoming_bytes; }
   void drop_payloads() override { network_.drop_payloads(*socket_.peer); }
   uint64_t get_received_payload_bytes() const override { return socket_.received_payload_bytes; }
+  bool is_disconnected() const override { return socket_.is_closed; }
   Role get_peer_role() const override { return peer_role_; }
 
  private:

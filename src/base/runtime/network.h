@@ -65,6 +65,8 @@ class Connection {
   virtual void drop_payloads() = 0;
   // Includes the part of a payload that is still arriving.
   virtual uint64_t get_received_payload_bytes() const = 0;
+  // Whether an established connection has ended, even if on_closed still waits behind received messages.
+  virtual bool is_disconnected() const = 0;
   // The initiator's role on an accepted connection; kServer on an outgoing one.
   virtual Role get_peer_role() const = 0;
 };

@@ -113,7 +113,7 @@ struct SpaceUsage {
 
 struct ClientOptions {
   Duration connect_timeout = 5s;
-  // How long a request is retried through failures. At most half of kClientRecordLifetime is effective.
+  // How long a request is retried through failures.
   Duration operation_timeout = 5min;
   // Must be well below ShardOptions::handle_timeout.
   Duration handle_renewal_interval = 2s;

@@ -88,6 +88,7 @@ class BulkConnection final : public Connection {
     relay_->io_loop.post([stream = stream_] { stream->drop_payloads(); });
   }
   uint64_t get_received_payload_bytes() const override { return stream_->get_received_payload_bytes(); }
+  bool is_disconnected() const override { return stream_->is_disconnected(); }
   Role get_peer_role() const override { return peer_role_; }
 
  private:

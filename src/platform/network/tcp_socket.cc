@@ -10,6 +10,8 @@
 #include <cstring>
 #include <memory>
 
+#include "network/close_on_fork.h"
+
 namespace hlfs {
 namespace {
 
@@ -90,8 +92,8 @@ Address format_address(const SocketAddress& address) {
 }
 
 Result<FileDescriptor> start_connecting(const SocketAddress& address) {
-  HLFS_TRY_ASSIGN(FileDescriptor descriptor, create_socket(address));
-  // The kernel would otherwise keep sending the requests of a killed process, and they could follow those of its retry.
+  // The end of this process resets the connection, so that its requests do not follow those of its retry.
+  HLFS_TRY_ASSIGN(FileDescriptor descriptor, create_close_on_fork_socket([&] { return create_socket(address); }));
   const linger abortive_close{.l_onoff = 1, .l_linger = 0};
   if (setsockopt(descriptor.get_value(), SOL_SOCKET, SO_LINGER, &abortive_close, sizeof(abortive_close)) != 0) {
     return make_system_error(errno, "setsockopt");

@@ -20,7 +20,7 @@ Result<SocketAddress> parse_numeric_address(const Address& address);
 Result<SocketAddress> resolve_address(const Address& address);
 Address format_address(const SocketAddress& address);
 
-// The socket becomes writable when the connection attempt ends.
+// The socket becomes writable when the connection attempt ends. A forked child does not keep it.
 Result<FileDescriptor> start_connecting(const SocketAddress& address);
 
 struct ListeningSocket {

@@ -36,6 +36,7 @@ class ControlConnection final : public Connection {
   size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
   void drop_payloads() override { stream_->drop_payloads(); }
   uint64_t get_received_payload_bytes() const override { return stream_->get_received_payload_bytes(); }
+  bool is_disconnected() const override { return stream_->is_disconnected(); }
   Role get_peer_role() const override { return stream_->get_peer_role(); }
 
  private:

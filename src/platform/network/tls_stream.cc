@@ -1,5 +1,6 @@
 #include "network/tls_stream.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <cerrno>
@@ -50,7 +51,7 @@ void TlsStream::start(EventLoop& loop, EventLoop* handshake_loop, Duration hands
     count_event<"network.handshake_timed_out">();
     shared_from_this()->fail({ErrorCode::kUnreachable, "timeout during the handshake"});
   });
-  socket_ = std::move(*socket);
+  replace_socket(std::move(*socket));
   watch_socket();
 }
 
@@ -99,8 +100,19 @@ void TlsStream::close() {
   } else if (may_write) {
     finish_transfers();
   } else {
-    socket_ = {};
+    replace_socket({});
   }
+}
+
+void TlsStream::replace_socket(FileDescriptor socket) {
+  const std::scoped_lock lock(socket_mutex_);
+  socket_ = std::move(socket);
+}
+
+bool TlsStream::is_disconnected() const {
+  const std::scoped_lock lock(socket_mutex_);
+  pollfd descriptor{.fd = socket_.get_value(), .events = POLLRDHUP};
+  return !socket_.is_open() || poll(&descriptor, 1, 0) > 0;
 }
 
 void TlsStream::watch_socket() {
@@ -292,7 +304,7 @@ void TlsStream::finish_transfers() {
     writer_ = std::move(queued_frames_);
     std::ignore = write_frames();
   }
-  socket_ = {};
+  replace_socket({});
 }
 
 void TlsStream::fail(Error cause) {

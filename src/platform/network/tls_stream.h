@@ -4,6 +4,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 
@@ -46,6 +47,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   uint64_t get_received_payload_bytes() const { return parser_.get_total_payload_bytes(); }
   Role get_peer_role() const { return session_.get_peer_role(); }
   Lane get_lane() const { return session_.get_lane(); }
+  bool is_disconnected() const;
 
  private:
   // Returns false to end the reading.
@@ -78,6 +80,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   Result<bool> write_frames();
   // Sends what the socket accepts at once, and closes it.
   void finish_transfers();
+  void replace_socket(FileDescriptor socket);
 
   // The transfer state. It belongs to the handshake thread during a handshake step, and to the socket thread while
   // has_jobs() holds.
@@ -89,6 +92,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   FrameWriter writer_;
   size_t unsent_ciphertext_bytes_ = 0;
 
+  mutable std::mutex socket_mutex_;  // Orders is_disconnected() and the assignments of socket_.
   const Address peer_address_;
   const bool is_initiator_;
   bool is_established_ = false;

@@ -15,7 +15,9 @@ void RequestExpiry::record_reply(const proto::ShardReply& reply) {
 }
 
 void RequestExpiry::set_expiry(proto::ShardRequest& request, Instant expiry) const {
-  const Reading& reading = readings_.at(ShardId{request.shard()});
+  const auto found = readings_.find(ShardId{request.shard()});
+  if (found == readings_.end()) return request.set_expiry_ns(0);
+  const Reading& reading = found->second;
   const Duration duration = expiry - reading.receive_time;
   request.set_expiry_term(reading.term);
   request.set_expiry_ns(reading.clock_ns + (duration - duration / kTimePerDrift).count());

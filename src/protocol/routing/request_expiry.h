@@ -24,7 +24,7 @@ class RequestExpiry {
   explicit RequestExpiry(Runtime& runtime) : runtime_(runtime) {}
 
   void record_reply(const proto::ShardReply& reply);
-  // `expiry` is on this machine's clock. The request's shard must have replied before.
+  // `expiry` is on this machine's clock. The request has expired already if its shard has never replied.
   void set_expiry(proto::ShardRequest& request, Instant expiry) const;
   // For an unanswered copy for which nobody waits any more.
   void record_abandonment(Instant expiry) { abandoned_expiry_ = std::max(abandoned_expiry_, expiry); }

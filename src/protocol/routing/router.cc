@@ -16,7 +16,7 @@ constexpr Duration kCopyTimeout = 10s;
 constexpr Duration kRenewalInterval = kRequestLifetime / 4;
 constexpr Duration kInitialRetryDelay = 200us;
 constexpr Duration kMaximumRetryDelay = 100ms;
-// This and the time for which a request is repeated are together shorter than kClientRecordLifetime.
+// A repeat is certain to get a definite answer for the rest of kClientRecordLifetime.
 constexpr Duration kKnownIndexLifetime = kClientRecordLifetime / 4;
 // A server refuses only when its queues are full, and frequent retries would then take its processor time.
 constexpr Duration kMaximumOverloadDelay = 1s;
@@ -207,7 +207,6 @@ Task<> Router::renew_request(const ShardCall& call, Duration timeout, const Inst
 // (kNotLeader, say) tells nothing about an earlier copy.
 Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardReply& reply) {
   const Instant start_time = runtime_.get_time();
-  const Instant repeat_deadline = start_time + kClientRecordLifetime / 2;
   bool may_have_executed = false;
   Duration copy_timeout = kCopyTimeout;
   Backoff backoff(runtime_, 5 * kInitialRetryDelay, kMaximumRetryDelay);
@@ -266,8 +265,7 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
     may_have_executed |= is_outcome_unknown(error.code);
     if (error.code == ErrorCode::kTimeout) copy_timeout += kCopyTimeout;
     const Instant now = runtime_.get_time();
-    if (may_have_executed &&
-        (call.delivery == Delivery::kAtMostOnce || now >= std::min(call.deadline, repeat_deadline))) {
+    if (may_have_executed && (call.delivery == Delivery::kAtMostOnce || now >= call.deadline)) {
       co_return make_deadline_error(ErrorCode::kOutcomeUnknown, shard, error);
     }
     if (now >= call.deadline) co_return make_deadline_error(ErrorCode::kUnreachable, shard, error);
@@ -313,6 +311,9 @@ Task<Status> Router::run_attempts(ShardId shard, ShardCall& call, proto::ShardRe
     Status status = co_await run_attempt(shard, call, reply);
     if (status || !is_transient_refusal(status.error().code) || call.delivery == Delivery::kAtMostOnce)
       co_return status;
+    // With kOverloaded, the delay is a wait in an advancing queue.
+    if (has_error(status, ErrorCode::kOverloaded))
+      call.deadline += std::min(call.retry_delay, Instant::max() - call.deadline);
     if (const Duration delay = std::min(call.retry_delay, call.deadline - runtime_.get_time()); delay > 0s)
       co_await sleep_for(runtime_, delay);
     if (runtime_.get_time() >= call.deadline)

@@ -17,7 +17,7 @@
 
 namespace hlfs {
 
-// A shard keeps a client record at least this long. A client repeats a request for at most half of it.
+// A shard keeps a client record at least this long. A later repeat may fail with kRecordsExpired.
 inline constexpr Duration kClientRecordLifetime = 20min;
 
 enum class Delivery : uint8_t {

@@ -109,6 +109,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // Fails the pending calls. The caller holds a handle.
   void close(const Error& cause);
   bool is_closed() const { return close_cause_.has_value(); }
+  bool is_disconnected() const { return is_closed() || (is_established_ && connection_->is_disconnected()); }
   size_t get_call_count() const { return pending_calls_.size(); }
   // Returns the latest pending call with `stream_id`, or null.
   const PendingCall* find_last_call(uint64_t stream_id) const;

@@ -38,6 +38,11 @@ IncomingCall::~IncomingCall() {
 
 Role IncomingCall::get_role() const { return channel_->get_peer_role(); }
 
+bool IncomingCall::is_caller_disconnected() const {
+  const SharedStateLock lock;
+  return channel_->is_disconnected();
+}
+
 void IncomingCall::send_reply(const google::protobuf::MessageLite& response, Buffer payload,
                               std::vector<Buffer> payload_tail) {
   const SharedStateLock lock;

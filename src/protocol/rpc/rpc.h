@@ -100,6 +100,8 @@ class IncomingCall {
   const Buffer& get_payload() const { return payload_; }
   const ChannelHandle& get_channel() const { return channel_; }
   Role get_role() const;
+  // See Connection::is_disconnected(). Takes a system call.
+  bool is_caller_disconnected() const;
 
   // For `payload_tail`, see Message. A background transfer has none.
   void send_reply(const google::protobuf::MessageLite& response, Buffer payload = {},

@@ -171,8 +171,11 @@ class ShardService::Implementation {
       request.reply.Clear();
       request.reply.set_time(time);
       *request.reply.mutable_error() = encode_error(make_definite_error(status.error()));
-      if (has_error(status, ErrorCode::kConflict) && request.retry_delay == 0s)
-        request.retry_delay = retries_.schedule_retry(request.message, shard_.runtime.get_time());
+      if (has_error(status, ErrorCode::kConflict) && request.retry_delay == 0s &&
+          retries_.schedule_retry(request, shard_.runtime.get_time())) {
+        // See Router::run_attempts.
+        request.reply.mutable_error()->set_code(static_cast<uint32_t>(ErrorCode::kOverloaded));
+      }
       request.reply.mutable_error()->set_retry_delay_ms(request.retry_delay / 1ms);
     }
     // An earlier copy may still arrive, and must then get this answer instead of executing.
@@ -199,7 +202,8 @@ class ShardService::Implementation {
     if (request.message.has_clock_limit_ns() && !is_within_clock_limit(request.message)) {
       return make_ready_task<Status>(make_error(ErrorCode::kLeaseUnconfirmed));
     }
-    if (has_expired(shard_, request.message)) {
+    // See ActionResult.is_late.
+    if (!request.message.has_prepare() && has_expired(shard_, request.message)) {
       return make_ready_task<Status>(make_error(ErrorCode::kRequestExpired));
     }
     switch (request.message.operation_case()) {

@@ -74,6 +74,7 @@ Task<Status> handle_create(NamespaceShard& shard, Request& request) {
     HLFS_CO_TRY_ASSIGN(data, co_await store_data(shard, content));
     if (data->extent.has_blob()) HLFS_CO_TRY(co_await wait_for_free_name(shard, request.rows, address));
   }
+  HLFS_CO_TRY(check_sender_waiting(shard, request));
 
   const FileId file_id = make_file_id(shard.id, request.rows.get_next_index());
   HLFS_CHECK(get_birth_shard(file_id) == shard.id && file_id != kRootId, "shard {} generated file_id={}", shard.id,

@@ -98,6 +98,11 @@ Task<Status> handle_lookup(NamespaceShard& shard, Request& request) {
 Task<Status> handle_get_attributes(NamespaceShard& shard, Request& request) {
   const proto::GetAttributes& message = request.message.get_attributes();
   const FileId file_id{message.file_id()};
+  if (message.has_name()) {
+    const NameHash hash = hash_name(FileId{message.name().directory_id()}, message.name().name());
+    HLFS_CO_TRY(
+        co_await shard.locks.wait_for_current_writers({LockDomain::kNames, file_id, hash, hash, /*is_shared=*/true}));
+  }
   HLFS_CO_TRY(co_await shard.locks.wait_until_readable(make_inode_lock(file_id)));
   std::optional<Inode> inode = find_inode_to_read(request, file_id);
   if (!inode) co_return make_missing_inode_error(shard, request.rows, file_id);

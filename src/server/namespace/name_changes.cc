@@ -52,7 +52,7 @@ Task<Result<Inode>> wait_for_named_inode(Shard& shard, Batch& rows, FileId file_
 
 Task<Status> commit_operation(Shard& shard, Transaction& transaction, Request& request, FileId file_id) {
   // Lease revocations and prepares can outlast a killed sender.
-  if (has_expired(shard, request.message)) co_return make_error(ErrorCode::kRequestExpired);
+  HLFS_CO_TRY(check_sender_waiting(shard, request));
   co_await transaction.commit_request(request, file_id);
   co_await shard.reach_step("operation.committed", file_id);
   co_return Status{};

@@ -18,8 +18,7 @@ Status check_expiry(const Shard& shard, const Request& request, const proto::Ino
       inode.writer_id() == message.client_id() ? inode.writer_base_version() : inode.attributes().data_version();
   const bool may_expire =
       is_renewable(request.call.get_payload().size()) || foreign_version > message.known_data_version();
-  if (!may_expire || !has_expired(shard, message)) return {};
-  return make_error(ErrorCode::kRequestExpired);
+  return may_expire ? check_sender_waiting(shard, request) : check_sender_connected(request);
 }
 
 // Returns an inode without truncated blocks, which a larger size would make visible again.

@@ -45,6 +45,7 @@ Task<Status> handle_set_xattr(Shard& shard, Request& request) {
   const proto::SetXattr& message = request.message.set_xattr();
   HLFS_CO_TRY(validate_xattr(message));
   HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_writable_inode(shard, request.rows, FileId{message.file_id()}));
+  HLFS_CO_TRY(check_sender_waiting(shard, request));
   std::string key = make_xattr_key(inode.get_id(), message.name());
   const bool exists = request.rows.contains(key);
   if (exists && message.must_create()) co_return make_error(ErrorCode::kExists);

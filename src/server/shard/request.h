@@ -61,4 +61,16 @@ struct Request {
   Urgency urgency = Urgency::kImmediate;  // kDeferred if the reply's latency does not matter.
 };
 
+// A change calls this after its last wait. Its sender may have been killed meanwhile, and a retry may have started.
+inline Status check_sender_connected(const Request& request) {
+  if (!request.call.is_caller_disconnected()) return {};
+  return make_error(ErrorCode::kConflict, "the connection of the request has ended");
+}
+
+// Also fails if the request has expired.
+inline Status check_sender_waiting(const Shard& shard, const Request& request) {
+  if (has_expired(shard, request.message)) return make_error(ErrorCode::kRequestExpired);
+  return check_sender_connected(request);
+}
+
 }  // namespace hlfs

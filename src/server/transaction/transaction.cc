@@ -62,6 +62,10 @@ Task<Result<proto::ActionResult>> Transaction::prepare_remotely(ShardId shard, c
   proto::IntentReference& reference = intents_.emplace_back();
   reference.set_shard(shard);
   reference.set_step(step);
+  if (!needs_serial_commit_ && request_ != nullptr && request_->message.has_expiry_ns()) {
+    call.request.set_shard(shard);
+    shard_.router.get_request_expiry().set_expiry(call.request, Instant(Duration(request_->message.expiry_ns())));
+  }
   ShardResult reply = co_await shard_.router.call_shard(shard, call);
   if (reply) co_return std::move(*reply->mutable_action_result());
   if (request_ != nullptr) request_->retry_delay = std::max(request_->retry_delay, call.retry_delay);
@@ -123,7 +127,11 @@ void Transaction::propose_provisional_record(const Request& request, FileId file
   proto::ProvisionalRecord record;
   *record.mutable_transaction_id() = id_;
   record.mutable_intents()->Add(intents_.begin(), intents_.end());
-  for (const auto& [action, prepared] : local_actions_) *record.add_actions() = action;
+  for (auto& [action, prepared] : local_actions_) {
+    *record.add_actions() = action;
+    // A later leader may commit after the sender was killed, so its retry must not see the former names meanwhile.
+    prepared.locks.block_reads();
+  }
   record.set_time(time_);
   record.set_file_id(file_id);
   record.set_log_index(rows_.get_next_index());

@@ -93,6 +93,9 @@ TEST_P(DirectoryRenameScenario, LockOfAnAncestorSurvivesTheCrashOfItsLeader) { c
 
 TEST_P(DirectoryRenameScenario, AcknowledgedRenameSurvivesTheLossOfItsDecision) {
   const EntryName target = find_name_on(ShardId{3}, "a", d_id_);
+  // The first transaction with a participant commits serially, because the coordinator does not know its clock.
+  expect_success(make_rename(a_, target));
+  expect_success(make_rename(target, a_));
   const ExpectedEvents events{"transaction.committed_in_parallel", "transaction.recovery_committed"};
   expect_success(make_rename(a_, target));
   interrupt_server(cluster_.get_server(0));

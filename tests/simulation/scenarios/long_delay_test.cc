@@ -132,7 +132,7 @@ TEST_P(LongDelayScenario, FirstMutationOfClientIsRetriedAfterRecordsExpired) {
   // A new client loses the reply to its first mutation.
   SimulatedClient& new_client = cluster_.add_client();
   cluster_.set_step_hook([&](ProtocolStep step) -> Task<> {
-    if (step.name == "operation.prepared") cluster_.get_network().reset_connections(new_client.get_process());
+    if (step.name == "operation.committed") cluster_.get_network().reset_connections(new_client.get_process());
     co_return;
   });
   EXPECT_OK(cluster_.execute(new_client, make_link(file_id, find_name_on(ShardId{2}, "link"))));

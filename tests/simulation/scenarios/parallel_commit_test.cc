@@ -397,6 +397,11 @@ class UncommittedAbortScenario : public ParallelCommitScenario {
     ADD_FAILURE() << "shard " << kHome.value << " has no new leader";
     return kHome;
   }
+  void expect_lookup_waits_for_recovery(const EntryName& removed_name, const PendingOutcome& outcome) {
+    const ExpectedEvents events{"transaction.recovery_committed"};
+    EXPECT_ERROR(execute(make_lookup(removed_name)), ErrorCode::kNotFound);
+    EXPECT_OK(wait_for_outcome(outcome));
+  }
   void commit_in_recovery(const PendingOutcome& outcome) {
     const ExpectedEvents events{"transaction.recovery_committed"};
     EXPECT_OK(wait_for_outcome(outcome));
@@ -410,8 +415,8 @@ TEST_P(UncommittedAbortScenario, RenamedDirectoryIsNotCached) {
   const FileId renamed_id = create_directory(name);
   simulator_.run_for(15s);  // The leases expire.
   const PendingOutcome rename = start_operation_with_uncommitted_abort(make_rename(name, target_));
-  expect_success(make_lookup(name));
-  commit_in_recovery(rename);
+  EXPECT_OK(cluster_.run_task(client_.get_client().get_directory_name(renamed_id)));  // Requests a lease.
+  expect_lookup_waits_for_recovery(name, rename);
   EXPECT_FALSE(client_.get_client().find_lease(name, client_.get_process().get_time()));
   expect_name(target_, renamed_id, 1);
 }
@@ -423,8 +428,7 @@ TEST_P(UncommittedAbortScenario, RemovedDirectoryIsNotCached) {
   expect_success(make_unlink(child));
   simulator_.run_for(15s);  // The leases expire.
   const PendingOutcome removal = start_operation_with_uncommitted_abort(make_remove_directory(name));
-  expect_success(make_lookup(name));
-  commit_in_recovery(removal);
+  expect_lookup_waits_for_recovery(name, removal);
   // The lookup below asks a server in any case, but a path through `name` would use the lease.
   EXPECT_FALSE(client_.get_client().find_lease(name, client_.get_process().get_time()));
   EXPECT_TRUE(has_error(execute(make_lookup(name)), ErrorCode::kNotFound));

@@ -1,0 +1,86 @@
+// Contended operations on servers whose messages are slow, as on an overloaded machine.
+#include "simulation/client/client_fixture.h"
+
+namespace hlfs {
+namespace {
+
+constexpr size_t kFileCount = 600;
+
+class SlowClusterTest : public ClientFixture {
+ protected:
+  SlowClusterTest() : ClientFixture({.server_count = 9, .server = {.cluster_id = 1}}) {
+    for (size_t index = 0; index < kFileCount; ++index)
+      EXPECT_OK(run_task(first_.create_file(fmt::format("/{}", index))));
+  }
+
+  std::string find_path(ShardId shard) {
+    std::string name = "name";
+    while (cluster_.get_admin().get_router().make_name_reference(kRootId, name).holder_hint() != shard) name += '0';
+    return "/" + name;
+  }
+
+  Task<> change_repeatedly(std::string path) {
+    while (true) {
+      EXPECT_OK(co_await second_.create_file(path));
+      EXPECT_OK(co_await second_.unlink(path));
+      co_await sleep_for(simulator_, 10ms);
+    }
+  }
+
+  Task<> list_repeatedly() {
+    for (int round = 0; round < 4; ++round) {
+      co_await sleep_for(simulator_, simulator_.generate_duration(0s, 5s));
+      const Instant start_time = simulator_.get_time();
+      EXPECT_OK(co_await first_.list_directory("/"));
+      // The home measures the holders during the first round.
+      if (round > 0) maximum_latency_ = std::max(maximum_latency_, simulator_.get_time() - start_time);
+    }
+  }
+
+  std::vector<Task<Result<Attributes>>> start_renames(const std::string& target) {
+    std::vector<Task<Result<Attributes>>> renames;
+    renames.reserve(kFileCount);
+    for (size_t index = 0; index < kFileCount; ++index)
+      renames.push_back(renamer_.rename(fmt::format("/{}", index), target));
+    return renames;
+  }
+
+  Duration maximum_latency_{};
+  PathClient renamer_{cluster_.add_client({.operation_timeout = 10s}).get_client()};
+};
+
+TEST_F(SlowClusterTest, PolledListingsNeedOneSnapshotAttemptEach) {
+  // A round trip from the directory's home to one holder exceeds the initial duration of a barrier.
+  cluster_.get_network().set_send_delay(cluster_.get_server(0).get_process(), 200ms);
+  cluster_.get_network().set_send_delay(cluster_.get_server(7).get_process(), 200ms);
+  TaskScope changes;
+  for (const uint32_t shard : {3, 4}) changes.spawn(change_repeatedly(find_path(ShardId{shard})));
+  TaskScope listings;
+  for (int index = 0; index < 20; ++index) listings.spawn(list_repeatedly());
+  ASSERT_TRUE(simulator_.run_until([&] { return listings.empty(); }, 5min));
+  EXPECT_LT(to_seconds(maximum_latency_), 3.5);
+}
+
+TEST_F(SlowClusterTest, RenamesOntoOneNameOutlastTheTimeoutWhileOthersCommit) {
+  for (size_t index = 0; index < cluster_.get_server_count(); ++index)
+    cluster_.get_network().set_send_delay(cluster_.get_server(index).get_process(), 4ms);
+  const Instant start_time = simulator_.get_time();
+  EXPECT_OK(run_task(wait_for_all_values(start_renames("/target"))));
+  EXPECT_GT(to_seconds(simulator_.get_time() - start_time), 15);
+}
+
+TEST_F(SlowClusterTest, RenamesOntoOneNameTimeOutIfNoneCommits) {
+  constexpr ShardId kUnavailableShard{7};
+  const std::string target = find_path(ShardId{0});
+  ASSERT_OK(run_task(first_.create_file(find_path(kUnavailableShard))));
+  ASSERT_OK(run_task(first_.link(find_path(kUnavailableShard), target)));
+  ASSERT_OK_AND_ASSIGN(const ClusterMapHandle map, cluster_.fetch_map());
+  simulator_.run_for(1s);
+  for (const int index : {0, 1}) cluster_.get_server(map->shards(kUnavailableShard).members(index)).crash();
+  const Instant start_time = simulator_.get_time();
+  for (const Result<Attributes>& result : run_task(wait_for_all(start_renames(target)))) EXPECT_FALSE(result);
+  EXPECT_LT(to_seconds(simulator_.get_time() - start_time), 15);
+}
+
+}  // namespace
+}  // namespace hlfs
