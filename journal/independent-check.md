@@ -321,7 +321,8 @@ No history showed a lost name or lost content.
 | **A reader got 100 zeros in place of an append of the same mount** | **Open.** On two cores, 2 of 46,083 nonempty reads. On three, none of 59,217 with `SCHED_FIFO` readers, and none of 20,787 at nice 19. That fits the [window in `filemap_read`](kernel-file-size.md#the-second-design), but does not prove it |
 
 By reading, the first fix leaves one window: the refused name occurs twice in the paths, or they contain `..`, and its entry is
-removed between the kernel's start of the revalidation and the mount's receipt of it.
+removed between the kernel's start of the revalidation and the mount's receipt of it. Since `96b85cc` the plain lookup is always refused too;
+`RefusalOutlastsARemovedEntryWhoseNameOccursTwice` tests that.
 
 On eight cores, 89 tests of faults, references and concurrent content passed at `c569fb4`. At `5cc15c1`, which only removes a server's
 assertion, 88 passed, and `test_reader_of_a_growing_file_sees_no_zeros` found the zeros above.
