@@ -1,11 +1,13 @@
 """A server or a data directory of another cluster changes nothing, also if both clusters have the same keys."""
 import shutil
+import struct
 import tarfile
 import time
 
 import pytest
 
 from format_fixture import FLUSHED_ROOT, LOGGED_ROOT, SERVER_COUNT, verify_tree
+from known_issues import expect_failure
 from local_cluster import REPOSITORY, LocalCluster, import_hlfs, wait_until
 from machine_support import Machines
 
@@ -149,3 +151,31 @@ def test_upgraded_cluster_accepts_its_own_backup_and_no_other_cluster(tmp_path):
     finally:
         other.stop()
         cluster.stop()
+
+
+def compute_crc32c(content):
+    checksum = 0xffffffff
+    for byte in content:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = checksum >> 1 ^ (0x82f63b78 if checksum & 1 else 0)
+    return checksum ^ 0xffffffff
+
+
+def test_upgrade_ignores_the_map_of_another_format_1_cluster(tmp_path):
+    cluster = LocalCluster(tmp_path)
+    with tarfile.open(REPOSITORY / "tests/fixtures/format-1.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    # This is the map that an earlier cluster at the same addresses would have after more changes: version 100.
+    path = cluster.get_data_directory(1) / "cluster_map"
+    file_version, content_size = struct.unpack_from("<II", path.read_bytes())
+    content = path.read_bytes()[16:16 + content_size] + bytes([0x08, 100])
+    header = struct.pack("<III", file_version, len(content), compute_crc32c(content))
+    path.write_bytes(header + struct.pack("<I", compute_crc32c(header)) + content)
+    try:
+        cluster.start()
+        map_version = cluster.run_json("status")["map_version"]
+    finally:
+        cluster.stop()
+    with expect_failure("format-1-clusters-look-alike"):
+        assert map_version < 100
