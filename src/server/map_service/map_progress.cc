@@ -1,6 +1,8 @@
 #include "map_service/map_progress.h"
 
 #include <algorithm>
+#include <set>
+#include <string_view>
 #include <utility>
 
 #include "cluster_map/map_changes.h"
@@ -189,6 +191,23 @@ bool has_duplicate_member(const proto::ShardRecord& group) {
   return std::ranges::any_of(group.members(), [&](uint32_t id) { return std::ranges::count(group.members(), id) > 1; });
 }
 
+// The planner accepts two replicas in one domain while the servers of the other domains lack space.
+bool has_avoidable_domain_conflict(const proto::ClusterMap& map) {
+  std::set<std::string_view> usable_domains;
+  for (const proto::ServerRecord& server : map.servers()) {
+    if (is_usable(server)) usable_domains.insert(server.failure_domain());
+  }
+  // The end of a move starts the planner anyway.
+  if (usable_domains.size() < kReplicaCount || std::ranges::any_of(map.shards(), &proto::ShardRecord::is_moving)) {
+    return false;
+  }
+  return std::ranges::any_of(map.shards(), [&map](const proto::ShardRecord& shard) {
+    std::set<std::string_view> domains;
+    for (const uint32_t id : shard.members()) domains.insert(map.servers(id).failure_domain());
+    return shard.table_weight() != 0 && std::ssize(domains) < shard.members_size();
+  });
+}
+
 void record_removed_servers(proto::ClusterMap& map) {
   for (proto::ServerRecord& server : *map.mutable_servers()) {
     if (server.membership() != proto::MEMBERSHIP_REMOVING) continue;
@@ -232,6 +251,7 @@ void advance_map(proto::ClusterMap& map, const Observations& observations, const
   needs_planning |= unify_failure_domains(map);
   needs_planning |= std::ranges::any_of(map.shards(), &proto::ShardRecord::lacks_space);
   needs_planning |= std::ranges::any_of(map.shards(), has_duplicate_member);
+  needs_planning |= has_avoidable_domain_conflict(map);
   if (needs_planning) plan_layout_and_replicas(map, observations.statuses);
   record_locations(map, observations);
   record_downtimes(map, observations, options);

@@ -1,4 +1,4 @@
-// No placement lists a server twice.
+// No placement lists a server twice, or a failure domain for longer than necessary.
 #include <gmock/gmock.h>
 
 #include <random>
@@ -36,6 +36,27 @@ TEST(DistinctMembersTest, OnlyDestinationHasSpaceForSomeReplicas) {
     proto::ClusterMap map = model.map;
     ASSERT_OK(apply_change(map, request, model.make_observations(statuses).statuses));
     expect_distinct_members(map);
+  }
+}
+
+TEST(DistinctMembersTest, ThirdDomainIsUsedOnceItHasSpace) {
+  MapModel model(6, 3);
+  const auto make_statuses = [&model](bool is_full) {
+    std::vector<proto::ServerStatus> statuses = model.make_statuses();
+    for (proto::ServerStatus& status : statuses) {
+      status.set_available_bytes(model.capacity_bytes / 2);
+      for (proto::ShardReport& report : *status.mutable_reports()) report.mutable_state()->set_data_bytes(1 << 30);
+    }
+    if (is_full) statuses[2].set_available_bytes(0);
+    return statuses;
+  };
+  const auto has_conflict = [&model](const proto::ShardRecord& shard) { return model.count_domains(shard) < 3; };
+  proto::ChangeClusterRequest request;
+  request.add_removed_servers(5);
+  ASSERT_OK(apply_change(model.map, request, model.make_observations(make_statuses(true)).statuses));
+  for (const bool is_full : {true, false}) {
+    for (int round = 0; round < 10; ++round) model.advance(make_statuses(is_full));
+    EXPECT_EQ(std::ranges::any_of(model.map.shards(), has_conflict), is_full);
   }
 }
 
