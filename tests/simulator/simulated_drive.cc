@@ -145,6 +145,10 @@ void SimulatedDrive::corrupt_file(const std::string& path, uint64_t offset) {
   block = Buffer(std::move(bytes));
 }
 
+void SimulatedDrive::set_unreadable(const std::string& path, bool is_unreadable) {
+  files_->collect_inodes().at(path)->is_unreadable = is_unreadable;
+}
+
 bool SimulatedDrive::corrupt_random_file(std::string_view substring) {
   auto candidates = files_->collect_inodes();
   std::erase_if(candidates, [&](const auto& candidate) {

@@ -56,6 +56,8 @@ class SimulatedDrive {
 
   // Flips one bit of the file `path`, durably.
   void corrupt_file(const std::string& path, uint64_t offset);
+  // Reads of an unreadable file fail with kIoError.
+  void set_unreadable(const std::string& path, bool is_unreadable);
   // Damages a random file or database whose path contains `substring`. Returns false if there is none. A damaged
   // database fails its next open.
   bool corrupt_random_file(std::string_view substring = {});

@@ -79,6 +79,7 @@ class SimulatedFile final : public File {
   Result<Buffer> read(uint64_t offset, size_t length) override {
     HLFS_TRY(files_.begin_operation());
     files_.count_device_operation();
+    if (inode_->is_unreadable) return make_error(ErrorCode::kIoError, "injected read error");
     const uint64_t end = std::min(offset + length, get_allocated_bytes(inode_));
     if (offset >= end) return Buffer();
     const uint64_t begin = offset - offset % kDiskBlockBytes;

@@ -35,6 +35,7 @@ struct SimulatedInode {
 
   RowMap flushed_rows;
   bool is_corrupt = false;
+  bool is_unreadable = false;
 };
 
 struct DriveImage {

@@ -25,7 +25,8 @@ void AppendGate::collect_missing_blobs(LogIndex index, std::vector<RequiredBlob>
   if (!entry.adds_blobs()) return;
   const proto::Command command = parse_command(entry);
   for (const proto::BlobReference& blob : command.added_blobs()) {
-    if (!blobs_.has_durable_upload(blob.id())) missing.push_back({blob, index});
+    if (!blobs_.has_durable_upload(blob.id()))
+      missing.push_back({.blob = blob, .added_index = index, .may_defer = may_defer_entry(index)});
   }
 }
 

@@ -128,6 +128,7 @@ Task<Result<Buffer>> ReplicaBlobs::fetch_blob(RequiredBlob required, bool may_re
   const std::optional<ServerId> initial_leader = node_.get_leader();
   // Without a leader, the list of peers may be outdated.
   bool have_all_answered = initial_leader.has_value();
+  bool has_unreadable_copy = false;
   for (const ServerId peer : rank_peers(required.is_rebuild)) {
     // A new leader may need the waiting entry to commit, and `peer` may be its silent predecessor.
     const auto delays_new_leader = [&] {
@@ -139,7 +140,10 @@ Task<Result<Buffer>> ReplicaBlobs::fetch_blob(RequiredBlob required, bool may_re
         peer, kFetchBlobMethod, request,
         {.reply_payload = &content, .traffic_class = traffic_class, .reply_payload_bytes = required.blob.size()});
     const auto response = co_await wait_for_fetch(context_, std::move(call), delays_new_leader);
-    have_all_answered &= response.has_value();
+    const bool is_unreadable =
+        may_repair && (has_error(response, ErrorCode::kIoError) || has_error(response, ErrorCode::kCorruption));
+    has_unreadable_copy |= is_unreadable;
+    have_all_answered &= response.has_value() || is_unreadable;
     if (!response || response->is_missing()) {
       fetch_failure_times_[peer] = context_.runtime.get_time();
       continue;
@@ -149,7 +153,8 @@ Task<Result<Buffer>> ReplicaBlobs::fetch_blob(RequiredBlob required, bool may_re
     if (content.size() == required.blob.size() && checksum == required.blob.checksum()) co_return content;
     have_all_answered = false;
   }
-  co_return make_error(have_all_answered ? ErrorCode::kCorruption : ErrorCode::kUnreachable,
+  const ErrorCode code = has_unreadable_copy ? ErrorCode::kBusy : ErrorCode::kCorruption;
+  co_return make_error(have_all_answered ? code : ErrorCode::kUnreachable,
                        "no reachable replica of shard {} has a good copy of blob {}-{}", shard_,
                        request.blob().id().term(), request.blob().id().sequence());
 }
@@ -180,6 +185,8 @@ Task<Status> ReplicaBlobs::acquire_blobs(std::vector<RequiredBlob> blobs, Reserv
     } else if (has_error(status, ErrorCode::kCorruption)) {
       // Waiting cannot bring the blob back, and would keep this replica from protecting the shard's other data.
       spdlog::error("{}", status.error().message);
+    } else if (has_error(status, ErrorCode::kBusy) && blobs[index].may_defer) {
+      defer_blobs(blobs[index].added_index);
     } else {
       co_return status;
     }

@@ -25,6 +25,7 @@ struct RequiredBlob {
   proto::BlobReference blob;
   LogIndex added_index = 0;
   bool is_rebuild = false;  // No commit and no client waits for it.
+  bool may_defer = false;   // The sweep may fetch it later, if a peer cannot read the only copy.
 };
 
 class ReplicaBlobs {
@@ -62,7 +63,7 @@ class ReplicaBlobs {
   // Makes `blobs` durable here, from any peer, except those that are deleted, or lost on every replica. Unless they
   // belong to a rebuild, it tracks their files until they are added or abandoned.
   Task<Status> acquire_blobs(std::vector<RequiredBlob> blobs, ReserveUse reserve_use = ReserveUse::kNone);
-  // Whether a full replica may continue without the blobs of committed entries. A learner that replaces a member may
+  // Whether a replica may continue without the blobs of committed entries. A learner that replaces a member may
   // not, because that member then deletes its copies.
   bool may_defer_blobs(const proto::Configuration& configuration) const;
   // Records that the blobs of the committed entries up to `index` are left to the sweep.
@@ -97,7 +98,8 @@ class ReplicaBlobs {
   Task<Result<Buffer>> read_or_repair(Task<Result<Buffer>> local_read, proto::BlobReference blob, uint32_t offset,
                                       uint32_t length);
   // Fails with kNotFound if a committed entry has deleted the blob, with kCorruption if every peer has answered and
-  // none has a good copy, and otherwise with kUnreachable.
+  // none has a good copy, with kBusy if `may_repair` and only a peer's read error prevents that conclusion, and
+  // otherwise with kUnreachable.
   Task<Result<Buffer>> fetch_blob(RequiredBlob required, bool may_repair);
   // Like repair_blob(), but returns the content even if it cannot be stored.
   Task<Result<Buffer>> fetch_and_repair(proto::BlobReference blob);

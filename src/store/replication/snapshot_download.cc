@@ -44,19 +44,19 @@ Task<Result<proto::SnapshotChunk>> SnapshotDownload::read_chunk(uint64_t session
 }
 
 Task<Status> SnapshotDownload::acquire_blobs(const proto::SnapshotChunk& chunk, BlobKey first_id) {
+  const bool may_defer = blobs_.may_defer_blobs(chunk.state().configuration());
   std::vector<RequiredBlob> required;
   for (const proto::RowWrite& row : chunk.rows()) {
     if (row.key() >= kBlobRowsEnd) break;
     const proto::BlobReference blob = decode_blob_row(row.value()).value();
     // The sweep finds the blobs that have a row here but no file.
     if (BlobKey(blob.id()) >= first_id && !state_.has_blob_row(blob.id()))
-      required.push_back({blob, chunk.applied_index(), /*is_rebuild=*/true});
+      required.push_back({blob, chunk.applied_index(), /*is_rebuild=*/true, may_defer});
   }
   // Each attempt of a full replica would transfer blobs that it cannot store.
   if (!has_deferred_blobs_) {
     const Status status = co_await blobs_.acquire_blobs(std::move(required));
-    if (!has_error(status, ErrorCode::kNoSpace) || !blobs_.may_defer_blobs(chunk.state().configuration()))
-      co_return status;
+    if (!has_error(status, ErrorCode::kNoSpace) || !may_defer) co_return status;
     has_deferred_blobs_ = true;
   }
   blobs_.defer_blobs(chunk.applied_index());
