@@ -47,13 +47,18 @@ class MemoryDatabase final : public RowMapReader<Database> {
 
   Result<uint64_t> verify_table_file(const std::string& name) override {
     HLFS_TRY(files_.begin_operation());
-    if (inode_->is_corrupt) return make_error(ErrorCode::kCorruption, "{} is corrupt", name);
-    return inode_->flushed_rows.get_memory_bytes();
+    if (!inode_->is_corrupt) return inode_->flushed_rows.get_memory_bytes();
+    damage_ = Error{ErrorCode::kCorruption, name + " is corrupt"};
+    return Failure(*damage_);
   }
+  // A damaged database fails its next open, so the damage needs no durable record.
+  std::optional<Error> get_damage() const override { return damage_; }
+  void clear_damage() override { damage_.reset(); }
 
  private:
   SimulatedFileSystem& files_;
   SimulatedInode::Pointer inode_;
+  std::optional<Error> damage_;
 };
 
 }  // namespace

@@ -51,6 +51,7 @@ constexpr const char* kReserveFileName = "RESERVE";
 constexpr size_t kReserveBaseBytes = 64 << 10;
 constexpr size_t kReserveBytesPerTableFile = 1 << 10;
 constexpr const char* kCorruptionMarker = "CORRUPT";
+constexpr const char* kDamageMarker = "DAMAGED";
 
 [[noreturn]] void exit_process(const std::filesystem::path& directory, const rocksdb::Status& status, bool is_corrupt) {
   // The marker needs no sync: if it is lost, the damage is detected again.
@@ -87,22 +88,61 @@ Failure make_database_error(const std::filesystem::path& directory, const rocksd
   return make_error(code, "database {}: {}", directory.string(), status.ToString());
 }
 
+// The known damage of a database that is still in use. Thread-safe.
+class DamageRecord {
+ public:
+  explicit DamageRecord(const std::filesystem::path& directory) : marker_path_(directory / kDamageMarker) {
+    std::error_code ignored;
+    if (!std::filesystem::exists(marker_path_, ignored)) return;
+    damage_ = make_error(ErrorCode::kCorruption, "database {} is marked as damaged", directory.string()).value();
+  }
+
+  std::optional<Error> get_damage() const {
+    const std::lock_guard lock(mutex_);
+    return damage_;
+  }
+
+  // The marker is empty, so that it fits on a full disk. If it is lost, the next scrub finds the damage again.
+  void set_damage(std::optional<Error> damage) {
+    if (damage) {
+      const FileDescriptor marker(open(marker_path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+      fsync(marker.get_value());
+    } else {
+      unlink(marker_path_.c_str());
+    }
+    const std::lock_guard lock(mutex_);
+    damage_ = std::move(damage);
+  }
+
+ private:
+  const std::filesystem::path marker_path_;
+  mutable std::mutex mutex_;
+  std::optional<Error> damage_;
+};
+
 class ErrorListener final : public rocksdb::EventListener {
  public:
-  explicit ErrorListener(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  ErrorListener(std::filesystem::path directory, std::shared_ptr<DamageRecord> damage_record)
+      : directory_(std::move(directory)), damage_record_(std::move(damage_record)) {}
 
   // DB::Resume() after a failed flush loses rows in RocksDB 7.8 (journal/key-value-store.md), so the process restarts
-  // instead. A compaction that finds no space has changed nothing, and RocksDB repeats it.
+  // instead. A compaction that finds damage or no space has changed nothing, and RocksDB repeats it.
   void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* status) override {
-    if (reason != rocksdb::BackgroundErrorReason::kCompaction || !status->IsNoSpace()) {
-      exit_process(directory_, *status, is_damage(directory_, *status));
+    Error error = make_database_error(directory_, *status).value();
+    if (reason != rocksdb::BackgroundErrorReason::kCompaction || error.code == ErrorCode::kIoError) {
+      exit_process(directory_, *status, error.code == ErrorCode::kCorruption);
     }
-    count_event<"store.compaction_without_space">();
+    if (error.code == ErrorCode::kCorruption) {
+      damage_record_->set_damage(std::move(error));
+    } else {
+      count_event<"store.compaction_without_space">();
+    }
     *status = rocksdb::Status::OK();
   }
 
  private:
   std::filesystem::path directory_;
+  std::shared_ptr<DamageRecord> damage_record_;
 };
 
 // Replaces the LOG file, whose writer fails an assertion on a full disk in RocksDB 7.8.
@@ -213,6 +253,7 @@ bool has_one_prefix(std::string_view begin, std::string_view end) {
 struct Instance {
   std::filesystem::path directory;
   std::unique_ptr<rocksdb::DB> database;
+  std::shared_ptr<DamageRecord> damage_record;
 };
 
 // Reads `snapshot`, or the latest rows if it is null.
@@ -284,7 +325,8 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
                   std::shared_ptr<rocksdb::CompactOnDeletionCollectorFactory> deletion_trigger)
       : RocksDbReader(std::move(instance), nullptr),
         pacer_(std::move(pacer)),
-        deletion_trigger_(std::move(deletion_trigger)) {
+        deletion_trigger_(std::move(deletion_trigger)),
+        are_compactions_disabled_(instance_->database->GetOptions().disable_auto_compactions) {
     allocate_reserve_file();
     update_size_estimate(0);
   }
@@ -299,6 +341,7 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
       HLFS_TRY(convert_status(change.value ? batch.Put(change.key, *change.value) : batch.Delete(change.key)));
     }
     HLFS_TRY(check_space_for_flush(batch.GetDataSize()));
+    update_compaction_option();
     pacer_.record_write(*instance_->database, batch.GetDataSize());
     rocksdb::WriteOptions options;
     options.disableWAL = true;
@@ -335,11 +378,30 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
     const rocksdb::Status status = rocksdb::VerifySstFileChecksum(rocksdb::Options(), rocksdb::EnvOptions(), path);
     // A compaction may have deleted or truncated the file.
     if (std::ranges::count(list_table_files(), name) == 0) return 0;
-    HLFS_TRY(convert_status(status));
+    const Status result = convert_status(status);
+    if (has_error(result, ErrorCode::kCorruption)) instance_->damage_record->set_damage(result.error());
+    update_compaction_option();
+    HLFS_TRY(result);
     return std::max<off_t>(0, lseek(file.get_value(), 0, SEEK_END));
   }
 
+  std::optional<Error> get_damage() const override { return instance_->damage_record->get_damage(); }
+  void clear_damage() override {
+    instance_->damage_record->set_damage(std::nullopt);
+    update_compaction_option();
+  }
+
  private:
+  // Writes would otherwise stall behind a compaction that always fails. The next call repeats a failed change.
+  void update_compaction_option() {
+    const bool is_damaged = get_damage().has_value();
+    if (is_damaged == are_compactions_disabled_) return;
+    are_compactions_disabled_.reset();
+    if (instance_->database->SetOptions({{"disable_auto_compactions", fmt::to_string(is_damaged)}}).ok()) {
+      are_compactions_disabled_ = is_damaged;
+    }
+  }
+
   // The next flush repeats an allocation that fails.
   void allocate_reserve_file() {
     const FileDescriptor file(
@@ -379,6 +441,7 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
   CompactionPacer pacer_;
   std::atomic<uint64_t> estimated_bytes_ = 0;
   std::shared_ptr<rocksdb::CompactOnDeletionCollectorFactory> deletion_trigger_;
+  std::optional<bool> are_compactions_disabled_;  // Unknown after a failed change.
 };
 
 }  // namespace
@@ -397,7 +460,9 @@ Result<std::unique_ptr<Database>> open_rocksdb_database(const std::filesystem::p
   options.create_if_missing = may_create;
   const DiskSpace space = read_disk_space(directory);
   limit_compaction_size(space, options);
-  options.listeners.push_back(std::make_shared<ErrorListener>(directory));
+  const auto damage_record = std::make_shared<DamageRecord>(directory);
+  options.disable_auto_compactions = damage_record->get_damage().has_value();
+  options.listeners.push_back(std::make_shared<ErrorListener>(directory, damage_record));
   CompactionPacer pacer;
   options.rate_limiter = pacer.get_limiter();
   // Only a bulk deletion triggers a compaction. Ordinary load leaves several thousand adjacent tombstones in each file.
@@ -409,8 +474,8 @@ Result<std::unique_ptr<Database>> open_rocksdb_database(const std::filesystem::p
   const rocksdb::Status status = rocksdb::DB::Open(options, directory, &database);
   if (!status.ok()) return make_database_error(directory, status);
   return std::make_unique<RocksDbDatabase>(
-      std::make_shared<Instance>(Instance{directory, std::unique_ptr<rocksdb::DB>(database)}), std::move(pacer),
-      std::move(deletion_trigger));
+      std::make_shared<Instance>(Instance{directory, std::unique_ptr<rocksdb::DB>(database), damage_record}),
+      std::move(pacer), std::move(deletion_trigger));
 }
 
 }  // namespace hlfs

@@ -13,7 +13,8 @@ namespace hlfs {
 //
 // A read cannot return an error. On corruption, the database creates the file CORRUPT in `directory` and ends the
 // process with status 1; this function then fails with kCorruption. A failed background write ends the process too,
-// without that file.
+// without that file. Damage that only a verification or a compaction has found creates the file DAMAGED instead, and
+// the database stays usable.
 Result<std::unique_ptr<Database>> open_rocksdb_database(const std::filesystem::path& directory, bool may_create);
 
 }  // namespace hlfs

@@ -81,6 +81,10 @@ Task<Result<proto::ScanRowsReply>> InspectionService::scan_rows(proto::ScanRowsR
   if (snapshot == snapshots_.end() || snapshot->second.applied_index != request.snapshot_index()) {
     co_return make_error(ErrorCode::kSnapshotExpired, "the snapshot of shard {} has expired", request.shard());
   }
+  if (host_.has_damaged_rows(ShardId{request.shard()})) {
+    co_return make_error(ErrorCode::kBusy, "a replica of shard {} has damaged rows; see `hlfs status`",
+                         request.shard());
+  }
   proto::ScanRowsReply reply;
   size_t byte_count = 0;
   size_t row_count = 0;
@@ -116,7 +120,9 @@ Task<bool> InspectionService::is_blob_intact(const proto::CheckBlobsRequest& req
   BlobStore* store = host_.find_blobs(shard);
   if (store == nullptr) co_return false;
   if (request.verify_content()) {
-    if (co_await store->verify_blob(blob)) co_return true;
+    const Status status = co_await store->verify_blob(blob);
+    if (status) co_return true;
+    if (!has_error(status, ErrorCode::kNotFound)) host_.request_blob_repair(shard, blob);
   } else {
     const Result<bool> is_present = co_await store->contains_blob(blob, /*was_durable=*/true);
     if (is_present && *is_present) co_return true;

@@ -55,6 +55,29 @@ Task<Status> BlobScrubber::scrub_blob(proto::BlobReference blob) {
   co_return co_await blobs_.repair_blob(blob);
 }
 
+void BlobScrubber::request_repair(const proto::BlobReference& blob) {
+  // Every missing blob then looks unreadable, and the sweep fetches those.
+  if (context_.disks.has_unavailable_disk()) return;
+  if (requested_ids_.size() >= kMaximumRetriedBlobCount || !requested_ids_.emplace(blob.id()).second) return;
+  request_tasks_.spawn(run_requested_repair(blob));
+}
+
+Task<> BlobScrubber::run_requested_repair(proto::BlobReference blob) {
+  const auto try_repair = [&]() -> Task<Status> {
+    const ScopeGuard lock = co_await request_lock_.acquire();
+    co_return co_await scrub_blob(blob);
+  };
+  if (!co_await try_repair()) {
+    ++failed_request_count_;
+    Backoff backoff(context_.runtime, 1s, context_.options.scrub_start_delay / kRetriesPerStartDelay);
+    do {
+      co_await backoff.wait();
+    } while (!co_await try_repair());
+    --failed_request_count_;
+  }
+  requested_ids_.erase(BlobKey(blob.id()));
+}
+
 Task<> BlobScrubber::retry_repairs_if_due() {
   if (context_.runtime.get_time() < retry_time_) co_return;
   const std::vector<proto::BlobReference> blobs = std::exchange(unrepaired_blobs_, {});

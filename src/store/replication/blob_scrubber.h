@@ -1,7 +1,9 @@
 // Background passes that verify the content of the blobs of a replica.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -15,7 +17,9 @@ class BlobScrubber {
   BlobScrubber(const ReplicaContext& context, ShardId shard, const StateMachine& state, ReplicaBlobs& blobs,
                BlobSweeper& sweeper);
 
-  uint64_t get_damaged_count() const { return progress_.damaged_count(); }
+  uint64_t get_damaged_count() const { return std::max(progress_.damaged_count(), failed_request_count_); }
+  // Scrubs one blob ahead of the pass, until that succeeds.
+  void request_repair(const proto::BlobReference& blob);
 
  private:
   Duration compute_scrub_duration(const proto::BlobReference& blob, uint64_t used_bytes) const;
@@ -25,6 +29,7 @@ class BlobScrubber {
   Task<> load_progress();
   Task<> store_progress();
   Task<> retry_repairs_if_due();
+  Task<> run_requested_repair(proto::BlobReference blob);
   // Fails if the blob is damaged and cannot be repaired.
   Task<Status> scrub_blob(proto::BlobReference blob);
   std::vector<proto::BlobReference> list_blobs(const std::string& start_key) const;
@@ -37,6 +42,10 @@ class BlobScrubber {
   proto::ScrubState progress_;
   std::vector<proto::BlobReference> unrepaired_blobs_;  // Of the running or the last pass.
   Instant retry_time_;
+  std::set<BlobKey> requested_ids_;
+  uint64_t failed_request_count_ = 0;
+  Semaphore request_lock_{1};
+  TaskScope request_tasks_;
   TaskScope scrub_task_;
 };
 

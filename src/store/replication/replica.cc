@@ -141,7 +141,7 @@ void Replica::tick(const DiskCondition& disk) {
   const bool is_blocked = (gate_.get_error() && !node_.is_leader()) ||
                           (node_.get_snapshot_source() && snapshot_failure_count_ >= kSnapshotFailureLimit);
   node_.set_declines_leadership(node_.is_stopping() || context_.disks.count_receiving_disks() == 0 || is_blocked ||
-                                (has_upload_failure && may_decline) || row_scrubber_.get_damage() || is_disk_stalled_ ||
+                                (has_upload_failure && may_decline) || has_damaged_rows() || is_disk_stalled_ ||
                                 is_store_stalled_ || lacks_reserve);
   node_.set_may_lack_blobs(sweeper_.may_lack_blobs());
   node_.tick(now);
@@ -181,7 +181,7 @@ bool Replica::may_delete_rows_for_space() const {
 }
 
 bool Replica::has_current_rows() const {
-  return node_.get_leader() && state_.get_applied().term == node_.get_term() && !row_scrubber_.get_damage();
+  return node_.get_leader() && state_.get_applied().term == node_.get_term() && !has_damaged_rows();
 }
 
 void Replica::release_entries(Urgency urgency) {
@@ -366,11 +366,10 @@ Task<Status> Replica::install_snapshot(DownloadedSnapshot snapshot) {
   is_installing_ = true;
   const Status status = co_await snapshot.loader->commit(index);
   snapshot.loader.reset();
-  if (status) row_scrubber_.clear_damage();
-  // After a failure the store has either content, and only a flush makes it certain which.
+  // After a failure the store has its previous rows, but until a flush a restart could open the snapshot's.
   while (!status && !co_await state_.get_store().flush()) co_await sleep_for(context_.runtime, 1s);
   is_installing_ = false;
-  if (state_.get_store().get_applied_index() != index) co_return status;
+  HLFS_CO_TRY(status);
 
   count_event<"replication.snapshot_installed">();
   spdlog::info("shard {}: installed a snapshot at index {}", shard_, index);
@@ -442,7 +441,7 @@ proto::ReplicaStatus Replica::get_status() const {
   report_error("flush the rows", checkpoint_error_);
   report_error("store a blob", gate_.get_error());
   if (node_.get_snapshot_source()) report_error("receive a snapshot", snapshot_error_);
-  report_error("read all rows", row_scrubber_.get_damage());
+  report_error("read all rows", state_.get_store().get_damage());
   if (is_disk_stalled_) status.set_blocked_reason("the disk of the data directory does not respond");
   return status;
 }

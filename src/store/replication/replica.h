@@ -38,6 +38,7 @@ class Replica {
   void prepare_stop() { node_.prepare_stop(); }
   void set_slow(bool is_slow) { node_.set_slow(is_slow); }
   void request_log_write() { node_.request_commit_write(); }
+  void request_blob_repair(const proto::BlobReference& blob) { scrubber_.request_repair(blob); }
 
   // Events. They may create or destroy the leader's service.
   void handle_message(proto::RaftMessage message);
@@ -62,7 +63,7 @@ class Replica {
   bool has_diverged() const { return node_.has_diverged(); }
   // Whether the rows, with no known damage, include an entry of the current leader.
   bool has_current_rows() const;
-  bool has_damaged_rows() const { return row_scrubber_.get_damage().has_value(); }
+  bool has_damaged_rows() const { return state_.get_store().get_damage().has_value(); }
   // Whether snapshots keep failing for lack of space, while the leader has a majority without this replica.
   bool may_delete_rows_for_space() const;
   // These tasks may outlive the replica.

@@ -73,6 +73,8 @@ class LocalReplicaHost final : public ReplicaHost {
   const KeyValueReader* find_rows(ShardId shard) const override;
   std::shared_ptr<const KeyValueReader> pin_rows(ShardId shard) const override;
   Task<Status> verify_rows(ShardId shard) override;
+  bool has_damaged_rows(ShardId shard) const override;
+  void request_blob_repair(ShardId shard, const proto::BlobReference& blob) override;
   BlobStore* find_blobs(ShardId shard) override;
   Task<Result<Buffer>> read_blob(ShardId shard, proto::BlobReference blob, uint32_t offset, uint32_t length) override;
 
@@ -560,6 +562,15 @@ Task<Status> LocalReplicaHost::verify_rows(ShardId shard) {
   Replica* replica = find_replica(shard);
   if (replica == nullptr) co_return make_missing_replica_error(shard);
   co_return co_await replica->verify_rows();
+}
+
+bool LocalReplicaHost::has_damaged_rows(ShardId shard) const {
+  const Replica* replica = find_replica(shard);
+  return replica != nullptr && replica->has_damaged_rows();
+}
+
+void LocalReplicaHost::request_blob_repair(ShardId shard, const proto::BlobReference& blob) {
+  if (Replica* replica = find_replica(shard)) replica->request_blob_repair(blob);
 }
 
 BlobStore* LocalReplicaHost::find_blobs(ShardId shard) {

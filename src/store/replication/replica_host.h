@@ -106,6 +106,10 @@ class ReplicaHost {
   virtual std::shared_ptr<const KeyValueReader> pin_rows(ShardId shard) const = 0;
   // Verifies the checksums of all rows of the local replica. After kCorruption, they are rebuilt from another leader.
   virtual Task<Status> verify_rows(ShardId shard) = 0;
+  // A read of such rows can end the process.
+  virtual bool has_damaged_rows(ShardId shard) const = 0;
+  // Repairs a damaged local copy in the background. The status counts it while its repair fails.
+  virtual void request_blob_repair(ShardId shard, const proto::BlobReference& blob) = 0;
   // Returns the blob files of the local replica, or nullptr. The pointer is valid until the return to the event loop.
   virtual BlobStore* find_blobs(ShardId shard) = 0;
   // Reads verified bytes on any replica, and repairs the local copy from a peer if necessary. Fails with kNotFound if

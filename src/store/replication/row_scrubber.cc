@@ -10,12 +10,12 @@ RowScrubber::RowScrubber(const ReplicaContext& context, ShardId shard, const Sta
 }
 
 Task<Status> RowScrubber::run_pass(bool is_paced) {
+  const bool was_damaged = state_.get_store().get_damage().has_value();
   const std::vector<std::string> names = co_await state_.get_store().list_table_files();
   for (const std::string& name : names) {
     const Result<uint64_t> byte_count = co_await state_.get_store().verify_table_file(name);
     if (!byte_count) {
       spdlog::error("shard {}: cannot verify the rows: {}", shard_, describe_error(byte_count.error()));
-      if (has_error(byte_count, ErrorCode::kCorruption)) damage_ = byte_count.error();
       co_return Failure(byte_count.error());
     }
     if (!is_paced) continue;
@@ -23,6 +23,8 @@ Task<Status> RowScrubber::run_pass(bool is_paced) {
                            static_cast<double>(context_.options.minimum_scrub_bytes_per_second);
     co_await sleep_for(context_.runtime, std::chrono::duration_cast<Duration>(1s * seconds));
   }
+  // An operator has restored the file, or the device can read it again.
+  if (was_damaged) state_.get_store().clear_damage();
   co_return Status{};
 }
 
@@ -38,7 +40,7 @@ Task<Status> RowScrubber::verify_rows() {
 }
 
 Task<> RowScrubber::scrub_periodically() {
-  for (Duration delay = context_.options.scrub_start_delay;;) {
+  for (Duration delay = state_.get_store().get_damage() ? 0s : context_.options.scrub_start_delay;;) {
     co_await sleep_for(context_.runtime, context_.runtime.add_jitter(delay));
     const Status status = co_await run_pass(/*is_paced=*/true);
     delay = status ? context_.options.scrub_interval : context_.options.scrub_start_delay;

@@ -2,8 +2,6 @@
 // when the replica is needed to rebuild another one.
 #pragma once
 
-#include <optional>
-
 #include "replication/replica_context.h"
 #include "replication/state_machine.h"
 
@@ -11,14 +9,11 @@ namespace hlfs {
 
 class RowScrubber {
  public:
-  // Starts the periodic passes.
+  // Starts the periodic passes. The store records the damage that they find.
   RowScrubber(const ReplicaContext& context, ShardId shard, const StateMachine& state);
 
   // Runs a pass at the disk's full rate. The task may outlive the scrubber, and then fails with kCanceled.
   Task<Status> verify_rows();
-  const std::optional<Error>& get_damage() const { return damage_; }
-  // Call once a snapshot has replaced the rows.
-  void clear_damage() { damage_.reset(); }
 
  private:
   Task<Status> run_pass(bool is_paced);
@@ -28,7 +23,6 @@ class RowScrubber {
   const ReplicaContext& context_;
   const ShardId shard_;
   const StateMachine& state_;
-  std::optional<Error> damage_;
   TaskScope tasks_;
 };
 

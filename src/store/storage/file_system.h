@@ -78,6 +78,10 @@ class Database : public KeyValueReader {
   virtual std::vector<std::string> list_table_files() = 0;
   // Reads one of them from the device, and returns its size, or 0 if it is no longer used. Fails with kCorruption.
   virtual Result<uint64_t> verify_table_file(const std::string& name) = 0;
+  // The damage that a verification or a compaction has found, also before this open. No compaction starts until
+  // clear_damage(). Does not block.
+  virtual std::optional<Error> get_damage() const = 0;
+  virtual void clear_damage() = 0;
 };
 
 // Every mode but kRead and kReadState bypasses the page cache. With kReadState and kWriteLog, a block that is

@@ -100,6 +100,8 @@ class BufferedStore final : public KeyValueStore {
   Task<Result<uint64_t>> verify_table_file(std::string name) override {
     return generation_->verify_table_file(std::move(name));
   }
+  std::optional<Error> get_damage() const override { return generation_->get_database().get_damage(); }
+  void clear_damage() override { generation_->clear_damage(); }
 
   Task<Result<std::unique_ptr<KeyValueLoader>>> begin_replacement() override {
     HLFS_CO_TRY_ASSIGN(auto generation, co_await StoreGeneration::create(disk_, directory_, ++last_generation_number_));

@@ -67,6 +67,8 @@ class KeyValueStore : public KeyValueReader {
   virtual uint64_t estimate_size() const = 0;
   virtual Task<std::vector<std::string>> list_table_files() = 0;
   virtual Task<Result<uint64_t>> verify_table_file(std::string name) = 0;
+  virtual std::optional<Error> get_damage() const = 0;
+  virtual void clear_damage() = 0;
 
   // The store keeps its content, and stays usable, until the loader commits.
   virtual Task<Result<std::unique_ptr<KeyValueLoader>>> begin_replacement() = 0;

@@ -146,6 +146,11 @@ Task<Result<uint64_t>> StoreGeneration::verify_table_file(std::string name) {
       [name = std::move(name)](State& state, FileSystem&) { return state.database->verify_table_file(name); });
 }
 
+void StoreGeneration::clear_damage() {
+  disk_.submit_job(DiskQueue::kMetadata, state_->directory,
+                   [state = state_](FileSystem&) { state->database->clear_damage(); });
+}
+
 Task<Status> StoreGeneration::make_current() {
   is_obsolete_ = false;
   return run_job([](State& state, FileSystem& files) { return state.write_current_file(files); });

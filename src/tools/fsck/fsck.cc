@@ -24,6 +24,7 @@ struct Replica {
   uint32_t server = 0;
   Address address;
   std::optional<proto::PinRowsReply> snapshot;  // Absent if the replica did not answer.
+  bool has_damaged_rows = false;
 };
 
 struct Shard {
@@ -67,12 +68,12 @@ class ClusterCheck {
     }
     TaskScope renewal;
     renewal.spawn(renew_snapshots());
+    // This comes first, because the scan of a damaged block would end the server's process.
+    if (options_.verify_content) HLFS_CO_TRY(co_await run_on_all_shards(&ClusterCheck::verify_row_copies));
     HLFS_CO_TRY(co_await run_on_all_shards(&ClusterCheck::scan_shard));
     renewal.cancel_all();
     HLFS_CO_TRY(row_checker_.finish());
     if (report_.get_violation_count() > 0) HLFS_CO_TRY(quiet_status);
-    // This comes last, because a replica that finds damage closes.
-    if (options_.verify_content) HLFS_CO_TRY(co_await run_on_all_shards(&ClusterCheck::verify_row_copies));
     co_return report_;
   }
 
@@ -159,7 +160,8 @@ class ClusterCheck {
     std::vector<const Replica*> followers;
     for (const Replica& replica : shard.replicas) {
       if (!options_.compare_replicas || &replica == shard.leader) continue;
-      if (replica.snapshot && replica.snapshot->snapshot_index() == shard.leader->snapshot->snapshot_index()) {
+      if (replica.snapshot && !replica.has_damaged_rows &&
+          replica.snapshot->snapshot_index() == shard.leader->snapshot->snapshot_index()) {
         followers.push_back(&replica);
       } else {
         ++report_.uncompared_replica_count;
@@ -248,13 +250,21 @@ class ClusterCheck {
     proto::VerifyRowsRequest request;
     request.set_shard(shard.id);
     std::vector<Task<Result<proto::VerifyRowsReply>>> tasks;
-    for (const Replica& replica : shard.replicas) {
-      if (replica.snapshot) tasks.push_back(rpc_.call(replica.address, kVerifyRowsMethod, request, kVerifyCallOptions));
+    std::vector<Replica*> replicas;
+    for (Replica& replica : shard.replicas) {
+      if (!replica.snapshot) continue;
+      replicas.push_back(&replica);
+      tasks.push_back(rpc_.call(replica.address, kVerifyRowsMethod, request, kVerifyCallOptions));
     }
     size_t damaged_count = 0;
-    for (const auto& reply : co_await wait_for_all(std::move(tasks))) {
+    for (size_t index = 0; const auto& reply : co_await wait_for_all(std::move(tasks))) {
       HLFS_CO_TRY(reply);
+      replicas[index++]->has_damaged_rows = reply->is_damaged();
       damaged_count += reply->is_damaged();
+    }
+    if (shard.leader->has_damaged_rows) {
+      co_return make_error(ErrorCode::kBusy, "server {} leads shard {} with damaged rows; see `hlfs status`",
+                           shard.leader->server, shard.id);
     }
     if (2 * damaged_count >= shard.replicas.size()) {
       report_.add_violation("rows_without_majority", "shard={} has damaged rows on {} of {} replicas", shard.id,

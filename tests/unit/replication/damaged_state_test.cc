@@ -1,6 +1,7 @@
 // Damaged rows and logs stay on the disk until they have a replacement.
 #include <gmock/gmock.h>
 
+#include "common/event_counter.h"
 #include "replica_cluster.h"
 
 namespace hlfs {
@@ -67,6 +68,51 @@ TEST_F(DamagedStateTest, RowsThatLeaveNoSpaceForTheirReplacementAreDeletedBeside
     ASSERT_EQ(cluster_->wait_for_convergence(), "");
     EXPECT_TRUE(verify_rows(1));
   }
+}
+
+TEST_F(DamagedStateTest, ReplacementWhoseCommitFailsIsNotInstalled) {
+  const auto count_uncommitted_installations = [] {
+    const auto counts = get_event_counts();
+    return counts.at("replication.snapshot_installed") - counts.at("store.content_replaced");
+  };
+  // With some of these sizes, only the last flush of the replacement lacks space.
+  for (uint64_t free_bytes = 48 << 10; free_bytes <= 96 << 10; free_bytes += 2 << 10) {
+    SCOPED_TRACE(free_bytes);
+    const uint64_t initial_count = count_uncommitted_installations();
+    start_cluster({});
+    get_simulator().run_for(5s);
+    get_drive(1).get_options().capacity_bytes = get_drive(1).get_used_bytes() + free_bytes;
+    ASSERT_TRUE(get_drive(1).corrupt_random_file("database"));
+    ASSERT_FALSE(verify_rows(1));
+    get_simulator().run_for(10s);
+    EXPECT_EQ(count_uncommitted_installations(), initial_count);
+    get_drive(1).get_options() = {};
+    get_simulator().run_for(30s);
+    ASSERT_EQ(cluster_->wait_for_convergence(), "");
+    EXPECT_TRUE(verify_rows(1));
+  }
+}
+
+TEST_F(DamagedStateTest, PeriodicScrubReplacesTheRowsOfAFollowerAndDeletesTheDamagedFiles) {
+  start_cluster({});
+  ASSERT_FALSE(get_drive(1).list_paths("replicas/0/rows/1/").empty());
+  ASSERT_TRUE(get_drive(1).corrupt_random_file("database"));
+  get_simulator().run_for(15s);
+  EXPECT_THAT(get_drive(1).list_paths("replicas/0/rows"),
+              testing::ElementsAre("replicas/0/rows/2/database", kCurrentPath));
+  EXPECT_EQ(cluster_->wait_for_convergence(), "");
+  EXPECT_TRUE(verify_rows(1));
+}
+
+TEST_F(DamagedStateTest, QuarantinedRowsAreDeletedAfterTheRebuild) {
+  start_cluster({});
+  cluster_->crash_server(1);
+  ASSERT_TRUE(get_drive(1).corrupt_random_file("database"));
+  cluster_->start_server(1);
+  const auto has_quarantined_rows = [&] { return !get_drive(1).list_paths("replicas/0/rows.quarantine").empty(); };
+  ASSERT_TRUE(get_simulator().run_until(has_quarantined_rows, 10s));
+  EXPECT_EQ(cluster_->wait_for_convergence(), "");
+  EXPECT_TRUE(get_simulator().run_until([&] { return !has_quarantined_rows(); }, 1s));
 }
 
 TEST_F(DamagedStateTest, LogIsKeptUntilItsReplicasHaveCaughtUp) {
