@@ -205,11 +205,13 @@ bool ReplicaBlobs::may_defer_blobs(const proto::Configuration& configuration) co
 
 Task<Status> ReplicaBlobs::restore_blob(proto::BlobReference blob) {
   if (!state_.has_blob_row(blob.id())) co_return Status();
-  if (context_.disks.count_receiving_disks() == 0 || context_.disks.is_full(blob.size())) {
+  // Disks that fill together can each lack a few acknowledged blobs. Those get the same reserve as in AppendGate.
+  const uint64_t file_bytes = kDiskBlockBytes + blob.size();
+  const ReserveUse reserve_use = context_.disks.is_full(file_bytes) ? ReserveUse::kQuarter : ReserveUse::kNone;
+  if (context_.disks.count_receiving_disks() == 0 || context_.disks.is_full(file_bytes, reserve_use)) {
     co_return make_error(ErrorCode::kNoSpace, "no disk has space");
   }
-  const Status status =
-      co_await acquire_blob({blob, state_.get_applied().index, /*is_rebuild=*/true}, ReserveUse::kNone);
+  const Status status = co_await acquire_blob({blob, state_.get_applied().index, /*is_rebuild=*/true}, reserve_use);
   // The blob may have been deleted meanwhile.
   track_file(blob.id());
   if (status) count_event<"replication.missing_blob_restored">();

@@ -88,9 +88,8 @@ Status write_file(FileSystem& files, const std::string& path, const BlobHeader& 
 
 Status check_space(FileSystem& files, size_t content_bytes, ReserveUse reserve_use) {
   const DiskSpace space = files.get_space();
-  const uint64_t retained_quarter_count = 4 - static_cast<uint64_t>(reserve_use);
-  const uint64_t reserved_bytes = space.get_reserved_bytes() * retained_quarter_count / 4;
-  const uint64_t reserved_inode_count = space.get_reserved_inode_count() * retained_quarter_count / 4;
+  const uint64_t reserved_bytes = subtract_reserve_use(space.get_reserved_bytes(), reserve_use);
+  const uint64_t reserved_inode_count = subtract_reserve_use(space.get_reserved_inode_count(), reserve_use);
   const bool has_inode = space.has_free_inodes(reserved_inode_count + 1);
   if (has_inode && space.free_bytes >= reserved_bytes + sizeof(BlobHeader) + content_bytes) return {};
   count_event<"blob.no_space">();

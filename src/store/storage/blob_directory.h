@@ -19,9 +19,6 @@
 
 namespace hlfs {
 
-// The value is a number of quarters.
-enum class ReserveUse : uint8_t { kNone = 0, kQuarter = 1, kHalf = 2 };
-
 inline constexpr size_t kMaximumBlobFileContentBytes = 4 << 20;
 inline constexpr size_t kBlobPartitionCount = 256;
 using BlobPartitionSet = std::bitset<kBlobPartitionCount>;

@@ -64,9 +64,9 @@ BlobSpace DiskSet::get_blob_space() const {
   return sum;
 }
 
-bool DiskSet::is_full(uint64_t size) const {
-  const auto has_space = [size](const BlobDisk& disk) { return disk.space.has_space_for(size); };
-  if (!primary_.get_space().has_space_for(size)) return true;
+bool DiskSet::is_full(uint64_t size, ReserveUse reserve_use) const {
+  const auto has_space = [=](const BlobDisk& disk) { return disk.space.has_space_for(size, reserve_use); };
+  if (!primary_.get_space().has_space_for(size, reserve_use)) return true;
   return !blob_disks_.empty() && count_receiving_disks() > 0 && std::ranges::none_of(blob_disks_, has_space);
 }
 

@@ -74,7 +74,7 @@ class DiskSet {
   BlobSpace get_blob_space() const;
   // Whether `size` bytes would use the reserve of the primary disk, or that of every available blob disk. A server
   // without any of those is not full, so that writes wait for a disk instead of failing.
-  bool is_full(uint64_t size) const;
+  bool is_full(uint64_t size, ReserveUse reserve_use = ReserveUse::kNone) const;
   // What the server's weight follows. An unavailable disk counts for as long as the others have space to replace it.
   uint64_t get_nominal_capacity_bytes() const;
   std::vector<proto::DiskStatus> list_statuses() const;

@@ -24,6 +24,13 @@ constexpr uint64_t round_up_to_block(uint64_t size) {
   return (size + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;
 }
 
+// The value is a number of quarters.
+enum class ReserveUse : uint8_t { kNone = 0, kQuarter = 1, kHalf = 2 };
+
+constexpr uint64_t subtract_reserve_use(uint64_t reserve, ReserveUse reserve_use) {
+  return reserve * (4 - static_cast<uint64_t>(reserve_use)) / 4;
+}
+
 struct DiskSpace {
   uint64_t capacity_bytes = 0;
   uint64_t free_bytes = 0;
@@ -32,7 +39,10 @@ struct DiskSpace {
 
   // The space that only the log and the key-value stores may use, so that deletes still commit on a full disk.
   uint64_t get_reserved_bytes() const { return std::min<uint64_t>(capacity_bytes / 10, uint64_t{2} << 30); }
-  uint64_t get_reserved_inode_count() const { return std::min<uint64_t>(inode_count / 10, 16384); }
+  // A start and each flush create a file for every replica, so a small file system reserves more than a tenth.
+  uint64_t get_reserved_inode_count() const {
+    return std::clamp<uint64_t>(inode_count / 10, std::min<uint64_t>(inode_count / 3, 1024), 16384);
+  }
   // The free space outside the reserve.
   uint64_t get_available_bytes() const { return free_bytes - std::min(free_bytes, get_reserved_bytes()); }
   uint64_t get_available_inode_count() const {
@@ -40,9 +50,10 @@ struct DiskSpace {
   }
 
   bool has_free_inodes(uint64_t count) const { return inode_count == 0 || free_inode_count >= count; }
-  // Whether a new file of `size` bytes fits outside the reserve.
-  bool has_space_for(uint64_t size) const {
-    return free_bytes >= get_reserved_bytes() + size && has_free_inodes(get_reserved_inode_count() + 1);
+  // Whether a new file of `size` bytes fits, with that part of the reserve.
+  bool has_space_for(uint64_t size, ReserveUse reserve_use = ReserveUse::kNone) const {
+    return free_bytes >= subtract_reserve_use(get_reserved_bytes(), reserve_use) + size &&
+           has_free_inodes(subtract_reserve_use(get_reserved_inode_count(), reserve_use) + 1);
   }
 };
 

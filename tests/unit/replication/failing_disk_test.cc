@@ -154,6 +154,19 @@ TEST_F(FailingDiskTest, SnapshotThatFillsTheDiskFinishesAfterDeletions) {
   EXPECT_EQ(cluster_.wait_for_convergence(), "");
 }
 
+TEST_F(FailingDiskTest, RebuiltFollowerStoresItsLastBlobsWithinTheReserve) {
+  add_blobs(200);
+  simulator_.run_for(5s);
+  // About two blobs do not fit outside the reserve, a quarter of which holds five.
+  const uint64_t capacity_bytes = (get_drive(1).get_used_bytes() - 3 * kBlobBytes) * 10 / 9;
+  cluster_.crash_server(1);
+  get_drive(1).wipe();
+  get_drive(1).get_options().capacity_bytes = capacity_bytes;
+  cluster_.start_server(1);
+  EXPECT_EQ(cluster_.wait_for_convergence(), "");
+  EXPECT_TRUE(cluster_.get_server(1).disks->is_full(0));
+}
+
 TEST_F(FailingDiskTest, FullFollowerBesideAnExcludedOneIsNoLackOfSpace) {
   add_blobs(2);
   simulator_.run_for(2s);
