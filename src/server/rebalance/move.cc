@@ -21,6 +21,23 @@ constexpr size_t kLockedBlockCount = 3;
 // Each round halves the written blocks, but holes and truncations are not delayed.
 constexpr int kMaximumRoundCount = 32;
 constexpr int kMaximumSearchedNameCount = 4096;
+constexpr Duration kPingInterval = 1s;
+
+// Like Router::call_shard(), but fails once `destination` has left a ping unanswered for kPeerTimeout.
+Task<ShardResult> call_with_pings(Shard& shard, ShardId destination, ShardCall& call) {
+  std::optional<ShardResult> result;
+  Notifier finished;
+  TaskScope scope;
+  scope.spawn(store_result(shard.router.call_shard(destination, call), result, &finished));
+  while (!result) {
+    if (co_await wait_with_timeout(shard.runtime, finished, kPingInterval)) continue;
+    ShardCall ping = shard.router.make_call(kPeerTimeout);
+    ping.request.mutable_ping();
+    ShardResult reply = co_await shard.router.call_shard(destination, ping);
+    if (!reply && !result) co_return reply;
+  }
+  co_return std::move(*result);
+}
 
 }  // namespace
 
@@ -162,7 +179,10 @@ Task<Status> Move::send_staged_rows(bool is_locked) {
   request.set_is_urgent(is_urgent_);
   request.set_source_shard(shard_.id);
   request.set_is_throttled(blob_bytes > 0 && !is_locked);
-  HLFS_CO_TRY_ASSIGN(const proto::ShardReply reply, co_await shard_.router.call_shard(destination_, call));
+  // Writers must not wait for kBlobStagingTimeout.
+  Task<ShardResult> task = is_locked || is_urgent_ ? call_with_pings(shard_, destination_, call)
+                                                   : shard_.router.call_shard(destination_, call);
+  HLFS_CO_TRY_ASSIGN(const proto::ShardReply reply, co_await task);
   for (const uint32_t index : reply.stage_rows().skipped_indexes()) {
     const std::string& key = request.rows().at(static_cast<int>(index)).key();
     changed_keys_.insert(key);

@@ -1,6 +1,7 @@
 #include "rebalance/staging_space.h"
 
 #include "cluster_map/methods.h"
+#include "cluster_map/status_queries.h"
 
 namespace hlfs {
 namespace {
@@ -23,6 +24,9 @@ Task<> StagingSpace::query_server(ServerId server_id) {
       co_await rpc_.call(server->address(), kGetServerStatusMethod, request, {.timeout = kQueryTimeout});
   usable_bytes_.erase(server_id);
   if (!status) co_return;
+  const proto::ReplicaStatus* replica = find_replica(&*status, shard_.id);
+  if (replica != nullptr && replica->is_serving() && replica->term() == shard_.leadership.get_term())
+    leader_ = server_id;
   const uint64_t headroom_bytes = std::min(status->capacity_bytes() / kHeadroomDivisor, kMaximumHeadroomBytes);
   usable_bytes_[server_id] = status->available_bytes() - std::min(status->available_bytes(), headroom_bytes);
 }
@@ -56,6 +60,12 @@ Task<Status> StagingSpace::reserve_space(const proto::StageRows& request) {
   if (2 * std::ranges::count_if(members, lacks_space) >= members.size()) {
     co_return make_error(ErrorCode::kFileTooLarge,
                          "the servers of shard {} have no free space for the {} bytes that move there", shard_.id,
+                         required_bytes);
+  }
+  // An upload needs the leader's own copy, and the staged rows do not survive a change of the leader.
+  if (leader_ && lacks_space(*leader_)) {
+    co_return make_error(ErrorCode::kFileTooLarge,
+                         "server {}, its leader, has no free space for the {} bytes that move there", *leader_,
                          required_bytes);
   }
   reservations_[file_id] = {request.move_id(), request.remaining_bytes()};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "shard/shard.h"
 
@@ -11,8 +12,9 @@ class StagingSpace {
  public:
   StagingSpace(Shard& shard, RpcEndpoint& rpc) : shard_(shard), rpc_(rpc) {}
 
-  // Fails with kFileTooLarge unless a majority has space for request.remaining_bytes. The first request of a move also
-  // leaves space for the shard's other moves. Each later one repeats the check, because other shards share the disks.
+  // Fails with kFileTooLarge unless the leader and a majority have space for request.remaining_bytes. The first request
+  // of a move also leaves space for the shard's other moves. Each later one repeats the check, because other shards
+  // share the disks.
   Task<Status> reserve_space(const proto::StageRows& request);
 
  private:
@@ -27,6 +29,7 @@ class StagingSpace {
   RpcEndpoint& rpc_;
   std::map<FileId, Reservation> reservations_;
   std::map<ServerId, uint64_t> usable_bytes_;  // Of the servers that have answered the latest query.
+  std::optional<ServerId> leader_;             // This server, once it has answered a query.
   Instant query_time_ = Instant::min();
   TaskScope queries_;
 };

@@ -33,8 +33,8 @@ class LargeMoveTest : public testing::Test {
     }
   }
 
-  std::string create_file(size_t size) {
-    const std::string path = generate_path(kSourceShard);
+  std::string create_file(size_t size, ShardId shard = kSourceShard) {
+    const std::string path = generate_path(shard);
     EXPECT_OK(cluster_.run_task(client_.write_file(path, Buffer(std::string(size, 'x')))));
     return path;
   }
@@ -162,6 +162,88 @@ TEST_F(LargeMoveTest, MoveThatDoesNotFitBlocksOnlyItself) {
   EXPECT_OK(cluster_.check_convergence());
   const EntryName name{kRootId, large_path.substr(1)};
   EXPECT_EQ(cluster_.run_task(client_.get_client().locate_file(name)).value().home, kDestinationShard);
+}
+
+TEST_F(LargeMoveTest, MoveThatDoesNotFitOnTheLeaderIsRefusedBeforeItFillsTheDisk) {
+  std::string path = create_file(96 * kMebibyte);
+  SimulatedDrive& drive = cluster_.get_server(kDestinationShard).get_drive();
+  const uint64_t used_bytes = drive.get_used_bytes();
+  drive.get_options().capacity_bytes = used_bytes + 80 * kMebibyte;
+  misplace_file(path);
+  EXPECT_FALSE(simulator_.run_until([&] { return drive.get_used_bytes() > used_bytes + 16 * kMebibyte; }, 20s));
+  const Status status = cluster_.run_task(cluster_.get_admin().wait_for_rebalance(2s));
+  ASSERT_FALSE(status);
+  EXPECT_NE(status.error().message.find("no free space"), std::string::npos) << status.error().message;
+  drive.get_options().capacity_bytes = DriveOptions().capacity_bytes;
+  EXPECT_TRUE(wait_for_moves(1, 60s));
+  EXPECT_OK(cluster_.check_convergence());
+}
+
+class SilentDestinationTest : public LargeMoveTest {
+ protected:
+  // The timeout of any other call closes a silent connection, and the map's leader and a server's peers make such
+  // calls.
+  static ShardId select_source_shard(const proto::ClusterMap& map) {
+    for (uint32_t server = 1;; ++server) {
+      const auto has_both = [&](const proto::ShardRecord& shard) {
+        return contains_id(shard.members(), server) && contains_id(shard.members(), kDestinationShard);
+      };
+      if (std::ranges::none_of(map.shards(), has_both) && !has_both(map.map_group())) return ShardId{server};
+    }
+  }
+
+  void SetUp() override {
+    limit_link(kDestinationShard, 12 * kMebibyte);
+    ASSERT_OK_AND_ASSIGN(const ClusterMapHandle map, cluster_.fetch_map());
+    const ShardId source_shard = select_source_shard(*map);
+    path_ = create_file(content_.size(), source_shard);
+    for (const uint32_t member : map->shards(kDestinationShard).members()) {
+      if (contains_id(map->shards(source_shard).members(), member)) continue;
+      processes_.push_back(&cluster_.get_server(member).get_process());
+    }
+    ASSERT_GE(processes_.size(), 2);
+    ASSERT_OK_AND_ASSIGN(file_, cluster_.run_task(client_.open_file(path_)));
+    misplace_file(path_);
+    writer_.spawn(write_until_moved(*file_, content_, kMebibyte, 120ms, /*appends=*/true));
+  }
+
+  bool wait_for_write(Duration timeout) {
+    return simulator_.run_until([this, size = content_.size()] { return content_.size() > size; }, timeout);
+  }
+
+  Task<> record_lock(ProtocolStep step) {
+    was_locked_ |= step.name == "move.locked";
+    return record_step(step);
+  }
+
+  void check_writes_during_pause() {
+    ASSERT_TRUE(move_counts_.empty());
+    for (SimulatedProcess* process : processes_) process->pause();
+    for (int index = 0; index < 5; ++index) EXPECT_TRUE(wait_for_write(6s));
+    for (SimulatedProcess* process : processes_) process->resume();
+    ASSERT_TRUE(wait_for_moves(1, 300s));
+    cluster_.run_task(writer_.wait_until_empty());
+    ASSERT_OK(cluster_.run_task(file_->close()));
+    EXPECT_TRUE(cluster_.run_task(other_client_.read_file(path_)).value().get_view() == content_);
+  }
+
+  std::string content_ = std::string(8 * kMebibyte, 'x');
+  std::string path_;
+  std::unique_ptr<OpenFile> file_;
+  std::vector<SimulatedProcess*> processes_;
+  bool was_locked_ = false;
+  TaskScope writer_;
+};
+
+TEST_F(SilentDestinationTest, DelayedWritersContinue) {
+  while (wait_for_write(500ms)) ASSERT_LT(content_.size(), 400 * kMebibyte);
+  check_writes_during_pause();
+}
+
+TEST_F(SilentDestinationTest, LockedFileIsReleased) {
+  cluster_.set_step_hook([this](ProtocolStep step) { return record_lock(step); });
+  ASSERT_TRUE(simulator_.run_until([&] { return was_locked_; }, 60s));
+  check_writes_during_pause();
 }
 
 class ManyShardsMoveTest : public LargeMoveTest {
