@@ -375,7 +375,9 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
     const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
     // The page cache would hide damage on the device. The verification reports a file that cannot be opened.
     posix_fadvise(file.get_value(), 0, 0, POSIX_FADV_DONTNEED);
-    const rocksdb::Status status = rocksdb::VerifySstFileChecksum(rocksdb::Options(), rocksdb::EnvOptions(), path);
+    rocksdb::Options options;
+    options.env = get_rocksdb_environment();
+    const rocksdb::Status status = rocksdb::VerifySstFileChecksum(options, rocksdb::EnvOptions(), path);
     // A compaction may have deleted or truncated the file.
     if (std::ranges::count(list_table_files(), name) == 0) return 0;
     const Status result = convert_status(status);

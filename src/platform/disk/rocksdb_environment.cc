@@ -3,12 +3,14 @@
 #include <fcntl.h>
 #include <rocksdb/file_system.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <chrono>
 #include <filesystem>
 #include <thread>
 
 #include "disk/disk_space.h"
+#include "disk/table_properties.h"
 #include "event_loop/file_descriptor.h"
 
 namespace hlfs {
@@ -57,6 +59,21 @@ class ServerFileSystem final : public rocksdb::FileSystemWrapper {
     std::error_code error;
     if (std::filesystem::exists(path, error)) return rocksdb::IOStatus::OK();
     return error ? rocksdb::IOStatus::IOError(path, error.message()) : rocksdb::IOStatus::NotFound();
+  }
+
+  rocksdb::IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions& options,
+                                        std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
+                                        rocksdb::IODebugContext* context) override {
+    rocksdb::IOStatus status = FileSystemWrapper::NewRandomAccessFile(path, options, file, context);
+    if (!status.ok() || !path.ends_with(".sst")) return status;
+    uint64_t size = 0;
+    status = GetFileSize(path, {}, &size, context);
+    std::string buffer(std::min<uint64_t>(size, kTableTailBytes), '\0');
+    const uint64_t tail_offset = size - buffer.size();
+    rocksdb::Slice tail;
+    if (status.ok()) status = (*file)->Read(tail_offset, buffer.size(), {}, &tail, buffer.data(), context);
+    if (!status.ok() || !has_damaged_properties(tail.ToStringView(), tail_offset)) return status;
+    return rocksdb::IOStatus::Corruption("checksum mismatch in the properties block", path);
   }
 
   rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
