@@ -24,6 +24,10 @@
 namespace hlfs {
 namespace {
 
+constexpr uint64_t kMinimumDescriptorCount = 256;
+// The replicas of one shard per server start with about 25, and clients may take half of the limit.
+constexpr uint64_t kDescriptorsPerShard = 64;
+
 constexpr size_t kClientChannelCount = 8192;
 constexpr Duration kAddressCheckInterval = 1s;
 
@@ -126,6 +130,7 @@ class Server::Implementation {
     if (id) {
       HLFS_CO_TRY_ASSIGN(stored_map, co_await read_stored_map(disks_.get_primary()));
     }
+    HLFS_CO_TRY(check_descriptor_limit(stored_map));
     const Result<uint64_t> creation_id = co_await read_creation_id(disks_.get_primary());
     // Its error comes first, because it names a file of another program.
     HLFS_CO_TRY(co_await disks_.open_blob_disks({options_.cluster_id, id, creation_id.value_or(0)}));
@@ -314,7 +319,22 @@ class Server::Implementation {
       return make_error(ErrorCode::kInvalidArgument, "cluster map {} is older than version {} of the witness file",
                         map.version(), witnessed_map.version);
     }
+    if (const Status status = check_descriptor_limit(map); !status) {
+      report_failure(status.error());
+      return status;
+    }
     return require_mounted_disk(id, map);
+  }
+
+  // A database that cannot open a file ends the process.
+  Status check_descriptor_limit(const proto::ClusterMap& map) const {
+    const uint32_t shard_count = get_shards_per_server(map);
+    const uint64_t required_count = std::max(kMinimumDescriptorCount, kDescriptorsPerShard * shard_count);
+    if (!options_.get_descriptor_limit || options_.get_descriptor_limit() >= required_count) return {};
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the server's limit of open files is {}, but it needs at least {}; raise LimitNOFILE or `ulimit -Hn`",
+        options_.get_descriptor_limit(), required_count);
   }
 
   // Adopts `id` if the data directory has none.
@@ -365,6 +385,7 @@ class Server::Implementation {
     HLFS_CO_TRY(check_initial_map(request.map()));
     if (maps_.get_map()->version() > 1) co_return Status();
     HLFS_CO_TRY(maps_.check_cluster(request.map()));
+    HLFS_CO_TRY(check_descriptor_limit(request.map()));
     request.clear_shards();
     HLFS_CO_TRY(co_await bootstrap_groups(request));
     maps_.install_map(request.map());

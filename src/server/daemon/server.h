@@ -26,6 +26,8 @@ struct ServerOptions {
   Address advertised_address;
   std::optional<ServerId> expected_id;          // If set, a data directory of another server is refused.
   std::optional<proto::DataLocation> location;  // If set, the server fails once a map shows that no disk is mounted.
+  // If set, the server fails if this limit of open files is too low for the cluster's shards per server.
+  std::function<uint64_t()> get_descriptor_limit;
   ShardOptions shard;
   ReplicationOptions replication;
   ClusterOptions cluster;

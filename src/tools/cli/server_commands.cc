@@ -1,5 +1,6 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "cli/admin_session.h"
 #include "cli/commands.h"
@@ -98,6 +99,7 @@ Status run_server(const std::string& config_path, const RunOptions& options) {
                                .listen_address = config.listen_address,
                                .advertised_address = config.advertised_address,
                                .expected_id = std::optional<ServerId>(options.id)};
+  server_options.get_descriptor_limit = getdtablesize;
   server_options.shard.creates_wide_directories = options.creates_wide_directories;
   ForkJoinPool protocol_threads(thread_count, options.disables_busy_polling ? 0s : kBusyPollLimit);
   if (thread_count > 1) {
