@@ -427,6 +427,7 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
     // Small files are rows, whose space only a compaction returns.
     const bool is_space_low = space.free_bytes < kLowSpaceReserveCount * space.get_reserved_bytes();
     deletion_trigger_->SetDeletionRatio(is_space_low ? kLowSpaceDeletionRatio : 0);
+    file_manager_->SetDeleteRateBytesPerSecond(is_space_low ? 0 : kDeletionBytesPerSecond);  // 0 is no limit.
     if (!space.has_free_inodes(kFlushInodeCount)) {
       return make_error(ErrorCode::kNoSpace, "database {}: free_inode_count={}, a flush needs {}",
                         instance_->directory.string(), space.free_inode_count, kFlushInodeCount);
@@ -443,6 +444,7 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
   CompactionPacer pacer_;
   std::atomic<uint64_t> estimated_bytes_ = 0;
   std::shared_ptr<rocksdb::CompactOnDeletionCollectorFactory> deletion_trigger_;
+  std::shared_ptr<rocksdb::SstFileManager> file_manager_ = instance_->database->GetDBOptions().sst_file_manager;
   std::optional<bool> are_compactions_disabled_;  // Unknown after a failed change.
 };
 
