@@ -61,8 +61,19 @@ def test_terminated_writer_leaves_a_whole_extension(directories):
         with run_writer(directories[0] / name, stride=2 * mmap.PAGESIZE):
             time.sleep(0.05)
         sizes.add(os.stat(directories[1] / name).st_size % (2 * mmap.PAGESIZE))
+    assert sizes <= {0, RECORD_OFFSET + RECORD_BYTES}
+
+
+def test_terminated_writer_leaves_whole_writes_at_its_position(directories):
+    sizes = set()
+    for name in map(str, range(20)):
+        (directories[0] / name).touch()
+        with subprocess.Popen(["dd", "if=/dev/zero", f"of={directories[0] / name}", "bs=5000"]) as writer:
+            time.sleep(0.05)
+            writer.terminate()
+        sizes.add(os.stat(directories[1] / name).st_size % 5000)
     with expect_failure("mount-write-is-divided"):
-        assert sizes <= {0, RECORD_OFFSET + RECORD_BYTES}
+        assert sizes == {0}
 
 
 def test_overwrite_that_ends_at_an_invalid_address_stores_its_short_count(directories):

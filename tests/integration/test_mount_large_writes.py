@@ -2,8 +2,6 @@
 import concurrent.futures
 import os
 
-from known_issues import expect_failure
-
 BLOCK_BYTES = 4 << 20
 
 
@@ -23,5 +21,4 @@ def observe_sizes(written_directory, observed_directory):
 
 def test_write_of_one_block_has_no_intermediate_size(directories):
     sizes = [observe_sizes(directories[0], directory) - {0} for directory in directories]
-    with expect_failure("mount-write-is-divided"):
-        assert sizes == [{BLOCK_BYTES}] * 2
+    assert sizes == [{BLOCK_BYTES}] * 2

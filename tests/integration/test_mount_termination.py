@@ -1,12 +1,14 @@
 """A mount that is told to end stores all writes, and waits for nothing else."""
+import concurrent.futures
 import contextlib
 import os
 import signal
 import subprocess
 import sys
+import time
 
-from local_cluster import pause_processes, wait_until
-from mount_support import requires_fuse
+from local_cluster import kill_process, pause_processes, wait_until
+from mount_support import LIBC, requires_fuse
 from test_mount_background_work import has_exited
 from test_mount_lifecycle import is_mounted
 
@@ -24,6 +26,30 @@ os.posix_fadvise(descriptor, 0, 1, os.POSIX_FADV_WILLNEED)
 print(flush=True)
 sys.stdin.readline()
 """
+
+
+def append_until_error(descriptor: int) -> int:
+    byte_count = 0
+    with contextlib.suppress(OSError):
+        while True:
+            byte_count += os.write(descriptor, bytes(5000))
+    return byte_count
+
+
+def test_sigterm_stores_the_acknowledged_parts_of_a_write(start_cluster):
+    cluster = start_cluster(1, 2)
+    for attempt in range(3):
+        cluster.start()
+        names = [f"{attempt}-{index}" for index in range(16)]
+        descriptors = [os.open(cluster.get_mount(0) / name, os.O_RDWR | os.O_CREAT | os.O_APPEND) for name in names]
+        with concurrent.futures.ThreadPoolExecutor(len(names)) as executor:
+            byte_counts = executor.map(append_until_error, descriptors)
+            time.sleep(0.2)
+            kill_process(cluster.get_mount_pid(0), signal.SIGTERM)
+        for descriptor in descriptors:
+            LIBC.close(descriptor)
+        for name, byte_count in zip(names, byte_counts):
+            assert os.stat(cluster.get_mount(1) / name).st_size >= byte_count
 
 
 def terminate_during_read(cluster, stack: contextlib.ExitStack, stored_text: str) -> contextlib.ExitStack:

@@ -59,7 +59,6 @@ struct FileHandle {
   // The error of a DividedAppend, for which the kernel reports the earlier parts as written.
   Status append_status;  // Until an fsync.
   Status next_write_status;
-  uint64_t last_write_end_offset = 0;
   std::optional<uint32_t> failed_writer_thread_id;  // Unless the latest direct write has succeeded.
 
   bool is_writable() const { return access_mode != O_RDONLY; }

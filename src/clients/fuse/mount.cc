@@ -164,9 +164,10 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
   });
   on_mounted();
   co_await is_stopping.take_value();
+  session.is_stopping = true;
   // The collection waits for the pages of each READ, which may wait for an unreachable cluster.
-  session.refuses_reads = true;
   session.reads.cancel_all();
+  co_await file_system.get_open_files().wait_for_divided_appends();
   co_await file_system.get_open_files().collect_all_stores();
   TaskScope cancellation;
   cancellation.spawn(cancel_requests_periodically(loop, session));

@@ -34,7 +34,10 @@ void start_lock_change(fuse_req_t request, const fuse_file_info* info, const Fil
 }
 
 Task<> close_after_kill(RequestContext& context, FileHandle& handle, uint64_t lock_owner, uint32_t thread_id) {
-  context.file_system.get_open_files().discard_killed_append(handle);
+  if (handle.is_writable() && handle.open_node.divided_append) {
+    Task<Status> task = context.file_system.get_open_files().discard_killed_append(handle);
+    std::ignore = co_await context.writers.track_write(*handle.file, thread_id, std::move(task));
+  }
   // The flush may have been canceled before it started the unlock, which continues in the background.
   std::ignore = co_await run_with_timeout(context.client.get_runtime(), 0s,
                                           handle.file->release_locks(lock_owner, /*is_flock=*/false));
@@ -57,7 +60,7 @@ void add_close_handlers(fuse_lowlevel_ops& handlers) {
 void add_content_handlers(fuse_lowlevel_ops& handlers) {
   handlers.read = [](fuse_req_t request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
     RequestContext& context = get_context(request);
-    if (context.refuses_reads) {
+    if (context.is_stopping) {
       fuse_reply_err(request, ENOTCONN);
       return;
     }
@@ -68,6 +71,10 @@ void add_content_handlers(fuse_lowlevel_ops& handlers) {
   handlers.write = [](fuse_req_t request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
                       fuse_file_info* info) {
     FileHandle& handle = get_handle(info);
+    if (get_context(request).is_stopping && !info->writepage && !handle.open_node.divided_append) {
+      fuse_reply_err(request, ENOTCONN);
+      return;
+    }
     const Buffer data(std::string(bytes, size));
     const uint32_t thread_id = info->writepage ? WriterTracker::kUnknownId : fuse_req_ctx(request)->pid;
     Task<Status> write = info->writepage

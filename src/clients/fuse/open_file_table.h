@@ -43,11 +43,12 @@ class OpenFileTable : private FileObserver {
 
   // ---- System calls with several requests (open_file_writes.cc) ----
 
-  // For the WRITE of a system call. Calls write() once for all parts of an append.
+  // For the WRITE of a system call. Calls write() once for all parts of a call of up to kTransferBlockBytes.
   Task<Status> serve_write(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags,
                            TransferMode mode);
   // Otherwise an append that waits for buffer space could outlast its process.
-  void discard_killed_append(FileHandle& handle);
+  Task<Status> discard_killed_append(FileHandle& handle);
+  Task<> wait_for_divided_appends();
   Task<Status> sync_file(FileHandle& handle);
   // Precedes a SETATTR with `size` through `handle`.
   Task<Status> admit_truncation(uint32_t thread_id, FileHandle& handle, uint64_t size);

@@ -2,6 +2,7 @@
 #include <fcntl.h>
 
 #include "fuse/open_file_table.h"
+#include "fuse/writer_tracker.h"
 
 namespace hlfs {
 namespace {
@@ -16,44 +17,56 @@ Task<> detect_end_of_call(PageCache::Context& context, NodeId node_id, Future<bo
   has_ended.set_value(true);
 }
 
+// A killed caller never receives the short count, so its parts need not be stored, unless they have advanced a position
+// that other processes can share, or a reader may have seen them.
+bool may_discard_parts(const OpenNode& open_node) {
+  const DividedAppend& append = *open_node.divided_append;
+  if (append.data.size() >= append.length || !append.call.has_explicit_offset() || append.was_read) return false;
+  // The kernel has raised its size, so another handle can read the parts from a cached page.
+  if (append.is_append) return open_node.node.content.handle_count == 1;
+  if (append.call.arguments[3] != append.offset) return false;  // Earlier parts are stored.
+  // fuse_fill_write_pages ends a request after a partial page that is not up to date.
+  const bool is_partial_page =
+      append.data.size() < get_page_size() && (append.offset + append.data.size()) % get_page_size() == 0;
+  return (append.is_overwrite && is_partial_page) || !open_node.page_cache->has_reader_and_writer();
+}
+
 }  // namespace
 
 Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags,
                                         TransferMode mode) {
   OpenNode& open_node = handle.open_node;
   if (mode == TransferMode::kDirect) handle.failed_writer_thread_id = caller.thread_id;
-  const auto get_kernel_size = [&] { return open_node.node.content.size_bounds.get_possible_range().minimum; };
-  // fuse_fill_write_pages ends a request after a partial page that is not up to date.
-  const bool may_be_first_part = mode == TransferMode::kPageCache && data.size() < get_page_size() &&
-                                 (offset + data.size()) % get_page_size() == 0;
-  const bool is_contiguous = std::exchange(handle.last_write_end_offset, offset + data.size()) == offset;
-  SystemCall call;
-  if ((flags & O_APPEND) != 0 || offset >= get_kernel_size() || may_be_first_part || open_node.divided_append) {
-    call = co_await page_context_.processes.read_call(caller.thread_id);
-    flags = call.apply_write_flags(flags);
-  }
+  // Any request can be a part: the kernel also ends one at an absent source page, or a page that is not up to date.
+  const SystemCall call = co_await page_context_.processes.read_call(caller.thread_id);
+  flags = call.apply_write_flags(flags);
   std::shared_ptr<DividedAppend> append = open_node.divided_append;
   if (!append || !append->is_continued_by(caller.thread_id, call, offset)) {
     co_await open_node.finish_divided_append();
     HLFS_CO_TRY(std::exchange(handle.next_write_status, {}));
-    uint64_t length = 0;
-    const bool is_overwrite = (flags & O_APPEND) == 0;
-    if (!is_overwrite || (may_be_first_part && !(is_contiguous && call.may_end_with_part(offset, data.size()))))
-      length = co_await page_context_.processes.read_write_length(caller.thread_id, call, offset);
-    // An overwrite is complete with its second part, whose pages are readable at once.
-    if (is_overwrite) length = offset + length <= get_kernel_size() ? std::min(length, data.size() + 1) : 0;
+    const uint64_t length = co_await page_context_.processes.read_write_length(caller.thread_id, call, offset);
     if (length <= data.size() || length > kTransferBlockBytes) {
       HLFS_CO_TRY(co_await write(caller, handle, offset, std::move(data), flags, mode));
       handle.failed_writer_thread_id.reset();
       co_return {};
     }
     HLFS_CO_TRY(handle.file->check_writable());
+    const bool is_append = (flags & O_APPEND) != 0;
+    const bool is_overwrite =
+        !is_append && offset + length <= open_node.node.content.size_bounds.get_possible_range().minimum;
     append = open_node.divided_append =
-        std::make_shared<DividedAppend>(caller.thread_id, call, offset, length, is_overwrite);
+        std::make_shared<DividedAppend>(caller.thread_id, call, offset, length, is_append, is_overwrite);
+    append->data.reserve(length);
     open_node.append_tasks.spawn(store_divided_append(caller, handle, flags, mode));
   }
   append->data += data.get_view();
   if (append->data.size() >= append->length) {
+    // The position will not include this part.
+    const ScopeGuard on_cancel([&] {
+      if (append->is_append || append->is_stored.is_ready()) return;
+      append->data.resize(append->data.size() - data.size());
+      append->store_ended.notify_all();
+    });
     co_await open_node.finish_divided_append();
     HLFS_CO_TRY(append->status);
   } else if (!append->is_overwrite) {
@@ -72,6 +85,7 @@ Task<> OpenFileTable::store_divided_append(Caller caller, FileHandle& handle, in
   bool is_complete = false;
   const ScopeGuard on_end([&] {
     open_node.divided_append.reset();
+    if (!append->status) handle.append_status = handle.next_write_status = append->status;
     const ByteRange range{append->offset, append->offset + append->data.size()};
     if (!is_complete && append->is_overwrite) open_node.size_updater.start_dropping_pages(range);
     if (!is_complete && !append->is_overwrite) open_node.size_updater.repair_extension(range);
@@ -79,26 +93,44 @@ Task<> OpenFileTable::store_divided_append(Caller caller, FileHandle& handle, in
   });
   // A killed thread disappears at once, but its process remains until the FLUSH.
   const uint32_t process_id = read_process_id(append->thread_id);
+  std::optional<Status> status;
   TaskScope scope;
   scope.spawn(detect_end_of_call(page_context_, open_node.node.id, append->has_ended));
   co_await append->has_ended.get_value();
   scope.cancel_all();
-  // The kernel has raised its size for an append, so another handle can read the parts from a cached page.
-  const bool may_be_visible = append->was_read || (!append->is_overwrite && open_node.node.content.handle_count > 1);
-  // A killed caller never receives the short count, so its parts need not be stored, unless they have advanced a
-  // position that other processes can share.
-  const bool may_discard = append->data.size() < append->length && append->call.has_explicit_offset();
-  if (may_discard && !may_be_visible && is_being_killed(process_id)) co_return;
-  append->status = co_await write(caller, handle, append->offset, Buffer(append->data), flags, mode);
-  if (!append->status) handle.append_status = handle.next_write_status = append->status;
+  while (!status) {
+    if (may_discard_parts(open_node) && is_being_killed(process_id)) co_return;
+    Task<Status> task = write(caller, handle, append->offset, Buffer(append->data), flags, mode);
+    scope.spawn(store_result(std::move(task), status, &append->store_ended));
+    if (!status) co_await append->store_ended.wait();
+    scope.cancel_all();
+  }
+  append->status = *status;
   is_complete = append->status && append->data.size() >= append->length;
 }
 
-void OpenFileTable::discard_killed_append(FileHandle& handle) {
-  if (!handle.open_node.divided_append) return;
-  const uint32_t thread_id = handle.open_node.divided_append->thread_id;
-  if (is_being_killed(thread_id) || !page_context_.processes.read_scheduling_state(thread_id)) {
-    handle.open_node.append_tasks.cancel_all();
+Task<Status> OpenFileTable::discard_killed_append(FileHandle& handle) {
+  const std::shared_ptr<DividedAppend> append = handle.open_node.divided_append;
+  if (!append) co_return {};
+  const uint32_t thread_id = append->thread_id;
+  if (!is_being_killed(thread_id) && page_context_.processes.read_scheduling_state(thread_id)) co_return {};
+  // The parts have advanced a position at which other processes can continue.
+  if (!append->is_append && !append->call.has_explicit_offset()) {
+    Task<bool> is_stored = append->is_stored.get_value();
+    if (co_await run_with_timeout(client_.get_runtime(), kStallTimeout, std::move(is_stored))) co_return {};
+    if (handle.open_node.divided_append != append) co_return {};
+    append->status = make_error(ErrorCode::kOutcomeUnknown, "the write of a killed process was discarded");
+  }
+  handle.open_node.append_tasks.cancel_all();
+  co_return append->status;
+}
+
+Task<> OpenFileTable::wait_for_divided_appends() {
+  while (true) {
+    const auto found =
+        std::ranges::find_if(open_nodes_, [](const auto& entry) { return entry.second->divided_append != nullptr; });
+    if (found == open_nodes_.end()) co_return;
+    co_await found->second->wait_for_divided_append();
   }
 }
 

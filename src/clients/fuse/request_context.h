@@ -35,7 +35,7 @@ struct RequestContext {
   std::optional<bool> has_fsetid;  // Of the request that is being dispatched. libfuse 3.14 drops that flag.
   BufferList reply_content;        // Owns the bytes of the READ reply that is being sent.
   WriterTracker writers;
-  bool refuses_reads = false;
+  bool is_stopping = false;                        // New reads and writes fail, apart from the writeback of mappings.
   std::atomic<pid_t> revalidating_thread_id = -1;  // While it runs KernelCache::revalidate_entry.
   // Destroying an unfinished request answers it with ENOTCONN.
   TaskScope reads;

@@ -100,11 +100,6 @@ int SystemCall::apply_write_flags(int flags) const {
   return (arguments[5] & kNoAppendFlag) != 0 ? flags & ~O_APPEND : flags;
 }
 
-bool SystemCall::may_end_with_part(uint64_t offset, size_t length) const {
-  if (number == SYS_write) return (arguments[1] + arguments[2] - length) % getpagesize() == 0;
-  return number == SYS_writev || arguments[3] != offset;
-}
-
 bool SystemCall::has_explicit_offset() const {
   return is_one_of(number, {SYS_pwrite64, SYS_pwritev, SYS_pwritev2}) && static_cast<int64_t>(arguments[3]) != -1;
 }

@@ -22,9 +22,6 @@ struct SystemCall {
   bool opens_file() const;
   // Returns the descriptor's `flags` with the O_APPEND of this call. fuse_write_flags ignores the flags of pwritev2.
   int apply_write_flags(int flags) const;
-  // Whether a request that starts within a page can be the last of several for this write. A request also ends at a
-  // source page that is not present.
-  bool may_end_with_part(uint64_t offset, size_t length) const;
   // Whether this is a write that leaves the descriptor's position unchanged.
   bool has_explicit_offset() const;
   // Whether it reads the content of a file.

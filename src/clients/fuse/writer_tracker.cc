@@ -7,12 +7,6 @@
 #include "runtime/synchronization.h"
 
 namespace hlfs {
-namespace {
-
-// Longer than a failover.
-constexpr Duration kStallTimeout = 3s;
-
-}  // namespace
 
 Task<Status> WriterTracker::track_write(const OpenFile& file, uint32_t thread_id, Task<Status> write) {
   prune_writers(file);

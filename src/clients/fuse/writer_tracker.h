@@ -6,6 +6,9 @@
 
 namespace hlfs {
 
+// How long the writes of a killed process may stall before they are discarded. Longer than a failover.
+inline constexpr Duration kStallTimeout = 3s;
+
 // The processes that have buffered writes in each file. The writes of a killed job must not outlast it, because its
 // scheduler starts the retry, perhaps on another machine, as soon as the job has ended.
 class WriterTracker {
