@@ -101,6 +101,18 @@ void PageBases::record_write(uint64_t offset, const Buffer& data, uint32_t forei
   evict_chunks();
 }
 
+void PageBases::record_uncertain_write(uint64_t offset, const Buffer& data, uint32_t foreign_count) {
+  for (const uint64_t index : list_page_indexes({offset, offset + data.size()})) {
+    const Chunk* chunk = find_chunk_with_base(index);
+    if (chunk != nullptr && !chunk->is_evicted[index % kChunkPageCount]) {
+      set_base(index, (*chunk->pages)[index % kChunkPageCount]);
+    } else {
+      const uint64_t begin = std::max(offset, index * get_page_size());
+      record_write(begin, data.get_slice(begin - offset, get_page_size() - begin % get_page_size()), foreign_count);
+    }
+  }
+}
+
 void PageBases::visit_pages(ByteRange range, auto visit_page) {
   const uint64_t first_index = range.begin / get_page_size();
   const uint64_t end_index = get_end_page_index(range);

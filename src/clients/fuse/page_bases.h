@@ -56,6 +56,9 @@ class PageBases {
   void record_read(ByteRange range, const Buffer& data);
   // The kernel has sent `data` from its pages. Those include the first `foreign_count` changes of other mounts.
   void record_write(uint64_t offset, const Buffer& data, uint32_t foreign_count = 0);
+  // The same for pages that may have been read again without `data`, and that the caller drops. They keep their bases:
+  // the former bytes would otherwise count as stores, and undo the write.
+  void record_uncertain_write(uint64_t offset, const Buffer& data, uint32_t foreign_count);
   uint64_t get_sequence() const { return sequence_; }
   // The kernel has dropped the pages that overlap `range`, after get_sequence() returned `sequence`. Their bases stay,
   // because fuse_writepage_locked writes back a copy, which can arrive later.

@@ -69,16 +69,24 @@ void PageCache::record_read(ByteRange range, const BufferList& data) {
 Task<Status> PageCache::write_through(uint32_t thread_id, OpenFile& file, uint64_t offset, Buffer data,
                                       bool is_append) {
   const ByteRange range{offset, offset + data.size()};
-  if (has_reader_and_writer()) bases_.record_write(offset, data, dropped_foreign_count_);
+  // fuse_fill_write_pages unlocks the pages before the request, so they may have been dropped and read without the
+  // data.
+  const auto has_concurrent_read = [&] {
+    return std::ranges::any_of(std::exchange(recent_reads_, {}), [&](const RecentRead& read) {
+      return (read.thread_id != thread_id || thread_id == 0) && read.range.begin < range.end &&
+             range.begin < read.range.end;
+    });
+  };
+  bool may_lack_data = has_concurrent_read();
+  if (has_reader_and_writer() && may_lack_data && !is_append) {
+    bases_.record_uncertain_write(offset, data, dropped_foreign_count_);
+  } else if (has_reader_and_writer()) {
+    bases_.record_write(offset, data, dropped_foreign_count_);
+  }
   Task<Status> task = is_append ? file.append(std::move(data)) : file.write(offset, std::move(data));
   const Status status = co_await task;
   ++write_count_;
-  // fuse_fill_write_pages unlocks the pages before the request, so they may have been dropped and read without the
-  // data.
-  const bool may_lack_data = std::ranges::any_of(std::exchange(recent_reads_, {}), [&](const RecentRead& read) {
-    return (read.thread_id != thread_id || thread_id == 0) && read.range.begin < range.end &&
-           range.begin < read.range.end;
-  });
+  may_lack_data |= has_concurrent_read();
   // The home assigns the offset of an append. Nobody has read the kernel's copy, which lies beyond the size.
   if (is_append || may_lack_data) co_await drop_pages_unless_locked(range);
   co_return status;

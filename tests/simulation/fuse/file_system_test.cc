@@ -103,6 +103,17 @@ TEST_F(FileSystemTest, PageCacheIsKeptOnlyAfterAnOpenIsKnownToHaveDroppedIt) {
   EXPECT_FALSE(open_file()->keeps_page_cache);
 }
 
+TEST_F(FileSystemTest, PageThatWasReadAgainBeforeTheRequestOfAWriteDoesNotUndoIt) {
+  const NodeId node_id = lookup("file").node_id;
+  OpenFileTable& files = file_system_.get_open_files();
+  FileHandle& handle =
+      *cluster_.run_task(file_system_.get_open_operations().open_file(make_caller(), node_id, O_RDWR)).value();
+  ASSERT_OK(cluster_.run_task(files.read(handle, 0, get_page_size(), TransferMode::kPageCache, /*thread_id=*/101)));
+  ASSERT_OK(cluster_.run_task(files.write(make_caller(), handle, 0, Buffer("W"), O_RDWR, TransferMode::kPageCache)));
+  ASSERT_OK(cluster_.run_task(handle.get_page_cache().write_back(*handle.file, 0, Buffer("contenM"))));
+  EXPECT_EQ(cluster_.run_task(handle.file->read(0, 7)).value().get_view(), "WontenM");
+}
+
 class LargeReadTest : public FileSystemTest {
  protected:
   static constexpr size_t kFileBytes = 1 << 20;
