@@ -28,6 +28,11 @@ bool is_transient_refusal(ErrorCode code) {
          code == ErrorCode::kRequestExpired;
 }
 
+// A client's idempotent requests only read, or renew or release what would otherwise expire.
+bool may_have_effect(const ShardCall& call) {
+  return call.delivery != Delivery::kIdempotent || is_from_server(call.request);
+}
+
 uint32_t get_reply_payload_bytes(const proto::ShardRequest& request) {
   return request.has_fetch_blob() ? request.fetch_blob().blob().size() : request.read().length();
 }
@@ -262,7 +267,7 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
     }
     const Error& error = status.error();
     if (is_permanent(error.code) && !may_have_executed) co_return status;
-    may_have_executed |= is_outcome_unknown(error.code);
+    may_have_executed |= is_outcome_unknown(error.code) && may_have_effect(call);
     if (error.code == ErrorCode::kTimeout) copy_timeout += kCopyTimeout;
     const Instant now = runtime_.get_time();
     if (may_have_executed && (call.delivery == Delivery::kAtMostOnce || now >= call.deadline)) {
@@ -283,11 +288,7 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
 Task<Status> Router::refresh_known_index(ShardId shard, Instant deadline) {
   ShardCall call{.deadline = deadline};
   call.request.mutable_ping();
-  const ShardResult reply = co_await call_shard(shard, call);
-  if (has_error(reply, ErrorCode::kOutcomeUnknown)) {
-    co_return make_error(ErrorCode::kUnreachable, "shard {} did not answer in time", shard);
-  }
-  HLFS_CO_TRY(reply);
+  HLFS_CO_TRY(co_await call_shard(shard, call));
   co_return Status{};
 }
 

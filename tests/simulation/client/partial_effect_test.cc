@@ -29,6 +29,12 @@ TEST_F(PartialEffectTest, CreationOfDirectories) {
   EXPECT_GT(partial_count, 0);
 }
 
+TEST_F(PartialEffectTest, UnansweredLookupHasNoEffect) {
+  EXPECT_ERROR(run_task(first_.get_attributes("/name")), ErrorCode::kNotFound);
+  cluster_.get_network().isolate(first_machine_.get_process());
+  EXPECT_ERROR(run_task(first_.get_attributes("/name")), ErrorCode::kUnreachable);
+}
+
 TEST_F(PartialEffectTest, RemovalOfATree) {
   cluster_.get_network().partition(first_machine_.get_process(), cluster_.get_server(1).get_process());
   cluster_.get_network().reset_connections(first_machine_.get_process());
