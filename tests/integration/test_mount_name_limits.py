@@ -112,10 +112,12 @@ def test_user_links_a_name_during_an_unlink_that_races_with_a_remote_link(user_c
 
 
 @pytest.mark.parametrize("removal", ["rename", "unlink"])
+@pytest.mark.native_only
 def test_user_mount_reports_no_deletion_of_a_remotely_linked_file(user_cluster, removal):  # noqa: F811
     assert count_failed_links(AS_NOBODY, map(user_cluster.get_mount, range(2)), removal, "watch") == 0
 
 
+@pytest.mark.native_only
 def test_user_mount_keeps_the_link_count_beside_lookups_of_the_removed_name(user_cluster):  # noqa: F811
     failure_count = count_failed_links(AS_NOBODY, map(user_cluster.get_mount, range(2)), "polled_unlink", "watch")
     with expect_failure("user-mount-keeps-link-count-zero"):
