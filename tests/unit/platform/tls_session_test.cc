@@ -43,17 +43,20 @@ TEST(TlsSessionTest, CertificateDoesNotReplaceKey) {
 
 TEST(TlsSessionTest, UnknownProtocolVersionIsRefused) {
   const TlsContext context(generate_credentials());
-  const TlsContext older_context(context.credentials);
-  const unsigned char protocols[] = "\x06hlfs/1";
-  ASSERT_EQ(SSL_CTX_set_alpn_protos(older_context.settings.get(), protocols, sizeof(protocols) - 1), 0);
-  TlsSession initiator(older_context, Lane::kControl);
-  TlsSession acceptor(context, std::nullopt);
-  std::string_view input;
-  ASSERT_OK(initiator.continue_handshake(input));
-  input = initiator.get_output();
-  EXPECT_FALSE(acceptor.continue_handshake(input));
-  input = acceptor.get_output();
-  EXPECT_ERROR(initiator.continue_handshake(input), ErrorCode::kUnknownVersion);
+  for (const unsigned char version : {'1', '3'}) {
+    SCOPED_TRACE(version);
+    const TlsContext peer_context(context.credentials);
+    const unsigned char protocols[] = {6, 'h', 'l', 'f', 's', '/', version};
+    ASSERT_EQ(SSL_CTX_set_alpn_protos(peer_context.settings.get(), protocols, sizeof(protocols)), 0);
+    TlsSession initiator(peer_context, Lane::kControl);
+    TlsSession acceptor(context, std::nullopt);
+    std::string_view input;
+    ASSERT_OK(initiator.continue_handshake(input));
+    input = initiator.get_output();
+    EXPECT_FALSE(acceptor.continue_handshake(input));
+    input = acceptor.get_output();
+    EXPECT_ERROR(initiator.continue_handshake(input), ErrorCode::kUnknownVersion);
+  }
 }
 
 // Delivers the output of `source` to `destination` one byte at a time.
