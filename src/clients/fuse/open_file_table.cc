@@ -202,7 +202,7 @@ Task<Status> OpenFileTable::allocate(Caller caller, FileHandle& handle, int mode
     const Result<Attributes> extended = co_await client_.set_attributes(
         handle.file->get_file_id(), {.minimum_size = offset + length, .privilege_removal = removal});
     HLFS_CO_TRY(extended.map_error(mark_partial_effect));
-    co_await handle.open_node.size_updater.prepare_extension(caller.thread_id, {offset + length, offset + length});
+    co_await handle.open_node.size_updater.prepare_allocation(caller.thread_id, offset + length);
   }
   co_return {};
 }

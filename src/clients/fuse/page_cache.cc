@@ -77,6 +77,7 @@ Task<Status> PageCache::write_through(uint32_t thread_id, OpenFile& file, uint64
              range.begin < read.range.end;
     });
   };
+  for (ZeroedTail& tail : zeroed_tails_) tail.record_write(range);
   bool may_lack_data = has_concurrent_read();
   if (has_reader_and_writer() && may_lack_data && !is_append) {
     bases_.record_uncertain_write(offset, data, dropped_foreign_count_);
@@ -113,11 +114,12 @@ Task<Status> PageCache::write_stores(OpenFile& file, uint64_t offset, Buffer dat
     if (file.get_changes().has_unclassified_version()) HLFS_CO_TRY(co_await file.flush_and_keep_error());
     bases_.restore_pages(*chunks, stored, foreign_count_);
   }
-  const std::optional<std::string> mask = bases_.find_stores(offset, data);
+  std::optional<std::string> mask = bases_.find_stores(offset, data);
   if (!mask) {
     count_event<"fuse.mapped_write_refused">();
     co_return make_error(ErrorCode::kIoError, "another mount has changed a mapped page whose base was evicted");
   }
+  for (ZeroedTail& tail : zeroed_tails_) tail.remove_zeros(offset, data.get_view(), *mask);
   bases_.record_write(offset, data, dropped_foreign_count_);
   for (size_t position = 0; position < data.size();) {
     const Buffer piece = data.get_slice(position, kTransferBlockBytes - (offset + position) % kTransferBlockBytes);
@@ -137,6 +139,14 @@ void PageCache::record_truncation(uint64_t size) {
   if (size % get_page_size() == 0) return;
   bases_.record_write(size, Buffer(std::string(get_page_size() - size % get_page_size(), '\0')),
                       dropped_foreign_count_);
+}
+
+Task<> PageCache::drop_zeroed_tail(ByteRange range) {
+  const auto entry = zeroed_tails_.emplace(zeroed_tails_.end(), range);
+  const ScopeGuard on_end([&] { zeroed_tails_.erase(entry); });
+  co_await context_.kernel_cache.wait_for_lock(node_id_);
+  Task<> task = read_write_count_ == 0 ? drop_pages(range) : collect_stores(range);
+  co_await task;
 }
 
 Task<Status> PageCache::change_directly(ByteRange range, Task<Status> change) {

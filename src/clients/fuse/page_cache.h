@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <list>
 #include <memory>
 #include <vector>
 
@@ -8,6 +9,7 @@
 #include "fuse/kernel_cache.h"
 #include "fuse/page_bases.h"
 #include "fuse/page_readers.h"
+#include "fuse/zeroed_tail.h"
 #include "runtime/synchronization.h"
 
 namespace hlfs {
@@ -58,6 +60,9 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   Task<Status> write_back(OpenFile& file, uint64_t offset, Buffer data);
   // The kernel zeroes the rest of the page at `size`, which may have stores.
   void record_truncation(uint64_t size);
+  // The kernel may zero `range`, which follows its former size in one page, until it releases the inode's lock. Zeros
+  // there are no stores until this has dropped the page.
+  Task<> drop_zeroed_tail(ByteRange range);
   // Runs `change`, which modifies `range` of the file but not the kernel's pages.
   Task<Status> change_directly(ByteRange range, Task<Status> change);
 
@@ -96,6 +101,7 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   uint32_t serial_page_count_ = 0;  // Of the latest calls of write_back(), if they had one page and ran one at a time.
   Instant write_back_end_time_;
   uint64_t write_count_ = 0;
+  std::list<ZeroedTail> zeroed_tails_;
   std::vector<RecentRead> recent_reads_;  // Since the latest write_through().
   uint32_t write_back_count_ = 0;         // Of the running calls.
   Notifier write_back_finished_;

@@ -40,6 +40,8 @@ class SizeUpdater {
   Task<uint64_t> prepare_assignment(uint32_t thread_id);
   // For a reply that raises the size to the end of `range`, the bytes that its request has written.
   Task<> prepare_extension(uint32_t thread_id, ByteRange range);
+  // For a FALLOCATE that extends the file to at least `end_offset`.
+  Task<> prepare_allocation(uint32_t thread_id, uint64_t end_offset);
   // After a write for which the kernel may have any size in `range`, and pages with bytes that are not stored.
   void repair_extension(ByteRange range);
   void start_dropping_pages(ByteRange range) { updates_.spawn(page_cache_.drop_pages(range)); }
@@ -59,6 +61,8 @@ class SizeUpdater {
   Task<> hold_inode_lock(uint32_t thread_id, SystemCall call, Future<bool> is_locked);
   Task<bool> prepare_short_read(uint64_t end_offset);
   Task<> exclude_last_page();
+  bool may_have_foreign_tail() const;
+  void protect_foreign_tail(uint64_t end_offset);
   Task<std::optional<uint64_t>> read_kernel_size();
   Task<bool> check_kernel_size(uint64_t end_offset);
   Task<> change_size();
@@ -89,6 +93,7 @@ class SizeUpdater {
   Notifier raise_finished_;
   InodeLock inode_lock_{runtime_, kernel_cache_};
   Semaphore update_mutex_{1};
+  TaskScope tail_drops_;
   TaskScope updates_;  // They outlive a canceled request.
 };
 
