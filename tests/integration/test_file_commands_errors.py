@@ -44,6 +44,16 @@ def test_copy_completes_at_the_thread_limit(shared_cluster, tmp_path):
     assert len(shared_cluster.run("ls", "/limited").stdout.split()) == 200
 
 
+def test_recursive_put_does_not_read_a_special_file(shared_cluster, tmp_path):
+    (tmp_path / "symlink").symlink_to("/dev/null")
+    os.mkfifo(tmp_path / "fifo")
+    for name in ("symlink", "fifo"):
+        shared_cluster.run("put", "-r", tmp_path / name, f"/{name}")
+        assert shared_cluster.run_json("info", f"/{name}")["type"] == name
+    shared_cluster.run("put", "-r", "/dev/stdin", "/stream", input="content")
+    assert shared_cluster.run("get", "/stream", "-").stdout == "content"
+
+
 def test_forced_removal_ignores_a_name_below_a_file(shared_cluster):
     shared_cluster.run("put", "/dev/null", "/file")
     for options in ("-f", "-rf"):

@@ -54,12 +54,17 @@ Status put_stream(const FileDescriptor& stream, FileTree& target, const std::str
   return copy_from_stream(stream.get_value(), target, path, progress);
 }
 
+bool is_descriptor_path(std::string_view path) {
+  return path == "-" || path == "/dev/stdin" || path.starts_with("/dev/fd/") || path.starts_with("/proc/self/fd/");
+}
+
 Status put_files(const BlockingClient& client, const TransferArguments& arguments) {
   const std::unique_ptr<FileTree> source = make_local_tree();
   const std::unique_ptr<FileTree> target = make_cluster_tree(client);
   TransferProgress progress;
   const ProgressLine line(progress);
-  if (const auto& paths = arguments.paths; paths.size() == 2) {
+  if (const auto& paths = arguments.paths;
+      paths.size() == 2 && (!arguments.is_recursive || is_descriptor_path(paths[0]))) {
     HLFS_TRY_ASSIGN(const auto stream, add_path(paths[0], open_stream(*source, paths[0], O_RDONLY, STDIN_FILENO)));
     if (stream.is_open()) return add_path(paths[1], put_stream(stream, *target, paths[1], progress));
   }
