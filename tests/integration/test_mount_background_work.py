@@ -5,14 +5,17 @@ import os
 import pathlib
 import random
 import signal
+import sys
 import time
 
 import pytest
 
+from known_issues import expect_failure
 from local_cluster import pause_processes, wait_until
 from mount_support import LIBC
 from test_mount_isolation import AS_NOBODY, run_command
 from test_mount_isolation import has_fusectl, require_namespaces, user_cluster, user_directory  # noqa: F401
+from test_mount_races import start_process
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="umount requires root")
 
@@ -25,6 +28,35 @@ def has_open_directory(pid: int, name: str) -> bool:
     return False
 
 
+def unmount_while_open(pid: int, directory: pathlib.Path, unmount=LIBC.umount) -> int | None:
+    """Pauses the mount while it has `directory` open, and returns the result of umount, or None after 6 s."""
+    deadline = time.monotonic() + 6
+    while time.monotonic() < deadline:
+        if has_open_directory(pid, directory.name):
+            # A thread that waits for a reply does not stop, which pause_processes would wait for.
+            os.kill(pid, signal.SIGSTOP)
+            try:
+                time.sleep(0.1)
+                if has_open_directory(pid, directory.name):
+                    return unmount(bytes(directory.parent))
+            finally:
+                os.kill(pid, signal.SIGCONT)
+        time.sleep(0.001)
+    return None
+
+
+def unmount_during_repair(cluster, command_prefix: list[str]) -> int:
+    first, second = (cluster.get_mount(index) / "scratch" for index in range(2))
+    run_command(*command_prefix, "mkdir", "-p", first / "run")
+    source = "import os, sys\nos.chdir(sys.argv[1])\nwhile True: os.rename('run', 'new'); os.rename('new', 'run')"
+    with start_process(*command_prefix, sys.executable, "-c", source, second):
+        for _ in range(10):
+            run_command(*command_prefix, "sh", "-c", 'until cd "$0/run" || cd "$0/new"; do :; done; sleep 0.1', first)
+            if (result := unmount_while_open(cluster.get_mount_pid(0), first)) is not None:
+                return result
+    pytest.fail(f"the mount never opened {first}")
+
+
 def unmount_during_drop(cluster, command_prefix: list[str], unmount=LIBC.umount) -> int:
     """Returns the result of umount for a mount that is paused while it drops the entry of a deleted file."""
     first, second = (cluster.get_mount(index) / "scratch" for index in range(2))
@@ -32,18 +64,8 @@ def unmount_during_drop(cluster, command_prefix: list[str], unmount=LIBC.umount)
     for _ in range(10):
         run_command(*command_prefix, "sh", "-c", 'mkdir -p "$0" && cd "$0" && touch $(seq 300)', first)
         run_command(*command_prefix, "find", second, "-type", "f", "-delete")
-        deadline = time.monotonic() + 6
-        while time.monotonic() < deadline:
-            if has_open_directory(pid, first.name):
-                # A thread that waits for a reply does not stop, which pause_processes would wait for.
-                os.kill(pid, signal.SIGSTOP)
-                try:
-                    time.sleep(0.1)
-                    if has_open_directory(pid, first.name):
-                        return unmount(bytes(first.parent))
-                finally:
-                    os.kill(pid, signal.SIGCONT)
-            time.sleep(0.001)
+        if (result := unmount_while_open(pid, first, unmount)) is not None:
+            return result
     pytest.fail(f"the mount with pid={pid} never opened {first}")
 
 
@@ -74,6 +96,21 @@ def test_unmount_by_a_user_succeeds_while_entries_are_dropped(user_cluster):  # 
     pid = user_cluster.get_mount_pid(0)
     assert unmount_during_drop(user_cluster, AS_NOBODY) == 0
     wait_until(lambda: has_exited(pid))
+
+
+@pytest.mark.native_only
+def test_unmount_succeeds_during_a_remote_rename(start_cluster):
+    cluster = start_cluster(1, 2)
+    pid = cluster.get_mount_pid(0)
+    assert unmount_during_repair(cluster, []) == 0
+    wait_until(lambda: has_exited(pid))
+
+
+@pytest.mark.native_only
+def test_unmount_by_a_user_succeeds_during_a_remote_rename(user_cluster):  # noqa: F811
+    result = unmount_during_repair(user_cluster, AS_NOBODY)
+    with expect_failure("umount-busy-during-remote-rename"):
+        assert result == 0
 
 
 @pytest.mark.native_only

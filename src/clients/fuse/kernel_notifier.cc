@@ -20,6 +20,12 @@ namespace hlfs {
 namespace {
 
 constexpr Duration kUnmountPollInterval = 500ms;
+constexpr Duration kRepairMountLifetime = 100ms;
+
+// Lets a helper thread take the reference from all copies of its function, so that the loop never closes the mount.
+auto share_reference(std::shared_ptr<FileDescriptor> mount) {
+  return std::make_shared<std::shared_ptr<FileDescriptor>>(std::move(mount));
+}
 
 std::string get_descriptor_path(const FileDescriptor& file) {
   return "/proc/self/fd/" + std::to_string(file.get_value());
@@ -124,7 +130,30 @@ Task<bool> KernelNotifier::wait_for_lock(NodeId node_id) {
 }
 
 Task<bool> KernelNotifier::resolve_path(std::vector<std::string> names) {
-  return threads_.run([this, names = std::move(names)] { return resolve_directory(mount_point_, device_, names); });
+  // Another client's rename waits for this call, but not as long as a user's new namespaces can take.
+  if (!repair_mount_ && geteuid() == 0) {
+    FileDescriptor mount = co_await threads_.run([this] { return clone_mount(mount_point_, device_); });
+    repair_mount_ = std::make_shared<FileDescriptor>(std::move(mount));
+    repair_mount_release_.spawn(release_repair_mount());
+  }
+  Task<bool> task = threads_.run([this, reference = share_reference(repair_mount_), names = std::move(names)] {
+    const std::shared_ptr<FileDescriptor> mount = std::move(*reference);
+    const std::string root_path = mount && mount->is_open() ? get_descriptor_path(*mount) + "/" : mount_point_;
+    context_->resolving_thread_id = gettid();
+    const bool is_resolved = is_at_mount_point() && resolve_directory(root_path, device_, names);
+    context_->resolving_thread_id = -1;
+    return is_resolved;
+  });
+  TaskScope cancellation;
+  cancellation.spawn(cancel_revalidation_after_unmount());
+  co_return co_await task;
+}
+
+// The close waits for an RCU grace period, and a repair is retried every millisecond.
+Task<> KernelNotifier::release_repair_mount() {
+  co_await sleep_for(loop_, kRepairMountLifetime);
+  Task<> task = threads_.run([reference = share_reference(std::move(repair_mount_))] { reference->reset(); });
+  co_await task;
 }
 
 FileDescriptor KernelNotifier::open_address(const NodeAddress& address, const std::string& root_path) const {

@@ -46,6 +46,7 @@ class KernelNotifier final : public KernelCache {
   FileDescriptor open_address(const NodeAddress& address, const std::string& root_path) const;
   bool is_at_mount_point() const;  // For a helper thread too.
   Task<> cancel_revalidation_after_unmount();
+  Task<> release_repair_mount();
   Task<> run_on_thread(HelperThreads& threads, std::function<void(fuse_session*)> notify);
 
   EventLoop& loop_;
@@ -54,8 +55,10 @@ class KernelNotifier final : public KernelCache {
   std::string mount_point_;
   dev_t device_ = 0;
   std::optional<FileDescriptor> detached_mount_;  // During a series of revalidations.
+  std::shared_ptr<FileDescriptor> repair_mount_;  // The same for resolve_path.
   HelperThreads threads_;
   HelperThreads page_threads_;  // A request that waits for these may hold a directory lock, which blocks threads_.
+  TaskScope repair_mount_release_;
 };
 
 }  // namespace hlfs

@@ -37,9 +37,10 @@ struct RequestContext {
   WriterTracker writers;
   bool is_stopping = false;                        // New reads and writes fail, apart from the writeback of mappings.
   std::atomic<pid_t> revalidating_thread_id = -1;  // While it runs KernelCache::revalidate_entry.
+  std::atomic<pid_t> resolving_thread_id = -1;     // The same for resolve_path.
   // Destroying an unfinished request answers it with ENOTCONN.
   TaskScope reads;
-  TaskScope revalidation_requests;  // Those of that thread.
+  TaskScope revalidation_requests;  // Those of these threads.
   TaskScope requests;               // All others.
 };
 
@@ -98,7 +99,8 @@ template <class T, class SendReply>
 void start_request(fuse_req_t request, Task<Result<T>> task, SendReply send_reply,
                    SignalDetection detection = SignalDetection::kInterrupt, std::optional<Task<>> cleanup = {}) {
   RequestContext& context = get_context(request);
-  const bool is_revalidation = fuse_req_ctx(request)->pid == context.revalidating_thread_id;
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  const bool is_revalidation = thread_id == context.revalidating_thread_id || thread_id == context.resolving_thread_id;
   TaskScope& scope = is_revalidation ? context.revalidation_requests : context.requests;
   scope.spawn(serve_request(request, std::move(task), std::move(send_reply), detection, std::move(cleanup)));
 }
