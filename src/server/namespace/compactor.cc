@@ -30,6 +30,11 @@ int count_holes(const proto::Block& block) {
 
 }  // namespace
 
+bool exceeds_extent_limit(const proto::Block& block, uint64_t begin, uint64_t end) {
+  const auto is_divided = [=](const proto::Extent& extent) { return extent.offset() < begin && end < get_end(extent); };
+  return block.extents_size() > kMaximumExtentCount && std::ranges::any_of(block.extents(), is_divided);
+}
+
 bool Compactor::needs_compaction(const proto::Block& block) const {
   return count_inline_bytes(block) > kInlineWritesPerBlock * shard_.options.inline_write_bytes || is_fragmented(block);
 }

@@ -6,6 +6,9 @@
 
 namespace hlfs {
 
+// Whether a hole in the bytes [begin, end) of `block` would add an extent to too many.
+bool exceeds_extent_limit(const proto::Block& block, uint64_t begin, uint64_t end);
+
 // Bounds the size of a block's row and the overwritten bytes in its blobs, by copying extents into one new blob.
 class Compactor {
  public:

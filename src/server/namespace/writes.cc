@@ -219,13 +219,24 @@ Task<Status> handle_punch_hole(NamespaceShard& shard, Compactor& compactor, Requ
   const proto::PunchHole& message = request.message.punch_hole();
   const uint64_t begin = std::min(message.offset(), kMaximumFileBytes);
   uint64_t end = begin + std::min(message.length(), kMaximumFileBytes);
+  Status compaction_status;
   while (true) {
     HLFS_CO_TRY_ASSIGN(Inode inode,
                        co_await wait_for_file(shard, request, FileId{message.file_id()}, message.requires_lock()));
     HLFS_CO_TRY(check_regular_file(inode));
     if (const auto block_index = find_fragmented_block(compactor, request.rows, inode, begin, 1)) {
-      HLFS_CO_TRY(co_await compactor.compact_block(inode.get_id(), *block_index));
-      continue;
+      if (compaction_status) {
+        compaction_status = check_free_space(shard);
+        if (compaction_status) compaction_status = co_await compactor.compact_block(inode.get_id(), *block_index);
+        continue;
+      }
+      // A hole frees space, so a full disk prevents it only if the block's row would grow without bound.
+      const auto block = request.rows.get_or_default<proto::Block>(make_block_key(inode.get_id(), *block_index));
+      const uint64_t block_offset = *block_index * kBlockBytes;
+      if (!has_error(compaction_status, ErrorCode::kNoSpace) ||
+          exceeds_extent_limit(block, begin - block_offset, end - block_offset)) {
+        co_return compaction_status;
+      }
     }
     remove_privileges(message.privilege_removal(), inode);
     end = remove_data(shard, request.rows, inode, begin, end);
