@@ -219,9 +219,11 @@ Task<Status> BlobUploader::replicate_blob(proto::BlobReference blob, Buffer cont
     }
     co_await progress->changed.wait();
   }
-  // The failure makes this replica transfer its leadership, so the request can be repeated.
-  if (!progress->is_stored(context_.self))
+  // Only here could another leader accept the request. Each change of the leader delays the reclamation of space.
+  if (!progress->is_stored(context_.self)) {
+    blobs_.record_upload_failure();
     co_return make_error(ErrorCode::kUnreachable, "the leader could not store the blob");
+  }
   progress->quorum_time = context_.runtime.get_time();
   co_await wait_for_stragglers(*progress, is_move);
   const bool was_first_follower_overtaken =

@@ -134,15 +134,12 @@ void Replica::tick(const DiskCondition& disk) {
   if (low_reserve_tick_count_ == 2 && node_.is_leader()) node_.request_confirmation();
   const bool lacks_reserve = low_reserve_tick_count_ > (node_.is_leader() ? 2 : 0);
   node_.set_full(disk.is_full || (gate_.get_error() && gate_.get_error()->code == ErrorCode::kNoSpace));
-  // An upload needs the leader's own copy, so another leader could still accept it.
   const bool has_upload_failure = now < blobs_.get_upload_failure_time() + kUploadFailureLifetime;
-  // A leader waits one tick, so that the upload can still report that its followers are full too.
-  const bool may_decline = std::exchange(had_upload_failure_, has_upload_failure) || !node_.is_leader();
   const bool is_blocked = (gate_.get_error() && !node_.is_leader()) ||
                           (node_.get_snapshot_source() && snapshot_failure_count_ >= kSnapshotFailureLimit);
   node_.set_declines_leadership(node_.is_stopping() || context_.disks.count_receiving_disks() == 0 || is_blocked ||
-                                (has_upload_failure && may_decline) || has_damaged_rows() || is_disk_stalled_ ||
-                                is_store_stalled_ || lacks_reserve);
+                                has_upload_failure || has_damaged_rows() || is_disk_stalled_ || is_store_stalled_ ||
+                                lacks_reserve);
   node_.set_may_lack_blobs(sweeper_.may_lack_blobs());
   node_.tick(now);
   handle_node_change();

@@ -109,7 +109,6 @@ class Replica {
 
   std::deque<LogSequence> unconfirmed_writes_;
   bool should_release_entries_ = false;
-  bool had_upload_failure_ = false;  // At the previous tick.
   int64_t low_reserve_tick_count_ = 0;
   bool is_disk_stalled_ = false;
   bool is_store_stalled_ = false;

@@ -49,7 +49,7 @@ Task<Status> ReplicaBlobs::store_upload(proto::BlobReference blob, Buffer conten
   const uint64_t generation = context_.disks.get_generation();
   const Status status = co_await store_.put_upload(blob, std::move(content), is_move);
   track_file(blob.id(), status ? std::optional(generation) : std::nullopt);
-  if (!status) upload_failure_time_ = context_.runtime.get_time();
+  if (!status && !node_.is_leader()) record_upload_failure();
   co_return status;
 }
 

@@ -36,7 +36,8 @@ class ReplicaBlobs {
 
   // Stores an upload durably, and tracks it until it is added or abandoned.
   Task<Status> store_upload(proto::BlobReference blob, Buffer content, bool is_move);
-  // When store_upload last failed.
+  // Makes the replica decline the leadership for a time. store_upload() calls it on a follower.
+  void record_upload_failure() { upload_failure_time_ = context_.runtime.get_time(); }
   Instant get_upload_failure_time() const { return upload_failure_time_; }
   // When store_upload last received a blob of a move.
   Instant get_move_upload_time() const { return move_upload_time_; }

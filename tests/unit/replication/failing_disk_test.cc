@@ -167,6 +167,19 @@ TEST_F(FailingDiskTest, RebuiltFollowerStoresItsLastBlobsWithinTheReserve) {
   EXPECT_TRUE(cluster_.get_server(1).disks->is_full(0));
 }
 
+// Each new leader restarts the delay before it reclaims deleted files.
+TEST_F(FailingDiskTest, UploadThatFitsNoMajorityKeepsTheLeader) {
+  add_blobs(20);
+  simulator_.run_for(5s);
+  for (const uint32_t server : {0, 1}) {
+    get_drive(server).get_options().capacity_bytes = (get_drive(server).get_used_bytes() + kBlobBytes / 2) * 10 / 9;
+  }
+  const Term term = cluster_.get_status(0)->term();
+  EXPECT_ERROR(add_blob(), ErrorCode::kNoSpace);
+  simulator_.run_for(10s);
+  EXPECT_EQ(cluster_.get_status(0)->term(), term);
+}
+
 TEST_F(FailingDiskTest, FullFollowerBesideAnExcludedOneIsNoLackOfSpace) {
   add_blobs(2);
   simulator_.run_for(2s);
