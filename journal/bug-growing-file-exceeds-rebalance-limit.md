@@ -8,6 +8,6 @@ A tester model noted that the [fix for growing files](bug-growing-file-never-mov
 wait for the excess.
 
 **Fix.** None attempted. To keep the limit and finish, the move would have to slow the file's writers to a fraction of the limit, so
-that their writes could time out.
+that their writes could time out. To keep the limit and the writers' rate, it would have to wait until the file stops growing, which is the earlier bug.
 
 **Test.** `test_growing_file_move.py`, an expected failure.
