@@ -104,8 +104,16 @@ Task<> SimulatedCluster::call_step_hook(StepHook hook, ProtocolStep step) {
 }
 
 Task<Status> SimulatedCluster::add_servers(size_t count) {
-  HLFS_CO_TRY(co_await admin_->add_servers(start_servers(count), kConvergenceTimeout));
-  co_return Status();
+  const auto servers = start_servers(count);
+  const Instant deadline = simulator_.get_time() + kConvergenceTimeout;
+  while (true) {
+    const auto result = co_await admin_->add_servers(servers, kConvergenceTimeout);
+    if (result) co_return Status();
+    // A join is refused while a fault interrupts every blob disk of a new server.
+    const bool lacks_blob_disk = result.error().message.find("no available blob directory") != std::string::npos;
+    if (!lacks_blob_disk || simulator_.get_time() >= deadline) co_return Failure(result.error());
+    co_await sleep_for(simulator_, 1s);
+  }
 }
 
 void SimulatedCluster::destroy_server(size_t index) {
