@@ -4,6 +4,10 @@ Status: open
 - **Found by:** repeated runs of the integration tests on a loaded machine.
 - **Symptom:** With 400 clients and 256 descriptors for each server, `hlfs bench` reported one error. In one of eight repetitions, with
   four clusters on four cores, two final listings failed after 60 s because their snapshots were gone. No answer was wrong.
-- **Cause:** Not proved. The servers keep closing connections, so the requests of one listing are probably too far apart for its
-  snapshot.
+- **Cause:** The servers keep closing connections: 25,670 in one run. A snapshot expires unless its client confirms it within 10 s, and
+  the attempts that failed this way used up the timeout before the client asked the directory's home for a snapshot.
+- **Partial fix:** The timeout for restarts now begins with that request. `SlowClusterTest.ListingSucceedsIfEachOfItsRequestsDoesInTime`
+  gets the same error without it. A listing can now take longer than its timeout while its requests succeed.
+- **Why it is open:** A server can close a new connection before its first request, so nothing bounds the wait of a single request.
+  Pausing the accepts was rejected: the backlog would outlast the handshake timeout. The original failure was not reproduced on real servers again.
 - **Test:** `test_faults_resources.py::test_more_clients_than_descriptors_are_served`.

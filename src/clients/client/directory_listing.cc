@@ -254,17 +254,18 @@ DirectoryListing::~DirectoryListing() = default;
 
 Task<Result<std::unique_ptr<DirectoryListing>>> DirectoryListing::open(Session& session, NameResolver& names,
                                                                        FileId directory_id) {
-  RestartLimit restarts(session);
-  while (true) {
+  // It starts with the first shared snapshot, which is the only kind that a slow client can complete.
+  std::optional<RestartLimit> restarts;
+  for (int attempt_count = 0;; ++attempt_count) {
+    if (attempt_count == kAttemptsWithoutDelay) restarts.emplace(session);
     auto state = std::make_unique<State>(session, names, directory_id);
-    Task<Status> attempt = restarts.get_restart_count() < kAttemptsWithoutDelay ? state->take_snapshot()
-                                                                                : state->request_shared_snapshot();
+    Task<Status> attempt = restarts ? state->request_shared_snapshot() : state->take_snapshot();
     const Status status = co_await attempt;
     if (status) co_return std::unique_ptr<DirectoryListing>(new DirectoryListing(std::move(state)));
     if (status.error().code != ErrorCode::kSnapshotExpired) co_return Failure(status.error());
     count_event<"client.listing_restarted">();
     state.reset();
-    HLFS_CO_TRY(co_await restarts.wait_for_restart(status.error()));
+    if (restarts) HLFS_CO_TRY(co_await restarts->wait_for_restart(status.error()));
   }
 }
 

@@ -61,6 +61,23 @@ TEST_F(SlowClusterTest, PolledListingsNeedOneSnapshotAttemptEach) {
   EXPECT_LT(to_seconds(maximum_latency_), 3.5);
 }
 
+TEST_F(SlowClusterTest, ListingSucceedsIfEachOfItsRequestsDoesInTime) {
+  SimulatedClient& machine = cluster_.add_client({.operation_timeout = 1min});
+  SimulatedNetwork& network = cluster_.get_network();
+  // The first attempt waits for one holder's page, and then for the refusal of another's confirmation.
+  const auto delay_holders = [&]() -> Task<> {
+    for (const size_t index : {7, 8}) {
+      network.partition(machine.get_process(), cluster_.get_server(index).get_process());
+      co_await sleep_for(simulator_, 35s);
+      network.heal_all();
+    }
+  };
+  TaskScope faults;
+  faults.spawn(delay_holders());
+  ASSERT_OK_AND_ASSIGN(const auto entries, run_task(machine.get_client().list_directory(kRootId)));
+  EXPECT_EQ(entries.size(), kFileCount);
+}
+
 TEST_F(SlowClusterTest, RenamesOntoOneNameOutlastTheTimeoutWhileOthersCommit) {
   for (size_t index = 0; index < cluster_.get_server_count(); ++index)
     cluster_.get_network().set_send_delay(cluster_.get_server(index).get_process(), 4ms);
