@@ -93,7 +93,6 @@ class RestartLimit {
     if (restart_count_++ > 0) co_await backoff_.wait();
     co_return Status();
   }
-  int get_restart_count() const { return restart_count_; }
 
  private:
   Runtime& runtime_;
