@@ -59,7 +59,7 @@ Task<uint64_t> SizeUpdater::prepare_truncation(uint32_t thread_id) {
     const ScopeGuard on_end([&] { result.set_value(size); });
     ++self.truncation_count_;
     self.page_cache_.record_truncation(size);
-    self.bounds_.record_assignment(thread_id, size);
+    self.record_assignment(thread_id, size);
     const ScopeGuard holder = self.inode_lock_.register_holder();
     if (self.pending_size_) co_await wait_with_timeout(self.runtime_, self.raise_finished_, kDeadlockTimeout);
   }(*this, thread_id, result));
@@ -130,7 +130,11 @@ Task<bool> SizeUpdater::prepare_short_read(uint64_t end_offset) {
   record_lower_size(end_offset);
   if (end_offset >= bounds_.get_possible_range().maximum) co_return true;
   if (bounds_.has_pending_assignment() && end_offset < bounds_.get_expected_range().maximum) {
-    if (updates_.empty()) start_update();
+    if (updates_.empty()) {
+      start_update();
+    } else if (runtime_.get_time() >= assignment_time_ + kDeadlockTimeout) {
+      bounds_.confirm_reply();  // A truncation and the running update can both wait for the pages of this READ.
+    }
   } else if (co_await check_kernel_size(end_offset)) {
     co_return true;
   }
@@ -161,7 +165,7 @@ Task<std::optional<uint64_t>> SizeUpdater::read_kernel_size() {
 Task<> SizeUpdater::run_update(std::optional<uint32_t> assigning_thread_id, Future<uint64_t> result) {
   const ScopeGuard on_end([&] {
     const uint64_t size = bounds_.get_expected_range().minimum;
-    if (assigning_thread_id) bounds_.record_assignment(*assigning_thread_id, size);
+    if (assigning_thread_id) record_assignment(*assigning_thread_id, size);
     result.set_value(size);
   });
   const ScopeGuard holder = assigning_thread_id ? inode_lock_.register_holder() : ScopeGuard();
@@ -238,6 +242,11 @@ void SizeUpdater::confirm_raise() {
 void SizeUpdater::record_lower_size(uint64_t size) {
   bounds_.include_lower_size(size);
   target_size_ = std::min(target_size_, size);
+}
+
+void SizeUpdater::record_assignment(uint32_t thread_id, uint64_t size) {
+  bounds_.record_assignment(thread_id, size);
+  assignment_time_ = runtime_.get_time();
 }
 
 Task<> SizeUpdater::wait_for_assignment() {

@@ -66,6 +66,7 @@ class SizeUpdater {
   Task<std::optional<uint64_t>> read_kernel_size();
   Task<bool> check_kernel_size(uint64_t end_offset);
   Task<> change_size();
+  void record_assignment(uint32_t thread_id, uint64_t size);
   Task<> wait_for_assignment();
   Task<> raise_size();
   void confirm_raise();
@@ -81,6 +82,7 @@ class SizeUpdater {
   PageCache& page_cache_;
   std::shared_ptr<OpenFile> file_;
   const std::shared_ptr<DividedAppend>& divided_append_;
+  Instant assignment_time_ = runtime_.get_time();  // Of the latest reply that assigns the size, or later.
   uint64_t truncation_count_ = 0;
   uint64_t failed_lowering_count_ = 0;
   uint64_t target_size_ = 0;                 // Of the running update.

@@ -96,6 +96,19 @@ TEST_F(OpenFileTableTest, CanceledOpenDoesNotConfirmThatOlderPagesAreDropped) {
   EXPECT_FALSE(run_task(open_handle())->keeps_page_cache);
 }
 
+TEST_F(OpenFileTableTest, ShortReadEndsWhileATruncationAndAnUpdateAreBlocked) {
+  FileHandle& handle = open_file(create_file("file"));
+  processes_.scheduling_state = {.is_runnable = true};  // The update waits for this reader instead of a page.
+  ASSERT_OK(run_task(open_files_.get_handle_attributes(/*thread_id=*/100, handle)));
+  ASSERT_OK(run_task(second_.write_file("/file", Buffer("longer"))));
+  simulator_.run_for(1s);
+  run_task(handle.open_node.size_updater.prepare_truncation(/*thread_id=*/101));
+  ASSERT_OK(run_task(second_.write_file("/file", Buffer("s"))));
+  simulator_.run_for(1s);
+  EXPECT_TRUE(run_task(
+      run_with_timeout(first_.get_client().get_runtime(), 1min, open_files_.read(handle, 0, get_page_size()))));
+}
+
 TEST_F(OpenFileTableTest, AllocationDoesNotPromiseThatItHadNoEffect) {
   FileHandle& handle = open_file(create_file("file"));
   cluster_.get_network().isolate(first_machine_.get_process());
