@@ -132,12 +132,12 @@ def transfer_with_io_uring(opcode, descriptor, buffer):
 def write_twice_with_io_uring(path, flags):
     with open(os.open(path, os.O_WRONLY | os.O_CREAT | flags), "wb") as file:
         fcntl.fcntl(file, fcntl.F_SETFL, 0)
-        for data in (b"aaa", b"bbb"):
-            assert transfer_with_io_uring(IORING_OP_WRITE, file.fileno(), ctypes.create_string_buffer(data, 3)) == 3
+        return [transfer_with_io_uring(IORING_OP_WRITE, file.fileno(), ctypes.create_string_buffer(data, 3))
+                for data in (b"aaa", b"bbb")]
 
 
 def test_io_uring_advances_the_position(directories):
-    write_twice_with_io_uring(directories[0] / "file", 0)
+    assert write_twice_with_io_uring(directories[0] / "file", 0) == [3, 3]
     buffer = ctypes.create_string_buffer(3)
     with open(os.open(directories[1] / "file", os.O_RDWR | os.O_APPEND)) as file:
         for expected in (b"aaa", b"bbb"):
@@ -145,7 +145,8 @@ def test_io_uring_advances_the_position(directories):
 
 
 def test_io_uring_advances_the_position_after_o_append_is_cleared(directories):
-    write_twice_with_io_uring(directories[0] / "file", os.O_APPEND)
+    results = write_twice_with_io_uring(directories[0] / "file", os.O_APPEND)
+    assert (results, (directories[1] / "file").read_bytes()) in [([3, 3], b"aaabbb"), ([3, -errno.EOPNOTSUPP], b"aaa")]
     with expect_failure("io-uring-position-after-append"):
         assert (directories[1] / "file").read_bytes() == b"aaabbb"
 

@@ -17,6 +17,17 @@ Task<> detect_end_of_call(PageCache::Context& context, NodeId node_id, Future<bo
   has_ended.set_value(true);
 }
 
+// Without the page cache, Linux 7.3 does not advance the position for io_uring. An append does not use it.
+Status check_position(FileHandle& handle, const SystemCall& call, uint64_t offset, int flags) {
+  if (!handle.bypasses_page_cache || (flags & O_APPEND) != 0 || call.has_explicit_offset()) return {};
+  if (handle.io_uring_write_offset == offset) {
+    return make_error(ErrorCode::kNotSupported, "io_uring has left the position at offset={}", offset);
+  }
+  const bool uses_io_uring = call.is_unknown() && !call.is_unreadable();
+  handle.io_uring_write_offset = uses_io_uring ? std::optional(offset) : std::nullopt;
+  return {};
+}
+
 // A killed caller never receives the short count, so its parts need not be stored, unless they have advanced a position
 // that other processes can share, or a reader may have seen them.
 bool may_discard_parts(const OpenNode& open_node) {
@@ -40,6 +51,7 @@ Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint6
   // Any request can be a part: the kernel also ends one at an absent source page, or a page that is not up to date.
   const SystemCall call = co_await page_context_.processes.read_call(caller.thread_id);
   flags = call.apply_write_flags(flags);
+  HLFS_CO_TRY(check_position(handle, call, offset, flags));
   std::shared_ptr<DividedAppend> append = open_node.divided_append;
   if (!append || !append->is_continued_by(caller.thread_id, call, offset)) {
     co_await open_node.finish_divided_append();
