@@ -10,6 +10,9 @@ Status: open
 - **Fix.** It now recognizes every fatal signal. Three cases remain: the caller is outside the mount's PID namespace, so that the
   kernel reports thread id 0; it is traced, so that the tracer may discard the signal; or it waits in the kernel for an inode's
   lock. The mount gets no information that could decide these.
-- **Test.** `test_fatal_signal_ends_the_wait`; `test_sigkill_ends_the_wait_of_a_caller_outside_the_pid_namespace`, an expected
-  failure.
+- **No refusal.** Once the mount has read a request, `request_wait_answer` waits uninterruptibly, and sends the same INTERRUPT for any
+  signal. Answering each one with `EINTR` would make a program with a handler repeat a change that has taken effect. `inode_lock`
+  sends nothing. Running the mount in the host's PID namespace avoids the first case.
+- **Test.** `test_fatal_signal_ends_the_wait`; `test_sigkill_ends_the_wait_of_a_caller_outside_the_pid_namespace` and
+  `test_fatal_signal_ends_the_wait_outside_the_pid_namespace`, both expected failures.
 - **Cost.** None.

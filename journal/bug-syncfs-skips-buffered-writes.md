@@ -4,6 +4,7 @@ Status: open
 - **Found by:** a tester model.
 - **Cause:** `fuse_sync_fs` returns success without a request unless `fc->sync_fs` is set, which in Linux 6.1 and 6.12 only virtiofs does.
   So the mount can neither wait nor refuse. The writes are sent within a second.
-- **Options:** committing each `write` before its reply would cost a replicated log write per call. Protocol 7.47 adds `FUSE_HAS_SYNCFS`.
-  Neither was built.
+- **Rejected:** committing each `write` before its reply, the only fix for those kernels. `O_DSYNC` does that: 1,000 writes of 4 KiB took
+  2.29 and 2.07 s instead of 0.16 and 0.07, on tmpfs at a load average above 300.
+- **Not built:** protocol 7.47 adds `FUSE_HAS_SYNCFS` for root's mounts. Neither Debian 12's kernels nor its libfuse have it.
 - **Test:** `test_mount_write_completion.py::test_syncfs_flushes_open_files`.

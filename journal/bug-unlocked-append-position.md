@@ -5,4 +5,6 @@ Status: open
 - **Symptom:** after another mount's append, the data is at the right offset, but `lseek(SEEK_CUR)` is not its end. Under a lock it is.
 - **Cause:** `generic_write_checks` takes the position from the kernel's size before any request, and the reply has only a byte count. The
   only refusal would fail every append that follows another mount's.
+- **Rejected:** an append that first waits until all other mounts have raised their size. Two kernels can still pass
+  `generic_write_checks` with the same size before either mount gets a request. `fuse_send_write_pages` refuses a count above the request's.
 - **Test:** `test_mount_appends.py::test_position_after_an_unlocked_append_is_its_end`.

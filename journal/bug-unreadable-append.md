@@ -5,4 +5,6 @@ Status: open
 - **Cause:** `fuse_write_flags` omits `RWF_APPEND`, and no request has the length of its call. `/proc` has neither for io_uring, Linux AIO,
   or a caller that the mount may not trace. The mount does not decode the calls of 32-bit programs. Such a request equals that of a plain
   write at the end of the file, so it cannot be refused either. With `O_APPEND` nothing is overwritten.
+- **Rejected:** refusing each unreadable write at the kernel's size if the file is longer. It would fail the plain `pwrite`s of programs
+  that fill one file from several mounts. No fix was built.
 - **Test:** `test_mount_write_completion.py::test_asynchronous_rwf_append_keeps_the_append_of_another_mount`.

@@ -36,5 +36,5 @@ def test_fatal_signal_ends_the_wait_outside_the_pid_namespace(start_cluster, tmp
                 process.wait(timeout=2)
             has_exited = process.returncode is not None
         process.wait(timeout=60)
-    with expect_failure("fatal-signal-outside-pid-namespace"):
+    with expect_failure("fatal-signal-does-not-end-wait"):
         assert has_exited
