@@ -1,6 +1,7 @@
 #include "fsck/fsck.h"
 
 #include <algorithm>
+#include <set>
 #include <vector>
 
 #include "cluster_map/inspection_methods.h"
@@ -9,6 +10,7 @@
 #include "cluster_map/status_queries.h"
 #include "fsck/row_checker.h"
 #include "replication/blob_rows.h"
+#include "routing/methods.h"
 #include "runtime/synchronization.h"
 
 namespace hlfs {
@@ -35,12 +37,19 @@ struct Shard {
   const Replica* leader = nullptr;
 };
 
+bool has_same_placement(const proto::ClusterMap& first, const proto::ClusterMap& second) {
+  const auto serialize = [](const proto::ShardRecord& shard) { return shard.SerializeAsString(); };
+  return first.tables_size() == second.tables_size() &&
+         std::ranges::equal(first.shards(), second.shards(), {}, serialize, serialize);
+}
+
 // One attempt: pins a snapshot of every replica, and checks those of the leaders.
 class ClusterCheck {
  public:
   ClusterCheck(Runtime& runtime, RpcEndpoint& rpc, const proto::ClusterMap& map, const FsckOptions& options)
       : runtime_(runtime),
         rpc_(rpc),
+        map_(map),
         options_(options),
         check_id_(runtime.generate_random()),
         row_checker_(map, {options.sort_memory_bytes, options.temporary_directory}, report_) {
@@ -59,7 +68,11 @@ class ClusterCheck {
     if (options_.verify_content && report_.unanswered_replica_count > 0 && !is_last_attempt) {
       co_return make_error(ErrorCode::kUnreachable);
     }
-    const Status quiet_status = co_await run_on_all_shards(&ClusterCheck::confirm_unchanged);
+    Status quiet_status = co_await run_on_all_shards(&ClusterCheck::confirm_unchanged);
+    if (!has_same_placement(map_, co_await fetch_newest_map())) {
+      quiet_status = make_error(ErrorCode::kBusy, "the cluster is not quiet: its map is changing");
+      if (!is_last_attempt) HLFS_CO_TRY(quiet_status);
+    }
     const auto busy_shard =
         std::ranges::find_if(shards_, [](const Shard& shard) { return shard.leader->snapshot->has_intents(); });
     if (busy_shard != shards_.end() && !(is_last_attempt && quiet_status)) {
@@ -75,6 +88,31 @@ class ClusterCheck {
     HLFS_CO_TRY(row_checker_.finish());
     if (report_.get_violation_count() > 0) HLFS_CO_TRY(quiet_status);
     co_return report_;
+  }
+
+  // Asks the servers that have pinned a snapshot.
+  Task<proto::ClusterMap> fetch_newest_map() {
+    std::set<Address> addresses;
+    for (const Shard& shard : shards_) {
+      for (const Replica& replica : shard.replicas) {
+        if (replica.snapshot) addresses.insert(replica.address);
+      }
+    }
+    std::vector<Task<Result<proto::ServerStatus>>> tasks;
+    const proto::GetServerStatusRequest request;  // The tasks refer to it.
+    tasks.reserve(addresses.size());
+    for (const Address& address : addresses) {
+      tasks.push_back(rpc_.call(address, kGetServerStatusMethod, request, kPinCallOptions));
+    }
+    const auto statuses = co_await wait_for_all(std::move(tasks));
+    proto::ClusterMap map = map_;
+    auto status = statuses.begin();
+    for (auto address = addresses.begin(); address != addresses.end(); ++address, ++status) {
+      if (!*status || (*status)->map_version() <= map.version()) continue;
+      const auto reply = co_await rpc_.call(*address, kGetMapMethod, {}, kPinCallOptions);
+      if (reply && reply->update().map().version() > map.version()) map = reply->update().map();
+    }
+    co_return map;
   }
 
   Task<Status> release_snapshots() { return run_on_all_shards(&ClusterCheck::release_shard); }
@@ -289,6 +327,7 @@ class ClusterCheck {
 
   Runtime& runtime_;
   RpcEndpoint& rpc_;
+  const proto::ClusterMap& map_;
   const FsckOptions& options_;
   uint64_t check_id_;
   std::vector<Shard> shards_;
@@ -314,8 +353,12 @@ Task<Result<FsckReport>> check_file_system(Runtime& runtime, RpcEndpoint& rpc, p
     ClusterCheck check(runtime, rpc, map, options);
     Result<FsckReport> result = co_await check.run(is_last_attempt);
     co_await check.release_snapshots();
-    if (result || is_last_attempt || !is_retryable(result.error().code)) co_return result;
+    if (result || is_last_attempt) co_return result;
     co_await backoff.wait();
+    proto::ClusterMap newest_map = co_await check.fetch_newest_map();
+    // A move deletes replicas, also pinned ones.
+    if (!is_retryable(result.error().code) && has_same_placement(map, newest_map)) co_return result;
+    map = std::move(newest_map);
   }
 }
 
