@@ -85,6 +85,16 @@ def test_two_lost_disks_need_the_operator(machines):
     machines.verify_files(contents)
 
 
+def test_two_empty_servers_can_be_recovered_directly_after_their_start(machines):
+    machines.create_cluster(0, 1, 2)
+    machines.kill_machines(1, 2)
+    machines.reinstall_machines(1, 2)
+    wait_until(lambda: not json.loads(machines.run("status", "--json", check=False).stdout)["serving"])
+    machines.start_machines(1, 2)
+    machines.run("cluster", "recover", 1, 2, "--accept-data-loss")
+    machines.wait_until_healthy()
+
+
 def read_last_map_record(machines, index):
     """Returns the map version and the creation id."""
     for path in machines.get_witness_directory(index).glob("*.last-map"):

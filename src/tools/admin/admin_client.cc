@@ -82,10 +82,13 @@ bool is_empty_voter(const ClusterSnapshot& snapshot, uint32_t id) {
   });
 }
 
+bool may_have_log(const proto::ReplicaStatus& replica) { return replica.last_index() > 0 || replica.is_closed(); }
+
 Status check_lost_servers(const ClusterSnapshot& snapshot, const std::vector<ServerId>& ids) {
   for (const ServerId id : ids) {
     if (id >= snapshot.servers.size()) return make_error(ErrorCode::kNotFound, "there is no server {}", id);
-    if (snapshot.servers[id] && snapshot.servers[id]->has_server_id() && !is_empty_voter(snapshot, id)) {
+    if (snapshot.servers[id] && std::ranges::any_of(snapshot.servers[id]->replicas(), may_have_log) &&
+        !is_empty_voter(snapshot, id)) {
       return make_error(ErrorCode::kInvalidArgument, "server {} is up, not lost", id);
     }
   }

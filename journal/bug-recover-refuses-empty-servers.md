@@ -1,0 +1,16 @@
+# `cluster recover` refuses emptied servers directly after their start
+
+Status: fixed
+
+**Found by** a tester model.
+
+**Effect.** For about 2 s the documented command failed with "server 0 is up, not lost", and the shards stayed blocked.
+
+**Cause.** It accepted a running server only once a peer had reported it as an empty voter, which needs its id.
+
+**Fix.** It also accepts a server that reports no log. A repetition after the recovery is still refused, without effect, like any
+other that names a server with logs.
+
+**Test.** `test_former_members.py::test_two_empty_servers_can_be_recovered_directly_after_their_start`.
+
+**Cost.** None known.
