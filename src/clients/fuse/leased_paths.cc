@@ -276,7 +276,10 @@ Task<Result<Attributes>> LeasedPaths::get_directory_attributes(const Caller& cal
       walk->steps.emplace_back(EntryName(), attributes);
   } else {
     const bool needs_times = !is_search && walk->call.may_read_times();
-    HLFS_CO_TRY_ASSIGN(attributes, co_await read_confirmed_directory(*walk, directory.file_id, needs_times));
+    Result<Attributes> current = co_await read_confirmed_directory(*walk, directory.file_id, needs_times);
+    // A removed directory has no names, also after its inode has been reclaimed.
+    if (is_search && has_error(current, ErrorCode::kFileDeleted)) co_return make_error(ErrorCode::kNotFound);
+    HLFS_CO_TRY_ASSIGN(attributes, std::move(current));
   }
   // A path that enters the mount in an unknown way may have ".." in a symbolic link of another file system.
   if (directory.id != kRootNodeId && attributes.parent_id() != directory.name.directory_id &&
