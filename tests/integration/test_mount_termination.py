@@ -1,19 +1,30 @@
 """A mount that is told to end stores all writes, and waits for nothing else."""
 import concurrent.futures
 import contextlib
+import fcntl
 import os
 import signal
 import subprocess
 import sys
 import time
 
-from local_cluster import kill_process, pause_processes, wait_until
+from local_cluster import HLFS_BINARY, kill_process, pause_processes, wait_until
 from mount_support import LIBC, requires_fuse
 from test_mount_background_work import has_exited
-from test_mount_lifecycle import is_mounted
+from test_mount_lifecycle import is_mounted, mount_point  # noqa: F401
 
 pytestmark = requires_fuse
 
+LOCKING_WRITER_SCRIPT = """
+import fcntl, os, sys
+descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+fcntl.flock(descriptor, fcntl.LOCK_EX)
+print(flush=True)
+sys.stdin.readline()
+os.write(descriptor, b"buffered")
+print(flush=True)
+sys.stdin.readline()
+"""
 READER_SCRIPT = """
 import mmap, os, sys
 descriptor = os.open(sys.argv[1], os.O_RDWR)
@@ -50,6 +61,29 @@ def test_sigterm_stores_the_acknowledged_parts_of_a_write(start_cluster):
             LIBC.close(descriptor)
         for name, byte_count in zip(names, byte_counts):
             assert os.stat(cluster.get_mount(1) / name).st_size >= byte_count
+
+
+def test_exit_status_reports_a_failed_flush(start_cluster, mount_point):  # noqa: F811
+    """The mount's lock expires before its write reaches the server."""
+    cluster = start_cluster(1, 1)
+    with subprocess.Popen([HLFS_BINARY, "mount", "-f", "--config", cluster.client_config, mount_point]) as process:
+        try:
+            wait_until(lambda: is_mounted(mount_point))
+            with subprocess.Popen([sys.executable, "-c", LOCKING_WRITER_SCRIPT, mount_point / "file"], bufsize=0,
+                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:
+                assert writer.stdout.readline() == b"\n"
+                cluster.kill_server(0)
+                writer.stdin.write(b"\n")
+                assert writer.stdout.readline() == b"\n"
+                process.terminate()
+                wait_until(lambda: not is_mounted(mount_point))
+            with pause_processes(process.pid):
+                cluster.start()
+                with open(cluster.get_mount(0) / "file") as file:
+                    fcntl.flock(file, fcntl.LOCK_EX)
+            assert process.wait(timeout=120) == 1
+        finally:
+            process.kill()
 
 
 def terminate_during_read(cluster, stack: contextlib.ExitStack, stored_text: str) -> contextlib.ExitStack:

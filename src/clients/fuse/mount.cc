@@ -176,6 +176,12 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
   co_return {};
 }
 
+// The flush follows the unmount, because it may wait for an unreachable cluster.
+Task<Status> flush_after_mount(Task<Status> mount, Client& client) {
+  HLFS_CO_TRY(co_await mount);
+  co_return co_await client.flush_files();
+}
+
 }  // namespace
 
 Status run_mount(const MountOptions& options, const Callback& on_mounted) {
@@ -195,7 +201,9 @@ Status run_mount(const MountOptions& options, const Callback& on_mounted) {
   client_options.uses_socket_thread = !options.disables_busy_polling && has_spare_processors();
   MountedFileSystem::set_client_hooks(client_options, file_system);
   HLFS_TRY_ASSIGN(const auto thread, ClientThread::connect(options.config_path, client_options));
-  return thread->run([&] { return serve_mount(*thread, resolved_options, on_mounted, file_system); });
+  return thread->run([&] {
+    return flush_after_mount(serve_mount(*thread, resolved_options, on_mounted, file_system), thread->get_client());
+  });
 }
 
 }  // namespace hlfs
