@@ -98,12 +98,17 @@ class _TreeEntryPath(str):
     """A result of a recursive expansion that was not followed if it is a symlink."""
 
 
+class _MatchedDirectoryPath(_TreeEntryPath):
+    """A match of a pattern whose descendants are in the expansion, also if it is a symlink."""
+
+
 def _copy_symlink(source_filesystem: Any, source: str, target_filesystem: Any, target: str) -> bool:
     """Copies a _TreeEntryPath as a symlink unless it has a file's content. Returns whether that completes its copy."""
     if not isinstance(source, _TreeEntryPath):
         return False
     source_module, target_module = (getattr(side, "client", os) for side in (source_filesystem, target_filesystem))
-    destination = source_module.readlink(source) if source_filesystem.islink(source) else None
+    is_link = not isinstance(source, _MatchedDirectoryPath) and source_filesystem.islink(source)
+    destination = source_module.readlink(source) if is_link else None
     target = target_filesystem._strip_protocol(target)
     if target_filesystem.islink(target):
         if target_module.readlink(target) != destination:
@@ -122,12 +127,16 @@ def _expand_paths(filesystem: Any, path: Any, recursive: bool, maxdepth: int | N
     for pattern in map(filesystem._strip_protocol, [path] if isinstance(path, (str, os.PathLike)) else path):
         remainder = _split_pattern(filesystem, pattern)[1]
         is_pattern = glob.has_magic(remainder)
+        matches = list(_find_matches(filesystem, pattern)) if is_pattern else []
         # Brackets without a match are more likely part of a missing name.
-        with contextlib.suppress(FileNotFoundError) if set(remainder) & set("*?") else contextlib.nullcontext():
-            for match in _expand_pattern(filesystem, pattern) if recursive or is_pattern else [pattern]:
-                paths[match] = _TreeEntryPath(match) if recursive and not filesystem.exists(match) else match
-                for descendant in filesystem.find(match, maxdepth, withdirs=True) if recursive else []:
-                    paths.setdefault(descendant, _TreeEntryPath(descendant))
+        if not matches and not set(remainder) & set("*?"):
+            matches = _expand_pattern(filesystem, pattern) if recursive else [pattern]
+        for match in matches:
+            if recursive and (is_pattern or not filesystem.exists(match)):
+                match = (_MatchedDirectoryPath if filesystem.isdir(match) else _TreeEntryPath)(match)
+            paths[match] = match
+            for descendant in filesystem.find(match, maxdepth, withdirs=True) if recursive else []:
+                paths.setdefault(descendant, _TreeEntryPath(descendant))
     if not paths:
         raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
     return list(paths.values())

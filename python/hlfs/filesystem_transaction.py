@@ -78,17 +78,20 @@ class Transaction(fsspec.transaction.Transaction):
 
     def __init__(self, filesystem: Any) -> None:
         super().__init__(filesystem)
-        self._savepoints: list[set[UncommittedFile]] = []  # The files at the start of each open `with` block.
+        # For each open `with` block, the files at its start, or None if the block has started the transaction.
+        self._savepoints: list[set[UncommittedFile] | None] = []
 
     def __enter__(self) -> Transaction:
-        if not self._savepoints:
+        if self.fs._intrans:
+            self._savepoints.append(set(self.files))
+        else:
             self.start()
-        self._savepoints.append(set(self.files))
+            self._savepoints.append(None)
         return self
 
     def __exit__(self, exception_type: object, *exception_details: object) -> None:
         earlier_files = self._savepoints.pop()
-        if not self._savepoints:
+        if earlier_files is None:
             super().__exit__(exception_type, *exception_details)
         elif exception_type is not None:
             for file in set(self.files) - earlier_files:
@@ -103,7 +106,7 @@ class Transaction(fsspec.transaction.Transaction):
         """Refuses an immediate operation on `path` that would precede an earlier, uncommitted one."""
         for file in self.files:
             source_path = file.source_path if removes_content else None
-            for used_path in (file.final_path, file.resolved_path, file.path, source_path):
+            for used_path in (file.final_path, posixpath.normpath(file.resolved_path), file.path, source_path):
                 if used_path and f"{used_path}/".startswith(path.rstrip("/") + "/"):
                     raise ValueError(f"{used_path!r} is part of a transaction that has not been committed")
 

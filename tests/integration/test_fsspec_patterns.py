@@ -1,0 +1,69 @@
+"""fsspec calls whose patterns or transactions meet symlinks, missing names and other transactions."""
+import contextlib
+import importlib
+import os
+
+import fsspec
+import pytest
+
+from local_cluster import import_hlfs
+
+import_hlfs()
+importlib.import_module("hlfs.filesystem")
+
+
+@pytest.fixture
+def filesystem(shared_cluster, tmp_path):
+    filesystem = fsspec.filesystem("hlfs", config=str(shared_cluster.client_config))
+    filesystem.makedirs(str(tmp_path))
+    return filesystem
+
+
+@pytest.mark.parametrize("has_first_copy", [True, False])
+@pytest.mark.parametrize("method", ["copy", "get", "put"])
+def test_copy_of_a_pattern_stays_inside_the_target(filesystem, tmp_path, method, has_first_copy):
+    local = fsspec.filesystem("file")
+    source, target = (local if method == "put" else filesystem), (local if method == "get" else filesystem)
+    for side, project in ((source, "a"), (target, "b")):
+        side.makedirs(f"{tmp_path}/{project}/reference")
+        side.pipe_file(f"{tmp_path}/{project}/reference/genome.fa", project.encode())
+    source.makedirs(f"{tmp_path}/a/run")
+    source.pipe_file(f"{tmp_path}/a/run/counts", b"1")
+    (os.symlink if method == "put" else filesystem.symlink)("../reference", f"{tmp_path}/a/run/reference")
+    copy_paths = getattr(filesystem, method)
+    target_path = f"{tmp_path}/b" if method == "put" else f"{tmp_path}/b/run"
+    if has_first_copy:
+        copy_paths(f"{tmp_path}/a/run", target_path, recursive=True)
+    else:
+        target.makedirs(f"{tmp_path}/b/run")
+    with contextlib.suppress(FileExistsError):
+        copy_paths(f"{tmp_path}/a/run/*", target_path, recursive=True)
+    assert target.cat_file(f"{tmp_path}/b/run/counts") == b"1"
+    assert target.cat_file(f"{tmp_path}/b/reference/genome.fa") == b"b"
+
+
+@pytest.mark.parametrize("name", ["missing", "missing[1]"])
+def test_cat_omits_a_missing_name(filesystem, tmp_path, name):
+    filesystem.pipe(f"{tmp_path}/a", b"1")
+    assert filesystem.cat([f"{tmp_path}/a", f"{tmp_path}/{name}"], on_error="omit") == {f"{tmp_path}/a": b"1"}
+
+
+def test_block_inside_a_started_transaction_commits_nothing(filesystem, tmp_path):
+    filesystem.start_transaction()
+    with contextlib.suppress(ValueError), filesystem.transaction:
+        filesystem.pipe(f"{tmp_path}/a", b"1")
+    filesystem.pipe(f"{tmp_path}/b", b"1")
+    filesystem.transaction.complete(commit=False)
+    assert filesystem.ls(str(tmp_path)) == []
+
+
+@pytest.mark.parametrize("is_relative", [True, False])
+def test_rename_does_not_overtake_a_write_through_a_symlink(filesystem, tmp_path, is_relative):
+    filesystem.makedirs(f"{tmp_path}/run")
+    filesystem.pipe(f"{tmp_path}/file", b"old")
+    filesystem.symlink("../file" if is_relative else f"{tmp_path}/file", f"{tmp_path}/run/link")
+    with contextlib.suppress(ValueError):
+        with filesystem.transaction:
+            filesystem.pipe(f"{tmp_path}/run/link", b"new")
+            filesystem.mv(f"{tmp_path}/file", f"{tmp_path}/published")
+        assert filesystem.cat(f"{tmp_path}/published") == b"new"
