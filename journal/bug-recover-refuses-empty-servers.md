@@ -11,6 +11,8 @@ Status: fixed
 **Fix.** It also accepts a server that reports no log. A repetition after the recovery is still refused, without effect, like any
 other that names a server with logs.
 
-**Test.** `test_former_members.py::test_two_empty_servers_can_be_recovered_directly_after_their_start`.
+**Test.** `test_former_members.py::test_two_empty_servers_can_be_recovered_directly_after_their_start`. It first waited only
+until one shard had no leader. In 3 of 10 runs with injected delays, the survivor still led other groups and sent their logs to the empty
+servers. A server that has such a log is still refused until a peer reports it as an empty voter.
 
 **Cost.** None known.

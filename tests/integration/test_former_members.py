@@ -1,5 +1,6 @@
 """Removed servers, emptied machines and old backups form no second cluster."""
 import json
+import re
 import shutil
 import subprocess
 import time
@@ -89,7 +90,8 @@ def test_two_empty_servers_can_be_recovered_directly_after_their_start(machines)
     machines.create_cluster(0, 1, 2)
     machines.kill_machines(1, 2)
     machines.reinstall_machines(1, 2)
-    wait_until(lambda: not json.loads(machines.run("status", "--json", check=False).stdout)["serving"])
+    # Until server 0 has stepped down in every group, it would send its logs to the empty servers.
+    wait_until(lambda: set(re.findall(r"hlfs_replica_leader{.*} (\d)", machines.run("metrics", 0).stdout)) == {"0"})
     machines.start_machines(1, 2)
     machines.run("cluster", "recover", 1, 2, "--accept-data-loss")
     machines.wait_until_healthy()
