@@ -69,7 +69,7 @@ struct Slot {
 // Each ordinal is balanced by itself, because a wide directory loads the shards of only one.
 class Planner {
  public:
-  Planner(proto::ClusterMap& map, const StatusIndex& statuses) : map_(map), space_(map, statuses) {
+  Planner(proto::ClusterMap& map, const StatusIndex& statuses) : map_(map), statuses_(statuses), space_(map, statuses) {
     const std::vector<std::vector<ShardId>> shards = list_shards_by_server(map);
     std::map<std::string, size_t> domains;
     for (const proto::ServerRecord& server : map.servers()) {
@@ -144,6 +144,7 @@ class Planner {
     }
     const bool is_frozen = record.needs_bootstrap() && !group.is_new;
     for (const uint32_t id : record.members()) {
+      if (!is_frozen && is_full_destination(record, id, statuses_)) continue;
       const bool stays = is_frozen || hosts_[id].is_usable || (is_draining(record) && !map_.servers(id).is_failed());
       if (stays && !contains_id(group.members, id)) insert_member(group, group.members.size(), id);
     }
@@ -255,7 +256,8 @@ class Planner {
       if (best_id && cost >= best_cost) continue;
       std::get<5>(cost) = compute_overlap(group, id);
       if (best_id && cost >= best_cost) continue;
-      if (ignores_space || is_member(group, id) || space_.has_space_for(*group.record, id)) {
+      const bool has_replica = is_member(group, id) && !is_full_destination(*group.record, id, statuses_);
+      if (ignores_space || has_replica || space_.has_space_for(*group.record, id)) {
         std::tie(best_id, best_cost) = std::tuple(id, cost);
       }
     }
@@ -385,6 +387,7 @@ class Planner {
   }
 
   proto::ClusterMap& map_;
+  const StatusIndex& statuses_;
   SpaceBudget space_;
   std::vector<Host> hosts_;
   std::vector<Group> groups_;      // Ordered by ordinal.
@@ -397,6 +400,14 @@ class Planner {
 void place_replicas(proto::ClusterMap& map, const StatusIndex& statuses) {
   unify_failure_domains(map);
   Planner(map, statuses).place_replicas();
+}
+
+bool is_full_destination(const proto::ShardRecord& group, uint32_t id, const StatusIndex& statuses) {
+  if (!group.is_moving() || group.table_weight() == 0 || id == get_shard_server(group)) return false;
+  if (std::ranges::any_of(list_hosts(group), [&](ServerId host) { return host >= statuses.size(); })) return false;
+  if (statuses[id] == nullptr || !statuses[id]->is_full()) return false;
+  const proto::ReplicaStatus* leader = find_leader(group, statuses).replica;
+  return leader != nullptr && contains_id(leader->learners(), id) && !contains_id(leader->excluded_learners(), id);
 }
 
 bool unify_failure_domains(proto::ClusterMap& map) {

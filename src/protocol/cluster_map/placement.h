@@ -27,4 +27,8 @@ void place_replicas(proto::ClusterMap& map, const StatusIndex& statuses);
 // changed one. place_replicas() calls it.
 bool unify_failure_domains(proto::ClusterMap& map);
 
+// Whether member `id` has filled up while it receives its replica of `group`, and another server could take its
+// position.
+bool is_full_destination(const proto::ShardRecord& group, uint32_t id, const StatusIndex& statuses);
+
 }  // namespace hlfs

@@ -252,6 +252,9 @@ void advance_map(proto::ClusterMap& map, const Observations& observations, const
   needs_planning |= std::ranges::any_of(map.shards(), &proto::ShardRecord::lacks_space);
   needs_planning |= std::ranges::any_of(map.shards(), has_duplicate_member);
   needs_planning |= has_avoidable_domain_conflict(map);
+  for (const proto::ShardRecord& shard : map.shards()) {
+    for (const uint32_t id : shard.members()) needs_planning |= is_full_destination(shard, id, observations.statuses);
+  }
   if (needs_planning) plan_layout_and_replicas(map, observations.statuses);
   record_locations(map, observations);
   record_downtimes(map, observations, options);

@@ -204,5 +204,29 @@ TEST(MapProgressTest, RebuildNeedsSpaceForThePrecopiedBlobs) {
   EXPECT_EQ(std::ranges::count_if(model.map.shards(), &proto::ShardRecord::lacks_space), 3);
 }
 
+TEST(MapProgressTest, DestinationThatFillsUpIsReplacedOnceAnotherOneHasSpace) {
+  MapModel model(6);
+  const proto::ShardRecord initial_shard = model.map.shards(0);
+  ASSERT_OK(model.remove_server(initial_shard.members(2)));
+  const uint32_t destination = model.map.shards(0).members(2);
+  ASSERT_FALSE(contains_id(initial_shard.members(), destination));
+  std::vector<proto::ServerStatus> statuses = model.make_statuses();
+  statuses[destination].set_is_full(true);
+  for (proto::ReplicaStatus& replica : *statuses[0].mutable_replicas()) {
+    if (replica.shard() != 0) continue;
+    *replica.mutable_voters() = initial_shard.members();
+    replica.add_learners(destination);
+  }
+  for (proto::ShardReport& report : *statuses[0].mutable_reports()) report.mutable_state()->set_data_bytes(1 << 30);
+  for (const bool have_others_space : {false, true}) {
+    for (proto::ServerStatus& status : statuses) {
+      status.set_available_bytes(have_others_space && !status.is_full() ? model.capacity_bytes / 2 : 0);
+    }
+    model.advance(statuses);
+    EXPECT_EQ(model.map.shards(0).members_size(), 3);
+    EXPECT_NE(contains_id(model.map.shards(0).members(), destination), have_others_space);
+  }
+}
+
 }  // namespace
 }  // namespace hlfs
