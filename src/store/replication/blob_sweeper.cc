@@ -17,13 +17,19 @@ constexpr Duration kStepDelay = 5ms;
 
 }  // namespace
 
-BlobSweeper::BlobSweeper(const ReplicaContext& context, const StateMachine& state, ReplicaBlobs& blobs)
-    : context_(context), state_(state), blobs_(blobs), generation_(context.disks.get_generation()) {}
+BlobSweeper::BlobSweeper(const ReplicaContext& context, const StateMachine& state, ReplicaBlobs& blobs,
+                         bool has_recovered_entries)
+    : context_(context),
+      state_(state),
+      blobs_(blobs),
+      generation_(context.disks.get_generation()),
+      has_recovered_entries_(has_recovered_entries) {}
 
 void BlobSweeper::tick() {
   if (is_suspended_) return;
   if (generation_ != context_.disks.get_generation()) request_sweep();
   request_sweep_after_errors();
+  erase_deleted_lost_blobs();
   unchecked_partitions_ |= blobs_.take_unconfirmed_partitions();
   const LogIndex deferred_index = blobs_.get_deferred_index();
   const bool are_deferred_blobs_applied =
@@ -50,6 +56,16 @@ void BlobSweeper::request_sweep_after_errors() {
   if (std::exchange(observed_error_count_, error_count) == error_count) return;
   is_sweep_requested_ = true;
   next_error_sweep_time_ = now + context_.options.error_sweep_interval;
+}
+
+// The remedy for a lost blob deletes its row. No file is released then, so no sweep follows.
+void BlobSweeper::erase_deleted_lost_blobs() {
+  if (lost_blobs_.empty() || state_.get_store().get_damage()) return;
+  auto blob = lost_blobs_.lower_bound(lost_blob_cursor_);
+  for (size_t count = 0; count < kRowsPerStep / kRowsPerLookup && blob != lost_blobs_.end(); ++count) {
+    blob = state_.has_blob_row(blob->second.to_id()) ? std::next(blob) : lost_blobs_.erase(blob);
+  }
+  lost_blob_cursor_ = blob == lost_blobs_.end() ? PartitionAndName() : *blob;
 }
 
 void BlobSweeper::suspend() {
@@ -143,6 +159,7 @@ Task<Status> BlobSweeper::check_partitions() {
       unchecked_partitions_.set(partition);
       co_return Failure(findings.error());
     }
+    lost_blobs_.erase(lost_blobs_.lower_bound({partition, {}}), lost_blobs_.lower_bound({partition + 1, {}}));
     counts_[partition] = {.missing_count = findings->missing.size(), .misplaced_count = findings->misplaced.size()};
     if (findings->missing.empty() && findings->misplaced.empty()) counts_.erase(partition);
   }
@@ -154,14 +171,14 @@ Task<Status> BlobSweeper::check_partitions() {
 Task<Status> BlobSweeper::restore_partition(size_t partition) {
   HLFS_CO_TRY_ASSIGN(const Findings findings, co_await compare_partition(partition));
   counts_.at(partition).missing_count = findings.missing.size();
-  counts_.at(partition).lost_count = 0;
+  lost_blobs_.erase(lost_blobs_.lower_bound({partition, {}}), lost_blobs_.lower_bound({partition + 1, {}}));
   std::optional<Error> first_error;
   // One blob whose copies are unreachable must not hold back the others, but a full server accepts none.
   const auto restore_blob = [&](size_t index) -> Task<Status> {
     const Status status = co_await blobs_.restore_blob(findings.missing[index]);
     if (status || has_error(status, ErrorCode::kCorruption)) {
       --counts_.at(partition).missing_count;
-      counts_.at(partition).lost_count += !status;
+      if (!status) lost_blobs_.emplace(partition, get_blob_name(findings.missing[index].id()));
     } else if (!first_error) {
       first_error = status.error();
     }

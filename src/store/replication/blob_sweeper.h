@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
+#include <utility>
 #include <vector>
 
 #include "replication/replica_blobs.h"
@@ -14,7 +16,9 @@ namespace hlfs {
 
 class BlobSweeper {
  public:
-  BlobSweeper(const ReplicaContext& context, const StateMachine& state, ReplicaBlobs& blobs);
+  // `has_recovered_entries` is false for a replica that starts empty.
+  BlobSweeper(const ReplicaContext& context, const StateMachine& state, ReplicaBlobs& blobs,
+              bool has_recovered_entries);
 
   // Starts the work that is due. Call it at short intervals.
   void tick();
@@ -26,32 +30,33 @@ class BlobSweeper {
   void suspend();
 
   // Whether the counts may be too low, because the replica has started, a disk has changed, or blobs were deferred.
-  // With one disk, only the deferred files are less recent than the rows.
+  // A replica that starts empty on one disk has stored the file of each of its rows, except the deferred ones.
   bool is_checking() const {
     return checked_index_ < blobs_.get_deferred_index() ||
-           ((context_.disks.get_disk_count() > 1 || was_full_at_start_) &&
+           ((context_.disks.get_disk_count() > 1 || has_recovered_entries_) &&
             checked_generation_ != context_.disks.get_generation());
   }
-  // Also covers a replica that had deferred blobs, and whose disk got space before this start.
+  // Also covers the first sweep of a replica that started empty.
   bool may_lack_blobs() const { return !checked_generation_ || is_checking() || count_missing_blobs() > 0; }
   // The blobs without a file that are still being fetched.
   uint64_t count_missing_blobs() const { return sum_counts(&Counts::missing_count); }
   // The blobs without a file of which no peer has a good copy either.
-  uint64_t count_lost_blobs() const { return sum_counts(&Counts::lost_count); }
+  uint64_t count_lost_blobs() const { return lost_blobs_.size(); }
   uint64_t count_misplaced_blobs() const { return sum_counts(&Counts::misplaced_count); }
 
  private:
   struct Counts {
     uint64_t missing_count = 0;
-    uint64_t lost_count = 0;
     uint64_t misplaced_count = 0;
   };
+  using PartitionAndName = std::pair<size_t, BlobName>;
   struct Findings {
     std::vector<proto::BlobReference> missing;
     std::vector<proto::BlobReference> misplaced;
   };
 
   void request_sweep_after_errors();
+  void erase_deleted_lost_blobs();
   uint64_t sum_counts(uint64_t Counts::* count) const;
   BlobPartitionSet find_partitions_with_rows() const;
   Task<std::vector<proto::BlobReference>> list_rows(size_t partition);
@@ -69,13 +74,15 @@ class BlobSweeper {
   uint64_t generation_;  // Of the disks, when the last sweep was requested.
   std::optional<uint64_t> checked_generation_;
   LogIndex checked_index_ = 0;  // The counts cover the blobs of the entries up to here.
-  const bool was_full_at_start_ = context_.disks.is_full(kMaximumBlobBytes);
+  const bool has_recovered_entries_;
   uint64_t observed_error_count_ = 0;
   Instant next_error_sweep_time_ = Instant::min();
   bool is_sweep_requested_ = true;
   bool is_suspended_ = false;
   BlobPartitionSet unchecked_partitions_;
   std::map<size_t, Counts> counts_;  // By partition, of those in which a check has found a difference.
+  std::set<PartitionAndName> lost_blobs_;
+  PartitionAndName lost_blob_cursor_;  // Where erase_deleted_lost_blobs() continues.
   TaskScope task_;
 };
 

@@ -55,7 +55,7 @@ Replica::Replica(const ReplicaContext& context, SharedLog& log, ShardId shard, S
             context.runtime.generate_random(), context.runtime.get_time()),
       blobs_(context, shard, node_, state_),
       gate_(context, node_, blobs_, [this] { schedule_output(); }),
-      sweeper_(context, state_, blobs_),
+      sweeper_(context, state_, blobs_, /*has_recovered_entries=*/recovered_index_ > 0),
       scrubber_(context, shard, state_, blobs_, sweeper_),
       snapshot_source_(context, state_),
       output_timer_(context.runtime),
