@@ -15,7 +15,7 @@ groups:
       - alert: HlfsBlobDamaged
         expr: hlfs_replica_damaged_blobs > 0
         labels: {severity: critical}
-        annotations: {summary: "Shard {{ $labels.shard }} has content without a good copy. Run hlfs fsck."}
+        annotations: {summary: "Shard {{ $labels.shard }} has content without a good copy. Run hlfs fsck --verify-content."}
       - alert: HlfsDiskFailed
         expr: hlfs_directory_failed > 0
         for: 2m
@@ -37,12 +37,17 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Server {{ $labels.follower }} lags in shard {{ $labels.shard }}. Stop no other member."}
       - alert: HlfsDiskNearlyFull
-        expr: hlfs_disk_available_bytes / hlfs_disk_capacity_bytes < 0.1
+        expr: >-
+          hlfs_disk_available_bytes / hlfs_disk_capacity_bytes < 0.1 or ignoring (directory)
+          hlfs_directory_available_bytes{directory="data"} / hlfs_directory_capacity_bytes < 0.1
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has less than 10% of its space left. Add servers."}
       - alert: HlfsCorruptionDetected
-        expr: increase(hlfs_events_total{event=~".*corrupt.*"}[1h]) > 0
+        # increase() misses an event of a server's start if the previous process had the same count.
+        expr: >-
+          increase(hlfs_events_total{event=~".*corrupt.*"}[1h]) > 0 or
+          (hlfs_events_total{event=~".*corrupt.*"} > 0 and ignoring (event) changes(hlfs_server_incarnation[1h]) > 0)
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} counted {{ $labels.event }}. Check its disk."}
       - alert: HlfsRebalanceBlocked

@@ -93,6 +93,7 @@ class LocalReplicaHost final : public ReplicaHost {
     Cleanup cleanup = Cleanup::kNone;
     std::optional<Error> error;
     bool may_have_quarantined_rows = false;
+    bool had_damaged_rows = false;  // At the last tick.
     // What the messages since the replica was closed have shown.
     std::set<ServerId> contacts;
     bool has_other_voter = false;
@@ -416,6 +417,9 @@ void LocalReplicaHost::tick() {
     if (!slot.replica) continue;
     slot.replica->set_slow(is_slow_);
     slot.replica->tick(disk);
+    if (!std::exchange(slot.had_damaged_rows, slot.replica->has_damaged_rows()) && slot.had_damaged_rows) {
+      count_event<"replication.corrupt_rows_detected">();
+    }
     if (slot.cleanup != Cleanup::kNone) continue;
     if (slot.replica->has_diverged()) {
       spdlog::error("shard {}: the leader's log contradicts committed entries; quarantining the local rows", shard);

@@ -126,6 +126,8 @@ std::string format_metrics(const proto::ServerMetrics& metrics) {
   const proto::ServerStatus& status = metrics.status();
   set.add_gauge("hlfs_server_info", "The id of the server; empty before it has joined.", 1,
                 {{"server", status.has_server_id() ? std::to_string(status.server_id()) : ""}});
+  set.add_gauge("hlfs_server_incarnation", "A random number that changes at each start.",
+                static_cast<uint32_t>(status.incarnation()));
   set.add_gauge("hlfs_map_version", "The version of the server's cluster map.", status.map_version());
   for (const proto::DiskStatus& disk : status.disks()) add_disk(set, disk);
   set.add_gauge("hlfs_disk_capacity_bytes", "The size of the disks for blobs.", status.capacity_bytes());
