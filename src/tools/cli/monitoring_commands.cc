@@ -24,9 +24,14 @@ void register_dashboard_command(Command root) {
   auto& listen_address = command.create_state<std::string>();
   listen_address = "127.0.0.1:7480";
   command.add_option("--listen", listen_address, "[HOST:]PORT; the page has no authentication");
-  set_admin_action(command, [&listen_address](AdminSession& session) -> Status {
+  command.set_action([command, &listen_address]() -> Status {
     HLFS_TRY_ASSIGN(const Address address, parse_http_address(listen_address).map_error(mark_usage_error));
-    Dashboard dashboard(session.loop, session.admin, format_dashboard_json);
+    HLFS_TRY_ASSIGN(const Config config, read_client_config(command.get_config_path()));
+    AdminSession session(config);
+    const auto create_admin = [&] {
+      return std::make_unique<AdminClient>(session.loop, session.network, config.addresses);
+    };
+    Dashboard dashboard(session.loop, create_admin, format_dashboard_json);
     HLFS_TRY_ASSIGN(const auto server, HttpServer::listen(session.loop, address, dashboard.create_routes()));
     session.loop.handle_termination_signals([&session] { session.loop.stop(); });
     print_text("Serving http://{}/\n", server->get_address());

@@ -1,5 +1,7 @@
 #include "monitoring/dashboard.h"
 
+#include <algorithm>
+
 #include "monitoring/metrics_format.h"
 #include "monitoring/page_files.h"
 
@@ -30,10 +32,26 @@ Task<HttpResponse> Dashboard::serve_status(const char* content_type, JsonFormatt
   co_return HttpResponse{.content_type = content_type, .body = format_status(*status_)};
 }
 
+// A client never replaces its map by an older one, which all servers have after a restore from a backup.
+Task<Result<ClusterStatus>> Dashboard::fetch_status() {
+  HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await admin_->collect_snapshot());
+  const auto has_current_map = [&](const Result<proto::ServerStatus>& server) {
+    return server && server->map_version() >= snapshot.map->version();
+  };
+  if (std::ranges::none_of(snapshot.servers, has_current_map)) {
+    std::unique_ptr<AdminClient> admin = create_admin_();
+    if (Result<ClusterStatus> status = co_await admin->get_status(); status && status->is_serving) {
+      admin_ = std::move(admin);
+      co_return status;
+    }
+  }
+  co_return summarize_cluster(snapshot);
+}
+
 Task<> Dashboard::refresh_status() {
   const ScopeGuard lock = co_await refresh_mutex_.acquire();
   if (runtime_.get_time() < expiry_time_) co_return;
-  status_ = co_await admin_.get_status();
+  status_ = co_await fetch_status();
   expiry_time_ = runtime_.get_time() + kStatusLifetime;
   if (status_) add_rates(status_->rebalance);
 }

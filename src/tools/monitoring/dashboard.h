@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "admin/admin_client.h"
@@ -13,10 +14,11 @@ namespace hlfs {
 // once a second however many browsers watch.
 class Dashboard {
  public:
+  using AdminFactory = std::function<std::unique_ptr<AdminClient>()>;
   using JsonFormatter = std::function<std::string(const ClusterStatus&)>;
 
-  Dashboard(Runtime& runtime, AdminClient& admin, JsonFormatter format_json)
-      : runtime_(runtime), admin_(admin), format_json_(std::move(format_json)) {}
+  Dashboard(Runtime& runtime, AdminFactory create_admin, JsonFormatter format_json)
+      : runtime_(runtime), create_admin_(std::move(create_admin)), format_json_(std::move(format_json)) {}
 
   // Valid as long as the dashboard.
   HttpRoutes create_routes();
@@ -28,11 +30,13 @@ class Dashboard {
   };
 
   Task<HttpResponse> serve_status(const char* content_type, JsonFormatter format_status);
+  Task<Result<ClusterStatus>> fetch_status();
   Task<> refresh_status();
   void add_rates(RebalanceStatus& status);
 
   Runtime& runtime_;
-  AdminClient& admin_;
+  AdminFactory create_admin_;
+  std::unique_ptr<AdminClient> admin_ = create_admin_();
   JsonFormatter format_json_;
   Semaphore refresh_mutex_{1};
   Result<ClusterStatus> status_;
