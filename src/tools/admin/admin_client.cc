@@ -44,9 +44,10 @@ Status check_blob_directories(const proto::ClusterMap& map, const proto::ServerL
   for (int index = 0; index < records.servers_size(); ++index) {
     const Address& address = records.servers(index).address();
     if (find_server_by_address(map, address) != nullptr) continue;
-    const auto can_store_blobs = [id = next_id++](const proto::DiskStatus& disk) {
+    // A server without an id has written no identity, so an equal id is that of a server of an earlier cluster.
+    const auto can_store_blobs = [&, id = next_id++](const proto::DiskStatus& disk) {
       return !disk.path().empty() && disk.failure().empty() &&
-             (!disk.has_owner_server_id() || disk.owner_server_id() == id);
+             (!disk.has_owner_server_id() || (statuses[index].has_server_id() && disk.owner_server_id() == id));
     };
     const auto& disks = statuses[index].disks();
     if (disks.size() <= 1 || std::ranges::any_of(disks, can_store_blobs)) continue;
