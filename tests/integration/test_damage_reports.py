@@ -8,6 +8,7 @@ from test_damaged_state import flip_bit
 from test_metrics import parse_samples, sum_samples
 
 hlfs = import_hlfs()
+MAP_GROUP_ID = 65535
 TABLE_MAGIC_NUMBER = bytes.fromhex("f7cff485b741e288")
 
 
@@ -40,6 +41,14 @@ def test_damaged_rows_count_an_event_of_the_alert():
         damage_rows(cluster, 0)
         cluster.run("fsck", "--verify-content", "--timeout", 60)
         wait_until(lambda: cluster.run_json("events")["events"].get(event), timeout=30)
+
+
+def test_fsck_verifies_the_rows_of_the_map_group():
+    with create_local_cluster(3, shards_per_server=1) as cluster:
+        damage_rows(cluster, MAP_GROUP_ID)
+        assert cluster.run_json("fsck", "--verify-content", "--timeout", 60)["violation_count"] == 0
+        wait_until(lambda: cluster.run_json("events")["events"].get("replication.corrupt_rows_detected"), timeout=30)
+        cluster.wait_until_healthy()
 
 
 def test_second_damaged_log_changes_an_input_of_the_alert(tmp_path):

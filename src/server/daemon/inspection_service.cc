@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kPageBytes = 1 << 20;
 constexpr size_t kPageRowCount = 2048;
 constexpr size_t kListedBlobsPerCall = 20'000;
+// Each listing of a partition can wait behind the verifications of all other shards.
+constexpr Duration kListingDurationPerCall = 10s;
 constexpr size_t kMaximumCheckCount = 16;  // Each pins one snapshot of every replica.
 
 Failure make_no_replica_error(uint32_t shard) {
@@ -147,7 +149,9 @@ Task<Result<proto::CountUnreferencedBlobsReply>> InspectionService::count_unrefe
   proto::CountUnreferencedBlobsReply reply;
   size_t listed_count = 0;
   size_t partition = request.first_partition();
+  const Instant deadline = runtime_.get_time() + kListingDurationPerCall;
   for (; partition < kBlobPartitionCount && listed_count < kListedBlobsPerCall; ++partition) {
+    if (partition > request.first_partition() && runtime_.get_time() >= deadline) break;
     BlobStore* store = host_.find_blobs(shard);
     if (store == nullptr) co_return make_no_replica_error(shard);
     HLFS_CO_TRY_ASSIGN(const std::vector<StoredBlob> blobs, co_await store->list_partition(partition));

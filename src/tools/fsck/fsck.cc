@@ -18,6 +18,8 @@ namespace {
 
 constexpr size_t kConcurrentShardCount = 32;
 constexpr int kBlobsPerRequest = 128;
+// The requests of all concurrent shards may share one disk, which then reads up to 512 MiB within one timeout.
+constexpr int kVerifiedBlobsPerRequest = 4;
 const CallOptions kPinCallOptions{.timeout = 3s};
 const CallOptions kScanCallOptions{.timeout = 5min};
 const CallOptions kVerifyCallOptions{.timeout = 2h};  // One call reads all rows of a replica.
@@ -37,6 +39,12 @@ struct Shard {
   const Replica* leader = nullptr;
 };
 
+Shard make_shard(const proto::ClusterMap& map, const proto::ShardRecord& record) {
+  Shard shard{record.id(), record.is_moving(), {record.members().begin(), record.members().end()}};
+  for (const uint32_t server : list_hosts(record)) shard.replicas.push_back({server, map.servers(server).address()});
+  return shard;
+}
+
 bool has_same_placement(const proto::ClusterMap& first, const proto::ClusterMap& second) {
   const auto serialize = [](const proto::ShardRecord& shard) { return shard.SerializeAsString(); };
   return first.tables_size() == second.tables_size() &&
@@ -55,10 +63,7 @@ class ClusterCheck {
         row_checker_(map, {options.sort_memory_bytes, options.temporary_directory}, report_) {
     for (const proto::ShardRecord& record : map.shards()) {
       if (record.members().empty() || record.needs_bootstrap()) continue;
-      Shard& shard = shards_.emplace_back(
-          Shard{record.id(), record.is_moving(), {record.members().begin(), record.members().end()}});
-      for (const uint32_t server : list_hosts(record))
-        shard.replicas.push_back({server, map.servers(server).address()});
+      shards_.push_back(make_shard(map, record));
     }
   }
 
@@ -81,6 +86,9 @@ class ClusterCheck {
     }
     TaskScope renewal;
     renewal.spawn(renew_snapshots());
+    if (options_.verify_content && report_.unanswered_replica_count == 0) {
+      HLFS_CO_TRY(co_await verify_map_group(is_last_attempt));
+    }
     // This comes first, because the scan of a damaged block would end the server's process.
     if (options_.verify_content) HLFS_CO_TRY(co_await run_on_all_shards(&ClusterCheck::verify_row_copies));
     HLFS_CO_TRY(co_await run_on_all_shards(&ClusterCheck::scan_shard));
@@ -233,7 +241,7 @@ class ClusterCheck {
         checker.add_row(page.keys(index), page.values(index));
       }
       for (const Replica* follower : followers) HLFS_CO_TRY(co_await compare_page(*follower, request, page));
-      for (int index = 0; begin == kBlobRowsBegin && index < page.values_size(); index += kBlobsPerRequest) {
+      for (int index = 0; begin == kBlobRowsBegin && index < page.values_size(); index += blobs_per_request_) {
         HLFS_CO_TRY(co_await check_blob_copies(shard, page, index));
       }
       request.set_begin(page.next_key());
@@ -257,7 +265,7 @@ class ClusterCheck {
     request.set_shard(shard.id);
     request.set_snapshot_index(shard.leader->snapshot->snapshot_index());
     request.set_verify_content(options_.verify_content);
-    for (int index = first_index; index < std::min(first_index + kBlobsPerRequest, page.values_size()); ++index) {
+    for (int index = first_index; index < std::min(first_index + blobs_per_request_, page.values_size()); ++index) {
       if (const auto blob = decode_blob_row(page.values(index))) *request.add_blobs() = *blob;
     }
     std::vector<Task<Result<proto::CheckBlobsReply>>> tasks;
@@ -313,6 +321,16 @@ class ClusterCheck {
     co_return Status{};
   }
 
+  // Its rows are not scanned, so the snapshots only identify the leader and the replicas that answer.
+  Task<Status> verify_map_group(bool is_last_attempt) {
+    Shard group = make_shard(map_, map_.map_group());
+    const Status status = co_await pin_shard(group);
+    HLFS_CO_TRY(co_await release_shard(group));
+    HLFS_CO_TRY(status);
+    if (report_.unanswered_replica_count > 0 && !is_last_attempt) co_return make_error(ErrorCode::kUnreachable);
+    co_return co_await verify_row_copies(group);
+  }
+
   Task<Status> count_unreferenced_blobs(const Shard& shard, const Replica& replica) {
     proto::CountUnreferencedBlobsRequest request;
     request.set_shard(shard.id);
@@ -329,6 +347,7 @@ class ClusterCheck {
   RpcEndpoint& rpc_;
   const proto::ClusterMap& map_;
   const FsckOptions& options_;
+  const int blobs_per_request_ = options_.verify_content ? kVerifiedBlobsPerRequest : kBlobsPerRequest;
   uint64_t check_id_;
   std::vector<Shard> shards_;
   Semaphore scan_permits_{kConcurrentShardCount};
