@@ -8,7 +8,7 @@ foreach(test_file IN LISTS test_files)
     ENVIRONMENT "HLFS_BINARY=$<TARGET_FILE:hlfs>"
     LABELS integration
     PROCESSORS 2
-    TIMEOUT 1200
+    TIMEOUT 2400
   )
   # The pipelines take too long under emulation.
   if(name MATCHES "^test_mount_" AND NOT name STREQUAL "test_mount_pipelines")

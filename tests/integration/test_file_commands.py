@@ -108,6 +108,7 @@ def test_errors_name_the_cause_and_change_nothing(shared_cluster, directory, tmp
     assert "use -r" in get_error(shared_cluster, "put", tmp_path, directory)
     assert "two sources" in get_error(shared_cluster, "put", local_file, local_file, directory)
     assert "255" in get_error(shared_cluster, "mkdir", f"{directory}/{'x' * 256}")
+    assert "octal" in shared_cluster.run("mkdir", "-m", "9", f"{directory}/new", check=False).stderr
     assert "File exists" in get_error(shared_cluster, "mv", "-n", file, file)
     assert "Is a directory" in get_error(shared_cluster, "rm", directory)
     for path in ("/", f"{directory}/.", f"{directory}/.."):
