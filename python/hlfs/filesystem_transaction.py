@@ -78,20 +78,17 @@ class Transaction(fsspec.transaction.Transaction):
 
     def __init__(self, filesystem: Any) -> None:
         super().__init__(filesystem)
-        # For each open `with` block, the files at its start, or None if the block has started the transaction.
-        self._savepoints: list[set[UncommittedFile] | None] = []
+        self._savepoints: list[set[UncommittedFile]] = []  # The files at the start of each open `with` block.
 
     def __enter__(self) -> Transaction:
-        if self.fs._intrans:
-            self._savepoints.append(set(self.files))
-        else:
+        if not self._savepoints:
             self.start()
-            self._savepoints.append(None)
+        self._savepoints.append(set(self.files))
         return self
 
     def __exit__(self, exception_type: object, *exception_details: object) -> None:
         earlier_files = self._savepoints.pop()
-        if earlier_files is None:
+        if not self._savepoints:
             super().__exit__(exception_type, *exception_details)
         elif exception_type is not None:
             for file in set(self.files) - earlier_files:

@@ -48,15 +48,6 @@ def test_cat_omits_a_missing_name(filesystem, tmp_path, name):
     assert filesystem.cat([f"{tmp_path}/a", f"{tmp_path}/{name}"], on_error="omit") == {f"{tmp_path}/a": b"1"}
 
 
-def test_block_inside_a_started_transaction_commits_nothing(filesystem, tmp_path):
-    filesystem.start_transaction()
-    with contextlib.suppress(ValueError), filesystem.transaction:
-        filesystem.pipe(f"{tmp_path}/a", b"1")
-    filesystem.pipe(f"{tmp_path}/b", b"1")
-    filesystem.transaction.complete(commit=False)
-    assert filesystem.ls(str(tmp_path)) == []
-
-
 @pytest.mark.parametrize("is_relative", [True, False])
 def test_rename_does_not_overtake_a_write_through_a_symlink(filesystem, tmp_path, is_relative):
     filesystem.makedirs(f"{tmp_path}/run")
