@@ -25,8 +25,10 @@ Task<> StagingSpace::query_server(ServerId server_id) {
   usable_bytes_.erase(server_id);
   if (!status) co_return;
   const proto::ReplicaStatus* replica = find_replica(&*status, shard_.id);
-  if (replica != nullptr && replica->is_serving() && replica->term() == shard_.leadership.get_term())
+  if (replica != nullptr && replica->is_serving() && replica->term() == shard_.leadership.get_term()) {
     leader_ = server_id;
+    leader_available_bytes_ = status->available_bytes();
+  }
   const uint64_t headroom_bytes = std::min(status->capacity_bytes() / kHeadroomDivisor, kMaximumHeadroomBytes);
   usable_bytes_[server_id] = status->available_bytes() - std::min(status->available_bytes(), headroom_bytes);
 }
@@ -63,7 +65,8 @@ Task<Status> StagingSpace::reserve_space(const proto::StageRows& request) {
                          required_bytes);
   }
   // An upload needs the leader's own copy, and the staged rows do not survive a change of the leader.
-  if (leader_ && lacks_space(*leader_)) {
+  // The leader needs no headroom: the majority has it, and takes over if the leader fills up.
+  if (leader_ && usable_bytes_.contains(*leader_) && leader_available_bytes_ < required_bytes) {
     co_return make_error(ErrorCode::kFileTooLarge,
                          "server {}, its leader, has no free space for the {} bytes that move there", *leader_,
                          required_bytes);

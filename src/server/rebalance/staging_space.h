@@ -30,6 +30,7 @@ class StagingSpace {
   std::map<FileId, Reservation> reservations_;
   std::map<ServerId, uint64_t> usable_bytes_;  // Of the servers that have answered the latest query.
   std::optional<ServerId> leader_;             // This server, once it has answered a query.
+  uint64_t leader_available_bytes_ = 0;
   Instant query_time_ = Instant::min();
   TaskScope queries_;
 };
