@@ -26,6 +26,12 @@ class SeparateServers(LocalCluster, contextlib.ExitStack):
         for server_id in range(server_count):
             self.get_data_directory(server_id).mkdir(parents=True)
 
+    def __exit__(self, exception_type, *details):
+        if exception_type is not None:
+            for path in sorted(self.directory.glob("log/*.log")):
+                print(f"--- {path.name}", *path.read_text(errors="replace").splitlines()[-20:], sep="\n")
+        return contextlib.ExitStack.__exit__(self, exception_type, *details)
+
     def mount_disk(self, server_id, options="size=256m"):
         directory = self.get_data_directory(server_id)
         skip_unless_command_succeeds("mount", "-t", "tmpfs", "-o", options, "tmpfs", directory)
