@@ -11,5 +11,5 @@ Status: fixed
   abort. Once the provisional record is proposed, lookups of the changed names wait at the coordinator too.
 - **Test.** `LateNameChangeTest`.
 - **Cost.** A transaction commits serially if its coordinator has not heard from a participant's current leader, or not for about half
-  an hour. A lookup of a name that is being changed waits for the decision: up to 3 s per attempt while a participant is unavailable.
+  an hour. A lookup of a name that is being changed waits for the decision: [some seconds](bug-pending-renames-block-healthy-directory.md) if a participant fails.
   `ActionResult` has one more field. Speed was not measured.

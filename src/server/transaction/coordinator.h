@@ -54,6 +54,7 @@ class Coordinator {
   uint64_t next_sequence_ = 1;
   std::set<uint64_t> running_sequences_;  // Includes the revealed decisions that are not durable yet.
   DecisionOrder decision_order_;
+  std::set<ShardId> unresponsive_shards_;  // From an unanswered prepare until the next successful one.
   std::vector<std::string> finished_keys_;
   Timer deletion_timer_{shard_.runtime};
   TaskScope tasks_;

@@ -62,12 +62,19 @@ Task<Result<proto::ActionResult>> Transaction::prepare_remotely(ShardId shard, c
   proto::IntentReference& reference = intents_.emplace_back();
   reference.set_shard(shard);
   reference.set_step(step);
+  // With a provisional record, each retry would block reads on this shard until its prepare times out.
+  needs_serial_commit_ |= coordinator_.unresponsive_shards_.contains(shard);
   if (!needs_serial_commit_ && request_ != nullptr && request_->message.has_expiry_ns()) {
     call.request.set_shard(shard);
     shard_.router.get_request_expiry().set_expiry(call.request, Instant(Duration(request_->message.expiry_ns())));
   }
   ShardResult reply = co_await shard_.router.call_shard(shard, call);
-  if (reply) co_return std::move(*reply->mutable_action_result());
+  if (reply) {
+    coordinator_.unresponsive_shards_.erase(shard);
+    co_return std::move(*reply->mutable_action_result());
+  }
+  if (has_error(reply, ErrorCode::kUnreachable) || is_outcome_unknown(reply.error().code))
+    coordinator_.unresponsive_shards_.insert(shard);
   if (request_ != nullptr) request_->retry_delay = std::max(request_->retry_delay, call.retry_delay);
   if (!is_outcome_unknown(reply.error().code))
     intents_.erase(std::ranges::find(intents_, step, &proto::IntentReference::step));
