@@ -57,6 +57,17 @@ int open_detached_tree_as_user(const char* path) {
   return call.descriptor;
 }
 
+// EAGAIN means either that an entry is not cached, or that a mount table of any namespace changed during the call.
+FileDescriptor open_cached_directory(int root_directory, const std::string& path) {
+  constexpr int kMaximumAttemptCount = 128;
+  const open_how how{.flags = O_PATH | O_DIRECTORY | O_CLOEXEC, .resolve = RESOLVE_CACHED | RESOLVE_IN_ROOT};
+  for (int attempt_count = 0; attempt_count < kMaximumAttemptCount; ++attempt_count) {
+    FileDescriptor directory(syscall(SYS_openat2, root_directory, path.c_str(), &how, sizeof how));
+    if (directory.is_open() || errno != EAGAIN) return directory;
+  }
+  return {};
+}
+
 }  // namespace
 
 dev_t get_device(const char* path) { return get_device_at(AT_FDCWD, path); }
@@ -97,11 +108,10 @@ NodeId find_node_id(dev_t device, int directory, const char* path) {
 }
 
 NodeId find_first_node_id(dev_t device, const std::string& root, const std::string& path) {
-  const open_how how{.flags = O_PATH | O_DIRECTORY | O_CLOEXEC, .resolve = RESOLVE_CACHED | RESOLVE_IN_ROOT};
-  const FileDescriptor root_directory(open(root.c_str(), static_cast<int>(how.flags)));
+  const FileDescriptor root_directory(open(root.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
   for (const std::string_view component : split_path(path)) {
     const std::string prefix(std::string_view(path).begin(), component.begin());
-    const FileDescriptor directory(syscall(SYS_openat2, root_directory.get_value(), prefix.c_str(), &how, sizeof how));
+    const FileDescriptor directory = open_cached_directory(root_directory.get_value(), prefix);
     if (!directory.is_open()) break;
     if (const NodeId node_id = find_node_id(device, directory.get_value(), ""); node_id != 0) return node_id;
   }
