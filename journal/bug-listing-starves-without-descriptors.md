@@ -11,3 +11,6 @@ Status: open
 - **Why it is open:** A server can close a new connection before its first request, so nothing bounds the wait of a single request.
   Pausing the accepts was rejected: the backlog would outlast the handshake timeout. The original failure was not reproduced on real servers again.
 - **Test:** `test_faults_resources.py::test_more_clients_than_descriptors_are_served`.
+- **Other requests:** With the servers and the benchmark on one core, the test's workload took 40 s, and 179 s beside six busy loops. Beside fifty, its setup failed:
+  the servers evicted most handshakes, and `mkdir` timed out (151 and 26 errors in two runs). Dropping accepted sockets whose client had left gave 3 errors, and
+  also not evicting handshakes gave 44 (one run each). Neither change was kept.

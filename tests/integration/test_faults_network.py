@@ -118,28 +118,48 @@ def test_leader_with_stopped_clocks_gives_no_outdated_answer(private_network, pa
     assert set(outputs[2]) - {removed_path[1:]} == {new_path[1:]}
 
 
-def test_coordinator_with_stopped_clocks_loses_no_rename(private_network, pause_machine, start_cluster):
-    cluster = start_cluster(4)
-    leader = IsolatableLeader(cluster)
+def poll_condition(predicate, timeout=30):
+    deadline = time.monotonic() + timeout
+    while not (result := predicate()) and time.monotonic() < deadline:
+        time.sleep(0.05)
+    return bool(result)
+
+
+def rename_with_paused_coordinator(cluster, leader, pause_machine):
+    """Checks one rename. Returns whether its prepare arrived after the recovery had aborted it, and was refused."""
+    def count_aborts():
+        return sum(leader.get_metric(follower, '"transaction.recovery_aborted"}') for follower in leader.followers)
+
+    def count_refusals():
+        return leader.get_metric(leader.outsider, '"transaction.fenced_prepare_refused"}')
+
     old_path, new_path = leader.create_file_on(leader.outsider, "old"), leader.create_file_on(leader.id, "new")
+    abort_count, refusal_count = count_aborts(), count_refusals()
     cluster.run("mv", new_path, old_path)  # `old_path` is now a pointer entry.
     with contextlib.ExitStack() as prepare_delay, contextlib.ExitStack() as partition:
         prepare_delay.enter_context(leader.disconnect_from(leader.outsider))
         rename = leader.start_command("mv", old_path, new_path)
-        wait_until(lambda: leader.get_metric(leader.id, f'hlfs_shard_intents{{shard="{leader.shard}"}}'))
+        has_intent = poll_condition(
+            lambda: leader.get_metric(leader.id, f'hlfs_shard_intents{{shard="{leader.shard}"}}'))
         with pause_machine(cluster.get_server_pid(leader.id), rename.pid):
             partition.enter_context(leader.disconnect_from(*leader.followers))
-            wait_until(lambda: any(leader.get_metric(follower, '"transaction.recovery_aborted"}')
-                                   for follower in leader.followers))
-            prepare_count = leader.get_metric(leader.outsider, '_count{operation="prepare"}')
+            is_aborted = has_intent and poll_condition(lambda: count_aborts() > abort_count)
             prepare_delay.close()
-            wait_until(lambda: leader.get_metric(leader.outsider, '_count{operation="prepare"}') > prepare_count)
+            is_refused = is_aborted and poll_condition(lambda: count_refusals() > refusal_count)
         assert rename.wait(120) == 0
     cluster.wait_until_healthy()
     assert cluster.run("ls", "/").stdout.split() == [new_path[1:]]
-    assert leader.get_metric(leader.outsider, '"transaction.fenced_prepare_refused"}') > 0
     cluster.wait_for_rebalance()
     cluster.run("fsck")
+    cluster.run("rm", new_path)
+    return is_refused
+
+
+def test_coordinator_with_stopped_clocks_loses_no_rename(private_network, pause_machine, start_cluster):
+    cluster = start_cluster(4)
+    leader = IsolatableLeader(cluster)
+    # If the prepare times out before the pause begins, it is never delivered.
+    assert any(rename_with_paused_coordinator(cluster, leader, pause_machine) for _ in range(5))
 
 
 def leads_own_shards(cluster, server_id):

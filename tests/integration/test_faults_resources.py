@@ -49,6 +49,7 @@ def test_more_clients_than_descriptors_are_served(tmp_path, shard_count, descrip
         result = cluster.run("bench", "--workload", "create", "--file-size", "20K", "--operations", 1500, "--json",
                              "--threads", 2, "--clients-per-thread", 200, "--workers", 400, "--seconds", 200,
                              check=False)
+        assert result.stdout, result.stderr
         report = json.loads(result.stdout)
         assert report["wrong_answer_count"] == 0
         assert [example for example in report["examples"] if not example.startswith("final:list:")] == []
@@ -59,6 +60,16 @@ def test_more_clients_than_descriptors_are_served(tmp_path, shard_count, descrip
             assert result.returncode == report["error_count"] == 0, report["examples"]
 
 
+def create_files(cluster, directory, file_count):
+    """A benchmark also succeeds if its time ends first, so further ones create the remaining files."""
+    prefix = directory
+    while file_count > 0:
+        result = cluster.run("bench", "--workload", "create", "--file-size", "60K", "--operations", file_count,
+                             "--workers", 16, "--seconds", 200, "--no-verify", "--prefix", prefix, "--json")
+        file_count -= json.loads(result.stdout)["operation_count"]
+        prefix = f"{directory}/remaining-{file_count}"
+
+
 # With eight shards, eleven survivors would have space for the smaller replicas.
 @pytest.mark.parametrize("shard_count, server_count, file_count", [(1, 12, 6500), (8, 4, 2300)])
 def test_rebuild_on_nearly_full_servers_waits_for_space_and_fails_no_write(tmp_path, shard_count, server_count,
@@ -66,8 +77,7 @@ def test_rebuild_on_nearly_full_servers_waits_for_space_and_fails_no_write(tmp_p
     with SeparateServers(tmp_path, server_count) as cluster:
         cluster.create_cluster(["size=160m"] * server_count, create_options=("--shards-per-server", shard_count))
         with hlfs.Client(cluster.client_config) as client:
-            cluster.run("bench", "--workload", "create", "--file-size", "60K", "--operations", file_count,
-                        "--workers", 16, "--seconds", 200, "--no-verify", "--prefix", "/data")
+            create_files(cluster, "/data", file_count)
             cluster.run("rebalance", "pause")
             cluster.run("cluster", "set", "--replacement-timeout", 1)
             cluster.kill_server(server_count // 2 - 1)
