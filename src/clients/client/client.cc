@@ -351,6 +351,10 @@ Task<Status> Client::flush_file(FileId file_id) { return state_->files.flush_fil
 
 Task<Status> Client::flush_files() { return state_->files.flush_files(); }
 
+bool Client::is_write_buffer_full() const { return state_->files.is_write_buffer_full(); }
+
+ScopeGuard Client::suspend_write_limit() { return state_->files.suspend_write_limit(); }
+
 void Client::set_file_observer(FileObserver* observer) { state_->files.set_observer(observer); }
 
 Task<Result<SpaceUsage>> Client::get_space_usage() { return state_->space_usage.get_usage(); }

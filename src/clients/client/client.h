@@ -16,6 +16,7 @@
 #include "proto/shard.pb.h"
 #include "runtime/network.h"
 #include "runtime/runtime.h"
+#include "runtime/synchronization.h"
 
 namespace hlfs {
 
@@ -122,6 +123,9 @@ class Client {
   Task<Status> flush_file(FileId file_id);
   // The same for every file.
   Task<Status> flush_files();
+  bool is_write_buffer_full() const;
+  // Writes do not wait for buffer space until the result is destroyed.
+  ScopeGuard suspend_write_limit();
   // Null removes the observer.
   void set_file_observer(FileObserver* observer);
 

@@ -156,7 +156,7 @@ Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data
 }
 
 Task<> FileState::wait_for_buffer_space() {
-  while (true) {
+  while (!table_.is_write_limit_suspended_) {
     if (writes_.get_write_count() >= kWindowWriteCount || writes_.get_byte_count() >= kWindowBytes) {
       // With a write in flight, a partial block can wait to be filled.
       if (sent_write_count_ == 0) send_all_writes();

@@ -73,6 +73,13 @@ Task<Status> FileTable::flush_files() {
   co_return Status();
 }
 
+ScopeGuard FileTable::suspend_write_limit() {
+  is_write_limit_suspended_ = true;
+  write_finished_.notify_all();
+  for (const std::shared_ptr<FileState>& file : list_files()) file->notify_writers();
+  return ScopeGuard([this] { is_write_limit_suspended_ = false; });
+}
+
 Task<Status> FileTable::flush_all() {
   const Status status = co_await flush_files();
   co_await write_tasks_.wait_until_empty();

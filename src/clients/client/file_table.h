@@ -34,13 +34,15 @@ class FileTable {
   // Whether this client has accepted a write that `attributes` may not include.
   bool has_newer_write(const Attributes& attributes);
 
+  bool is_write_buffer_full() const { return buffered_bytes_ >= session_.get_options().write_buffer_bytes; }
+  ScopeGuard suspend_write_limit();
+
   ContentCache& get_contents() { return contents_; }
   void set_observer(FileObserver* observer) { observer_ = observer; }
 
  private:
   friend class FileState;
 
-  bool is_write_buffer_full() const { return buffered_bytes_ >= session_.get_options().write_buffer_bytes; }
   std::vector<std::shared_ptr<FileState>> list_files() const;
   Task<> finish_closes(FileId file_id, IncomingCall call);
 
@@ -52,6 +54,7 @@ class FileTable {
   HintCache<FileId, uint64_t> written_versions_{1 << 14};  // Outlasts a file, for lookups that overlap its close.
   size_t buffered_bytes_ = 0;
   bool has_unsealed_writes_ = false;
+  bool is_write_limit_suspended_ = false;
   Notifier write_finished_;
   uint64_t last_handle_id_ = 0;
   // Each task owns a reference to its file.

@@ -167,7 +167,8 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
   session.is_stopping = true;
   // The collection waits for the pages of each READ, which may wait for an unreachable cluster.
   session.reads.cancel_all();
-  co_await file_system.get_open_files().wait_for_divided_appends();
+  // An O_SYNC append also waits for the cluster, but the client has its data by then.
+  co_await run_with_timeout(loop, 10s, file_system.get_open_files().wait_for_divided_appends());
   co_await file_system.get_open_files().collect_all_stores();
   TaskScope cancellation;
   cancellation.spawn(cancel_requests_periodically(loop, session));

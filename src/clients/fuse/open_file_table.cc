@@ -127,7 +127,13 @@ Task<Result<BufferList>> OpenFileTable::read(FileHandle& handle, uint64_t offset
   confirm_page_cache(handle);
   ++handle.open_node.started_read_count;
   const ScopeGuard on_end([&handle] { ++handle.open_node.finished_read_count; });
-  if (mode == TransferMode::kDirect) co_return co_await read_content(handle, offset, length);
+  if (mode == TransferMode::kDirect) {
+    // A write that ends at an invalid address returns before it is stored.
+    const std::shared_ptr<DividedAppend> append = handle.open_node.divided_append;
+    if (append) co_await run_with_timeout(client_.get_runtime(), kDeadlockTimeout, append->has_ended.get_value());
+    if (append && append->has_ended.is_ready()) co_await append->is_stored.get_value();
+    co_return co_await read_content(handle, offset, length);
+  }
   PageCache& page_cache = handle.get_page_cache();
   page_cache.begin_read(thread_id, {offset, offset + length});
   std::optional<uint64_t> write_count = page_cache.get_write_count();

@@ -48,7 +48,8 @@ class OpenFileTable : private FileObserver {
                            TransferMode mode);
   // Otherwise an append that waits for buffer space could outlast its process.
   Task<Status> discard_killed_append(FileHandle& handle);
-  Task<> wait_for_divided_appends();
+  // Passes the started writes to the client, even if its buffer is full, and refuses further divided writes.
+  Task<bool> wait_for_divided_appends();
   Task<Status> sync_file(FileHandle& handle);
   // Precedes a SETATTR with `size` through `handle`.
   Task<Status> admit_truncation(uint32_t thread_id, FileHandle& handle, uint64_t size);
@@ -64,6 +65,7 @@ class OpenFileTable : private FileObserver {
 
  private:
   static constexpr Duration kSizeTimeout = 100ms;
+  static constexpr size_t kDividedAppendBytes = 64 << 20;
 
   void handle_foreign_change(FileId file_id) override;
   void finish_closes(FileId file_id, Callback on_finished) override;
@@ -75,7 +77,8 @@ class OpenFileTable : private FileObserver {
   Task<Status> visit_databases(std::function<Task<Status>(FileId)> visit_file);
   Task<Status> revalidate_file(FileId file_id);
 
-  Task<> store_divided_append(Caller caller, FileHandle& handle, int flags, TransferMode mode);
+  Task<ScopeGuard> reserve_append_bytes(size_t length);
+  Task<> store_divided_append(Caller caller, FileHandle& handle, int flags, TransferMode mode, ScopeGuard reservation);
   OpenNode* find_open_node(FileId file_id) const;
   Task<bool> may_keep_mapped_pages(FileId file_id);
   FileHandle* add_handle(Node& node, std::unique_ptr<OpenFile> file, int flags);
@@ -87,6 +90,8 @@ class OpenFileTable : private FileObserver {
   Client& client_;
   KernelCache& kernel_cache_;
   PageCache::Context page_context_;
+  Semaphore divided_append_bytes_{kDividedAppendBytes};
+  bool is_stopping_ = false;
   boost::unordered_flat_map<FileId, std::unique_ptr<OpenNode>> open_nodes_;
   boost::unordered_flat_map<FileHandle*, std::unique_ptr<FileHandle>> handles_;
   Notifier handle_closed_;

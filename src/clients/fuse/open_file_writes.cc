@@ -62,6 +62,8 @@ Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint6
       handle.failed_writer_thread_id.reset();
       co_return {};
     }
+    ScopeGuard reservation = co_await reserve_append_bytes(length);
+    if (is_stopping_) co_return make_error(ErrorCode::kIoError, "the mount is stopping");
     HLFS_CO_TRY(handle.file->check_writable());
     const bool is_append = (flags & O_APPEND) != 0;
     const bool is_overwrite =
@@ -69,7 +71,7 @@ Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint6
     append = open_node.divided_append =
         std::make_shared<DividedAppend>(caller.thread_id, call, offset, length, is_append, is_overwrite);
     append->data.reserve(length);
-    open_node.append_tasks.spawn(store_divided_append(caller, handle, flags, mode));
+    open_node.append_tasks.spawn(store_divided_append(caller, handle, flags, mode, std::move(reservation)));
   }
   append->data += data.get_view();
   if (append->data.size() >= append->length) {
@@ -91,7 +93,19 @@ Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint6
   co_return {};
 }
 
-Task<> OpenFileTable::store_divided_append(Caller caller, FileHandle& handle, int flags, TransferMode mode) {
+// The holders may wait for a page that this write has locked, or for one unreachable shard. So the wait has a timeout,
+// unless each write would wait for the client's buffer anyway.
+Task<ScopeGuard> OpenFileTable::reserve_append_bytes(size_t length) {
+  do {
+    std::optional<ScopeGuard> reservation =
+        co_await run_with_timeout(client_.get_runtime(), kDeadlockTimeout, divided_append_bytes_.acquire(length));
+    if (reservation) co_return std::move(*reservation);
+  } while (client_.is_write_buffer_full());
+  co_return ScopeGuard();
+}
+
+Task<> OpenFileTable::store_divided_append(Caller caller, FileHandle& handle, int flags, TransferMode mode,
+                                           [[maybe_unused]] ScopeGuard reservation) {
   OpenNode& open_node = handle.open_node;
   const std::shared_ptr<DividedAppend> append = open_node.divided_append;
   bool is_complete = false;
@@ -137,11 +151,13 @@ Task<Status> OpenFileTable::discard_killed_append(FileHandle& handle) {
   co_return append->status;
 }
 
-Task<> OpenFileTable::wait_for_divided_appends() {
+Task<bool> OpenFileTable::wait_for_divided_appends() {
+  is_stopping_ = true;
+  const ScopeGuard suspension = client_.suspend_write_limit();
   while (true) {
     const auto found =
         std::ranges::find_if(open_nodes_, [](const auto& entry) { return entry.second->divided_append != nullptr; });
-    if (found == open_nodes_.end()) co_return;
+    if (found == open_nodes_.end()) co_return true;
     co_await found->second->wait_for_divided_append();
   }
 }

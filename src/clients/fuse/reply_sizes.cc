@@ -17,6 +17,13 @@ Task<> ReplySizes::prepare_lookup(uint32_t thread_id, FileId file_id) {
   }
 }
 
+Task<> ReplySizes::prepare_stat(uint32_t thread_id, const Node& node) {
+  const SizeUpdater* updater = node.content.size_updater;
+  if (updater == nullptr || !updater->has_divided_append() || kernel_cache_.is_own_thread(thread_id)) co_return;
+  if (!(co_await processes_.read_call(thread_id)).changes_attributes())
+    co_await prepare_lookup(thread_id, node.file_id);
+}
+
 void ReplySizes::prepare_entry_reply(Node& node, Attributes& file) {
   if (!is_regular_file(file)) return;
   SizeBounds& bounds = node.content.size_bounds;

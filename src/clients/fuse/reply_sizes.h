@@ -18,6 +18,8 @@ class ReplySizes {
 
   // Lets the kernel apply the other attributes in the reply to a LOOKUP.
   Task<> prepare_lookup(uint32_t thread_id, FileId file_id);
+  // Before a GETATTR reads the attributes. A write that ends at an invalid address returns before it is stored.
+  Task<> prepare_stat(uint32_t thread_id, const Node& node);
   // Adjusts a reply with an entry that is about to be sent.
   void prepare_entry_reply(Node& node, Attributes& file);
   // For GETATTR.

@@ -23,6 +23,7 @@ class SizeUpdater {
   SizeUpdater& operator=(const SizeUpdater&) = delete;
   ~SizeUpdater() { node_.content.size_updater = nullptr; }
 
+  bool has_divided_append() const { return divided_append_ != nullptr; }
   bool is_size_current() const { return bounds_.get_exact_size() == get_file_size(); }
   // Returns once the kernel has a size that is at least as recent as the client's at the time of the call.
   Task<> update_size();

@@ -13,6 +13,8 @@
 #include <cstring>
 #include <initializer_list>
 
+#include "client/types.h"
+
 namespace hlfs {
 namespace {
 
@@ -197,6 +199,8 @@ uint64_t read_write_length(uint32_t thread_id, const SystemCall& call, uint64_t 
     if (!read_memory(thread_id, call.arguments[1], parts.data(), parts.size() * sizeof(iovec))) return 0;
     for (const iovec& part : parts) length += part.iov_len;
   }
+  // For a later part of such a call, the distance to the limit could exceed what the kernel still sends.
+  if (length > kTransferBlockBytes) return length;
   rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
   prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit);
   return std::min(length, limit.rlim_cur - std::min(offset, limit.rlim_cur));
