@@ -6,7 +6,7 @@ Status: open
 
 **Effect.** At the first start after the upgrade, one server has the data directory of an earlier cluster with the same keys and the same
 addresses. If its map has the higher version, all servers take it, and may delete replicas by it. With a lower version, the disk
-counts as an old backup of that server.
+counts as an old backup of that server. An emptied server also [cannot distinguish](bug-empty-server-refuses-restored-cluster.md) two such clusters.
 
 **Cause.** Format 1 stores nothing that distinguishes the two clusters.
 

@@ -56,7 +56,7 @@ class Server::Implementation {
         disks_(disks),
         witness_(witness),
         options_(std::move(options)),
-        last_map_(witness, options_.listen_address + (options_.location ? options_.location->path() : "")),
+        last_map_(witness, options_.listen_address),
         incarnation_(runtime.generate_random()),
         rpc_(runtime, network, {.flow = options_.flow}),
         maps_(runtime, rpc_, {}),
@@ -146,6 +146,7 @@ class Server::Implementation {
 
   Task<Status> open_replicas(ServerId id) {
     id_ = id;
+    last_map_.set_server_id(id, *maps_.get_map());
     maps_.set_map_filter([this, id](const proto::ClusterMap& map) { return require_mounted_disk(id, map); });
     const ClusterMapHandle stored_map = maps_.get_map();
     HLFS_CO_TRY_ASSIGN(const MapIdentity witnessed_map, witness_.read_version(id));
