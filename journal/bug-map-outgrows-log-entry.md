@@ -16,7 +16,7 @@ that need another one fail; from 4 MiB on, joins fail too and automatic tables a
 **Second fix.** With one weight change after the other on 48 servers, the shards were never idle together, and change 248 was refused.
 Each shard now reports its oldest epoch. Above 256 KiB of tables, the leader drops those before the oldest one's predecessor without
 waiting. All 650 changes then succeeded in one run. A second one, at a load average above 200 on 32 cores, ended at change 469,
-which the map group did not confirm in time (`NotLeader`). Its map had 266 kB; the cause was not found.
+which the map group did not confirm in time (`NotLeader`). Its map had 266 kB; [the cause was not found](bug-unconfirmed-change-reports-follower.md).
 
 **Test.** `MapSizeTest`, `IdentityTest.IdleClientContinuesAfterItsTableWasDropped`.
 

@@ -9,11 +9,15 @@ Status: fixed
 **Cause.** It accepted a running server only once a peer had reported it as an empty voter, which needs its id.
 
 **Fix.** It also accepts a server that reports no log. A repetition after the recovery is still refused, without effect, like any
-other that names a server with logs. The tester's script, which restarts both servers at once, was still refused in its one rerun.
-Probably the remaining leader had already sent them entries; that was not checked.
+other that names a server with logs.
 
-**Test.** `test_former_members.py::test_two_empty_servers_can_be_recovered_directly_after_their_start`. It first waited only
-until one shard had no leader. In 3 of 10 runs with injected delays, the survivor still led other groups and sent their logs to the empty
-servers. A server that has such a log is still refused until a peer reports it as an empty voter.
+**Second fix.** The first one still refused a server whose replicas were opening, or that had received the log of a group with a
+majority. While such a server has a replica without a log, the command now repeats the unchanged check for up to 15 s.
+A simulation that varies the command's start showed two more causes. A server that began to listen during the command was refused. The
+command also stopped once all shards reported a leader, although the map group was still blocked. It now waits for the map group too,
+and for up to 15 s for the named servers' replicas.
 
-**Cost.** None known.
+**Test.** `test_former_members.py::test_two_empty_servers_can_be_recovered_directly_after_their_start`, `test_early_recovery.py`,
+`OperatorCommandTest.RecoverySucceedsAtAnyTimeAfterTheStartOfTwoEmptyServers`.
+
+**Cost.** The refusal of a running server that has a replica without a log takes up to 15 s.

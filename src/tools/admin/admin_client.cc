@@ -16,6 +16,8 @@ namespace {
 
 constexpr Duration kMapTimeout = 5s;
 constexpr Duration kQueryTimeout = 2s;
+// For an empty server to get its id, open its replicas and probe their peers.
+constexpr Duration kEmptyServerTimeout = 15s;
 
 Backoff create_backoff(Runtime& runtime) { return {runtime, 10ms, 200ms}; }
 
@@ -94,6 +96,19 @@ Status check_lost_servers(const ClusterSnapshot& snapshot, const std::vector<Ser
     }
   }
   return {};
+}
+
+// Whether a group may yet report the server as an empty voter.
+bool has_empty_replica(const ClusterSnapshot& snapshot, ServerId id) {
+  return id < snapshot.servers.size() && snapshot.servers[id] &&
+         std::ranges::count(snapshot.servers[id]->replicas(), 0U, &proto::ReplicaStatus::last_index) > 0;
+}
+
+// The leader of a group that waits for such a server reports that it serves until its lease ends.
+bool is_server_recovering(const ClusterSnapshot& snapshot, uint32_t id) {
+  if (!snapshot.servers[id]) return false;
+  const auto& replicas = snapshot.servers[id]->replicas();
+  return replicas.empty() || std::ranges::count(replicas, proto::REPLICA_RECOVERING, &proto::ReplicaStatus::role) > 0;
 }
 
 std::string describe_joining_servers(const proto::ClusterMap& map, const std::vector<ServerId>& ids) {
@@ -328,8 +343,11 @@ Task<Result<proto::ChangeClusterReply>> AdminClient::send_change(const proto::Ch
   const ClusterMapHandle map = maps_.get_map();
   Result<proto::ChangeClusterReply> reply;
   for (const ServerId host : list_hosts(map->map_group())) {
-    reply = co_await rpc_.call(map->servers(host).address(), kChangeClusterMethod, request, {.timeout = timeout});
-    if (reply || is_permanent(reply.error().code)) break;
+    auto result = co_await rpc_.call(map->servers(host).address(), kChangeClusterMethod, request, {.timeout = timeout});
+    if (result || is_permanent(result.error().code)) co_return result;
+    // A follower's refusal must not hide the server that may be executing the change.
+    if (!reply && is_outcome_unknown(reply.error().code)) continue;
+    reply = make_error(result.error().code, "server {}: {}", host, describe_error(result.error()));
   }
   co_return reply;
 }
@@ -345,8 +363,10 @@ Task<Status> AdminClient::change_cluster(proto::ChangeClusterRequest request, Du
     }
     if (is_permanent(reply.error().code)) co_return Failure(reply.error());
     if (runtime_.get_time() >= deadline) {
-      co_return make_error(ErrorCode::kTimeout, "the map group has not confirmed the change ({}); see `hlfs status`",
-                           describe_error(reply.error()));
+      co_return make_error(ErrorCode::kTimeout,
+                           "the map group has not confirmed the change ({}), which may still take effect and can be "
+                           "repeated; see `hlfs status`",
+                           reply.error().message);
     }
     std::ignore = co_await maps_.refresh_map();
   }
@@ -366,21 +386,42 @@ Task<Status> AdminClient::force_recovery(const ClusterSnapshot& snapshot, const 
   co_return Status();
 }
 
+Task<Result<ClusterSnapshot>> AdminClient::confirm_lost_servers(std::vector<ServerId> ids, Instant deadline) {
+  HLFS_CO_TRY_ASSIGN(ClusterSnapshot snapshot, co_await wait_for_snapshot(deadline));
+  const Instant refusal_time = std::min(deadline, runtime_.get_time() + kEmptyServerTimeout);
+  for (Backoff backoff = create_backoff(runtime_); !check_lost_servers(snapshot, ids);) {
+    for (const ServerId id : ids) {
+      if (runtime_.get_time() < refusal_time && has_empty_replica(snapshot, id)) continue;
+      HLFS_CO_TRY(check_lost_servers(snapshot, {id}));
+    }
+    co_await backoff.wait();
+    HLFS_CO_TRY_ASSIGN(ClusterSnapshot next_snapshot, co_await wait_for_snapshot(deadline));
+    // One missing answer does not make a server lost that has answered before.
+    for (const ServerId id : ids) {
+      if (!next_snapshot.servers[id]) next_snapshot.servers[id] = snapshot.servers[id];
+    }
+    snapshot = std::move(next_snapshot);
+  }
+  co_return snapshot;
+}
+
 Task<Result<std::vector<ShardId>>> AdminClient::recover_without(std::vector<ServerId> lost_servers, Duration timeout) {
   const Instant deadline = runtime_.get_time() + timeout;
   proto::ForceRecoveryRequest request;
   request.mutable_lost_servers()->Assign(lost_servers.begin(), lost_servers.end());
-  HLFS_CO_TRY_ASSIGN(const ClusterSnapshot first_snapshot, co_await wait_for_snapshot(deadline));
-  HLFS_CO_TRY(check_lost_servers(first_snapshot, lost_servers));
-  // A server that has lost only its disk is not replaced.
-  std::erase_if(lost_servers, [&](ServerId id) { return first_snapshot.servers[id].has_value(); });
+  const Instant empty_server_deadline = runtime_.get_time() + std::min(timeout, kEmptyServerTimeout);
   std::set<ShardId> unblocked_groups;
   for (Backoff backoff = create_backoff(runtime_);; co_await backoff.wait()) {
-    HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await wait_for_snapshot(deadline));
-    HLFS_CO_TRY(check_lost_servers(snapshot, lost_servers));
+    HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await confirm_lost_servers(lost_servers, deadline));
+    // A server that has lost only its disk is not replaced.
+    std::erase_if(lost_servers, [&](ServerId id) { return snapshot.servers[id].has_value(); });
     HLFS_CO_TRY(co_await force_recovery(snapshot, request, unblocked_groups));
     const ClusterStatus status = summarize_cluster(snapshot);
-    if (status.is_serving) break;
+    const bool has_map_leader = find_leader(snapshot.map->map_group(), index_statuses(snapshot)).replica != nullptr;
+    const auto is_recovering = [&snapshot](uint32_t id) { return is_server_recovering(snapshot, id); };
+    const bool awaits_server =
+        runtime_.get_time() < empty_server_deadline && std::ranges::any_of(request.lost_servers(), is_recovering);
+    if (status.is_serving && has_map_leader && !awaits_server) break;
     if (runtime_.get_time() >= deadline) co_return make_timeout_error(status);
   }
   proto::ChangeClusterRequest change;
