@@ -19,6 +19,7 @@ waiting. All 650 changes then succeeded in one run. A second one, at a load aver
 which the map group did not confirm in time (`NotLeader`). Its map had 266 kB; [the cause was not found](bug-unconfirmed-change-reports-follower.md).
 
 **Test.** `MapSizeTest`, `IdentityTest.IdleClientContinuesAfterItsTableWasDropped`.
+`ContinuousChangesKeepOnlyTheTablesThatDirectoriesUse` fails without the second fix.
 
 **Cost.** An empty table keeps 2 bytes. While tables are postponed, the replicas of a failed server are rebuilt but its files do
 not move.

@@ -12,6 +12,7 @@ again, but later replicas had used that server's margin.
 
 **Fix.** The member stays if there is no candidate. The map leader plans again if a stored placement has a duplicate.
 
-**Test.** `DistinctMembersTest`.
+**Test.** `DistinctMembersTest`. Without the change to the planner, `OnlyDestinationHasSpaceForSomeReplicas` crashes.
+`StoredDuplicateIsReplaced` passes without it too.
 
 **Cost.** None known.

@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** A full server that is still a learner of a moving shard starts the planner, and competes for its position like any other server.
 It stays if none has space, or if the shard is its own.
 
-**Test.** `MapProgressTest.DestinationThatFillsUpIsReplacedOnceAnotherOneHasSpace`.
+**Test.** `MapProgressTest.DestinationThatFillsUpIsReplacedOnceAnotherOneHasSpace`. It fails without the fix.
 
 **Cost.** The partial copy is discarded.

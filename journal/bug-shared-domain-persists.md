@@ -11,6 +11,6 @@ freed, until the next change of the cluster.
 
 **Fix.** It also repeats it while a shard shares a domain, three domains are usable, and no replica moves.
 
-**Test.** `DistinctMembersTest.ThirdDomainIsUsedOnceItHasSpace`.
+**Test.** `DistinctMembersTest.ThirdDomainIsUsedOnceItHasSpace`. It fails without the fix.
 
 **Cost.** The planner runs at each poll for as long as that domain is full; not measured.
