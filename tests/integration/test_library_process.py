@@ -20,9 +20,9 @@ def get_environment(cluster):
 @pytest.fixture
 def run_program(shared_cluster, request):
     """Returns a function that runs a command with a new path as its last argument, and returns that file's content."""
-    def run_command(*command):
+    def run_command(*command, **environment):
         path = f"/{request.node.name}"
-        subprocess.run([*command, path], env=get_environment(shared_cluster), timeout=60, check=True)
+        subprocess.run([*command, path], env=get_environment(shared_cluster) | environment, timeout=60, check=True)
         return shared_cluster.run("get", path, "-").stdout
 
     return run_command
@@ -31,7 +31,8 @@ def run_program(shared_cluster, request):
 @pytest.fixture
 def run_python(run_program):
     prologue = "import hlfs, os, signal, sys, threading, time\nclient, path = hlfs.Client(), sys.argv[1]\n"
-    return lambda source: run_program(sys.executable, "-B", "-c", prologue + textwrap.dedent(source))
+    return lambda source, **environment: run_program(sys.executable, "-B", "-c", prologue + textwrap.dedent(source),
+                                                     **environment)
 
 
 @pytest.mark.parametrize("scenario", ["exit", "global", "no_buffer", "concurrent_close"])
@@ -58,7 +59,10 @@ def test_exit_beside_a_daemon_thread_stores_buffered_writes(run_python, call):
     """) == "data"
 
 
-def test_forked_child_connects_beside_handshakes_of_its_parent(run_python):
+# Without its thread caches, malloc detects most repeated frees.
+@pytest.mark.parametrize("environment", [{}, {"LD_PRELOAD": BUILD_DIRECTORY / "bin/libslow_thread_creation.so",
+                                              "GLIBC_TUNABLES": "glibc.malloc.tcache_count=0"}])
+def test_forked_child_connects_beside_handshakes_of_its_parent(run_python, environment):
     assert run_python("""
         def repeat_connections():
             while True:
@@ -74,7 +78,7 @@ def test_forked_child_connects_beside_handshakes_of_its_parent(run_python):
             assert [os.wait()[1] for _ in range(4)] == [0] * 4
         client.write_bytes(path, b"data")
         os._exit(0)
-    """) == "data"
+    """, **environment) == "data"
 
 
 def test_descriptor_limit_is_an_error(run_python):

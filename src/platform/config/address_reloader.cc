@@ -1,7 +1,6 @@
 #include "config/address_reloader.h"
 
-#include <thread>
-
+#include "common/thread_start.h"
 #include "common/time.h"
 
 namespace hlfs {
@@ -26,7 +25,7 @@ std::vector<Address> AddressReloader::poll_addresses() {
   std::packaged_task read_task([path = config_.path] { return reread_config(path); });
   next_config_ = read_task.get_future();
   try {
-    std::thread(std::move(read_task)).detach();
+    start_thread(std::move(read_task)).detach();
   } catch (const std::system_error&) {
     next_config_ = {};  // The next call tries again.
   }

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "common/thread_start.h"
 #include "event_loop/event_loop.h"
 
 namespace hlfs {
@@ -15,7 +16,7 @@ class LoopThread {
 
  private:
   EventLoop loop_;
-  std::jthread thread_{[this] { loop_.run(); }};
+  std::jthread thread_ = start_thread([this] { loop_.run(); });
 };
 
 }  // namespace hlfs

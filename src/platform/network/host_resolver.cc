@@ -1,8 +1,7 @@
 #include "network/host_resolver.h"
 
-#include <thread>
-
 #include "common/event_counter.h"
+#include "common/thread_start.h"
 
 namespace hlfs {
 namespace {
@@ -39,7 +38,7 @@ Task<Result<SocketAddress>> HostResolver::resolve_address(Address address) {
 }
 
 void HostResolver::start_lookup(const Address& address) try {
-  std::thread([owner = owner_, lookup_function = lookup_function_, address] {
+  start_thread([owner = owner_, lookup_function = lookup_function_, address] {
     const Result<SocketAddress> result = lookup_function(address);
     const std::lock_guard lock(owner->mutex);
     if (owner->resolver == nullptr) return;
