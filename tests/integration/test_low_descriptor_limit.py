@@ -28,6 +28,18 @@ def test_creation_is_refused_until_the_shards_fit(tmp_path):
         cluster.wait_until_healthy()
 
 
+def test_shard_count_that_would_prevent_a_restart_is_refused(tmp_path):
+    with SeparateServers(tmp_path, 3) as cluster:
+        cluster.create_cluster(["size=256m"] * 3, "prlimit", "--nofile=256", create_options=("--shards-per-server", 1))
+        result = cluster.run("cluster", "set", "--shards-per-server", 5, check=False)
+        assert result.returncode == 1 and "needs at least 320" in result.stderr
+        cluster.run("cluster", "set", "--shards-per-server", 4)
+        cluster.wait_until_healthy()
+        cluster.kill_server(0)
+        cluster.start_server(0, "prlimit", "--nofile=256")
+        cluster.wait_until_healthy()
+
+
 def test_empty_server_refuses_to_become_a_member(start_cluster):
     cluster = start_cluster(3, 0, 8)
     cluster.kill_server(2)

@@ -15,6 +15,9 @@ namespace {
 constexpr auto kInvalid = ErrorCode::kInvalidArgument;
 constexpr uint64_t kMaximumWeight = uint64_t{1} << 32;
 constexpr size_t kMaximumNameBytes = 300;
+constexpr uint64_t kMinimumDescriptorCount = 256;
+// The replicas of one shard per server start with about 25, and clients may take half of the limit.
+constexpr uint64_t kDescriptorsPerShard = 64;
 // Half of the limit for the whole map, which is one log entry. A table has less than 1 MiB.
 constexpr size_t kMaximumTableBytes = 4 << 20;
 // Other changes leave space for the tables of failed servers, and of joins that a blocked rebalance may need.
@@ -64,6 +67,17 @@ Status add_server(proto::ClusterMap& map, proto::ServerRecord server) {
 }
 
 // With a multiple, names move only to the new shards.
+// A server whose limit is too low for `map` would refuse its next start.
+Status check_descriptor_limits(const proto::ClusterMap& map, const StatusIndex& statuses) {
+  for (const proto::ServerRecord& server : map.servers()) {
+    const proto::ServerStatus* status = server.id() < statuses.size() ? statuses[server.id()] : nullptr;
+    if (is_removed(server) || status == nullptr || !status->has_descriptor_limit()) continue;
+    if (const Status result = check_descriptor_count(status->descriptor_limit(), get_shards_per_server(map)); !result)
+      return make_error(kInvalid, "server {}: {}", server.id(), result.error().message);
+  }
+  return {};
+}
+
 Status set_shards_per_server(proto::ClusterMap& map, uint32_t shard_count) {
   HLFS_TRY(check_shards_per_server(shard_count));
   if (shard_count % get_shards_per_server(map) != 0) {
@@ -227,6 +241,14 @@ Status check_shards_per_server(uint32_t shard_count) {
   return make_error(kInvalid, "{} shards per server is not between 1 and {}", shard_count, kMaximumShardsPerServer);
 }
 
+Status check_descriptor_count(uint64_t descriptor_limit, uint32_t shard_count) {
+  const uint64_t required_count = std::max(kMinimumDescriptorCount, kDescriptorsPerShard * shard_count);
+  if (descriptor_limit >= required_count) return {};
+  return make_error(
+      kInvalid, "the server's limit of open files is {}, but it needs at least {}; raise LimitNOFILE or `ulimit -Hn`",
+      descriptor_limit, required_count);
+}
+
 Status require_shards_per_server(const proto::ClusterMap& map, std::optional<uint32_t> shard_count) {
   if (!shard_count || shard_count == get_shards_per_server(map)) return {};
   return make_error(ErrorCode::kExists, "the cluster has {} shards per server, not {}; see `hlfs cluster set`",
@@ -266,7 +288,10 @@ Status apply_change(proto::ClusterMap& map, const proto::ChangeClusterRequest& r
                       "rebalance wait` first",
                       count_table_bytes(map), byte_limit);
   }
-  if (request.has_shards_per_server()) HLFS_TRY(set_shards_per_server(map, request.shards_per_server()));
+  if (request.has_shards_per_server()) {
+    HLFS_TRY(set_shards_per_server(map, request.shards_per_server()));
+    HLFS_TRY(check_descriptor_limits(map, statuses));
+  }
   HLFS_TRY(add_servers(map, request.added()));
   for (const uint32_t id : request.removed_servers()) HLFS_TRY(remove_server(map, id));
   for (const uint32_t id : request.lost_servers()) HLFS_TRY(mark_server_lost(map, id));

@@ -17,6 +17,8 @@ bool is_weight_outdated(const proto::ServerRecord& server, const proto::ServerSt
 
 // Fails unless `shard_count` is between 1 and kMaximumShardsPerServer.
 Status check_shards_per_server(uint32_t shard_count);
+// Fails if a limit of open files is too low for `shard_count` shards per server.
+Status check_descriptor_count(uint64_t descriptor_limit, uint32_t shard_count);
 // Fails with kExists if `shard_count` is set and differs from that of `map`.
 Status require_shards_per_server(const proto::ClusterMap& map, std::optional<uint32_t> shard_count);
 

@@ -24,10 +24,6 @@
 namespace hlfs {
 namespace {
 
-constexpr uint64_t kMinimumDescriptorCount = 256;
-// The replicas of one shard per server start with about 25, and clients may take half of the limit.
-constexpr uint64_t kDescriptorsPerShard = 64;
-
 constexpr size_t kClientChannelCount = 8192;
 constexpr Duration kAddressCheckInterval = 1s;
 
@@ -81,6 +77,7 @@ class Server::Implementation {
     status.set_available_inode_count(space.available_inode_count);
     for (proto::DiskStatus& disk : disks_.list_statuses()) *status.add_disks() = std::move(disk);
     status.set_has_no_blob_disk(disks_.count_receiving_disks() == 0);
+    if (options_.get_descriptor_limit) status.set_descriptor_limit(options_.get_descriptor_limit());
     status.set_is_descriptor_limit_reached(rpc_.get_network().is_descriptor_limit_reached());
     status.set_is_full(disks_.is_full(kMaximumBlobBytes));
     status.set_map_version(maps_.get_map()->version());
@@ -329,13 +326,8 @@ class Server::Implementation {
 
   // A database that cannot open a file ends the process.
   Status check_descriptor_limit(const proto::ClusterMap& map) const {
-    const uint32_t shard_count = get_shards_per_server(map);
-    const uint64_t required_count = std::max(kMinimumDescriptorCount, kDescriptorsPerShard * shard_count);
-    if (!options_.get_descriptor_limit || options_.get_descriptor_limit() >= required_count) return {};
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "the server's limit of open files is {}, but it needs at least {}; raise LimitNOFILE or `ulimit -Hn`",
-        options_.get_descriptor_limit(), required_count);
+    if (!options_.get_descriptor_limit) return {};
+    return check_descriptor_count(options_.get_descriptor_limit(), get_shards_per_server(map));
   }
 
   // Adopts `id` if the data directory has none.
