@@ -11,6 +11,8 @@ Status: open
   `RELEASE`.
 - **No refusal:** the exit then waits for no request, and `fuse_file_mmap` and `fuse_page_mkwrite` send none. The only fix would make
   each open wait for all mounts that have the file open with `O_RDWR`. That needs a new protocol, and was not built.
+- **Failed attempt:** committing each page. Invalidating 16 MiB of stores took 5.3 s instead of 0.4 (one run each, on tmpfs under load).
+  No gain was measurable: the second test's case passed 10 of 10 rounds on Linux 7.3 either way.
 - **Tests:** `test_mount_mapped_writes.py::test_stores_after_close_are_visible_after_exit` and
   `test_stores_that_an_open_has_written_back_are_visible_after_exit`.
 - **Cost:** not measured.

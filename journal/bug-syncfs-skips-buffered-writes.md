@@ -7,4 +7,6 @@ Status: open
 - **Rejected:** committing each `write` before its reply, the only fix for those kernels. `O_DSYNC` does that: 1,000 writes of 4 KiB took
   2.29 and 2.07 s instead of 0.16 and 0.07, on tmpfs at a load average above 300.
 - **Not built:** protocol 7.47 adds `FUSE_HAS_SYNCFS` for root's mounts. Neither Debian 12's kernels nor its libfuse have it.
+- **Failed attempt:** keeping a mapped page dirty, so that `syncfs` causes a writeback at which the mount commits the file. With a test
+  program holding that page on Linux 7.3, `syncfs` returned before the writes were visible in 20 of 20 rounds.
 - **Test:** `test_mount_write_completion.py::test_syncfs_flushes_open_files`.

@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from known_issues import expect_failure
 from mount_support import requires_fuse
 
 pytestmark = requires_fuse
@@ -70,3 +71,38 @@ def test_reader_beside_an_extension_sees_the_record_of_another_mount(directories
                 extend_file(writer.fileno(), 9000)
             fcntl.flock(reader, fcntl.LOCK_SH)
             assert os.pread(reader.fileno(), len(RECORD), 1000) == RECORD, name
+
+
+def list_lost_zeros(directories, record_directory, lock_operation):
+    """Stores a zero over the record directly after an extension. Returns the names of the files that lack it."""
+    def update_header():
+        mapping[0] ^= 1
+
+    names = list(map(str, range(30)))
+    for name in names:
+        with open(directories[0] / name, "w+b") as file:
+            file.truncate(9000)
+            with mmap.mmap(file.fileno(), 9000) as mapping:
+                file.truncate(1000)
+                with repeat_in_process(update_header):
+                    write_record(record_directory / name)
+                    if lock_operation:
+                        fcntl.flock(file, lock_operation)
+                    os.ftruncate(file.fileno(), 9000)
+                    mapping[1500] = 0
+                    mapping.flush()
+    return [name for name in names if (directories[1] / name).read_bytes()[1500] != 0]
+
+
+def test_zero_over_a_local_record_is_stored_after_an_extension(directories):
+    assert list_lost_zeros(directories, directories[0], None) == []
+
+
+def test_locked_zero_over_a_foreign_record_is_stored_after_an_extension(directories):
+    assert list_lost_zeros(directories, directories[1], fcntl.LOCK_EX) == []
+
+
+def test_unlocked_zero_over_a_foreign_record_is_stored_after_an_extension(directories):
+    names = list_lost_zeros(directories, directories[1], None)
+    with expect_failure("mapped-zero-lost-after-extension"):
+        assert names == []
