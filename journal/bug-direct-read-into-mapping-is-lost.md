@@ -8,7 +8,9 @@ Status: open
   another mount has changed the file or a write has failed.
 - **Remainder:** another mount's change must drop the pages. `fuse_notify_store` is the only other way to update them, and it would
   overwrite stores. An unlock, `SEEK_HOLE` and a write past the cache drop them too, because no other notification writes stores back.
+  So does an open that precedes that first request.
 - **No refusal:** a pin causes no request, and the read may be that of another file system. `fuse_file_mmap` sends none either.
 - **Tests:** `test_mount_delayed_readers.py::test_direct_read_into_a_shared_mapping_is_stored`;
-  `test_direct_read_into_a_shared_mapping_survives_an_unlock`, an expected failure.
+  `test_direct_read_into_a_shared_mapping_survives_an_unlock` and
+  `test_direct_read_into_a_shared_mapping_survives_the_first_opens`, both expected failures.
 - **Cost:** such an open waits for the file's buffered writes (not measured).

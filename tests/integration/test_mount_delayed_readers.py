@@ -97,6 +97,13 @@ def test_direct_read_into_a_shared_mapping_is_stored(directories):
 
 
 @pytest.mark.native_only
+def test_direct_read_into_a_shared_mapping_survives_the_first_opens(directories):
+    lost_count = count_bytes_lost_in_mapping(directories, 16384, os.O_DIRECT)
+    with expect_failure("direct-read-into-mapping-is-lost"):
+        assert lost_count == 0
+
+
+@pytest.mark.native_only
 def test_direct_read_into_a_shared_mapping_survives_an_unlock(directories):
     lost_count = count_bytes_lost_in_mapping(directories, 16384, os.O_DIRECT, lock_and_unlock)
     with expect_failure("direct-read-into-mapping-is-lost"):
