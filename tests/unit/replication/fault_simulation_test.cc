@@ -219,6 +219,8 @@ TEST(FaultSimulationTest, GroupsStaySafeAndConverge) {
     if (name == "raft.obsolete_sole_voter_detected") continue;
     // BlobDiskTest covers this.
     if (name == "replication.orphaned_blobs_removed") continue;
+    // test_damage_reports.py covers this.
+    if (name == "replication.corrupt_rows_detected") continue;
     if (name.starts_with("raft.") || name.starts_with("replication.")) EXPECT_GT(count, 0) << name;
   }
 }
