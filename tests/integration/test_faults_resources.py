@@ -3,6 +3,7 @@ import errno
 import itertools
 import json
 import os
+import subprocess
 
 import pytest
 
@@ -46,16 +47,20 @@ def test_more_clients_than_descriptors_are_served(tmp_path, shard_count, descrip
     with SeparateServers(tmp_path, 3) as cluster:
         processes = cluster.create_cluster(["size=256m"] * 3, "prlimit", f"--nofile={descriptor_limit}",
                                            create_options=("--shards-per-server", shard_count))
-        result = cluster.run("bench", "--workload", "create", "--file-size", "20K", "--operations", 1500, "--json",
-                             "--threads", 2, "--clients-per-thread", 200, "--workers", 400, "--seconds", 200,
-                             check=False)
-        assert result.stdout, result.stderr
+        try:
+            result = cluster.run("bench", "--workload", "create", "--file-size", "20K", "--operations", 1500, "--json",
+                                 "--threads", 2, "--clients-per-thread", 200, "--workers", 400, "--seconds", 200,
+                                 check=False)
+        except subprocess.TimeoutExpired as error:
+            result = error
+        for server_id, process in enumerate(processes):
+            assert process.poll() is None and "Too many open files" not in cluster.read_log(server_id)
+        with expect_failure("listing-starves-without-descriptors"):
+            assert result.stdout, result.stderr
         report = json.loads(result.stdout)
         assert report["wrong_answer_count"] == 0
         assert [example for example in report["examples"] if not example.startswith("final:list:")] == []
         assert "DESCRIPTORS_EXHAUSTED" in cluster.get_problem_codes()
-        for server_id, process in enumerate(processes):
-            assert process.poll() is None and "Too many open files" not in cluster.read_log(server_id)
         with expect_failure("listing-starves-without-descriptors"):
             assert result.returncode == report["error_count"] == 0, report["examples"]
 

@@ -61,19 +61,24 @@ def test_server_with_an_unreadable_file_is_rebuilt(start_cluster, pattern):
 
 
 def overfill_follower_and_delete_files(cluster, file_sizes):
+    """Returns the follower's process."""
     cluster.addresses = [f"{address},weight=1" for address in cluster.addresses]
-    cluster.create_cluster(["size=1g", "size=150m", "size=1g"], create_options=["--shards-per-server", 1])
+    processes = cluster.create_cluster(["size=1g", "size=150m", "size=1g"], create_options=["--shards-per-server", 1])
     with hlfs.Client(cluster.client_config) as client:
         client.mkdir("/run")
         for index, size in enumerate(file_sizes):
             client.write_bytes(f"/run/{index}", os.urandom(size))
         client.rmtree("/run")
+    return processes[1]
 
 
 def test_full_follower_receives_deletions_that_follow_many_small_files(tmp_path):
     with SeparateServers(tmp_path, 3) as cluster:
-        overfill_follower_and_delete_files(cluster, [2 << 20] * 90 + [ROW_CONTENT_BYTES] * 2300)
-        cluster.wait_until_healthy()
+        follower = overfill_follower_and_delete_files(cluster, [2 << 20] * 90 + [ROW_CONTENT_BYTES] * 2300)
+        status = cluster.run("status", "--wait", 120, check=False)
+        with expect_failure("full-follower-exits"):
+            assert follower.poll() is None, cluster.read_log(1)[-2000:]
+        assert status.returncode == 0, status.stderr
 
 
 def test_follower_with_no_space_for_a_snapshot_recovers_after_deletions(tmp_path):
