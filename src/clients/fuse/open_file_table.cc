@@ -160,7 +160,7 @@ Task<Result<BufferList>> OpenFileTable::read_content(FileHandle& handle, uint64_
 }
 
 Task<Status> OpenFileTable::write(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags,
-                                  TransferMode mode) {
+                                  TransferMode mode, ScopeGuard* reservation) {
   confirm_page_cache(handle);
   OpenFile& file = *handle.file;
   set_writer(caller, file);
@@ -176,7 +176,10 @@ Task<Status> OpenFileTable::write(Caller caller, FileHandle& handle, uint64_t of
     HLFS_CO_TRY(co_await handle.get_page_cache().change_directly(range, std::move(task)));
   }
   // The kernel sends no FSYNC for the synchronous writes of such a handle.
-  if (handle.bypasses_page_cache && (flags & O_DSYNC) != 0) HLFS_CO_TRY(co_await file.flush());
+  if (handle.bypasses_page_cache && (flags & O_DSYNC) != 0) {
+    if (reservation != nullptr) *reservation = ScopeGuard();
+    HLFS_CO_TRY(co_await file.flush());
+  }
   co_await handle.open_node.size_updater.prepare_extension(caller.thread_id, {offset, end_offset});
   co_return {};
 }

@@ -34,7 +34,9 @@ class OpenFileTable : private FileObserver {
   Task<Result<Attributes>> get_handle_attributes(uint32_t thread_id, FileHandle& handle);
   Task<Result<BufferList>> read(FileHandle& handle, uint64_t offset, size_t length,
                                 TransferMode mode = TransferMode::kPageCache, uint32_t thread_id = 0);
-  Task<Status> write(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags, TransferMode mode);
+  // Releases `reservation` before a synchronous write waits for the cluster.
+  Task<Status> write(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags, TransferMode mode,
+                     ScopeGuard* reservation = nullptr);
   // `mode` is that of fallocate(2).
   Task<Status> allocate(Caller caller, FileHandle& handle, int mode, uint64_t offset, uint64_t length);
   Task<Result<uint64_t>> seek(FileHandle& handle, uint64_t offset, SeekTarget target);
@@ -91,6 +93,7 @@ class OpenFileTable : private FileObserver {
   KernelCache& kernel_cache_;
   PageCache::Context page_context_;
   Semaphore divided_append_bytes_{kDividedAppendBytes};
+  Semaphore reservation_mutex_{1};
   bool is_stopping_ = false;
   boost::unordered_flat_map<FileId, std::unique_ptr<OpenNode>> open_nodes_;
   boost::unordered_flat_map<FileHandle*, std::unique_ptr<FileHandle>> handles_;

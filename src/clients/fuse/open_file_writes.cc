@@ -42,6 +42,12 @@ bool may_discard_parts(const OpenNode& open_node) {
   return (append.is_overwrite && is_partial_page) || !open_node.page_cache->has_reader_and_writer();
 }
 
+// Only the holder of `mutex` waits for `bytes`, so requests with a smaller `length` cannot overtake it.
+Task<ScopeGuard> acquire_in_order(Semaphore& mutex, Semaphore& bytes, size_t length) {
+  const ScopeGuard lock = co_await mutex.acquire();
+  co_return co_await bytes.acquire(length);
+}
+
 }  // namespace
 
 Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags,
@@ -96,16 +102,20 @@ Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint6
 // The holders may wait for a page that this write has locked, or for one unreachable shard. So the wait has a timeout,
 // unless each write would wait for the client's buffer anyway.
 Task<ScopeGuard> OpenFileTable::reserve_append_bytes(size_t length) {
+  std::optional<ScopeGuard> reservation;
+  Notifier acquired;
+  TaskScope scope;  // The task keeps its position in the queue across timeouts.
+  scope.spawn(
+      store_result(acquire_in_order(reservation_mutex_, divided_append_bytes_, length), reservation, &acquired));
   do {
-    std::optional<ScopeGuard> reservation =
-        co_await run_with_timeout(client_.get_runtime(), kDeadlockTimeout, divided_append_bytes_.acquire(length));
+    if (!reservation) co_await wait_with_timeout(client_.get_runtime(), acquired, kDeadlockTimeout);
     if (reservation) co_return std::move(*reservation);
   } while (client_.is_write_buffer_full());
   co_return ScopeGuard();
 }
 
 Task<> OpenFileTable::store_divided_append(Caller caller, FileHandle& handle, int flags, TransferMode mode,
-                                           [[maybe_unused]] ScopeGuard reservation) {
+                                           ScopeGuard reservation) {
   OpenNode& open_node = handle.open_node;
   const std::shared_ptr<DividedAppend> append = open_node.divided_append;
   bool is_complete = false;
@@ -126,7 +136,7 @@ Task<> OpenFileTable::store_divided_append(Caller caller, FileHandle& handle, in
   scope.cancel_all();
   while (!status) {
     if (may_discard_parts(open_node) && is_being_killed(process_id)) co_return;
-    Task<Status> task = write(caller, handle, append->offset, Buffer(append->data), flags, mode);
+    Task<Status> task = write(caller, handle, append->offset, Buffer(append->data), flags, mode, &reservation);
     scope.spawn(store_result(std::move(task), status, &append->store_ended));
     if (!status) co_await append->store_ended.wait();
     scope.cancel_all();
