@@ -12,3 +12,16 @@ Commit `518bb70` against release 0.1.0, in three alternating runs on an idle mac
 
 The fixes were not timed one by one. The probable cause of the further loss with small files is
 [`default_permissions`](bug-mount-skips-permission-checks.md), with which a rename takes four round trips instead of two.
+
+## The second set of fixes
+
+Commit `d399778` against `e805089`, with the same commands, in thousands of operations per second. The host was shared: the vCPUs waited
+12, 109 and 70 s in the runs before the fixes, and 193, 27 and 260 s in those after them. So these runs do not establish a cost.
+The two runs with the least waiting differ by 10% with 4 KiB files on mounts, where each write now reads its call from `/proc`.
+
+| Pipeline mix | Before | After |
+|---|---|---|
+| Mounts, 4 KiB | 13.3, 13.8, 6.8 | 7.7, 12.0, 4.0 |
+| Mounts, 17-128 KiB | 10.9, 5.1, 10.2 | 6.1, 10.0, 9.6 |
+| Mounts, 1-4 MiB | 1.82, 1.96, 1.79 | 1.81, 1.81, 1.53 |
+| Library, 4 KiB | 146, 103, 133 | 93, 145, 76 |
