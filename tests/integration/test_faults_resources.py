@@ -53,6 +53,8 @@ def test_more_clients_than_descriptors_are_served(tmp_path, shard_count, descrip
                                  check=False)
         except subprocess.TimeoutExpired as error:
             result = error
+        else:
+            assert result.stdout or "errors and 0 wrong answers" in result.stderr, result.stderr
         for server_id, process in enumerate(processes):
             assert process.poll() is None and "Too many open files" not in cluster.read_log(server_id)
         with expect_failure("listing-starves-without-descriptors"):
