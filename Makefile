@@ -46,7 +46,7 @@ test-sanitizers: build-all
 	  --exclude-regex '^Large|^simulation_campaign|^simulated_growth|^FaultSimulationTest'
 	scripts/test-sanitizers --parallel $(TEST_JOB_COUNT) \
 	  --tests-regex '^integration.test_(mount_|file_commands|history|operator_commands)' \
-	  --exclude-regex 'pipelines|stopped_clocks|file_commands_races|stat_in_outage|write_reservations'
+	  --exclude-regex 'pipelines|stopped_clocks|file_commands_races'
 
 format:
 	find benchmarks src tests -name '*.cc' -o -name '*.h' | xargs clang-format-19 -i

@@ -39,6 +39,12 @@ def pytest_runtest_makereport():
 pytest_make_collect_report = pytest_runtest_makereport
 
 
+def pytest_sessionfinish(session, exitstatus):
+    """A file whose tests are all native_only is no error in a run that excludes them."""
+    if exitstatus == pytest.ExitCode.NO_TESTS_COLLECTED and session.config.option.markexpr == "not native_only":
+        session.exitstatus = pytest.ExitCode.OK
+
+
 @pytest.fixture
 def start_cluster():
     """Returns a function (server_count, mount_count=0) that starts a LocalCluster for this test."""
