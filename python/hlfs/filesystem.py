@@ -21,7 +21,7 @@ import fsspec
 
 from .client import Client
 from .filesystem_file import FileSystemFile
-from .filesystem_transaction import Transaction, UncommittedFile
+from .filesystem_transaction import StartedTransaction, Transaction, UncommittedFile
 from .layered_file import LayeredFile, add_text_layer
 
 _TYPE_NAMES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory", stat.S_IFLNK: "link"}
@@ -157,13 +157,13 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
     protocol = "hlfs"
     root_marker = "/"
     blocksize = _BLOCK_BYTES
-    _transaction: Any
 
     def __init__(
         self, config: str | None = None, timeout: float = 300, auto_mkdir: bool = False, **options: Any
     ) -> None:
         """`config` and `timeout` are those of hlfs.Client. With `auto_mkdir`, writing a file creates its parents."""
         super().__init__(**options)
+        self._reused_transaction = Transaction(self)  # fsspec resets _transaction, even inside a `with` block.
         self.auto_mkdir = auto_mkdir
         key = (config or "", timeout)
         self.client = _clients.get(key) or _clients.setdefault(key, Client(config, timeout=timeout))
@@ -435,13 +435,10 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
 
     @property
     def transaction(self) -> Transaction:
-        if not isinstance(self._transaction, Transaction):
-            self._transaction = Transaction(self)
-        return self._transaction
+        return self._reused_transaction
 
-    def start_transaction(self) -> Transaction:
-        self.transaction.start()
-        return self.transaction
+    def start_transaction(self) -> StartedTransaction:
+        return StartedTransaction(self.transaction)
 
     def open(
         self,

@@ -78,24 +78,28 @@ class Transaction(fsspec.transaction.Transaction):
 
     def __init__(self, filesystem: Any) -> None:
         super().__init__(filesystem)
-        self._savepoints: list[set[UncommittedFile]] = []  # The files at the start of each open `with` block.
+        # The files at the start of each open `with` block, or None for the block that ends the transaction.
+        self._savepoints: list[set[UncommittedFile] | None] = []
 
     def __enter__(self) -> Transaction:
-        if not self._savepoints:
+        return self.enter_block(owns_transaction=not self.fs._intrans)
+
+    def enter_block(self, *, owns_transaction: bool) -> Transaction:
+        self._savepoints.append(None if owns_transaction else set(self.files))
+        if not self.fs._intrans:
             self.start()
-        self._savepoints.append(set(self.files))
         return self
 
     def __exit__(self, exception_type: object, *exception_details: object) -> None:
         earlier_files = self._savepoints.pop()
-        if not self._savepoints:
-            super().__exit__(exception_type, *exception_details)
+        if earlier_files is None:
+            self.complete(commit=exception_type is None)
         elif exception_type is not None:
             for file in set(self.files) - earlier_files:
                 file.discard()
 
     def start(self) -> None:
-        if self.fs._intrans and self.files:
+        if self.fs._intrans and (self.files or self._savepoints):
             raise ValueError(f"a transaction with {len(self.files)} uncommitted files is in progress")
         super().start()
 
@@ -120,3 +124,20 @@ class Transaction(fsspec.transaction.Transaction):
         finally:
             for file in pending_files:
                 file.discard()
+
+
+class StartedTransaction:
+    """The result of start_transaction(). Its `with` block ends the transaction; that of fs.transaction is nested."""
+
+    def __init__(self, transaction: Transaction) -> None:
+        transaction.start()
+        self._transaction = transaction
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._transaction, name)
+
+    def __enter__(self) -> Transaction:
+        return self._transaction.enter_block(owns_transaction=True)
+
+    def __exit__(self, *exception_details: object) -> None:
+        self._transaction.__exit__(*exception_details)
