@@ -28,7 +28,7 @@ list(TRANSFORM long_tests PREPEND integration.test_)
 set_tests_properties(${long_tests} PROPERTIES COST 1000)
 
 # Programs without a sanitizer's runtime load these libraries too.
-foreach(library slow_thread_creation stopped_clocks wall_clock_offset)
+foreach(library slow_initialization slow_thread_creation stopped_clocks wall_clock_offset)
   add_library(${library} MODULE ${library}.cc)
   target_compile_options(${library} PRIVATE -fno-sanitize=all)
   target_link_options(${library} PRIVATE -fno-sanitize=all)

@@ -2,8 +2,9 @@
 import subprocess
 import sys
 
-from known_issues import expect_failure
-from test_library_process import get_environment
+import pytest
+
+from test_library_process import BUILD_DIRECTORY, get_environment
 
 TRIALS_SCRIPT = """
 import hlfs, os, signal, threading, time
@@ -29,9 +30,46 @@ while time.monotonic() < deadline and status == 0:
 print(status)
 """
 
+# Forks until the first calls have returned, and with slow_initialization.cc during each of their critical sections.
+SLOW_CONNECTION_SCRIPT = """
+import concurrent.futures, hlfs, os, signal, time
 
-def test_child_connects_during_the_first_connection_of_its_parent(shared_cluster):
-    output = subprocess.check_output([sys.executable, "-B", "-c", TRIALS_SCRIPT], env=get_environment(shared_cluster),
-                                     timeout=120)
-    with expect_failure("fork-during-first-connection-hangs"):
-        assert int(output) == 0
+future = concurrent.futures.ThreadPoolExecutor().submit(lambda: hlfs.Client().listdir_stat("/"))
+reader, writer = os.pipe()
+child_count = 0
+while not future.done() and child_count < 100:
+    if os.fork() == 0:
+        os.read(reader, 1)
+        signal.alarm(30)
+        os._exit(0 if hlfs.Client().listdir_stat("/") else 1)
+    child_count += 1
+    time.sleep(0.01)
+future.result()
+os.write(writer, bytes(child_count))
+print(sum(os.wait()[1] != 0 for _ in range(child_count)))
+"""
+
+
+@pytest.fixture(params=["127.0.0.1", "localhost"])
+def count_failed_children(shared_cluster, tmp_path, request):
+    config_path = tmp_path / "client.conf"
+    config_path.touch(0o600)
+    config_path.write_text(shared_cluster.client_config.read_text().replace("127.0.0.1", request.param))
+    shared_cluster.run("mkdir", "-p", "/directory")
+
+    def run_script(script, **variables):
+        # `timeout` kills the whole process group, and so also a child that hangs in a fork handler.
+        command = ["timeout", "--signal=KILL", "90", sys.executable, "-B", "-c", script]
+        environment = get_environment(shared_cluster) | variables | {"HLFS_CONFIG": config_path}
+        return int(subprocess.check_output(command, env=environment))
+
+    return run_script
+
+
+def test_child_connects_during_the_first_connection_of_its_parent(count_failed_children):
+    assert count_failed_children(TRIALS_SCRIPT) == 0
+
+
+def test_child_inherits_no_lock_of_an_initialization_or_lookup(count_failed_children):
+    assert count_failed_children(SLOW_CONNECTION_SCRIPT,
+                                 LD_PRELOAD=BUILD_DIRECTORY / "bin/libslow_initialization.so") == 0

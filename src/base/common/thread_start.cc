@@ -7,7 +7,7 @@ namespace {
 
 constinit std::mutex thread_start_mutex;
 
-[[gnu::constructor]] void register_fork_handlers() {
+[[gnu::constructor(102)]] void register_fork_handlers() {
   const auto unlock_mutex = [] { thread_start_mutex.unlock(); };
   pthread_atfork([] { thread_start_mutex.lock(); }, unlock_mutex, unlock_mutex);
 }

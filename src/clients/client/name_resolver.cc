@@ -138,8 +138,7 @@ Task<Status> NameResolver::add_entry_changes(proto::GetAttributes& request, std:
 }
 
 Task<Result<Attributes>> NameResolver::get_attributes(FileId file_id, proto::ReadOptions options, LeaseUse* lease_use) {
-  static const EntryName kNoName;
-  return query_home(file_id, kNoName, std::move(options), lease_use);
+  return query_home(file_id, empty_name_, std::move(options), lease_use);
 }
 
 Attributes NameResolver::accept_attributes(const EntryName& name, proto::ShardReply& reply, Buffer content,

@@ -50,6 +50,7 @@ class NameResolver {
   HintCache<EntryName, FileId> file_ids_;
   HintCache<FileId, std::vector<uint32_t>> holders_{4096};                             // Of directories.
   boost::unordered_flat_map<EntryName, std::shared_ptr<Notifier>> directory_lookups_;  // In progress.
+  const EntryName empty_name_{};
 };
 
 }  // namespace hlfs

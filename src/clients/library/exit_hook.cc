@@ -16,14 +16,26 @@ struct HookRegistry {
 
 void run_exit_hooks();
 
+// fork() waits for it, because a child would inherit the held lock of std::atexit.
+constinit std::mutex creation_mutex;
 // Never destroyed, because a hook may be part of a static object.
+constinit HookRegistry* hook_registry = nullptr;
+
+[[gnu::constructor(102)]] void register_fork_handlers() {
+  pthread_atfork([] { creation_mutex.lock(); }, [] { creation_mutex.unlock(); },
+                 [] {
+                   if (hook_registry != nullptr) new (hook_registry) HookRegistry;
+                   creation_mutex.unlock();
+                 });
+}
+
 HookRegistry& get_registry() {
-  static HookRegistry* registry = [] {
+  const std::lock_guard lock(creation_mutex);
+  if (hook_registry == nullptr) {
     std::atexit(run_exit_hooks);
-    pthread_atfork(nullptr, nullptr, [] { new (&get_registry()) HookRegistry; });
-    return new HookRegistry;
-  }();
-  return *registry;
+    hook_registry = new HookRegistry;
+  }
+  return *hook_registry;
 }
 
 void run_exit_hooks() {

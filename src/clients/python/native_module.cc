@@ -9,6 +9,7 @@
 
 #include "client/file_mode.h"
 #include "client/tree_removal.h"
+#include "common/thread_start.h"
 #include "library/blocking_client.h"
 #include "library/temporary_path.h"
 #include "network/openssl_guard.h"
@@ -157,18 +158,19 @@ py::bytes to_bytes(const BufferList& buffers) {
 
 FinalSymlink to_final_symlink(bool follows) { return follows ? FinalSymlink::kFollow : FinalSymlink::kNoFollow; }
 
+// Set by the import of this module. Leaked, because a static destructor would run after the interpreter has ended.
+py::handle stat_result_type;
+
 py::object to_stat_result(const Attributes& attributes) {
-  // Leaked, because a static destructor would run after the interpreter has ended.
-  static const py::handle kStatResult = py::object(py::module_::import("os").attr("stat_result")).release();
   const Duration times[] = {Duration(attributes.access_time()), Duration(attributes.modify_time()),
                             Duration(attributes.change_time())};
   const auto floor_seconds = [](Duration time) { return std::chrono::floor<std::chrono::seconds>(time).count(); };
-  return kStatResult(py::make_tuple(get_full_mode(attributes), attributes.file_id(), 0, attributes.link_count(),
-                                    attributes.user_id(), attributes.group_id(), attributes.size(),
-                                    floor_seconds(times[0]), floor_seconds(times[1]), floor_seconds(times[2]),
-                                    to_seconds(times[0]), to_seconds(times[1]), to_seconds(times[2]), times[0].count(),
-                                    times[1].count(), times[2].count(), kTransferBlockBytes,
-                                    (attributes.allocated_bytes() + S_BLKSIZE - 1) / S_BLKSIZE, attributes.device()));
+  return stat_result_type(
+      py::make_tuple(get_full_mode(attributes), attributes.file_id(), 0, attributes.link_count(), attributes.user_id(),
+                     attributes.group_id(), attributes.size(), floor_seconds(times[0]), floor_seconds(times[1]),
+                     floor_seconds(times[2]), to_seconds(times[0]), to_seconds(times[1]), to_seconds(times[2]),
+                     times[0].count(), times[1].count(), times[2].count(), kTransferBlockBytes,
+                     (attributes.allocated_bytes() + S_BLKSIZE - 1) / S_BLKSIZE, attributes.device()));
 }
 
 ClientConnection connect_to_cluster(py::handle config_path, double timeout_seconds, bool is_reconnection) {
@@ -194,8 +196,9 @@ void change_flock(const Handle& handle, int mode, bool may_wait) {
   // Another thread waits, so that this one runs signal handlers without leaving the queue of waiters.
   const BlockingFile& file = handle.get_value().get_file();
   std::atomic<bool> is_canceled = false;
-  std::future<Status> status =
-      std::async(std::launch::async, [&] { return file.wait_for_lock(lock, [&] { return is_canceled.load(); }); });
+  std::packaged_task<Status()> wait_task([&] { return file.wait_for_lock(lock, [&] { return is_canceled.load(); }); });
+  std::future<Status> status = wait_task.get_future();
+  const std::jthread thread = start_thread(std::move(wait_task));
   for (bool is_ready = false; !is_ready && !is_canceled; is_canceled = !is_ready && PyErr_CheckSignals() != 0) {
     const GilRelease release;
     is_ready = status.wait_for(100ms) == std::future_status::ready;
@@ -341,6 +344,7 @@ void define_name_methods(py::class_<ClientConnection>& type) {
 
 PYBIND11_MODULE(_native, module) {
   module.def("make_temporary_path", [](py::handle path) { return py::bytes(make_temporary_path(encode_path(path))); });
+  stat_result_type = py::object(py::module_::import("os").attr("stat_result")).release();
   std::atexit(block_openssl_calls);
   module.attr("write_raw_file") = py::cpp_function(write_raw_file, py::is_method(py::none()));
   define_handle({module, "Handle"});

@@ -45,6 +45,18 @@ std::mt19937_64 create_random_generator() {
   return std::mt19937_64(seeds);
 }
 
+uint64_t get_boot_id_hash() {
+  static const uint64_t kMachineId = [] {
+    std::string boot_id;
+    std::getline(std::ifstream("/proc/sys/kernel/random/boot_id"), boot_id);
+    return compute_crc32c(boot_id);  // A collision only makes a client take another machine for its own.
+  }();
+  return kMachineId;
+}
+
+// The child of a fork() during a later initialization would wait forever for the guard of the static variable.
+[[gnu::constructor(102)]] void initialize_boot_id_hash() { get_boot_id_hash(); }
+
 // Never closed, because a signal may arrive at any time.
 const EventDescriptor& get_signal_descriptor() {
   static const EventDescriptor* const descriptor = new EventDescriptor;
@@ -181,14 +193,7 @@ Timestamp EventLoop::get_wall_time() { return read_clock(CLOCK_REALTIME).count()
 
 uint64_t EventLoop::generate_random() { return state_->random_generator(); }
 
-uint64_t EventLoop::get_machine_id() {
-  static const uint64_t kMachineId = [] {
-    std::string boot_id;
-    std::getline(std::ifstream("/proc/sys/kernel/random/boot_id"), boot_id);
-    return compute_crc32c(boot_id);  // A collision only makes a client take another machine for its own.
-  }();
-  return kMachineId;
-}
+uint64_t EventLoop::get_machine_id() { return get_boot_id_hash(); }
 
 Runtime::TimerId EventLoop::start_timer(Duration delay, Callback callback) {
   HLFS_CHECK(may_access_shared_state());

@@ -31,7 +31,7 @@ void close_inherited_sockets() {
   cookies_mutex.unlock();
 }
 
-[[gnu::constructor]] void register_fork_handlers() {
+[[gnu::constructor(102)]] void register_fork_handlers() {
   pthread_atfork([] { cookies_mutex.lock(); }, [] { cookies_mutex.unlock(); }, close_inherited_sockets);
 }
 

@@ -19,7 +19,7 @@ struct ThreadCleanup {
   }
 };
 
-[[gnu::constructor]] void initialize_openssl() {
+[[gnu::constructor(102)]] void initialize_openssl() {
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   pthread_atfork(
       block_openssl_calls, [] { pthread_rwlock_unlock(&openssl_lock); }, [] { openssl_lock = kUnlockedLock; });

@@ -130,9 +130,9 @@ void Router::cache_layout(const proto::Attributes& directory) {
 }
 
 ShardId Router::guess_holder(FileId directory_id, std::string_view name) {
-  static const LayoutHint kWideLayout{kNewestEpoch};
+  const LayoutHint wide_layout{kNewestEpoch};
   const LayoutHint* layout = layouts_.find(directory_id);
-  if (layout == nullptr && (directory_id == kRootId || !has_seen_anchor_)) layout = &kWideLayout;
+  if (layout == nullptr && (directory_id == kRootId || !has_seen_anchor_)) layout = &wide_layout;
   // Most directories are narrow, and the shard that created them is their holder or redirects to it.
   if (layout == nullptr) return get_birth_shard(directory_id);
   const proto::LayoutTable* table = maps_.find_table(layout->epoch);
