@@ -66,18 +66,20 @@ Status add_server(proto::ClusterMap& map, proto::ServerRecord server) {
   return {};
 }
 
-// With a multiple, names move only to the new shards.
 // A server whose limit is too low for `map` would refuse its next start.
 Status check_descriptor_limits(const proto::ClusterMap& map, const StatusIndex& statuses) {
   for (const proto::ServerRecord& server : map.servers()) {
     const proto::ServerStatus* status = server.id() < statuses.size() ? statuses[server.id()] : nullptr;
-    if (is_removed(server) || status == nullptr || !status->has_descriptor_limit()) continue;
-    if (const Status result = check_descriptor_count(status->descriptor_limit(), get_shards_per_server(map)); !result)
+    const bool is_reported = status != nullptr && status->has_descriptor_limit();
+    if (is_removed(server) || (!is_reported && !server.has_descriptor_limit())) continue;
+    const uint64_t limit = is_reported ? status->descriptor_limit() : server.descriptor_limit();
+    if (const Status result = check_descriptor_count(limit, get_shards_per_server(map)); !result)
       return make_error(kInvalid, "server {}: {}", server.id(), result.error().message);
   }
   return {};
 }
 
+// With a multiple, names move only to the new shards.
 Status set_shards_per_server(proto::ClusterMap& map, uint32_t shard_count) {
   HLFS_TRY(check_shards_per_server(shard_count));
   if (shard_count % get_shards_per_server(map) != 0) {

@@ -85,7 +85,9 @@ class Server::Implementation {
     status.set_creation_version(maps_.get_map()->creation_version());
     if (options_.location) *status.mutable_location() = *options_.location;
     if (id_) status.set_server_id(*id_);
+    status.set_is_starting(id_ && !host_);
     if (!host_) return status;
+    status.set_has_restored_map(status.map_version() > 0 && last_map_.supersedes(*maps_.get_map()));
     if (const SlownessDetector& detector = latency_monitor_->get_detector(); detector.is_slow()) {
       *status.mutable_slowness() = detector.get_report();
     }
@@ -295,14 +297,14 @@ class Server::Implementation {
     static_cast<MapService*>(*service)->handle_change(std::move(request), std::move(call));
   }
 
-  bool force_recovery(ShardId shard, const google::protobuf::RepeatedField<uint32_t>& lost_servers) {
-    return host_->force_recovery(shard, std::vector<ServerId>(lost_servers.begin(), lost_servers.end()));
-  }
-
   void handle_force_recovery(const proto::ForceRecoveryRequest& request, IncomingCall call) {
     proto::ForceRecoveryReply reply;
     for (const ShardId shard : host_ ? host_->list_replicas() : std::vector<ShardId>()) {
-      if (force_recovery(shard, request.lost_servers())) reply.add_shards(shard);
+      std::vector<ServerId> lost_servers(request.lost_servers().begin(), request.lost_servers().end());
+      for (const auto& replica : request.intact_replicas()) {
+        if (replica.shard() == shard) std::erase(lost_servers, ServerId{replica.server()});
+      }
+      if (host_->force_recovery(shard, lost_servers)) reply.add_shards(shard);
     }
     if (!reply.shards().empty()) supervisor_->accept_stored_map();
     call.send_reply(reply);
@@ -363,13 +365,14 @@ class Server::Implementation {
   Task<Status> bootstrap_groups(proto::BootstrapRequest request) {
     if (request.incarnation() != incarnation_) co_return make_error(ErrorCode::kConflict, "the server has restarted");
     HLFS_CO_TRY(co_await join_as(ServerId{request.recipient()}, rpc_.get_creation_id()));
+    const std::vector<ServerId> lost_servers(request.lost_servers().begin(), request.lost_servers().end());
     for (const uint32_t id : request.shards()) {
       const ShardId shard{id};
       if (!supervisor_->permit_bootstrap(shard)) continue;
       const auto& records = maps_.get_map()->shards();
       if (std::cmp_greater_equal(id, records.size()) || !records[static_cast<int>(id)].needs_bootstrap()) continue;
       // No table names the shard, so it has no acknowledged write that a forced recovery could lose.
-      if (force_recovery(shard, request.lost_servers())) count_event<"server.bootstrap_without_failed_member">();
+      if (host_->force_recovery(shard, lost_servers)) count_event<"server.bootstrap_without_failed_member">();
     }
     co_return Status();
   }

@@ -152,6 +152,14 @@ void record_locations(proto::ClusterMap& map, const Observations& observations) 
   }
 }
 
+// A change of the shard count needs the limits of the servers that are down too.
+void record_descriptor_limits(proto::ClusterMap& map, const Observations& observations) {
+  for (proto::ServerRecord& server : *map.mutable_servers()) {
+    const proto::ServerStatus* status = observations.statuses[server.id()];
+    if (status != nullptr && status->has_descriptor_limit()) server.set_descriptor_limit(status->descriptor_limit());
+  }
+}
+
 bool record_finished_moves(proto::ClusterMap& map, const Observations& observations) {
   bool has_changed = false;
   for (proto::ShardRecord* group : list_mutable_groups(map)) {
@@ -257,6 +265,7 @@ void advance_map(proto::ClusterMap& map, const Observations& observations, const
   }
   if (needs_planning) plan_layout_and_replicas(map, observations.statuses);
   record_locations(map, observations);
+  record_descriptor_limits(map, observations);
   record_downtimes(map, observations, options);
   reopen_unfinished_moves(map, observations);
   record_removed_servers(map);

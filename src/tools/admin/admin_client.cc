@@ -34,6 +34,7 @@ proto::ServerList make_server_records(const std::vector<ServerSpecification>& se
                                                             : server.failure_domain);
     record.set_is_weight_fixed(server.weight != 0);
     record.set_weight(server.weight != 0 ? server.weight : convert_capacity_to_weight(status.capacity_bytes()));
+    if (status.has_descriptor_limit()) record.set_descriptor_limit(status.descriptor_limit());
     if (status.has_location()) *record.mutable_location() = status.location();
   }
   return records;
@@ -87,9 +88,30 @@ bool is_empty_voter(const ClusterSnapshot& snapshot, uint32_t id) {
 
 bool may_have_log(const proto::ReplicaStatus& replica) { return replica.last_index() > 0 || replica.is_closed(); }
 
+bool is_server_starting(const ClusterSnapshot& snapshot, uint32_t id) {
+  return id < snapshot.servers.size() && snapshot.servers[id] && snapshot.servers[id]->is_starting();
+}
+
+// A server that is up may have lost only some of its logs, or may have restarted with its disk during the command.
+void add_intact_replicas(proto::ForceRecoveryRequest& request, const ClusterSnapshot& snapshot) {
+  for (const uint32_t id : request.lost_servers()) {
+    if (!snapshot.servers[id]) continue;
+    for (const proto::ShardRecord* group : list_groups(*snapshot.map)) {
+      const proto::ReplicaStatus* replica = find_replica(&*snapshot.servers[id], group->id());
+      if (replica != nullptr ? !may_have_log(*replica) : !is_server_starting(snapshot, id)) continue;
+      proto::ForceRecoveryRequest::Replica& intact_replica = *request.add_intact_replicas();
+      intact_replica.set_server(id);
+      intact_replica.set_shard(group->id());
+    }
+  }
+}
+
 Status check_lost_servers(const ClusterSnapshot& snapshot, const std::vector<ServerId>& ids) {
   for (const ServerId id : ids) {
     if (id >= snapshot.servers.size()) return make_error(ErrorCode::kNotFound, "there is no server {}", id);
+    if (is_server_starting(snapshot, id)) {
+      return make_error(ErrorCode::kInvalidArgument, "server {} is up and is still reading its data directory", id);
+    }
     if (snapshot.servers[id] && std::ranges::any_of(snapshot.servers[id]->replicas(), may_have_log) &&
         !is_empty_voter(snapshot, id)) {
       return make_error(ErrorCode::kInvalidArgument, "server {} is up, not lost", id);
@@ -372,8 +394,9 @@ Task<Status> AdminClient::change_cluster(proto::ChangeClusterRequest request, Du
   }
 }
 
-Task<Status> AdminClient::force_recovery(const ClusterSnapshot& snapshot, const proto::ForceRecoveryRequest& request,
+Task<Status> AdminClient::force_recovery(const ClusterSnapshot& snapshot, proto::ForceRecoveryRequest request,
                                          std::set<ShardId>& unblocked_groups) {
+  add_intact_replicas(request, snapshot);
   std::vector<Task<Result<proto::ForceRecoveryReply>>> calls;
   for (const proto::ServerRecord& server : snapshot.map->servers()) {
     if (snapshot.servers[server.id()]) calls.push_back(rpc_.call(server.address(), kForceRecoveryMethod, request));
@@ -391,7 +414,8 @@ Task<Result<ClusterSnapshot>> AdminClient::confirm_lost_servers(std::vector<Serv
   const Instant refusal_time = std::min(deadline, runtime_.get_time() + kEmptyServerTimeout);
   for (Backoff backoff = create_backoff(runtime_); !check_lost_servers(snapshot, ids);) {
     for (const ServerId id : ids) {
-      if (runtime_.get_time() < refusal_time && has_empty_replica(snapshot, id)) continue;
+      const bool may_be_empty = is_server_starting(snapshot, id) || has_empty_replica(snapshot, id);
+      if (runtime_.get_time() < refusal_time && may_be_empty) continue;
       HLFS_CO_TRY(check_lost_servers(snapshot, {id}));
     }
     co_await backoff.wait();

@@ -73,9 +73,9 @@ class AdminClient {
   Task<Status> attempt_creation(const std::vector<ServerSpecification>& servers,
                                 std::optional<uint32_t> shards_per_server, Instant deadline);
   Task<Result<proto::ChangeClusterReply>> send_change(const proto::ChangeClusterRequest& request, Duration timeout);
-  // Fails if one of `ids` is up and has its logs. Waits while one has both replicas with a log and replicas without.
+  // Fails if one of `ids` is up and has its logs. Waits while one is starting, or has a replica without a log.
   Task<Result<ClusterSnapshot>> confirm_lost_servers(std::vector<ServerId> ids, Instant deadline);
-  Task<Status> force_recovery(const ClusterSnapshot& snapshot, const proto::ForceRecoveryRequest& request,
+  Task<Status> force_recovery(const ClusterSnapshot& snapshot, proto::ForceRecoveryRequest request,
                               std::set<ShardId>& unblocked_groups);
   // Waits until `describe_work` returns an empty string.
   Task<Status> wait_for_map_work(std::function<std::string(const proto::ClusterMap&)> describe_work, Instant deadline);

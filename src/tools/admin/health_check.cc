@@ -35,6 +35,7 @@ constexpr ProblemType kProblemTypes[] = {
     {"MAP_UNAVAILABLE", "Start the members of the map group. Files are served, but the cluster cannot change."},
     {"SHARD_NOT_CREATED", "Start its members, or remove one that is lost: hlfs server remove ID"},
     {"SERVER_DOWN", "Start the server, with an empty data directory if its disk is lost, or: hlfs server remove ID"},
+    {"SERVER_STARTING", "Wait until it has read its log. If that does not end, check its disk."},
     {"REPLACEMENT_SUSPENDED", "Start the servers, add servers, or remove the lost ones: hlfs server remove ID"},
     {"SERVER_FAILED", "Its replicas are rebuilt elsewhere. Start it to use it again, or: hlfs server remove ID"},
     {"REBUILD_BLOCKED", "Let files move away (hlfs rebalance status), delete files, or add servers."},
@@ -113,6 +114,9 @@ class HealthCheck {
                 server.address());
     }
     if (status) check_disks(server, *status);
+    if (status && status->is_starting()) {
+      add_cause("SERVER_STARTING", "server {} ({}) is reading its data directory", server.id(), server.address());
+    }
     if (server.is_failed()) {
       add_cause("SERVER_FAILED", "server {} ({}) stayed down", server.id(), server.address());
     } else if (!status) {
@@ -206,6 +210,11 @@ class HealthCheck {
         add_group_cause("REPLICA_BLOCKED", group, "on server {}: {}", host, replica->blocked_reason());
       if (!replica->empty_voters().empty()) {
         return add_group_cause("SHARD_LOGS_LOST", group, "{}", replica->blocked_reason());
+      }
+      for (const uint32_t voter : replica->unanswered_voters()) {
+        if (!statuses_[host]->has_restored_map() || is_down(voter) || statuses_[voter]->has_server_id()) continue;
+        return add_group_cause("SHARD_LOGS_LOST", group,
+                               "server {} has a restored data directory, and server {} no log", host, voter);
       }
       std::ranges::copy_if(replica->unanswered_voters(), output, is_down);
       // A learner replaces one of two voters only by the operator's override.

@@ -48,6 +48,48 @@ TEST(OperatorCommandTest, ChangeFinishesAfterACrashOfTheMapLeaderAtAnyTime) {
   }
 }
 
+TEST(OperatorCommandTest, ShardCountIsCheckedAgainstTheLastDescriptorLimitOfAServerThatIsDown) {
+  uint64_t descriptor_limit = 1024;
+  SimulatedClusterOptions options;
+  options.server.get_descriptor_limit = [&descriptor_limit] { return descriptor_limit; };
+  SimulatedCluster cluster(options);
+  descriptor_limit = 256;
+  cluster.get_simulator().run_for(2s);
+  cluster.get_server(3).crash();
+  descriptor_limit = 1024;
+  cluster.get_simulator().run_for(2s);
+  proto::ChangeClusterRequest request;
+  request.set_shards_per_server(5);
+  const Status status = cluster.run_task(cluster.get_admin().change_cluster(request));
+  ASSERT_TRUE(has_error(status, ErrorCode::kInvalidArgument));
+  EXPECT_THAT(status.error().message, testing::StartsWith("server 3: the server's limit of open files is 256"));
+  request.set_shards_per_server(4);
+  EXPECT_OK(cluster.run_task(cluster.get_admin().change_cluster(request)));
+}
+
+TEST(OperatorCommandTest, StatusNamesTheRecoveryForRestoredServersBesideAnEmptyOne) {
+  SimulatedCluster cluster({.server_count = 3});
+  cluster.get_simulator().run_for(3s);
+  const std::array images{cluster.get_server(0).get_drive().save_image(),
+                          cluster.get_server(1).get_drive().save_image()};
+  proto::ChangeClusterRequest request;
+  request.set_bytes_per_second(1 << 20);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().change_cluster(request)));
+  cluster.get_simulator().run_for(3s);
+  for (const size_t index : {0, 1, 2}) cluster.get_server(index).crash();
+  for (const size_t index : {0, 1}) cluster.get_server(index).get_drive().restore_image(*images[index]);
+  cluster.get_server(2).get_drive().wipe();
+  cluster.heal_faults();
+  cluster.get_simulator().run_for(10s);
+
+  const std::vector<Problem> problems = cluster.run_task(cluster.get_admin().get_status()).value().problems;
+  ASSERT_FALSE(problems.empty());
+  EXPECT_THAT(problems[0].cause, testing::HasSubstr("has a restored data directory, and server 2 no log"));
+  EXPECT_THAT(problems[0].remedy, testing::HasSubstr("hlfs cluster recover"));
+  ASSERT_OK(cluster.run_task(cluster.get_admin().recover_without({ServerId{2}})));
+  EXPECT_OK(cluster.run_task(cluster.get_admin().wait_until_healthy(1min)));
+}
+
 TEST(OperatorCommandTest, UnconfirmedChangeNamesTheServerThatDoesNotAnswer) {
   SimulatedCluster cluster;
   for (const size_t index : {0, 1}) cluster.get_server(index).get_process().pause();

@@ -1,0 +1,72 @@
+// `cluster recover` never overrides a log of a server that is up.
+#include <gmock/gmock.h>
+
+#include "history/workload/operations.h"
+#include "simulation/simulated_cluster.h"
+#include "support/assertions.h"
+
+namespace hlfs {
+namespace {
+
+void create_files(SimulatedCluster& cluster) {
+  SimulatedClient& client = cluster.add_client();
+  for (uint64_t index = 0; index < 20; ++index) {
+    ASSERT_OK(cluster.execute(client, history::make_create({kRootId, std::to_string(index)}, 200, index)));
+  }
+}
+
+// Stops all servers. Server 1 then lacks the files, and server 2 is empty.
+void prepare_outage(SimulatedCluster& cluster) {
+  cluster.get_simulator().run_for(1s);
+  cluster.get_server(1).crash(CrashMode::kPowerLoss);
+  create_files(cluster);
+  for (size_t index = 0; index < cluster.get_server_count(); ++index) cluster.get_server(index).crash();
+  cluster.get_server(2).get_drive().wipe();
+}
+
+TEST(ForcedRecoveryTest, ServerThatIsReadingItsLogIsNotLost) {
+  SimulatedCluster cluster({.server_count = 3});
+  prepare_outage(cluster);
+  cluster.heal_faults();
+  SimulatedServer& server = cluster.get_server(0);
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return server.find_server()->get_id().has_value(); }, 1s));
+  server.get_drive().get_options().is_hung = true;
+  cluster.get_simulator().run_for(5s);
+  EXPECT_THAT(cluster.run_task(cluster.get_admin().get_status())->problems,
+              testing::Contains(testing::Field(&Problem::code, "SERVER_STARTING")));
+
+  const auto groups = cluster.run_task(cluster.get_admin().recover_without({ServerId{0}}));
+  EXPECT_ERROR(groups, ErrorCode::kInvalidArgument);
+  server.get_drive().get_options().is_hung = false;
+  EXPECT_OK(cluster.check_final_state());
+}
+
+TEST(ForcedRecoveryTest, ServerThatHasLostOneReplicaKeepsItsOtherLogs) {
+  SimulatedCluster cluster({.server_count = 4, .shards_per_server = 4});
+  const ClusterMapHandle map = cluster.fetch_map().value();
+  const auto damaged_shard = std::ranges::find_if(
+      map->shards(), [](const proto::ShardRecord& shard) { return !contains_id(shard.members(), 1); });
+  ASSERT_NE(damaged_shard, map->shards().end());
+  cluster.get_simulator().run_for(1s);
+  const auto image = cluster.get_server(1).get_drive().save_image();
+  create_files(cluster);
+  // Server 3 will have the only log of the damaged shard.
+  cluster.get_simulator().run_for(1s);
+  for (size_t index = 0; index < 4; ++index) cluster.get_server(index).crash();
+  cluster.get_server(1).get_drive().restore_image(*image);
+  cluster.get_server(2).get_drive().wipe();
+  SimulatedServer& server = cluster.get_server(0);
+  server.get_drive().corrupt_file(fmt::format("replicas/{}/rows/current", damaged_shard->id()), 0);
+  cluster.heal_faults();
+  for (const size_t index : {1, 2}) {
+    cluster.get_network().partition(server.get_process(), cluster.get_server(index).get_process());
+  }
+  cluster.get_simulator().run_for(5s);
+
+  const auto groups = cluster.run_task(cluster.get_admin().recover_without({ServerId{0}, ServerId{2}}, 20s));
+  EXPECT_ERROR(groups, ErrorCode::kTimeout);
+  EXPECT_OK(cluster.check_final_state());
+}
+
+}  // namespace
+}  // namespace hlfs
