@@ -303,7 +303,7 @@ TEST(RocksDbStoreTest, FlushSucceedsOnceFullDiskHasSpace) {
 
 TEST(RocksDbStoreTest, KeepsRowsWhenCompactionFindsNoSpace) {
   PosixMachine machine;
-  if (mount("tmpfs", machine.directory.c_str(), "tmpfs", 0, "size=24m") != 0) SKIP_OUTSIDE_CI("cannot mount a tmpfs");
+  if (mount("tmpfs", machine.directory.c_str(), "tmpfs", 0, "size=15m") != 0) SKIP_OUTSIDE_CI("cannot mount a tmpfs");
   const ScopeGuard unmount([&] { umount2(machine.directory.c_str(), MNT_DETACH); });
   machine.restart();
   ASSERT_OK_AND_ASSIGN(auto store, open_store(machine, {}));
@@ -315,11 +315,11 @@ TEST(RocksDbStoreTest, KeepsRowsWhenCompactionFindsNoSpace) {
     }
     return machine.run_task(store->flush());
   };
-  // The eighth file starts a compaction of 16 MB, with 8 MB free.
-  for (int file_index = 0; file_index < 8; ++file_index) ASSERT_OK(write_overlapping_file(file_index, 200));
+  // The fifth file exceeds max_bytes_for_level_base and starts a compaction of 10 MB, with 5 MB free.
+  for (int file_index = 0; file_index < 5; ++file_index) ASSERT_OK(write_overlapping_file(file_index, 200));
   while (get_event_counts().at("store.compaction_without_space") == 0) machine.run_task(sleep_for(machine.loop, 10ms));
   ASSERT_EQ(mount("tmpfs", machine.directory.c_str(), "tmpfs", MS_REMOUNT, "size=64m"), 0);
-  ASSERT_OK(write_overlapping_file(8, 10));
+  ASSERT_OK(write_overlapping_file(5, 10));
   store.reset();
   ASSERT_OK_AND_ASSIGN(store, open_store(machine));
   EXPECT_TRUE(scan_rows(*store) == list_rows(expected));
