@@ -1,1 +1,1 @@
-hlfs_add_library(routing hlfs_layout hlfs_rpc)
+hlfs_add_library(routing hlfs_cluster_map)

@@ -1,5 +1,6 @@
 #include "routing/leader_tracker.h"
 
+#include "cluster_map/map_queries.h"
 #include "common/event_counter.h"
 #include "routing/methods.h"
 
@@ -20,6 +21,11 @@ bool has_server(const proto::ClusterMap& map, uint32_t server) {
   return server < static_cast<uint32_t>(map.servers_size());
 }
 
+ServerId get_host(const proto::ShardRecord& group, size_t index) {
+  const std::vector<ServerId> hosts = list_hosts(group);
+  return hosts[index % hosts.size()];
+}
+
 }  // namespace
 
 Task<Status> LeaderTracker::send_request(proto::ShardRequest& request, proto::ShardReply& reply,
@@ -31,9 +37,8 @@ Task<Status> LeaderTracker::send_request(proto::ShardRequest& request, proto::Sh
     co_return make_error(ErrorCode::kUnreachable, "map version {} has no shard {}", map->version(), shard);
   }
   ShardState& state = shards_[shard];
-  const auto& members = map->shards(shard).members();
   Attempt attempt;
-  attempt.server = state.leader.value_or(ServerId{members[state.next_member_index % members.size()]});
+  attempt.server = state.leader ? *state.leader : get_host(map->shards(shard), state.next_member_index);
   attempt.start_time = runtime_.get_time();
   attempt.progress_time = options.progress_time;
   state.attempts.push_back(attempt);
@@ -87,7 +92,7 @@ void LeaderTracker::record_failure(ShardId shard, ServerId server, const Error& 
   if (error.code == ErrorCode::kOverloaded) return;
   ShardState& state = shards_[shard];
   const proto::ClusterMap& map = *maps_.get_map();
-  const auto& members = map.shards(shard).members();
+  const std::vector<ServerId> members = list_hosts(map.shards(shard));
   if (state.leader.value_or(server) != server) return;  // Another request has already found a better guess.
   state.leader.reset();
   state.next_member_index = std::ranges::find(members, server) - members.begin() + 1;
@@ -122,8 +127,8 @@ Task<> LeaderTracker::watch_attempts(ShardId shard) {
     if (runtime_.get_time() - attempt->start_time >= kMapRefreshDelay) maps_.start_refresh(std::nullopt);
     const ServerId unresponsive_server = attempt->server;
     const ClusterMapHandle map = maps_.get_map();
-    for (const uint32_t member : map->shards(shard).members()) {
-      if (member != unresponsive_server) tasks_.spawn(probe_member(shard, ServerId{member}));
+    for (const ServerId member : list_hosts(map->shards(shard))) {
+      if (member != unresponsive_server) tasks_.spawn(probe_member(shard, member));
     }
   }
   state.is_watched = false;

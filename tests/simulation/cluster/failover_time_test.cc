@@ -24,5 +24,31 @@ TEST(FailoverTimeTest, DirectoryChangesWithinTwoSecondsOfLeaderFailure) {
   }
 }
 
+TEST(FailoverTimeTest, ClientFindsLeavingMemberThatSucceedsSilentLeader) {
+  SimulatedCluster cluster({.server_count = 3, .server = {.cluster_id = 1}, .creates_wide_directories = false});
+  Simulator& simulator = cluster.get_simulator();
+  ASSERT_OK(cluster.run_task(cluster.add_servers(2)));
+  ASSERT_OK(cluster.check_convergence());
+  ASSERT_OK_AND_ASSIGN(ClusterMapHandle map, cluster.fetch_map());
+  const auto members = map->shards(0).members();
+  SimulatedProcess& leader = cluster.get_server(members[0]).get_process();
+  // The successors of the two followers receive no copy, so these stay voters.
+  for (size_t index = 0; index < cluster.get_server_count(); ++index) {
+    if (std::ranges::count(members, index) == 0)
+      cluster.get_network().partition(leader, cluster.get_server(index).get_process());
+  }
+  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({ServerId{members[1]}, ServerId{members[2]}})));
+  simulator.run_for(1s);
+  ASSERT_OK_AND_ASSIGN(map, cluster.fetch_map());
+  ASSERT_EQ(map->shards(0).leaving_members_size(), 2);
+  PathClient paths(cluster.add_client().get_client());
+  ASSERT_OK(cluster.run_task(paths.set_attributes("/", {.mode = 0750})));
+
+  cluster.get_network().isolate(leader);
+  const Instant failure_time = simulator.get_time();
+  ASSERT_OK(cluster.run_task(paths.set_attributes("/", {.mode = 0700})));
+  EXPECT_LT(to_seconds(simulator.get_time() - failure_time), 2);
+}
+
 }  // namespace
 }  // namespace hlfs
