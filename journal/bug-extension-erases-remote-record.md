@@ -10,4 +10,4 @@ Status: fixed
   truncation blocks the writeback that this needs. So after such an extension the mount also drops that page once the call has ended, and
   until then ignores the zeros in its tail, except where this mount has changed a byte since.
 - **Tests:** `test_mount_extended_files.py`.
-- **Cost:** [a program's own store of a zero over those bytes can be lost](bug-mapped-zero-lost-after-extension.md). The time was not measured.
+- **Cost:** not measured. The fix [lost a program's own zeros](bug-mapped-zero-lost-after-extension.md), and [missed one order](bug-extension-erases-unknown-record.md).

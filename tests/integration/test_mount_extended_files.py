@@ -8,7 +8,6 @@ import time
 
 import pytest
 
-from known_issues import expect_failure
 from mount_support import requires_fuse
 
 pytestmark = requires_fuse
@@ -103,6 +102,4 @@ def test_locked_zero_over_a_foreign_record_is_stored_after_an_extension(director
 
 
 def test_unlocked_zero_over_a_foreign_record_is_stored_after_an_extension(directories):
-    names = list_lost_zeros(directories, directories[1], None)
-    with expect_failure("mapped-zero-lost-after-extension"):
-        assert names == []
+    assert list_lost_zeros(directories, directories[1], None) == []

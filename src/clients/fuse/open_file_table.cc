@@ -143,6 +143,7 @@ Task<Result<BufferList>> OpenFileTable::read(FileHandle& handle, uint64_t offset
     HLFS_CO_TRY_ASSIGN(BufferList data, co_await read_content(handle, offset, length));
     if (handle.open_node.divided_append) handle.open_node.divided_append->extend_read(offset, length, data);
     if (count_bytes(data) < length) page_cache.get_readers().add_thread(thread_id, handle);
+    HLFS_CO_TRY(co_await page_cache.wait_for_extensions({offset, offset + length}, handle.file->get_changes()));
     if (co_await size_updater.prepare_read({offset, offset + length}, offset + count_bytes(data))) {
       if (write_count && std::exchange(write_count, {}) != page_cache.get_write_count()) continue;
       page_cache.record_read({offset, offset + length}, data);

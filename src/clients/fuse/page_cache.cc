@@ -7,11 +7,13 @@
 
 #include "common/byte_mask.h"
 #include "common/event_counter.h"
+#include "fuse/inode_lock.h"
 
 namespace hlfs {
 namespace {
 
 constexpr Duration kLockedPageTimeout = 20ms;
+constexpr int kBlockedSampleCount = 2;
 constexpr size_t kMaximumRecentReadCount = 256;
 constexpr Duration kQueuePollInterval = 50us;
 // The kernel's queue is FIFO, and the mount receives a batch from it in each interval.
@@ -77,7 +79,7 @@ Task<Status> PageCache::write_through(uint32_t thread_id, OpenFile& file, uint64
              range.begin < read.range.end;
     });
   };
-  for (ZeroedTail& tail : zeroed_tails_) tail.record_write(range);
+  for (const auto& extension : extensions_) extension->tail.record_write(range);
   bool may_lack_data = has_concurrent_read();
   if (has_reader_and_writer() && may_lack_data && !is_append) {
     bases_.record_uncertain_write(offset, data, dropped_foreign_count_);
@@ -119,7 +121,9 @@ Task<Status> PageCache::write_stores(OpenFile& file, uint64_t offset, Buffer dat
     count_event<"fuse.mapped_write_refused">();
     co_return make_error(ErrorCode::kIoError, "another mount has changed a mapped page whose base was evicted");
   }
-  for (ZeroedTail& tail : zeroed_tails_) tail.remove_zeros(offset, data.get_view(), *mask);
+  for (const auto& extension : extensions_) {
+    if (extension->has_foreign_bytes) extension->tail.remove_zeros(offset, data.get_view(), *mask);
+  }
   bases_.record_write(offset, data, dropped_foreign_count_);
   for (size_t position = 0; position < data.size();) {
     const Buffer piece = data.get_slice(position, kTransferBlockBytes - (offset + position) % kTransferBlockBytes);
@@ -141,12 +145,48 @@ void PageCache::record_truncation(uint64_t size) {
                       dropped_foreign_count_);
 }
 
-Task<> PageCache::drop_zeroed_tail(ByteRange range) {
-  const auto entry = zeroed_tails_.emplace(zeroed_tails_.end(), range);
-  const ScopeGuard on_end([&] { zeroed_tails_.erase(entry); });
+Task<> PageCache::track_extension(uint32_t thread_id, ByteRange range, bool has_foreign_bytes) {
+  const auto extension = std::make_shared<Extension>(ZeroedTail(range), thread_id, has_foreign_bytes, foreign_count_);
+  extensions_.push_back(extension);
+  const ScopeGuard on_end([&] { std::erase(extensions_, extension); });
+  extension->call =
+      (co_await run_with_timeout(context_.runtime, 0s, context_.processes.read_call(thread_id))).value_or(SystemCall());
   co_await context_.kernel_cache.wait_for_lock(node_id_);
+  extension->has_ended.set_value(true);
+  if (!extension->has_foreign_bytes) co_return;
   Task<> task = read_write_count_ == 0 ? drop_pages(range) : collect_stores(range);
   co_await task;
+}
+
+Task<Status> PageCache::wait_for_extensions(ByteRange range, const ChangeTracker& changes) {
+  const std::vector<std::shared_ptr<Extension>> extensions = extensions_;
+  for (const std::shared_ptr<Extension>& extension : extensions) {
+    if (!extension->tail.overlaps_range(range)) continue;
+    extension->has_foreign_bytes |= extension->foreign_count != foreign_count_ || changes.has_unclassified_version();
+    if (!extension->has_foreign_bytes) continue;
+    if (co_await wait_for_end_of_call(*extension)) {
+      std::erase(extensions_, extension);
+    } else if (range.end - range.begin > get_page_size()) {
+      // fuse_do_setattr drops the page for which it waits, but may have passed the earlier ones.
+      co_return make_error(ErrorCode::kCanceled);
+    }
+  }
+  co_return {};
+}
+
+// Returns false if the call stays blocked.
+Task<bool> PageCache::wait_for_end_of_call(Extension& extension) {
+  Runtime& runtime = context_.runtime;
+  const Instant deadline = runtime.get_time() + kDeadlockTimeout;
+  for (int blocked_count = 0; blocked_count < kBlockedSampleCount && runtime.get_time() < deadline;) {
+    if (co_await run_with_timeout(runtime, kLockedPageTimeout, extension.has_ended.get_value())) co_return true;
+    // Another call may have taken the inode's lock before the mount.
+    const std::optional<SystemCall> call =
+        co_await run_with_timeout(runtime, 0s, context_.processes.read_call(extension.thread_id));
+    if (call && !extension.call.is_unknown() && *call != extension.call) co_return true;
+    blocked_count = call ? blocked_count + 1 : 0;
+  }
+  co_return false;
 }
 
 Task<Status> PageCache::change_directly(ByteRange range, Task<Status> change) {

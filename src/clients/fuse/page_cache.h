@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <list>
 #include <memory>
 #include <vector>
 
@@ -60,9 +59,13 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   Task<Status> write_back(OpenFile& file, uint64_t offset, Buffer data);
   // The kernel zeroes the rest of the page at `size`, which may have stores.
   void record_truncation(uint64_t size);
-  // The kernel may zero `range`, which follows its former size in one page, until it releases the inode's lock. Zeros
-  // there are no stores until this has dropped the page.
-  Task<> drop_zeroed_tail(ByteRange range);
+  // The kernel may zero `range`, which follows its former size in one page, until the call of `thread_id` has ended.
+  // If `range` gets bytes of another mount before that, zeros there are no stores until this has dropped the page, or a
+  // READ has filled it after the call.
+  Task<> track_extension(uint32_t thread_id, ByteRange range, bool has_foreign_bytes);
+  // For a READ that has fetched the content of `range`. Waits for those calls, unless they wait for the READ. Fails
+  // only for a readahead, which the kernel repeats page by page.
+  Task<Status> wait_for_extensions(ByteRange range, const ChangeTracker& changes);
   // Runs `change`, which modifies `range` of the file but not the kernel's pages.
   Task<Status> change_directly(ByteRange range, Task<Status> change);
 
@@ -86,6 +89,16 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
     ByteRange range;
   };
 
+  struct Extension {
+    ZeroedTail tail;
+    uint32_t thread_id = 0;
+    bool has_foreign_bytes = false;
+    uint64_t foreign_count = 0;  // At the reply.
+    SystemCall call;
+    Future<bool> has_ended;
+  };
+
+  Task<bool> wait_for_end_of_call(Extension& extension);
   Task<Status> write_stores(OpenFile& file, uint64_t offset, Buffer data);
 
   Context& context_;
@@ -101,7 +114,7 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   uint32_t serial_page_count_ = 0;  // Of the latest calls of write_back(), if they had one page and ran one at a time.
   Instant write_back_end_time_;
   uint64_t write_count_ = 0;
-  std::list<ZeroedTail> zeroed_tails_;
+  std::vector<std::shared_ptr<Extension>> extensions_;
   std::vector<RecentRead> recent_reads_;  // Since the latest write_through().
   uint32_t write_back_count_ = 0;         // Of the running calls.
   Notifier write_back_finished_;

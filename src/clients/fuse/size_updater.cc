@@ -52,7 +52,7 @@ Task<> SizeUpdater::hold_inode_lock(uint32_t thread_id, SystemCall call, Future<
 
 // During a truncation the kernel writes back no page, so this cannot wait for an update that drops pages.
 Task<uint64_t> SizeUpdater::prepare_truncation(uint32_t thread_id) {
-  protect_foreign_tail(get_file_size());
+  protect_foreign_tail(thread_id, get_file_size());
   const Future<uint64_t> result;
   updates_.spawn([](SizeUpdater& self, uint32_t thread_id, Future<uint64_t> result) -> Task<> {
     const uint64_t size = self.get_file_size();
@@ -80,7 +80,7 @@ Task<> SizeUpdater::prepare_extension(uint32_t thread_id, ByteRange range) {
     co_await page_cache_.drop_pages_unless_locked({size, size + 1});
   }
   if (bounds_.get_expected_range().minimum < range.end) co_await page_cache_.get_readers().wait_for_threads(thread_id);
-  protect_foreign_tail(range.begin);
+  protect_foreign_tail(thread_id, range.begin);
   bounds_.record_extension(thread_id, range.end);
 }
 
@@ -99,12 +99,14 @@ bool SizeUpdater::may_have_foreign_tail() const {
   return changes.has_unclassified_version() || (changes.get_foreign_count() != 0 && !updates_.empty());
 }
 
-// When a reply raises the size, Linux 7.3 zeroes the last page beyond the former one.
-void SizeUpdater::protect_foreign_tail(uint64_t end_offset) {
+// When a reply raises the size, Linux 7.3 zeroes the last page beyond the former one. The caller does that at any time
+// after the reply, so a foreign change that is still unknown can precede it.
+void SizeUpdater::protect_foreign_tail(uint32_t thread_id, uint64_t end_offset) {
   const uint64_t size = bounds_.get_expected_range().maximum;
-  if (size >= end_offset || size % get_page_size() == 0 || !may_have_foreign_tail()) return;
+  if (size >= end_offset || size % get_page_size() == 0) return;
   const uint64_t page_end_offset = size - size % get_page_size() + get_page_size();
-  tail_drops_.spawn(page_cache_.drop_zeroed_tail({size, std::min(end_offset, page_end_offset)}));
+  tail_drops_.spawn(
+      page_cache_.track_extension(thread_id, {size, std::min(end_offset, page_end_offset)}, may_have_foreign_tail()));
 }
 
 void SizeUpdater::repair_extension(ByteRange range) {

@@ -63,7 +63,7 @@ class SizeUpdater {
   Task<bool> prepare_short_read(uint64_t end_offset);
   Task<> exclude_last_page();
   bool may_have_foreign_tail() const;
-  void protect_foreign_tail(uint64_t end_offset);
+  void protect_foreign_tail(uint32_t thread_id, uint64_t end_offset);
   Task<std::optional<uint64_t>> read_kernel_size();
   Task<bool> check_kernel_size(uint64_t end_offset);
   Task<> change_size();

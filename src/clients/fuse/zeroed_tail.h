@@ -14,6 +14,8 @@ class ZeroedTail {
  public:
   explicit ZeroedTail(ByteRange range) : range_(range), is_modified_(range.end - range.begin) {}
 
+  bool overlaps_range(ByteRange range) const { return range.begin < range_.end && range_.begin < range.end; }
+
   // A later zero in `range` is a store.
   void record_write(ByteRange range) {
     for (uint64_t offset = std::max(range.begin, range_.begin); offset < std::min(range.end, range_.end); ++offset) {

@@ -2,6 +2,7 @@
 #include "fuse/open_file_table.h"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 
 #include "fuse/orphan_keeper.h"
 #include "simulation/client/client_fixture.h"
@@ -107,6 +108,41 @@ TEST_F(OpenFileTableTest, ShortReadEndsWhileATruncationAndAnUpdateAreBlocked) {
   simulator_.run_for(1s);
   EXPECT_TRUE(run_task(
       run_with_timeout(first_.get_client().get_runtime(), 1min, open_files_.read(handle, 0, get_page_size()))));
+}
+
+// A write at offset 8 has its reply, but its caller has not zeroed the bytes from the former size 4 yet.
+class ExtendedFileTest : public OpenFileTableTest {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(run_task(second_.write_file("/file", Buffer("....rrrr"))));
+    kernel_cache_.locked_node_ids.insert(handle_.open_node.node.id);
+    processes_.call = {.number = SYS_pwrite64};
+    ASSERT_OK(run_task(open_files_.write({}, handle_, 8, Buffer("w"), O_RDWR, TransferMode::kPageCache)));
+    ASSERT_EQ(handle_.file->get_changes().get_foreign_count(), 0);
+  }
+
+  // Returns the file's content after a READ and a writeback with zeros in place of the other client's bytes.
+  std::string write_back_zeros() {
+    EXPECT_EQ(read_page(handle_), "....rrrrw");
+    EXPECT_OK(run_task(handle_.get_page_cache().write_back(*handle_.file, 0, Buffer(zeroed_page_))));
+    return read_page(handle_);
+  }
+
+  const std::string zeroed_page_{"m...\0\0\0\0w", 9};
+  FileHandle& handle_ = open_file(create_file("file"));
+};
+
+TEST_F(ExtendedFileTest, ZerosOfTheKernelKeepAForeignWriteThatWasUnknownAtTheReply) {
+  EXPECT_EQ(write_back_zeros(), "m...rrrrw");
+}
+
+TEST_F(ExtendedFileTest, ZerosInAPageThatWasReadAfterTheCallAreStores) {
+  processes_.call = {.number = SYS_msync};
+  EXPECT_EQ(write_back_zeros(), zeroed_page_);
+}
+
+TEST_F(ExtendedFileTest, ReadaheadFailsWhileTheCallIsBlocked) {
+  EXPECT_ERROR(run_task(open_files_.read(handle_, 0, 2 * get_page_size())), ErrorCode::kCanceled);
 }
 
 TEST_F(OpenFileTableTest, AllocationDoesNotPromiseThatItHadNoEffect) {
