@@ -33,20 +33,25 @@ TEST(FailoverTimeTest, ClientFindsLeavingMemberThatSucceedsSilentLeader) {
   const auto members = map->shards(0).members();
   SimulatedProcess& leader = cluster.get_server(members[0]).get_process();
   // The successors of the two followers receive no copy, so these stay voters.
+  std::vector<SimulatedProcess*> successors;
   for (size_t index = 0; index < cluster.get_server_count(); ++index) {
-    if (std::ranges::count(members, index) == 0)
-      cluster.get_network().partition(leader, cluster.get_server(index).get_process());
+    if (std::ranges::count(members, index) == 0) successors.push_back(&cluster.get_server(index).get_process());
   }
+  for (SimulatedProcess* successor : successors) cluster.get_network().partition(leader, *successor);
   ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({ServerId{members[1]}, ServerId{members[2]}})));
   simulator.run_for(1s);
   ASSERT_OK_AND_ASSIGN(map, cluster.fetch_map());
   ASSERT_EQ(map->shards(0).leaving_members_size(), 2);
   PathClient paths(cluster.add_client().get_client());
-  ASSERT_OK(cluster.run_task(paths.set_attributes("/", {.mode = 0750})));
+  ASSERT_OK(cluster.run_task(paths.get_attributes("/")));
 
+  for (SimulatedProcess* successor : successors) {
+    for (const uint32_t member : members)
+      cluster.get_network().partition(cluster.get_server(member).get_process(), *successor);
+  }
   cluster.get_network().isolate(leader);
   const Instant failure_time = simulator.get_time();
-  ASSERT_OK(cluster.run_task(paths.set_attributes("/", {.mode = 0700})));
+  ASSERT_OK(cluster.run_task(paths.get_attributes("/")));
   EXPECT_LT(to_seconds(simulator.get_time() - failure_time), 2);
 }
 
