@@ -24,6 +24,7 @@ RaftNode::RaftNode(ServerId self, const RaftOptions& options, DurableState state
       written_index_(log_.get_last_index()),
       durable_index_(written_index_),
       durable_commit_index_(commit_index_),
+      has_lost_log_(state.has_lost_log),
       probe_nonce_(random_()),
       next_probe_time_(now),
       probe_delay_(options.tick_interval),
@@ -193,7 +194,7 @@ proto::ReplicaStatus RaftNode::get_status(Instant now) const {
   status.set_is_configuration_committed(log_.get_latest_configuration_index() <= commit_index_ &&
                                         !needs_confirmation());
 
-  status.set_last_index(log_.get_last_index());
+  status.set_last_index(is_empty() ? 0 : log_.get_last_index());
   status.set_commit_index(commit_index_);
   for (const auto& [server, progress] : followers_) {
     proto::FollowerStatus& follower = *status.add_followers();

@@ -28,6 +28,8 @@ class RaftNode {
     Term term = 0;
     RaftLog log;
     LogPosition committed;  // Ignored unless `log` contains it.
+    // `log` has only the position of the flushed rows, and any later entries are gone.
+    bool has_lost_log = false;
   };
 
   // Starts in recovery: `state` may be empty or outdated. `seed` must differ between starts.
@@ -191,6 +193,7 @@ class RaftNode {
   void answer_probe(ServerId sender, const proto::Probe& probe, Instant now);
   void handle_probe_reply(const proto::RaftMessage& message, Instant now);
   void handle_during_recovery(proto::RaftMessage message);
+  bool is_empty() const { return is_recovering() && (has_lost_log_ || log_.get_last_index() == 0); }
   proto::ProbeReply describe_log() const;
   proto::ProbeReply get_best_report() const;
   std::vector<ServerId> list_unanswered_voters() const;
@@ -294,6 +297,7 @@ class RaftNode {
   bool is_commit_write_requested_ = false;
   std::deque<PendingWrite> pending_writes_;
 
+  bool has_lost_log_;
   const uint64_t probe_nonce_;
   std::map<ServerId, proto::ProbeReply> reports_;  // Kept until this log is as complete as all of them.
   std::map<ServerId, Instant> report_times_;

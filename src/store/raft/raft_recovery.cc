@@ -35,6 +35,7 @@ bool is_obsolete(const proto::Configuration& configuration, uint64_t settled_ver
 
 // The first entry equals the log of an old disk, so the recovery makes a repeated bootstrap harmless.
 void RaftNode::bootstrap(const std::vector<ServerId>& voters, Instant now) {
+  has_lost_log_ = false;  // A new group has no acknowledged write.
   if (log_.get_last_index() > 0) return;
   proto::LogEntry entry;
   entry.mutable_configuration()->mutable_voters()->Add(voters.begin(), voters.end());
@@ -102,7 +103,7 @@ proto::ProbeReply RaftNode::describe_log() const {
   *report.mutable_last() = encode_position(log_.get_position(std::max(durable_index_, commit_index_)));
   *report.mutable_configuration() = get_configuration();
   if (log_.get_latest_configuration_index() <= commit_index_) report.mutable_configuration()->clear_removed_voter();
-  report.set_is_empty(is_recovering() && log_.get_last_index() == 0);
+  report.set_is_empty(is_empty());
   return report;
 }
 
@@ -193,7 +194,7 @@ std::vector<ServerId> RaftNode::list_empty_majority() const {
     if (reports_.contains(other_voter)) return {other_voter};
   }
   std::erase_if(voters, [this](ServerId voter) {
-    return voter == self_ ? log_.get_last_index() > 0 : !reports_.contains(voter) || !reports_.at(voter).is_empty();
+    return voter == self_ ? !is_empty() : !reports_.contains(voter) || !reports_.at(voter).is_empty();
   });
   if (2 * std::ssize(voters) <= best.configuration().voters_size()) voters.clear();
   return voters;

@@ -26,6 +26,8 @@ constexpr int kSnapshotFailureLimit = 3;
 
 RaftNode::DurableState recover_durable_state(SharedLog& log, ShardId shard, const StateMachine& state) {
   RaftNode::DurableState durable = log.take_replayed_state(shard);
+  // A sole voter starts without its log only after the operator has accepted that loss.
+  durable.has_lost_log = durable.log.get_last_index() == 0 && state.get_state().configuration().voters_size() > 1;
   // A log that does not contain the applied position predates a snapshot, or belongs to a discarded store.
   durable.log.rebase(state.get_applied(), state.get_state().configuration());
   return durable;
