@@ -3,6 +3,7 @@
 #include "client/file_state.h"
 #include "client/name_resolver.h"
 #include "client/space_usage.h"
+#include "client/xattr_names.h"
 #include "layout/name_hash.h"
 #include "layout/narrow_layout.h"
 
@@ -328,7 +329,8 @@ Task<Status> Client::State::change_xattr(FileId file_id, std::string name, std::
 }
 
 Task<Status> Client::set_xattr(FileId file_id, std::string name, std::string value, XattrMode mode) {
-  return state_->change_xattr(file_id, std::move(name), std::move(value), mode);
+  HLFS_CO_TRY(check_xattr_namespace(name));
+  co_return co_await state_->change_xattr(file_id, std::move(name), std::move(value), mode);
 }
 
 Task<Status> Client::remove_xattr(FileId file_id, std::string name) {

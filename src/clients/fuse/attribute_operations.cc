@@ -3,13 +3,12 @@
 #include <linux/capability.h>
 #include <unistd.h>
 
+#include "client/xattr_names.h"
 #include "fuse/size_updater.h"
 
 namespace hlfs {
 namespace {
 
-constexpr std::string_view kUserPrefix = "user.";
-constexpr std::string_view kTrustedPrefix = "trusted.";
 constexpr std::string_view kCapabilityName = "security.capability";
 
 bool is_empty(const AttributeChanges& changes) {
@@ -136,8 +135,7 @@ Task<Status> AttributeOperations::authorize_xattr(const Caller& caller, NodeId n
   Node& node = mount_.nodes.get_node(node_id);
   mount_.observe_request(caller, node);
   if (name.starts_with(kTrustedPrefix)) co_return {};  // The kernel requires CAP_SYS_ADMIN.
-  // Access control lists and security labels would be stored without being enforced.
-  if (!name.starts_with(kUserPrefix)) co_return make_error(ErrorCode::kNotSupported);
+  HLFS_CO_TRY(check_xattr_namespace(name));
   if (!node.permissions.has_changed() || caller.is_superuser()) co_return {};
   HLFS_CO_TRY_ASSIGN(const Attributes file, co_await get_permission_attributes(node));
   if (node.permissions.select_checks(caller, file).is_checked_by_kernel) co_return {};
