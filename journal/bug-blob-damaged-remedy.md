@@ -3,4 +3,6 @@ Status: fixed
 
 A tester model compared the remedy with the documents: plain `hlfs fsck` tests only that blobs are present.
 
-**Fix.** The remedy names `hlfs fsck --verify-content`, and a full disk as the other cause. It is a text, with no test of its own and no cost.
+**Fix.** The remedy names `hlfs fsck --verify-content`, and a full disk as the other cause. It has no cost.
+
+**Test.** `test_fsck_repairs.py::test_damaged_blob_copy_is_repaired`.

@@ -37,5 +37,6 @@ def test_damaged_blob_copy_is_repaired(tmp_path, is_repair_blocked):
             assert count_pending_copies() == 1
             if is_repair_blocked:
                 wait_until(lambda: "BLOB_DAMAGED" in cluster.get_problem_codes(), timeout=30)
+                assert "hlfs fsck --verify-content" in cluster.run("status").stdout
         wait_until(lambda: content in path.read_bytes(), timeout=30)
         cluster.wait_until_healthy()
