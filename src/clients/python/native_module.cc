@@ -1,5 +1,6 @@
 // hlfs._native: the blocking client for python/hlfs. Every call releases the GIL; python/hlfs/_native.pyi has the
 // types.
+#include <pthread.h>
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 #include <unistd.h>
@@ -83,6 +84,9 @@ class ByteView {
   Py_buffer buffer_{};
 };
 
+// Higher in a child than in each of its ancestors. Its process id can be one of theirs, as in another PID namespace.
+uint64_t fork_generation = 0;
+
 // Owns an object that needs the client's thread. A forked child has no such thread, so it neither uses nor destroys it.
 template <class T>
 class ProcessLocal {
@@ -96,7 +100,7 @@ class ProcessLocal {
     value_.reset();
   }
 
-  bool is_inherited() const { return process_id_ != getpid(); }
+  bool is_inherited() const { return fork_generation_ != fork_generation; }
   T& get_value() const {
     if (is_inherited())
       raise_error({ErrorCode::kBadHandle, "opened by the parent of this forked process"}, py::none(), py::none());
@@ -105,7 +109,7 @@ class ProcessLocal {
 
  private:
   std::unique_ptr<T> value_;
-  pid_t process_id_ = getpid();
+  uint64_t fork_generation_ = fork_generation;
 };
 
 using ClientConnection = ProcessLocal<BlockingClient>;
@@ -346,6 +350,7 @@ PYBIND11_MODULE(_native, module) {
   module.def("make_temporary_path", [](py::handle path) { return py::bytes(make_temporary_path(encode_path(path))); });
   stat_result_type = py::object(py::module_::import("os").attr("stat_result")).release();
   std::atexit(block_openssl_calls);
+  pthread_atfork(nullptr, nullptr, [] { ++fork_generation; });
   module.attr("write_raw_file") = py::cpp_function(write_raw_file, py::is_method(py::none()));
   define_handle({module, "Handle"});
   py::class_<ClientConnection> connection(module, "Connection");
