@@ -40,15 +40,22 @@ def test_failed_direct_write_does_not_truncate(directories):
     assert os.stat(directories[1] / "file").st_size == MAXIMUM_FILE_SIZE
 
 
-def write_asynchronously(descriptor, data, flags):
-    """Writes at offset 0 through Linux AIO, and returns the result of the completion."""
-    context, buffer, event = ctypes.c_ulong(), ctypes.create_string_buffer(data), ctypes.create_string_buffer(32)
-    request = struct.pack("12xIHxxIQQ24x", flags, IOCB_CMD_PWRITE, descriptor, ctypes.addressof(buffer), len(data))
-    call_kernel(SYS_IO_SETUP, 1, ctypes.byref(context))
-    call_kernel(SYS_IO_SUBMIT, context, 1, ctypes.byref(ctypes.c_char_p(request)))
-    call_kernel(SYS_IO_GETEVENTS, context, 1, 1, event, 0)
+def submit_writes(*writes):
+    """Submits each (descriptor, data, flags) at offset 0 in one call of Linux AIO, and returns their results."""
+    context, count = ctypes.c_ulong(), len(writes)
+    buffers = [ctypes.create_string_buffer(data) for _, data, _ in writes]
+    requests = [struct.pack("12xIHxxIQQ24x", flags, IOCB_CMD_PWRITE, descriptor, ctypes.addressof(buffer), len(data))
+                for (descriptor, data, flags), buffer in zip(writes, buffers)]
+    events = ctypes.create_string_buffer(32 * count)
+    call_kernel(SYS_IO_SETUP, count, ctypes.byref(context))
+    call_kernel(SYS_IO_SUBMIT, context, count, (ctypes.c_char_p * count)(*requests))
+    call_kernel(SYS_IO_GETEVENTS, context, count, count, events, 0)
     call_kernel(SYS_IO_DESTROY, context)
-    return struct.unpack("16xq8x", event)[0]
+    return [result for result, in struct.iter_unpack("16xq8x", events)]
+
+
+def write_asynchronously(descriptor, data, flags):
+    return submit_writes((descriptor, data, flags))[0]
 
 
 @pytest.mark.parametrize("open_flags, write_flags", [(os.O_DSYNC, 0), (os.O_SYNC, 0), (0, os.RWF_DSYNC)])
@@ -63,8 +70,7 @@ def test_asynchronous_rwf_append_keeps_the_append_of_another_mount(directories):
     with open(directories[0] / "file", "wb") as file:
         (directories[1] / "file").write_bytes(b"first")
         assert write_asynchronously(file.fileno(), b"second", os.RWF_APPEND) == 6
-    with expect_failure("unreadable-append"):
-        assert (directories[1] / "file").read_bytes() == b"firstsecond"
+    assert (directories[1] / "file").read_bytes() == b"firstsecond"
 
 
 def test_sigterm_flushes_shared_mappings(start_cluster):
@@ -114,14 +120,14 @@ def test_failed_asynchronous_append_does_not_truncate(directories):
     assert (result, os.stat(directories[1] / "file").st_size) == (-errno.EFBIG, MAXIMUM_FILE_SIZE)
 
 
-def transfer_with_io_uring(opcode, descriptor, buffer):
-    """Reads or writes `buffer` at the descriptor's position, and returns the result of the completion."""
+def transfer_with_io_uring(opcode, descriptor, buffer, offset=-1, flags=0):
+    """Reads or writes `buffer`, by default at the descriptor's position, and returns the result of the completion."""
     parameters = ctypes.create_string_buffer(120)
     ring = call_kernel(SYS_IO_URING_SETUP, 1, parameters)
     fields = struct.unpack("30I", parameters.raw)
     tail_offset, completion_offset = fields[11], fields[25]
     with mmap.mmap(ring, mmap.PAGESIZE) as queues, mmap.mmap(ring, 64, offset=IORING_OFF_SQES) as entry:
-        struct.pack_into("B3xiqQi", entry, 0, opcode, descriptor, -1, ctypes.addressof(buffer), len(buffer))
+        struct.pack_into("B3xiqQii", entry, 0, opcode, descriptor, offset, ctypes.addressof(buffer), len(buffer), flags)
         struct.pack_into("I", queues, tail_offset, 1)
         call_kernel(SYS_IO_URING_ENTER, ring, 1, 1, IORING_ENTER_GETEVENTS, 0, 0)
         _, result = struct.unpack_from("Qi", queues, completion_offset)

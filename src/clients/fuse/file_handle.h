@@ -59,7 +59,7 @@ struct FileHandle {
   // The error of a DividedAppend, for which the kernel reports the earlier parts as written.
   Status append_status;  // Until an fsync.
   Status next_write_status;
-  std::optional<uint64_t> io_uring_write_offset;    // Of the latest write, if it may have left the position unchanged.
+  std::set<uint64_t> io_uring_write_offsets;        // Of the writes that may have left the position unchanged.
   std::optional<uint32_t> failed_writer_thread_id;  // Unless the latest direct write has succeeded.
 
   bool is_writable() const { return access_mode != O_RDONLY; }

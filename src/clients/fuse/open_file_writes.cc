@@ -1,5 +1,6 @@
 // Completes the WRITE requests of OpenFileTable with what only the caller's system call tells.
 #include <fcntl.h>
+#include <sys/syscall.h>
 
 #include "fuse/open_file_table.h"
 #include "fuse/writer_tracker.h"
@@ -9,6 +10,7 @@ namespace {
 
 // The next part usually arrives sooner, and then no helper thread is needed.
 constexpr Duration kLockWaitDelay = 1ms;
+constexpr size_t kMaximumIoUringOffsetCount = 1 << 16;
 
 // A write holds the inode's lock until its last part. It ends early after a fatal signal or at an invalid address.
 Task<> detect_end_of_call(PageCache::Context& context, NodeId node_id, Future<bool> has_ended) {
@@ -17,14 +19,32 @@ Task<> detect_end_of_call(PageCache::Context& context, NodeId node_id, Future<bo
   has_ended.set_value(true);
 }
 
+// A request does not tell to which write of an io_submit it belongs, so those to one file must all append, or none.
+Result<int> apply_aio_flags(const std::set<uint64_t>& aio_flags, int flags) {
+  std::set<int> results;
+  for (const uint64_t value : aio_flags) {
+    results.insert(SystemCall{SYS_pwritev2, {0, 0, 0, 0, 0, value}}.apply_write_flags(flags));
+  }
+  if (results.size() > 1) return make_error(ErrorCode::kNotSupported, "io_submit mixes appends and other writes");
+  return results.empty() ? flags : *results.begin();
+}
+
+// Every user can read the name of a thread. With O_NONBLOCK, io_uring writes on the thread that submits.
+bool may_use_io_uring(uint32_t thread_id, const SystemCall& call, int flags) {
+  if (!call.is_unreadable()) return call.is_unknown();
+  const ProcessStatus status(thread_id);
+  return (flags & O_NONBLOCK) != 0 || status.get_value("Name").empty() || status.get_value("Name").starts_with("iou-");
+}
+
 // Without the page cache, Linux 7.3 does not advance the position for io_uring. An append does not use it.
-Status check_position(FileHandle& handle, const SystemCall& call, uint64_t offset, int flags) {
+Status check_position(FileHandle& handle, uint32_t thread_id, const SystemCall& call, uint64_t offset, int flags) {
   if (!handle.bypasses_page_cache || (flags & O_APPEND) != 0 || call.has_explicit_offset()) return {};
-  if (handle.io_uring_write_offset == offset) {
+  if (handle.io_uring_write_offsets.contains(offset)) {
     return make_error(ErrorCode::kNotSupported, "io_uring has left the position at offset={}", offset);
   }
-  const bool uses_io_uring = call.is_unknown() && !call.is_unreadable();
-  handle.io_uring_write_offset = uses_io_uring ? std::optional(offset) : std::nullopt;
+  if (!may_use_io_uring(thread_id, call, flags)) return {};
+  if (handle.io_uring_write_offsets.size() == kMaximumIoUringOffsetCount) handle.io_uring_write_offsets.clear();
+  handle.io_uring_write_offsets.insert(offset);
   return {};
 }
 
@@ -57,7 +77,14 @@ Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint6
   // Any request can be a part: the kernel also ends one at an absent source page, or a page that is not up to date.
   const SystemCall call = co_await page_context_.processes.read_call(caller.thread_id);
   flags = call.apply_write_flags(flags);
-  HLFS_CO_TRY(check_position(handle, call, offset, flags));
+  if (call.number == SYS_io_submit) {
+    const auto aio_flags = co_await page_context_.processes.read_aio_flags(caller.thread_id, call, open_node.node.id);
+    const Result<int> call_flags = apply_aio_flags(aio_flags, flags);
+    // Linux 7.3 keeps the bytes of a refused write in its pages.
+    if (!call_flags) co_await handle.get_page_cache().drop_pages_unless_locked({offset, offset + data.size()});
+    HLFS_CO_TRY_ASSIGN(flags, call_flags);
+  }
+  HLFS_CO_TRY(check_position(handle, caller.thread_id, call, offset, flags));
   std::shared_ptr<DividedAppend> append = open_node.divided_append;
   if (!append || !append->is_continued_by(caller.thread_id, call, offset)) {
     co_await open_node.finish_divided_append();

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -37,6 +38,8 @@ class ProcessInspector {
   virtual Task<uint64_t> read_write_length(uint32_t thread_id, SystemCall call, uint64_t offset) = 0;
   // Returns the paths that `call` resolves, or nothing if they cannot be read.
   virtual Task<std::optional<std::vector<std::string>>> read_paths(uint32_t thread_id, SystemCall call) = 0;
+  // For an io_submit: returns the flags, as for pwritev2, of its writes to a node, or nothing if they cannot be read.
+  virtual Task<std::set<uint64_t>> read_aio_flags(uint32_t thread_id, SystemCall call, NodeId node_id) = 0;
   // Returns the directory at which the thread's absolute `path` enters this file system, if a component follows and
   // the kernel's cached entries lead there. Returns 0 otherwise.
   virtual Task<NodeId> find_first_directory(uint32_t thread_id, std::string path) = 0;

@@ -13,6 +13,7 @@ class FakeProcessInspector final : public ProcessInspector {
   Task<SystemCall> read_call(uint32_t) override { co_return call; }
   Task<uint64_t> read_write_length(uint32_t, SystemCall, uint64_t) override { co_return call.arguments[2]; }
   Task<std::optional<std::vector<std::string>>> read_paths(uint32_t, SystemCall) override { co_return paths; }
+  Task<std::set<uint64_t>> read_aio_flags(uint32_t, SystemCall, NodeId) override { co_return {}; }
   // The file system is the root directory.
   Task<NodeId> find_first_directory(uint32_t, std::string) override { co_return kRootNodeId; }
   std::vector<NodeReference> find_start_directories(uint32_t, const SystemCall&) override { return references; }

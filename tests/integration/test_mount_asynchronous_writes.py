@@ -1,0 +1,77 @@
+"""Writes through Linux AIO and io_uring, whose flags and offsets are not in the caller's registers."""
+import ctypes
+import errno
+import fcntl
+import os
+
+import pytest
+
+from known_issues import expect_failure
+from mount_support import LIBC, requires_fuse
+from test_mount_concurrent_content import run_processes
+from test_mount_isolation import (NOBODY, has_fusectl, mount_in_pid_namespace, require_namespaces,  # noqa: F401
+                                  user_cluster, user_directory)
+from test_mount_truncated_reads import PR_SET_DUMPABLE
+from test_mount_write_completion import IORING_OP_WRITE, submit_writes, transfer_with_io_uring
+
+pytestmark = requires_fuse
+
+
+def write_with_io_uring(file, data, **options):
+    return transfer_with_io_uring(IORING_OP_WRITE, file.fileno(), ctypes.create_string_buffer(data, len(data)),
+                                  **options)
+
+
+def test_aio_batch_appends_to_one_file_and_overwrites_another(directories):
+    with open(directories[0] / "log", "wb") as log, open(directories[0] / "data", "wb") as data:
+        for name in ("log", "data"):
+            (directories[1] / name).write_bytes(b"first")
+        assert submit_writes((log.fileno(), b"a", os.RWF_APPEND), (data.fileno(), b"b", 0),
+                             (log.fileno(), b"c", os.RWF_APPEND | os.RWF_DSYNC)) == [1, 1, 1]
+    assert [(directories[1] / name).read_bytes() for name in ("log", "data")] == [b"firstac", b"birst"]
+
+
+def test_aio_batch_that_appends_to_and_overwrites_one_file_is_refused(directories):
+    (directories[1] / "file").write_bytes(b"first")
+    with open(directories[0] / "file", "r+b", buffering=0) as file:
+        assert file.read() == b"first"
+        assert submit_writes((file.fileno(), b"a", os.RWF_APPEND), (file.fileno(), b"b", 0)) == [-errno.EOPNOTSUPP] * 2
+        assert os.pread(file.fileno(), 100, 0) == b"first"
+    assert (directories[1] / "file").read_bytes() == b"first"
+
+
+def test_io_uring_rwf_append_keeps_the_append_of_another_mount(directories):
+    with open(directories[0] / "file", "wb") as file:
+        (directories[1] / "file").write_bytes(b"first")
+        assert write_with_io_uring(file, b"second", flags=os.RWF_APPEND) == 6
+    with expect_failure("unreadable-append"):
+        assert (directories[1] / "file").read_bytes() == b"firstsecond"
+
+
+def check_no_write_is_overwritten(path, status_flags):
+    with open(path, "ab") as file:
+        fcntl.fcntl(file, fcntl.F_SETFL, status_flags)
+        assert write_with_io_uring(file, b"a") == 1
+        assert write_with_io_uring(file, b"c", offset=2) == 1
+        result = write_with_io_uring(file, b"b")
+    assert (result, path.read_bytes()) in [(1, b"abc"), (-errno.EOPNOTSUPP, b"a\0c")]
+
+
+def test_io_uring_overwrites_nothing_after_a_write_at_another_offset(directories):
+    check_no_write_is_overwritten(directories[0] / "file", 0)
+
+
+@pytest.mark.parametrize("status_flags", [0, os.O_NONBLOCK])
+def test_untraceable_io_uring_overwrites_nothing(user_cluster, status_flags):  # noqa: F811
+    def run_as_owner():
+        os.setgid(NOBODY)
+        os.setuid(NOBODY)
+        LIBC.prctl(PR_SET_DUMPABLE, ctypes.c_long(0))
+        check_no_write_is_overwritten(user_cluster.get_mount(0) / "file", status_flags)
+
+    run_processes([run_as_owner])
+
+
+def test_io_uring_outside_the_pid_namespace_overwrites_nothing(start_cluster, tmp_path):
+    with mount_in_pid_namespace(start_cluster(1), tmp_path / "mount"):
+        check_no_write_is_overwritten(tmp_path / "mount/file", 0)
