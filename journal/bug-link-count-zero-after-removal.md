@@ -8,7 +8,7 @@ in 40 of 100 attempts after a rename, and in 31 of 100 after an unlink on a moun
 The mount also assumed that the kernel had stored a raised count, although the kernel discards the reply to a lookup that another reply has overtaken.
 
 **Fix.** A rename reads the replaced file's count and corrects the kernel's. So does the first removal after a lookup has raised the count.
-A mount that is not root's finds the inode through a descriptor in `/proc`; [one case remains](bug-user-mount-keeps-link-count-zero.md).
+A mount that is not root's finds the inode through a descriptor in `/proc` or [through the removed name](bug-user-mount-keeps-link-count-zero.md).
 
 **Tests.** In `test_mount_name_limits.py`: `test_link_after_a_removal_that_races_with_a_remote_link` and `test_user_links_a_descriptor_after_an_unlink_that_races_with_a_remote_link`.
 `HardLinkRaceTest.RenameCorrectsTheCountOfTheReplacedFileIfAnotherClientAddedAName` and `UnlinkCorrectsACountThatAConcurrentLookupHasRaised` force the timing.

@@ -21,7 +21,7 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="a bind mount requires
 # Prints how often the link of a file failed although another mount had given it a name. With the source "watch",
 # counts IN_DELETE_SELF instead, which shows the kernel's link count of 0 without a second race.
 LINK_AFTER_REMOVAL = """
-import concurrent.futures, ctypes, os, sys, time
+import concurrent.futures, ctypes, os, pathlib, sys, time
 first, second, removal, source = sys.argv[1:]
 failures = []
 IN_DELETE_SELF = 0x400
@@ -37,7 +37,7 @@ def link_locally(path):
         failures.append(error)
 
 def poll_until_removed(path):
-    while os.path.lexists(path):
+    while pathlib.Path(path).is_fifo():
         pass
 
 def link_remotely():
@@ -50,18 +50,18 @@ def link_remotely():
     return not os.path.isfile(f"{second}/remote/{index}")  # Otherwise the rename came first.
 
 with concurrent.futures.ThreadPoolExecutor(2) as executor:
-    for index in range(20 if removal == "polled_unlink" else 100):
+    for index in range(100):
         os.mknod(f"{first}/new-{index}")
         path = f"{first}/{index}"
         os.mkfifo(path)  # For a regular file, may_linkat can refresh the attributes.
         descriptor = os.open(path if source == "descriptor" else "/", os.O_PATH)
         watch = libc.inotify_add_watch(inotify, os.fsencode(path), IN_DELETE_SELF) if source == "watch" else 0
         assert watch >= 0
-        if removal == "polled_unlink":
+        if removal.startswith("polled_"):
             executor.submit(poll_until_removed, path)
         link = executor.submit(link_remotely)
         time.sleep(index % 20 / 10000)
-        os.unlink(path) if removal != "rename" else os.rename(f"{first}/new-{index}", path)
+        os.unlink(path) if removal.endswith("unlink") else os.rename(f"{first}/new-{index}", path)
         if link.result() and source == "descriptor":
             link_locally(str(descriptor))
         if link.result() and watch and libc.inotify_rm_watch(inotify, watch) != 0:  # The event removes the watch.
@@ -118,10 +118,9 @@ def test_user_mount_reports_no_deletion_of_a_remotely_linked_file(user_cluster, 
 
 
 @pytest.mark.native_only
-def test_user_mount_keeps_the_link_count_beside_lookups_of_the_removed_name(user_cluster):  # noqa: F811
-    failure_count = count_failed_links(AS_NOBODY, map(user_cluster.get_mount, range(2)), "polled_unlink", "watch")
-    with expect_failure("user-mount-keeps-link-count-zero"):
-        assert failure_count == 0
+@pytest.mark.parametrize("removal", ["polled_rename", "polled_unlink"])
+def test_user_mount_keeps_the_link_count_beside_lookups_of_the_removed_name(user_cluster, removal):  # noqa: F811
+    assert count_failed_links(AS_NOBODY, map(user_cluster.get_mount, range(2)), removal, "watch") == 0
 
 
 @pytest.mark.parametrize("target", ["done", "archive/done"])

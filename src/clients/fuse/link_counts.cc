@@ -34,6 +34,7 @@ ScopeGuard LinkCounts::register_removal(uint32_t thread_id, Node* node, NodeId p
     const auto removal = removals_.find(node_id);
     if (removal == removals_.end() || removal->second.id != removal_id) return;
     removal->second.is_answered = true;
+    removal_answered_.notify_all();
     if (confirmation_.empty()) confirmation_.spawn(confirm_removals());
   });
 }
@@ -57,11 +58,28 @@ Task<> LinkCounts::correct_count(NodeId node_id, const Attributes& file) {
   co_await kernel_cache_.refresh_attributes(address);
 }
 
-const Node* LinkCounts::find_corrected_node(NodeId parent_id, const std::string& name) const {
+const Node* LinkCounts::find_node_in_removal(NodeId parent_id, const std::string& name) const {
   const Node* node = removals_.empty() ? nullptr : nodes_.find_entry(parent_id, name);
   if (node == nullptr || !is_being_removed(*node, parent_id, name)) return nullptr;
-  const Removal& removal = removals_.at(node->id);
-  return removal.is_correcting && !removal.is_answered ? node : nullptr;
+  return removals_.at(node->id).is_answered ? nullptr : node;
+}
+
+const Node* LinkCounts::find_corrected_node(NodeId parent_id, const std::string& name) const {
+  const Node* node = find_node_in_removal(parent_id, name);
+  return node != nullptr && removals_.at(node->id).is_correcting ? node : nullptr;
+}
+
+bool LinkCounts::drops_needed_entry(NodeId parent_id, const std::string& name, const Result<Attributes>& file) const {
+  const Node* node = find_node_in_removal(parent_id, name);
+  return node != nullptr && (!file || get_file_id(*file) != node->file_id);
+}
+
+// The timeout is for a rename that waits for an unavailable shard, which the lookup does not need.
+Task<> LinkCounts::wait_for_removal(NodeId parent_id, const std::string& name) {
+  const Instant deadline = runtime_.get_time() + kPathTimeout;
+  while (find_node_in_removal(parent_id, name) != nullptr && runtime_.get_time() < deadline) {
+    co_await wait_with_timeout(runtime_, removal_answered_, deadline - runtime_.get_time());
+  }
 }
 
 bool LinkCounts::is_being_removed(const Node& node, NodeId parent_id, const std::string& name) const {

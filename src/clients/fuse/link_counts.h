@@ -29,6 +29,10 @@ class LinkCounts {
   // For a lookup by a thread of the mount. Returns the node that correct_count opens through the entry that is being
   // removed, or null.
   const Node* find_corrected_node(NodeId parent_id, const std::string& name) const;
+  // Whether the reply `file` to a lookup would make the kernel drop an entry that correct_count may still need.
+  bool drops_needed_entry(NodeId parent_id, const std::string& name, const Result<Attributes>& file) const;
+  // Waits until the removal of the entry has been answered, or for a timeout.
+  Task<> wait_for_removal(NodeId parent_id, const std::string& name);
 
   // Whether the kernel may hold a count of 0 for a file that a lookup has just found under this name. It would discard
   // the count in that lookup's reply if a removal finished meanwhile, so KernelCache::refresh_attributes must precede
@@ -52,6 +56,7 @@ class LinkCounts {
   };
 
   bool is_being_removed(const Node& node, NodeId parent_id, const std::string& name) const;
+  const Node* find_node_in_removal(NodeId parent_id, const std::string& name) const;  // Null after the answer.
   // A request of the removing thread proves that its removal is over.
   bool has_pending_removal(uint32_t thread_id, const Node& node);
   void forget_removal(NodeId node_id, uint64_t removal_id);
@@ -62,6 +67,7 @@ class LinkCounts {
   KernelCache& kernel_cache_;
   uint64_t removal_count_ = 0;
   boost::unordered_flat_map<NodeId, Removal> removals_;
+  Notifier removal_answered_;
   TaskScope confirmation_;
 };
 

@@ -58,6 +58,10 @@ Task<Result<NodeEntry>> NameLookup::resolve_name(const Caller& caller, Node& par
       .previous = mount_.threads.get_recent_lookups(caller.thread_id).get_previous_lookup(parent.id, name)};
   mount_.observe_request(caller, parent);
   Result<Attributes> file = co_await find_file(caller, parent, name);
+  if (mount_.link_counts.drops_needed_entry(parent.id, name, file) &&
+      !mount_.kernel_cache.is_own_thread(caller.thread_id)) {
+    co_await mount_.link_counts.wait_for_removal(parent.id, name);
+  }
   if (file) {
     Node* node = is_directory(*file) ? mount_.nodes.find_directory(parent.id, name, get_file_id(*file))
                                      : mount_.nodes.find_file(get_file_id(*file));
