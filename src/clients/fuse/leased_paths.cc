@@ -110,6 +110,17 @@ Task<> LeasedPaths::read_paths(uint32_t thread_id, Walk& walk) {
   walk.paths = std::move(paths).value_or(std::vector<std::string>());
 }
 
+SystemCall LeasedPaths::get_call(uint32_t thread_id) {
+  const Walk* walk = find_walk(thread_id);
+  return walk == nullptr ? SystemCall() : walk->call;
+}
+
+Task<std::vector<std::string>> LeasedPaths::read_call_paths(uint32_t thread_id) {
+  const std::shared_ptr<Walk> walk = get_walk(thread_id);
+  co_await read_paths(thread_id, *walk);
+  co_return walk->paths.value();
+}
+
 Task<bool> LeasedPaths::is_new_name(uint32_t thread_id, Walk& walk, const std::string& name) {
   if (!walk.call.creates_name()) co_return false;
   co_await read_paths(thread_id, walk);

@@ -35,6 +35,9 @@ class LeasedPaths {
   // Must precede the change of a name. Its lookup has confirmed the path, or has left the refusal to this.
   Status admit_change(uint32_t thread_id);
 
+  // Both describe the system call of the thread's latest lookup. The paths are empty if they are unreadable.
+  SystemCall get_call(uint32_t thread_id);
+  Task<std::vector<std::string>> read_call_paths(uint32_t thread_id);
   // Returns the mode and owner with which the kernel has checked the thread's current request, if they are known.
   std::optional<Attributes> find_confirmed_directory(uint32_t thread_id, FileId directory_id);
   // Returns the result of the lookup with which the thread's current stat or open has found this file, if any.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/event_counter.h"
+#include "fuse/rename_target_check.h"
 
 namespace hlfs {
 namespace {
@@ -61,6 +62,9 @@ Task<Result<NodeEntry>> NameLookup::resolve_name(const Caller& caller, Node& par
   if (mount_.link_counts.drops_needed_entry(parent.id, name, file) &&
       !mount_.kernel_cache.is_own_thread(caller.thread_id)) {
     co_await mount_.link_counts.wait_for_removal(parent.id, name);
+  }
+  if (co_await should_hide_rename_target(mount_, caller.thread_id, parent, name, file)) {
+    file = make_error(ErrorCode::kNotFound);
   }
   if (file) {
     Node* node = is_directory(*file) ? mount_.nodes.find_directory(parent.id, name, get_file_id(*file))

@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <climits>
+#include <cstdio>
 #include <cstring>
 #include <initializer_list>
 
@@ -159,6 +160,10 @@ bool SystemCall::may_rename() const {
   if (is_one_of(number, {SYS_rename, 38, 302, 353})) return true;
 #endif
   return is_unknown() || is_one_of(number, {SYS_renameat, SYS_renameat2});
+}
+
+bool SystemCall::is_exclusive_rename() const {
+  return number == SYS_renameat2 && (arguments[4] & RENAME_NOREPLACE) != 0;
 }
 
 bool SystemCall::changes_directory() const { return is_one_of(number, {SYS_chdir, SYS_fchdir, SYS_chroot}); }

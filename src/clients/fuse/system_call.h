@@ -41,6 +41,7 @@ struct SystemCall {
   // in the kernel: with O_PATH, EEXIST or EISDIR.
   bool sends_request_for_directory() const;
   bool may_rename() const;
+  bool is_exclusive_rename() const;
   bool changes_directory() const;
   bool may_read_times() const;
   // Whether read_path_arguments knows which arguments are the paths.

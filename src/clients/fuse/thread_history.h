@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 #include <unordered_map>
+#include <vector>
 
 #include "fuse/node_table.h"
 
@@ -37,7 +38,18 @@ struct ResolvedFile {
   EntryName name;
 };
 
+// The lookups of the operands of a rename. A failed revalidation makes the kernel repeat either one.
+struct RenameLookups {
+  std::vector<std::string> paths;  // The arguments of the call.
+  EntryName source;
+  FileId source_id;
+  Timestamp source_change_time = 0;
+  bool is_source_directory = false;
+  std::optional<EntryName> target;
+};
+
 struct ThreadState {
+  std::optional<RenameLookups> rename_lookups;  // Any other lookup resets it.
   RecentLookups recent_lookups;
   ResolvedFile resolved_file;  // Of the latest lookup that found neither a directory nor a symbolic link.
   ResolvedFile previous_file;  // Of the one before it.

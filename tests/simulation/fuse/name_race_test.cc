@@ -422,6 +422,45 @@ TEST_F(HardLinkRaceTest, OtherCallGetsThePublicNodeOfARenamedFile) {
   EXPECT_EQ(resolve_name("target"), node_id);
 }
 
+class RenameTargetTest : public NameRaceTest {
+ protected:
+  void start_rename(uint64_t flags) {
+    processes_.call = {SYS_renameat2, {0, 0, 0, 0, flags}};
+    processes_.paths = std::vector<std::string>{"/source", "/target"};
+    create_remotely("source", proto::FILE_TYPE_REGULAR);
+    resolve_name("source");
+  }
+
+  int lookup_target() {
+    return get_error_number(
+        cluster_.run_task(file_system_.get_name_lookup().lookup(make_caller(), kRootNodeId, "target")));
+  }
+};
+
+TEST_F(RenameTargetTest, TargetThatNeverExistedWithTheSourceIsLeftToTheServers) {
+  for (const uint64_t flags : {0, RENAME_NOREPLACE}) {
+    start_rename(flags);
+    rename_remotely("source", "elsewhere");
+    replace_remotely("target", proto::FILE_TYPE_DIRECTORY);
+    EXPECT_EQ(lookup_target(), ENOENT);
+    EXPECT_EQ(lookup_target(), ENOENT);  // After a failed revalidation.
+    EXPECT_EQ(rename_source(), ENOENT);
+  }
+}
+
+TEST_F(RenameTargetTest, TargetBesideAnUnchangedSourceIsFound) {
+  start_rename(RENAME_NOREPLACE);
+  create_remotely("target");
+  EXPECT_EQ(lookup_target(), 0);
+}
+
+TEST_F(RenameTargetTest, SourceOfALaterCallWithTheSameRegistersIsFound) {
+  start_rename(RENAME_NOREPLACE);
+  rename_remotely("source", "target");
+  processes_.paths = std::vector<std::string>{"/target", "/done/target"};
+  EXPECT_EQ(lookup_target(), 0);
+}
+
 TEST_F(NameRaceTest, FormerAncestorGetsAPrivateNode) {
   const ExpectedEvents events{"fuse.source_is_former_ancestor", "fuse.target_is_former_ancestor"};
   const FileId ancestor_id{create_remotely("x")};

@@ -1,0 +1,58 @@
+"""A rename fails with the error of a state that existed, although the kernel looks up its operands one by one."""
+import json
+import sys
+
+import pytest
+
+from known_issues import expect_failure
+from mount_support import requires_fuse
+from test_mount_isolation import AS_NOBODY, run_command
+from test_mount_isolation import has_fusectl, require_namespaces, user_cluster, user_directory  # noqa: F401
+
+pytestmark = [requires_fuse, pytest.mark.native_only]
+
+# Prints the distinct results of renames on the first mount. Their sources and targets never exist at the same time.
+RACING_RENAMES = """
+import concurrent.futures, ctypes, errno, json, os, sys, time
+first, second, scenario = sys.argv[1:]
+AT_FDCWD, RENAME_NOREPLACE, PR_SET_DUMPABLE = -100, 1, 4
+libc = ctypes.CDLL(None, use_errno=True)
+libc.prctl(PR_SET_DUMPABLE, scenario != "unreadable")
+
+def rename_path(source, target):
+    result = libc.renameat2(AT_FDCWD, source.encode(), AT_FDCWD, target.encode(), RENAME_NOREPLACE)
+    return "success" if result == 0 else errno.errorcode[ctypes.get_errno()]
+
+def change_remotely(source, target):
+    if rename_path(source, target) == "success" and scenario == "round_trip":
+        rename_path(target, source)
+
+for name in ("queued", "running"):
+    os.mkdir(f"{first}/{name}")
+results = set()
+with concurrent.futures.ThreadPoolExecutor(1) as executor:
+    for index in range(400):
+        source, target = f"queued/{index}", f"running/{index}" if index % 2 else f"queued/new-{index}"
+        (os.mkdir if scenario == "directory" else os.mknod)(f"{first}/{source}")
+        change = executor.submit(change_remotely, f"{second}/{source}", f"{second}/{target}")
+        time.sleep(index % 31 / 50000)
+        results.add(rename_path(f"{first}/{source}", f"{first}/{target}"))
+        change.result()
+print(json.dumps(sorted(results)))
+"""
+
+
+def run_racing_renames(command_prefix: list[str], directories, scenario: str) -> set[str]:
+    return set(json.loads(run_command(*command_prefix, sys.executable, "-c", RACING_RENAMES, *directories, scenario)))
+
+
+@pytest.mark.parametrize("scenario", ["file", "directory", "round_trip"])
+def test_rename_never_sees_both_names(directories, scenario):
+    assert run_racing_renames([], directories, scenario) <= {"success", "ENOENT"}
+
+
+def test_unreadable_rename_never_sees_both_names(user_cluster):  # noqa: F811
+    results = run_racing_renames(AS_NOBODY, map(user_cluster.get_mount, range(2)), "unreadable")
+    assert results <= {"success", "ENOENT", "EEXIST"}
+    with expect_failure("unreadable-rename-sees-both-names"):
+        assert "EEXIST" not in results
