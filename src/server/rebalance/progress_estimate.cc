@@ -43,25 +43,31 @@ void ProgressMeter::decay_rates() {
   scale_rates(rates_, std::exp(-to_seconds(now - std::exchange(update_time_, now)) / kTimeConstantSeconds));
 }
 
+double ProgressMeter::get_relative_age() const { return to_seconds(update_time_ - start_time_) / kTimeConstantSeconds; }
+
+// The first samples count less, because the throttles are still opening.
+double ProgressMeter::get_sample_weight() const { return -std::expm1(-get_relative_age()) / kTimeConstantSeconds; }
+
 void ProgressMeter::record_move(uint64_t byte_count) {
   record_bytes(byte_count);
-  rates_.set_inodes_per_second(rates_.inodes_per_second() + 1 / kTimeConstantSeconds);
+  rates_.set_inodes_per_second(rates_.inodes_per_second() + get_sample_weight());
 }
 
 void ProgressMeter::record_bytes(uint64_t byte_count) {
   decay_rates();
-  rates_.set_bytes_per_second(rates_.bytes_per_second() + static_cast<double>(byte_count) / kTimeConstantSeconds);
+  rates_.set_bytes_per_second(rates_.bytes_per_second() + static_cast<double>(byte_count) * get_sample_weight());
 }
 
 void ProgressMeter::record_updated_directory() {
   decay_rates();
-  rates_.set_directories_per_second(rates_.directories_per_second() + 1 / kTimeConstantSeconds);
+  rates_.set_directories_per_second(rates_.directories_per_second() + get_sample_weight());
 }
 
 proto::LayoutWorkRates ProgressMeter::get_rates() {
   decay_rates();
   proto::LayoutWorkRates rates = rates_;
-  const double total_weight = -std::expm1(-to_seconds(update_time_ - start_time_) / kTimeConstantSeconds);
+  const double age = get_relative_age();
+  const double total_weight = -std::expm1(-age) - age * std::exp(-age);
   scale_rates(rates, total_weight > 0 ? 1 / total_weight : 0);
   return rates;
 }

@@ -27,6 +27,8 @@ class ProgressMeter {
 
  private:
   void decay_rates();
+  double get_relative_age() const;
+  double get_sample_weight() const;
 
   Runtime& runtime_;
   Instant start_time_ = runtime_.get_time();
