@@ -6,7 +6,6 @@ import subprocess
 import sys
 import time
 
-from known_issues import expect_failure
 from local_cluster import import_hlfs, pause_processes
 from mount_support import requires_fuse
 from test_faults_killed_jobs import (RETRY_CONTENT, WORKER_USER_ID, isolate_worker, mounts,  # noqa: F401
@@ -107,6 +106,4 @@ def test_truncation_that_the_network_delays_does_not_follow_the_retry(private_ne
     cluster = start_cluster(1)
     with (import_hlfs().Client(cluster.client_config) as client, start_library_job(cluster) as job,
           keep_descriptors_open(job.pid)):
-        content = kill_and_retry(job, client)
-    with expect_failure("delayed-request-follows-retry"):
-        assert content == RETRY_CONTENT
+        assert kill_and_retry(job, client) == RETRY_CONTENT

@@ -4,6 +4,7 @@
 
 #include "client/clock_witnesses.h"
 #include "client/types.h"
+#include "routing/methods.h"
 #include "routing/router.h"
 
 namespace hlfs {
@@ -31,6 +32,8 @@ class Session {
         maps_(runtime, rpc_, std::move(seed_addresses)),
         router_(runtime, rpc_, maps_),
         map_refresh_timer_(runtime) {
+    rpc_.register_handler(kProbeSenderMethod,
+                          [](const proto::SenderProbe& probe, IncomingCall call) { call.send_reply(probe); });
     schedule_map_refresh();
   }
 

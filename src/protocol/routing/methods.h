@@ -19,6 +19,7 @@ inline constexpr Method<proto::RecallLeaseRequest, proto::RecallLeaseReply> kRec
 inline constexpr Method<proto::FileNotification, proto::FileNotification> kAnnounceChangeMethod{32, Role::kServer};
 // Answered once the descriptors that the client's applications have closed hold no lock.
 inline constexpr Method<proto::FileNotification, proto::FileNotification> kFinishClosesMethod{33, Role::kServer};
+inline constexpr Method<proto::SenderProbe, proto::SenderProbe> kProbeSenderMethod{38, Role::kServer};
 
 // Whether the operation needs a server's key. A new one does until it is listed here.
 inline bool is_from_server(const proto::ShardRequest& request) {

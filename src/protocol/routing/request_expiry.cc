@@ -14,7 +14,30 @@ void RequestExpiry::record_reply(const proto::ShardReply& reply) {
   readings_[ShardId{reply.shard()}] = {reply.term(), reply.clock_ns(), runtime_.get_time()};
 }
 
+void RequestExpiry::set_sender(proto::ShardRequest& request) const {
+  proto::Sender& sender = *request.mutable_sender();
+  sender.set_client_id(request.client_id());
+  sender.clear_contacts();
+  const auto add_contact = [&](uint32_t shard) {
+    const auto found = readings_.find(ShardId{shard});
+    if (found == readings_.end() || std::ranges::count(sender.contacts(), shard, &proto::Sender::Contact::shard) > 0)
+      return;
+    proto::Sender::Contact& contact = *sender.add_contacts();
+    contact.set_shard(shard);
+    contact.set_term(found->second.term);
+    contact.set_clock_ns(found->second.clock_ns);
+  };
+  add_contact(request.shard());
+  if (request.has_link()) add_contact(request.link().target().holder_hint());
+  if (request.has_remove()) add_contact(request.remove().name().holder_hint());
+  if (request.has_rename()) {
+    add_contact(request.rename().source().holder_hint());
+    add_contact(request.rename().target().holder_hint());
+  }
+}
+
 void RequestExpiry::set_expiry(proto::ShardRequest& request, Instant expiry) const {
+  if (request.has_request_id()) set_sender(request);
   const auto found = readings_.find(ShardId{request.shard()});
   if (found == readings_.end()) return request.set_expiry_ns(0);
   const Reading& reading = found->second;

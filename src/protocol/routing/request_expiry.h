@@ -25,6 +25,7 @@ class RequestExpiry {
 
   void record_reply(const proto::ShardReply& reply);
   // `expiry` is on this machine's clock. The request has expired already if its shard has never replied.
+  // An exactly-once request also gets its `sender`.
   void set_expiry(proto::ShardRequest& request, Instant expiry) const;
   // For an unanswered copy for which nobody waits any more.
   void record_abandonment(Instant expiry) { abandoned_expiry_ = std::max(abandoned_expiry_, expiry); }
@@ -37,6 +38,8 @@ class RequestExpiry {
     int64_t clock_ns = 0;
     Instant receive_time;
   };
+
+  void set_sender(proto::ShardRequest& request) const;
 
   Runtime& runtime_;
   boost::unordered_flat_map<ShardId, Reading> readings_;

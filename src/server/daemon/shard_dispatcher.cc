@@ -32,7 +32,7 @@ class ShardLeader : public LeaderService {
  private:
   Task<> start_service(Leadership& leadership, Router& router, RequestStatistics& statistics, ServiceContext context) {
     while (router.get_maps().get_map()->tables().empty()) co_await router.get_maps().wait_for_change();
-    service_.emplace(leadership, context.rpc, router, context.options, statistics, context.bandwidth_users);
+    service_.emplace(leadership, context.rpc, channels_, router, context.options, statistics, context.bandwidth_users);
   }
 
   ClientChannels& channels_;

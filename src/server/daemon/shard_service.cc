@@ -12,6 +12,7 @@
 #include "namespace/lookup.h"
 #include "namespace/name_changes.h"
 #include "namespace/orphan_relay.h"
+#include "namespace/sender_confirmation.h"
 #include "namespace/writes.h"
 #include "namespace/xattrs.h"
 #include "rebalance/handoff.h"
@@ -66,11 +67,11 @@ bool may_be_outdated(const Request& request) {
 
 class ShardService::Implementation {
  public:
-  Implementation(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options,
-                 RequestStatistics& statistics, BandwidthUsers& bandwidth_users)
+  Implementation(Leadership& leadership, RpcEndpoint& rpc, ClientChannels& channels, Router& router,
+                 const ShardOptions& options, RequestStatistics& statistics, BandwidthUsers& bandwidth_users)
       : rpc_(rpc),
         statistics_(statistics),
-        shard_(leadership, rpc, router, options),
+        shard_(leadership, rpc, channels, router, options),
         rebalancer_(shard_, coordinator_, bandwidth_users) {
     create_root(shard_);
     requests_.spawn(shard_.store.shrink_idle_cache(shard_.runtime));
@@ -166,6 +167,7 @@ class ShardService::Implementation {
   void finish_execution(Request& request, const Status& status) {
     HLFS_CHECK(!request.rows.has_writes(), "operation {} left uncommitted writes",
                request.message.operation_case() + 0);
+    request.reservation.reset();
     if (!status) {
       const Timestamp time = request.get_time();
       request.reply.Clear();
@@ -206,6 +208,16 @@ class ShardService::Implementation {
     if (!request.message.has_prepare() && has_expired(shard_, request.message)) {
       return make_ready_task<Status>(make_error(ErrorCode::kRequestExpired));
     }
+    const AccessSubjects subjects = list_accessed_subjects(request.message);
+    return begin_access(shard_, request, subjects) ? call_handler(request) : call_handler_later(request, subjects);
+  }
+
+  Task<Status> call_handler_later(Request& request, AccessSubjects subjects) {
+    HLFS_CO_TRY(co_await wait_for_reservations(shard_, std::move(subjects)));
+    co_return co_await call_handler(request);
+  }
+
+  Task<Status> call_handler(Request& request) {
     switch (request.message.operation_case()) {
       case Operation::kLookup:
         return handle_lookup(shard_, request);
@@ -313,10 +325,10 @@ class ShardService::Implementation {
   TaskScope requests_;
 };
 
-ShardService::ShardService(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options,
-                           RequestStatistics& statistics, BandwidthUsers& bandwidth_users)
-    : implementation_(std::make_unique<Implementation>(leadership, rpc, router, options, statistics, bandwidth_users)) {
-}
+ShardService::ShardService(Leadership& leadership, RpcEndpoint& rpc, ClientChannels& channels, Router& router,
+                           const ShardOptions& options, RequestStatistics& statistics, BandwidthUsers& bandwidth_users)
+    : implementation_(
+          std::make_unique<Implementation>(leadership, rpc, channels, router, options, statistics, bandwidth_users)) {}
 
 ShardService::~ShardService() = default;
 

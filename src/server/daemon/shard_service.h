@@ -18,8 +18,8 @@ namespace hlfs {
 // table. All constructor arguments must outlive the service.
 class ShardService : public LeaderService {
  public:
-  ShardService(Leadership& leadership, RpcEndpoint& rpc, Router& router, const ShardOptions& options,
-               RequestStatistics& statistics, BandwidthUsers& bandwidth_users);
+  ShardService(Leadership& leadership, RpcEndpoint& rpc, ClientChannels& channels, Router& router,
+               const ShardOptions& options, RequestStatistics& statistics, BandwidthUsers& bandwidth_users);
   ~ShardService() override;
 
   // Handles one call of kShardMethod for this shard.

@@ -7,6 +7,7 @@
 #include "namespace/initial_layout.h"
 #include "namespace/inode.h"
 #include "namespace/lookup.h"
+#include "namespace/sender_confirmation.h"
 #include "namespace/widening_triggers.h"
 
 namespace hlfs {
@@ -74,6 +75,10 @@ Task<Status> handle_create(NamespaceShard& shard, Request& request) {
     HLFS_CO_TRY_ASSIGN(data, co_await store_data(shard, content));
     if (data->extent.has_blob()) HLFS_CO_TRY(co_await wait_for_free_name(shard, request.rows, address));
   }
+  if (needs_confirmation(shard, request)) {
+    HLFS_CO_TRY(co_await confirm_sender(shard, request));
+    HLFS_CO_TRY(co_await wait_for_free_name(shard, request.rows, address));
+  }
   HLFS_CO_TRY(check_sender_waiting(shard, request));
 
   const FileId file_id = make_file_id(shard.id, request.rows.get_next_index());
@@ -92,6 +97,7 @@ Task<Status> handle_create(NamespaceShard& shard, Request& request) {
   const proto::Entry entry = inode.make_entry(shard.id);
   change_entry(shard, request.rows, address, &entry, request.get_time());
   const bool gets_lease = inode.is_directory() && message.requests_lease();
+  if (gets_lease) shard.accesses.record_access(make_subject(SubjectKind::kLease, file_id), request.message);
   request.reply.mutable_attributes()->Swap(&inode.get_attributes());
   request.propose_outcome();
   // After the commit, because the recorded reply must not carry a lease.

@@ -5,6 +5,7 @@
 #include "namespace/directory_times.h"
 #include "namespace/entries.h"
 #include "namespace/inode.h"
+#include "namespace/sender_confirmation.h"
 #include "namespace/widening_triggers.h"
 
 namespace hlfs {
@@ -19,17 +20,34 @@ proto::MigrationState get_migration_state(NamespaceShard& shard, Batch& rows, co
   return is_repairing ? proto::MIGRATION_STATE_REPAIRING : proto::MIGRATION_STATE_PLACED;
 }
 
+// Whether the uncommitted changes of `inode` concern only other names than the one that `request` uses. Any other
+// change may be that of a killed client, whose retry must see it.
+bool has_only_pending_links(Request& request, Inode inode) {
+  const proto::GetAttributes& message = request.message.get_attributes();
+  if (message.has_name() && !request.rows.peek_presence(make_name_key(
+                                inode.get_id(), FileId{message.name().directory_id()}, message.name().name()))) {
+    return false;
+  }
+  const proto::Inode proposed =
+      request.rows.peek<proto::Inode>(make_file_key(inode.get_id(), FileRow::kInode)).value_or(proto::Inode());
+  inode.get_attributes().set_link_count(proposed.attributes().link_count());
+  inode.get_attributes().set_change_time(proposed.attributes().change_time());
+  return inode.get_attributes().SerializeAsString() == proposed.attributes().SerializeAsString();
+}
+
 // The stat of a heavily linked file does not wait for its latest link. A directory is always read as proposed,
 // because its leases are revoked only until a change is proposed.
 std::optional<Inode> find_inode_to_read(Request& request, FileId file_id) {
   if (!request.message.has_request_id() &&
       request.rows.may_ignore_pending_writes(make_file_key(file_id, FileRow::kInode))) {
     request.rows.set_ignores_pending_writes(true);
-    if (std::optional<Inode> inode = Inode::find(request.rows, file_id); inode && !inode->is_directory()) {
+    std::optional<Inode> inode = Inode::find(request.rows, file_id);
+    request.rows.set_ignores_pending_writes(false);
+    if (inode && !inode->is_directory() && has_only_pending_links(request, *inode)) {
       count_event<"inode.read_before_pending_change">();
+      request.rows.set_ignores_pending_writes(true);
       return inode;
     }
-    request.rows.set_ignores_pending_writes(false);
   }
   return Inode::find(request.rows, file_id);
 }
@@ -52,6 +70,7 @@ void reply_with_holders(Request& request, FileId directory_id) {
 
 void reply_with_inode(NamespaceShard& shard, Request& request, Inode& inode, const proto::ReadOptions& options) {
   if (inode.is_directory()) {
+    shard.accesses.record_access(make_subject(SubjectKind::kLease, inode.get_id()), request.message);
     if (options.requests_holders()) reply_with_holders(request, inode.get_id());
     if (options.requests_lease() && inode.has_name()) {
       request.reply.mutable_lookup()->set_lease_ms(issue_directory_lease(shard, request, inode.get_id()));
@@ -86,7 +105,8 @@ Task<Status> handle_lookup(NamespaceShard& shard, Request& request) {
   auto entry = request.rows.get<proto::Entry>(address.key);
   if (!entry) co_return make_error(ErrorCode::kNotFound);
   const FileId file_id{entry->file_id()};
-  if (entry->home() == shard.id && shard.locks.is_readable(make_inode_lock(file_id))) {
+  if (entry->home() == shard.id && shard.locks.is_readable(make_inode_lock(file_id)) &&
+      begin_access(shard, request, {make_subject(SubjectKind::kFile, file_id)})) {
     if (std::optional<Inode> inode = find_inode_to_read(request, file_id)) {
       reply_with_inode(shard, request, *inode, message.options());
     }

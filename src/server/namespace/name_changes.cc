@@ -4,6 +4,7 @@
 #include "namespace/ancestor_locks.h"
 #include "namespace/content.h"
 #include "namespace/inode.h"
+#include "namespace/sender_confirmation.h"
 #include "namespace/widening_triggers.h"
 #include "transaction/transaction.h"
 
@@ -50,7 +51,8 @@ Task<Result<Inode>> wait_for_named_inode(Shard& shard, Batch& rows, FileId file_
   co_return locate_named_inode(shard, rows, file_id, source);
 }
 
-Task<Status> commit_operation(Shard& shard, Transaction& transaction, Request& request, FileId file_id) {
+Task<Status> commit_operation(NamespaceShard& shard, Transaction& transaction, Request& request, FileId file_id) {
+  if (needs_confirmation(shard, request)) HLFS_CO_TRY(co_await confirm_sender(shard, request));
   // Lease revocations and prepares can outlast a killed sender.
   HLFS_CO_TRY(check_sender_waiting(shard, request));
   co_await transaction.commit_request(request, file_id);
@@ -98,6 +100,9 @@ class NameChange {
   Task<Status> begin_decision() {
     co_await shard_.reach_step("operation.prepared", file_id_);
     if (is_parallel_) co_return Status{};
+    // Without a source, no lock keeps the file's last name, so the decision must not wait for a confirmation.
+    if (!action_.change_names().has_source() || needs_confirmation(shard_, request_))
+      HLFS_CO_TRY(co_await confirm_sender(shard_, request_));
     HLFS_CO_TRY(co_await transaction_.acquire_locks({make_inode_lock(file_id_)}));
     HLFS_CO_TRY(co_await transaction_.prepare_locally(action_));
     co_return Status{};
@@ -230,6 +235,8 @@ Task<Status> handle_rename(NamespaceShard& shard, Coordinator& coordinator, Requ
   // 3. Remove the target name from the file that has it.
   if (const proto::ActionResult& target = results[1].result; target.has_replaced_entry()) {
     if (target.replaced_entry().file_id() != file_id) {
+      // The request has no contact for the home of the replaced file, which also answers for that name.
+      request.requires_confirmation = true;
       HLFS_CO_TRY(co_await prepare_replacement(transaction, entry, target.replaced_entry(), message.target()));
     }
     request.reply.mutable_rename()->set_replaced_file_id(target.replaced_entry().file_id());

@@ -14,12 +14,19 @@ namespace hlfs {
 // Adds what the file system's operations keep in memory for one term. Code that needs only rows and locks takes a
 // Shard.
 struct NamespaceShard : Shard {
-  NamespaceShard(Leadership& shard_leadership, RpcEndpoint& rpc, Router& shard_router,
+  NamespaceShard(Leadership& shard_leadership, RpcEndpoint& endpoint, ClientChannels& channels, Router& shard_router,
                  const ShardOptions& shard_options)
       : Shard(shard_leadership, shard_router, shard_options),
+        rpc(endpoint),
+        client_channels(channels),
         leases(runtime, rpc, leadership, options.directory_lease_duration, may_have_directories()),
-        handles(runtime, rpc, options.handle_timeout) {}
+        handles(runtime, rpc, options.handle_timeout) {
+    if (may_have_directories())
+      accesses.record_inherited_leases(leadership.get_predecessor_contact_time() + options.directory_lease_duration);
+  }
 
+  RpcEndpoint& rpc;
+  ClientChannels& client_channels;
   LeaseTable leases;
   HandleTable handles;
   ChangeWatchers entry_watchers;  // Notified when a directory's entries change or get an intent.

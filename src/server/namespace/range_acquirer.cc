@@ -31,6 +31,7 @@ Task<Status> RangeAcquirer::acquire_range(const EntryAddress& address, EntryAcce
     count_event<"range.outdated_grant_discarded">();
     co_return Status{};
   }
+  shard_.accesses.record_takeover(make_subject(SubjectKind::kListing, directory_id));
   Batch rows(shard_.store);
   auto range = rows.get_or_default<proto::Range>(make_range_key(directory_id));
   *range.mutable_buckets() = (BucketSet(range.buckets()) | BucketSet(reply.acquire_range().buckets())).to_proto();

@@ -6,6 +6,7 @@
 #include "namespace/content.h"
 #include "namespace/file_locks.h"
 #include "namespace/masked_write.h"
+#include "namespace/sender_confirmation.h"
 #include "namespace/widening_triggers.h"
 
 namespace hlfs {
@@ -89,6 +90,7 @@ Task<> commit_partial_removal(NamespaceShard& shard, Request& request, Inode& in
   record_content_change(shard, request, inode);
   inode.save(request.rows);
   request.rows.propose_writes();
+  request.reservation.reset();
   co_await request.rows.wait_until_committed();
 }
 
@@ -193,9 +195,14 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
       continue;
     }
     if (Notifier* const progressed = shard.active_moves.find_write_delay(inode.get_id())) {
+      request.reservation.reset();
       // A longer wait would keep the transfer budget of the request from other files.
       if (co_await wait_with_timeout(shard.runtime, *progressed, kPeerTimeout)) continue;
       co_return make_error(ErrorCode::kConflict, "the move of file_id={} delays its writes", inode.get_id());
+    }
+    if (needs_confirmation(shard, request)) {
+      HLFS_CO_TRY(co_await confirm_sender(shard, request));
+      continue;
     }
     const uint64_t old_bytes = inode.get_attributes().allocated_bytes();
     for (const StoredData& piece : pieces) {
@@ -238,6 +245,10 @@ Task<Status> handle_punch_hole(NamespaceShard& shard, Compactor& compactor, Requ
         co_return compaction_status;
       }
     }
+    if (needs_confirmation(shard, request)) {
+      HLFS_CO_TRY(co_await confirm_sender(shard, request));
+      continue;
+    }
     remove_privileges(message.privilege_removal(), inode);
     end = remove_data(shard, request.rows, inode, begin, end);
     if (end == begin) {
@@ -263,6 +274,10 @@ Task<Status> handle_set_attributes(NamespaceShard& shard, Request& request) {
       co_return make_error(ErrorCode::kIsDirectory);
     if (inode.is_directory() && changes_access && !lease_revocation) {
       lease_revocation = co_await shard.leases.revoke(file_id);
+      continue;
+    }
+    if (needs_confirmation(shard, request)) {
+      HLFS_CO_TRY(co_await confirm_sender(shard, request));
       continue;
     }
     const uint64_t old_size = inode.get_attributes().size();

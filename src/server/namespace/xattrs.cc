@@ -2,6 +2,7 @@
 
 #include "namespace/content.h"
 #include "namespace/inode.h"
+#include "namespace/sender_confirmation.h"
 
 namespace hlfs {
 namespace {
@@ -41,10 +42,14 @@ Task<Status> handle_get_xattr(Shard& shard, Request& request) {
   co_return Status{};
 }
 
-Task<Status> handle_set_xattr(Shard& shard, Request& request) {
+Task<Status> handle_set_xattr(NamespaceShard& shard, Request& request) {
   const proto::SetXattr& message = request.message.set_xattr();
   HLFS_CO_TRY(validate_xattr(message));
   HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_writable_inode(shard, request.rows, FileId{message.file_id()}));
+  if (needs_confirmation(shard, request)) {
+    HLFS_CO_TRY(co_await confirm_sender(shard, request));
+    HLFS_CO_TRY_ASSIGN(inode, co_await wait_for_writable_inode(shard, request.rows, inode.get_id()));
+  }
   HLFS_CO_TRY(check_sender_waiting(shard, request));
   std::string key = make_xattr_key(inode.get_id(), message.name());
   const bool exists = request.rows.contains(key);

@@ -207,6 +207,7 @@ void RebalanceActions::apply_adopt(const proto::Action::AdoptBuckets& action, Ba
   range.set_entry_count(range.entry_count() + action.entries_size());
   range.set_directory_home(action.directory_home());
   range.set_is_narrow(action.is_narrow());
+  shard_.accesses.record_takeover(make_subject(SubjectKind::kListing, directory_id));
   shard_.ranges.record_adoption(rows.get_next_index());
   record_changed_entries(shard_, rows, directory_id, range);
   save_range(rows, directory_id, range);
@@ -228,6 +229,8 @@ void RebalanceActions::apply_install(const proto::Action::InstallInode& action, 
   inode.row.set_arrival_index(rows.get_next_index());
   inode.save(rows);
   shard_.handles.record_arrival(file_id);
+  for (const SubjectKind kind : {SubjectKind::kFile, SubjectKind::kArrival})
+    shard_.accesses.record_takeover(make_subject(kind, file_id));
   rows.enqueue(Queue::kRepair, {inode.row.arrival_index(), file_id});
   if (action.is_layout_move()) {
     update_shard_state(rows,

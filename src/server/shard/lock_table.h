@@ -16,10 +16,11 @@
 namespace hlfs {
 
 enum class LockDomain : uint8_t {
-  kEntries,  // A directory's entries on this shard, by name hash, and their buckets.
-  kInode,    // A file's rows, other than grants, and its forward row.
-  kNames,    // A file's name-set rows, by name hash, against name changes and moves only.
-  kGrants,   // A directory's grants.
+  kEntries,      // A directory's entries on this shard, by name hash, and their buckets.
+  kInode,        // A file's rows, other than grants, and its forward row.
+  kNames,        // A file's name-set rows, by name hash, against name changes and moves only.
+  kGrants,       // A directory's grants.
+  kReservation,  // The AccessSubject whose hash is `file_id`. See namespace/sender_confirmation.h.
 };
 
 struct Lock {

@@ -59,7 +59,15 @@ struct Request {
   bool is_recorded = false;
   Duration retry_delay{};                 // See ShardError.retry_delay_ms.
   Urgency urgency = Urgency::kImmediate;  // kDeferred if the reply's latency does not matter.
+  // See namespace/sender_confirmation.h.
+  bool requires_confirmation = false;    // Whatever the accesses to this shard are.
+  std::optional<LockGuard> reservation;  // Of a confirmed change.
 };
+
+// A change may take effect, or become recoverable, only without a suspension after this has returned false.
+inline bool needs_confirmation(const Shard& shard, const Request& request) {
+  return !request.reservation && (request.requires_confirmation || shard.accesses.has_later_access(request.message));
+}
 
 // A change calls this after its last wait. Its sender may have been killed meanwhile, and a retry may have started.
 inline Status check_sender_connected(const Request& request) {

@@ -2,6 +2,7 @@
 
 #include "cluster_map/map_queries.h"
 #include "routing/router.h"
+#include "shard/access_table.h"
 #include "shard/lock_table.h"
 #include "shard/options.h"
 #include "shard/request_renewals.h"
@@ -34,6 +35,7 @@ struct Shard {
                    options.row_cache_bytes / std::max(get_shards_per_server(*router.get_maps().get_map()) / 4, 1U)};
   LockTable locks{runtime};
   RequestRenewals renewals;
+  AccessTable accesses{runtime, id, leadership.get_term(), options.directory_lease_duration};
 };
 
 // Changes the ShardState row through `update(proto::ShardState&)`. Most entries change this row, and no reply reveals

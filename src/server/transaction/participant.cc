@@ -83,7 +83,8 @@ Task<Status> Participant::handle_prepare(Request& request) {
     if (lock.domain == LockDomain::kEntries) entry_watchers_.report_change(lock.file_id);
   }
   erase_obsolete_markers(request.message.prepare(), request.rows);
-  prepared.result.set_is_late(has_expired(shard_, request.message));
+  prepared.result.set_is_late(has_expired(shard_, request.message) ||
+                              shard_.accesses.has_later_access(request.message));
   intent.set_has_result(needs_evaluation(prepared.result));
   request.rows.put(make_intent_key(intent.transaction_id(), intent.step()), intent);
   request.rows.propose_writes();

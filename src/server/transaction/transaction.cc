@@ -68,8 +68,11 @@ Task<Result<proto::ActionResult>> Transaction::prepare_remotely(ShardId shard, c
     call.request.set_shard(shard);
     shard_.router.get_request_expiry().set_expiry(call.request, Instant(Duration(request_->message.expiry_ns())));
   }
+  const bool has_sender = request_ != nullptr && request_->message.has_sender();
+  if (has_sender) *call.request.mutable_sender() = request_->message.sender();
   ShardResult reply = co_await shard_.router.call_shard(shard, call);
   if (reply) {
+    if (has_sender) request_->requires_confirmation |= reply->action_result().is_late();
     coordinator_.unresponsive_shards_.erase(shard);
     co_return std::move(*reply->mutable_action_result());
   }
@@ -110,7 +113,8 @@ Task<Result<std::vector<PrepareResult>>> Transaction::prepare_all(std::vector<Ad
 Task<Result<std::vector<PrepareResult>>> Transaction::prepare_with_provisional_record(
     std::vector<AddressedAction> actions, const Request& request, FileId file_id, bool records_without_intents) {
   HLFS_CHECK(intents_.empty(), "sequence={}", id_.sequence());
-  needs_serial_commit_ = false;
+  // A later leader could not ask the sender.
+  needs_serial_commit_ = needs_confirmation(shard_, request);
   const size_t action_count = local_actions_.size() + actions.size();
   std::optional<Result<std::vector<PrepareResult>>> results;
   TaskScope scope;

@@ -1,6 +1,7 @@
 // Name changes that are still in the cluster when their client has been killed.
 #include "routing/router.h"
 #include "simulation/client/client_fixture.h"
+#include "simulation/shard_contacts.h"
 
 namespace hlfs {
 namespace {
@@ -21,6 +22,7 @@ class LateNameChangeTest : public ClientFixture {
     ASSERT_OK(run_task(job_.get_client().rename({kRootId, local_name_}, {kRootId, remote_name_})));
     ASSERT_OK(run_task(job_.get_client().rename({kRootId, remote_name_}, {kRootId, local_name_})));
     simulator_.run_for(5s);
+    contact_shards(cluster_, job_.get_client());
     network_.get_options().reset_after_partition_probability = 0;
   }
 
@@ -76,6 +78,7 @@ class LateNameChangeTest : public ClientFixture {
 TEST_F(LateNameChangeTest, RecoveryAbortsAnUnlinkThatWasPreparedAfterItsExpiry) {
   ASSERT_OK(run_task(second_.link("/" + local_name_, "/" + remote_name_)));
   simulator_.run_for(5s);
+  contact_shards(cluster_, job_.get_client());
   network_.partition(get_process(kHome), get_process(holder_));
   abandon_change(job_.get_client().unlink({kRootId, remote_name_}));
   retry_during_failover(remote_name_, /*is_prepare_delayed=*/true);
@@ -91,6 +94,7 @@ TEST_F(LateNameChangeTest, RetryWaitsForARenameThatARecoveryCommits) {
 TEST_F(LateNameChangeTest, RetryWithACachedFileIdWaitsForAnUnlinkThatARecoveryCommits) {
   ASSERT_OK(run_task(second_.link("/" + local_name_, "/" + remote_name_)));
   simulator_.run_for(5s);
+  contact_shards(cluster_, job_.get_client());
   network_.partition_one_way(get_process(holder_), get_process(kHome));
   abandon_change(job_.get_client().unlink({kRootId, remote_name_}));
   retry_during_failover(remote_name_, /*is_prepare_delayed=*/false);
@@ -101,6 +105,7 @@ TEST_F(LateNameChangeTest, RunningUnlinkOfACrashedClientAborts) {
   const std::string path = "/" + remote_name_;
   ASSERT_OK(run_task(second_.link("/" + local_name_, path)));
   simulator_.run_for(5s);
+  contact_shards(cluster_, job_.get_client());
   network_.partition(get_process(kHome), get_process(holder_));
   Client& client = job_.get_client();
   ASSERT_FALSE(run_task(run_with_timeout(client.get_runtime(), 100ms, client.unlink({kRootId, remote_name_}))));

@@ -1,6 +1,7 @@
 // Reads of a healthy shard while it coordinates name changes whose participant has no majority.
 #include "routing/router.h"
 #include "simulation/client/client_fixture.h"
+#include "simulation/shard_contacts.h"
 
 namespace hlfs {
 namespace {
@@ -57,6 +58,7 @@ TEST_F(UnavailableParticipantTest, RetriedRenamesDoNotBlockReadsOfTheSourceDirec
   ASSERT_TRUE(simulator_.run_until([&] { return renames.empty(); }, 1min));
   const auto parallel_commit_count = count_new_events("transaction.committed_in_parallel");
   ASSERT_OK(run_task(first_.create_file(sources[0])));
+  contact_shards(cluster_, first_.get_client());
   run_task(rename_file(sources[0], "/" + generate_name(kRootId, kUnavailableShard)));
   EXPECT_EQ(count_new_events("transaction.committed_in_parallel"), parallel_commit_count + 1);
 }

@@ -1,5 +1,6 @@
 // Renames that give a directory another parent. Every test also ends with a check of its history and with fsck.
 #include "simulation/scenarios/scenario.h"
+#include "simulation/shard_contacts.h"
 #include "support/expected_events.h"
 
 namespace hlfs::history {
@@ -96,6 +97,7 @@ TEST_P(DirectoryRenameScenario, AcknowledgedRenameSurvivesTheLossOfItsDecision) 
   // The first transaction with a participant commits serially, because the coordinator does not know its clock.
   expect_success(make_rename(a_, target));
   expect_success(make_rename(target, a_));
+  contact_shards(cluster_, client_.get_client());
   const ExpectedEvents events{"transaction.committed_in_parallel", "transaction.recovery_committed"};
   expect_success(make_rename(a_, target));
   interrupt_server(cluster_.get_server(0));

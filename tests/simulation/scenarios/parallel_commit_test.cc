@@ -1,6 +1,7 @@
 // The recovery of provisional transactions. Every test also ends with a check of its history and with fsck.
 #include "shard/shard.h"
 #include "simulation/scenarios/scenario.h"
+#include "simulation/shard_contacts.h"
 #include "support/expected_events.h"
 
 namespace hlfs::history {
@@ -20,6 +21,7 @@ class ParallelCommitScenario : public Scenario {
     expect_success(make_link(source_, target_));
     expect_success(make_unlink(target_));
     simulator_.run_for(5s);
+    for (SimulatedClient* client : {&client_, &other_client_}) contact_shards(cluster_, client->get_client());
   }
 
   ShardId find_server_without_replica(ShardId shard) {
@@ -375,6 +377,7 @@ class UncommittedAbortScenario : public ParallelCommitScenario {
   // Starts `operation`, whose prepare succeeds but times out. The coordinator has just lost its followers, which
   // still attest its term.
   PendingOutcome start_operation_with_uncommitted_abort(Operation operation) {
+    contact_shards(cluster_, other_client_.get_client());
     SimulatedNetwork& network = cluster_.get_network();
     network.get_options().reset_after_partition_probability = 0;
     network.partition_one_way(get_process(holder_), get_process(kHome));

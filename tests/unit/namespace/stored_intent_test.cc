@@ -24,7 +24,8 @@ TEST(StoredIntentTest, AncestryLockOfFormat1Resolves) {
     MapCache maps(process, rpc, {});
     Router router(process, rpc, maps);
     const ShardOptions options;
-    NamespaceShard shard(leadership, rpc, router, options);
+    ClientChannels channels(1);
+    NamespaceShard shard(leadership, rpc, channels, router, options);
     NamespaceActions actions(shard);
     Participant participant(shard, actions, shard.entry_watchers);
 
@@ -50,7 +51,8 @@ TEST(StoredIntentTest, LeaderWithoutDirectoriesWaitsOutInheritedLeasesOnlyWithAn
     Router router(process, rpc, maps);
     const ShardOptions options;
     leadership.predecessor_contact_time = process.get_time();
-    NamespaceShard shard(leadership, rpc, router, options);
+    ClientChannels channels(1);
+    NamespaceShard shard(leadership, rpc, channels, router, options);
 
     std::ignore = simulator.run_task(shard.leases.revoke(kRootId));
     EXPECT_EQ(process.get_time() >= leadership.predecessor_contact_time + options.directory_lease_duration, has_intent);

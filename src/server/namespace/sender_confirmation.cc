@@ -1,0 +1,61 @@
+#include "namespace/sender_confirmation.h"
+
+#include "common/event_counter.h"
+#include "routing/methods.h"
+#include "runtime/parallel_phase.h"
+
+namespace hlfs {
+namespace {
+
+Lock make_reservation_lock(const AccessSubject& subject) { return {LockDomain::kReservation, FileId{subject.second}}; }
+
+// On the connection of a large write, the answer would queue behind the sender's other payloads.
+ChannelHandle select_channel(NamespaceShard& shard, const Request& request) {
+  if (is_renewable(request.call.get_payload().size())) {
+    const SharedStateLock lock;
+    const std::weak_ptr<Channel>* known = shard.client_channels.find(request.message.client_id());
+    ChannelHandle channel = known != nullptr ? known->lock() : nullptr;
+    if (channel && !is_channel_closed(channel)) return channel;
+  }
+  return request.call.get_channel();
+}
+
+}  // namespace
+
+Task<Status> confirm_sender(NamespaceShard& shard, Request& request) {
+  LockSet locks;
+  std::ranges::transform(list_changed_subjects(request.message), std::back_inserter(locks), make_reservation_lock);
+  LockGuard reservation = shard.locks.restore(std::move(locks), {kOldestPriority});
+  reservation.block_reads();
+  const proto::SenderProbe probe;
+  const auto reply =
+      co_await shard.rpc.call(select_channel(shard, request), kProbeSenderMethod, probe, {.timeout = kRequestLifetime});
+  if (!reply) {
+    count_event<"sender.confirmation_failed">();
+    co_return make_error(ErrorCode::kConflict, "the client did not confirm its change: {}",
+                         describe_error(reply.error()));
+  }
+  count_event<"sender.confirmed">();
+  request.reservation = std::move(reservation);
+  co_return Status{};
+}
+
+bool begin_access(Shard& shard, const Request& request, const AccessSubjects& subjects) {
+  bool may_begin = true;
+  for (const AccessSubject& subject : subjects) {
+    shard.accesses.record_access(subject, request.message);
+    may_begin &= shard.locks.is_readable(make_reservation_lock(subject));
+  }
+  return may_begin;
+}
+
+Task<Status> wait_for_reservations(Shard& shard, AccessSubjects subjects) {
+  count_event<"sender.reservation_awaited">();
+  for (const AccessSubject& subject : subjects) {
+    if (!co_await shard.locks.wait_for_current_writers(make_reservation_lock(subject)))
+      co_return make_error(ErrorCode::kConflict, "an earlier change awaits the confirmation of its client");
+  }
+  co_return Status{};
+}
+
+}  // namespace hlfs

@@ -1,0 +1,18 @@
+// A change that may have been overtaken (shard/access_table.h) reserves its subjects, and then asks its sender whether
+// it is still running. An answer proves that the sender's end follows the reservation, for which later requests wait.
+#pragma once
+
+#include "namespace/namespace_shard.h"
+#include "shard/request.h"
+
+namespace hlfs {
+
+// After a success, needs_confirmation() is false until `request.reservation` is released.
+Task<Status> confirm_sender(NamespaceShard& shard, Request& request);
+
+// Records the access. Returns false if it must first call wait_for_reservations().
+bool begin_access(Shard& shard, const Request& request, const AccessSubjects& subjects);
+// Waits for the reservations that exist now.
+Task<Status> wait_for_reservations(Shard& shard, AccessSubjects subjects);
+
+}  // namespace hlfs

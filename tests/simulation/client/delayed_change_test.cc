@@ -1,0 +1,195 @@
+// Changes that the network delivers after their client has ended, and before any reset of its connections.
+#include "simulation/client/client_fixture.h"
+#include "simulation/shard_contacts.h"
+
+namespace hlfs {
+namespace {
+
+// The client and the files with which one side of a case runs.
+struct Side {
+  PathClient paths;
+  std::string directory;
+  FileId file_id;  // Of "file".
+  std::unique_ptr<OpenFile> file;
+
+  std::string get_path(const std::string& name) const { return directory + "/" + name; }
+};
+
+template <class T>
+Task<> discard_result(Task<T> task) {
+  std::ignore = co_await task;
+}
+
+Task<> write_and_flush(OpenFile& file, size_t byte_count) {
+  std::ignore = co_await file.write(0, Buffer(std::string(byte_count, 'x')));
+  std::ignore = co_await file.flush();
+}
+
+const std::map<std::string, Task<> (*)(Side&)> kChanges{
+    {"write", [](Side& side) { return write_and_flush(*side.file, 100); }},
+    {"large_write", [](Side& side) { return write_and_flush(*side.file, 100'000); }},
+    {"truncate", [](Side& side) { return discard_result(side.file->truncate(1)); }},
+    {"punch_hole", [](Side& side) { return discard_result(side.file->punch_hole(0, 2)); }},
+    {"set_xattr",
+     [](Side& side) { return discard_result(side.paths.get_client().set_xattr(side.file_id, "user.a", "1")); }},
+    {"create", [](Side& side) { return discard_result(side.paths.create_file(side.get_path("new"))); }},
+    {"link", [](Side& side) { return discard_result(side.paths.link(side.get_path("file"), side.get_path("new"))); }},
+    {"unlink", [](Side& side) { return discard_result(side.paths.unlink(side.get_path("file"))); }},
+    {"rename",
+     [](Side& side) { return discard_result(side.paths.rename(side.get_path("file"), side.get_path("new"))); }},
+    {"replace",
+     [](Side& side) { return discard_result(side.paths.rename(side.get_path("other"), side.get_path("file"))); }},
+    {"rmdir", [](Side& side) { return discard_result(side.paths.remove_directory(side.get_path("child"))); }},
+    {"rename_directory",
+     [](Side& side) { return discard_result(side.paths.rename(side.get_path("child"), side.get_path("new"))); }},
+};
+
+template <class T, class Describe>
+Task<std::string> describe_result(Task<Result<T>> task, Describe describe) {
+  const Result<T> result = co_await task;
+  co_return result ? fmt::format("{}", describe(*result)) : std::string(get_error_name(result.error().code));
+}
+
+Task<std::string> describe_attributes(Task<Result<Attributes>> task) {
+  return describe_result(std::move(task), [](const Attributes& attributes) {
+    return fmt::format("file_id={} data_version={}", attributes.file_id(), attributes.data_version());
+  });
+}
+
+const std::map<std::string, Task<std::string> (*)(Side&)> kReads{
+    {"stat", [](Side& side) { return describe_attributes(side.paths.get_attributes(side.get_path("file"))); }},
+    {"stat_new", [](Side& side) { return describe_attributes(side.paths.get_attributes(side.get_path("new"))); }},
+    {"fstat", [](Side& side) { return describe_attributes(side.paths.get_client().get_attributes(side.file_id)); }},
+    {"get_xattr",
+     [](Side& side) {
+       return describe_result(side.paths.get_client().get_xattr(side.file_id, "user.a"), std::identity());
+     }},
+    {"list", [](Side& side) { return describe_result(side.paths.list_directory(side.directory), std::ranges::size); }},
+    {"lease",
+     [](Side& side) { return describe_result(side.paths.resolve_directory(side.get_path("child")), std::identity()); }},
+};
+
+struct Case {
+  std::string change;
+  std::string read;
+};
+
+void PrintTo(const Case& test_case, std::ostream* output) { *output << test_case.change << "_" << test_case.read; }
+
+enum class Fault : uint8_t { kNone, kSlowServer, kCrash, kGrowth };
+
+// Returns whether the change has taken effect.
+bool run_case(const Case& test_case, uint64_t seed, Fault fault) {
+  SimulatedCluster cluster({.seed = seed, .server = {.cluster_id = 1}});
+  Simulator& simulator = cluster.get_simulator();
+  SimulatedClient& job_machine = cluster.add_client();
+  Side job{PathClient(job_machine.get_client()), fmt::format("/{}", seed)};
+  Side retry{PathClient(cluster.add_client().get_client()), job.directory};
+  EXPECT_OK(cluster.run_task(job.paths.create_directories(job.get_path("child"))));
+  EXPECT_OK(cluster.run_task(job.paths.create_file(job.get_path("other"))));
+  job.file_id = get_file_id(cluster.run_task(job.paths.create_file(job.get_path("first"), Buffer("data"))).value());
+  retry.file_id = job.file_id;
+  EXPECT_OK(cluster.run_task(job.paths.link(job.get_path("first"), job.get_path("file"))));
+  job.file = cluster.run_task(job.paths.open_file(job.get_path("file"))).value();
+  cluster.run_task(write_and_flush(*job.file, 100'000));  // Opens the connection for large writes.
+  simulator.run_for(3s);
+  const auto read_state = [&] { return cluster.run_task(kReads.at(test_case.read)(retry)); };
+  const std::string initial_state = read_state();
+  contact_shards(cluster, job_machine.get_client());
+
+  // A paused client stands for one that has ended: it sends no reset.
+  SimulatedServer& server = cluster.get_server(simulator.generate_integer(0, 3));
+  if (fault == Fault::kSlowServer || fault == Fault::kCrash)
+    cluster.get_network().set_send_delay(server.get_process(), 30ms);
+  cluster.get_network().set_send_delay(job_machine.get_process(), 100ms);
+  TaskScope tasks;
+  if (fault == Fault::kGrowth) EXPECT_OK(cluster.run_task(cluster.add_servers(2)));
+  tasks.spawn(kChanges.at(test_case.change)(job));
+  if (simulator.generate_boolean(0.5)) read_state();
+  simulator.run_for(simulator.generate_duration(0ms, 400ms));
+  job_machine.get_process().pause();
+  Timer crash_timer(simulator);
+  if (fault == Fault::kCrash) crash_timer.start(simulator.generate_duration(0ms, 200ms), [&] { server.crash(); });
+
+  const std::string state = read_state();
+  simulator.run_for(10s);
+  EXPECT_EQ(read_state(), state) << "seed=" << seed;
+  return state != initial_state;
+}
+
+class DelayedChangeTest : public testing::TestWithParam<Case> {};
+
+TEST_P(DelayedChangeTest, FirstReadAfterTheEndOfTheClientIsFinal) {
+  constexpr int kSeedCount = 40;
+  int effect_count = 0;
+  for (int seed = 1; seed <= kSeedCount; ++seed)
+    effect_count += int{run_case(GetParam(), seed, static_cast<Fault>(seed % 4))};
+  EXPECT_GT(effect_count, 0);
+  EXPECT_LT(effect_count, kSeedCount);
+}
+
+INSTANTIATE_TEST_SUITE_P(, DelayedChangeTest,
+                         testing::Values(Case{"write", "stat"}, Case{"large_write", "fstat"}, Case{"truncate", "fstat"},
+                                         Case{"truncate", "stat"}, Case{"punch_hole", "fstat"},
+                                         Case{"set_xattr", "get_xattr"}, Case{"create", "stat_new"},
+                                         Case{"create", "list"}, Case{"link", "stat_new"}, Case{"link", "list"},
+                                         Case{"unlink", "stat"}, Case{"unlink", "list"}, Case{"rename", "stat"},
+                                         Case{"rename", "stat_new"}, Case{"replace", "stat"}, Case{"rmdir", "lease"},
+                                         Case{"rename_directory", "lease"}),
+                         testing::PrintToStringParamName());
+
+class SenderConfirmationTest : public ClientFixture {
+ protected:
+  SenderConfirmationTest() : ClientFixture({.server = {.cluster_id = 1}}) {}
+
+  void SetUp() override {
+    ASSERT_OK(run_task(first_.write_file("/file", Buffer("data"))));
+    ASSERT_OK_AND_ASSIGN(file_, run_task(first_.open_file("/file")));
+  }
+
+  std::unique_ptr<OpenFile> file_;
+  std::optional<Status> status_;
+  TaskScope tasks_;
+};
+
+TEST_F(SenderConfirmationTest, OnlyTheFirstChangeAfterAnotherClientsAccessIsConfirmed) {
+  const uint64_t initial_count = count_new_events("sender.confirmed");
+  ASSERT_OK(run_task(file_->truncate(3)));
+  EXPECT_EQ(count_new_events("sender.confirmed"), initial_count);
+  ASSERT_OK(run_task(second_.get_attributes("/file")));
+  for (const uint64_t size : {2, 1}) ASSERT_OK(run_task(file_->truncate(size)));
+  EXPECT_EQ(count_new_events("sender.confirmed"), initial_count + 1);
+}
+
+TEST_F(SenderConfirmationTest, PausedSenderDelaysAReaderByAtMostTheLifetimeAndSucceedsLater) {
+  ASSERT_OK(run_task(second_.get_attributes("/file")));
+  tasks_.spawn(store_result(file_->truncate(1), status_));
+  first_machine_.get_process().pause();
+  simulator_.run_for(100ms);
+  const Instant start_time = simulator_.get_time();
+  EXPECT_EQ(describe_content(run_task(second_.read_file("/file"))), "data");
+  EXPECT_LT(simulator_.get_time() - start_time, kRequestLifetime);
+  EXPECT_GT(count_new_events("sender.reservation_awaited"), 0);
+  EXPECT_EQ(count_new_events("sender.confirmation_failed"), 1);
+  first_machine_.get_process().resume();
+  run_task(tasks_.wait_until_empty());
+  EXPECT_OK(*status_);
+  EXPECT_EQ(describe_content(run_task(second_.read_file("/file"))), "d");
+}
+
+TEST_F(SenderConfirmationTest, QueuedBlocksOfASlowWriterDoNotDelayAReader) {
+  cluster_.get_network().limit_bandwidth(first_machine_.get_process(), 1'000'000);
+  ASSERT_OK(run_task(file_->write(0, Buffer(std::string(3 * kTransferBlockBytes, 's')))));
+  tasks_.spawn(store_result(file_->flush(), status_));
+  for (int index = 0; index < 200 && !status_; ++index) {
+    const Instant start_time = simulator_.get_time();
+    ASSERT_OK(run_task(second_.get_attributes("/file")));
+    EXPECT_LT(simulator_.get_time() - start_time, 500ms);
+    simulator_.run_for(100ms);
+  }
+  ASSERT_TRUE(status_);
+  EXPECT_OK(*status_);
+}
+
+}  // namespace
+}  // namespace hlfs
