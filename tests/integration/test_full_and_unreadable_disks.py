@@ -76,9 +76,7 @@ def test_full_follower_receives_deletions_that_follow_many_small_files(tmp_path)
     with SeparateServers(tmp_path, 3) as cluster:
         follower = overfill_follower_and_delete_files(cluster, [2 << 20] * 90 + [ROW_CONTENT_BYTES] * 2300)
         status = cluster.run("status", "--wait", 120, check=False)
-        assert follower.poll() in (None, 1), cluster.read_log(1)[-2000:]  # A crash is not the suspected cause.
-        with expect_failure("full-follower-exits"):
-            assert follower.poll() is None, cluster.read_log(1)[-2000:]
+        assert follower.poll() is None, cluster.read_log(1)[-2000:]
         assert status.returncode == 0, status.stderr
 
 

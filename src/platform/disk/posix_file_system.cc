@@ -125,6 +125,7 @@ class PosixFile final : public File {
   Status write_paced(uint64_t offset, std::span<const std::string_view> parts, size_t size) {
     // One allocation instead of one for each chunk. The writes report a lack of space, so the result is ignored.
     fallocate(descriptor_.get_value(), 0, offset, round_up_to_block(size));
+    if (scheduler_->has_log()) HLFS_TRY(check_space_for_running_flushes(path_));
     for (size_t position = 0; position < size;) {
       ChunkScheduler::Slot slot(*scheduler_, /*is_background=*/mode_ == OpenMode::kCreateInBackground);
       const std::shared_ptr<char> file_buffer =

@@ -28,6 +28,7 @@
 #include "disk/disk_space.h"
 #include "disk/rocksdb_environment.h"
 #include "event_loop/file_descriptor.h"
+#include "runtime/synchronization.h"
 
 namespace hlfs {
 namespace {
@@ -46,12 +47,15 @@ constexpr uint64_t kDeletionChunkBytes = 2 << 20;
 constexpr uint64_t kLowSpaceReserveCount = 4;
 constexpr double kLowSpaceDeletionRatio = 0.1;
 constexpr uint64_t kMinimumCompactionBytes = 16 << 20;
+constexpr uint64_t kMaximumMergeBytes = 16 << 20;
 // An open writes a new manifest and other small files. On a full disk, it gets the space of this file.
 constexpr const char* kReserveFileName = "RESERVE";
 constexpr size_t kReserveBaseBytes = 64 << 10;
 constexpr size_t kReserveBytesPerTableFile = 1 << 10;
 constexpr const char* kCorruptionMarker = "CORRUPT";
 constexpr const char* kDamageMarker = "DAMAGED";
+
+std::atomic<uint64_t> running_flush_bytes = 0;
 
 [[noreturn]] void exit_process(const std::filesystem::path& directory, const rocksdb::Status& status, bool is_corrupt) {
   // The marker needs no sync: if it is lost, the damage is detected again.
@@ -353,11 +357,18 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
     static std::mutex low_space_mutex;
     std::unique_lock lock(low_space_mutex, std::defer_lock);
     if (read_disk_space(instance_->directory).free_bytes < kTotalMemtableBytes) lock.lock();
+    // This precedes the check, so a concurrent allocation either fails that check or its own.
+    const uint64_t flush_bytes = count_memtable_bytes();
+    running_flush_bytes += flush_bytes;
+    const ScopeGuard on_finish([flush_bytes] { running_flush_bytes -= flush_bytes; });
     HLFS_TRY(check_space_for_flush(0));
     allocate_reserve_file();
     rocksdb::FlushOptions options;
     options.allow_write_stall = true;
-    return convert_status(instance_->database->Flush(options));
+    HLFS_TRY(convert_status(instance_->database->Flush(options)));
+    if (get_damage() && read_disk_space(instance_->directory).has_space_for(kMaximumMergeBytes))
+      merge_newest_table_files();
+    return {};
   }
 
   uint64_t estimate_size() const override { return estimated_bytes_; }
@@ -404,6 +415,30 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
     }
   }
 
+  // Without compactions, every flush would add a file and a descriptor. The size of a merge bounds the flush's delay.
+  void merge_newest_table_files() {
+    rocksdb::ColumnFamilyMetaData metadata;
+    instance_->database->GetColumnFamilyMetaData(&metadata);
+    const std::vector<rocksdb::SstFileMetaData>& files = metadata.levels.front().files;  // The newest comes first.
+    std::vector<std::string> names;
+    for (uint64_t byte_count = 0; const rocksdb::SstFileMetaData& file : files) {
+      byte_count += file.size;
+      if (byte_count > kMaximumMergeBytes || file.largest_seqno <= damaged_sequence_) break;
+      names.push_back(file.relative_filename);
+    }
+    if (names.size() < kLevel0CompactionTrigger) return;
+    rocksdb::CompactionOptions options;
+    options.compression = rocksdb::kDisableCompressionOption;
+    const Status status = convert_status(instance_->database->CompactFiles(options, names, /*output_level=*/0));
+    if (has_error(status, ErrorCode::kCorruption)) damaged_sequence_ = files.front().largest_seqno;
+  }
+
+  uint64_t count_memtable_bytes() const {
+    uint64_t byte_count = 0;
+    instance_->database->GetIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables, &byte_count);
+    return byte_count;
+  }
+
   // The next flush repeats an allocation that fails.
   void allocate_reserve_file() {
     const FileDescriptor file(
@@ -419,8 +454,7 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
 
   // Refuses a call whose flush could run out of space, because a failed flush ends the process.
   Status check_space_for_flush(size_t added_bytes) {
-    uint64_t memtable_bytes = 0;
-    instance_->database->GetIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables, &memtable_bytes);
+    const uint64_t memtable_bytes = count_memtable_bytes();
     update_size_estimate(memtable_bytes + added_bytes);
     const uint64_t required_bytes = memtable_bytes + added_bytes + kFlushMarginBytes;
     const DiskSpace space = read_disk_space(instance_->directory);
@@ -446,9 +480,19 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
   std::shared_ptr<rocksdb::CompactOnDeletionCollectorFactory> deletion_trigger_;
   std::shared_ptr<rocksdb::SstFileManager> file_manager_ = instance_->database->GetDBOptions().sst_file_manager;
   std::optional<bool> are_compactions_disabled_;  // Unknown after a failed change.
+  rocksdb::SequenceNumber damaged_sequence_ = 0;  // A merge of the files up to this one has found damage.
 };
 
 }  // namespace
+
+Status check_space_for_running_flushes(const std::filesystem::path& path) {
+  const uint64_t flush_bytes = running_flush_bytes;
+  if (flush_bytes == 0) return {};
+  const DiskSpace space = read_disk_space(path);
+  if (space.free_bytes >= std::min(flush_bytes, space.get_reserved_bytes())) return {};
+  return make_error(ErrorCode::kNoSpace, "no space for {}: free_bytes={}, running flushes need {}", path.string(),
+                    space.free_bytes, flush_bytes);
+}
 
 Result<std::unique_ptr<Database>> open_rocksdb_database(const std::filesystem::path& directory, bool may_create) {
   std::error_code ignored;

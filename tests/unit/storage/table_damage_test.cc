@@ -38,5 +38,48 @@ TEST(TableDamageTest, EveryFlippedBitBeforeTheFooterIsCorruption) {
   EXPECT_ERROR(open_rocksdb_database(directory, /*may_create=*/false), ErrorCode::kCorruption);
 }
 
+TEST(TableDamageTest, EmptyFileIsCorruption) {
+  const PosixMachine machine;
+  const std::filesystem::path directory = machine.directory / "database";
+  std::filesystem::create_directory(directory);
+  ASSERT_OK_AND_ASSIGN(auto database, open_rocksdb_database(directory, /*may_create=*/true));
+  ASSERT_OK(database->write(std::array{RowChange{"key", "value"}}));
+  ASSERT_OK(database->flush());
+  const std::string name = database->list_table_files().at(0);
+  std::filesystem::resize_file(directory / name, 0);
+  EXPECT_ERROR(database->verify_table_file(name), ErrorCode::kCorruption);
+  database.reset();
+  EXPECT_ERROR(open_rocksdb_database(directory, /*may_create=*/false), ErrorCode::kCorruption);
+}
+
+TEST(TableDamageTest, NewFilesAreMergedBesideADamagedOne) {
+  const PosixMachine machine;
+  const std::filesystem::path directory = machine.directory / "database";
+  std::filesystem::create_directory(directory);
+  ASSERT_OK_AND_ASSIGN(auto database, open_rocksdb_database(directory, /*may_create=*/true));
+  ASSERT_OK(database->write(std::array{RowChange{"deleted", "old"}, RowChange{"kept", "old"}}));
+  ASSERT_OK(database->flush());
+  const std::string name = database->list_table_files().at(0);
+  flip_bit(directory / name, 5, 0);
+  EXPECT_ERROR(database->verify_table_file(name), ErrorCode::kCorruption);
+  ASSERT_OK(database->write(std::array{RowChange{"deleted"}}));
+  for (int index = 0; index < 50; ++index) {
+    const std::string key = std::to_string(index);
+    if (index == 20) ASSERT_OK(database->write(std::array{RowChange{"0"}}));
+    ASSERT_OK(database->write(std::array{RowChange{key, key}, RowChange{"last", key}}));
+    ASSERT_OK(database->flush());
+    ASSERT_LE(database->list_table_files().size(), 16);
+  }
+
+  database.reset();
+  flip_bit(directory / name, 5, 0);
+  ASSERT_OK_AND_ASSIGN(database, open_rocksdb_database(directory, /*may_create=*/false));
+  EXPECT_EQ(database->get("deleted"), std::nullopt);
+  EXPECT_EQ(database->get("0"), std::nullopt);
+  EXPECT_EQ(database->get("kept"), "old");
+  EXPECT_EQ(database->get("last"), "49");
+  for (int index = 1; index < 50; ++index) EXPECT_EQ(database->get(std::to_string(index)), std::to_string(index));
+}
+
 }  // namespace
 }  // namespace hlfs
