@@ -6,9 +6,9 @@ A tester model renamed a file of 160 MiB to a shard whose leader had 60 MiB. The
 **Cause.** The check of free space required only a majority. An upload also needs the leader's copy, and the full leader's transfer of its leadership
 canceled the move, which freed the disk again.
 
-**Fix.** The move is refused before it copies anything, and the status names the server. It begins once that server has space or no longer leads.
-Finishing it under another leader was not built: it would fill that server, and leave part of a file that had three copies with two.
+**Fix.** The leader refuses the move before it copies anything, and passes its leadership on until it has that much space. The move then finishes
+under another leader. A first fix only refused it, so `rebalance wait` and a drain waited for the space.
 
-**Test.** `LargeMoveTest.MoveThatDoesNotFitOnTheLeaderIsRefusedBeforeItFillsTheDisk`.
+**Test.** `LargeMoveTest.MoveThatDoesNotFitOnTheLeaderFinishesUnderAnotherOne`.
 
-**Cost.** The file stays usable at its old home, but `rebalance wait` and a drain wait for the space.
+**Cost.** As with any full follower, that server fills up to its reserve, and part of the file has two copies (`BLOBS_MISSING`) until it gets space.

@@ -62,6 +62,7 @@ class MemoryLeadership final : public Leadership {
   Instant get_predecessor_contact_time() const override { return predecessor_contact_time; }
   bool is_overloaded() const override { return false; }
   bool is_full() const override { return false; }
+  void require_leader_space(uint64_t /*byte_count*/) override {}
   Task<Result<Upload>> upload_blob(Buffer /*content*/, bool /*is_move*/) override {
     co_return make_error(ErrorCode::kNotSupported);
   }

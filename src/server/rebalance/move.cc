@@ -12,6 +12,8 @@ namespace {
 constexpr uint64_t kRequestRowBytes = 128 << 10;
 constexpr uint64_t kRequestBlobBytes = 16 << 20;
 constexpr Duration kBlobStagingTimeout = 60s;
+// Of a request for which no writer waits. The destination fails it once one of its transfers makes no progress.
+constexpr Duration kBackgroundStagingTimeout = 24h;
 // Of a full request; the move of a small file costs 1.
 constexpr size_t kStagingRequestCost = 4;
 // After this many rounds without a lock, the rest is copied under it, so that a busy file still moves.
@@ -23,15 +25,16 @@ constexpr int kMaximumRoundCount = 32;
 constexpr int kMaximumSearchedNameCount = 4096;
 constexpr Duration kPingInterval = 1s;
 
-// Like Router::call_shard(), but fails once `destination` has left a ping unanswered for kPeerTimeout.
-Task<ShardResult> call_with_pings(Shard& shard, ShardId destination, ShardCall& call) {
+// Like Router::call_shard(), but fails once `destination` has left a ping unanswered for `ping_timeout`.
+Task<ShardResult> call_with_pings(Shard& shard, ShardId destination, ShardCall& call, Duration ping_interval,
+                                  Duration ping_timeout) {
   std::optional<ShardResult> result;
   Notifier finished;
   TaskScope scope;
   scope.spawn(store_result(shard.router.call_shard(destination, call), result, &finished));
   while (!result) {
-    if (co_await wait_with_timeout(shard.runtime, finished, kPingInterval)) continue;
-    ShardCall ping = shard.router.make_call(kPeerTimeout);
+    if (co_await wait_with_timeout(shard.runtime, finished, ping_interval)) continue;
+    ShardCall ping = shard.router.make_call(ping_timeout);
     ping.request.mutable_ping();
     ShardResult reply = co_await shard.router.call_shard(destination, ping);
     if (!reply && !result) co_return reply;
@@ -149,7 +152,7 @@ bool Move::add_staged_row(std::string_view key, std::optional<std::string_view> 
   staged_row_bytes_ += key.size() + row.value().size();
   if (kind == FileRow::kBlock) add_staged_blobs(row);
   return static_cast<size_t>(staged_rows_.rows_size()) < shard_.options.batch_row_count &&
-         staged_row_bytes_ < kRequestRowBytes && staged_blob_bytes_ < kRequestBlobBytes;
+         staged_row_bytes_ < kRequestRowBytes && staged_blob_bytes_ < (is_link_slow_ ? kBlockBytes : kRequestBlobBytes);
 }
 
 Task<Status> Move::send_staged_rows(bool is_locked) {
@@ -166,7 +169,9 @@ Task<Status> Move::send_staged_rows(bool is_locked) {
     HLFS_CO_TRY(check_misplaced());
   }
   co_await rows_.wait_until_committed();  // The destination can fetch only committed blobs.
-  ShardCall call = make_staging_call(blob_bytes > 0 ? kBlobStagingTimeout : kPeerTimeout);
+  const bool delays_writers = is_locked || is_urgent_;
+  const Duration blob_timeout = delays_writers ? kBlobStagingTimeout : kBackgroundStagingTimeout;
+  ShardCall call = make_staging_call(blob_bytes > 0 ? blob_timeout : kPeerTimeout);
   ++next_sequence_;
   proto::StageRows& request = *call.request.mutable_stage_rows();
   request.mutable_rows()->Swap(staged_rows_.mutable_rows());
@@ -180,9 +185,12 @@ Task<Status> Move::send_staged_rows(bool is_locked) {
   request.set_source_shard(shard_.id);
   request.set_is_throttled(blob_bytes > 0 && !is_locked);
   // Writers must not wait for kBlobStagingTimeout.
-  Task<ShardResult> task = is_locked || is_urgent_ ? call_with_pings(shard_, destination_, call)
-                                                   : shard_.router.call_shard(destination_, call);
+  Task<ShardResult> task =
+      delays_writers ? call_with_pings(shard_, destination_, call, kPingInterval, kPeerTimeout)
+                     : call_with_pings(shard_, destination_, call, kBlobStagingTimeout / 2, kBlobStagingTimeout / 2);
+  const Instant start_time = shard_.runtime.get_time();
   HLFS_CO_TRY_ASSIGN(const proto::ShardReply reply, co_await task);
+  is_link_slow_ |= shard_.runtime.get_time() - start_time > kBlobStagingTimeout / 2;
   for (const uint32_t index : reply.stage_rows().skipped_indexes()) {
     const std::string& key = request.rows().at(static_cast<int>(index)).key();
     changed_keys_.insert(key);

@@ -63,6 +63,7 @@ class Move {
   std::map<uint64_t, std::vector<proto::BlobReference>> staged_blobs_;  // The originals, by block index.
   size_t round_block_count_ = 0;                                        // The blocks that the current round has copied.
   bool is_urgent_ = false;
+  bool is_link_slow_ = false;  // Requests then have one block, so that urgent ones fit their timeout.
   uint32_t next_sequence_ = 0;
   bool is_staging_incomplete_ = false;  // A request has failed, so the move must not commit.
   std::set<std::string> changed_keys_;

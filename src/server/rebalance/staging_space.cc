@@ -45,6 +45,11 @@ Task<Status> StagingSpace::reserve_space(const proto::StageRows& request) {
   if (2 * std::ssize(usable_bytes_) <= members.size()) co_await queries_.wait_until_empty();
 
   const FileId file_id{request.file_id()};
+  // A refusal frees what the move has copied, and its next attempt needs that space again.
+  const auto own = reservations_.find(file_id);
+  const bool is_continuation = own != reservations_.end() && own->second.move_id == request.move_id();
+  const uint64_t total_bytes = std::max(is_continuation ? own->second.total_bytes : 0, request.remaining_bytes());
+  const uint64_t copied_bytes = total_bytes - request.remaining_bytes();
   Batch rows(shard_.store);
   std::erase_if(reservations_, [&](const auto& item) {
     return item.first == file_id ||
@@ -67,11 +72,12 @@ Task<Status> StagingSpace::reserve_space(const proto::StageRows& request) {
   // An upload needs the leader's own copy, and the staged rows do not survive a change of the leader.
   // The leader needs no headroom: the majority has it, and takes over if the leader fills up.
   if (leader_ && usable_bytes_.contains(*leader_) && leader_available_bytes_ < required_bytes) {
+    shard_.leadership.require_leader_space(required_bytes + copied_bytes);
     co_return make_error(ErrorCode::kFileTooLarge,
                          "server {}, its leader, has no free space for the {} bytes that move there", *leader_,
                          required_bytes);
   }
-  reservations_[file_id] = {request.move_id(), request.remaining_bytes()};
+  reservations_[file_id] = {request.move_id(), request.remaining_bytes(), total_bytes};
   co_return Status{};
 }
 

@@ -14,13 +14,14 @@ class StagingSpace {
 
   // Fails with kFileTooLarge unless the leader and a majority have space for request.remaining_bytes. The first request
   // of a move also leaves space for the shard's other moves. Each later one repeats the check, because other shards
-  // share the disks.
+  // share the disks. If only the leader lacks space, it passes the leadership on.
   Task<Status> reserve_space(const proto::StageRows& request);
 
  private:
   struct Reservation {
     uint64_t move_id;
     uint64_t byte_count;
+    uint64_t total_bytes;  // Includes the copied part.
   };
 
   Task<> query_server(ServerId server_id);

@@ -29,6 +29,7 @@ class LeaderTerm final : public Leadership {
   // Resumes the coroutines whose entry is applied, or whose round is confirmed.
   void notify_waiters();
   void log_watermark_if_due(Instant now);
+  uint64_t get_required_bytes() const { return required_bytes_; }
 
   ShardId get_shard() const override { return shard_; }
   Term get_term() const override { return term_; }
@@ -47,6 +48,7 @@ class LeaderTerm final : public Leadership {
   Instant get_predecessor_contact_time() const override { return node_.get_predecessor_contact_time(); }
   bool is_overloaded() const override;
   bool is_full() const override { return node_.is_majority_full(); }
+  void require_leader_space(uint64_t byte_count) override { required_bytes_ = byte_count; }
   Task<Result<Upload>> upload_blob(Buffer content, bool is_move) override {
     return uploader_.upload_blob(std::move(content), is_move);
   }
@@ -69,6 +71,7 @@ class LeaderTerm final : public Leadership {
   std::map<uint64_t, Notifier> round_waiters_;
 
   size_t next_reader_index_ = 0;
+  uint64_t required_bytes_ = 0;
   BlobUploader uploader_;
   uint64_t logged_watermark_ = 1;
   Instant next_watermark_time_;

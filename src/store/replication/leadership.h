@@ -74,6 +74,8 @@ class Leadership {
   virtual bool is_overloaded() const = 0;
   // Whether a majority of the replicas has only its reserved space left. Commands that free space still commit.
   virtual bool is_full() const = 0;
+  // Lets another member lead, if one can, until this server has `byte_count` available for blobs.
+  virtual void require_leader_space(uint64_t byte_count) = 0;
 
   // Stores `content` on a majority, and sends it to every responsive replica. Fails with kNoSpace or kUnreachable.
   // It is kUnreachable if only this replica is full, which then transfers its leadership.

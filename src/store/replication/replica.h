@@ -36,7 +36,12 @@ class Replica {
   void set_placement(const GroupPlacement& placement, StartMode mode);
   bool force_recovery(const std::vector<ServerId>& lost_servers);
   void prepare_stop() { node_.prepare_stop(); }
-  void set_slow(bool is_slow) { node_.set_slow(is_slow); }
+  // A replica without the space that its service has required avoids the leadership like a slow one.
+  void set_slow(bool is_slow) {
+    if (leader_term_) required_bytes_ = leader_term_->get_required_bytes();
+    if (required_bytes_ > 0 && context_.disks.get_blob_space().available_bytes >= required_bytes_) required_bytes_ = 0;
+    node_.set_slow(is_slow || required_bytes_ > 0);
+  }
   void request_log_write() { node_.request_commit_write(); }
   void request_blob_repair(const proto::BlobReference& blob) { scrubber_.request_repair(blob); }
 
@@ -110,6 +115,7 @@ class Replica {
   std::deque<LogSequence> unconfirmed_writes_;
   bool should_release_entries_ = false;
   int64_t low_reserve_tick_count_ = 0;
+  uint64_t required_bytes_ = 0;  // See Leadership::require_leader_space().
   bool is_disk_stalled_ = false;
   bool is_store_stalled_ = false;
   Duration store_backlog_duration_{};  // Since an entry was last applied. Counted in ticks.

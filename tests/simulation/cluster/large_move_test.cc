@@ -164,19 +164,47 @@ TEST_F(LargeMoveTest, MoveThatDoesNotFitBlocksOnlyItself) {
   EXPECT_EQ(cluster_.run_task(client_.get_client().locate_file(name)).value().home, kDestinationShard);
 }
 
-TEST_F(LargeMoveTest, MoveThatDoesNotFitOnTheLeaderIsRefusedBeforeItFillsTheDisk) {
+TEST_F(LargeMoveTest, MoveThatDoesNotFitOnTheLeaderFinishesUnderAnotherOne) {
   std::string path = create_file(96 * kMebibyte);
-  SimulatedDrive& drive = cluster_.get_server(kDestinationShard).get_drive();
+  SimulatedServer& server = cluster_.get_server(kDestinationShard);
+  SimulatedDrive& drive = server.get_drive();
+  const auto get_replica = [&] { return *server.find_server()->find_replica_host()->get_status(kDestinationShard); };
+  const Term term = get_replica().term();
   const uint64_t used_bytes = drive.get_used_bytes();
   drive.get_options().capacity_bytes = used_bytes + 80 * kMebibyte;
   misplace_file(path);
-  EXPECT_FALSE(simulator_.run_until([&] { return drive.get_used_bytes() > used_bytes + 16 * kMebibyte; }, 20s));
-  const Status status = cluster_.run_task(cluster_.get_admin().wait_for_rebalance(2s));
-  ASSERT_FALSE(status);
-  EXPECT_NE(status.error().message.find("no free space"), std::string::npos) << status.error().message;
-  drive.get_options().capacity_bytes = DriveOptions().capacity_bytes;
+  ASSERT_TRUE(simulator_.run_until([&] { return !get_replica().is_serving(); }, 20s));
+  EXPECT_LE(drive.get_used_bytes(), used_bytes + 16 * kMebibyte);
   EXPECT_TRUE(wait_for_moves(1, 60s));
+  EXPECT_EQ(get_replica().term(), term + 1);
   EXPECT_OK(cluster_.check_convergence());
+  EXPECT_TRUE(simulator_.run_until([&] { return get_replica().is_serving(); }, 20s));
+}
+
+class SlowLinkMoveTest : public LargeMoveTest, public testing::WithParamInterface<ShardId> {
+ protected:
+  // The clients have the default timeout.
+  SlowLinkMoveTest() : LargeMoveTest({.server_count = 9, .client = {.handle_renewal_interval = 500ms}}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(, SlowLinkMoveTest, testing::Values(kSourceShard, kDestinationShard));
+
+// One staging request takes more than a minute.
+TEST_P(SlowLinkMoveTest, BusyFileMoves) {
+  std::string content(20 * kMebibyte, 'x');
+  std::string path = create_file(content.size());
+  ASSERT_OK_AND_ASSIGN(auto file, cluster_.run_task(client_.open_file(path)));
+  limit_link(GetParam(), kMebibyte / 4);
+  int attempt_count = 0;
+  cluster_.set_step_hook([&](ProtocolStep step) {
+    attempt_count += step.name == "move.selected";
+    return record_step(step);
+  });
+  misplace_file(path);
+  TaskScope tasks;
+  tasks.spawn(write_until_moved(*file, content, 4096, 500ms, /*appends=*/false));
+  EXPECT_TRUE(wait_for_moves(1, 20min));
+  EXPECT_EQ(attempt_count, 1);
 }
 
 class SilentDestinationTest : public LargeMoveTest {
