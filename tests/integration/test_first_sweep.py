@@ -9,10 +9,10 @@ from separate_servers import SeparateServers
 
 
 @contextlib.contextmanager
-def start_with_blocked_listing(cluster, server_id, directory):
+def start_with_blocked_listing(cluster, server_id, directory, fault="delay_enter=300s"):
     """The end of strace resumes the delayed call."""
     process = cluster.start_server(server_id, "strace", "--daemonize", "--follow-forks", "--output=/dev/null",
-                                   "--trace=getdents64", "--inject=getdents64:delay_enter=300s",
+                                   "--trace=getdents64", f"--inject=getdents64:{fault}",
                                    f"--trace-path={directory}")
 
     def get_tracer_pid():
@@ -42,3 +42,20 @@ def test_ok_to_stop_waits_for_the_first_sweep_of_a_peer(tmp_path):
             assert path.exists() or ("is not safe" in result.stderr and not is_healthy)
         wait_until(lambda: cluster.run("server", "ok-to-stop", 2, check=False).returncode == 0)
         assert path.exists()
+
+
+def test_unreadable_blob_directory_is_reported_and_delays_no_other_repair(tmp_path):
+    with SeparateServers(tmp_path / "cluster", 3) as cluster:
+        cluster.create_cluster(["size=256m"] * 3, create_options=("--shards-per-server", 1))
+        with import_hlfs().Client(cluster.client_config) as client:
+            client.write_bytes("/file", os.urandom(100_000))
+        wait_until(lambda: not cluster.run_json("fsck", "--timeout", 60)["pending"])
+        cluster.kill_server(1)
+        path, = cluster.get_data_directory(1).glob("replicas/*/blobs/??/*")
+        path.unlink()
+        unreadable_directory = path.parent.with_name("fe" if path.parent.name == "ff" else "ff")
+        unreadable_directory.mkdir(exist_ok=True)
+        with start_with_blocked_listing(cluster, 1, unreadable_directory, "error=EIO"):
+            wait_until(path.exists, 60)
+            wait_until(lambda: f"cannot list {unreadable_directory}" in cluster.run("status", check=False).stdout, 60)
+        cluster.wait_until_healthy()

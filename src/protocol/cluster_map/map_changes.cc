@@ -1,6 +1,7 @@
 #include "cluster_map/map_changes.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 #include <vector>
 
@@ -66,14 +67,19 @@ Status add_server(proto::ClusterMap& map, proto::ServerRecord server) {
   return {};
 }
 
-// A server whose limit is too low for `map` would refuse its next start.
+// A server whose limit is too low for `map` would refuse its next start, or exit.
 Status check_descriptor_limits(const proto::ClusterMap& map, const StatusIndex& statuses) {
+  // The usable servers share the replicas of the other servers' shards.
+  const size_t server_count = std::max<size_t>(count_usable_servers(map), 1);
+  const size_t hosted_count =
+      (std::ranges::count_if(map.shards(), std::not_fn(is_abandoned)) + server_count - 1) / server_count;
   for (const proto::ServerRecord& server : map.servers()) {
     const proto::ServerStatus* status = server.id() < statuses.size() ? statuses[server.id()] : nullptr;
     const bool is_reported = status != nullptr && status->has_descriptor_limit();
     if (is_removed(server) || (!is_reported && !server.has_descriptor_limit())) continue;
     const uint64_t limit = is_reported ? status->descriptor_limit() : server.descriptor_limit();
-    if (const Status result = check_descriptor_count(limit, get_shards_per_server(map)); !result)
+    const uint32_t shard_count = is_usable(server) ? hosted_count : get_shards_per_server(map);
+    if (const Status result = check_descriptor_count(limit, shard_count); !result)
       return make_error(kInvalid, "server {}: {}", server.id(), result.error().message);
   }
   return {};
@@ -290,12 +296,13 @@ Status apply_change(proto::ClusterMap& map, const proto::ChangeClusterRequest& r
                       "rebalance wait` first",
                       count_table_bytes(map), byte_limit);
   }
-  if (request.has_shards_per_server()) {
-    HLFS_TRY(set_shards_per_server(map, request.shards_per_server()));
+  if (request.has_shards_per_server()) HLFS_TRY(set_shards_per_server(map, request.shards_per_server()));
+  HLFS_TRY(add_servers(map, request.added()));
+  const size_t usable_count = count_usable_servers(map);
+  for (const uint32_t id : request.removed_servers()) HLFS_TRY(remove_server(map, id));
+  if (request.has_shards_per_server() || count_usable_servers(map) < usable_count) {
     HLFS_TRY(check_descriptor_limits(map, statuses));
   }
-  HLFS_TRY(add_servers(map, request.added()));
-  for (const uint32_t id : request.removed_servers()) HLFS_TRY(remove_server(map, id));
   for (const uint32_t id : request.lost_servers()) HLFS_TRY(mark_server_lost(map, id));
   if (request.has_server_change()) HLFS_TRY(change_server(map, request.server_change(), statuses));
   HLFS_TRY(change_maintenance(map, request.maintenance_change()));

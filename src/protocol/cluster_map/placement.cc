@@ -52,7 +52,7 @@ struct Host {
 struct Group {
   proto::ShardRecord* record = nullptr;
   std::vector<uint32_t> members;
-  std::optional<uint32_t> owner;  // The shard's server, if it is usable.
+  std::optional<uint32_t> owner;  // The shard's server, if it is usable and the shard fits there.
   size_t ordinal = 0;
   double load = kNominalLoad;
   bool is_new = false;
@@ -136,9 +136,15 @@ class Planner {
                groups_, [&](const Group& group) { return std::ranges::any_of(list_hosts(*group.record), is_failed); });
   }
 
+  // A server that returns after its replacement may have less space than before.
+  bool fits_on_own_server(const proto::ShardRecord& record) const {
+    const uint32_t id = get_shard_server(record);
+    return contains_id(list_hosts(record), id) || space_.has_space_for(record, id);
+  }
+
   void add_group(proto::ShardRecord& record, size_t ordinal) {
     Group group{.record = &record, .ordinal = ordinal, .is_new = record.members().empty()};
-    if (record.id() != kMapShard && hosts_[get_shard_server(record)].is_usable) {
+    if (record.id() != kMapShard && hosts_[get_shard_server(record)].is_usable && fits_on_own_server(record)) {
       group.owner = get_shard_server(record);
       group.load = hosts_[*group.owner].weight;
     }

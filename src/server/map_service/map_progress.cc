@@ -262,6 +262,8 @@ void advance_map(proto::ClusterMap& map, const Observations& observations, const
   needs_planning |= has_avoidable_domain_conflict(map);
   for (const proto::ShardRecord& shard : map.shards()) {
     for (const uint32_t id : shard.members()) needs_planning |= is_full_destination(shard, id, observations.statuses);
+    const uint32_t owner = get_shard_server(shard);
+    needs_planning |= !is_abandoned(shard) && is_usable(map.servers(owner)) && !contains_id(shard.members(), owner);
   }
   if (needs_planning) plan_layout_and_replicas(map, observations.statuses);
   record_locations(map, observations);

@@ -81,7 +81,7 @@ Task<Status> handle_create(NamespaceShard& shard, Request& request) {
   }
   HLFS_CO_TRY(check_sender_waiting(shard, request));
 
-  const FileId file_id = make_file_id(shard.id, request.rows.get_next_index());
+  const FileId file_id = make_local_file_id(shard, request.rows.get_next_index());
   HLFS_CHECK(get_birth_shard(file_id) == shard.id && file_id != kRootId, "shard {} generated file_id={}", shard.id,
              file_id);
   Inode inode = make_inode(shard, file_id, message.attributes(), request.get_time());

@@ -4,6 +4,7 @@
 #include "common/event_counter.h"
 #include "layout/layout_table.h"
 #include "layout/narrow_layout.h"
+#include "namespace/create.h"
 #include "namespace/extents.h"
 #include "namespace/inode.h"
 
@@ -134,7 +135,7 @@ Task<std::optional<ShardId>> Precopier::predict_destination(const proto::Cluster
   // With the files that have appeared since its start, a scan might never end.
   const bool is_new =
       inode->row.arrival_index() >= progress_.start_index() ||
-      (get_birth_shard(file_id) == shard_.id && file_id >= make_file_id(shard_.id, progress_.start_index()));
+      (get_birth_shard(file_id) == shard_.id && file_id >= make_local_file_id(shard_, progress_.start_index()));
   if (is_new || rows.get_or_default<proto::Placement>(make_placement_key(file_id)).misplaced_queue() != 0) {
     co_return std::nullopt;
   }

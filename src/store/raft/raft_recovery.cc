@@ -79,7 +79,9 @@ bool RaftNode::accept_lost_voter(const std::vector<ServerId>& lost_servers) {
   if (is_recovering() || leader_ || configuration.voters_size() != 2) return false;
   if (configuration.learners().empty() && !configuration.has_removed_voter()) return false;
   const bool is_first_lost = contains_id(lost_servers, configuration.voters(0));
-  if (is_first_lost == contains_id(lost_servers, configuration.voters(1))) return false;
+  const bool is_second_lost = contains_id(lost_servers, configuration.voters(1));
+  // If both have lost their logs, a learner replaces the first one. It still needs the vote of the second, empty one.
+  if (is_first_lost == is_second_lost && (!is_first_lost || is_voter(self_))) return false;
   const ServerId lost_voter{configuration.voters(is_first_lost ? 0 : 1)};
   return std::exchange(lost_voter_, lost_voter) != lost_voter;
 }

@@ -150,6 +150,7 @@ Task<Status> BlobSweeper::check_partitions() {
     for (const auto& [partition, counts] : counts_) unchecked_partitions_.set(partition);
     is_sweep_requested_ = false;
   }
+  Status status;
   for (size_t partition = 0; partition < kBlobPartitionCount; ++partition) {
     if (!unchecked_partitions_.test(partition)) continue;
     // A blob can mark the partition again during the comparison.
@@ -157,12 +158,14 @@ Task<Status> BlobSweeper::check_partitions() {
     const Result<Findings> findings = co_await compare_partition(partition);
     if (!findings) {
       unchecked_partitions_.set(partition);
-      co_return Failure(findings.error());
+      status = Failure(findings.error());
+      continue;
     }
     lost_blobs_.erase(lost_blobs_.lower_bound({partition, {}}), lost_blobs_.lower_bound({partition + 1, {}}));
     counts_[partition] = {.missing_count = findings->missing.size(), .misplaced_count = findings->misplaced.size()};
     if (findings->missing.empty() && findings->misplaced.empty()) counts_.erase(partition);
   }
+  HLFS_CO_TRY(status);
   checked_generation_ = generation_;
   checked_index_ = applied_index;
   co_return Status();
@@ -202,8 +205,9 @@ Task<Status> BlobSweeper::relocate_partition(size_t partition) {
 }
 
 Task<Status> BlobSweeper::run_round() {
-  HLFS_CO_TRY(co_await check_partitions());
-  Status status;
+  // An unreadable directory must not hold back the repairs in the others.
+  Status status = co_await check_partitions();
+  listing_error_ = status ? std::nullopt : std::optional(status.error());
   for (const auto& [partition, counts] : std::map(counts_)) {
     if (counts.missing_count == 0) continue;
     if (Status restored = co_await restore_partition(partition); !restored) status = std::move(restored);

@@ -38,6 +38,8 @@ class BlobSweeper {
   }
   // Also covers the first sweep of a replica that started empty.
   bool may_lack_blobs() const { return !checked_generation_ || is_checking() || count_missing_blobs() > 0; }
+  // The error with which the last check has failed.
+  const std::optional<Error>& get_listing_error() const { return listing_error_; }
   // The blobs without a file that are still being fetched.
   uint64_t count_missing_blobs() const { return sum_counts(&Counts::missing_count); }
   // The blobs without a file of which no peer has a good copy either.
@@ -80,6 +82,7 @@ class BlobSweeper {
   bool is_sweep_requested_ = true;
   bool is_suspended_ = false;
   BlobPartitionSet unchecked_partitions_;
+  std::optional<Error> listing_error_;
   std::map<size_t, Counts> counts_;  // By partition, of those in which a check has found a difference.
   std::set<PartitionAndName> lost_blobs_;
   PartitionAndName lost_blob_cursor_;  // Where erase_deleted_lost_blobs() continues.

@@ -85,10 +85,7 @@ void Replica::set_placement(const GroupPlacement& placement, StartMode mode) {
 }
 
 bool Replica::force_recovery(const std::vector<ServerId>& lost_servers) {
-  // Old disks can lack the terms of an earlier forced recovery, which other shards' fences and the ids of transactions
-  // and blobs still name. Elections advance the term more slowly than the wall clock's milliseconds.
-  const auto minimum_term = static_cast<Term>(Duration(context_.runtime.get_wall_time()) / 1ms);
-  if (!node_.force_recovery(lost_servers, context_.runtime.get_time(), minimum_term)) return false;
+  if (!node_.force_recovery(lost_servers, context_.runtime.get_time(), context_.get_recovery_term())) return false;
   spdlog::warn("shard {}: continuing without the lost servers {}", shard_, fmt::join(lost_servers, ", "));
   schedule_output();
   return true;
@@ -437,6 +434,7 @@ proto::ReplicaStatus Replica::get_status() const {
     report_error("append entries or receive a snapshot", snapshot_error_);
   }
   if (is_store_stalled_) status.set_blocked_reason("cannot apply entries: the rows are not being written");
+  report_error("check the blob files", sweeper_.get_listing_error());
   report_error("flush the rows", checkpoint_error_);
   report_error("store a blob", gate_.get_error());
   if (node_.get_snapshot_source()) report_error("receive a snapshot", snapshot_error_);

@@ -55,6 +55,10 @@ struct HostContext {
 
 struct ReplicaContext : HostContext {
   Runtime& runtime;
+
+  // The minimum term after a loss of log entries. Other shards' fences and the ids of files, transactions and blobs may
+  // still name the lost terms. Elections advance the term more slowly than the wall clock's milliseconds.
+  Term get_recovery_term() const { return static_cast<Term>(Duration(runtime.get_wall_time()) / 1ms); }
 };
 
 }  // namespace hlfs

@@ -104,6 +104,7 @@ class LocalReplicaHost final : public ReplicaHost {
   Task<Result<StateMachine>> open_state(ShardId shard);
   Task<Result<std::unique_ptr<SharedLog>>> open_expected_log();
   Task<Status> open_log();
+  Task<Status> finish_log_reset();
   Task<Status> open_replica(ShardId shard);
   void probe_peers(ShardId shard);
   void record_contact(const proto::RaftMessage& message);
@@ -177,7 +178,20 @@ Task<Status> LocalReplicaHost::open_log() {
   }
   HLFS_CO_TRY_ASSIGN(log_, std::move(log));
   for (const auto& [shard, state] : log_->get_replayed_states()) slots_.try_emplace(shard);
-  co_return co_await context_.disks.get_primary().remove_path(kLogResetPath);
+  co_return co_await finish_log_reset();
+}
+
+Task<Status> LocalReplicaHost::finish_log_reset() {
+  Disk& disk = context_.disks.get_primary();
+  HLFS_CO_TRY_ASSIGN(const std::vector<std::string> names, co_await disk.list_directory(kLogDirectory));
+  const auto get_path = [](const std::string& name) { return fmt::format("{}/{}", kLogDirectory, name); };
+  if (std::ranges::count(names, kLogResetPath, get_path) == 0) co_return Status{};
+  for (const auto& [shard, slot] : slots_) {
+    // A replica with a log record must have rows.
+    if (has_error(co_await require_files(disk, get_rows_directory(shard)), ErrorCode::kCorruption)) continue;
+    co_await log_->get_file().wait_until_durable(log_->raise_replayed_term(shard, context_.get_recovery_term()));
+  }
+  co_return co_await disk.remove_path(kLogResetPath);
 }
 
 Task<Status> LocalReplicaHost::recover_from_disk() {

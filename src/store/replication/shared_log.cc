@@ -53,6 +53,13 @@ LogSequence SharedLog::append_write(ShardId shard, proto::LogWrite write) {
   return append_record(record);
 }
 
+LogSequence SharedLog::raise_replayed_term(ShardId shard, Term minimum_term) {
+  Term& term = replayed_states_[shard].term;
+  proto::LogWrite write;
+  write.set_term(term = std::max(term, minimum_term));
+  return append_write(shard, std::move(write));
+}
+
 void SharedLog::rewrite_records(ShardId shard, Term term, const RaftLog& log, LogIndex previous_index,
                                 LogIndex last_index, LogIndex commit_index) {
   const SharedStateLock lock;

@@ -25,6 +25,8 @@ class SharedLog {
 
   // Appends `write` and requests a sync.
   LogSequence append_write(ShardId shard, proto::LogWrite write);
+  // Raises the term of the replayed state of `shard`, and appends it.
+  LogSequence raise_replayed_term(ShardId shard, Term minimum_term);
   // Appends the term and the written entries after `previous_index` again, and releases the shard's earlier records.
   void append_checkpoint(ShardId shard, const RaftNode& node, LogIndex previous_index);
   // Appends the replayed states that keep the log from shrinking again. Their replicas cannot be opened.

@@ -133,6 +133,16 @@ bool is_server_recovering(const ClusterSnapshot& snapshot, uint32_t id) {
   return replicas.empty() || std::ranges::count(replicas, proto::REPLICA_RECOVERING, &proto::ReplicaStatus::role) > 0;
 }
 
+// Such a leader too reports that it serves until its lease ends.
+bool has_leader_without_majority(const ClusterSnapshot& snapshot, const std::vector<ServerId>& lost_servers) {
+  const StatusIndex statuses = index_statuses(snapshot);
+  const auto is_lost = [&lost_servers](uint32_t id) { return contains_id(lost_servers, id); };
+  return std::ranges::any_of(list_groups(*snapshot.map), [&](const proto::ShardRecord* group) {
+    const proto::ReplicaStatus* leader = find_leader(*group, statuses).replica;
+    return leader != nullptr && 2 * std::ranges::count_if(leader->voters(), is_lost) >= leader->voters_size();
+  });
+}
+
 std::string describe_joining_servers(const proto::ClusterMap& map, const std::vector<ServerId>& ids) {
   for (const ServerId id : ids) {
     if (map.servers(id).membership() == proto::MEMBERSHIP_JOINING) return fmt::format("server {} is joining", id);
@@ -445,7 +455,9 @@ Task<Result<std::vector<ShardId>>> AdminClient::recover_without(std::vector<Serv
     const auto is_recovering = [&snapshot](uint32_t id) { return is_server_recovering(snapshot, id); };
     const bool awaits_server =
         runtime_.get_time() < empty_server_deadline && std::ranges::any_of(request.lost_servers(), is_recovering);
-    if (status.is_serving && has_map_leader && !awaits_server) break;
+    if (status.is_serving && has_map_leader && !awaits_server && !has_leader_without_majority(snapshot, lost_servers)) {
+      break;
+    }
     if (runtime_.get_time() >= deadline) co_return make_timeout_error(status);
   }
   proto::ChangeClusterRequest change;

@@ -169,10 +169,14 @@ class ClusterCheck {
       if (leader == nullptr) co_return make_error(ErrorCode::kBusy, "the leader of shard {} has changed", shard.id);
       shard.members.assign(leader->voters().begin(), leader->voters().end());
     }
+    count_unanswered_replicas(shard);
+    co_return Status{};
+  }
+
+  void count_unanswered_replicas(const Shard& shard) {
     report_.unanswered_replica_count += std::ranges::count_if(shard.replicas, [&](const Replica& replica) {
       return !replica.snapshot && contains_id(shard.members, replica.server);
     });
-    co_return Status{};
   }
 
   // If no log has grown since all snapshots were taken, they show one instant.
@@ -308,7 +312,7 @@ class ClusterCheck {
       replicas[index++]->has_damaged_rows = reply->is_damaged();
       damaged_count += reply->is_damaged();
     }
-    if (shard.leader->has_damaged_rows) {
+    if (shard.leader != nullptr && shard.leader->has_damaged_rows) {
       co_return make_error(ErrorCode::kBusy, "server {} leads shard {} with damaged rows; see `hlfs status`",
                            shard.leader->server, shard.id);
     }
@@ -326,7 +330,12 @@ class ClusterCheck {
     Shard group = make_shard(map_, map_.map_group());
     const Status status = co_await pin_shard(group);
     HLFS_CO_TRY(co_await release_shard(group));
-    HLFS_CO_TRY(status);
+    // The files are served without a leader of the map group, so they are verified without one too.
+    if (group.leader == nullptr && has_error(status, ErrorCode::kUnreachable)) {
+      count_unanswered_replicas(group);
+    } else {
+      HLFS_CO_TRY(status);
+    }
     if (report_.unanswered_replica_count > 0 && !is_last_attempt) co_return make_error(ErrorCode::kUnreachable);
     co_return co_await verify_row_copies(group);
   }

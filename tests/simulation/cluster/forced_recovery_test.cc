@@ -68,5 +68,60 @@ TEST(ForcedRecoveryTest, ServerThatHasLostOneReplicaKeepsItsOtherLogs) {
   EXPECT_OK(cluster.check_final_state());
 }
 
+void recover_without_first_two_servers(SimulatedCluster& cluster) {
+  for (const size_t index : {0, 1}) {
+    cluster.get_server(index).crash();
+    cluster.get_server(index).get_drive().wipe();
+  }
+  cluster.heal_faults();
+  cluster.get_simulator().run_for(5s);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().recover_without({ServerId{0}, ServerId{1}})));
+}
+
+TEST(ForcedRecoveryTest, MemberThatKnowsOfItsExclusionRevivesItsGroups) {
+  // The crash interrupts the exclusion at any of its steps.
+  for (Duration delay = 1ms; delay < 2s; delay = delay * 5 / 4) {
+    SCOPED_TRACE(delay / 1us);
+    SimulatedCluster cluster({.server_count = 3});
+    create_files(cluster);
+    cluster.get_simulator().run_for(1s);
+    cluster.get_server(2).request_stop();
+    cluster.get_simulator().run_for(delay);
+    cluster.get_server(2).crash();
+    ASSERT_NO_FATAL_FAILURE(recover_without_first_two_servers(cluster));
+    ASSERT_OK(cluster.check_final_state());
+  }
+}
+
+TEST(ForcedRecoveryTest, RecoveryOutlastsTheLeaseOfALeaderThatNeedsTheLostServer) {
+  SimulatedCluster cluster;
+  create_files(cluster);
+  cluster.get_server(1).crash();
+  cluster.get_simulator().run_for(5s);
+  cluster.get_server(3).request_stop();
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return !cluster.get_server(3).is_running(); }, 5s));
+  cluster.destroy_server(3);
+  cluster.heal_faults();
+  ASSERT_OK(cluster.run_task(cluster.get_admin().recover_without({ServerId{3}})));
+  cluster.get_simulator().run_for(5s);
+  EXPECT_OK(cluster.run_task(cluster.get_admin().wait_until_serving(10s)));
+}
+
+TEST(ForcedRecoveryTest, IdsOfLostFilesAreNotUsedAgain) {
+  SimulatedCluster cluster({.server_count = 3});
+  Client& client = cluster.add_client().get_client();
+  std::set<uint64_t> file_ids;
+  for (int round = 0; round < 3; ++round) {
+    cluster.get_simulator().run_for(5s);
+    cluster.get_server(2).crash(CrashMode::kPowerLoss);
+    for (int index = 0; index < 100; ++index) {
+      const EntryName name{kRootId, fmt::format("{}-{}", round, index)};
+      ASSERT_OK_AND_ASSIGN(const auto attributes, cluster.run_task(client.create(name, {})));
+      ASSERT_TRUE(file_ids.insert(attributes.file_id()).second) << name.name;
+    }
+    ASSERT_NO_FATAL_FAILURE(recover_without_first_two_servers(cluster));
+  }
+}
+
 }  // namespace
 }  // namespace hlfs

@@ -67,6 +67,16 @@ TEST(OperatorCommandTest, ShardCountIsCheckedAgainstTheLastDescriptorLimitOfASer
   EXPECT_OK(cluster.run_task(cluster.get_admin().change_cluster(request)));
 }
 
+TEST(OperatorCommandTest, RemovalIsRefusedIfTheOtherServersLackDescriptorsForItsShards) {
+  SimulatedClusterOptions options{.server_count = 7, .shards_per_server = 2};
+  options.server.get_descriptor_limit = [] { return uint64_t{256}; };
+  SimulatedCluster cluster(options);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({ServerId{4}, ServerId{5}, ServerId{6}})));
+  const Status status = cluster.run_task(cluster.get_admin().remove_servers({ServerId{3}}));
+  ASSERT_TRUE(has_error(status, ErrorCode::kInvalidArgument));
+  EXPECT_THAT(status.error().message, testing::HasSubstr("needs at least 320"));
+}
+
 TEST(OperatorCommandTest, StatusNamesTheRecoveryForRestoredServersBesideAnEmptyOne) {
   SimulatedCluster cluster({.server_count = 3});
   cluster.get_simulator().run_for(3s);

@@ -1,0 +1,56 @@
+"""What follows an operator's decision to continue without lost log entries."""
+import shutil
+
+from known_issues import expect_failure
+from local_cluster import import_hlfs, wait_until
+from separate_servers import SeparateServers
+
+hlfs = import_hlfs()
+
+
+def test_log_reset_repeats_no_file_id(start_cluster):
+    cluster = start_cluster(1, 0, 1)
+    directory, backup = cluster.get_data_directory(0), cluster.directory / "backup"
+    wait_until(lambda: cluster.run_json("events")["events"]["replication.checkpoint_written"] >= 2)
+    cluster.kill_server(0)
+    shutil.copytree(directory / "replicas", backup)
+    file_ids = []
+    for _ in range(3):
+        cluster.start_server(0)
+        with hlfs.Client(cluster.client_config, timeout=60) as client:
+            assert client.listdir("/") == []
+            for index in range(20):
+                client.write_bytes(f"/{index}", b"")
+                file_ids.append(client.stat(f"/{index}").st_ino)
+        cluster.kill_server(0)
+        # This also undoes a flush that has happened meanwhile.
+        for name in ("log", "replicas"):
+            shutil.rmtree(directory / name)
+        shutil.copytree(backup, directory / "replicas")
+        (directory / "log").mkdir()
+        (directory / "log/reset").touch()
+    assert len(set(file_ids)) == len(file_ids)
+
+
+def test_lost_renames_leave_a_consistent_tree(tmp_path):
+    with SeparateServers(tmp_path / "cluster", 4) as cluster:
+        for server_id in range(4):
+            cluster.start_server(server_id)
+        cluster.run("cluster", "create", *cluster.addresses, "--shards-per-server", 1)
+        with hlfs.Client(cluster.client_config) as client:
+            for index in range(40):
+                client.write_bytes(f"/file{index}", b"content")
+            cluster.wait_until_healthy()
+            cluster.kill_server(2)
+            for index in range(40):
+                client.rename(f"/file{index}", f"/renamed{index}")
+        for server_id in (0, 1):
+            cluster.kill_server(server_id)
+            shutil.rmtree(cluster.get_data_directory(server_id))
+        for server_id in range(3):
+            cluster.start_server(server_id)
+        wait_until(lambda: "SHARD_LOGS_LOST" in cluster.get_problem_codes())
+        cluster.run("cluster", "recover", 0, 1, "--accept-data-loss")
+        result = cluster.run("fsck", "--timeout", 5, check=False)
+        with expect_failure("recover-leaves-partial-transactions"):
+            assert result.returncode == 0, result.stderr
