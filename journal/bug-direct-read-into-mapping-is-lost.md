@@ -10,6 +10,9 @@ Status: open
   overwrite stores. An unlock, `SEEK_HOLE` and a write past the cache drop them too, because no other notification writes stores back.
   So does an open that precedes that first request.
 - **No refusal:** a pin causes no request, and the read may be that of another file system. `fuse_file_mmap` sends none either.
+- **Left to try, for an unlock only:** `sync_file_range` from a thread of the mount writes stores back without a drop. But it clears the
+  error that the program's `close` would report (`file_check_and_advance_wb_err`), and on Linux 6.1 it waits for no reply. Both could lose
+  the stores of ordinary programs, and another mount's change would still drop the pages.
 - **Tests:** `test_mount_delayed_readers.py::test_direct_read_into_a_shared_mapping_is_stored`;
   `test_direct_read_into_a_shared_mapping_survives_an_unlock` and
   `test_direct_read_into_a_shared_mapping_survives_the_first_opens`, both expected failures.

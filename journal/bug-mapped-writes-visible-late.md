@@ -12,7 +12,7 @@ Status: open
 - **No refusal:** the exit then waits for no request, and `fuse_file_mmap` and `fuse_page_mkwrite` send none. The only fix would make
   each open wait for all mounts that have the file open with `O_RDWR`. That needs a new protocol, and was not built.
 - **Failed attempt:** committing each page. Invalidating 16 MiB of stores took 5.3 s instead of 0.4 (one run each, on tmpfs under load).
-  No gain was measurable: the second test's case passed 10 of 10 rounds on Linux 7.3 either way.
+  It would not help on Linux 6.1, where the exit waits for no reply.
 - **Tests:** `test_mount_mapped_writes.py::test_stores_after_close_are_visible_after_exit` and
-  `test_stores_that_an_open_has_written_back_are_visible_after_exit`.
+  `test_stores_that_an_invalidation_has_written_back_are_visible_after_exit`, an expected failure that pauses the mount during the exit.
 - **Cost:** not measured.

@@ -1,4 +1,6 @@
 """Reads that are delayed inside the kernel while the mount drops pages or raises the size."""
+import concurrent.futures
+import contextlib
 import fcntl
 import mmap
 import os
@@ -98,7 +100,23 @@ def test_direct_read_into_a_shared_mapping_is_stored(directories):
 
 @pytest.mark.native_only
 def test_direct_read_into_a_shared_mapping_survives_the_first_opens(directories):
-    lost_count = count_bytes_lost_in_mapping(directories, 16384, os.O_DIRECT)
+    """The mapping uses the pages that an earlier descriptor has read, so its own descriptor causes no request."""
+    def count_lost_bytes(path):
+        path.write_bytes(bytes(size))
+        with contextlib.ExitStack() as stack:
+            reader, output = (stack.enter_context(open(path, mode)) for mode in ("rb", "r+b"))
+            source = stack.enter_context(open(os.open(directories[0] / "input", os.O_DIRECT)))
+            mapping = stack.enter_context(mmap.mmap(output.fileno(), size))
+            reader.read()
+            with concurrent.futures.ThreadPoolExecutor() as executor:
+                count = executor.submit(os.preadv, source.fileno(), [mapping], 0)
+                stack.enter_context(open(path, "rb"))
+            assert count.result() == size
+        return (directories[1] / path.name).read_bytes().count(0)
+
+    size = 8 * MIB
+    (directories[1] / "input").write_bytes(b"x" * size)
+    lost_count = sum(count_lost_bytes(directories[0] / str(index)) for index in range(5))
     with expect_failure("direct-read-into-mapping-is-lost"):
         assert lost_count == 0
 

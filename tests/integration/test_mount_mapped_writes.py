@@ -1,12 +1,14 @@
 """Stores through shared mappings, beside other changes of the file."""
 import ctypes
 import mmap
+import multiprocessing
 import os
 import re
 
 import pytest
 
 from known_issues import expect_failure
+from local_cluster import pause_processes, wait_until
 from mount_support import LIBC, MIB, requires_fuse
 from test_mount_concurrent_content import open_and_close, run_processes
 
@@ -80,17 +82,22 @@ def test_own_writes_keep_the_stores_in_pages_whose_bases_were_evicted(directorie
         assert (directories[1] / "file").read_bytes().count(value) == len(mapping)
 
 
+def store_after_close(path):
+    descriptor = os.open(path, os.O_RDWR | os.O_CREAT)
+    os.ftruncate(descriptor, 3 * MIB)
+    LIBC.mmap.restype = ctypes.c_void_p  # mmap.mmap would keep a duplicate of the descriptor.
+    address = LIBC.mmap(None, 3 * MIB, mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+    os.close(descriptor)
+    ctypes.memset(address, 1, 3 * MIB)
+    return address
+
+
 def count_visible_stores_after_exit(directories, before_exit):
-    def store_after_close():
-        descriptor = os.open(directories[0] / "file", os.O_RDWR | os.O_CREAT)
-        os.ftruncate(descriptor, 3 * MIB)
-        LIBC.mmap.restype = ctypes.c_void_p  # mmap.mmap would keep a duplicate of the descriptor.
-        address = LIBC.mmap(None, 3 * MIB, mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
-        os.close(descriptor)
-        ctypes.memset(address, 1, 3 * MIB)
+    def store_and_exit():
+        store_after_close(directories[0] / "file")
         before_exit(directories[0] / "file")
 
-    run_processes([store_after_close])
+    run_processes([store_and_exit])
     return (directories[1] / "file").read_bytes().count(1)
 
 
@@ -103,12 +110,32 @@ def test_stores_after_close_are_visible_after_exit(directories, before_exit):
     assert visible_count == 3 * MIB
 
 
-def test_stores_that_an_open_has_written_back_are_visible_after_exit(directories):
-    def open_after_foreign_change(path):
-        with open(directories[1] / "file", "r+b") as file:
-            file.write(b"\1")
-        open_and_close(path)
+def test_stores_that_an_invalidation_has_written_back_are_visible_after_exit(mounted_cluster, directories):
+    def store_and_wait():
+        address, residency = store_after_close(directories[0] / "file"), (ctypes.c_byte * (3 * MIB // mmap.PAGESIZE))()
+        has_stored.set()
+        wait_until(lambda: LIBC.mincore(ctypes.c_void_p(address), 3 * MIB, residency) == 0 and not any(residency))
+        has_no_pages.set()
+        may_exit.wait(120)
 
-    visible_count = count_visible_stores_after_exit(directories, open_after_foreign_change)
+    def count_visible_stores():
+        return (directories[1] / "file").read_bytes().count(1)
+
+    context = multiprocessing.get_context("fork")
+    has_stored, has_no_pages, may_exit = context.Event(), context.Event(), context.Event()
+    process = context.Process(target=store_and_wait)
+    process.start()
+    assert has_stored.wait(120)
+    with open(directories[1] / "file", "r+b") as file:
+        file.write(b"\1")
+    assert has_no_pages.wait(120)
+    # The pause delays the RELEASE, for which the exit does not wait.
+    with pause_processes(mounted_cluster.get_mount_pid(0)):
+        may_exit.set()
+        process.join(2)
+        visible_count = None if process.is_alive() else count_visible_stores()
+    process.join(120)
+    assert process.exitcode == 0
+    wait_until(lambda: count_visible_stores() == 3 * MIB)
     with expect_failure("mapped-writes-visible-late"):
-        assert visible_count == 3 * MIB
+        assert visible_count in (None, 3 * MIB)
