@@ -4,7 +4,7 @@ Status: fixed
 - **Found by:** a tester model, in the [fix for divided appends](bug-divided-append-interleaves.md).
 - **Cause:** the earlier parts were acknowledged before any check, and the next `write` consumed the error, so `fsync` succeeded.
 - **Fix:** a lost lock or a pending error fails the first part. A later error stays until `fsync`. [One case
-  remains](bug-synchronous-append-short-count.md).
+  was fixed later](bug-synchronous-append-short-count.md).
 - **Tests:** `test_mount_write_completion.py::test_divided_append_fails_at_once_after_the_lock_was_lost` and
-  `test_error_of_a_divided_append_stays_until_fsync`.
+  `OpenFileTableTest.ErrorOfADividedAppendStaysUntilFsync`.
 - **Cost:** none.

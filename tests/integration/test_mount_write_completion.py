@@ -157,22 +157,6 @@ def test_io_uring_advances_the_position_after_o_append_is_cleared(directories):
         assert (directories[1] / "file").read_bytes() == b"aaabbb"
 
 
-def test_error_of_a_divided_append_stays_until_fsync(directories):
-    with open(os.open(directories[0] / "file", os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_SYNC), "wb") as file:
-        os.truncate(directories[1] / "file", MAXIMUM_FILE_SIZE)
-        written_count = 0
-        with contextlib.suppress(OSError):
-            written_count = write_in_vectors(file.fileno(), bytes(3000))
-        if written_count > 0:
-            os.truncate(directories[1] / "file", 0)
-            os.fstat(file.fileno())  # Otherwise the kernel refuses the write itself.
-            expect_errno(errno.EFBIG, os.write, file.fileno(), b"x")
-            expect_errno(errno.EFBIG, os.close, os.dup(file.fileno()))
-            expect_errno(errno.EFBIG, os.fsync, file.fileno())
-    with expect_failure("synchronous-append-short-count"):
-        assert written_count == 0
-
-
 def test_divided_append_fails_at_once_after_the_lock_was_lost(start_cluster):
     def is_write_refused():
         return LIBC.write(descriptor, b"x", 1) < 0

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "client/open_file.h"
 #include "fuse/divided_append.h"
@@ -45,6 +46,20 @@ struct OpenNode {
   TaskScope append_tasks;
 };
 
+// A call that may send another WRITE at `next_offset`.
+struct UnfinishedWrite {
+  bool may_continue_with(uint32_t next_thread_id, const SystemCall& next_call, uint64_t offset) const {
+    return next_thread_id == thread_id && offset == next_offset &&
+           (next_call == call || next_call.is_unreadable() || call.is_unreadable());
+  }
+  bool has_stored_part() const { return next_offset < stored_end_offset; }
+
+  uint32_t thread_id = 0;
+  SystemCall call;
+  uint64_t next_offset = 0;
+  uint64_t stored_end_offset = 0;  // The bytes before it were read from the caller's memory, and are committed.
+};
+
 // An open file description of the kernel.
 struct FileHandle {
   OpenNode& open_node;
@@ -59,10 +74,13 @@ struct FileHandle {
   // The error of a DividedAppend, for which the kernel reports the earlier parts as written.
   Status append_status;  // Until an fsync.
   Status next_write_status;
+  std::optional<UnfinishedWrite> unfinished_write;
   std::set<uint64_t> io_uring_write_offsets;        // Of the writes that may have left the position unchanged.
   std::optional<uint32_t> failed_writer_thread_id;  // Unless the latest direct write has succeeded.
 
   bool is_writable() const { return access_mode != O_RDONLY; }
+  // The kernel sends no FSYNC for the synchronous writes of such a handle.
+  bool needs_commit(int flags) const { return bypasses_page_cache && (flags & O_DSYNC) != 0; }
   PageCache& get_page_cache() const { return *open_node.page_cache; }
 };
 

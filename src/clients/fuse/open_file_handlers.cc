@@ -71,7 +71,9 @@ void add_content_handlers(fuse_lowlevel_ops& handlers) {
   handlers.write = [](fuse_req_t request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
                       fuse_file_info* info) {
     FileHandle& handle = get_handle(info);
-    if (get_context(request).is_stopping && !info->writepage && !handle.open_node.divided_append) {
+    const bool has_started_call =
+        handle.open_node.divided_append || (handle.unfinished_write && handle.unfinished_write->has_stored_part());
+    if (get_context(request).is_stopping && !info->writepage && !has_started_call) {
       fuse_reply_err(request, ENOTCONN);
       return;
     }

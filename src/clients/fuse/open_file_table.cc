@@ -162,6 +162,14 @@ Task<Result<BufferList>> OpenFileTable::read_content(FileHandle& handle, uint64_
 
 Task<Status> OpenFileTable::write(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags,
                                   TransferMode mode, ScopeGuard* reservation) {
+  const ByteRange range{offset, offset + data.size()};
+  HLFS_CO_TRY(co_await store_data(caller, handle, offset, std::move(data), flags, mode, reservation));
+  co_await handle.open_node.size_updater.prepare_extension(caller.thread_id, range);
+  co_return {};
+}
+
+Task<Status> OpenFileTable::store_data(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags,
+                                       TransferMode mode, ScopeGuard* reservation) {
   confirm_page_cache(handle);
   OpenFile& file = *handle.file;
   set_writer(caller, file);
@@ -176,12 +184,10 @@ Task<Status> OpenFileTable::write(Caller caller, FileHandle& handle, uint64_t of
     Task<Status> task = is_append ? file.append(std::move(data)) : file.write(offset, std::move(data));
     HLFS_CO_TRY(co_await handle.get_page_cache().change_directly(range, std::move(task)));
   }
-  // The kernel sends no FSYNC for the synchronous writes of such a handle.
-  if (handle.bypasses_page_cache && (flags & O_DSYNC) != 0) {
+  if (handle.needs_commit(flags)) {
     if (reservation != nullptr) *reservation = ScopeGuard();
     HLFS_CO_TRY(co_await file.flush());
   }
-  co_await handle.open_node.size_updater.prepare_extension(caller.thread_id, {offset, end_offset});
   co_return {};
 }
 

@@ -79,6 +79,10 @@ class OpenFileTable : private FileObserver {
   Task<Status> visit_databases(std::function<Task<Status>(FileId)> visit_file);
   Task<Status> revalidate_file(FileId file_id);
 
+  // write() without the preparation of its reply.
+  Task<Status> store_data(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags, TransferMode mode,
+                          ScopeGuard* reservation);
+  Task<Status> acknowledge_stored_part(FileHandle& handle, UnfinishedWrite write, size_t length);
   Task<ScopeGuard> reserve_append_bytes(size_t length);
   Task<> store_divided_append(Caller caller, FileHandle& handle, int flags, TransferMode mode, ScopeGuard reservation);
   OpenNode* find_open_node(FileId file_id) const;

@@ -85,6 +85,12 @@ Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint6
     HLFS_CO_TRY_ASSIGN(flags, call_flags);
   }
   HLFS_CO_TRY(check_position(handle, caller.thread_id, call, offset, flags));
+  const std::optional<UnfinishedWrite> previous = std::exchange(handle.unfinished_write, {});
+  const bool starts_call = !previous || !previous->may_continue_with(caller.thread_id, call, offset);
+  if (!starts_call && previous->has_stored_part()) {
+    co_return co_await acknowledge_stored_part(handle, *previous, data.size());
+  }
+  const UnfinishedWrite remainder{caller.thread_id, call, offset + data.size()};
   std::shared_ptr<DividedAppend> append = open_node.divided_append;
   if (!append || !append->is_continued_by(caller.thread_id, call, offset)) {
     co_await open_node.finish_divided_append();
@@ -92,10 +98,20 @@ Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint6
     const uint64_t length = co_await page_context_.processes.read_write_length(caller.thread_id, call, offset);
     if (length <= data.size() || length > kTransferBlockBytes) {
       HLFS_CO_TRY(co_await write(caller, handle, offset, std::move(data), flags, mode));
+      if (length == 0) handle.unfinished_write = remainder;
       handle.failed_writer_thread_id.reset();
       co_return {};
     }
     ScopeGuard reservation = co_await reserve_append_bytes(length);
+    // fuse_direct_io reports an error only for the first part.
+    if (starts_call && handle.needs_commit(flags)) {
+      Buffer call_data(co_await page_context_.processes.read_write_data(caller.thread_id, call, length));
+      if (call_data.get_view().starts_with(data.get_view())) {
+        const UnfinishedWrite stored{caller.thread_id, call, offset, offset + call_data.size()};
+        HLFS_CO_TRY(co_await store_data(caller, handle, offset, std::move(call_data), flags, mode, &reservation));
+        co_return co_await acknowledge_stored_part(handle, stored, data.size());
+      }
+    }
     if (is_stopping_) co_return make_error(ErrorCode::kIoError, "the mount is stopping");
     HLFS_CO_TRY(handle.file->check_writable());
     const bool is_append = (flags & O_APPEND) != 0;
@@ -122,6 +138,20 @@ Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint6
     if (mode == TransferMode::kDirect) co_await handle.get_page_cache().drop_pages({offset});
     co_await handle.get_page_cache().get_readers().wait_for_threads(caller.thread_id);
   }
+  if (append->data.size() < append->length) handle.unfinished_write = remainder;
+  handle.failed_writer_thread_id.reset();
+  co_return {};
+}
+
+Task<Status> OpenFileTable::acknowledge_stored_part(FileHandle& handle, UnfinishedWrite write, size_t length) {
+  const ByteRange range{write.next_offset, write.next_offset + length};
+  if (range.end > write.stored_end_offset) {
+    co_return make_error(ErrorCode::kIoError, "the buffer of thread_id={} was mapped during its write",
+                         write.thread_id);
+  }
+  co_await handle.open_node.size_updater.prepare_extension(write.thread_id, range);
+  write.next_offset = range.end;
+  if (write.has_stored_part()) handle.unfinished_write = write;
   handle.failed_writer_thread_id.reset();
   co_return {};
 }

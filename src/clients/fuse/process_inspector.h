@@ -36,6 +36,8 @@ class ProcessInspector {
   virtual Task<SystemCall> read_call(uint32_t thread_id) = 0;
   // Returns the number of bytes that `call` writes if it starts at `offset`, or 0 if that is unknown.
   virtual Task<uint64_t> read_write_length(uint32_t thread_id, SystemCall call, uint64_t offset) = 0;
+  // Returns the first `length` of those bytes, up to an unreadable address.
+  virtual Task<std::string> read_write_data(uint32_t thread_id, SystemCall call, size_t length) = 0;
   // Returns the paths that `call` resolves, or nothing if they cannot be read.
   virtual Task<std::optional<std::vector<std::string>>> read_paths(uint32_t thread_id, SystemCall call) = 0;
   // For an io_submit: returns the flags, as for pwritev2, of its writes to a node, or nothing if they cannot be read.

@@ -80,6 +80,10 @@ Task<uint64_t> ProcfsInspector::read_write_length(uint32_t thread_id, SystemCall
   return executor_.run([=] { return hlfs::read_write_length(thread_id, call, offset); });
 }
 
+Task<std::string> ProcfsInspector::read_write_data(uint32_t thread_id, SystemCall call, size_t length) {
+  return executor_.run([=] { return hlfs::read_write_data(thread_id, call, length); });
+}
+
 std::optional<SchedulingState> ProcfsInspector::read_scheduling_state(uint32_t thread_id) {
   const ProcessStatus status(thread_id);
   const std::string switch_count(status.get_value("voluntary_ctxt_switches"));

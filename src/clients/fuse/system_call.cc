@@ -77,6 +77,18 @@ std::optional<std::string> read_string(uint32_t thread_id, uint64_t address) {
   return text;
 }
 
+// Returns nothing if `call` is unknown or the thread's memory is unreadable.
+std::vector<iovec> read_write_buffers(uint32_t thread_id, const SystemCall& call) {
+  if (is_one_of(call.number, {SYS_write, SYS_pwrite64})) {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): the address belongs to another process.
+    return {iovec{reinterpret_cast<void*>(call.arguments[1]), call.arguments[2]}};
+  }
+  if (!is_one_of(call.number, {SYS_writev, SYS_pwritev, SYS_pwritev2})) return {};
+  std::vector<iovec> parts(std::min<uint64_t>(call.arguments[2], IOV_MAX));
+  if (!read_memory(thread_id, call.arguments[1], parts.data(), parts.size() * sizeof(iovec))) return {};
+  return parts;
+}
+
 }  // namespace
 
 // A kernel thread of io_uring shows the call that has created it.
@@ -197,18 +209,20 @@ std::vector<int> SystemCall::get_directory_descriptors() const {
 
 uint64_t read_write_length(uint32_t thread_id, const SystemCall& call, uint64_t offset) {
   uint64_t length = 0;
-  if (is_one_of(call.number, {SYS_write, SYS_pwrite64})) {
-    length = call.arguments[2];
-  } else if (is_one_of(call.number, {SYS_writev, SYS_pwritev, SYS_pwritev2})) {
-    std::vector<iovec> parts(std::min<uint64_t>(call.arguments[2], IOV_MAX));
-    if (!read_memory(thread_id, call.arguments[1], parts.data(), parts.size() * sizeof(iovec))) return 0;
-    for (const iovec& part : parts) length += part.iov_len;
-  }
+  for (const iovec& part : read_write_buffers(thread_id, call)) length += part.iov_len;
   // For a later part of such a call, the distance to the limit could exceed what the kernel still sends.
   if (length > kTransferBlockBytes) return length;
   rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
   prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit);
   return std::min(length, limit.rlim_cur - std::min(offset, limit.rlim_cur));
+}
+
+std::string read_write_data(uint32_t thread_id, const SystemCall& call, size_t length) {
+  const std::vector<iovec> parts = read_write_buffers(thread_id, call);
+  std::string data(length, '\0');
+  const iovec local{data.data(), length};
+  data.resize(std::max<ssize_t>(process_vm_readv(thread_id, &local, 1, parts.data(), parts.size(), 0), 0));
+  return data;
 }
 
 std::optional<std::vector<std::string>> read_path_arguments(uint32_t thread_id, const SystemCall& call) {

@@ -60,6 +60,8 @@ struct SystemCall {
 // Returns the number of bytes that `call` writes if it starts at `offset`, or 0 if that is unknown. May block on a page
 // of the mount.
 uint64_t read_write_length(uint32_t thread_id, const SystemCall& call, uint64_t offset);
+// Returns the first `length` bytes that `call` writes, up to an unreadable address. May block on a page of the mount.
+std::string read_write_data(uint32_t thread_id, const SystemCall& call, size_t length);
 // Reads the paths of `call` from the thread's memory. Returns nothing if the call is unknown or that is not permitted.
 // May block on a page of the mount.
 std::optional<std::vector<std::string>> read_path_arguments(uint32_t thread_id, const SystemCall& call);
