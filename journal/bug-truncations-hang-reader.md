@@ -7,4 +7,4 @@ Status: fixed
 - **Fix:** the `READ` takes the reply as applied after 2 s, as the update would. It can then [fail](bug-read-interrupted-by-truncation.md),
   which releases the page.
 - **Test:** `OpenFileTableTest.ShortReadEndsWhileATruncationAndAnUpdateAreBlocked`.
-- **Cost:** those calls still stall for 2 s.
+- **Cost:** those calls still [stall for 2 s](bug-truncation-stalls-resize.md).

@@ -1,7 +1,11 @@
 """Reads of a file that another mount truncates."""
 import ctypes
+import mmap
 import os
 import random
+import time
+
+import pytest
 
 from known_issues import expect_failure
 from mount_support import LIBC, requires_fuse
@@ -61,3 +65,26 @@ def test_read_beside_an_extending_write_and_a_remote_truncation_succeeds(directo
         with expect_failure("read-interrupted-by-truncation"):
             run_processes([repeat_call, os.ftruncate, remote.fileno(), 1], [repeat_call, extend_file],
                           *[[repeat_call, read_page]] * 2)
+
+
+@pytest.mark.native_only
+def test_truncations_of_two_mounts_stall_no_call(directories):
+    def measure_calls(directory, call):
+        descriptor = os.open(directory / "file", os.O_RDWR | os.O_CREAT)
+        while (start_time := time.monotonic()) < deadline and not has_stalled[0]:
+            call(descriptor, random.randrange(1, 30_000))
+            if time.monotonic() - start_time >= 1:
+                has_stalled[0] = True
+            time.sleep(random.random() / 500)
+
+    def append_record(descriptor, length):
+        os.pwritev(descriptor, [b"x" * (length // 3)], 0, os.RWF_APPEND | os.RWF_SYNC)
+
+    def read_range(descriptor, offset):
+        os.pread(descriptor, 20_000, offset)
+
+    deadline, has_stalled = time.monotonic() + 10, mmap.mmap(-1, 1)
+    run_processes([measure_calls, directories[1], os.ftruncate],
+                  *([measure_calls, directories[0], call] for call in [os.ftruncate, append_record] + [read_range] * 2))
+    with expect_failure("truncation-stalls-resize"):
+        assert not has_stalled[0]

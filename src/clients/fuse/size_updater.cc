@@ -1,6 +1,7 @@
 #include "fuse/size_updater.h"
 
 #include <algorithm>
+#include <set>
 
 namespace hlfs {
 namespace {
@@ -86,7 +87,8 @@ Task<> SizeUpdater::prepare_extension(uint32_t thread_id, ByteRange range) {
 
 Task<> SizeUpdater::prepare_allocation(uint32_t thread_id, uint64_t end_offset) {
   bounds_.confirm_reply();
-  if (may_have_foreign_tail()) {
+  // The kernel discards a lower size until the call has ended.
+  if (may_have_foreign_tail() && get_file_size() >= bounds_.get_possible_range().maximum) {
     const ScopeGuard holder = inode_lock_.register_holder();
     co_await update_size();
   }
@@ -102,11 +104,12 @@ bool SizeUpdater::may_have_foreign_tail() const {
 // When a reply raises the size, Linux 7.3 zeroes the last page beyond the former one. The caller does that at any time
 // after the reply, so a foreign change that is still unknown can precede it.
 void SizeUpdater::protect_foreign_tail(uint32_t thread_id, uint64_t end_offset) {
-  const uint64_t size = bounds_.get_expected_range().maximum;
-  if (size >= end_offset || size % get_page_size() == 0) return;
-  const uint64_t page_end_offset = size - size % get_page_size() + get_page_size();
-  tail_drops_.spawn(
-      page_cache_.track_extension(thread_id, {size, std::min(end_offset, page_end_offset)}, may_have_foreign_tail()));
+  for (const uint64_t size : std::set{bounds_.get_expected_range().minimum, bounds_.get_expected_range().maximum}) {
+    if (size >= end_offset || size % get_page_size() == 0) continue;
+    const uint64_t page_end_offset = size - size % get_page_size() + get_page_size();
+    tail_drops_.spawn(
+        page_cache_.track_extension(thread_id, {size, std::min(end_offset, page_end_offset)}, may_have_foreign_tail()));
+  }
 }
 
 void SizeUpdater::repair_extension(ByteRange range) {

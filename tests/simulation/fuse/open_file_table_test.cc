@@ -145,6 +145,37 @@ TEST_F(ExtendedFileTest, ReadaheadFailsWhileTheCallIsBlocked) {
   EXPECT_ERROR(run_task(open_files_.read(handle_, 0, 2 * get_page_size())), ErrorCode::kCanceled);
 }
 
+TEST_F(OpenFileTableTest, ErrorOfADividedAppendStaysUntilFsync) {
+  constexpr int kFlags = O_WRONLY | O_APPEND | O_SYNC;
+  Node& node = create_file("file");
+  FileHandle& handle =
+      *run_task(open_files_.open_handle(node, run_task(first_.get_client().open_file(node.file_id)).value(), kFlags));
+  const auto write_part = [&](uint64_t offset) {
+    return run_task(open_files_.serve_write({}, handle, offset, Buffer("x"), kFlags, TransferMode::kDirect));
+  };
+  ASSERT_OK(run_task(second_.get_client().set_attributes(node.file_id, {.size = INT64_MAX})));
+  kernel_cache_.locked_node_ids.insert(node.id);
+  processes_.call = {SYS_write, {0, 0, 2}};
+  ASSERT_OK(write_part(4));
+  EXPECT_ERROR(write_part(5), ErrorCode::kFileTooLarge);
+
+  ASSERT_OK(run_task(second_.get_client().set_attributes(node.file_id, {.size = 0})));
+  EXPECT_ERROR(write_part(5), ErrorCode::kFileTooLarge);
+  EXPECT_ERROR(run_task(open_files_.flush(handle, /*lock_owner=*/1)), ErrorCode::kFileTooLarge);
+  EXPECT_ERROR(run_task(open_files_.sync_file(handle)), ErrorCode::kFileTooLarge);
+  EXPECT_OK(run_task(open_files_.flush(handle, /*lock_owner=*/1)));
+}
+
+TEST_F(OpenFileTableTest, AllocationDoesNotWaitForALowerSize) {
+  FileHandle& handle = open_file(create_file("file"));
+  kernel_cache_.cached_size = 4;
+  ASSERT_OK(run_task(second_.write_file("/file", Buffer("s"))));
+  const auto status =
+      run_task(run_with_timeout(first_.get_client().get_runtime(), 1s, open_files_.allocate({}, handle, 0, 0, 2)));
+  ASSERT_TRUE(status);
+  EXPECT_OK(*status);
+}
+
 TEST_F(OpenFileTableTest, AllocationDoesNotPromiseThatItHadNoEffect) {
   FileHandle& handle = open_file(create_file("file"));
   cluster_.get_network().isolate(first_machine_.get_process());
