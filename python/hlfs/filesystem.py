@@ -21,7 +21,7 @@ import fsspec
 
 from .client import Client
 from .filesystem_file import FileSystemFile
-from .filesystem_transaction import StartedTransaction, Transaction, UncommittedFile
+from .filesystem_transaction import StartedTransaction, Transaction, UncommittedFile, trace_path
 from .layered_file import LayeredFile, add_text_layer
 
 _TYPE_NAMES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory", stat.S_IFLNK: "link"}
@@ -44,9 +44,15 @@ def _call_concurrently(function: Callable[[str], Any], paths: Any) -> list[concu
             except BaseException as error:
                 future.set_exception(error)
 
-    threads = [threading.Thread(target=run_calls) for _ in futures[:_THREAD_COUNT]]
-    for thread in threads:
-        thread.start()
+    threads: list[threading.Thread] = []
+    try:
+        for _ in futures[:_THREAD_COUNT]:
+            thread = threading.Thread(target=run_calls)
+            thread.start()
+            threads.append(thread)
+    except RuntimeError:  # The process is at its limit of threads. Those that have started make all calls.
+        if not threads:
+            raise
     for thread in threads:
         thread.join()
     return futures
@@ -265,6 +271,7 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         return datetime.datetime.fromtimestamp(self.info(path)["created"], datetime.timezone.utc)
 
     def chmod(self, path: str, mode: int) -> None:
+        self.transaction.check_content_independence(self._strip_protocol(path))
         self.client.chmod(self._strip_protocol(path), mode)
 
     def mkdir(self, path: str, create_parents: bool = True, **options: Any) -> None:
@@ -362,10 +369,12 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
             self.client.rename(source, target)
 
     def link(self, source: str, target: str) -> None:
-        self.transaction.check_independence(self._strip_protocol(source))
+        for path in (source, target):
+            self.transaction.check_independence(self._strip_protocol(path))
         self.client.link(self._strip_protocol(source), self._prepare_target(target))
 
     def symlink(self, target: str, path: str) -> None:
+        self.transaction.check_independence(self._strip_protocol(path))
         self.client.symlink(target, self._prepare_target(path))
 
     def copy(self, path1: Any, path2: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
@@ -374,6 +383,7 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
 
     def cp_file(self, path1: str, path2: str, creates_parents: bool = False, **options: Any) -> None:
         self.transaction.check_independence(self._strip_protocol(path1))
+        self.transaction.check_content_independence(self._strip_protocol(path1))
         if _copy_symlink(self, path1, self, path2):
             return
         if self.isdir(path1):
@@ -384,11 +394,12 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         if creates_parents and not self.isdir(self._parent(path2)):
             self.makedirs(self._parent(path2), exist_ok=True)
         with self._open(path1, "rb") as source, self.open(path2, "wb") as target:
-            target.source_path = source.path
+            if isinstance(target, UncommittedFile):
+                target.source_entries = trace_path(self.client, source.path)
             shutil.copyfileobj(source, target, _BLOCK_BYTES)
 
     def touch(self, path: str, truncate: bool = True, **options: Any) -> None:
-        if not truncate and any(file.final_path == self._strip_protocol(path) for file in self.transaction.files):
+        if not truncate and self.transaction.has_uncommitted_write(self._strip_protocol(path)):
             return
         if truncate or not self.exists(path):
             self.open(path, "wb" if truncate else "xb" if self._intrans else "ab").close()

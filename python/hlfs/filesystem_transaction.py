@@ -7,7 +7,7 @@ import errno
 import os
 import posixpath
 import stat
-from typing import Any
+from typing import Any, NoReturn
 
 import fsspec.transaction
 
@@ -17,17 +17,35 @@ from .filesystem_file import FileSystemFile
 _MAXIMUM_SYMLINK_COUNT = 40
 
 
-def _find_replaced_file(client: Client, path: str) -> tuple[str, os.stat_result | None]:
-    """Follows final symlinks, as open() does. The status is None for a missing file."""
-    for _ in range(_MAXIMUM_SYMLINK_COUNT + 1):
-        try:
-            status = client.lstat(path)
-        except FileNotFoundError:
-            return path, None
-        if not stat.S_ISLNK(status.st_mode):
-            return path, status
-        path = posixpath.join(posixpath.dirname(path), client.readlink(path))
-    raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), path)
+def trace_path(client: Client, path: str, *, follow_symlinks: bool = True) -> list[str]:
+    """Returns the canonical path of each entry that the resolution of `path` looks up, ending with the result.
+
+    What cannot be resolved, such as a symlink loop or the components after a missing entry, remains in the result.
+    """
+    entries, current_path, symlink_count = ["/"], "/", 0
+    names = path.split("/")
+    while names:
+        name = names.pop(0)
+        directory, current_path = current_path, posixpath.normpath(posixpath.join(current_path, name))
+        entries.append(current_path)
+        if name in ("", ".", "..") or not (names or follow_symlinks):
+            continue
+        mode = 0
+        with contextlib.suppress(FileNotFoundError):
+            mode = client.lstat(current_path).st_mode
+        if stat.S_ISLNK(mode):
+            symlink_count += 1
+            if symlink_count > _MAXIMUM_SYMLINK_COUNT:
+                return [*entries, path]
+            target = client.readlink(current_path)
+            current_path, names = "/" if target.startswith("/") else directory, target.split("/") + names
+        elif not stat.S_ISDIR(mode):
+            return [*entries, "/".join([current_path, *names])]
+    return entries
+
+
+def _raise_uncommitted(path: str) -> NoReturn:
+    raise ValueError(f"{path!r} is part of a transaction that has not been committed")
 
 
 class UncommittedFile(FileSystemFile):
@@ -37,13 +55,16 @@ class UncommittedFile(FileSystemFile):
         self._may_replace = "x" not in mode
         if not self._may_replace and filesystem.lexists(path):
             raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
-        self.resolved_path, replaced = _find_replaced_file(filesystem.client, path)
+        self.target_entries = trace_path(filesystem.client, path)
+        self.resolved_path, replaced = self.target_entries[-1], None
+        with contextlib.suppress(FileNotFoundError):
+            replaced = filesystem.client.stat(self.resolved_path)
         open_options = {"permissions": replaced.st_mode & 0o777} if replaced else {}
         super().__init__(filesystem, make_temporary_path(self.resolved_path), mode.replace("w", "x"), **open_options)
         if replaced:
             filesystem.client.chown(self.path, replaced.st_uid, replaced.st_gid)
         self.final_path = path
-        self.source_path: str | None = None  # For a copy.
+        self.source_entries: list[str] = []  # For a copy.
         # The text or compression layer through which the application writes.
         self.outer_layer: Any = self
 
@@ -104,12 +125,23 @@ class Transaction(fsspec.transaction.Transaction):
         super().start()
 
     def check_independence(self, path: str, *, removes_content: bool = False) -> None:
-        """Refuses an immediate operation on `path` that would precede an earlier, uncommitted one."""
+        """Refuses an immediate operation on the entry `path` that would precede an earlier, uncommitted one."""
+        if not self.files:
+            return
+        entry = trace_path(self.fs.client, path, follow_symlinks=False)[-1]
         for file in self.files:
-            source_path = file.source_path if removes_content else None
-            for used_path in (file.final_path, posixpath.normpath(file.resolved_path), file.path, source_path):
-                if used_path and f"{used_path}/".startswith(path.rstrip("/") + "/"):
-                    raise ValueError(f"{used_path!r} is part of a transaction that has not been committed")
+            if entry in (file.path, *file.target_entries) or (removes_content and entry in file.source_entries):
+                _raise_uncommitted(path)
+
+    def has_uncommitted_write(self, path: str) -> bool:
+        """Whether the commit will create or replace the file that `path` resolves to."""
+        written_paths = {file.resolved_path for file in self.files}
+        return bool(written_paths) and trace_path(self.fs.client, path)[-1] in written_paths
+
+    def check_content_independence(self, path: str) -> None:
+        """Like check_independence, for an operation on the file that `path` resolves to."""
+        if self.has_uncommitted_write(path):
+            _raise_uncommitted(path)
 
     def complete(self, commit: bool = True) -> None:
         pending_files, self.files = list(reversed(self.files)), []

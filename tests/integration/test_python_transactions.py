@@ -1,4 +1,5 @@
-"""fsspec transactions that mix start_transaction() with `with` blocks."""
+"""fsspec transactions: their nesting, and immediate calls that reach an uncommitted file."""
+import errno
 import importlib
 
 import fsspec
@@ -44,3 +45,66 @@ def test_block_commits_a_transaction_that_was_restarted_inside_it(filesystem, tm
         filesystem.start_transaction()
         filesystem.pipe(f"{tmp_path}/file", b"")
     assert filesystem.client.listdir(tmp_path) == ["file"]
+
+
+# Paths of the entry run/result. The symlink `latest` leads to it too.
+ALIASES = ["run/result", "current/result", "logs/../result", "run//./result"]
+
+
+@pytest.fixture
+def root(filesystem, tmp_path):
+    filesystem.makedirs(f"{tmp_path}/run/logs")
+    filesystem.pipe(f"{tmp_path}/run/result", b"old")
+    symlinks = {"current": "run", "latest": f"{tmp_path}/current/result", "logs": "run/logs", "loop": "loop"}
+    for name, target in symlinks.items():
+        filesystem.symlink(target, f"{tmp_path}/{name}")
+    return tmp_path
+
+
+def expect_refusal(function, *arguments):
+    with pytest.raises(ValueError, match="transaction"):
+        function(*arguments)
+
+
+@pytest.mark.parametrize("written_name", [*ALIASES, "latest"])
+def test_no_path_overtakes_a_write(filesystem, root, written_name):
+    with filesystem.transaction:
+        filesystem.pipe(f"{root}/{written_name}", b"new")
+        for name in (*ALIASES, "latest"):
+            expect_refusal(filesystem.copy, f"{root}/{name}", f"{root}/published")
+            expect_refusal(filesystem.chmod, f"{root}/{name}", 0o600)
+        for name in (*ALIASES, "run"):
+            expect_refusal(filesystem.mv, f"{root}/{name}", f"{root}/published")
+            expect_refusal(filesystem.link, f"{root}/{name}", f"{root}/published")
+            expect_refusal(filesystem.rm, f"{root}/{name}", True)
+    assert filesystem.cat(f"{root}/run/result") == b"new"
+
+
+def test_no_link_takes_the_name_of_an_uncommitted_file(filesystem, root):
+    with filesystem.transaction:
+        filesystem.copy(f"{root}/latest", f"{root}/run/new")
+        for function in (filesystem.link, filesystem.symlink):
+            expect_refusal(function, f"{root}/run/result", f"{root}/current/new")
+        expect_refusal(filesystem.rm, f"{root}/run/result")
+        filesystem.touch(f"{root}/current/new", truncate=False)
+    assert filesystem.cat(f"{root}/run/new") == b"old"
+
+
+def test_independent_calls_are_accepted(filesystem, root):
+    with filesystem.transaction:
+        filesystem.pipe(f"{root}/run/result", b"new")
+        filesystem.chmod(f"{root}/current", 0o700)
+        filesystem.mv(f"{root}/latest", f"{root}/renamed")
+        for name, target in {"parent": "..", "loop": "loop"}.items():
+            filesystem.symlink(target, f"{root}/logs/{name}")
+        filesystem.copy(f"{root}/run/logs", f"{root}/copy", recursive=True)
+    assert filesystem.cat(f"{root}/renamed") == b"new"
+    assert sorted(filesystem.client.listdir(f"{root}/copy")) == ["loop", "parent"]
+
+
+@pytest.mark.parametrize("name, expected_errno", [
+    ("loop", errno.ELOOP), ("missing/../file", errno.ENOENT), ("latest/../file", errno.ENOTDIR)])
+def test_write_to_an_unresolvable_path_fails(filesystem, root, name, expected_errno):
+    with pytest.raises(OSError) as raised, filesystem.transaction:
+        filesystem.pipe(f"{root}/{name}", b"")
+    assert raised.value.errno == expected_errno
