@@ -73,6 +73,11 @@ class ClusterTree final : public FileTree {
     return discard_value(client_.set_attributes(path, changes, FinalSymlink::kNoFollow));
   }
 
+  Status set_owner(const std::string& path, const Attributes& attributes) override {
+    const AttributeChanges changes{.user_id = attributes.user_id(), .group_id = attributes.group_id()};
+    return discard_value(client_.set_attributes(path, changes, FinalSymlink::kNoFollow));
+  }
+
   Status link(const std::string& source, const std::string& target) override {
     return discard_value(client_.link(source, target));
   }

@@ -55,6 +55,8 @@ class FileTree {
   virtual bool has_atomic_create() const = 0;
   // Sets the mode and the times, without following a symlink.
   virtual Status set_metadata(const std::string& path, const Attributes& attributes) = 0;
+  // Sets the user and the group, without following a symlink.
+  virtual Status set_owner(const std::string& path, const Attributes& attributes) = 0;
   virtual Status link(const std::string& source, const std::string& target) = 0;
   virtual Status rename(const std::string& source, const std::string& target) = 0;
   virtual Status unlink(const std::string& path) = 0;

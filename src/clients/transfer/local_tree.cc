@@ -133,6 +133,10 @@ class LocalTree final : public FileTree {
     return check_call(utimensat(AT_FDCWD, path.c_str(), times, AT_SYMLINK_NOFOLLOW), "utimensat");
   }
 
+  Status set_owner(const std::string& path, const Attributes& attributes) override {
+    return check_call(lchown(path.c_str(), attributes.user_id(), attributes.group_id()), "lchown");
+  }
+
   Status link(const std::string& source, const std::string& target) override {
     return check_call(::link(source.c_str(), target.c_str()), "link");
   }

@@ -272,8 +272,13 @@ Status copy_trees(FileTree& source, FileTree& target, const std::vector<CopyPath
 
 Status copy_from_stream(int descriptor, FileTree& target, const std::string& path, TransferProgress& progress) {
   HLFS_TRY_ASSIGN(const std::string file_path, resolve_final_symlink(target, path));
+  const Result<TreeEntry> replaced = target.get_entry(file_path, FinalSymlink::kNoFollow);
+  if (!has_error(replaced, ErrorCode::kNotFound)) HLFS_TRY(replaced);
+  const bool keeps_permissions = replaced && is_regular_file(replaced->attributes);
+  const uint32_t mode = keeps_permissions ? replaced->attributes.mode() & ACCESSPERMS : 0644;
   return replace_file(target, file_path, [&](const std::string& temporary_path) -> Status {
-    HLFS_TRY_ASSIGN(const std::unique_ptr<TreeFile> file, target.create_open_file(temporary_path, 0644));
+    HLFS_TRY_ASSIGN(const std::unique_ptr<TreeFile> file, target.create_open_file(temporary_path, mode));
+    if (keeps_permissions) HLFS_TRY(target.set_owner(temporary_path, replaced->attributes));
     for (uint64_t offset = 0;; offset += kTransferBlockBytes) {
       HLFS_TRY_ASSIGN(const Buffer data, read_descriptor(descriptor, kTransferBlockBytes));
       HLFS_TRY(file->write(offset, data));

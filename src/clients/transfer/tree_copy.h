@@ -34,7 +34,8 @@ struct CopyOptions {
 Status copy_trees(FileTree& source, FileTree& target, const std::vector<CopyPaths>& paths, const CopyOptions& options,
                   TransferProgress& progress);
 
-// Creates or atomically replaces the file at `path` with everything that `descriptor` delivers.
+// Creates or atomically replaces the file at `path` with everything that `descriptor` delivers. A replaced regular file
+// keeps its permission bits, owner and group.
 Status copy_from_stream(int descriptor, FileTree& target, const std::string& path, TransferProgress& progress);
 Status copy_to_stream(FileTree& source, const std::string& path, int descriptor, TransferProgress& progress);
 

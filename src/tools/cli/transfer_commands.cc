@@ -2,6 +2,7 @@
 #include <fcntl.h>
 
 #include <cerrno>
+#include <filesystem>
 
 #include "cli/commands.h"
 #include "cli/file_command.h"
@@ -12,6 +13,7 @@ namespace hlfs {
 namespace {
 
 constexpr uint32_t kMaximumJobCount = 1024;
+constexpr int kMaximumSymlinkCount = 40;
 
 struct TransferArguments {
   std::vector<std::string> paths;
@@ -71,16 +73,40 @@ Status put_files(const BlockingClient& client, const TransferArguments& argument
   return copy_paths(*source, *target, arguments, progress);
 }
 
+// Returns the canonical /proc/PID/fd/N that is among the final symlinks of `path`, or an empty path.
+std::filesystem::path find_descriptor_link(std::filesystem::path path) {
+  std::error_code error;
+  for (int count = 0; count < kMaximumSymlinkCount && std::filesystem::is_symlink(path, error); ++count) {
+    const auto directory = std::filesystem::canonical(("." / path).parent_path(), error);
+    if (directory.native().starts_with("/proc/") && directory.filename() == "fd") return directory / path.filename();
+    path = directory / std::filesystem::read_symlink(path, error);
+  }
+  return {};
+}
+
+// Also streams to a regular file behind a descriptor. A copy would replace it, and later output would be lost.
+Result<FileDescriptor> open_output_stream(FileTree& local_tree, const std::string& path) {
+  HLFS_TRY_ASSIGN(auto stream, open_stream(local_tree, path == "/dev/stdout" ? "-" : path, O_WRONLY, STDOUT_FILENO));
+  std::error_code error;
+  if (stream.is_open() || !std::filesystem::is_regular_file(path, error)) return stream;
+  const std::filesystem::path link = find_descriptor_link(path);
+  if (link.empty()) return stream;
+  for (const char* own_directory : {"/proc/self/fd", "/proc/thread-self/fd"}) {
+    if (link.parent_path() != std::filesystem::canonical(own_directory, error)) continue;
+    stream = FileDescriptor(dup(std::stoi(link.filename())));
+    if (!stream.is_open()) return make_system_error(errno, "dup");
+    return stream;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "the target is another process's descriptor; use - and a redirection");
+}
+
 Status get_files(const BlockingClient& client, const TransferArguments& arguments) {
   const std::unique_ptr<FileTree> source = make_cluster_tree(client);
   const std::unique_ptr<FileTree> target = make_local_tree();
   TransferProgress progress;
   const std::vector<std::string>& paths = arguments.paths;
   if (paths.size() >= 2) {
-    // /dev/stdout may resolve to a regular file, and a copy would then replace the symlink.
-    const std::string stream_path = paths.back() == "/dev/stdout" ? "-" : paths.back();
-    HLFS_TRY_ASSIGN(const auto stream,
-                    add_path(stream_path, open_stream(*target, stream_path, O_WRONLY, STDOUT_FILENO)));
+    HLFS_TRY_ASSIGN(const auto stream, add_path(paths.back(), open_output_stream(*target, paths.back())));
     for (size_t index = 0; stream.is_open() && index + 1 < paths.size(); ++index) {
       HLFS_TRY(add_path(paths[index], copy_to_stream(*source, paths[index], stream.get_value(), progress)));
     }
