@@ -22,6 +22,8 @@ namespace {
 // A function can block until a later one has finished, so each running one has a thread, up to this number. As many
 // are added whenever all of them are blocked.
 constexpr size_t kThreadBatchSize = 64;
+// These start with the mount. Jobs that wait for the mount may later hold all the threads that their user may have.
+constexpr size_t kInitialThreadCount = 8;
 constexpr Duration kBlockedCheckInterval = 20ms;
 
 class HelperThread {
@@ -53,13 +55,17 @@ struct HelperThreads::ThreadPool {
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> work_guard{queue.get_executor()};
 };
 
-HelperThreads::HelperThreads(EventLoop& loop) : loop_(loop), threads_(std::make_unique<ThreadPool>()) {}
+HelperThreads::HelperThreads(EventLoop& loop) : loop_(loop), threads_(std::make_unique<ThreadPool>()) {
+  while (threads_->threads.size() < kInitialThreadCount) threads_->threads.emplace_back(threads_->queue);
+}
 
 HelperThreads::~HelperThreads() = default;
 
 bool HelperThreads::has_runnable_thread() const {
   return std::ranges::any_of(threads_->threads, &HelperThread::is_runnable);
 }
+
+bool HelperThreads::lacks_threads() const { return is_at_thread_limit_ && running_count_ > threads_->threads.size(); }
 
 Task<> HelperThreads::stop() {
   is_stopped_ = true;
@@ -69,27 +75,27 @@ Task<> HelperThreads::stop() {
 void HelperThreads::schedule_check() {
   if (running_count_ <= threads_->threads.size() || check_timer_.is_running()) return;
   check_timer_.start(kBlockedCheckInterval, [this] {
-    add_threads_if_blocked();
+    if (!has_runnable_thread()) add_threads(threads_->threads.size() + kThreadBatchSize);
     schedule_check();
   });
 }
 
-void HelperThreads::add_threads_if_blocked() {
-  if (has_runnable_thread()) return;
-  const size_t thread_count = std::min(running_count_, threads_->threads.size() + kThreadBatchSize);
+void HelperThreads::add_threads(size_t maximum_thread_count) {
   try {
-    while (threads_->threads.size() < thread_count) threads_->threads.emplace_back(threads_->queue);
+    while (threads_->threads.size() < std::min(running_count_, maximum_thread_count)) {
+      threads_->threads.emplace_back(threads_->queue);
+      is_at_thread_limit_ = false;
+    }
   } catch (const std::system_error&) {
-    return;  // The process is at its limit of threads. The next check tries again.
+    is_at_thread_limit_ = true;  // The next check tries again.
   }
 }
 
 Task<> HelperThreads::run_function(std::function<void()> function) {
   if (is_stopped_) co_return;
   const Future<bool> is_done;
-  if (threads_->threads.size() < std::min(++running_count_, kThreadBatchSize)) {
-    threads_->threads.emplace_back(threads_->queue);
-  }
+  ++running_count_;
+  add_threads(kThreadBatchSize);
   schedule_check();
   // The future moves through the other thread without being destroyed there.
   boost::asio::post(threads_->queue, [this, function = std::move(function), future = is_done]() mutable {

@@ -13,6 +13,7 @@ namespace hlfs {
 // Runs system calls that may block until the loop has answered a request.
 class HelperThreads {
  public:
+  // Like std::thread, it throws without resources.
   explicit HelperThreads(EventLoop& loop);
   ~HelperThreads();
 
@@ -30,8 +31,10 @@ class HelperThreads {
     }
   }
 
-  // Otherwise every unfinished function is blocked.
+  // Otherwise every function that has started and not finished is blocked.
   bool has_runnable_thread() const;
+  // Whether a function is queued because the process is at its limit of threads.
+  bool lacks_threads() const;
 
   // Waits for the functions that have started. The loop must serve requests meanwhile.
   Task<> stop();
@@ -41,10 +44,11 @@ class HelperThreads {
 
   Task<> run_function(std::function<void()> function);
   void schedule_check();
-  void add_threads_if_blocked();
+  void add_threads(size_t maximum_thread_count);
 
   EventLoop& loop_;
   bool is_stopped_ = false;
+  bool is_at_thread_limit_ = false;
   size_t running_count_ = 0;
   Notifier finished_;
   Timer check_timer_{loop_};

@@ -27,7 +27,7 @@ class KernelCache {
 
   // Writes back and drops the pages of a node in a range; a `length` of 0 extends to the end of the file.
   virtual Task<> invalidate_pages(NodeId node_id, uint64_t offset, uint64_t length) = 0;
-  // Whether one of those calls may be slow only for lack of a processor.
+  // Whether one of those calls may be slow only for lack of a processor or a thread.
   virtual bool has_runnable_invalidation() const = 0;
   // Raises the size of a node to at least `size`, which must be positive, without a change of its pages.
   virtual Task<> raise_size(NodeId node_id, uint64_t size) = 0;

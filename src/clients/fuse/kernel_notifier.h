@@ -24,7 +24,9 @@ class KernelNotifier final : public KernelCache {
   Task<> stop();
 
   Task<> invalidate_pages(NodeId node_id, uint64_t offset, uint64_t length) override;
-  bool has_runnable_invalidation() const override { return page_threads_.has_runnable_thread(); }
+  bool has_runnable_invalidation() const override {
+    return page_threads_.lacks_threads() || page_threads_.has_runnable_thread();
+  }
   Task<> raise_size(NodeId node_id, uint64_t size) override;
   bool has_queued_requests() const override;
   void invalidate_attributes(NodeId node_id) override;

@@ -11,6 +11,7 @@
 #include <memory>
 #include <optional>
 #include <random>
+#include <system_error>
 
 #include "event_loop/processor_budget.h"
 #include "fuse/abort_watchdog.h"
@@ -139,7 +140,7 @@ Task<> cancel_requests_periodically(Runtime& runtime, KernelSession& session) {
 
 // `active_file_system` is set while the kernel may have cached entries.
 Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, const Callback& on_mounted,
-                         MountedFileSystem*& active_file_system) {
+                         MountedFileSystem*& active_file_system) try {
   EventLoop& loop = thread.get_loop();
   if (!options.disables_busy_polling) loop.enable_busy_polling();
   Client& client = thread.get_client();
@@ -175,6 +176,8 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
   co_await notifier.stop();
   co_await processes.stop();
   co_return {};
+} catch (const std::system_error& error) {
+  co_return make_system_error(error.code().value(), "cannot start the mount's threads");
 }
 
 // The flush follows the unmount, because it may wait for an unreachable cluster.

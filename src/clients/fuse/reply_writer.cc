@@ -40,7 +40,9 @@ ReplyWriter::~ReplyWriter() {
 }
 
 void ReplyWriter::write_reply(std::span<const iovec> parts, const BufferList& content) {
-  if (count_bytes(content) > kMaximumQueuedBytes && thread_.joinable()) return submit_content(parts.front(), content);
+  if (count_bytes(content) > kMaximumQueuedBytes && thread_.joinable() && ensure_content_thread()) {
+    return submit_content(parts.front(), content);
+  }
   size_t size = 0;
   for (const iovec& part : parts) size += part.iov_len;
   if (size > kMaximumQueuedBytes || !thread_.joinable() || !loop_.is_busy_polling()) {
@@ -62,8 +64,14 @@ void ReplyWriter::write_replies(std::vector<std::string>& replies) const {
   replies.clear();
 }
 
-void ReplyWriter::submit_content(const iovec& header, const BufferList& content) {
+bool ReplyWriter::ensure_content_thread() try {
   if (content_threads_.size() < kContentThreadCount) content_threads_.emplace_back();
+  return true;
+} catch (const std::system_error&) {  // The process is at its limit of descriptors or threads.
+  return !content_threads_.empty();
+}
+
+void ReplyWriter::submit_content(const iovec& header, const BufferList& content) {
   std::string header_bytes(static_cast<const char*>(header.iov_base), header.iov_len);
   content_threads_[content_reply_count_++ % kContentThreadCount].get_loop().post(
       [descriptor = descriptor_, header_bytes = std::move(header_bytes), content]() mutable {

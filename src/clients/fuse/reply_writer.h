@@ -36,6 +36,8 @@ class ReplyWriter {
 
  private:
   void write_replies(std::vector<std::string>& replies) const;
+  // Returns whether there is at least one.
+  bool ensure_content_thread();
   void submit_content(const iovec& header, const BufferList& content);
   void submit_batch();
   void run_thread();

@@ -77,7 +77,11 @@ Result<std::vector<CopyPaths>> pair_with_target(std::vector<std::string> argumen
 }
 
 ProgressLine::ProgressLine(const TransferProgress& progress) {
-  if (isatty(STDERR_FILENO) != 0) thread_ = std::jthread(draw_progress, std::cref(progress));
+  try {
+    if (isatty(STDERR_FILENO) != 0) thread_ = std::jthread(draw_progress, std::cref(progress));
+  } catch (const std::system_error&) {
+    return;  // At its limit of threads, the command runs without the line.
+  }
 }
 
 }  // namespace hlfs

@@ -3,8 +3,12 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdlib>
+#include <exception>
+#include <system_error>
 
 #include "cli/commands.h"
+#include "cli/output.h"
 
 // jemalloc's options. A thread's cache holds the allocations of a whole batch of messages, and the background thread
 // returns unused memory. Huge pages (MALLOC_CONF=thp:always in the environment) save a tenth of a saturated server's
@@ -36,6 +40,21 @@ void occupy_standard_descriptors() {
   }
 }
 
+// The constructors of threads and event loops throw without resources, on any thread and in coroutines.
+void handle_termination() {
+  try {
+    if (const std::exception_ptr exception = std::current_exception()) std::rethrow_exception(exception);
+  } catch (const std::system_error& error) {
+    if (error.code() == std::errc::resource_unavailable_try_again) {
+      hlfs::print_text(stderr, "hlfs: cannot start a thread: {}; raise `ulimit -u` or pids.max\n", error.what());
+      std::_Exit(EXIT_FAILURE);
+    }
+  } catch (...) {
+    __gnu_cxx::__verbose_terminate_handler();
+  }
+  __gnu_cxx::__verbose_terminate_handler();
+}
+
 void register_commands(hlfs::Command root) {
   // In the order of --help.
   hlfs::register_cluster_commands(root);
@@ -54,6 +73,7 @@ void register_commands(hlfs::Command root) {
 }  // namespace
 
 int main(int argument_count, char** arguments) {
+  std::set_terminate(handle_termination);
   occupy_standard_descriptors();
   reserve_descriptors();
   return hlfs::Command::run_program(argument_count, arguments, register_commands);

@@ -52,7 +52,7 @@ Result<MapIdentity> WitnessFile::read_last_map(std::string_view server_name) {
   return read_map_identity(get_last_map_path(server_name));
 }
 
-bool WitnessFile::start_last_map_write(std::string_view server_name, const MapIdentity& map) {
+bool WitnessFile::start_last_map_write(std::string_view server_name, const MapIdentity& map) try {
   if (last_map_write_.valid() && last_map_write_.wait_for(0s) != std::future_status::ready) return false;
   last_map_write_ = std::async(std::launch::async, [this, path = get_last_map_path(server_name), map] {
     const Status status =
@@ -62,6 +62,8 @@ bool WitnessFile::start_last_map_write(std::string_view server_name, const MapId
                  describe_error(status.error()));
   });
   return true;
+} catch (const std::system_error&) {
+  return false;  // The process is at its limit of threads. The caller tries again.
 }
 
 }  // namespace hlfs
