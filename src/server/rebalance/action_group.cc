@@ -3,9 +3,20 @@
 #include <map>
 
 namespace hlfs {
+namespace {
+
+Task<Result<PrepareResult>> prepare_group(Transaction& transaction, AddressedAction group,
+                                          std::set<ShardId>* full_shards) {
+  Result<PrepareResult> result = co_await transaction.prepare(group.first, std::move(group.second));
+  if (full_shards != nullptr && has_error(result, ErrorCode::kNoSpace)) full_shards->insert(group.first);
+  co_return result;
+}
+
+}  // namespace
 
 Task<Result<std::vector<PrepareResult>>> prepare_in_groups(Transaction& transaction,
-                                                           std::vector<AddressedAction> actions) {
+                                                           std::vector<AddressedAction> actions,
+                                                           std::set<ShardId>* full_shards) {
   std::vector<AddressedAction> groups;
   std::map<ShardId, size_t> group_indexes;
   std::vector<std::pair<size_t, int>> positions;  // For each action: its group, and its index in that.
@@ -17,7 +28,10 @@ Task<Result<std::vector<PrepareResult>>> prepare_in_groups(Transaction& transact
     positions.emplace_back(index->second, group.actions_size());
     *group.add_actions() = std::move(action);
   }
-  HLFS_CO_TRY_ASSIGN(std::vector<PrepareResult> group_results, co_await transaction.prepare_all(std::move(groups)));
+  std::vector<Task<Result<PrepareResult>>> prepares;
+  prepares.reserve(groups.size());
+  for (AddressedAction& group : groups) prepares.push_back(prepare_group(transaction, std::move(group), full_shards));
+  HLFS_CO_TRY_ASSIGN(std::vector<PrepareResult> group_results, co_await wait_for_all_values(std::move(prepares)));
   std::vector<PrepareResult> results;
   results.reserve(positions.size());
   for (const auto& [group_index, action_index] : positions) {

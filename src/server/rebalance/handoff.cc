@@ -28,12 +28,14 @@ struct Handoff {
   size_t release_count = 0;
   std::span<PrepareResult> releases;
   bool moves_files = false;
+  BucketSet excluded_buckets;  // They stay with their holders for now.
 };
 
-std::vector<AddressedAction> plan_releases(FileId directory_id, const Grants& grants, const proto::LayoutTable& table) {
+std::vector<AddressedAction> plan_releases(FileId directory_id, const Grants& grants, const proto::LayoutTable& table,
+                                           const BucketSet& excluded_buckets = {}) {
   std::vector<AddressedAction> releases;
   for (const auto& [holder, buckets] : grants) {
-    const BucketSet lost_buckets = buckets - get_owned_buckets(table, holder);
+    const BucketSet lost_buckets = buckets - get_owned_buckets(table, holder) - excluded_buckets;
     if (lost_buckets.empty()) continue;
     proto::Action::ReleaseBuckets& release =
         *releases.emplace_back(holder, proto::Action()).second.mutable_release_buckets();
@@ -41,6 +43,17 @@ std::vector<AddressedAction> plan_releases(FileId directory_id, const Grants& gr
     *release.mutable_buckets() = lost_buckets.to_proto();
   }
   return releases;
+}
+
+// Fails if only buckets for `full_shards` remain.
+Status exclude_full_shards(Handoff& handoff, const std::set<ShardId>& full_shards) {
+  if (full_shards.empty()) return {};
+  for (const ShardId shard : full_shards) {
+    handoff.excluded_buckets = handoff.excluded_buckets | get_owned_buckets(handoff.table, shard);
+  }
+  if (!plan_releases(handoff.directory_id, handoff.old_grants, handoff.table, handoff.excluded_buckets).empty())
+    return {};
+  return make_error(ErrorCode::kNoSpace, "shard {} has no free space", *full_shards.begin());
 }
 
 // Moves the released buckets within handoff.grants. A shard that would receive no entry gets no grant.
@@ -108,7 +121,8 @@ Task<Result<std::vector<PrepareResult>>> prepare_releases(Transaction& transacti
                                                           size_t source_count, bool skips_locked) {
   std::vector<AddressedAction> actions;
   for (Handoff& handoff : handoffs) {
-    std::vector<AddressedAction> releases = plan_releases(handoff.directory_id, handoff.old_grants, handoff.table);
+    std::vector<AddressedAction> releases =
+        plan_releases(handoff.directory_id, handoff.old_grants, handoff.table, handoff.excluded_buckets);
     for (auto& [holder, action] : releases) action.mutable_release_buckets()->set_moves_files(handoff.moves_files);
     handoff.release_count = std::min(releases.size(), source_count);
     std::move(releases.begin(), releases.begin() + static_cast<ptrdiff_t>(handoff.release_count),
@@ -185,7 +199,7 @@ bool LayoutUpdater::is_outdated(const Target& target) {
 }
 
 Task<Status> LayoutUpdater::hand_off_buckets(std::vector<Target> targets, size_t source_count, bool skips_locked,
-                                             Timestamp priority) {
+                                             Timestamp priority, std::set<ShardId>* full_shards) {
   const ScopeGuard slot = co_await transaction_slots_.acquire();
   Batch rows(shard_.store);
   Transaction transaction(coordinator_, rows, priority, 0);
@@ -202,6 +216,7 @@ Task<Status> LayoutUpdater::hand_off_buckets(std::vector<Target> targets, size_t
     directory_ids.push_back(target.directory_id);
     handoffs.push_back({target.directory_id, is_narrow(attributes), make_directory_table(*target.table, attributes),
                         read_grants(rows, target.directory_id)});
+    if (full_shards != nullptr) HLFS_CO_TRY(exclude_full_shards(handoffs.back(), *full_shards));
     inode_locks.push_back(make_inode_lock(target.directory_id));
   }
   if (handoffs.empty()) co_return Status{};
@@ -216,7 +231,7 @@ Task<Status> LayoutUpdater::hand_off_buckets(std::vector<Target> targets, size_t
   for (Handoff& handoff : handoffs) {
     std::ranges::move(plan_adoptions(shard_.id, handoff), std::back_inserter(adoptions));
   }
-  HLFS_CO_TRY(co_await prepare_in_groups(transaction, std::move(adoptions)));
+  HLFS_CO_TRY(co_await prepare_in_groups(transaction, std::move(adoptions), full_shards));
   co_await reach_batch_step(shard_, "handoff.prepared", directory_ids);
 
   // 4. Decide.
@@ -244,15 +259,18 @@ Task<Status> LayoutUpdater::update_layout(FileId directory_id, LayoutEpoch epoch
   if (!limits_.is_paused()) std::ignore = co_await batcher_.submit_item(target);
   admission = {};
   size_t source_count = kMaximumSourceCount;
+  std::set<ShardId> full_shards;  // They may get space only through the handoffs to the other shards.
   while (is_outdated(target)) {
     admission = co_await limits_.handoffs.admit_step(kUnbatchedCost, /*is_continuation=*/true);
     if (limits_.is_paused()) break;
     const Instant start_time = shard_.runtime.get_time();
-    const Status status = co_await retry_conflicts(
-        shard_, [&](Timestamp priority) { return hand_off_buckets({target}, source_count, false, priority); });
+    const size_t full_shard_count = full_shards.size();
+    const Status status = co_await retry_conflicts(shard_, [&](Timestamp priority) {
+      return hand_off_buckets({target}, source_count, false, priority, &full_shards);
+    });
     admission = {};
     if (has_error(status, ErrorCode::kTooLarge) && std::exchange(source_count, 1) > 1) continue;
-    HLFS_CO_TRY(status);
+    if (full_shards.size() == full_shard_count) HLFS_CO_TRY(status);
     // Grants and listings of this directory get at least half of the time.
     if (is_outdated(target)) co_await sleep_for(shard_.runtime, shard_.runtime.get_time() - start_time);
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "rebalance/batcher.h"
 #include "rebalance/rebalance_limits.h"
 #include "transaction/transaction.h"
@@ -27,9 +29,10 @@ class LayoutUpdater {
 
   bool is_outdated(const Target& target);
   // Runs one transaction with up to `source_count` old holders of each directory. With `skips_locked`, it leaves out
-  // the directories and buckets whose locks are held, so that one busy directory does not delay the others.
-  Task<Status> hand_off_buckets(std::vector<Target> targets, size_t source_count, bool skips_locked,
-                                Timestamp priority);
+  // the directories and buckets whose locks are held, so that one busy directory does not delay the others. It also
+  // leaves out the buckets for `full_shards`, which may be null, and adds each shard that refuses for lack of space.
+  Task<Status> hand_off_buckets(std::vector<Target> targets, size_t source_count, bool skips_locked, Timestamp priority,
+                                std::set<ShardId>* full_shards = nullptr);
 
   Coordinator& coordinator_;
   Shard& shard_;
