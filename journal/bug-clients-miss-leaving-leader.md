@@ -7,5 +7,5 @@ Status: fixed
 - **Cause:** `LeaderTracker` tried and probed only the planned members, which were the silent leader and two learners.
 - **Fix:** It uses the leaving members too. Attestations still come from planned members; without one, the leader confirms its term
   itself.
-- **Test:** `FailoverTimeTest.ClientFindsLeavingMemberThatSucceedsSilentLeader` (without the fix, its `stat` times out).
+- **Test:** `FailoverTimeTest.ClientFindsLeavingMemberThatSucceedsSilentLeader` (it fails without the fix).
 - **Cost:** Up to three more probes for a silent leader of a moving shard. Not measured.

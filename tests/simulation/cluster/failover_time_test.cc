@@ -43,7 +43,7 @@ TEST(FailoverTimeTest, ClientFindsLeavingMemberThatSucceedsSilentLeader) {
   ASSERT_OK_AND_ASSIGN(map, cluster.fetch_map());
   ASSERT_EQ(map->shards(0).leaving_members_size(), 2);
   PathClient paths(cluster.add_client().get_client());
-  ASSERT_OK(cluster.run_task(paths.get_attributes("/")));
+  ASSERT_OK(cluster.run_task(paths.set_attributes("/", {.mode = 0750})));
 
   for (SimulatedProcess* successor : successors) {
     for (const uint32_t member : members)
@@ -51,7 +51,7 @@ TEST(FailoverTimeTest, ClientFindsLeavingMemberThatSucceedsSilentLeader) {
   }
   cluster.get_network().isolate(leader);
   const Instant failure_time = simulator.get_time();
-  ASSERT_OK(cluster.run_task(paths.get_attributes("/")));
+  ASSERT_OK(cluster.run_task(paths.set_attributes("/", {.mode = 0700})));
   EXPECT_LT(to_seconds(simulator.get_time() - failure_time), 2);
 }
 
