@@ -9,6 +9,7 @@ import pytest
 
 from known_issues import expect_failure
 from mount_support import LIBC, requires_fuse
+from test_installation import run_command
 from test_mount_concurrent_content import PAGE_SIZE, iterate_until_deadline, repeat_call, run_processes
 from test_mount_isolation import NOBODY, has_fusectl, user_cluster, user_directory  # noqa: F401
 
@@ -23,7 +24,7 @@ def rewrite_file(descriptor):
     os.fsync(descriptor)
 
 
-def read_unlinked_file_on_user_mount(cluster, is_traceable):
+def read_unlinked_file_on_user_mount(cluster, is_traceable, is_detached=False):
     """Such a mount can open the file neither by its handle nor by its path."""
     def read_records(descriptor):
         for _ in iterate_until_deadline():
@@ -36,6 +37,8 @@ def read_unlinked_file_on_user_mount(cluster, is_traceable):
         reader, writer = (os.open(cluster.get_mount(index) / "file", flags | os.O_CREAT)
                           for index, flags in enumerate([os.O_RDONLY, os.O_WRONLY]))
         os.unlink(cluster.get_mount(1) / "file")
+        if is_detached:
+            run_command("fusermount3", "-uz", cluster.get_mount(0))
         run_processes([repeat_call, rewrite_file, writer],
                       *[[read_records, reader], [repeat_call, os.fstat, reader]] * 2)
 
@@ -47,8 +50,12 @@ def test_reader_of_an_unlinked_file_on_a_user_mount_sees_no_zeros(user_cluster):
 
 
 def test_untraceable_reader_of_an_unlinked_file_sees_no_zeros(user_cluster):  # noqa: F811
+    read_unlinked_file_on_user_mount(user_cluster, is_traceable=False)
+
+
+def test_untraceable_reader_on_a_detached_mount_sees_no_zeros(user_cluster):  # noqa: F811
     with expect_failure("untraceable-reader-gets-zeros"):
-        read_unlinked_file_on_user_mount(user_cluster, is_traceable=False)
+        read_unlinked_file_on_user_mount(user_cluster, is_traceable=False, is_detached=True)
 
 
 def test_read_beside_an_extending_write_and_a_remote_truncation_succeeds(directories):

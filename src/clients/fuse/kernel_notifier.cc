@@ -168,6 +168,15 @@ FileDescriptor KernelNotifier::open_address(const NodeAddress& address, const st
     file = reopen_node(device_, address.node_id, thread_id);
     if (file.get_value() >= 0) return file;
   }
+  if (!address.reader_thread_ids.empty() && is_at_mount_point()) {
+    const std::string alias = context_->aliases.add_alias(address.node_id);
+    const std::string path = root_path + "/" + alias;
+    file = FileDescriptor(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    context_->aliases.remove_alias(alias);
+    // This lookup fails and drops the entry, which would keep the inode of an unlinked file.
+    std::ignore = access(path.c_str(), F_OK);
+    return file;
+  }
   return address.searches_all_processes ? reopen_node(device_, address.node_id) : FileDescriptor();
 }
 

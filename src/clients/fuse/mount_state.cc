@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/event_counter.h"
+#include "fuse/size_updater.h"
 
 namespace hlfs {
 
@@ -59,6 +60,17 @@ NodeEntry MountState::add_entry(const Caller& caller, const Node& parent, const 
   link_counts.prepare_entry_reply(caller.thread_id, node, attributes);
   eviction.enforce_limit();
   return {node.id, std::move(attributes)};
+}
+
+Task<Result<NodeEntry>> MountState::add_alias_entry(NodeId node_id) {
+  Node* node = nodes.find_node(node_id);
+  if (node == nullptr || node->content.size_updater == nullptr) co_return make_error(ErrorCode::kNotFound);
+  Attributes attributes = node->content.size_updater->get_file()->get_cached_attributes();
+  attributes.set_size(node->content.size_bounds.get_expected_range().minimum);
+  attributes.set_link_count(link_counts.get_hidden_count(node_id, attributes));
+  kernel_cache.invalidate_attributes(node_id);
+  ++node->lookup_count;
+  co_return NodeEntry{node_id, std::move(attributes)};
 }
 
 }  // namespace hlfs

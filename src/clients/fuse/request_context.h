@@ -11,6 +11,7 @@
 #include "event_loop/process_status.h"
 #include "fuse/file_system.h"
 #include "fuse/libfuse.h"
+#include "fuse/node_aliases.h"
 #include "fuse/writer_tracker.h"
 #include "routing/router.h"
 #include "runtime/synchronization.h"
@@ -35,6 +36,7 @@ struct RequestContext {
   std::optional<bool> has_fsetid;  // Of the request that is being dispatched. libfuse 3.14 drops that flag.
   BufferList reply_content;        // Owns the bytes of the READ reply that is being sent.
   WriterTracker writers;
+  NodeAliases aliases;
   bool is_stopping = false;                        // New reads and writes fail, apart from the writeback of mappings.
   std::atomic<pid_t> revalidating_thread_id = -1;  // While it runs KernelCache::revalidate_entry.
   std::atomic<pid_t> resolving_thread_id = -1;     // The same for resolve_path.

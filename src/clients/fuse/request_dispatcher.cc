@@ -102,6 +102,11 @@ void start_node_creation(fuse_req_t request, fuse_ino_t parent, const char* name
 
 void add_name_handlers(fuse_lowlevel_ops& handlers) {
   handlers.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    MountState& mount = get_file_system(request).get_state();
+    if (NodeAliases::is_alias(name) && mount.kernel_cache.is_own_thread(fuse_req_ctx(request)->pid)) {
+      start_request(request, mount.add_alias_entry(get_context(request).aliases.remove_alias(name)), send_entry);
+      return;
+    }
     start_request(request, get_file_system(request).get_name_lookup().lookup(get_caller(request), parent, name),
                   send_entry);
   };
