@@ -5,7 +5,9 @@ Status: fixed
 - **Symptom:** a write with `RWF_APPEND` in `aio_rw_flags` went to the size that its kernel knew.
 - **Cause:** `fuse_write_flags` omits that flag, and the mount read it only from the registers of `pwritev2`.
 - **Fix:** `io_submit` waits for each `WRITE`, so the mount reads its control blocks from the caller's memory. A request does not tell to
-  which of them it belongs. If one call both appends to a file and writes it at an offset, those writes fail with `EOPNOTSUPP`.
+  which of them it belongs. If one call both appends to a file and writes it at an offset, the mount compares the offsets and the
+  bytes. A request that matches both kinds fails with `EOPNOTSUPP`.
+- **Failed attempt:** refusing all writes of such a call. A tester model showed valid ones, such as a record and its header.
 - **Tests:** `test_mount_write_completion.py::test_asynchronous_rwf_append_keeps_the_append_of_another_mount`, and the batches in
   `test_mount_asynchronous_writes.py`.
 - **Cost:** that refusal. Each such `WRITE` also reads all control blocks of its call (not measured).

@@ -1,8 +1,10 @@
 """Writes through Linux AIO and io_uring, whose flags and offsets are not in the caller's registers."""
+import contextlib
 import ctypes
 import errno
 import fcntl
 import os
+import re
 
 import pytest
 
@@ -31,13 +33,29 @@ def test_aio_batch_appends_to_one_file_and_overwrites_another(directories):
     assert [(directories[1] / name).read_bytes() for name in ("log", "data")] == [b"firstac", b"birst"]
 
 
-def test_aio_batch_that_appends_to_and_overwrites_one_file_is_refused(directories):
+def test_aio_batch_appends_through_two_descriptors(directories):
+    with open(directories[0] / "file", "wb") as first, open(directories[0] / "file", "ab") as second:
+        (directories[1] / "file").write_bytes(b"first")
+        assert submit_writes((first.fileno(), b"a", os.RWF_APPEND), (second.fileno(), b"b", 0)) == [1, 1]
+    assert (directories[1] / "file").read_bytes() == b"firstab"
+
+
+@pytest.mark.parametrize("length", [1, 1_500_000])
+def test_aio_batch_updates_the_header_and_appends_a_record(directories, length):
+    header, foreign_record, record = (value * length for value in (b"h", b"f", b"r"))
+    with open(directories[0] / "file", "wb") as file:
+        (directories[1] / "file").write_bytes(bytes(length) + foreign_record)
+        assert submit_writes((file.fileno(), header, 0), (file.fileno(), record, os.RWF_APPEND)) == [length] * 2
+    assert (directories[1] / "file").read_bytes() == header + foreign_record + record
+
+
+def test_aio_write_that_equals_an_append_of_its_batch_is_refused(directories):
     (directories[1] / "file").write_bytes(b"first")
     with open(directories[0] / "file", "r+b", buffering=0) as file:
         assert file.read() == b"first"
-        assert submit_writes((file.fileno(), b"a", os.RWF_APPEND), (file.fileno(), b"b", 0)) == [-errno.EOPNOTSUPP] * 2
-        assert os.pread(file.fileno(), 100, 0) == b"first"
-    assert (directories[1] / "file").read_bytes() == b"first"
+        assert submit_writes((file.fileno(), b"a", os.RWF_APPEND), (file.fileno(), b"a", 0)) == [1, -errno.EOPNOTSUPP]
+        assert os.pread(file.fileno(), 100, 0) == b"firsta"
+    assert (directories[1] / "file").read_bytes() == b"firsta"
 
 
 def test_io_uring_rwf_append_keeps_the_append_of_another_mount(directories):
@@ -57,8 +75,9 @@ def check_no_write_is_overwritten(path, status_flags):
     assert (result, path.read_bytes()) in [(1, b"abc"), (-errno.EOPNOTSUPP, b"a\0c")]
 
 
-def test_io_uring_overwrites_nothing_after_a_write_at_another_offset(directories):
-    check_no_write_is_overwritten(directories[0] / "file", 0)
+@pytest.mark.parametrize("status_flags", [0, os.O_DIRECT])
+def test_io_uring_overwrites_nothing_after_a_write_at_another_offset(directories, status_flags):
+    check_no_write_is_overwritten(directories[0] / "file", status_flags)
 
 
 @pytest.mark.parametrize("status_flags", [0, os.O_NONBLOCK])
@@ -75,3 +94,15 @@ def test_untraceable_io_uring_overwrites_nothing(user_cluster, status_flags):  #
 def test_io_uring_outside_the_pid_namespace_overwrites_nothing(start_cluster, tmp_path):
     with mount_in_pid_namespace(start_cluster(1), tmp_path / "mount"):
         check_no_write_is_overwritten(tmp_path / "mount/file", 0)
+
+
+def test_pwrite_outside_the_pid_namespace_updates_a_header(start_cluster, tmp_path):
+    path = tmp_path / "mount/file"
+    with mount_in_pid_namespace(start_cluster(1), path.parent), contextlib.ExitStack() as stack:
+        file = stack.enter_context(open(path, "ab", buffering=0))
+        fcntl.fcntl(file, fcntl.F_SETFL, 0)
+        file.write(b"header body")
+        if [int(number) for number in re.findall(r"\d+", os.uname().release)] >= [6, 13]:
+            stack.enter_context(expect_failure("io-uring-position-after-append", errno.EOPNOTSUPP))
+        os.pwrite(file.fileno(), b"HEADER", 0)
+        assert path.read_bytes() == b"HEADER body"

@@ -1,5 +1,7 @@
 #include "fuse/aio_writes.h"
 
+#include <linux/aio_abi.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -12,7 +14,11 @@ constexpr uint64_t kMaximumRequestCount = 1 << 20;
 
 }  // namespace
 
-std::vector<iocb> read_aio_writes(uint32_t thread_id, const SystemCall& call) {
+int AioWrite::apply_flags(int open_flags) const {
+  return SystemCall{SYS_pwritev2, {0, 0, 0, 0, 0, flags}}.apply_write_flags(open_flags);
+}
+
+std::vector<AioWrite> read_aio_writes(uint32_t thread_id, const SystemCall& call) {
   if (call.arguments[1] > kMaximumRequestCount) return {};
   std::vector<void*> addresses(call.arguments[1]);
   const iovec local_array{static_cast<void*>(addresses.data()), addresses.size() * sizeof(void*)};
@@ -32,10 +38,15 @@ std::vector<iocb> read_aio_writes(uint32_t thread_id, const SystemCall& call) {
     // Another thread may have unmapped a completed request.
     index += std::max<ssize_t>(size / static_cast<ssize_t>(sizeof(iocb)), 1);
   }
-  std::erase_if(requests, [](const iocb& request) {
-    return request.aio_lio_opcode != IOCB_CMD_PWRITE && request.aio_lio_opcode != IOCB_CMD_PWRITEV;
-  });
-  return requests;
+  std::vector<AioWrite> writes;
+  for (const iocb& request : requests) {
+    if (request.aio_lio_opcode != IOCB_CMD_PWRITE && request.aio_lio_opcode != IOCB_CMD_PWRITEV) continue;
+    const SystemCall write{
+        request.aio_lio_opcode == IOCB_CMD_PWRITE ? SYS_pwrite64 : SYS_pwritev,
+        {request.aio_fildes, request.aio_buf, request.aio_nbytes, static_cast<uint64_t>(request.aio_offset)}};
+    writes.push_back({write, static_cast<uint64_t>(request.aio_rw_flags)});
+  }
+  return writes;
 }
 
 }  // namespace hlfs

@@ -60,6 +60,12 @@ struct UnfinishedWrite {
   uint64_t stored_end_offset = 0;  // The bytes before it were read from the caller's memory, and are committed.
 };
 
+// The part of a write of an io_submit that the kernel has not sent yet.
+struct AioRemainder {
+  ByteRange range{0, 0};
+  int flags = 0;
+};
+
 // An open file description of the kernel.
 struct FileHandle {
   OpenNode& open_node;
@@ -75,6 +81,7 @@ struct FileHandle {
   Status append_status;  // Until an fsync.
   Status next_write_status;
   std::optional<UnfinishedWrite> unfinished_write;
+  AioRemainder aio_remainder;
   std::set<uint64_t> io_uring_write_offsets;        // Of the writes that may have left the position unchanged.
   std::optional<uint32_t> failed_writer_thread_id;  // Unless the latest direct write has succeeded.
 

@@ -26,6 +26,9 @@ class OpenFileTable : private FileObserver {
                 size_t page_base_bytes = 256 << 20);
   ~OpenFileTable() override { client_.set_file_observer(nullptr); }
 
+  // The minor version of the kernel's FUSE protocol.
+  void set_protocol_version(uint32_t version) { protocol_version_ = version; }
+
   // Checks the caller's permission and applies O_TRUNC.
   Task<Status> prepare_existing_file(const Caller& caller, OpenFile& file, int flags);
   // Returns once the kernel has the size of `file`.
@@ -82,6 +85,9 @@ class OpenFileTable : private FileObserver {
   // write() without the preparation of its reply.
   Task<Status> store_data(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags, TransferMode mode,
                           ScopeGuard* reservation);
+  // Returns `flags` with the O_APPEND of the write of `call`, an io_submit, to which a request belongs.
+  Task<Result<int>> apply_aio_flags(uint32_t thread_id, SystemCall call, FileHandle& handle, uint64_t offset,
+                                    Buffer data, int flags);
   Task<Status> acknowledge_stored_part(FileHandle& handle, UnfinishedWrite write, size_t length);
   Task<ScopeGuard> reserve_append_bytes(size_t length);
   Task<> store_divided_append(Caller caller, FileHandle& handle, int flags, TransferMode mode, ScopeGuard reservation);
@@ -98,6 +104,7 @@ class OpenFileTable : private FileObserver {
   PageCache::Context page_context_;
   Semaphore divided_append_bytes_{kDividedAppendBytes};
   Semaphore reservation_mutex_{1};
+  uint32_t protocol_version_ = 0;
   bool is_stopping_ = false;
   boost::unordered_flat_map<FileId, std::unique_ptr<OpenNode>> open_nodes_;
   boost::unordered_flat_map<FileHandle*, std::unique_ptr<FileHandle>> handles_;

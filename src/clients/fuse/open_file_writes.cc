@@ -10,6 +10,8 @@ namespace {
 
 // The next part usually arrives sooner, and then no helper thread is needed.
 constexpr Duration kLockWaitDelay = 1ms;
+// That of Linux 6.12, which passes a write of io_uring to fuse_direct_IO only with O_DIRECT.
+constexpr uint32_t kSynchronousDirectWriteVersion = 41;
 constexpr size_t kMaximumIoUringOffsetCount = 1 << 16;
 
 // A write holds the inode's lock until its last part. It ends early after a fatal signal or at an invalid address.
@@ -19,16 +21,6 @@ Task<> detect_end_of_call(PageCache::Context& context, NodeId node_id, Future<bo
   has_ended.set_value(true);
 }
 
-// A request does not tell to which write of an io_submit it belongs, so those to one file must all append, or none.
-Result<int> apply_aio_flags(const std::set<uint64_t>& aio_flags, int flags) {
-  std::set<int> results;
-  for (const uint64_t value : aio_flags) {
-    results.insert(SystemCall{SYS_pwritev2, {0, 0, 0, 0, 0, value}}.apply_write_flags(flags));
-  }
-  if (results.size() > 1) return make_error(ErrorCode::kNotSupported, "io_submit mixes appends and other writes");
-  return results.empty() ? flags : *results.begin();
-}
-
 // Every user can read the name of a thread. With O_NONBLOCK, io_uring writes on the thread that submits.
 bool may_use_io_uring(uint32_t thread_id, const SystemCall& call, int flags) {
   if (!call.is_unreadable()) return call.is_unknown();
@@ -36,7 +28,7 @@ bool may_use_io_uring(uint32_t thread_id, const SystemCall& call, int flags) {
   return (flags & O_NONBLOCK) != 0 || status.get_value("Name").empty() || status.get_value("Name").starts_with("iou-");
 }
 
-// Without the page cache, Linux 7.3 does not advance the position for io_uring. An append does not use it.
+// Without the page cache, fuse_direct_IO does not advance the position for io_uring. An append does not use it.
 Status check_position(FileHandle& handle, uint32_t thread_id, const SystemCall& call, uint64_t offset, int flags) {
   if (!handle.bypasses_page_cache || (flags & O_APPEND) != 0 || call.has_explicit_offset()) return {};
   if (handle.io_uring_write_offsets.contains(offset)) {
@@ -78,13 +70,14 @@ Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint6
   const SystemCall call = co_await page_context_.processes.read_call(caller.thread_id);
   flags = call.apply_write_flags(flags);
   if (call.number == SYS_io_submit) {
-    const auto aio_flags = co_await page_context_.processes.read_aio_flags(caller.thread_id, call, open_node.node.id);
-    const Result<int> call_flags = apply_aio_flags(aio_flags, flags);
+    const Result<int> call_flags = co_await apply_aio_flags(caller.thread_id, call, handle, offset, data, flags);
     // Linux 7.3 keeps the bytes of a refused write in its pages.
     if (!call_flags) co_await handle.get_page_cache().drop_pages_unless_locked({offset, offset + data.size()});
     HLFS_CO_TRY_ASSIGN(flags, call_flags);
   }
-  HLFS_CO_TRY(check_position(handle, caller.thread_id, call, offset, flags));
+  if (protocol_version_ > kSynchronousDirectWriteVersion || (flags & O_DIRECT) != 0) {
+    HLFS_CO_TRY(check_position(handle, caller.thread_id, call, offset, flags));
+  }
   const std::optional<UnfinishedWrite> previous = std::exchange(handle.unfinished_write, {});
   const bool starts_call = !previous || !previous->may_continue_with(caller.thread_id, call, offset);
   if (!starts_call && previous->has_stored_part()) {
@@ -141,6 +134,35 @@ Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint6
   if (append->data.size() < append->length) handle.unfinished_write = remainder;
   handle.failed_writer_thread_id.reset();
   co_return {};
+}
+
+// A request does not name its write, so it is recognized by its offset and its bytes.
+Task<Result<int>> OpenFileTable::apply_aio_flags(uint32_t thread_id, SystemCall call, FileHandle& handle,
+                                                 uint64_t offset, Buffer data, int flags) {
+  ProcessInspector& processes = page_context_.processes;
+  const AioRemainder previous = std::exchange(handle.aio_remainder, {});
+  const std::vector<AioWrite> writes = co_await processes.read_aio_writes(thread_id, call, handle.open_node.node.id);
+  std::set<int> candidates;
+  for (const AioWrite& write : writes) candidates.insert(write.apply_flags(flags));
+  if (candidates.size() < 2) co_return candidates.empty() ? flags : *candidates.begin();
+
+  candidates.clear();
+  uint64_t end_offset = 0;
+  if (previous.range.begin == offset && offset < previous.range.end) {
+    candidates.insert(previous.flags);
+    end_offset = previous.range.end;
+  }
+  for (const AioWrite& write : writes) {
+    if ((write.apply_flags(flags) & O_APPEND) == 0 && write.call.arguments[3] != offset) continue;
+    if (co_await processes.read_write_data(thread_id, write.call, data.size()) != data.get_view()) continue;
+    candidates.insert(write.apply_flags(flags));
+    end_offset = std::max(end_offset, offset + co_await processes.read_write_length(thread_id, write.call, offset));
+  }
+  if (candidates.size() != 1) {
+    co_return make_error(ErrorCode::kNotSupported, "the write at offset={} may or may not be an append", offset);
+  }
+  handle.aio_remainder = {{offset + data.size(), end_offset}, *candidates.begin()};
+  co_return handle.aio_remainder.flags;
 }
 
 Task<Status> OpenFileTable::acknowledge_stored_part(FileHandle& handle, UnfinishedWrite write, size_t length) {

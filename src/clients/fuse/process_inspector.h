@@ -3,12 +3,12 @@
 
 #include <cstdint>
 #include <optional>
-#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "event_loop/process_status.h"
+#include "fuse/aio_writes.h"
 #include "fuse/node_table.h"
 #include "fuse/system_call.h"
 #include "runtime/task.h"
@@ -40,8 +40,8 @@ class ProcessInspector {
   virtual Task<std::string> read_write_data(uint32_t thread_id, SystemCall call, size_t length) = 0;
   // Returns the paths that `call` resolves, or nothing if they cannot be read.
   virtual Task<std::optional<std::vector<std::string>>> read_paths(uint32_t thread_id, SystemCall call) = 0;
-  // For an io_submit: returns the flags, as for pwritev2, of its writes to a node, or nothing if they cannot be read.
-  virtual Task<std::set<uint64_t>> read_aio_flags(uint32_t thread_id, SystemCall call, NodeId node_id) = 0;
+  // For an io_submit: returns its writes to a node, or to all files if they have the same flags.
+  virtual Task<std::vector<AioWrite>> read_aio_writes(uint32_t thread_id, SystemCall call, NodeId node_id) = 0;
   // Returns the directory at which the thread's absolute `path` enters this file system, if a component follows and
   // the kernel's cached entries lead there. Returns 0 otherwise.
   virtual Task<NodeId> find_first_directory(uint32_t thread_id, std::string path) = 0;

@@ -10,7 +10,6 @@
 #include <fstream>
 #include <functional>
 #include <iterator>
-#include <map>
 #include <memory>
 #include <set>
 #include <utility>
@@ -99,19 +98,14 @@ Task<std::optional<std::vector<std::string>>> ProcfsInspector::read_paths(uint32
   return executor_.run([thread_id, call] { return read_path_arguments(thread_id, call); });
 }
 
-Task<std::set<uint64_t>> ProcfsInspector::read_aio_flags(uint32_t thread_id, SystemCall call, NodeId node_id) {
+Task<std::vector<AioWrite>> ProcfsInspector::read_aio_writes(uint32_t thread_id, SystemCall call, NodeId node_id) {
   return executor_.run([device = device_, thread_id, call, node_id] {
-    std::map<uint64_t, std::set<int>> descriptors_by_flags;
-    for (const iocb& write : read_aio_writes(thread_id, call))
-      descriptors_by_flags[write.aio_rw_flags].insert(write.aio_fildes);
-    const auto is_of_node = [&](int descriptor) {
-      return find_node_id(device, AT_FDCWD, get_directory_link(thread_id, descriptor).c_str()) == node_id;
-    };
-    std::set<uint64_t> result;
-    for (const auto& [flags, descriptors] : descriptors_by_flags) {
-      if (descriptors_by_flags.size() == 1 || std::ranges::any_of(descriptors, is_of_node)) result.insert(flags);
-    }
-    return result;
+    std::vector<AioWrite> writes = hlfs::read_aio_writes(thread_id, call);
+    if (std::ranges::adjacent_find(writes, std::not_equal_to(), &AioWrite::flags) == writes.end()) return writes;
+    std::erase_if(writes, [&](const AioWrite& write) {
+      return find_node_id(device, AT_FDCWD, get_directory_link(thread_id, write.call.arguments[0]).c_str()) != node_id;
+    });
+    return writes;
   });
 }
 

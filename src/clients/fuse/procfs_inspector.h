@@ -22,7 +22,7 @@ class ProcfsInspector final : public ProcessInspector {
   Task<uint64_t> read_write_length(uint32_t thread_id, SystemCall call, uint64_t offset) override;
   Task<std::string> read_write_data(uint32_t thread_id, SystemCall call, size_t length) override;
   Task<std::optional<std::vector<std::string>>> read_paths(uint32_t thread_id, SystemCall call) override;
-  Task<std::set<uint64_t>> read_aio_flags(uint32_t thread_id, SystemCall call, NodeId node_id) override;
+  Task<std::vector<AioWrite>> read_aio_writes(uint32_t thread_id, SystemCall call, NodeId node_id) override;
   Task<NodeId> find_first_directory(uint32_t thread_id, std::string path) override;
   std::vector<NodeReference> find_start_directories(uint32_t thread_id, const SystemCall& call) override;
   Task<std::vector<NodeReference>> list_all_references() override;

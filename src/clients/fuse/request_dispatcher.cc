@@ -247,7 +247,8 @@ void add_open_handlers(fuse_lowlevel_ops& handlers) {
 
 fuse_lowlevel_ops get_request_handlers() {
   fuse_lowlevel_ops handlers{};
-  handlers.init = [](void*, fuse_conn_info* connection) {
+  handlers.init = [](void* context, fuse_conn_info* connection) {
+    static_cast<RequestContext*>(context)->file_system.get_open_files().set_protocol_version(connection->proto_minor);
     // This capability costs a GETATTR per read(2); close-to-open consistency does not need it.
     connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
     // With this one, fuse_finish_open would reset the size without the inode's lock, at any time after the reply.

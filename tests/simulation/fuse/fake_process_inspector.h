@@ -14,7 +14,7 @@ class FakeProcessInspector final : public ProcessInspector {
   Task<uint64_t> read_write_length(uint32_t, SystemCall, uint64_t) override { co_return call.arguments[2]; }
   Task<std::string> read_write_data(uint32_t, SystemCall, size_t) override { co_return std::string(); }
   Task<std::optional<std::vector<std::string>>> read_paths(uint32_t, SystemCall) override { co_return paths; }
-  Task<std::set<uint64_t>> read_aio_flags(uint32_t, SystemCall, NodeId) override { co_return {}; }
+  Task<std::vector<AioWrite>> read_aio_writes(uint32_t, SystemCall, NodeId) override { co_return {}; }
   // The file system is the root directory.
   Task<NodeId> find_first_directory(uint32_t, std::string) override { co_return kRootNodeId; }
   std::vector<NodeReference> find_start_directories(uint32_t, const SystemCall&) override { return references; }
