@@ -11,6 +11,8 @@ namespace hlfs {
 namespace {
 
 constexpr Duration kExhaustionReportDuration = 1min;
+// A connection that waits for its first request or for a reply is not idle, unless it has waited for this long.
+constexpr Duration kAnswerGracePeriod = 5s;
 
 // An operator can change the limit of a running process.
 size_t get_descriptor_limit() {
@@ -52,7 +54,9 @@ bool DescriptorBudget::is_exhausted() const {
 
 void DescriptorBudget::refresh_streams() {
   for (ClientStream& client : streams_) {
-    if (const auto stream = client.stream.lock()) client.last_transfer_time = stream->get_last_transfer_time();
+    if (const auto stream = client.stream.lock()) {
+      client.idle_start_time = stream->get_last_transfer_time() + (stream->has_answered() ? 0s : kAnswerGracePeriod);
+    }
   }
   std::erase_if(streams_, [](const ClientStream& client) { return client.stream.expired(); });
   refreshed_count_ = streams_.size();
@@ -65,7 +69,7 @@ void DescriptorBudget::close_idlest_streams(size_t remaining_count) {
   }
   exhaustion_time_ = loop_.get_time();
   std::ranges::nth_element(streams_, streams_.begin() + remaining_count, std::greater(),
-                           &ClientStream::last_transfer_time);
+                           &ClientStream::idle_start_time);
   for (; streams_.size() > remaining_count; streams_.pop_back()) {
     count_event<"network.client_connection_evicted">();
     streams_.back().loop->post([weak_stream = streams_.back().stream] {

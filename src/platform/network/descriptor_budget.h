@@ -32,10 +32,10 @@ class DescriptorBudget {
   struct ClientStream {
     std::weak_ptr<TlsStream> stream;
     EventLoop* loop = nullptr;
-    Instant last_transfer_time;  // As of the last call of refresh_streams().
+    Instant idle_start_time;  // As of the last call of refresh_streams().
   };
 
-  // Removes the streams that are destroyed, and updates last_transfer_time of the others.
+  // Removes the streams that are destroyed, and updates idle_start_time of the others.
   void refresh_streams();
   void close_idlest_streams(size_t remaining_count);
 

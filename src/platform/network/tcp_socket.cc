@@ -121,4 +121,11 @@ Result<ListeningSocket> open_listening_socket(const Address& address) {
                          address.substr(0, address.rfind(':')) + bound_text.substr(bound_text.rfind(':'))};
 }
 
+Duration get_time_since_last_input(const FileDescriptor& socket) {
+  tcp_info information{};
+  socklen_t size = sizeof(information);
+  getsockopt(socket.get_value(), IPPROTO_TCP, TCP_INFO, &information, &size);
+  return information.tcpi_last_data_recv * 1ms;
+}
+
 }  // namespace hlfs

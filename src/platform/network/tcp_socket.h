@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include "common/result.h"
+#include "common/time.h"
 #include "event_loop/file_descriptor.h"
 #include "runtime/network.h"
 
@@ -29,5 +30,8 @@ struct ListeningSocket {
 };
 // Fails with kBusy if the port is in use. Accepted sockets inherit the options.
 Result<ListeningSocket> open_listening_socket(const Address& address);
+
+// Counts from the TCP handshake if the peer has sent nothing. The time in the listener's backlog is included.
+Duration get_time_since_last_input(const FileDescriptor& socket);
 
 }  // namespace hlfs

@@ -147,25 +147,37 @@ class TlsListener final : public Listener {
   void accept_sockets() {
     const size_t maximum_handshake_count =
         std::min(transport_.get_options().maximum_handshake_count, DescriptorBudget::get_maximum_handshake_count());
-    for (int accept_count = 0; accept_count < kAcceptsPerEvent; ++accept_count) {
+    for (int accept_count = 0; accept_count < kAcceptsPerEvent;) {
       if (handshakes_.size() >= maximum_handshake_count) return handle_handshake_limit();
       SocketAddress peer;
       FileDescriptor socket(accept4(socket_.descriptor.get_value(), reinterpret_cast<sockaddr*>(&peer.storage),
                                     &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (!socket.is_open()) return handle_accept_error(errno);
+      if (has_waited_too_long(socket)) continue;
       start_handshake(std::move(socket), format_address(peer));
+      ++accept_count;
     }
+  }
+
+  // In a long backlog, every handshake would start just before its peer's timeout, and none would finish.
+  bool has_waited_too_long(const FileDescriptor& socket) const {
+    return transport_.get_loop().get_time() < overload_end_time_ &&
+           get_time_since_last_input(socket) > transport_.get_options().handshake_timeout / 2;
   }
 
   // A burst of valid peers waits in the kernel's backlog, but silent peers cannot occupy every slot for long.
   void handle_handshake_limit() {
-    const Handshake& oldest = handshakes_.begin()->second;
-    if (transport_.get_loop().get_time() - oldest.start_time < transport_.get_options().handshake_eviction_age) {
+    const Instant now = transport_.get_loop().get_time();
+    const TlsNetworkOptions& options = transport_.get_options();
+    overload_end_time_ = now + options.handshake_timeout;
+    const auto oldest =
+        std::ranges::find_if(handshakes_, [](const auto& item) { return item.second.stream->is_awaiting_hello(); });
+    if (oldest == handshakes_.end() || now - oldest->second.start_time < options.handshake_eviction_age) {
       return pause_accepting(kHandshakeLimitDelay);
     }
     count_event<"network.handshake_evicted">();
-    oldest.stream->close();
-    handshakes_.erase(handshakes_.begin());
+    oldest->second.stream->close();
+    handshakes_.erase(oldest);
   }
 
   void handle_accept_error(int error_number) {
@@ -207,6 +219,7 @@ class TlsListener final : public Listener {
   Network::AcceptHandler handler_;
   std::unique_ptr<DescriptorWatch> watch_;
   Timer retry_timer_;
+  Instant overload_end_time_ = Instant::min();
   uint64_t next_handshake_id_ = 0;
   std::map<uint64_t, Handshake> handshakes_;  // Oldest first.
 };

@@ -22,8 +22,8 @@ struct SocketThreadThresholds {
 
 struct TlsNetworkOptions {
   Duration handshake_timeout = 5s;  // Includes the TCP connection, but not name resolution.
-  // Accepted connections that have not authenticated yet. At this count new ones wait, and the oldest one is closed
-  // once it reaches handshake_eviction_age.
+  // Accepted connections that have not authenticated yet. At this count new ones wait, and the oldest one
+  // without a ClientHello is closed once it reaches handshake_eviction_age.
   size_t maximum_handshake_count = 512;
   Duration handshake_eviction_age = 1s;
   // Raises a server's peak by a tenth (journal/socket-thread.md). Absent by default, because a client is rarely

@@ -63,6 +63,7 @@ void TlsStream::attach(EventLoop& loop) {
 
 void TlsStream::send(Message message) {
   if (is_closed_) return;
+  has_answered_.store(true, std::memory_order_relaxed);
   const size_t queued_bytes = get_queued_bytes() + kFrameHeaderBytes + message.get_size();
   queued_frames_.append(std::move(message));
   queued_bytes_.store(queued_bytes, std::memory_order_relaxed);
@@ -186,6 +187,7 @@ void TlsStream::finish_handshake_step(const Result<bool>& is_authenticated) {
     count_event<"network.handshake_failed">();
     return fail(is_authenticated.error());
   }
+  has_sent_hello_ |= !session_.get_output().empty();
   const Result<bool> is_complete = write_frames();
   if (!is_complete) return fail(is_complete.error());
   set_waiting_for_writable(!*is_complete);
@@ -225,6 +227,7 @@ void TlsStream::start_read_job() {
 // Returns whether the stream is still open.
 bool TlsStream::deliver_message(Message message) {
   if (is_closed_) return false;
+  has_answered_.store(false, std::memory_order_relaxed);
   handlers_.on_message(std::move(message));
   run_ready_coroutines();
   return !is_closed_;

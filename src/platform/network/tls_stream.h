@@ -40,10 +40,14 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   void close();
   // Closes the stream and calls on_closed, unless it is closed already.
   void fail(Error cause);
+  // During the handshake of an accepted stream: whether the peer's first message is incomplete, or not yet read.
+  bool is_awaiting_hello() const { return !has_sent_hello_ && !is_handshake_step_running_; }
 
   // Thread-safe.
   size_t get_queued_bytes() const { return queued_bytes_.load(std::memory_order_relaxed); }
   Instant get_last_transfer_time() const { return last_transfer_time_.load(std::memory_order_relaxed); }
+  // Whether a message was sent after the last received one.
+  bool has_answered() const { return has_answered_.load(std::memory_order_relaxed); }
   uint64_t get_received_payload_bytes() const { return parser_.get_total_payload_bytes(); }
   Role get_peer_role() const { return session_.get_peer_role(); }
   Lane get_lane() const { return session_.get_lane(); }
@@ -97,6 +101,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   const bool is_initiator_;
   bool is_established_ = false;
   bool is_handshake_step_running_ = false;
+  bool has_sent_hello_ = false;
   bool is_write_job_running_ = false;
   int read_job_count_ = 0;
   bool is_closed_ = false;
@@ -105,6 +110,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   FrameWriter queued_frames_;  // They follow those of writer_. After close(), a part of the transfer state.
   std::atomic<size_t> queued_bytes_ = 0;
   std::atomic<Instant> last_transfer_time_;
+  std::atomic<bool> has_answered_ = false;
   Connection::Handlers handlers_;
 
   EventLoop* loop_ = nullptr;

@@ -242,6 +242,17 @@ TEST_P(TlsNetworkTest, SilentPeersDoNotExcludeValidOnes) {
   EXPECT_TRUE(wait_until([&] { return !first.transfer_bytes(); }));
 }
 
+TEST_P(TlsNetworkTest, OverloadedListenerStartsNoHandshakeCloseToItsTimeout) {
+  TlsNetwork network(loop_, server_credentials_,
+                     {.handshake_timeout = 2s, .maximum_handshake_count = 1, .handshake_eviction_age = 1h});
+  const RecordedListener listener(network, kLoopback);
+  const RawSocket first(listener.listener->get_address());
+  RawSocket second(listener.listener->get_address());
+  const uint64_t timeout_count = get_event_counts().at("network.handshake_timed_out");
+  ASSERT_TRUE(wait_until([&] { return !second.transfer_bytes(); }));
+  EXPECT_EQ(get_event_counts().at("network.handshake_timed_out"), timeout_count + 1);
+}
+
 TEST_P(TlsNetworkTest, ListenerRecoversFromDescriptorExhaustion) {
   const RawSocket waiting_socket(address_);
   const uint64_t failure_count = get_event_counts().at("network.accept_failed");
@@ -335,6 +346,24 @@ TEST_P(TlsNetworkTest, DescriptorLimitClosesIdleClientsButNoActiveOneAndNoServer
   EXPECT_TRUE(idle.front().close_cause);
   EXPECT_FALSE(peer.close_cause || active.close_cause || idle.back().close_cause);
   EXPECT_TRUE(server_network_.is_descriptor_limit_reached());
+}
+
+TEST_P(TlsNetworkTest, DescriptorLimitClosesAnAnsweredClientBeforeAnOlderOneWithoutAnAnswer) {
+  const RecordedConnection waiting(client_network_.connect(address_, GetParam()));
+  ASSERT_TRUE(wait_until([&] { return listener_.accepted.size() == 1; }));
+  const RecordedConnection answered(client_network_.connect(address_, GetParam()));
+  waiting.connection->send({"request"});
+  ASSERT_TRUE(wait_until([&] { return listener_.accepted.size() == 2 && !listener_.accepted[0].bodies.empty(); }));
+  listener_.accepted[1].connection->send({"reply"});
+  ASSERT_TRUE(wait_until([&] { return !answered.bodies.empty(); }));
+  const RawSocket new_socket(address_);
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit low_limit{4, limit.rlim_max};  // No descriptor is free, and one connection may remain.
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &low_limit), 0);
+  const bool is_closed = wait_until([&] { return waiting.close_cause || answered.close_cause; });
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  EXPECT_TRUE(is_closed && answered.close_cause);
 }
 
 TEST_P(TlsNetworkTest, CallsBeyondQueueLimitAreRefusedAndOthersSucceed) {
