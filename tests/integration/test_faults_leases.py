@@ -1,14 +1,26 @@
 """Mounts hold directory leases while leaders change and while they are paused, under fault_support's load."""
 import random
 import signal
+import subprocess
+import sys
 import time
 
 from fault_support import count_events, iterate_rounds, run_checked_load
-from known_issues import expect_failure
-from local_cluster import kill_process, pause_processes
+from local_cluster import import_hlfs, kill_process, pause_processes
 from mount_support import requires_fuse
+from test_library_process import get_environment
 
 pytestmark = requires_fuse
+
+# Prints a time before the leader's last contact with a majority, and exits without releasing the lease of /run.
+ABANDON_LEASE = """
+import hlfs, os, time
+client = hlfs.Client()
+print(time.monotonic(), flush=True)
+client.utime("/run")
+client.stat("/run/sample")
+os._exit(0)
+"""
 
 
 def test_paused_mount_does_not_use_its_expired_leases(start_cluster, tmp_path):
@@ -27,10 +39,22 @@ def test_paused_mount_does_not_use_its_expired_leases(start_cluster, tmp_path):
         assert count_events(cluster, "lease.recalled") > 0
 
 
-def test_new_leader_waits_for_the_leases_of_its_predecessor(start_cluster, tmp_path):
-    """After SIGTERM the successor serves at once, so the leases that it inherits are still valid."""
+def test_new_leader_waits_for_the_leases_of_its_predecessor(start_cluster):
+    cluster = start_cluster(3)
+    with import_hlfs().Client(cluster.client_config) as client:
+        client.makedirs("/run/sample")
+        server_id = cluster.run_json("info", "/run")["data_server"]
+        contact_time = float(subprocess.check_output([sys.executable, "-B", "-c", ABANDON_LEASE],
+                                                     env=get_environment(cluster), timeout=120))
+        cluster.kill_server(server_id)
+        client.rename("/run", "/done")
+        assert time.monotonic() - contact_time >= 1.75  # The duration of a lease. The election takes about 1 s.
+
+
+def test_leases_stay_valid_across_restarts_under_load(start_cluster, tmp_path):
+    """After SIGTERM the successor serves at once, and recalls the leases that its predecessor has exported."""
     cluster = start_cluster(4, 2)
-    wait_counts = []
+    import_counts = []
     with run_checked_load(cluster, tmp_path) as load:
         load.start_rebalance(lambda: cluster.add_servers(2))
         for _ in iterate_rounds():
@@ -40,7 +64,6 @@ def test_new_leader_waits_for_the_leases_of_its_predecessor(start_cluster, tmp_p
                 cluster.start_server(server_id)
                 cluster.wait_until_healthy()
                 # The next restart resets the counter of that server.
-                wait_counts.append(count_events(cluster, "lease.inherited_lease_waited_out"))
+                import_counts.append(count_events(cluster, "lease.table_imported"))
         assert count_events(cluster, "transaction.committed_in_parallel") > 0
-    with expect_failure("no-wait-for-inherited-leases"):
-        assert any(wait_counts)
+    assert any(import_counts)

@@ -264,6 +264,14 @@ TEST_F(TransferLeaseTest, LeaseOfAnIsolatedClientSurvivesTwoTransfers) {
   EXPECT_EQ(count_new_events("lease.inherited_lease_waited_out"), 0);
 }
 
+TEST_F(TransferLeaseTest, SuccessorOfACrashedLeaderWaitsForItsLeases) {
+  cluster_.get_network().isolate(first_machine_.get_process());
+  find_leader()->crash();
+  ASSERT_NO_FATAL_FAILURE(wait_for_successor(nullptr));
+  expect_change_ends_lease();
+  EXPECT_GT(count_new_events("lease.inherited_lease_waited_out"), 0);
+}
+
 TEST_F(TransferLeaseTest, TransferAfterAFailoverStillWaitsForUnknownLeases) {
   cluster_.get_network().isolate(first_machine_.get_process());
   find_leader()->crash();
