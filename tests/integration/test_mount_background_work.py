@@ -4,6 +4,7 @@ import contextlib
 import os
 import pathlib
 import random
+import shutil
 import signal
 import sys
 import time
@@ -11,13 +12,27 @@ import time
 import pytest
 
 from known_issues import expect_failure
-from local_cluster import pause_processes, wait_until
+from local_cluster import HLFS_BINARY, LocalCluster, pause_processes, wait_until
 from mount_support import LIBC
 from test_mount_isolation import AS_NOBODY, run_command
 from test_mount_isolation import has_fusectl, require_namespaces, user_cluster, user_directory  # noqa: F401
 from test_mount_races import start_process
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="umount requires root")
+
+# Runs its arguments under a seccomp filter that fails clone(CLONE_NEWUSER) with EPERM.
+FORBID_USER_NAMESPACES = """
+import ctypes, errno, os, struct, sys
+LOAD, JUMP_IF_EQUAL, JUMP_IF_SET, RETURN, RETURN_ERRNO, RETURN_ALLOW = 0x20, 0x15, 0x45, 0x06, 0x50000, 0x7fff0000
+PR_SET_SECCOMP, SECCOMP_MODE_FILTER, CLONE_NEWUSER = 22, 2, 0x10000000
+SYS_CLONE = {"x86_64": 56, "aarch64": 220}[os.uname().machine]
+instructions = [(LOAD, 0, 0, 0), (JUMP_IF_EQUAL, 0, 3, SYS_CLONE), (LOAD, 0, 0, 16), (JUMP_IF_SET, 0, 1, CLONE_NEWUSER),
+                (RETURN, 0, 0, RETURN_ERRNO | errno.EPERM), (RETURN, 0, 0, RETURN_ALLOW)]
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *instruction) for instruction in instructions))
+program = struct.pack("HP", len(instructions), ctypes.addressof(code))
+assert ctypes.CDLL(None).prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, program) == 0
+os.execvp(sys.argv[1], sys.argv[1:])
+"""
 
 
 def has_open_directory(pid: int, name: str) -> bool:
@@ -96,6 +111,20 @@ def test_unmount_by_a_user_succeeds_while_entries_are_dropped(user_cluster):  # 
     pid = user_cluster.get_mount_pid(0)
     assert unmount_during_drop(user_cluster, AS_NOBODY) == 0
     wait_until(lambda: has_exited(pid))
+
+
+@pytest.mark.native_only
+def test_unmount_without_user_namespaces_succeeds_while_entries_are_dropped(user_directory):  # noqa: F811
+    command = [*AS_NOBODY, shutil.copy(HLFS_BINARY, user_directory), "cluster"]
+    cluster = LocalCluster(user_directory / "cluster")
+    try:
+        run_command(sys.executable, "-c", FORBID_USER_NAMESPACES, *command, "start", cluster.directory, "--servers", 1,
+                    "--mounts", 2)
+        result = unmount_during_drop(cluster, AS_NOBODY)
+    finally:
+        run_command(*command, "stop", cluster.directory)
+    with expect_failure("umount-busy-without-user-namespaces"):
+        assert result == 0
 
 
 @pytest.mark.native_only
