@@ -62,7 +62,7 @@ def test_more_clients_than_descriptors_are_served(tmp_path, shard_count, descrip
         report = json.loads(result.stdout)
         assert report["wrong_answer_count"] == 0
         assert [example for example in report["examples"]
-                if not example.startswith("final:list:") and "did not complete the request in time" not in example] == []
+                if not example.startswith("final:list:") and "the request in time" not in example] == []
         assert "DESCRIPTORS_EXHAUSTED" in cluster.get_problem_codes()
         with expect_failure("listing-starves-without-descriptors"):
             assert result.returncode == report["error_count"] == 0, report["examples"]

@@ -1,15 +1,20 @@
 """A rename fails with the error of a state that existed, although the kernel looks up its operands one by one."""
+import ctypes
+import errno
 import json
+import os
 import sys
 
 import pytest
 
 from known_issues import expect_failure
-from mount_support import requires_fuse
+from mount_support import LIBC, requires_fuse
 from test_mount_isolation import AS_NOBODY, run_command
 from test_mount_isolation import has_fusectl, require_namespaces, user_cluster, user_directory  # noqa: F401
 
 pytestmark = [requires_fuse, pytest.mark.native_only]
+
+RENAME_NOREPLACE = 1
 
 # Prints the distinct results of renames on the first mount. Their sources and targets never exist at the same time.
 RACING_RENAMES = """
@@ -49,6 +54,30 @@ def run_racing_renames(command_prefix: list[str], directories, scenario: str) ->
 @pytest.mark.parametrize("scenario", ["file", "directory", "round_trip"])
 def test_rename_never_sees_both_names(directories, scenario):
     assert run_racing_renames([], directories, scenario) <= {"success", "ENOENT"}
+
+
+@pytest.mark.parametrize("create_file", [os.mknod, os.mkdir])
+def test_rename_finds_the_target_of_a_failed_call_with_the_same_arguments(directories, create_file):
+    def rename_job(source_directory, target_directory):
+        os.dup2(descriptors[source_directory], descriptors["source"])
+        os.dup2(descriptors[target_directory], descriptors["target"])
+        result = LIBC.renameat2(descriptors["source"], b"job", descriptors["target"], b"job", RENAME_NOREPLACE)
+        return 0 if result == 0 else ctypes.get_errno()
+
+    first, second = directories
+    descriptors = {}
+    try:
+        for name in ("queued", "running", "done", "source", "target"):
+            (first / name).mkdir()
+            descriptors[name] = os.open(first / name, os.O_RDONLY)
+        create_file(first / "queued/job")
+        create_file(first / "running/job")
+        assert rename_job("queued", "running") == errno.EEXIST
+        os.rename(second / "queued/job", second / "running/job")
+        assert rename_job("running", "done") == 0
+    finally:
+        for descriptor in descriptors.values():
+            os.close(descriptor)
 
 
 def test_unreadable_rename_never_sees_both_names(user_cluster):  # noqa: F811

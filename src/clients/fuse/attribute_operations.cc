@@ -26,6 +26,8 @@ Task<Result<Attributes>> AttributeOperations::get_attributes(Caller caller, Node
   if (node.is_private && is_special) co_return mount_.refuse_private_node(caller, node);
   // The state of another thread stays, because a permission check sends this request in the middle of a system call.
   if (caller.thread_id == 0 && !node.is_directory()) mount_.threads.take_state(caller.thread_id, node.file_id);
+  // Each path resolution begins with this request, and none is sent between the lookups of a rename's operands.
+  mount_.threads.get_state(caller.thread_id).rename_lookups.reset();
   co_await mount_.sizes.prepare_stat(caller.thread_id, node);
   HLFS_CO_TRY_ASSIGN(Attributes attributes, co_await read_attributes(caller, node));
   co_await mount_.store_permissions(caller, node, attributes);

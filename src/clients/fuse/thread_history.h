@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "fuse/node_table.h"
+#include "fuse/system_call.h"
 
 namespace hlfs {
 
@@ -40,6 +41,7 @@ struct ResolvedFile {
 
 // The lookups of the operands of a rename. A failed revalidation makes the kernel repeat either one.
 struct RenameLookups {
+  SystemCall call;
   std::vector<std::string> paths;  // The arguments of the call.
   EntryName source;
   FileId source_id;
@@ -49,7 +51,7 @@ struct RenameLookups {
 };
 
 struct ThreadState {
-  std::optional<RenameLookups> rename_lookups;  // Any other lookup resets it.
+  std::optional<RenameLookups> rename_lookups;  // Any other lookup or a GETATTR resets it.
   RecentLookups recent_lookups;
   ResolvedFile resolved_file;  // Of the latest lookup that found neither a directory nor a symbolic link.
   ResolvedFile previous_file;  // Of the one before it.

@@ -448,6 +448,13 @@ TEST_F(RenameTargetTest, TargetThatNeverExistedWithTheSourceIsLeftToTheServers) 
   }
 }
 
+TEST_F(RenameTargetTest, TargetThatAppearsAfterItsRevalidationIsLeftToTheServers) {
+  start_rename(RENAME_NOREPLACE);
+  EXPECT_EQ(lookup_target(), ENOENT);
+  rename_remotely("source", "target");
+  EXPECT_EQ(lookup_target(), ENOENT);
+}
+
 TEST_F(RenameTargetTest, TargetBesideAnUnchangedSourceIsFound) {
   start_rename(RENAME_NOREPLACE);
   create_remotely("target");
