@@ -4,7 +4,6 @@ import random
 import time
 
 from fault_support import count_events
-from known_issues import expect_failure
 from local_cluster import pause_processes, wait_until
 
 STALL_SECONDS = 1.5
@@ -52,5 +51,4 @@ def test_stall_of_all_servers_deposes_no_leader(start_cluster):
     cluster.run("mkdir", *(f"/{index}" for index in range(20)))
     cluster.wait_until_healthy()
     election_count = count_events(cluster, "raft.leader_elected") - initial_count
-    with expect_failure("cpu-starvation-causes-elections"):
-        assert election_count == 0
+    assert election_count == 0

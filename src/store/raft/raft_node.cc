@@ -16,6 +16,7 @@ RaftNode::RaftNode(ServerId self, const RaftOptions& options, DurableState state
       options_(options),
       random_(seed),
       last_tick_time_(now),
+      last_input_time_(now),
       term_(std::max(state.term, state.log.get_last().term)),
       log_(std::move(state.log)),
       commit_index_(log_.contains(state.committed) ? state.committed.index : log_.get_base().index),
@@ -33,6 +34,7 @@ RaftNode::RaftNode(ServerId self, const RaftOptions& options, DurableState state
       next_transfer_time_(now) {}
 
 void RaftNode::receive(proto::RaftMessage message, Instant now) {
+  discount_stall(now);
   const ServerId sender{message.sender()};
   if (message.has_probe()) return answer_probe(sender, message.probe(), now);
   if (message.has_probe_reply()) return handle_probe_reply(message, now);
@@ -58,7 +60,19 @@ void RaftNode::receive(proto::RaftMessage message, Instant now) {
   }
 }
 
+// The other members may have stalled with this process, so the failure detectors count only the time in which it ran.
+// Leases always use the real time.
+void RaftNode::discount_stall(Instant now) {
+  const Duration gap = now - std::exchange(last_input_time_, std::max(last_input_time_, now));
+  if (gap <= options_.tick_interval + options_.heartbeat_interval) return;
+  const Instant limit = now + options_.lease_duration + options_.election_jitter;
+  for (Instant* deadline : {&election_deadline_, &quorum_deadline_}) {
+    if (*deadline < limit) *deadline = std::min(*deadline + gap - options_.tick_interval, limit);
+  }
+}
+
 void RaftNode::tick(Instant now) {
+  discount_stall(now);
   if (now - std::exchange(last_tick_time_, now) > options_.lease_duration / 2) {
     // This process was stalled. Messages that disprove a timeout may be waiting in its sockets.
     count_event<"raft.stall_detected">();
@@ -141,6 +155,7 @@ std::optional<proto::LogWrite> RaftNode::take_write(LogIndex limit) {
 }
 
 void RaftNode::confirm_write(Instant now) {
+  discount_stall(now);
   HLFS_CHECK(!pending_writes_.empty());
   durable_term_ = pending_writes_.front().term;
   durable_index_ = std::max(durable_index_, pending_writes_.front().last_index);

@@ -183,6 +183,7 @@ class RaftNode {
 
   // raft_node.cc
   proto::RaftMessage& add_message(ServerId receiver);
+  void discount_stall(Instant now);
   void become_follower(Term term, Instant now);
   void truncate_log_after(LogIndex index);
   const proto::Configuration& get_configuration() const { return log_.get_latest_configuration(); }
@@ -280,6 +281,7 @@ class RaftNode {
   bool is_slow_ = false;
   bool may_lack_blobs_ = false;
   Instant last_tick_time_;
+  Instant last_input_time_;
 
   Role role_ = Role::kRecovering;
   Term term_;
