@@ -103,11 +103,26 @@ Task<Result<PrepareResult>> Transaction::prepare(ShardId shard, proto::Action ac
   co_return make_error(ErrorCode::kConflict, "the subject of an action keeps moving");
 }
 
+Task<Status> Transaction::wait_until_responsive(ShardId shard) {
+  needs_serial_commit_ = true;
+  ShardCall call = shard_.router.make_call(kPeerTimeout);
+  call.request.mutable_ping()->set_confirms_term(true);
+  const ShardResult reply = co_await shard_.router.call_shard(shard, call);
+  if (reply) co_return Status{};
+  has_failed_ = true;
+  co_return Failure(reply.error());
+}
+
 Task<Result<std::vector<PrepareResult>>> Transaction::prepare_all(std::vector<AddressedAction> actions) {
+  // Otherwise, the other intents of each retry would block reads until the prepare times out.
+  for (const auto& [shard, action] : actions) {
+    if (actions.size() > 1 && coordinator_.unresponsive_shards_.contains(shard))
+      HLFS_CO_TRY(co_await wait_until_responsive(shard));
+  }
   std::vector<Task<Result<PrepareResult>>> prepares;
   prepares.reserve(actions.size());
   for (auto& [shard, action] : actions) prepares.push_back(prepare(shard, std::move(action)));
-  return wait_for_all_values(std::move(prepares));
+  co_return co_await wait_for_all_values(std::move(prepares));
 }
 
 Task<Result<std::vector<PrepareResult>>> Transaction::prepare_with_provisional_record(

@@ -53,6 +53,7 @@ class Transaction {
 
  private:
   Task<Result<proto::ActionResult>> prepare_remotely(ShardId shard, const proto::Action& action);
+  Task<Status> wait_until_responsive(ShardId shard);
   void propose_provisional_record(const Request& request, FileId file_id);
   Task<bool> wait_until_determined();
   void apply_local_actions();

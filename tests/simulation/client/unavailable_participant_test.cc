@@ -10,7 +10,8 @@ constexpr ShardId kHealthyShard{0};
 constexpr ShardId kUnavailableShard{3};
 constexpr size_t kFileCount = 8;
 
-class UnavailableParticipantTest : public ClientFixture {
+// The parameter is the home of the renamed files, which coordinates their renames.
+class UnavailableParticipantTest : public ClientFixture, public testing::WithParamInterface<ShardId> {
  protected:
   UnavailableParticipantTest() : ClientFixture({.server_count = 9, .server = {.cluster_id = 1}}) {}
 
@@ -22,12 +23,18 @@ class UnavailableParticipantTest : public ClientFixture {
     }
   }
 
+  void create_source(const std::string& path) {
+    const std::string first_path = GetParam() == kHealthyShard ? path : "/" + generate_name(kRootId, GetParam());
+    ASSERT_OK(run_task(first_.create_file(first_path)));
+    if (first_path != path) ASSERT_OK(run_task(first_.link(first_path, path)));
+  }
+
   Task<> rename_file(std::string source, std::string target) { EXPECT_OK(co_await first_.rename(source, target)); }
 
   int next_name_index_ = 0;
 };
 
-TEST_F(UnavailableParticipantTest, RetriedRenamesDoNotBlockReadsOfTheSourceDirectory) {
+TEST_P(UnavailableParticipantTest, RetriedRenamesDoNotBlockReadsOfTheSourceDirectory) {
   const std::string directory = "/" + generate_name(kRootId, kHealthyShard);
   ASSERT_OK_AND_ASSIGN(const Attributes attributes, run_task(first_.create_directory(directory)));
   std::vector<std::string> sources;
@@ -35,7 +42,7 @@ TEST_F(UnavailableParticipantTest, RetriedRenamesDoNotBlockReadsOfTheSourceDirec
   for (size_t index = 0; index < kFileCount; ++index) {
     sources.push_back(directory + "/" + generate_name(get_file_id(attributes), kHealthyShard));
     targets.push_back("/" + generate_name(kRootId, kUnavailableShard));
-    ASSERT_OK(run_task(first_.create_file(sources.back())));
+    create_source(sources.back());
   }
   ASSERT_OK_AND_ASSIGN(const ClusterMapHandle map, cluster_.fetch_map());
   const auto& members = map->shards(kUnavailableShard).members();
@@ -56,12 +63,14 @@ TEST_F(UnavailableParticipantTest, RetriedRenamesDoNotBlockReadsOfTheSourceDirec
 
   cluster_.get_network().heal_all();
   ASSERT_TRUE(simulator_.run_until([&] { return renames.empty(); }, 1min));
+  create_source(sources[0]);
   const auto parallel_commit_count = count_new_events("transaction.committed_in_parallel");
-  ASSERT_OK(run_task(first_.create_file(sources[0])));
   contact_shards(cluster_, first_.get_client());
   run_task(rename_file(sources[0], "/" + generate_name(kRootId, kUnavailableShard)));
   EXPECT_EQ(count_new_events("transaction.committed_in_parallel"), parallel_commit_count + 1);
 }
+
+INSTANTIATE_TEST_SUITE_P(Homes, UnavailableParticipantTest, testing::Values(kHealthyShard, ShardId{1}));
 
 }  // namespace
 }  // namespace hlfs
