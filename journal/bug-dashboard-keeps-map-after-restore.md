@@ -13,5 +13,4 @@ a healthy cluster.
 
 **Cost.** A second round of status requests in that state. Not measured.
 
-**Mounts** keep their newer map too: in one run, 2 of 12 reads did not end within 15 s. Their cached file ids are also newer than the
-restored cluster, so [the restore](../docs/operations.md#restored-data-directories) includes their restart.
+Mounts have [their own fix](bug-client-outlives-restore.md).

@@ -32,6 +32,8 @@ class Session {
         maps_(runtime, rpc_, std::move(seed_addresses)),
         router_(runtime, rpc_, maps_),
         map_refresh_timer_(runtime) {
+    router_.set_known_history(history_);
+    maps_.set_older_map_observer([this] { background_tasks_.spawn(check_history()); });
     rpc_.register_handler(kProbeSenderMethod,
                           [](const proto::SenderProbe& probe, IncomingCall call) { call.send_reply(probe); });
     schedule_map_refresh();
@@ -63,6 +65,13 @@ class Session {
   TaskScope& get_background_tasks() { return background_tasks_; }
 
  private:
+  // After a restore, the shards that this client is waiting for may not exist, so another one has to reveal it.
+  Task<> check_history() {
+    ShardCall call = router_.make_call(1s, Delivery::kAtMostOnce);
+    call.request.mutable_ping();
+    if (const auto shard = history_.select_shard(runtime_)) std::ignore = co_await router_.call_shard(*shard, call);
+  }
+
   // Replies announce a new map, but an idle client gets none, and every server that it knows may be replaced meanwhile.
   void schedule_map_refresh() {
     map_refresh_timer_.start(1min, [this] {
@@ -75,6 +84,7 @@ class Session {
   ClientOptions options_;
   RpcEndpoint rpc_;
   MapCache maps_;
+  KnownHistory history_;
   Router router_;
   ClockWitnesses witnesses_{router_};
   Timer map_refresh_timer_;

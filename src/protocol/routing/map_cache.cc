@@ -139,6 +139,7 @@ Task<> MapCache::fetch_map(Address address, uint64_t known_version, bool require
     co_return;
   }
   last_status_ = {};
+  if (reply->is_older() && observe_older_map_) observe_older_map_();
   const Status status = install_update(std::move(*reply->mutable_update()));
   if (has_error(status, ErrorCode::kConflict) && known_version != 0) co_await fetch_map(address, 0);
 }

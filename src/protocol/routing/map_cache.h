@@ -29,6 +29,8 @@ class MapCache {
   // While requests for the map fail, the result of `source` replaces the seed addresses. It must not block.
   void set_seed_source(std::function<std::vector<Address>()> source) { seed_source_ = std::move(source); }
 
+  void set_older_map_observer(Callback observer) { observe_older_map_ = std::move(observer); }
+
   // Never null; version 0 until the first map arrives. Keep the handle to use a map across a suspension.
   const ClusterMapHandle& get_map() const { return map_; }
   // Returns null if the map has no such table yet, or no longer.
@@ -69,6 +71,7 @@ class MapCache {
   std::vector<MapCache*> views_;
   std::vector<Address> seed_addresses_;
   std::function<std::vector<Address>()> seed_source_;
+  Callback observe_older_map_;
   Instant next_reload_time_;
   std::vector<Address> untried_addresses_;  // Seed addresses that a reload has added.
   size_t next_address_index_ = 0;

@@ -20,6 +20,7 @@ constexpr Duration kMaximumRetryDelay = 100ms;
 constexpr Duration kKnownIndexLifetime = kClientRecordLifetime / 4;
 // A server refuses only when its queues are full, and frequent retries would then take its processor time.
 constexpr Duration kMaximumOverloadDelay = 1s;
+constexpr Duration kLostHistoryDelay = 10ms;
 constexpr int kUndelayedRetryCount = 3;
 constexpr LayoutEpoch kNewestEpoch{std::numeric_limits<uint32_t>::max()};
 
@@ -219,6 +220,13 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
   Instant expiry = Instant::min();  // Of the latest copy, until one is answered.
   const ScopeGuard on_end([this, &expiry] { request_expiry_.record_abandonment(expiry); });
   for (int copy_count = 1;; ++copy_count) {
+    if (history_ != nullptr && !history_->get_status()) {
+      // Loops that repeat a failed call must not occupy the event loop.
+      co_await sleep_for(runtime_, kLostHistoryDelay);
+      const Error& error = history_->get_status().error();
+      co_return Failure(Error{may_have_executed ? ErrorCode::kOutcomeUnknown : error.code, error.message});
+    }
+    if (history_ != nullptr) history_->set_known_position(call.request);
     call.request.set_time(clock_.generate_request_time());
     if (clock_.is_synchronized()) call.request.set_hybrid_time(clock_.generate_timestamp());
     call.request.set_map_version(maps_.get_map()->version());
@@ -246,6 +254,8 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
     call.deadline += std::min(progress_time - send_time, Instant::max() - call.deadline);
     if (status) {
       expiry = Instant::min();
+      if (history_ != nullptr) history_->record_reply(reply);
+      if (reply.lacks_known_position()) continue;
       if (reply.wall_time() != 0) clock_.observe_wall_time(reply.wall_time(), send_time);
       record_reply_hints(reply);
       // One passed check covers the later attempts, also at other shards. kRecordsExpired precedes the check.

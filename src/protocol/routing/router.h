@@ -11,6 +11,7 @@
 #include "layout/bucket_set.h"
 #include "proto/shard.pb.h"
 #include "routing/hybrid_clock.h"
+#include "routing/known_history.h"
 #include "routing/leader_tracker.h"
 #include "routing/map_cache.h"
 #include "routing/request_expiry.h"
@@ -69,6 +70,8 @@ class Router {
 
   void set_reply_observer(LeaderTracker::ReplyObserver observer) { leaders_.set_reply_observer(std::move(observer)); }
   void set_reply_hook(std::function<Task<>()> hook) { leaders_.set_reply_hook(std::move(hook)); }
+  // Every call then fails once `history` does. It must outlive the router.
+  void set_known_history(KnownHistory& history) { history_ = &history; }
   RequestExpiry& get_request_expiry() { return request_expiry_; }
   HybridClock& get_clock() { return clock_; }
   MapCache& get_maps() { return maps_; }
@@ -102,6 +105,7 @@ class Router {
   MapCache& maps_;
   HybridClock clock_;
   RequestExpiry request_expiry_{runtime_};
+  KnownHistory* history_ = nullptr;
   LeaderTracker leaders_;
   uint64_t client_id_;
   uint64_t next_sequence_ = 1;

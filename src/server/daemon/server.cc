@@ -284,6 +284,7 @@ class Server::Implementation {
       return call.send_error({ErrorCode::kUnreachable, "no replica of the server has a leader"});
     }
     proto::GetMapReply reply;
+    reply.set_is_older(map.version() < request.known_version());
     if (map.version() > request.known_version()) *reply.mutable_update() = maps_.make_update(request.known_version());
     call.send_reply(reply);
   }

@@ -23,6 +23,7 @@
 #include "routing/methods.h"
 #include "shard/client_records.h"
 #include "shard/retry_schedule.h"
+#include "shard/shard_history.h"
 #include "transaction/participant.h"
 
 namespace hlfs {
@@ -81,6 +82,8 @@ class ShardService::Implementation {
     if (is_from_server(message) && call.get_role() < Role::kServer) {
       return call.send_error({ErrorCode::kUnauthenticated, "this shard operation needs a server's key"});
     }
+    if (!history_.contains_position(message.known_position()))
+      return requests_.spawn(report_missing_position(std::move(call)));
     if (message.has_request_id() && shard_.leadership.is_overloaded()) {
       count_event<"shard.refused_when_overloaded">();
       statistics_.record_error(ErrorCode::kOverloaded);
@@ -109,6 +112,14 @@ class ShardService::Implementation {
   }
 
  private:
+  Task<> report_missing_position(IncomingCall call) {
+    co_await shard_.leadership.confirm_term();
+    proto::ShardReply reply;
+    reply.set_shard(shard_.id);
+    reply.set_lacks_known_position(true);
+    call.send_reply(reply);
+  }
+
   Task<> serve_request(proto::ShardRequest message, IncomingCall call) {
     Request request(shard_, std::move(message), std::move(call));
     const bool is_measured = is_metadata_mutation(request.message, request.call, shard_.options);
@@ -146,6 +157,7 @@ class ShardService::Implementation {
     if (request.call.get_role() != Role::kServer)
       request.reply.set_wall_time(shard_.router.get_clock().get_wall_time());
     request.reply.set_map_version(shard_.router.get_maps().get_map()->version());
+    if (!is_from_server(request.message)) *request.reply.mutable_position() = history_.get_applied_position();
     request.reply.set_log_index(shard_.leadership.get_applied_index());
     request.call.send_reply(request.reply, std::move(request.reply_payload), std::move(request.reply_payload_tail));
   }
@@ -309,6 +321,7 @@ class ShardService::Implementation {
   RpcEndpoint& rpc_;
   RequestStatistics& statistics_;
   NamespaceShard shard_;
+  ShardHistory history_{shard_};
   ClientRecords records_{shard_};
   RetrySchedule retries_;
   Reclaimer reclaimer_{shard_};

@@ -96,6 +96,7 @@ std::string make_marker_key(const proto::TransactionId& transaction_id) {
   return join_fields(kMarkerPrefix, transaction_id.coordinator(), transaction_id.term(), transaction_id.sequence());
 }
 
+std::string make_history_key(uint64_t term_id) { return join_fields(kHistoryKey, term_id); }
 std::string make_fence_key(ShardId coordinator) { return join_fields('T', coordinator.value); }
 
 std::string make_provisional_key(const proto::TransactionId& transaction_id) {

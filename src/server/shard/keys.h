@@ -22,6 +22,8 @@
 //   'C' coordinator:4 term:8 sequence:8   CommitRecord
 //   'X' client_id:8 slot:4                ClientRecord
 //   'M'                                   ShardState
+//   'V'                                   HistoryPosition: the latest one
+//   'V' term_id:8                         HistoryPosition: the last one of an earlier term
 //
 // The 'F' rows of a file move together.
 #pragma once
@@ -64,6 +66,7 @@ struct NameInDirectory {
 };
 
 inline constexpr std::string_view kShardStateKey = "M";
+inline constexpr std::string_view kHistoryKey = "V";
 inline constexpr std::string_view kFilePrefix = "F";
 inline constexpr std::string_view kPrecopiedBlobPrefix = "B";
 inline constexpr std::string_view kPrecopyProgressKey = "D";
@@ -92,6 +95,7 @@ std::string make_queue_prefix(Queue queue);
 std::string make_queue_key(Queue queue, QueueItem item);
 std::string make_intent_key(const proto::TransactionId& transaction_id, uint32_t step);
 std::string make_marker_key(const proto::TransactionId& transaction_id);
+std::string make_history_key(uint64_t term_id);
 std::string make_fence_key(ShardId coordinator);
 std::string make_provisional_key(const proto::TransactionId& transaction_id);
 std::string make_commit_key(const proto::TransactionId& transaction_id);

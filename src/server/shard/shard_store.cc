@@ -107,6 +107,7 @@ void Batch::propose_command(Urgency urgency, bool is_determined) {
   HLFS_CHECK(!writes_.empty() || command_.added_blobs_size() + command_.deleted_blobs_size() == 0,
              "blobs change without a row");
   if (writes_.empty()) return;
+  if (store_.proposal_hook_) store_.proposal_hook_(*this);
   HLFS_CHECK(!reads_applied_rows_);
   store_.cache_.release_applied_writes(store_.leadership_.get_applied_index());
   command_.mutable_writes()->Swap(&store_.spare_writes_);

@@ -33,6 +33,8 @@ Message parse_row(std::string_view value) {
   return message;
 }
 
+class Batch;
+
 class ShardStore {
  public:
   ShardStore(Leadership& leadership, size_t cache_bytes) : leadership_(leadership), cache_(cache_bytes) {}
@@ -41,6 +43,8 @@ class ShardStore {
   Task<> shrink_idle_cache(Runtime& runtime);
   // Until the guard is destroyed, adds the key of every written 'F' row of `file_id` to `changed_keys`.
   ScopeGuard track_file_writes(FileId file_id, std::set<std::string>& changed_keys);
+  // `hook` may add writes to each batch that is proposed.
+  void set_proposal_hook(std::function<void(Batch&)> hook) { proposal_hook_ = std::move(hook); }
   // Is notified when an item is added to `queue`.
   Notifier& get_queue_notifier(Queue queue) { return queue_notifiers_.at(static_cast<size_t>(queue)); }
 
@@ -52,6 +56,7 @@ class ShardStore {
 
   Leadership& leadership_;
   RowCache cache_;
+  std::function<void(Batch&)> proposal_hook_;
   std::optional<std::string> uncached_row_;
   google::protobuf::RepeatedPtrField<proto::RowWrite> spare_writes_;  // Cleared messages, which a batch reuses.
   boost::unordered_flat_map<FileId, std::set<std::string>*> tracked_files_;

@@ -70,6 +70,10 @@ bool ShardChecker::add_typed_row(std::string_view key, std::string_view value) {
       return add_keyed_row<proto::Residue>(FactKind::kResidue, key, value);
     case 'T':
       return key.size() == 5;
+    case 'V': {
+      proto::HistoryPosition position;
+      return (key.size() == 1 || key.size() == 9) && parse_message(value, position);
+    }
     case 'W':
       return add_keyed_row<proto::Forward>(FactKind::kForward, key, value);
     case 'X':

@@ -109,9 +109,9 @@ TEST(ForcedRecoveryTest, RecoveryOutlastsTheLeaseOfALeaderThatNeedsTheLostServer
 
 TEST(ForcedRecoveryTest, IdsOfLostFilesAreNotUsedAgain) {
   SimulatedCluster cluster({.server_count = 3});
-  Client& client = cluster.add_client().get_client();
   std::set<uint64_t> file_ids;
   for (int round = 0; round < 3; ++round) {
+    Client& client = cluster.add_client().get_client();
     cluster.get_simulator().run_for(5s);
     cluster.get_server(2).crash(CrashMode::kPowerLoss);
     for (int index = 0; index < 100; ++index) {

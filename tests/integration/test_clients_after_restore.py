@@ -1,0 +1,61 @@
+"""Mounts and library clients that keep running while all servers are restored from a backup."""
+import errno
+import os
+import shutil
+
+import pytest
+
+from local_cluster import import_hlfs
+from mount_support import expect_errno, requires_fuse
+
+hlfs = import_hlfs()
+
+
+def copy_directory_and_restart(cluster, source, destination):
+    cluster.kill_server(0)
+    shutil.rmtree(destination, ignore_errors=True)
+    shutil.copytree(source, destination)
+    cluster.start_server(0)
+    cluster.wait_until_healthy()
+
+
+def create_backup(cluster):
+    copy_directory_and_restart(cluster, cluster.get_data_directory(0), cluster.directory / "backup")
+
+
+def restore_backup(cluster):
+    copy_directory_and_restart(cluster, cluster.directory / "backup", cluster.get_data_directory(0))
+
+
+def test_library_returns_no_cached_content_of_a_lost_write(start_cluster):
+    cluster = start_cluster(1, shards_per_server=1)
+    with hlfs.Client(cluster.client_config) as client, hlfs.Client(cluster.client_config) as idle_client:
+        idle_client.write_bytes("/file", b"a" * 100_000)
+        create_backup(cluster)
+        client.write_bytes("/file", b"b" * 100_000)
+        assert client.read_bytes("/file")[:1] == b"b"
+        restore_backup(cluster)
+        idle_client.write_bytes("/file", b"c" * 100_000)
+        with pytest.raises(OSError, match="restart this mount or program") as raised:
+            print(client.read_bytes("/file")[:1])
+        assert raised.value.errno == errno.EIO
+
+
+@requires_fuse
+def test_descriptor_of_a_lost_file_changes_no_other_file(start_cluster):
+    cluster = start_cluster(1, 1, shards_per_server=1)
+    mount = cluster.get_mount(0)
+    create_backup(cluster)
+    for index in range(20):
+        (mount / f"lost{index}").write_bytes(b"lost")
+    with open(mount / "lost19", "r+b", buffering=0) as file, open(mount / "lost18", "rb") as cached_file:
+        assert cached_file.read() == b"lost"
+        restore_backup(cluster)
+        with hlfs.Client(cluster.client_config) as client:
+            for index in range(200):
+                client.write_bytes(f"/result{index}", b"result")
+            with pytest.raises(OSError) as raised, file:
+                file.write(b"late")
+            assert raised.value.errno == errno.EIO
+            assert {client.read_bytes(f"/result{index}") for index in range(200)} == {b"result"}
+        expect_errno(errno.EIO, os.listdir, mount)
