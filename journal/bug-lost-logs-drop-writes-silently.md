@@ -6,7 +6,7 @@ were gone, the status was `healthy`, and the quarantined logs had been deleted. 
 
 **Cause.** The wait for a majority without logs counted only replicas without any state. One that still had its flushed rows counted as having a log.
 
-**Fix.** A replica whose rows name several voters, and for which the log has no position, counts as empty. The shard reports `SHARD_LOGS_LOST`
+**Fix.** A replica whose rows name several voters, and whose log is new, counts as empty until it has caught up. The shard reports `SHARD_LOGS_LOST`
 and keeps the quarantined logs until `hlfs cluster recover`, also across restarts. A server whose rows are damaged as well was already covered.
 
 **Test.** `test_lost_logs.py`.

@@ -14,7 +14,7 @@ hlfs = import_hlfs()
 SERVER_IDS = range(3)
 
 
-def restart_servers(cluster, lost_log_ids=()):
+def restart_servers(cluster, lost_log_ids=(), lost_disk_ids=()):
     """All servers stop before the first one exits, so that none is excluded."""
     for server_id in SERVER_IDS:
         os.kill(cluster.get_server_pid(server_id), signal.SIGSTOP)
@@ -23,6 +23,9 @@ def restart_servers(cluster, lost_log_ids=()):
         cluster.kill_server(server_id)
     for server_id in lost_log_ids:
         shutil.rmtree(cluster.get_data_directory(server_id) / "log")
+    for server_id in lost_disk_ids:
+        cluster.unmount_disk(server_id)
+        cluster.mount_disk(server_id)
     for server_id in SERVER_IDS:
         cluster.start_server(server_id)
 
@@ -42,6 +45,15 @@ def test_one_lost_log_is_rebuilt(cluster):
     restart_servers(cluster, lost_log_ids=[0])
     cluster.wait_until_healthy()
     assert cluster.run("get", "/file", "-").stdout == "content"
+
+
+@pytest.mark.parametrize("loss", ["lost_log_ids", "lost_disk_ids"])
+def test_rebuilt_replica_counts_as_having_a_log(cluster, loss):
+    """No client writes after a rebuild, so a replica may receive no entry after its snapshot."""
+    for server_id in (1, 2):
+        restart_servers(cluster, **{loss: [server_id]})
+        cluster.wait_until_healthy()
+        assert cluster.run("get", "/file", "-").stdout == "content"
 
 
 @pytest.mark.parametrize("lost_log_ids", [(0, 1), (0, 1, 2)])

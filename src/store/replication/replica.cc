@@ -27,7 +27,8 @@ constexpr int kSnapshotFailureLimit = 3;
 RaftNode::DurableState recover_durable_state(SharedLog& log, ShardId shard, const StateMachine& state) {
   RaftNode::DurableState durable = log.take_replayed_state(shard);
   // A sole voter starts without its log only after the operator has accepted that loss.
-  durable.has_lost_log = durable.log.get_last_index() == 0 && state.get_state().configuration().voters_size() > 1;
+  durable.has_lost_log = (durable.has_lost_log || log.is_new()) && state.get_state().configuration().voters_size() > 1;
+  log.set_lost_log(shard, durable.has_lost_log);
   // A log that does not contain the applied position predates a snapshot, or belongs to a discarded store.
   durable.log.rebase(state.get_applied(), state.get_state().configuration());
   return durable;
@@ -202,6 +203,11 @@ void Replica::flush_output() {
   const LogIndex writable_index = is_backlogged() ? node_.get_written_index() : gate_.find_writable_index();
   while (std::optional<proto::LogWrite> write = node_.take_write(writable_index)) {
     unconfirmed_writes_.push_back(log_.append_write(shard_, std::move(*write)));
+  }
+  if (has_lost_log_ && node_.get_leader() && !node_.get_snapshot_source() &&
+      node_.get_log().get_position(node_.get_written_index()).term == node_.get_term()) {
+    has_lost_log_ = false;
+    log_.set_lost_log(shard_, false);
   }
   for (proto::RaftMessage& message : node_.take_messages(context_.runtime.get_time())) {
     message.set_shard(shard_);

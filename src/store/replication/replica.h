@@ -103,6 +103,7 @@ class Replica {
   const ShardId shard_;
   StateMachine state_;
   RaftNode node_;
+  bool has_lost_log_ = log_.has_lost_log(shard_);  // Until the written entries reach the term of a leader.
   const LogIndex recovered_index_ = node_.get_written_index();
   ReplicaBlobs blobs_;
   AppendGate gate_;

@@ -13,6 +13,10 @@ Task<Result<std::unique_ptr<SharedLog>>> SharedLog::open(const ReplicaContext& c
   HLFS_CO_TRY_ASSIGN(log->file_, co_await WriteAheadLog::open(context.runtime, context.disks.get_primary(), visitor,
                                                               context.options.log));
   if (log->has_malformed_record_) co_return make_error(ErrorCode::kCorruption, "the log contains a malformed record");
+  log->is_new_ = log->file_->get_last_sequence() == 0;
+  for (const auto& [shard, state] : log->replayed_states_) {
+    if (state.has_lost_log) log->lost_log_shards_.insert(shard);
+  }
   co_return log;
 }
 
@@ -29,6 +33,7 @@ void SharedLog::replay_record(LogSequence sequence, std::string_view bytes) {
   RaftNode::DurableState& state = replayed_states_[shard];
   state.term = std::max(state.term, record.write().term());
   state.committed = std::max(state.committed, decode_position(record.write().committed()));
+  state.has_lost_log = record.has_lost_log();
   state.log.replay(std::move(*record.mutable_write()));
 }
 
@@ -50,7 +55,19 @@ LogSequence SharedLog::append_write(ShardId shard, proto::LogWrite write) {
   proto::ReplicaRecord record;
   record.set_shard(shard);
   *record.mutable_write() = std::move(write);
+  record.set_has_lost_log(has_lost_log(shard));
   return append_record(record);
+}
+
+void SharedLog::set_lost_log(ShardId shard, bool has_lost_log) {
+  const SharedStateLock lock;
+  const bool is_changed = has_lost_log ? lost_log_shards_.insert(shard).second : lost_log_shards_.erase(shard) > 0;
+  if (is_changed) append_write(shard, {});
+}
+
+bool SharedLog::has_lost_log(ShardId shard) const {
+  const SharedStateLock lock;
+  return lost_log_shards_.contains(shard);
 }
 
 LogSequence SharedLog::raise_replayed_term(ShardId shard, Term minimum_term) {
@@ -102,6 +119,7 @@ LogSequence SharedLog::discard_shard(ShardId shard) {
   record.set_shard(shard);
   const LogSequence sequence = append_record(record);
   replayed_states_.erase(shard);
+  lost_log_shards_.erase(shard);
   first_sequences_.erase(shard);
   file_->release_before(get_first_required_sequence());
   return sequence;

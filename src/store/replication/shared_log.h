@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "proto/replication.pb.h"
@@ -22,6 +23,12 @@ class SharedLog {
   RaftNode::DurableState take_replayed_state(ShardId shard);
   // The states that take_replayed_state() has not returned yet.
   const std::map<ShardId, RaftNode::DurableState>& get_replayed_states() const { return replayed_states_; }
+
+  // Whether no record had ever been durable when the log was opened. Rows that existed then have lost their log.
+  bool is_new() const { return is_new_; }
+  // Appends a record if the value changes. Each later record of `shard` repeats it, so it survives checkpoints.
+  void set_lost_log(ShardId shard, bool has_lost_log);
+  bool has_lost_log(ShardId shard) const;
 
   // Appends `write` and requests a sync.
   LogSequence append_write(ShardId shard, proto::LogWrite write);
@@ -50,6 +57,8 @@ class SharedLog {
   std::map<ShardId, RaftNode::DurableState> replayed_states_;
   std::map<ShardId, LogSequence> first_sequences_;  // Of the records that each shard needs.
   LogSequence rewrite_sequence_ = 0;                // Of the last record of rewrite_replayed_states().
+  std::set<ShardId> lost_log_shards_;
+  bool is_new_ = false;
   bool has_malformed_record_ = false;
 };
 
