@@ -32,7 +32,11 @@ with open(first / "log", "wb", buffering=0) as log:
 """
 
 
-def test_mount_serves_at_the_process_limit_of_its_user(user_cluster):  # noqa: F811
+@pytest.mark.parametrize("has_reply_thread", [False, True])
+def test_mount_serves_at_the_process_limit_of_its_user(user_cluster, has_reply_thread):  # noqa: F811
+    if has_reply_thread:
+        run_command(*AS_NOBODY, "truncate", "--size=100000", user_cluster.get_mount(1) / "large")
+        assert run_command(*AS_NOBODY, "cat", user_cluster.get_mount(0) / "large") == bytes(100_000)
     set_limit = [*AS_NOBODY, "prlimit", "--pid", user_cluster.get_mount_pid(0)]
     former_limit = run_command(*set_limit, "--nproc", "--noheadings", "--output=SOFT", text=True).strip()
     run_command(*set_limit, "--nproc=1:")

@@ -73,7 +73,7 @@ bool ReplyWriter::ensure_content_thread() try {
 
 void ReplyWriter::submit_content(const iovec& header, const BufferList& content) {
   std::string header_bytes(static_cast<const char*>(header.iov_base), header.iov_len);
-  content_threads_[content_reply_count_++ % kContentThreadCount].get_loop().post(
+  content_threads_[content_reply_count_++ % content_threads_.size()].get_loop().post(
       [descriptor = descriptor_, header_bytes = std::move(header_bytes), content]() mutable {
         std::vector<iovec> parts = to_io_vectors(content);
         parts.insert(parts.begin(), {header_bytes.data(), header_bytes.size()});
