@@ -397,12 +397,15 @@ void LocalReplicaHost::register_methods() {
 }
 
 DiskCondition LocalReplicaHost::check_disks() {
+  uint64_t row_bytes = 0;
+  for (const auto& [shard, slot] : slots_) row_bytes += slot.replica ? slot.replica->count_pending_row_bytes() : 0;
   // The log allocates up to two segments ahead.
-  uint64_t pending_bytes = 2 * context_.options.log.maximum_segment_bytes;
-  for (const auto& [shard, slot] : slots_) pending_bytes += slot.replica ? slot.replica->count_pending_row_bytes() : 0;
+  const uint64_t pending_bytes = row_bytes + 2 * context_.options.log.maximum_segment_bytes;
   const DiskSpace space = context_.disks.get_primary().get_space();
   DiskCondition disk{context_.disks.is_full(kDiskBlockBytes), is_reserve_low(space, pending_bytes),
                      watchdog_.measure_stall(context_.options.raft.tick_interval)};
+  // Writers can outpace the flushes. Only a small disk has a reserve that their rows could exhaust.
+  disk.is_full |= space.free_bytes < space.get_reserved_bytes() / 2 + row_bytes;
   // The rows that are still in memory when the disk becomes full take at most an eighth of the reserve.
   if (space.get_available_bytes() < pending_bytes && !slots_.empty()) {
     disk.maximum_unflushed_bytes = 1 + space.get_reserved_bytes() / 8 / slots_.size();
@@ -426,6 +429,7 @@ void LocalReplicaHost::tick() {
   context_.recent_blobs->remove_expired_blobs(context_.runtime.get_time());
   context_.totals->replica_count = slots_.size();
   const DiskCondition disk = check_disks();
+  log_->get_file().set_space_low(disk.is_reserve_low);
   write_log_if_idle();
   for (auto& [shard, slot] : slots_) {
     if (!slot.replica) continue;

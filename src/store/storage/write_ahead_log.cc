@@ -77,7 +77,17 @@ class SegmentedLog final : public WriteAheadLog {
 
   uint64_t get_retained_bytes() const override { return retained_bytes_; }
   size_t get_pending_bytes() const override { return pending_bytes_; }
-  bool is_short_of_space() const override { return is_short_of_space_; }
+  void set_space_low(bool is_low) override {
+    is_space_low_ = is_low;
+    // One at a time, so that no more are deleted than the disk needs.
+    if (!is_low || deletion_token_.use_count() > 1 || get_spare_bytes() <= 3 * options_.maximum_segment_bytes) return;
+    delete_segment(std::move(state_.spare_segments.front()));
+    state_.spare_segments.erase(state_.spare_segments.begin());
+    segments_changed_.notify_all();
+  }
+  bool is_short_of_space() const override {
+    return is_short_of_space_ || (is_space_low_ && state_.retained_segments.size() > 2);
+  }
   SyncStatistics get_sync_statistics() const override {
     return {syncs_.finished_count,
             syncs_.total_duration + (is_writing_ ? runtime_.get_time() - write_start_time_ : 0s)};
@@ -178,9 +188,12 @@ class SegmentedLog final : public WriteAheadLog {
 
   // The job closes the file, because that is what frees its blocks. A file that remains is a spare after a restart.
   void delete_segment(LogSegment segment) {
-    disk_.submit_job(DiskQueue::kMetadata, kLogManifestPath, [segment = std::move(segment)](FileSystem& files) {
-      if (remove_log_segment(files, segment.file_number)) count_event<"log.segment_deleted">();
-    });
+    disk_.submit_job(
+        DiskQueue::kMetadata, kLogManifestPath,
+        [segment = std::move(segment)](FileSystem& files) {
+          if (remove_log_segment(files, segment.file_number)) count_event<"log.segment_deleted">();
+        },
+        [token = deletion_token_] {});
   }
 
   uint64_t get_spare_bytes() const { return sum_field(state_.spare_segments, &LogSegment::capacity_bytes); }
@@ -238,6 +251,8 @@ class SegmentedLog final : public WriteAheadLog {
   bool is_sync_requested_ = false;
   bool is_writing_ = false;
   bool is_short_of_space_ = false;
+  bool is_space_low_ = false;
+  const std::shared_ptr<int> deletion_token_ = std::make_shared<int>();  // Each running deletion shares it.
   Instant write_start_time_;
   SyncStatistics syncs_;
   Notifier became_durable_;

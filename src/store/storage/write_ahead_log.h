@@ -80,7 +80,9 @@ class WriteAheadLog {
   virtual uint64_t get_retained_bytes() const = 0;
   // The size of the records that are not durable yet.
   virtual size_t get_pending_bytes() const = 0;
-  // Whether the disk has no space for another segment. The caller should then release as much as it can.
+  // While `is_low`, the log deletes the spare segments that it does not need next.
+  virtual void set_space_low(bool is_low) = 0;
+  // Whether space is low, or too little for another segment. The caller should then release as much as it can.
   virtual bool is_short_of_space() const = 0;
   virtual SyncStatistics get_sync_statistics() const = 0;
 };

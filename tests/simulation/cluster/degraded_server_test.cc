@@ -55,5 +55,31 @@ TEST(DegradedServerTest, ReturnedServerGetsItsShardOnlyOnceThatFits) {
   EXPECT_EQ(fetch_shard().members(0), 4);
 }
 
+Task<> write_small_files_until_full(PathClient& client, size_t writer_index) {
+  Result<Attributes> result;
+  for (size_t index = 0; result; ++index) {
+    result = co_await client.write_file(fmt::format("/{}-{}", writer_index, index), Buffer(std::string(16'000, 'x')));
+  }
+  EXPECT_ERROR(result, ErrorCode::kNoSpace);
+}
+
+TEST(DegradedServerTest, SmallFilesThatOutpaceTheFlushesLeaveAQuarterOfTheReserve) {
+  constexpr uint64_t kCapacityBytes = 200 << 20;
+  SimulatedCluster cluster({.server_count = 3,
+                            .shards_per_server = 8,
+                            .server = {.cluster_id = 1},
+                            .drive = {.capacity_bytes = kCapacityBytes, .log_latency = 4ms, .job_latency = 20ms}});
+  PathClient client(cluster.add_client().get_client());
+  TaskScope writers;
+  for (size_t index = 0; index < 3; ++index) cluster.get_server(index).get_drive().get_options().job_latency = 100ms;
+  for (size_t index = 0; index < 12; ++index) writers.spawn(write_small_files_until_full(client, index));
+  cluster.run_task(writers.wait_until_empty());
+  cluster.get_simulator().run_for(20s);
+  uint64_t free_bytes = 0;
+  for (size_t index = 0; index < 3; ++index)
+    free_bytes += kCapacityBytes - cluster.get_server(index).get_drive().get_used_bytes();
+  EXPECT_GT(free_bytes / 3, DiskSpace{.capacity_bytes = kCapacityBytes}.get_reserved_bytes() / 4);
+}
+
 }  // namespace
 }  // namespace hlfs
