@@ -1,24 +1,33 @@
 """Another mount changes a file while this one has data that it has not sent yet."""
 import errno
 import os
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from known_issues import expect_failure
+from local_cluster import pause_processes
 from mount_support import MIB, requires_fuse
 from test_mount_mapped_writes import evict_page_bases, mapped_file  # noqa: F401
 
 pytestmark = requires_fuse
 
 
-def test_large_flush_keeps_an_mtime_that_directly_follows_the_write(directories):
-    with open(directories[0] / "file", "wb", buffering=0) as file:
+def test_slow_flush_keeps_a_later_mtime_of_another_mount(start_cluster):
+    """The flush takes longer than the interval between write() and utime()."""
+    cluster = start_cluster(1, 2)
+    paths = [cluster.get_mount(index) / "file" for index in range(2)]
+    with open(paths[0], "wb", buffering=0) as file, ThreadPoolExecutor() as executor:
         file.write(bytes(3 * MIB))
-        os.utime(directories[1] / "file", (1000, 1000))
-    status = os.stat(directories[1] / "file")
-    assert status.st_size == 3 * MIB
-    with expect_failure("slow-flush-replaces-explicit-mtime"):
-        assert status.st_mtime == 1000
+        time.sleep(0.3)  # The home cannot order the two calls within the transit time of one small message.
+        os.utime(paths[1], (1000, 1000))
+        with pause_processes(cluster.get_server_pid(0)):
+            flush = executor.submit(os.fsync, file.fileno())
+            time.sleep(0.9)
+        flush.result()
+    status = os.stat(paths[1])
+    assert (status.st_size, status.st_mtime) == (3 * MIB, 1000)
 
 
 @pytest.mark.native_only

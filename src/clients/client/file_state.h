@@ -50,6 +50,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
   // Fails the buffered writes, and abandons the requests of those that were sent.
   Task<> discard_writes();
   bool has_writes() const { return writes_.get_write_count() > 0; }
+  Instant get_last_write_time() const { return last_write_time_; }
   bool has_single_unsent_write() const { return writes_.get_write_count() == 1 && sent_write_count_ == 0; }
   // Sends that write and `changes`, which must leave the size alone, in one request.
   Task<Result<Attributes>> flush_with_changes(proto::SetAttributes changes);

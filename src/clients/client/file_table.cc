@@ -13,6 +13,14 @@ FileTable::FileTable(Session& session) : session_(session), contents_(session), 
   rpc.register_handler(kFinishClosesMethod, [this](const proto::FileNotification& request, IncomingCall call) {
     background_tasks_.spawn(finish_closes(FileId{request.file_id()}, std::move(call)));
   });
+  rpc.register_handler(kGetWriteAgeMethod, [this](const proto::GetWriteAgeRequest& request, IncomingCall call) {
+    proto::GetWriteAgeReply reply;
+    const std::shared_ptr<FileState> file = find_file(FileId{request.file_id()});
+    if (file && file->has_writes()) {
+      reply.set_write_age((session_.get_runtime().get_time() - file->get_last_write_time()).count());
+    }
+    call.send_reply(reply);
+  });
 }
 
 Task<> FileTable::finish_closes(FileId file_id, IncomingCall call) {

@@ -3,6 +3,7 @@
 
 #include "proto/cluster_map.pb.h"
 #include "proto/shard.pb.h"
+#include "proto/write_age.pb.h"
 #include "rpc/rpc.h"
 
 namespace hlfs {
@@ -20,6 +21,7 @@ inline constexpr Method<proto::FileNotification, proto::FileNotification> kAnnou
 // Answered once the descriptors that the client's applications have closed hold no lock.
 inline constexpr Method<proto::FileNotification, proto::FileNotification> kFinishClosesMethod{33, Role::kServer};
 inline constexpr Method<proto::SenderProbe, proto::SenderProbe> kProbeSenderMethod{38, Role::kServer};
+inline constexpr Method<proto::GetWriteAgeRequest, proto::GetWriteAgeReply> kGetWriteAgeMethod{46, Role::kServer};
 
 // Whether the operation needs a server's key. A new one does until it is listed here.
 inline bool is_from_server(const proto::ShardRequest& request) {

@@ -8,9 +8,13 @@
 #include "namespace/masked_write.h"
 #include "namespace/sender_confirmation.h"
 #include "namespace/widening_triggers.h"
+#include "routing/methods.h"
+#include "runtime/parallel_phase.h"
 
 namespace hlfs {
 namespace {
+
+constexpr int kMaximumAgeQueryCount = 8;
 
 // The sender of an expired request may have been killed, and its retry on another client may have written the file.
 Status check_expiry(const Shard& shard, const Request& request, const proto::Inode& inode) {
@@ -64,7 +68,7 @@ Timestamp get_write_time(NamespaceShard& shard, const proto::Write& message) {
 
 // Whether another client has set modify_time while the data was buffered. The age shows that even if the writer's clock
 // is behind: a later write must always change the time.
-bool precedes_explicit_time(NamespaceShard& shard, const proto::Write& message, const Inode& inode) {
+bool precedes_explicit_time(NamespaceShard& shard, const proto::Write& message, const Inode& inode, uint64_t age_ns) {
   const Timestamp set_at = inode.row.modify_time_set_at();
   if (message.write_time() >= set_at) return false;
   HybridClock& clock = shard.router.get_clock();
@@ -72,7 +76,34 @@ bool precedes_explicit_time(NamespaceShard& shard, const proto::Write& message, 
   if (set_at > now) return false;
   // A hybrid clock runs at 7/8 of real time while it is ahead of the wall time.
   const Timestamp lead_decay = std::clamp<Timestamp>(now - clock.get_wall_time(), 0, (now - set_at) / 7);
-  return static_cast<uint64_t>(now - set_at + lead_decay) < message.write_age();
+  return static_cast<uint64_t>(now - set_at + lead_decay) < age_ns;
+}
+
+ChannelHandle select_query_channel(NamespaceShard& shard, const Request& request) {
+  if (is_renewable(request.call.get_payload().size())) {
+    const SharedStateLock lock;
+    const std::weak_ptr<Channel>* known = shard.client_channels.find(request.message.client_id());
+    ChannelHandle channel = known != nullptr ? known->lock() : nullptr;
+    if (channel && !is_channel_closed(channel)) return channel;
+  }
+  return request.call.get_channel();
+}
+
+// The age in the request lacks the duration of its transfer and of its retries. An age that the sender reports now
+// lacks only the transit time of one small reply, which varies, so the query is repeated.
+Task<bool> query_write_order(NamespaceShard& shard, const Request& request, const Inode& inode) {
+  proto::GetWriteAgeRequest query;
+  query.set_file_id(inode.get_id());
+  const Instant deadline = shard.runtime.get_time() + kRequestLifetime / 4;
+  for (int index = 0; index < kMaximumAgeQueryCount; ++index) {
+    const Duration timeout = deadline - shard.runtime.get_time();
+    if (timeout <= 0s) break;
+    const auto reply =
+        co_await shard.rpc.call(select_query_channel(shard, request), kGetWriteAgeMethod, query, {.timeout = timeout});
+    if (!reply) break;
+    if (precedes_explicit_time(shard, request.message.write(), inode, reply->write_age())) co_return true;
+  }
+  co_return false;
 }
 
 void commit_inode(NamespaceShard& shard, Request& request, Inode& inode) {
@@ -140,6 +171,8 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
   std::vector<StoredData> pieces;  // One for each block that the write touches.
   std::optional<ScopeGuard> reservation;
   ScopeGuard registration;
+  bool keeps_modify_time = false;
+  bool has_queried_order = false;
   if (!message.is_append() && !data.empty()) {
     registration = shard.running_writes.add_write(FileId{message.file_id()}, message.offset() + data.size());
   }
@@ -187,6 +220,12 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
       }
       if (std::ranges::any_of(pieces, [](const StoredData& piece) { return piece.extent.has_blob(); })) continue;
     }
+    keeps_modify_time |= precedes_explicit_time(shard, message, inode, message.write_age());
+    if (!keeps_modify_time && message.write_time() < inode.row.modify_time_set_at() &&
+        !std::exchange(has_queried_order, true)) {
+      keeps_modify_time = co_await query_write_order(shard, request, inode);
+      continue;
+    }
     if (awaits_predecessor) {
       count_event<"content.write_waited_for_predecessor">();
       Notifier* const predecessor = shard.running_writes.find_write(inode.get_id(), offset);
@@ -212,7 +251,7 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
     if (masked_write) record_mapped_write(request, inode.get_id(), message.offset(), message.byte_mask());
     const Timestamp modify_time = inode.get_attributes().modify_time();
     record_content_change(shard, request, inode, get_write_time(shard, message));
-    if (precedes_explicit_time(shard, message, inode)) inode.get_attributes().set_modify_time(modify_time);
+    if (keeps_modify_time) inode.get_attributes().set_modify_time(modify_time);
     if (message.has_later_changes()) inode.record_change(shard.router.get_clock().generate_timestamp());
     remove_privileges(message.privilege_removal(), inode);
     apply_attributes(message.later_changes(), inode);

@@ -119,6 +119,17 @@ TEST_P(FileTimeTest, ExplicitTimeIsOrderedWithABufferedWriteDespiteSkew) {
   }
 }
 
+TEST_P(FileTimeTest, SlowFlushKeepsALaterExplicitTime) {
+  ASSERT_OK(run_task(first_.write_file("/file", Buffer("x"))));
+  ASSERT_OK_AND_ASSIGN(const auto file, run_task(first_.open_file("/file")));
+  simulator_.get_network().limit_bandwidth(first_machine_.get_process(), 10 << 20);
+  ASSERT_OK(run_task(file->write(0, Buffer(std::string(3 << 20, 'y')))));
+  simulator_.run_for(2ms);
+  ASSERT_OK(run_task(second_.get_client().set_attributes(file->get_file_id(), {.modify_time = 1})));
+  ASSERT_OK(run_task(file->close()));
+  EXPECT_EQ(run_task(second_.get_attributes("/file")).value().modify_time(), 1);
+}
+
 TEST_P(FileTimeTest, WriterThatHasNotObservedALeadReplacesAnExplicitTime) {
   ASSERT_OK(run_task(first_.write_file("/file", Buffer("x"))));
   ASSERT_OK_AND_ASSIGN(const auto file, run_task(first_.open_file("/file")));
