@@ -15,5 +15,6 @@ A larger limit reverses writes that are closer than that limit.
 **Why it is open.** Two unrelated writers exchange no message, so their order survives a step only if all servers, and all clients that buffer a write,
 adopt it at one instant. One that cannot be reached would have to refuse writes. The alternative is a request to one sequencer in every `write` call.
 Announcing the step some polls ahead would shorten the window to a round trip for reachable machines. That was not built: it would delay the correction after a pause of the reference machine too.
+It would also have to reach each client with an open file, which stamps its buffered writes itself and renews only every 2 s.
 
 **Test.** `test_wall_clock_step.py`, an expected failure.

@@ -11,7 +11,9 @@ discards them at the first contact with the cluster.
 
 **Cause.** Every byte of that machine, and every message that it receives, equals those of a one-server cluster after a restart.
 
-**No fix.** A rule that stops this server also stops every restart of a one-server cluster. The options that were tried are in
+**No fix.** In one run the machine is off from the time of its image, and the cluster never grows: it must serve. In the other, the cluster grows and the image starts at
+the same wall time. Disks, messages and clocks are equal for the server and for its new clients, and a timeout cannot tell an unreachable server from one that
+never existed. So a rule that stops this server also stops every restart of a one-server cluster. The options that were tried are in
 [raft-recovery.md](raft-recovery.md#an-old-disk-from-the-time-of-one-voter). A cluster that is created with three servers is not affected.
 
 **Test.** `test_former_members.py::test_restored_first_machine_does_not_serve_alone`, with `restores_witness`.

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from local_cluster import import_hlfs
+from local_cluster import import_hlfs, wait_until
 from mount_support import expect_errno, requires_fuse
 
 hlfs = import_hlfs()
@@ -41,6 +41,14 @@ def test_library_returns_no_cached_content_of_a_lost_write(start_cluster):
         assert raised.value.errno == errno.EIO
 
 
+def get_read_errno(descriptor):
+    try:
+        os.pread(descriptor, 4, 0)
+    except OSError as error:
+        return error.errno
+    return 0
+
+
 @requires_fuse
 def test_descriptor_of_a_lost_file_changes_no_other_file(start_cluster):
     cluster = start_cluster(1, 1, shards_per_server=1)
@@ -59,3 +67,4 @@ def test_descriptor_of_a_lost_file_changes_no_other_file(start_cluster):
             assert raised.value.errno == errno.EIO
             assert {client.read_bytes(f"/result{index}") for index in range(200)} == {b"result"}
         expect_errno(errno.EIO, os.listdir, mount)
+        wait_until(lambda: get_read_errno(cached_file.fileno()) == errno.EIO, timeout=30)

@@ -92,6 +92,10 @@ Task<> FileState::renew_handle(std::shared_ptr<FileState> /*self*/) {
   renewal_time_ = session_.get_runtime().get_time();
   const ShardResult reply = co_await session_.get_router().call_home(file_id_, call);
   is_subscribed_ = is_subscribed_ && reply;
+  if (!session_.get_router().check_history()) {
+    if (table_.observer_ != nullptr) table_.observer_->handle_foreign_change(file_id_);
+    co_return;
+  }
   if (reply) observe_attributes(reply->attributes());
   if (reply && held_lock && !reply->renew_handle().holds_lock() && unlock_count == locks_.get_unlock_count())
     mark_locks_lost();
@@ -100,6 +104,7 @@ Task<> FileState::renew_handle(std::shared_ptr<FileState> /*self*/) {
 
 Task<Result<BufferList>> FileState::read(uint64_t offset, size_t length, uint64_t readahead_bytes) {
   if (length == 0 || offset >= kMaximumFileBytes) co_return BufferList();
+  HLFS_CO_TRY(session_.get_router().check_history());
   if (has_writes()) co_await wait_for_writes();
   if (offset < attributes_.size()) {
     const uint64_t end = offset + std::min<uint64_t>(length, attributes_.size() - offset);

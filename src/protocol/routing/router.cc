@@ -220,10 +220,10 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
   Instant expiry = Instant::min();  // Of the latest copy, until one is answered.
   const ScopeGuard on_end([this, &expiry] { request_expiry_.record_abandonment(expiry); });
   for (int copy_count = 1;; ++copy_count) {
-    if (history_ != nullptr && !history_->get_status()) {
+    if (const Status history = check_history(); !history) {
       // Loops that repeat a failed call must not occupy the event loop.
       co_await sleep_for(runtime_, kLostHistoryDelay);
-      const Error& error = history_->get_status().error();
+      const Error& error = history.error();
       co_return Failure(Error{may_have_executed ? ErrorCode::kOutcomeUnknown : error.code, error.message});
     }
     if (history_ != nullptr) history_->set_known_position(call.request);
@@ -294,6 +294,18 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
   }
 }
 
+// For a change whose confirmation was late. That answer queues behind the sender's other requests, so concurrent
+// retries would keep a slow link too full for any of them.
+Task<Status> Router::run_serial_attempt(ShardId shard, ShardCall& call, proto::ShardReply& reply) {
+  const Instant start_time = runtime_.get_time();
+  ScopeGuard slot = co_await serial_attempt_slots_.acquire();
+  call.deadline += std::min(runtime_.get_time() - start_time, Instant::max() - call.deadline);
+  // An unavailable shard must not stop the retries at the others.
+  Timer release_timer(runtime_);
+  release_timer.start(kRequestLifetime, [&slot] { slot = {}; });
+  co_return co_await run_attempt(shard, call, reply);
+}
+
 // With an outdated index, the loss of a request's first copy would make its outcome unknown.
 Task<Status> Router::refresh_known_index(ShardId shard, Instant deadline) {
   ShardCall call{.deadline = deadline};
@@ -319,7 +331,9 @@ Task<Status> Router::run_attempts(ShardId shard, ShardCall& call, proto::ShardRe
       request_id.set_is_repeat(false);
       request_id.set_known_index(known_indexes_[shard].index);
     }
-    Status status = co_await run_attempt(shard, call, reply);
+    Task<Status> attempt =
+        reply.error().is_unconfirmed() ? run_serial_attempt(shard, call, reply) : run_attempt(shard, call, reply);
+    Status status = co_await attempt;
     if (status || !is_transient_refusal(status.error().code) || call.delivery == Delivery::kAtMostOnce)
       co_return status;
     // With kOverloaded, the delay is a wait in an advancing queue.

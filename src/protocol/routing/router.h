@@ -72,6 +72,7 @@ class Router {
   void set_reply_hook(std::function<Task<>()> hook) { leaders_.set_reply_hook(std::move(hook)); }
   // Every call then fails once `history` does. It must outlive the router.
   void set_known_history(KnownHistory& history) { history_ = &history; }
+  Status check_history() const { return history_ != nullptr ? history_->get_status() : Status(); }
   RequestExpiry& get_request_expiry() { return request_expiry_; }
   HybridClock& get_clock() { return clock_; }
   MapCache& get_maps() { return maps_; }
@@ -96,6 +97,7 @@ class Router {
   Task<> renew_request(const ShardCall& call, Duration timeout, const Instant& progress_time, Instant& expiry);
   // These fill in the caller's `reply`: each return through a coroutine would move it twice.
   Task<Status> run_attempt(ShardId shard, ShardCall& call, proto::ShardReply& reply);
+  Task<Status> run_serial_attempt(ShardId shard, ShardCall& call, proto::ShardReply& reply);
   Task<Status> run_attempts(ShardId shard, ShardCall& call, proto::ShardReply& reply);
   Task<ShardResult> follow_redirects(ShardId shard, FileId file_id, ErrorCode refusal, ShardCall& call);
   ScopeGuard acquire_slot(proto::RequestId& request_id);
@@ -107,6 +109,7 @@ class Router {
   RequestExpiry request_expiry_{runtime_};
   KnownHistory* history_ = nullptr;
   LeaderTracker leaders_;
+  Semaphore serial_attempt_slots_{1};
   uint64_t client_id_;
   uint64_t next_sequence_ = 1;
   uint32_t slot_count_ = 0;

@@ -191,6 +191,7 @@ class ShardService::Implementation {
         request.reply.mutable_error()->set_code(static_cast<uint32_t>(ErrorCode::kOverloaded));
       }
       request.reply.mutable_error()->set_retry_delay_ms(request.retry_delay / 1ms);
+      request.reply.mutable_error()->set_is_unconfirmed(request.is_unconfirmed);
     }
     // An earlier copy may still arrive, and must then get this answer instead of executing.
     if (request.message.request_id().is_repeat() && !request.is_recorded) {

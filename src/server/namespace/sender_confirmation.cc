@@ -9,6 +9,8 @@ namespace {
 
 Lock make_reservation_lock(const AccessSubject& subject) { return {LockDomain::kReservation, FileId{subject.second}}; }
 
+}  // namespace
+
 // On the connection of a large write, the answer would queue behind the sender's other payloads.
 ChannelHandle select_channel(NamespaceShard& shard, const Request& request) {
   if (is_renewable(request.call.get_payload().size())) {
@@ -20,8 +22,6 @@ ChannelHandle select_channel(NamespaceShard& shard, const Request& request) {
   return request.call.get_channel();
 }
 
-}  // namespace
-
 Task<Status> confirm_sender(NamespaceShard& shard, Request& request) {
   LockSet locks;
   std::ranges::transform(list_changed_subjects(request.message), std::back_inserter(locks), make_reservation_lock);
@@ -32,6 +32,7 @@ Task<Status> confirm_sender(NamespaceShard& shard, Request& request) {
       co_await shard.rpc.call(select_channel(shard, request), kProbeSenderMethod, probe, {.timeout = kRequestLifetime});
   if (!reply) {
     count_event<"sender.confirmation_failed">();
+    request.is_unconfirmed = true;
     co_return make_error(ErrorCode::kConflict, "the client did not confirm its change: {}",
                          describe_error(reply.error()));
   }

@@ -7,6 +7,9 @@
 
 namespace hlfs {
 
+// Returns the connection for a call to the sender of `request`.
+ChannelHandle select_channel(NamespaceShard& shard, const Request& request);
+
 // After a success, needs_confirmation() is false until `request.reservation` is released.
 Task<Status> confirm_sender(NamespaceShard& shard, Request& request);
 

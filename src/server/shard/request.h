@@ -61,6 +61,7 @@ struct Request {
   Urgency urgency = Urgency::kImmediate;  // kDeferred if the reply's latency does not matter.
   // See namespace/sender_confirmation.h.
   bool requires_confirmation = false;    // Whatever the accesses to this shard are.
+  bool is_unconfirmed = false;           // See ShardError.is_unconfirmed.
   std::optional<LockGuard> reservation;  // Of a confirmed change.
 };
 

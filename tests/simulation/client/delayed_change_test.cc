@@ -191,5 +191,20 @@ TEST_F(SenderConfirmationTest, QueuedBlocksOfASlowWriterDoNotDelayAReader) {
   EXPECT_OK(*status_);
 }
 
+TEST_F(SenderConfirmationTest, SmallWritesThatFillASlowLinkFinishBesideAReader) {
+  ASSERT_OK(run_task(file_->truncate(kTransferBlockBytes)));
+  cluster_.get_network().limit_bandwidth(first_machine_.get_process(), 125'000);
+  for (uint64_t index = 0; index < 60; ++index)
+    ASSERT_OK(run_task(file_->write(index << 16, Buffer(std::string(16'000, 's')))));
+  tasks_.spawn(store_result(file_->flush(), status_));
+  for (const Instant deadline = simulator_.get_time() + 2min; !status_ && simulator_.get_time() < deadline;) {
+    ASSERT_OK(run_task(second_.get_attributes("/file")));
+    simulator_.run_for(500ms);
+  }
+  ASSERT_TRUE(status_);
+  EXPECT_OK(*status_);
+  EXPECT_GT(count_new_events("sender.confirmation_failed"), 0);
+}
+
 }  // namespace
 }  // namespace hlfs
