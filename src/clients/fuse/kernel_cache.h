@@ -11,8 +11,8 @@
 
 namespace hlfs {
 
-// How a thread of the mount opens a node: by its id with CAP_DAC_READ_SEARCH, or else by its path or a reader's
-// descriptor. A call has no effect if all fail.
+// How a thread of the mount opens a node: by its id with CAP_DAC_READ_SEARCH, or else by its path, a reader's
+// descriptor or one of the NodeAliases. A call has no effect if all fail.
 struct NodeAddress {
   NodeId node_id = 0;
   std::string path;  // Below the mount point. May be empty or outdated.
