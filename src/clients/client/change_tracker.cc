@@ -9,10 +9,10 @@ uint64_t ChangeTracker::begin_change() {
   return last_sequence_;
 }
 
-void ChangeTracker::end_change(uint64_t sequence, std::optional<uint64_t> data_version) {
+void ChangeTracker::end_change(uint64_t sequence, std::span<const uint64_t> data_versions) {
   running_.erase(sequence);
-  if (data_version > classified_version_) own_versions_.insert(*data_version);
-  observe_version(data_version.value_or(0));
+  own_versions_.insert(std::ranges::upper_bound(data_versions, classified_version_), data_versions.end());
+  observe_version(data_versions.empty() ? 0 : data_versions.back());
 }
 
 void ChangeTracker::observe_version(uint64_t data_version) {

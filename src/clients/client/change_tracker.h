@@ -2,8 +2,8 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <set>
+#include <span>
 
 namespace hlfs {
 
@@ -15,8 +15,8 @@ class ChangeTracker {
 
   // Before an own change is sent. Returns its sequence number.
   uint64_t begin_change();
-  // `data_version` is the version that the change has certainly produced, if any.
-  void end_change(uint64_t sequence, std::optional<uint64_t> data_version);
+  // `data_versions` are those that the change has certainly produced, in ascending order.
+  void end_change(uint64_t sequence, std::span<const uint64_t> data_versions);
   void observe_version(uint64_t data_version);
 
   uint64_t get_last_sequence() const { return last_sequence_; }

@@ -191,15 +191,14 @@ void FileState::send_sealed_writes() {
 
 Task<ShardResult> FileState::send_change(ShardCall& call) {
   const uint64_t sequence = changes_.begin_change();
-  std::optional<uint64_t> data_version;
+  std::vector<uint64_t> data_versions;
   std::optional<ScopeGuard> end_change(std::in_place, [&] {
-    changes_.end_change(sequence, data_version);
+    changes_.end_change(sequence, data_versions);
     change_finished_.notify_all();
   });
   call.request.set_known_data_version(attributes_.data_version());
   ShardResult reply = co_await table_.fence_.call_home(file_id_, call);
-  // An extension to a size that the file already has produces no version.
-  if (reply && !call.request.set_attributes().has_minimum_size()) data_version = reply->attributes().data_version();
+  if (reply) data_versions.assign(reply->produced_data_versions().begin(), reply->produced_data_versions().end());
   end_change.reset();
   if (reply) observe_attributes(reply->attributes());
   co_return reply;

@@ -47,8 +47,7 @@ Timestamp compute_modify_time(HybridClock& clock, const proto::Attributes& attri
 }
 
 // A buffered write has a `time` in the past. Both times still increase, unless modify_time was set to the future.
-void record_content_change(NamespaceShard& shard, const Request& request, Inode& inode,
-                           std::optional<Timestamp> time = {}) {
+void record_content_change(NamespaceShard& shard, Request& request, Inode& inode, std::optional<Timestamp> time = {}) {
   if (!time) time = shard.router.get_clock().generate_timestamp();
   proto::Attributes& attributes = inode.get_attributes();
   attributes.set_modify_time(compute_modify_time(shard.router.get_clock(), attributes, *time));
@@ -56,6 +55,7 @@ void record_content_change(NamespaceShard& shard, const Request& request, Inode&
   if (inode.row.writer_id() != request.message.client_id())
     inode.row.set_writer_base_version(attributes.data_version());
   inode.row.set_writer_id(request.message.client_id());
+  request.reply.add_produced_data_versions(attributes.data_version() + 1);
   attributes.set_data_version(attributes.data_version() + 1);
   shard.handles.announce_change(inode.get_id(), request.message.client_id());
 }
@@ -189,7 +189,7 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
     HLFS_CO_TRY(validate_write(offset, data.size()));
     // A store through a mapping never extends the file, which another client may have truncated since.
     if (masked_write) data = data.get_slice(0, std::max(inode.get_attributes().size(), offset) - offset);
-    if (data.empty()) {
+    if (data.empty() && !message.has_later_changes()) {
       *request.reply.mutable_attributes() = inode.get_attributes();
       co_return Status{};
     }
