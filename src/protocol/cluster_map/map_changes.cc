@@ -67,20 +67,44 @@ Status add_server(proto::ClusterMap& map, proto::ServerRecord server) {
   return {};
 }
 
-// A server whose limit is too low for `map` would refuse its next start, or exit.
+// A server whose limit is too low would refuse its next start, or exit.
+Status check_descriptor_limit(const proto::ServerRecord& server, const StatusIndex& statuses, uint32_t shard_count) {
+  const proto::ServerStatus* status = server.id() < statuses.size() ? statuses[server.id()] : nullptr;
+  const bool is_reported = status != nullptr && status->has_descriptor_limit();
+  if (is_removed(server) || (!is_reported && !server.has_descriptor_limit())) return {};
+  const uint64_t limit = is_reported ? status->descriptor_limit() : server.descriptor_limit();
+  if (const Status result = check_descriptor_count(limit, shard_count); !result)
+    return make_error(kInvalid, "server {}: {}", server.id(), result.error().message);
+  return {};
+}
+
 Status check_descriptor_limits(const proto::ClusterMap& map, const StatusIndex& statuses) {
   // The usable servers share the replicas of the other servers' shards.
   const size_t server_count = std::max<size_t>(count_usable_servers(map), 1);
   const size_t hosted_count =
       (std::ranges::count_if(map.shards(), std::not_fn(is_abandoned)) + server_count - 1) / server_count;
   for (const proto::ServerRecord& server : map.servers()) {
-    const proto::ServerStatus* status = server.id() < statuses.size() ? statuses[server.id()] : nullptr;
-    const bool is_reported = status != nullptr && status->has_descriptor_limit();
-    if (is_removed(server) || (!is_reported && !server.has_descriptor_limit())) continue;
-    const uint64_t limit = is_reported ? status->descriptor_limit() : server.descriptor_limit();
-    const uint32_t shard_count = is_usable(server) ? hosted_count : get_shards_per_server(map);
-    if (const Status result = check_descriptor_count(limit, shard_count); !result)
-      return make_error(kInvalid, "server {}: {}", server.id(), result.error().message);
+    HLFS_TRY(check_descriptor_limit(server, statuses, is_usable(server) ? hosted_count : get_shards_per_server(map)));
+  }
+  return {};
+}
+
+// Indexed by server id.
+std::vector<size_t> count_replicas(const proto::ClusterMap& map) {
+  std::vector<size_t> replica_counts(map.servers_size());
+  for (const proto::ShardRecord& shard : map.shards()) {
+    for (const uint32_t id : shard.members()) ++replica_counts.at(id);
+  }
+  return replica_counts;
+}
+
+// Failure domains and weights can give a server far more than an equal share of the replicas.
+Status check_added_replicas(const proto::ClusterMap& map, const StatusIndex& statuses,
+                            const std::vector<size_t>& previous_counts) {
+  const std::vector<size_t> replica_counts = count_replicas(map);
+  for (const proto::ServerRecord& server : map.servers()) {
+    if (replica_counts[server.id()] <= previous_counts[server.id()]) continue;
+    HLFS_TRY(check_descriptor_limit(server, statuses, replica_counts[server.id()] / kReplicaCount));
   }
   return {};
 }
@@ -272,6 +296,7 @@ Result<proto::ClusterMap> create_initial_map(const proto::ServerList& servers, u
   HLFS_TRY(set_shards_per_server(map, shards_per_server));
   HLFS_TRY(add_servers(map, servers));
   place_replicas(map, {});
+  HLFS_TRY(check_added_replicas(map, {}, std::vector<size_t>(map.servers_size())));
   return map;
 }
 
@@ -309,7 +334,9 @@ Status apply_change(proto::ClusterMap& map, const proto::ChangeClusterRequest& r
   if (request.has_is_paused()) map.mutable_rebalance()->set_is_paused(request.is_paused());
   if (request.has_bytes_per_second()) map.mutable_rebalance()->set_bytes_per_second(request.bytes_per_second());
   if (request.has_replacement_timeout_ms()) map.set_replacement_timeout_ms(request.replacement_timeout_ms());
+  const std::vector<size_t> previous_counts = count_replicas(map);
   plan_layout_and_replicas(map, statuses);
+  if (needs_table || request.has_server_change()) HLFS_TRY(check_added_replicas(map, statuses, previous_counts));
   return {};
 }
 
