@@ -9,7 +9,6 @@
 #include "namespace/sender_confirmation.h"
 #include "namespace/widening_triggers.h"
 #include "routing/methods.h"
-#include "runtime/parallel_phase.h"
 
 namespace hlfs {
 namespace {
@@ -79,16 +78,6 @@ bool precedes_explicit_time(NamespaceShard& shard, const proto::Write& message, 
   return static_cast<uint64_t>(now - set_at + lead_decay) < age_ns;
 }
 
-ChannelHandle select_query_channel(NamespaceShard& shard, const Request& request) {
-  if (is_renewable(request.call.get_payload().size())) {
-    const SharedStateLock lock;
-    const std::weak_ptr<Channel>* known = shard.client_channels.find(request.message.client_id());
-    ChannelHandle channel = known != nullptr ? known->lock() : nullptr;
-    if (channel && !is_channel_closed(channel)) return channel;
-  }
-  return request.call.get_channel();
-}
-
 // The age in the request lacks the duration of its transfer and of its retries. An age that the sender reports now
 // lacks only the transit time of one small reply, which varies, so the query is repeated.
 Task<bool> query_write_order(NamespaceShard& shard, const Request& request, const Inode& inode) {
@@ -99,7 +88,7 @@ Task<bool> query_write_order(NamespaceShard& shard, const Request& request, cons
     const Duration timeout = deadline - shard.runtime.get_time();
     if (timeout <= 0s) break;
     const auto reply =
-        co_await shard.rpc.call(select_query_channel(shard, request), kGetWriteAgeMethod, query, {.timeout = timeout});
+        co_await shard.rpc.call(select_channel(shard, request), kGetWriteAgeMethod, query, {.timeout = timeout});
     if (!reply) break;
     if (precedes_explicit_time(shard, request.message.write(), inode, reply->write_age())) co_return true;
   }
