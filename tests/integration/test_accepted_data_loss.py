@@ -1,4 +1,5 @@
 """What follows an operator's decision to continue without lost log entries."""
+import json
 import shutil
 
 from known_issues import expect_failure
@@ -6,6 +7,7 @@ from local_cluster import import_hlfs, wait_until
 from separate_servers import SeparateServers
 
 hlfs = import_hlfs()
+TIMEOUT = ("--timeout", 60)
 
 
 def test_log_reset_repeats_no_file_id(start_cluster):
@@ -32,25 +34,47 @@ def test_log_reset_repeats_no_file_id(start_cluster):
     assert len(set(file_ids)) == len(file_ids)
 
 
+def lose_renames(cluster, create_path):
+    """Renames 40 paths from create_path(client, path), and recovers two of four shards without the renames."""
+    for server_id in range(4):
+        cluster.start_server(server_id)
+    cluster.run("cluster", "create", *cluster.addresses, "--shards-per-server", 1)
+    cluster.wait_until_healthy()
+    cluster.wait_for_rebalance()
+    cluster.run("rebalance", "pause")  # No move is lost, however long the renames take.
+    with hlfs.Client(cluster.client_config) as client:
+        for index in range(40):
+            create_path(client, f"/file{index}")
+        wait_until(lambda: not cluster.run_json("fsck", "--compare-replicas", *TIMEOUT)["uncompared_replica_count"])
+        cluster.kill_server(2)
+        for index in range(40):
+            client.rename(f"/file{index}", f"/renamed{index}")
+    for server_id in (0, 1):
+        cluster.kill_server(server_id)
+        shutil.rmtree(cluster.get_data_directory(server_id))
+    for server_id in range(3):
+        cluster.start_server(server_id)
+    wait_until(lambda: "SHARD_LOGS_LOST" in cluster.get_problem_codes())
+    cluster.run("cluster", "recover", 0, 1, "--accept-data-loss")
+    cluster.run("rebalance", "resume")
+
+
 def test_lost_renames_leave_a_consistent_tree(tmp_path):
     with SeparateServers(tmp_path / "cluster", 4) as cluster:
-        for server_id in range(4):
-            cluster.start_server(server_id)
-        cluster.run("cluster", "create", *cluster.addresses, "--shards-per-server", 1)
+        lose_renames(cluster, lambda client, path: client.write_bytes(path, path.encode()))
+        report = json.loads(cluster.run("fsck", "--json", *TIMEOUT, check=False).stdout)
+        assert report["violation_count"] > 0
+        assert ": done" in cluster.run("fsck", "--repair-names", *TIMEOUT).stdout
         with hlfs.Client(cluster.client_config) as client:
-            for index in range(40):
-                client.write_bytes(f"/file{index}", b"content")
-            cluster.wait_until_healthy()
-            cluster.kill_server(2)
-            for index in range(40):
-                client.rename(f"/file{index}", f"/renamed{index}")
-        for server_id in (0, 1):
-            cluster.kill_server(server_id)
-            shutil.rmtree(cluster.get_data_directory(server_id))
-        for server_id in range(3):
-            cluster.start_server(server_id)
-        wait_until(lambda: "SHARD_LOGS_LOST" in cluster.get_problem_codes())
-        cluster.run("cluster", "recover", 0, 1, "--accept-data-loss")
-        result = cluster.run("fsck", "--timeout", 5, check=False)
+            contents = [client.read_bytes(f"/{name}").decode() for name in client.listdir("/")]
+            assert len(contents) == len(set(contents)) == report["file_count"]
+        cluster.wait_for_rebalance()
+        cluster.run("fsck", *TIMEOUT)
+
+
+def test_lost_directory_renames_leave_a_consistent_tree(tmp_path):
+    with SeparateServers(tmp_path / "cluster", 4) as cluster:
+        lose_renames(cluster, lambda client, path: client.mkdir(path))
+        result = cluster.run("fsck", "--repair-names", *TIMEOUT, check=False)
         with expect_failure("recover-leaves-partial-transactions"):
             assert result.returncode == 0, result.stderr

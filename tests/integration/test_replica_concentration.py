@@ -33,14 +33,14 @@ def test_changes_that_concentrate_replicas_are_refused(tmp_path):
 
 
 def test_servers_survive_the_replacement_of_others(tmp_path):
-    with SeparateServers(tmp_path / "cluster", 13) as cluster:
+    with SeparateServers(tmp_path / "cluster", 16) as cluster:
         servers = start_servers(cluster, 256)
-        cluster.run("cluster", "create", *make_specifications(cluster, "aaaabbbbccccc"), *SHARD_OPTIONS)
+        cluster.run("cluster", "create", *make_specifications(cluster, "aaaaabbbbbcccccc"), *SHARD_OPTIONS)
         cluster.wait_until_healthy()
         cluster.run("cluster", "set", "--replacement-timeout", 3)
-        for server_id in (1, 2, 3):
+        for server_id in range(1, 5):
             cluster.kill_server(server_id)
         wait_until(lambda: "SERVER_FAILED" in cluster.get_problem_codes())
         cluster.run("rebalance", "wait", "--timeout", 10, check=False)
         with expect_failure("replacement-exceeds-descriptor-limit"):
-            assert servers[0].poll() is None, cluster.read_log(0).splitlines()[-1]
+            assert servers[0].poll() is None and cluster.read_log(0).count("Too many open files") == 0

@@ -52,6 +52,7 @@ inline bool is_from_server(const proto::ShardRequest& request) {
     case proto::ShardRequest::kGetEntryChange:
     case proto::ShardRequest::kPing:
     case proto::ShardRequest::kGetReport:
+    case proto::ShardRequest::kReconcileName:
       return false;
     default:
       return true;

@@ -11,6 +11,7 @@
 #include "namespace/listing_coordinator.h"
 #include "namespace/lookup.h"
 #include "namespace/name_changes.h"
+#include "namespace/name_reconciliation.h"
 #include "namespace/orphan_relay.h"
 #include "namespace/sender_confirmation.h"
 #include "namespace/writes.h"
@@ -287,6 +288,8 @@ class ShardService::Implementation {
         return make_ready_task<Status>({});
       case Operation::kGetReport:
         return make_ready_task<Status>(handle_get_report(request));
+      case Operation::kReconcileName:
+        return handle_reconcile_name(shard_, coordinator_, request);
       case Operation::kAcquireRange:
         return handle_acquire_range(shard_, request);
       case Operation::kWidenLayout:

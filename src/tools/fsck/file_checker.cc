@@ -99,12 +99,23 @@ void FileChecker::add_name(std::string_view detail, uint32_t shard, std::string_
   } else {
     add_violation(inode_ ? "entry_without_name_row" : "entry_without_inode", "shard={} {}", shard,
                   describe_name(name_detail));
+    report_.has_mismatched_directory |= decode_message<proto::Entry>(value).type() == proto::FILE_TYPE_DIRECTORY;
+    record_mismatch(name_detail, /*has_entry=*/true);
   }
   if (inode_) check_entry(name_detail, shard, decode_message<proto::Entry>(value));
 }
 
 void FileChecker::finish_name() {
-  if (!unmatched_name_.empty()) add_violation("name_row_without_entry", "{}", describe_name(unmatched_name_));
+  if (unmatched_name_.empty()) return;
+  add_violation("name_row_without_entry", "{}", describe_name(unmatched_name_));
+  report_.has_mismatched_directory |= is_directory();
+  record_mismatch(unmatched_name_, /*has_entry=*/false);
+}
+
+void FileChecker::record_mismatch(std::string_view name_detail, bool has_entry) {
+  auto& mismatches = report_.name_mismatches;
+  if (mismatches.size() >= FsckReport::kMaximumMismatchedFileCount && !mismatches.contains(file_id_)) return;
+  mismatches[file_id_].push_back({decode_integer(name_detail, 0, 8), std::string(name_detail.substr(8)), has_entry});
 }
 
 void FileChecker::check_entry(std::string_view name_detail, uint32_t shard, const proto::Entry& entry) {

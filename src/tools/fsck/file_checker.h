@@ -50,6 +50,7 @@ class FileChecker {
   void add_name(std::string_view detail, uint32_t shard, std::string_view value);
   void check_entry(std::string_view name_detail, uint32_t shard, const proto::Entry& entry);
   void finish_name();
+  void record_mismatch(std::string_view name_detail, bool has_entry);
   void check_forward_rows();
   void check_placement(uint32_t shard, const ShardFacts& facts);
   void check_queues(uint32_t shard, const ShardFacts& facts);

@@ -11,8 +11,16 @@
 
 namespace hlfs {
 
+// A name that has either an entry or a name-set row.
+struct NameMismatch {
+  uint64_t directory_id = 0;
+  std::string name;
+  bool has_entry = false;
+};
+
 struct FsckReport {
   static constexpr uint64_t kExamplesPerKind = 5;
+  static constexpr size_t kMaximumMismatchedFileCount = 100'000;
 
   uint64_t file_count = 0;       // Inodes with a name, other than directories.
   uint64_t directory_count = 0;  // The root included.
@@ -33,6 +41,9 @@ struct FsckReport {
   std::map<std::string, uint64_t> violation_counts;
   // "KIND: description", for the first kExamplesPerKind violations of each kind. ASCII only.
   std::vector<std::string> violation_examples;
+  // By file id: all mismatches of up to kMaximumMismatchedFileCount files.
+  std::map<uint64_t, std::vector<NameMismatch>> name_mismatches;
+  bool has_mismatched_directory = false;
 
   uint64_t get_pending_count() const;
   uint64_t get_violation_count() const;
