@@ -93,8 +93,7 @@ def test_read_into_a_shared_mapping_is_stored(directories, size, flags):
 
 @pytest.mark.native_only
 def test_direct_read_into_a_shared_mapping_is_stored(directories):
-    with open(directories[0] / "output", "w+b", buffering=0) as output:
-        output.write(b"\0")  # Each open before this request drops the pages, perhaps much later.
+    with open(directories[0] / "output", "w+b", buffering=0):  # An earlier open may drop the pages much later.
         assert count_bytes_lost_in_mapping(directories, 16384, os.O_DIRECT) == 0
 
 
@@ -117,8 +116,7 @@ def test_direct_read_into_a_shared_mapping_survives_the_first_opens(directories)
     size = 8 * MIB
     (directories[1] / "input").write_bytes(b"x" * size)
     lost_count = sum(count_lost_bytes(directories[0] / str(index)) for index in range(5))
-    with expect_failure("direct-read-into-mapping-is-lost"):
-        assert lost_count == 0
+    assert lost_count == 0
 
 
 @pytest.mark.native_only

@@ -76,7 +76,6 @@ struct FileHandle {
   bool keeps_page_cache = false;
   // Set until the first request on this handle proves that the open has dropped the pages of older versions.
   std::optional<uint64_t> unconfirmed_data_version;
-  uint64_t base_epoch = 0;  // Of the PageCache at the open, if its pages had bases from then on.
   // The error of a DividedAppend, for which the kernel reports the earlier parts as written.
   Status append_status;  // Until an fsync.
   Status next_write_status;

@@ -18,6 +18,7 @@ struct CachedVersion {
 // The part of a Node that belongs to OpenFileTable.
 struct NodeContentState {
   uint32_t handle_count = 0;
+  bool may_have_pages = false;  // Since the first open that uses the page cache.
   std::optional<CachedVersion> cached_version;
   SizeBounds size_bounds;
   SizeUpdater* size_updater = nullptr;  // While the file is open.

@@ -118,11 +118,12 @@ void add_lock_handlers(fuse_lowlevel_ops& handlers) {
 
 }  // namespace
 
-fuse_file_info to_file_info(const FileHandle* handle) {
+fuse_file_info to_file_info(fuse_req_t request, const FileHandle* handle) {
   fuse_file_info info{};
   info.fh = reinterpret_cast<uintptr_t>(handle);
   info.direct_io = handle->bypasses_page_cache;
-  info.keep_cache = handle->keeps_page_cache;
+  // KernelNotifier::stop() may have skipped the invalidation of this open.
+  info.keep_cache = handle->keeps_page_cache && !get_context(request).is_stopping;
   return info;
 }
 

@@ -8,7 +8,7 @@ namespace hlfs {
 
 // NOLINTNEXTLINE(performance-no-int-to-ptr): the kernel stores handles as integers.
 inline FileHandle& get_handle(const fuse_file_info* info) { return *reinterpret_cast<FileHandle*>(info->fh); }
-fuse_file_info to_file_info(const FileHandle* handle);
+fuse_file_info to_file_info(fuse_req_t request, const FileHandle* handle);
 
 void add_open_file_handlers(fuse_lowlevel_ops& handlers);
 

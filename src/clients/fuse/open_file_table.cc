@@ -33,7 +33,6 @@ void confirm_page_cache(FileHandle& handle) {
   std::optional<CachedVersion>& version = handle.open_node.node.content.cached_version;
   if (version && version->data_version == handle.unconfirmed_data_version) version->is_older_content_dropped = true;
   handle.unconfirmed_data_version.reset();
-  handle.get_page_cache().confirm_open(handle.base_epoch);
 }
 
 }  // namespace
@@ -86,9 +85,9 @@ Task<FileHandle*> OpenFileTable::open_handle(Node& node, std::unique_ptr<OpenFil
     if (handle == nullptr) return;
     // A failed open drops no pages.
     handle->unconfirmed_data_version.reset();
-    handle->base_epoch = 0;
     remove_handle(*handle);
   });
+  co_await handle->get_page_cache().drop_older_pages();
   co_await handle->open_node.size_updater.update_size();
   // filemap_splice_read sends no request for a cached page.
   if (!handle->bypasses_page_cache) handle->get_page_cache().get_readers().add_thread(thread_id, *handle);
@@ -239,9 +238,10 @@ FileHandle* OpenFileTable::add_handle(Node& node, std::unique_ptr<OpenFile> file
   handle->bypasses_page_cache = should_bypass_page_cache(flags);
   if (!handle->bypasses_page_cache) {
     PageCache& page_cache = handle->get_page_cache();
-    page_cache.add_handle(handle->access_mode);
+    // The kernel would drop the pages at an unknown time, so each further open would have to drop them too.
+    handle->keeps_page_cache = handle->access_mode == O_RDWR && !page_cache.has_read_write_handle();
+    page_cache.add_handle(handle->access_mode, std::exchange(node.content.may_have_pages, true));
     open_node->has_cached_appends |= handle->is_writable() && (flags & O_APPEND) != 0;
-    if (page_cache.has_reader_and_writer()) handle->base_epoch = page_cache.get_base_epoch();
   }
   ++node.content.handle_count;
   open_node->writer_count += handle->is_writable();

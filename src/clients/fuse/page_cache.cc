@@ -30,7 +30,8 @@ Task<> wait_for_queued_requests(Runtime& runtime, KernelCache& kernel_cache) {
   }
 }
 
-void PageCache::add_handle(int access_mode) {
+void PageCache::add_handle(int access_mode, bool may_have_pages) {
+  read_write_epoch_ += may_have_pages && access_mode == O_RDWR && read_write_count_ == 0;
   reader_count_ += access_mode != O_WRONLY;
   writer_count_ += access_mode != O_RDONLY;
   read_write_count_ += access_mode == O_RDWR;
@@ -40,16 +41,21 @@ void PageCache::remove_handle(int access_mode) {
   reader_count_ -= access_mode != O_WRONLY;
   writer_count_ -= access_mode != O_RDONLY;
   read_write_count_ -= access_mode == O_RDWR;
-  if (!has_reader_and_writer()) {
-    bases_.clear();
-    ++base_epoch_;
-  }
+  if (!has_reader_and_writer()) bases_.clear();
   if (read_write_count_ == 0) has_closed_descriptor_ = false;
 }
 
 bool PageCache::may_keep_pages() const {
-  return read_write_count_ != 0 && confirmed_epoch_ == base_epoch_ && dropped_foreign_count_ == foreign_count_ &&
-         !has_failed_write_back_;
+  return read_write_count_ != 0 && dropped_foreign_count_ == foreign_count_ && !has_failed_write_back_;
+}
+
+Task<> PageCache::drop_older_pages() {
+  const uint64_t epoch = read_write_epoch_;
+  if (dropped_epoch_ >= epoch) co_return;
+  const ScopeGuard guard = co_await revalidation_mutex_.acquire();
+  if (dropped_epoch_ >= epoch) co_return;
+  co_await drop_pages({});
+  dropped_epoch_ = epoch;
 }
 
 void PageCache::record_close(int access_mode) { has_closed_descriptor_ |= access_mode == O_RDWR; }

@@ -32,15 +32,14 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   PageCache(Context& context, NodeId node_id) : context_(context), node_id_(node_id) {}
 
   // `access_mode` is O_RDONLY, O_WRONLY or O_RDWR. An open of a file with a writer must drop the pages, unless
-  // may_keep_pages() was true before this call.
-  void add_handle(int access_mode);
+  // may_keep_pages() was true before this call, or it is the first with O_RDWR. Call drop_older_pages() next.
+  void add_handle(int access_mode, bool may_have_pages);
   void remove_handle(int access_mode);
-  // Whether a mapping can have stores, and each page has a base and all reported changes.
+  bool has_read_write_handle() const { return read_write_count_ != 0; }
+  // Whether a mapping can have stores, and after drop_older_pages() each page has a base and all reported changes.
   bool may_keep_pages() const;
-  // Changes whenever the bases are cleared.
-  uint64_t get_base_epoch() const { return base_epoch_; }
-  // The kernel has finished an open that add_handle() has recorded in `base_epoch`.
-  void confirm_open(uint64_t base_epoch) { confirmed_epoch_ = std::max(confirmed_epoch_, base_epoch); }
+  // Returns once no page predates the first of the handles with O_RDWR. Concurrent calls share one invalidation.
+  Task<> drop_older_pages();
   // After a close(2), a mapping can keep its handle, and no FLUSH follows its stores.
   void record_close(int access_mode);
   // Whether pages can be both modified and read. Only then do they have bases.
@@ -106,8 +105,8 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   uint32_t reader_count_ = 0;
   uint32_t writer_count_ = 0;
   uint32_t read_write_count_ = 0;  // Only these handles allow a shared writable mapping.
-  uint64_t base_epoch_ = 1;
-  uint64_t confirmed_epoch_ = 0;
+  uint64_t read_write_epoch_ = 0;  // Advances when the first of them is added to a node that may have pages.
+  uint64_t dropped_epoch_ = 0;
   bool has_mapped_writes_ = false;
   bool has_failed_write_back_ = false;
   bool has_closed_descriptor_ = false;

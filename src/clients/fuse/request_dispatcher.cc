@@ -227,7 +227,7 @@ void add_open_handlers(fuse_lowlevel_ops& handlers) {
     start_request(request,
                   get_file_system(request).get_open_operations().open_file(get_caller(request), node, info->flags),
                   [](fuse_req_t request, const FileHandle* handle) {
-                    const fuse_file_info info = to_file_info(handle);
+                    const fuse_file_info info = to_file_info(request, handle);
                     fuse_reply_open(request, &info);
                   });
   };
@@ -237,7 +237,7 @@ void add_open_handlers(fuse_lowlevel_ops& handlers) {
                                                                              to_new_file(mode), info->flags),
                   [](fuse_req_t request, const CreatedFile& file) {
                     const fuse_entry_param parameters = to_entry_parameters(file.entry);
-                    const fuse_file_info info = to_file_info(file.handle);
+                    const fuse_file_info info = to_file_info(request, file.handle);
                     fuse_reply_create(request, &parameters, &info);
                   });
   };

@@ -63,10 +63,23 @@ TEST_F(OpenFileTableTest, ConflictWaitsForAReleaseThatTheKernelHasQueued) {
   EXPECT_OK(*locked);
 }
 
+TEST_F(OpenFileTableTest, OnlyTheFirstReadWriteOpenDropsOlderPages) {
+  Node& node = create_file("file");
+  for (const size_t expected_drop_count : {0, 1, 1}) {
+    FileHandle& first_handle = open_file(node);
+    EXPECT_EQ(kernel_cache_.nodes_with_dropped_pages.erase(node.id), expected_drop_count);
+    FileHandle& second_handle = open_file(node);
+    EXPECT_FALSE(kernel_cache_.nodes_with_dropped_pages.contains(node.id));
+    for (FileHandle* handle : {&first_handle, &second_handle}) {
+      EXPECT_TRUE(handle->keeps_page_cache);
+      ASSERT_OK(run_task(open_files_.release_file(*handle)));
+    }
+  }
+}
+
 TEST_F(OpenFileTableTest, OpenKeepsMappedPagesOnlyWhileTheyAreCurrent) {
   Node& node = create_file("file");
   FileHandle& handle = open_file(node);
-  EXPECT_FALSE(open_file(node).keeps_page_cache);
   read_page(handle);
   EXPECT_TRUE(open_file(node).keeps_page_cache);
 
