@@ -13,6 +13,10 @@ Status: open
   each open wait for all mounts that have the file open with `O_RDWR`. That needs a new protocol, and was not built.
 - **Failed attempt:** committing each page. Invalidating 16 MiB of stores took 5.3 s instead of 0.4 (one run each, on tmpfs under load).
   It would not help on Linux 6.1, where the exit waits for no reply.
+- **Failed attempt:** before an invalidation, a thread of the mount opened the file and called `sync_file_range`, so that the pages
+  arrived in large requests, each of which is committed. The tests below passed in 3 of 3 runs, and once on Linux 6.1. But that open broke
+  a program's `F_SETLEASE` lease, and `SIGIO` killed the program. The kernel also
+  [skips this writeback under congestion](bug-direct-read-into-mapping-is-lost.md), and an exit on Linux 6.1 still waits for no reply.
 - **Tests:** `test_mount_mapped_writes.py::test_stores_after_close_are_visible_after_exit` and
   `test_stores_that_an_invalidation_has_written_back_are_visible_after_exit`, an expected failure that pauses the mount during the exit.
 - **Cost:** not measured.
