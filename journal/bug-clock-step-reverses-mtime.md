@@ -1,20 +1,16 @@
-# Directly after a clock step, a later write gets an earlier `mtime`
+# Directly after a clock step, a later write got an earlier `mtime`
 
-Status: open
+Status: fixed
 
-A tester model noted that the [fix for skewed servers](bug-skew-reverses-mtime.md) leaves this case. It needs two clients that write
-different files on different shards.
-
-**Cause.** Each server polls the wall clock of shard 0's leader about once per second. After that clock steps or its server changes, some
-shards have the new time before others. A server with a wrong clock also knows the time only to within a round trip.
-
-**Attempt that failed.** A build in which each poll moves a server's time forward by at most 0.5 ms failed the test's other assertion: file times had advanced
-by 6 s although the clocks had stepped by 30 s. They would lag for 17 hours, during which `make` takes new files for older than local ones.
-A larger limit reverses writes that are closer than that limit.
-
-**Why it is open.** Two unrelated writers exchange no message, so their order survives a step only if all servers, and all clients that buffer a write,
-adopt it at one instant. One that cannot be reached would have to refuse writes. The alternative is a request to one sequencer in every `write` call.
-Announcing the step some polls ahead would shorten the window to a round trip for reachable machines. That was not built: it would delay the correction after a pause of the reference machine too.
-It would also have to reach each client with an open file, which stamps its buffered writes itself and renews only every 2 s.
-
-**Test.** `test_wall_clock_step.py`, an expected failure.
+- **Found by** a tester model, as a case that the [fix for skewed servers](bug-skew-reverses-mtime.md) leaves.
+- **Symptom.** After a step of 30 s, another client's later write to a file on another shard was 30 s older.
+- **Cause.** Each server polled the wall clock of shard 0's leader about once per second, so some shards had the new time before others.
+- **Fix.** That leader continues the previous time for a poll interval and one more second, and announces when and by how much it will step. Servers pass that on to
+  clients, and all apply the step at that time. A new leader announces the difference of its own clock in the same way. A leader that only catches up
+  with the others after a pause announces nothing. An idle client can miss the announcement, so a server adds the step to a buffered write's time if the step has skipped that time.
+- **Remaining.** Writes less than a round trip apart can be reversed, as with any skew. [Missed and unannounced steps](bug-missed-clock-step-reverses-mtime.md) are an open bug.
+- **Test.** `test_wall_clock_step.py::test_unrelated_writes_stay_ordered_after_a_step`; `HybridClockTest`;
+  `FileTimeTest.BufferedWriteOfAClientThatMissedAStepIsOrdered`.
+- **Cost.** File times follow a step after 2 to 3 s instead of at most 1 s, and later above 200 shards. Replies are 20 bytes longer while a step is pending. Speed was not measured.
+- **Attempt that failed.** A build in which each poll moves a server's time forward by at most 0.5 ms had advanced file times
+  by 6 s although the clocks had stepped by 30 s. They would lag for 17 hours, during which `make` takes new files for older than local ones.

@@ -9,8 +9,8 @@ the fix it is 3 s newer.
 **Cause.** Each server used its own wall clock, and two clients that are ordered outside the file system exchange no timestamp.
 
 **Fix.** Servers poll the wall clock of shard 0's leader, and extrapolate it with their monotonic clocks. Unrelated writes can
-still be reversed within a round trip, and within one poll interval after that clock steps or its server changes; without a
-central sequencer, that cannot be avoided.
+still be reversed within a round trip; without a central sequencer, that cannot be avoided.
+[Steps of that clock](bug-clock-step-reverses-mtime.md) have their own fix.
 
 **Test.** `FileTimeTest.UnrelatedWritersGetOrderedTimesDespiteSkew`, `TimesStayOrderedAfterTheFastServerFails`.
 

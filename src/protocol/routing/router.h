@@ -41,6 +41,11 @@ struct ShardCall {
 
 using ShardResult = Result<proto::ShardReply>;
 
+inline std::optional<ClockStep> decode_pending_step(const proto::ShardReply& reply) {
+  if (reply.clock_step_ns() == 0) return std::nullopt;
+  return ClockStep{reply.clock_step_time(), Duration(reply.clock_step_ns())};
+}
+
 // Every call retries refusals until call.deadline. It then fails with kUnreachable if the request certainly had no
 // effect, and with kOutcomeUnknown if it may have had one. Other errors are the shard's answer. The time in which a
 // request advances in a server's queue, or its payload moves, is added to call.deadline.

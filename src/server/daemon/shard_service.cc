@@ -1,6 +1,7 @@
 #include "daemon/shard_service.h"
 
 #include "common/event_counter.h"
+#include "daemon/clock_synchronization.h"
 #include "daemon/shard_actions.h"
 #include "namespace/content.h"
 #include "namespace/create.h"
@@ -155,8 +156,7 @@ class ShardService::Implementation {
     request.reply.set_shard(shard_.id);
     request.reply.set_clock_ns(start_time.time_since_epoch().count() + latency.count());
     request.reply.set_machine_id(shard_.runtime.get_machine_id());
-    if (request.call.get_role() != Role::kServer)
-      request.reply.set_wall_time(shard_.router.get_clock().get_wall_time());
+    if (request.call.get_role() != Role::kServer) report_wall_time(shard_.router, request.reply);
     request.reply.set_map_version(shard_.router.get_maps().get_map()->version());
     if (!is_from_server(request.message)) *request.reply.mutable_position() = history_.get_applied_position();
     request.reply.set_log_index(shard_.leadership.get_applied_index());
@@ -284,7 +284,7 @@ class ShardService::Implementation {
       case Operation::kPing:
         if (request.message.ping().renewed_sequence() != 0)
           shard_.renewals.record_renewal(request.message, shard_.runtime.get_time());
-        if (request.message.ping().requests_wall_clock()) request.reply.set_wall_clock(shard_.runtime.get_wall_time());
+        if (request.message.ping().requests_wall_clock()) report_reference_clock(shard_.router, request.reply);
         return make_ready_task<Status>({});
       case Operation::kGetReport:
         return make_ready_task<Status>(handle_get_report(request));
