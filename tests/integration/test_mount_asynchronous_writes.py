@@ -49,6 +49,13 @@ def test_aio_batch_updates_the_header_and_appends_a_record(directories, length):
     assert (directories[1] / "file").read_bytes() == header + foreign_record + record
 
 
+def test_aio_header_may_be_a_prefix_of_an_append_of_its_batch(directories):
+    with open(directories[0] / "file", "wb", buffering=0) as file:
+        file.write(b"0000")
+        assert submit_writes((file.fileno(), b"0007 record", os.RWF_APPEND), (file.fileno(), b"0007", 0)) == [11, 4]
+    assert (directories[1] / "file").read_bytes() == b"00070007 record"
+
+
 def test_aio_write_that_equals_an_append_of_its_batch_is_refused(directories):
     (directories[1] / "file").write_bytes(b"first")
     with open(directories[0] / "file", "r+b", buffering=0) as file:

@@ -152,12 +152,21 @@ Task<Result<int>> OpenFileTable::apply_aio_flags(uint32_t thread_id, SystemCall 
     candidates.insert(previous.flags);
     end_offset = previous.range.end;
   }
+  bool equals_positional_write = false;
+  bool equals_append = !candidates.empty() && (previous.flags & O_APPEND) != 0;
   for (const AioWrite& write : writes) {
-    if ((write.apply_flags(flags) & O_APPEND) == 0 && write.call.arguments[3] != offset) continue;
+    const bool is_append = (write.apply_flags(flags) & O_APPEND) != 0;
+    if (!is_append && write.call.arguments[3] != offset) continue;
     if (co_await processes.read_write_data(thread_id, write.call, data.size()) != data.get_view()) continue;
     candidates.insert(write.apply_flags(flags));
-    end_offset = std::max(end_offset, offset + co_await processes.read_write_length(thread_id, write.call, offset));
+    const uint64_t length = co_await processes.read_write_length(thread_id, write.call, offset);
+    end_offset = std::max(end_offset, offset + length);
+    equals_positional_write |= !is_append && length == data.size();
+    equals_append |= is_append && length <= data.size();
   }
+  // The first part of a longer append would start at the kernel's size, which includes each earlier write.
+  const uint64_t minimum_size = handle.open_node.node.content.size_bounds.get_expected_range().minimum;
+  if (equals_positional_write && !equals_append && offset < minimum_size) co_return flags & ~O_APPEND;
   if (candidates.size() != 1) {
     co_return make_error(ErrorCode::kNotSupported, "the write at offset={} may or may not be an append", offset);
   }
