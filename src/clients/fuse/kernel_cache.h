@@ -18,6 +18,8 @@ struct NodeAddress {
   std::string path;  // Below the mount point. May be empty or outdated.
   std::vector<uint32_t> reader_thread_ids;
   bool searches_all_processes = false;  // For a descriptor, which takes as long as a scan of /proc.
+  // Their descriptors need no directory lock, unlike `path`, but may belong to a read-only bind mount.
+  bool prefers_readers = false;
 };
 
 // Inspects and changes what the kernel has cached. Each task waits for kernel locks that other requests may hold.

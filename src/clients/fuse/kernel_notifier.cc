@@ -31,6 +31,13 @@ std::string get_descriptor_path(const FileDescriptor& file) {
   return "/proc/self/fd/" + std::to_string(file.get_value());
 }
 
+FileDescriptor reopen_from_readers(dev_t device, const NodeAddress& address) {
+  for (const uint32_t thread_id : address.reader_thread_ids) {
+    if (FileDescriptor file = reopen_node(device, address.node_id, thread_id); file.is_open()) return file;
+  }
+  return {};
+}
+
 }  // namespace
 
 void KernelNotifier::start(fuse_session* session, RequestContext& context, const std::string& mount_point) {
@@ -159,14 +166,15 @@ Task<> KernelNotifier::release_repair_mount() {
 FileDescriptor KernelNotifier::open_address(const NodeAddress& address, const std::string& root_path) const {
   // An inode that the kernel lacks needs no update, and its path can block on the lookup that waits for this call.
   if (std::optional<FileDescriptor> node = open_node(root_path, device_, address.node_id)) return std::move(*node);
-  FileDescriptor file;
+  FileDescriptor file = address.prefers_readers ? reopen_from_readers(device_, address) : FileDescriptor();
+  if (file.is_open()) return file;
   if (!address.path.empty()) {
     file = FileDescriptor(open((root_path + address.path).c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
     if (find_node_id(device_, file.get_value(), "") == address.node_id) return file;
   }
-  for (const uint32_t thread_id : address.reader_thread_ids) {
-    file = reopen_node(device_, address.node_id, thread_id);
-    if (file.get_value() >= 0) return file;
+  if (!address.prefers_readers) {
+    file = reopen_from_readers(device_, address);
+    if (file.is_open()) return file;
   }
   if (!address.reader_thread_ids.empty() && is_at_mount_point()) {
     const std::string alias = context_->aliases.add_alias(address.node_id);
@@ -181,6 +189,7 @@ FileDescriptor KernelNotifier::open_address(const NodeAddress& address, const st
 }
 
 Task<> KernelNotifier::refresh_attributes(NodeAddress address) {
+  address.prefers_readers = true;
   return threads_.run([this, address = std::move(address)] {
     const FileDescriptor file = open_address(address);
     // The kernel discards the reply that overlaps its own change of the inode.
@@ -214,6 +223,7 @@ Task<bool> KernelNotifier::send_locked_request(NodeAddress address) {
 }
 
 Task<std::optional<uint64_t>> KernelNotifier::read_size(NodeAddress address) {
+  address.prefers_readers = true;
   return threads_.run([this, address = std::move(address)]() -> std::optional<uint64_t> {
     const FileDescriptor file = open_address(address);
     struct statx status{};

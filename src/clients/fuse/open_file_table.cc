@@ -143,6 +143,7 @@ Task<Result<BufferList>> OpenFileTable::read(FileHandle& handle, uint64_t offset
     if (handle.open_node.divided_append) handle.open_node.divided_append->extend_read(offset, length, data);
     if (count_bytes(data) < length) page_cache.get_readers().add_thread(thread_id, handle);
     HLFS_CO_TRY(co_await page_cache.wait_for_extensions({offset, offset + length}, handle.file->get_changes()));
+    const uint64_t timeout_count = size_updater.get_size_timeout_count();
     if (co_await size_updater.prepare_read({offset, offset + length}, offset + count_bytes(data))) {
       if (write_count && std::exchange(write_count, {}) != page_cache.get_write_count()) continue;
       page_cache.record_read({offset, offset + length}, data);
@@ -150,6 +151,8 @@ Task<Result<BufferList>> OpenFileTable::read(FileHandle& handle, uint64_t offset
     }
     // The kernel repeats a failed readahead, and a program repeats a read after EINTR.
     if (size_updater.get_failed_lowering_count() >= failure_limit) co_return make_error(ErrorCode::kCanceled);
+    // The call that blocks the check of the kernel's size may wait for these pages.
+    if (size_updater.get_size_timeout_count() != timeout_count) co_return make_error(ErrorCode::kCanceled);
   }
 }
 

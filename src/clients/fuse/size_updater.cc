@@ -150,7 +150,9 @@ Task<bool> SizeUpdater::prepare_short_read(uint64_t end_offset) {
 // Returns whether the kernel's size is at most `end_offset`, and starts to lower it otherwise.
 Task<bool> SizeUpdater::check_kernel_size(uint64_t end_offset) {
   const bool was_raising = pending_size_.has_value();
+  const uint64_t timeout_count = size_timeout_count_;
   const std::optional<uint64_t> kernel_size = co_await read_kernel_size();
+  if (!kernel_size && size_timeout_count_ != timeout_count) co_return false;
   if (!kernel_size || (!was_raising && *kernel_size <= end_offset)) co_return true;
   if (!pending_size_ && get_file_size() < (is_lowering() ? lowered_size_ : *kernel_size)) {
     updates_.spawn(lower_size());
@@ -160,9 +162,9 @@ Task<bool> SizeUpdater::check_kernel_size(uint64_t end_offset) {
 
 // Raising and lowering both change the size first, and then wait for the pages of a READ.
 Task<std::optional<uint64_t>> SizeUpdater::read_kernel_size() {
-  const std::optional<uint64_t> size =
-      (co_await run_with_timeout(runtime_, kDeadlockTimeout, kernel_cache_.read_size(get_address())))
-          .value_or(std::nullopt);
+  const auto result = co_await run_with_timeout(runtime_, kDeadlockTimeout, kernel_cache_.read_size(get_address()));
+  if (!result) ++size_timeout_count_;
+  const std::optional<uint64_t> size = result.value_or(std::nullopt);
   if (pending_size_ && size.value_or(UINT64_MAX) >= *pending_size_) confirm_raise();
   co_return size;
 }

@@ -51,6 +51,7 @@ class SizeUpdater {
   // Whether a GETATTR of the mount's own thread must return the expected minimum.
   bool is_lowering() const { return lowering_count_ != 0; }
   uint64_t get_failed_lowering_count() const { return failed_lowering_count_; }
+  uint64_t get_size_timeout_count() const { return size_timeout_count_; }
   // A handle that is as old as the first open, and so has seen each write error.
   std::shared_ptr<OpenFile> get_file() const { return file_; }
   InodeLock& get_inode_lock() { return inode_lock_; }
@@ -86,6 +87,7 @@ class SizeUpdater {
   Instant assignment_time_ = runtime_.get_time();  // Of the latest reply that assigns the size, or later.
   uint64_t truncation_count_ = 0;
   uint64_t failed_lowering_count_ = 0;
+  uint64_t size_timeout_count_ = 0;          // Of read_kernel_size().
   uint64_t target_size_ = 0;                 // Of the running update.
   std::optional<uint64_t> pending_size_;     // Of a raise that the kernel may not have applied yet.
   uint32_t lowering_count_ = 0;              // Of the running calls of lower_size().

@@ -22,7 +22,10 @@ class FakeKernelCache final : public KernelCache {
     raised_sizes.push_back(size);
     co_return;
   }
-  Task<std::optional<uint64_t>> read_size(NodeAddress) override { co_return cached_size; }
+  Task<std::optional<uint64_t>> read_size(NodeAddress) override {
+    if (is_size_blocked) co_await completion_.wait();
+    co_return cached_size;
+  }
   bool has_queued_requests() const override {
     ++queue_poll_count;
     return queued_request_count != 0;
@@ -60,6 +63,7 @@ class FakeKernelCache final : public KernelCache {
   std::set<NodeId> nodes_with_dropped_pages;
   std::vector<uint64_t> raised_sizes;
   std::optional<uint64_t> cached_size;
+  bool is_size_blocked = false;
   std::set<NodeId> locked_node_ids;
   std::function<Task<bool>(std::vector<std::string>)> resolve_names;
   std::function<Task<>(NodeId, std::string)> revalidate_name;
