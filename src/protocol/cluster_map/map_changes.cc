@@ -99,8 +99,10 @@ std::vector<size_t> count_replicas(const proto::ClusterMap& map) {
 }
 
 // Failure domains and weights can give a server far more than an equal share of the replicas.
-Status check_added_replicas(const proto::ClusterMap& map, const StatusIndex& statuses,
+Status check_added_replicas(proto::ClusterMap map, const StatusIndex& statuses,
                             const std::vector<size_t>& previous_counts) {
+  // Replicas that wait for space, or for a status that reports it, are placed later without a check.
+  if (std::ranges::any_of(map.shards(), &proto::ShardRecord::lacks_space)) place_replicas(map, {});
   const std::vector<size_t> replica_counts = count_replicas(map);
   for (const proto::ServerRecord& server : map.servers()) {
     if (replica_counts[server.id()] <= previous_counts[server.id()]) continue;
