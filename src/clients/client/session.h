@@ -33,7 +33,9 @@ class Session {
         router_(runtime, rpc_, maps_),
         map_refresh_timer_(runtime) {
     router_.set_known_history(history_);
-    maps_.set_older_map_observer([this] { background_tasks_.spawn(check_history()); });
+    maps_.set_older_map_observer([this] {
+      if (history_check_.empty()) history_check_.spawn(check_history());
+    });
     rpc_.register_handler(kProbeSenderMethod,
                           [](const proto::SenderProbe& probe, IncomingCall call) { call.send_reply(probe); });
     schedule_map_refresh();
@@ -89,6 +91,7 @@ class Session {
   ClockWitnesses witnesses_{router_};
   Timer map_refresh_timer_;
   TaskScope background_tasks_;
+  TaskScope history_check_;  // Client::shut_down() does not wait for it, because each failed check can start another.
 };
 
 // Paces the restarts of an operation whose premise, a file id or a snapshot, was outdated.
