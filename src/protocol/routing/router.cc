@@ -297,12 +297,22 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
 // For a change whose confirmation was late. That answer queues behind the sender's other requests, so concurrent
 // retries would keep a slow link too full for any of them.
 Task<Status> Router::run_serial_attempt(ShardId shard, ShardCall& call, proto::ShardReply& reply) {
-  const Instant start_time = runtime_.get_time();
-  ScopeGuard slot = co_await serial_attempt_slots_.acquire();
-  call.deadline += std::min(runtime_.get_time() - start_time, Instant::max() - call.deadline);
+  ScopeGuard slot;
+  while (true) {
+    const Instant start_time = runtime_.get_time();
+    slot = co_await serial_attempt_slots_.acquire();
+    call.deadline += std::min(runtime_.get_time() - start_time, Instant::max() - call.deadline);
+    if (serial_stall_time_ <= start_time) break;
+    // Otherwise each attempt at an unavailable shard would extend the deadlines of all later ones.
+    slot = {};
+    HLFS_CO_TRY(co_await refresh_known_index(shard, call.deadline));
+  }
   // An unavailable shard must not stop the retries at the others.
   Timer release_timer(runtime_);
-  release_timer.start(kRequestLifetime, [&slot] { slot = {}; });
+  release_timer.start(kRequestLifetime, [this, &slot] {
+    serial_stall_time_ = runtime_.get_time();
+    slot = {};
+  });
   co_return co_await run_attempt(shard, call, reply);
 }
 

@@ -115,6 +115,7 @@ class Router {
   KnownHistory* history_ = nullptr;
   LeaderTracker leaders_;
   Semaphore serial_attempt_slots_{1};
+  Instant serial_stall_time_ = Instant::min();  // When an attempt last lost its slot for lack of an answer.
   uint64_t client_id_;
   uint64_t next_sequence_ = 1;
   uint32_t slot_count_ = 0;
