@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from known_issues import expect_failure
 from local_cluster import import_hlfs, wait_until
 from mount_support import expect_errno, requires_fuse
 
@@ -39,6 +40,19 @@ def test_library_returns_no_cached_content_of_a_lost_write(start_cluster):
         with pytest.raises(OSError, match="restart this mount or program") as raised:
             print(client.read_bytes("/file")[:1])
         assert raised.value.errno == errno.EIO
+
+
+def test_client_with_a_lost_cluster_map_is_refused(start_cluster):
+    cluster = start_cluster(1, shards_per_server=1)
+    create_backup(cluster)
+    cluster.run("rebalance", "limit", 50)
+    with hlfs.Client(cluster.client_config, timeout=10) as client:
+        client.mkdir("/lost")
+        restore_backup(cluster)
+        with pytest.raises(OSError) as raised:
+            client.listdir("/")
+    with expect_failure("client-keeps-lost-map"):
+        assert "restart this mount or program" in str(raised.value)
 
 
 def get_read_errno(descriptor):

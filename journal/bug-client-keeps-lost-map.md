@@ -1,0 +1,10 @@
+# A client keeps a cluster map that a restore has lost
+Status: open
+
+- **Found by:** a tester model.
+- **Symptom:** After a restore of all servers to before a change of the cluster map, a running client was neither served nor told to
+  restart. Its calls waited for their timeout. No answer was wrong.
+- **Cause:** `MapCache::install_update` ignores maps up to its own version. A single server also answers `kNotLeader` to a newer map
+  version before it checks the client's history.
+- **Test:** `test_clients_after_restore.py::test_client_with_a_lost_cluster_map_is_refused`, an expected failure.
+- **Attempts:** None.
