@@ -25,3 +25,15 @@ The two runs with the least waiting differ by 10% with 4 KiB files on mounts, wh
 | Mounts, 17-128 KiB | 10.9, 5.1, 10.2 | 6.1, 10.0, 9.6 |
 | Mounts, 1-4 MiB | 1.82, 1.96, 1.79 | 1.81, 1.81, 1.53 |
 | Library, 4 KiB | 146, 103, 133 | 93, 145, 76 |
+
+## The third set of fixes
+
+Commit `04b272a` against `393559d`, in the same way. The vCPUs waited 316, 93 and 87 s before, and 280, 179 and 97 s after. The ranges
+overlap in every row, so a cost below their spread is not excluded.
+
+| Pipeline mix | Before | After |
+|---|---|---|
+| Mounts, 4 KiB | 7.5, 9.5, 9.4 | 6.8, 8.8, 9.9 |
+| Mounts, 17-128 KiB | 4.8, 9.4, 7.2 | 5.1, 6.8, 8.0 |
+| Mounts, 1-4 MiB | 1.02, 1.51, 1.74 | 1.21, 1.45, 1.55 |
+| Library, 4 KiB | 75, 83, 123 | 93, 96, 84 |
