@@ -1,0 +1,97 @@
+"""Lost changes of names that `fsck --repair-names` must repair."""
+import contextlib
+import json
+import shutil
+
+import pytest
+
+from known_issues import expect_failure
+from local_cluster import import_hlfs, wait_until
+from separate_servers import SeparateServers
+
+hlfs = import_hlfs()
+TIMEOUT = ("--timeout", 60)
+
+
+@pytest.fixture
+def servers(tmp_path):
+    with SeparateServers(tmp_path / "cluster", 4) as cluster:
+        for server_id in range(4):
+            cluster.start_server(server_id)
+        cluster.run("cluster", "create", *cluster.addresses, "--shards-per-server", 1)
+        cluster.wait_until_healthy()
+        cluster.wait_for_rebalance()
+        yield cluster
+
+
+@contextlib.contextmanager
+def lose_operations(cluster):
+    """Two of four shards lose the operations of the context. No move is running or lost."""
+    cluster.wait_for_rebalance()
+    cluster.run("rebalance", "pause")
+
+    def is_settled():
+        report = cluster.run_json("fsck", "--compare-replicas", *TIMEOUT)
+        return not report["uncompared_replica_count"] and not any(report["pending"].values())
+
+    wait_until(is_settled)
+    cluster.kill_server(2)
+    with hlfs.Client(cluster.client_config) as client:
+        yield client
+    wait_until(lambda: not any(
+        json.loads(cluster.run("fsck", "--json", *TIMEOUT, check=False).stdout)["pending"].values()))
+    for server_id in (0, 1):
+        cluster.kill_server(server_id)
+        shutil.rmtree(cluster.get_data_directory(server_id))
+    for server_id in range(3):
+        cluster.start_server(server_id)
+    wait_until(lambda: "SHARD_LOGS_LOST" in cluster.get_problem_codes())
+    cluster.run("cluster", "recover", 0, 1, "--accept-data-loss")
+    cluster.run("rebalance", "resume")
+
+
+def check_repair(cluster):
+    result = cluster.run("fsck", "--repair-names", *TIMEOUT, check=False)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_repeated_link_keeps_the_link_count(servers):
+    with hlfs.Client(servers.client_config) as client:
+        for index in range(20):
+            client.write_bytes(f"/reference{index}", b"content")
+    with lose_operations(servers) as client:
+        for index in range(20):
+            client.link(f"/reference{index}", f"/link{index}")
+    with hlfs.Client(servers.client_config) as client:
+        names = client.listdir("/")
+        for index in range(20):
+            if f"link{index}" not in names:
+                client.link(f"/reference{index}", f"/link{index}")
+        link_counts = [client.stat(f"/reference{index}").st_nlink for index in range(20)]
+    with expect_failure("repeated-link-corrupts-link-count"):
+        assert max(link_counts) == 2
+
+
+def test_lost_unlinks_of_moved_files_are_repaired(servers):
+    with hlfs.Client(servers.client_config) as client:
+        for index in range(20):
+            client.write_bytes(f"/scratch{index}", b"content")
+            client.rename(f"/scratch{index}", f"/old{index}")
+    with lose_operations(servers) as client:
+        for index in range(20):
+            client.unlink(f"/old{index}")
+    with expect_failure("repair-refuses-lost-unlink"):
+        check_repair(servers)
+
+
+def test_lost_exchanges_of_names_are_repaired(servers):
+    with hlfs.Client(servers.client_config) as client:
+        for name in (f"{prefix}{index}" for index in range(24) for prefix in "ab"):
+            client.write_bytes(f"/reference-{name}", name.encode())
+            client.link(f"/reference-{name}", f"/{name}")
+    with lose_operations(servers) as client:
+        for index in range(24):
+            for source, target in ("ac", "ba", "cb"):
+                client.rename(f"/{source}{index}", f"/{target}{index}")
+    with expect_failure("repair-cannot-resolve-exchanged-names"):
+        check_repair(servers)
