@@ -27,6 +27,8 @@ Timestamp HybridClock::generate_timestamp() {
     if (step_age >= 0s) latest_ = std::max(latest_, sample_->step->time + compute_leading_advance(step_age));
   }
   if (latest_ < wall_time || latest_ > wall_time + kMaximumLead.count()) latest_ = wall_time;
+  if (const WallClockReading reading = read_wall_clock(); reading.pending_step)
+    step_timestamp_ = latest_ + (reading.pending_step->time - reading.time);
   return latest_;
 }
 
@@ -41,7 +43,8 @@ ClockStep HybridClock::get_applied_step() const {
 
 Timestamp HybridClock::apply_missed_step(Timestamp timestamp) const {
   const ClockStep step = get_applied_step();
-  const bool is_skipped = step.time <= timestamp && timestamp < step.time + step.amount.count();
+  const bool is_skipped =
+      std::max(step.time, step_timestamp_) <= timestamp && timestamp < step.time + step.amount.count();
   return is_skipped ? timestamp + step.amount.count() : timestamp;
 }
 
@@ -87,6 +90,7 @@ void HybridClock::observe_wall_time(const WallClockReading& reading, Instant sen
   const Duration reply_delay(estimate - reading.time);
   const bool is_plausible = 0s <= reply_delay && reply_delay <= now - send_time;
   sample_ = {reading.time, send_time, now, is_plausible ? reply_delay : 0s, reading.pending_step};
+  if (reading.pending_step) generate_timestamp();  // Sets step_timestamp_.
 }
 
 }  // namespace hlfs

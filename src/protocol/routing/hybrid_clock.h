@@ -64,6 +64,8 @@ class HybridClock {
   std::optional<Sample> sample_;
   ClockStep previous_step_;  // The latest one that was applied before `sample_`.
   Timestamp latest_ = 0;
+  // The bound of `latest_` at the latest announced step. It exceeds the step's time while this clock leads.
+  Timestamp step_timestamp_ = 0;
   Instant generation_time_;
   Timestamp request_time_ = 1;  // See kOldestPriority.
 };
