@@ -77,6 +77,8 @@ WallClockReading HybridClock::publish_wall_clock(Duration step_delay) {
   if (reading.pending_step) return reading;
   const Duration read_duration = std::max(Duration(local_time - start_time), 0ns);
   if (std::chrono::abs(amount) <= kMinimumAnnouncedStep + read_duration) return {local_time, std::nullopt};
+  previous_step_ = get_applied_step();
+  if (sample_->step) sample_->wall_time += sample_->step->amount.count();
   sample_->step = {reading.time + step_delay.count(), amount};
   return {reading.time, sample_->step};
 }

@@ -67,6 +67,18 @@ TEST_F(HybridClockTest, ForwardStepSkipsNoTimestampOfALeadingClock) {
   EXPECT_EQ(first_.apply_missed_step(write_time), write_time);
 }
 
+TEST_F(HybridClockTest, SecondStepKeepsTheFirst) {
+  reference_process_.step_wall_clock(600s);
+  poll_reference(first_);
+  reference_process_.step_wall_clock(30s);
+  simulator_.run_for(1s);
+  for (const double expected_offset : {600, 600, 630}) {
+    simulator_.run_for(1500ms);
+    poll_reference(first_);
+    EXPECT_NEAR(get_offset_seconds(first_.get_wall_time()), expected_offset, 1e-6);
+  }
+}
+
 TEST_F(HybridClockTest, PauseOfTheReferenceCausesNoStep) {
   reference_process_.pause(PauseMode::kStoppedClocks);
   simulator_.run_for(5s);
