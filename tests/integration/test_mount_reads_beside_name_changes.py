@@ -1,4 +1,4 @@
-"""On a user's mount, a process changes the names of a file that others read while another mount truncates it."""
+"""On a user's mount, a process changes the names of a file that others read while another mount resizes it."""
 import ctypes
 import os
 import random
@@ -60,3 +60,29 @@ def test_rename_does_not_block_reads(user_cluster):  # noqa: F811
 def test_link_does_not_block_untraceable_reads(user_cluster):  # noqa: F811
     with expect_failure("user-mount-reads-wait-for-directory-lock"):
         run_processes([read_beside_name_changes, user_cluster, link_unlinked_file, False])
+
+
+def append_record(descriptor):
+    os.write(descriptor, b"x" * 100)
+    os.fsync(descriptor)
+
+
+def check_tail_latency(descriptor):
+    start_time = time.monotonic()
+    os.pread(descriptor, 60_000, max(0, os.fstat(descriptor).st_size - 200))
+    assert time.monotonic() - start_time < DEADLOCK_TIMEOUT_SECONDS
+
+
+def read_growing_file_beside_renames(cluster):
+    os.setgid(NOBODY)
+    os.setuid(NOBODY)
+    LIBC.prctl(PR_SET_DUMPABLE, ctypes.c_long(1))
+    path, remote_path = (cluster.get_mount(index) / "file" for index in range(2))
+    reader, writer = os.open(path, os.O_RDWR | os.O_CREAT), os.open(remote_path, os.O_WRONLY | os.O_APPEND)
+    run_processes([repeat_call, append_record, writer], [repeat_call, rename_file, path, reader],
+                  [repeat_call, check_tail_latency, reader])
+
+
+def test_rename_does_not_block_reads_of_a_growing_file(user_cluster):  # noqa: F811
+    with expect_failure("user-mount-rename-of-growing-file-stalls"):
+        run_processes([read_growing_file_beside_renames, user_cluster])
