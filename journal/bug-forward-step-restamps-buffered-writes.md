@@ -1,11 +1,13 @@
-# A forward clock step after a backward one changed the times of buffered writes
+# A forward clock step changed correct times of buffered writes
 Status: fixed
 
-- **Found by:** a tester model, as a regression of [announced steps](bug-clock-step-reverses-mtime.md).
-- **Symptom:** With servers 30 s apart, the reference server was restarted. One client's buffered write then got an `mtime` up to 1.8 s
-  after that of its later write.
-- **Cause:** After the backward step, the hybrid clocks lead the wall time. So correct timestamps lay in the range that the forward
-  step skips, and servers added the step to them.
-- **Fix:** The skipped range begins at the hybrid time of the step.
-- **Test:** `HybridClockTest.ForwardStepSkipsNoTimestampOfALeadingClock`.
-- **Cost:** One more clock reading for each timestamp. Not measured.
+- **Found by:** two tester models, as three regressions of [announced steps](bug-clock-step-reverses-mtime.md).
+- **Symptom:** One client's buffered write got an `mtime` after that of its later write. The triggers were the restart of a reference
+  server that was 30 s ahead, a backward and a forward step beside an idle client, and a correction of over an hour after a forward
+  step.
+- **Cause:** For clients that miss an announcement, servers added the step to each time in the range that it had skipped. Correct
+  timestamps lie there too, after a backward step.
+- **Fix:** That correction is removed. [Missed steps](bug-missed-clock-step-reverses-mtime.md) remain open.
+- **Failed attempt:** Starting the range at the hybrid time of the step fixed only the first trigger.
+- **Test:** `test_wall_clock_step.py::test_buffered_write_keeps_its_time_in_a_range_that_a_step_once_skipped`.
+- **Cost:** None.

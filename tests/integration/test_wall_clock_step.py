@@ -68,6 +68,20 @@ def test_unrelated_writes_stay_ordered_after_a_step(start_cluster, set_clock_off
     assert min(later - earlier for earlier, later in zip(times, times[1:])) > 0
 
 
+def test_buffered_write_keeps_its_time_in_a_range_that_a_step_once_skipped(start_cluster, set_clock_offset):
+    cluster = start_cluster(1, shards_per_server=1)
+    for offset_seconds in (0, 3599, -10):
+        set_clock_offset(offset_seconds)
+        time.sleep(5)
+    time.sleep(5)
+    with hlfs.Client(cluster.client_config) as client:
+        with client.open("/input", "wb", buffering=0) as file:
+            file.write(b"x")
+            time.sleep(0.2)
+            output_time = rewrite_file(client, "/output")
+        assert client.stat("/input").st_mtime_ns < output_time
+
+
 @requires_fuse
 @pytest.mark.usefixtures("private_network")
 def test_write_in_a_partition_stays_ordered_after_a_step(start_cluster, set_clock_offset):

@@ -27,25 +27,12 @@ Timestamp HybridClock::generate_timestamp() {
     if (step_age >= 0s) latest_ = std::max(latest_, sample_->step->time + compute_leading_advance(step_age));
   }
   if (latest_ < wall_time || latest_ > wall_time + kMaximumLead.count()) latest_ = wall_time;
-  if (const WallClockReading reading = read_wall_clock(); reading.pending_step)
-    step_timestamp_ = latest_ + (reading.pending_step->time - reading.time);
   return latest_;
 }
 
 void HybridClock::observe_timestamp(Timestamp timestamp) {
   if (timestamp <= latest_ || timestamp <= generate_timestamp()) return;
   if (timestamp <= get_wall_time() + kMaximumLead.count()) latest_ = timestamp;
-}
-
-ClockStep HybridClock::get_applied_step() const {
-  return sample_ && sample_->step && !read_wall_clock().pending_step ? *sample_->step : previous_step_;
-}
-
-Timestamp HybridClock::apply_missed_step(Timestamp timestamp) const {
-  const ClockStep step = get_applied_step();
-  const bool is_skipped =
-      std::max(step.time, step_timestamp_) <= timestamp && timestamp < step.time + step.amount.count();
-  return is_skipped ? timestamp + step.amount.count() : timestamp;
 }
 
 Timestamp HybridClock::generate_request_time() {
@@ -77,7 +64,6 @@ WallClockReading HybridClock::publish_wall_clock(Duration step_delay) {
   if (reading.pending_step) return reading;
   const Duration read_duration = std::max(Duration(local_time - start_time), 0ns);
   if (std::chrono::abs(amount) <= kMinimumAnnouncedStep + read_duration) return {local_time, std::nullopt};
-  previous_step_ = get_applied_step();
   if (sample_->step) sample_->wall_time += sample_->step->amount.count();
   sample_->step = {reading.time + step_delay.count(), amount};
   return {reading.time, sample_->step};
@@ -86,13 +72,11 @@ WallClockReading HybridClock::publish_wall_clock(Duration step_delay) {
 void HybridClock::observe_wall_time(const WallClockReading& reading, Instant send_time) {
   if (!sample_) latest_ = 0;
   if (sample_ && sample_->step) generate_timestamp();  // Keeps the lead from a backward step.
-  previous_step_ = get_applied_step();
   const Timestamp estimate = reading.pending_step ? get_wall_time() : runtime_.get_wall_time();
   const Instant now = runtime_.get_time();
   const Duration reply_delay(estimate - reading.time);
   const bool is_plausible = 0s <= reply_delay && reply_delay <= now - send_time;
   sample_ = {reading.time, send_time, now, is_plausible ? reply_delay : 0s, reading.pending_step};
-  if (reading.pending_step) generate_timestamp();  // Sets step_timestamp_.
 }
 
 }  // namespace hlfs

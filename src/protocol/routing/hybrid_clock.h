@@ -29,8 +29,6 @@ class HybridClock {
   // Returns a timestamp above every one that was generated or observed, and not discarded.
   Timestamp generate_timestamp();
   void observe_timestamp(Timestamp timestamp);
-  // Adds the latest step to a `timestamp` that this step has skipped: its clock has missed the announcement.
-  Timestamp apply_missed_step(Timestamp timestamp) const;
   // Like generate_timestamp(), but never decreases. Only a counter until is_synchronized().
   Timestamp generate_request_time();
 
@@ -57,15 +55,9 @@ class HybridClock {
     Timestamp extrapolate_time(Instant now) const { return wall_time + (now - receive_time + reply_delay).count(); }
   };
 
-  // Returns the latest step that is no longer pending.
-  ClockStep get_applied_step() const;
-
   Runtime& runtime_;
   std::optional<Sample> sample_;
-  ClockStep previous_step_;  // The latest one that was applied before `sample_`.
   Timestamp latest_ = 0;
-  // The bound of `latest_` at the latest announced step. It exceeds the step's time while this clock leads.
-  Timestamp step_timestamp_ = 0;
   Instant generation_time_;
   Timestamp request_time_ = 1;  // See kOldestPriority.
 };

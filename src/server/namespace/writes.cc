@@ -61,9 +61,8 @@ void record_content_change(NamespaceShard& shard, Request& request, Inode& inode
 
 // The shard's clock has observed that of the client, so it limits only a client whose clock is far ahead.
 Timestamp get_write_time(NamespaceShard& shard, const proto::Write& message) {
-  const Timestamp write_time = shard.router.get_clock().apply_missed_step(message.write_time());
   const Timestamp now = shard.router.get_clock().generate_timestamp();
-  return message.has_write_time() ? std::min(write_time, now) : now;
+  return message.has_write_time() ? std::min(message.write_time(), now) : now;
 }
 
 // Whether another client has set modify_time while the data was buffered. The age shows that even if the writer's clock

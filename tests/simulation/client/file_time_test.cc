@@ -101,21 +101,6 @@ TEST_P(FileTimeTest, UnrelatedWritersGetOrderedTimesDespiteSkew) {
   expect_advancing_times();
 }
 
-TEST_P(FileTimeTest, BufferedWriteOfAClientThatMissedAStepIsOrdered) {
-  simulator_.run_for(3s);
-  ASSERT_OK(run_task(first_.write_file("/file", Buffer("x"))));
-  ASSERT_OK_AND_ASSIGN(const auto file, run_task(first_.open_file("/file")));
-  first_machine_.get_process().pause();
-  get_wrong_server().step_wall_clock(30s);
-  simulator_.run_for(4s);
-  const Duration earlier_time = rewrite_file(second_, 1);
-  simulator_.run_for(500ms);
-  first_machine_.get_process().resume();
-  ASSERT_OK(run_task(file->write(0, Buffer("y"))));
-  ASSERT_OK(run_task(file->close()));
-  EXPECT_GT(run_task(second_.get_attributes("/file")).value().modify_time(), earlier_time.count());
-}
-
 TEST_P(FileTimeTest, TimesStayOrderedAfterTheFastServerFails) {
   get_wrong_server().step_wall_clock(5min);
   simulator_.run_for(3s);

@@ -51,22 +51,6 @@ TEST_F(HybridClockTest, IdleAndBusyClocksAgreeAfterABackwardStep) {
   EXPECT_NEAR(get_offset_seconds(second_.generate_timestamp()), get_offset_seconds(first_.generate_timestamp()), 1e-6);
 }
 
-TEST_F(HybridClockTest, ForwardStepSkipsNoTimestampOfALeadingClock) {
-  const auto poll_for = [this](Duration duration) {
-    for (; duration > 0s; duration -= 500ms) {
-      for (HybridClock* clock : {&reference_, &first_}) poll_reference(*clock);
-      simulator_.run_for(500ms);
-    }
-  };
-  reference_process_.step_wall_clock(-30s);
-  poll_for(8s);
-  reference_process_.step_wall_clock(30s);
-  poll_for(1500ms);
-  const Timestamp write_time = first_.generate_timestamp();
-  poll_for(1s);
-  EXPECT_EQ(first_.apply_missed_step(write_time), write_time);
-}
-
 TEST_F(HybridClockTest, SecondStepKeepsTheFirst) {
   reference_process_.step_wall_clock(600s);
   poll_reference(first_);
