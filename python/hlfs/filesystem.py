@@ -21,7 +21,7 @@ import fsspec
 
 from .client import Client
 from .filesystem_file import FileSystemFile
-from .filesystem_transaction import StartedTransaction, Transaction, UncommittedFile, trace_path
+from .filesystem_transaction import StartedTransaction, Transaction, UncommittedFile, check_committed, trace_path
 from .layered_file import LayeredFile, add_text_layer
 
 _TYPE_NAMES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory", stat.S_IFLNK: "link"}
@@ -58,6 +58,12 @@ def _call_concurrently(function: Callable[[str], Any], paths: Any) -> list[concu
     return futures
 
 
+def _find_files(filesystem: Any, path: str, **options: Any) -> dict[str, Any]:
+    """Like find(detail=True), with the names that the commit of the current transaction would leave."""
+    files = filesystem.find(path, **options | {"detail": True})
+    return filesystem.transaction.apply_final_names(files) if isinstance(filesystem, HlfsFileSystem) else files
+
+
 class _Subtree(fsspec.AbstractFileSystem):
     """Hides the name of a directory from the inherited glob(), which has no escape character."""
 
@@ -69,7 +75,7 @@ class _Subtree(fsspec.AbstractFileSystem):
         self._filesystem, self._root = filesystem, root
 
     def find(self, path: str, **options: Any) -> dict[str, Any]:
-        files = self._filesystem.find(self._root + path, **options)
+        files = _find_files(self._filesystem, self._root + path, **options)
         return {name.removeprefix(self._root): details for name, details in files.items()}
 
 
@@ -88,8 +94,10 @@ def _find_matches(filesystem: Any, path: str, **options: Any) -> dict[str, Any]:
     prefix, pattern = _split_pattern(filesystem, path)
     if not glob.has_magic(pattern):
         return {path: filesystem.info(path)} if filesystem.lexists(path) else {}
+    if isinstance(filesystem, HlfsFileSystem):
+        filesystem.transaction.check_content_independence(path)
     matches = _Subtree(filesystem, prefix).glob(pattern, detail=True, **options)
-    return {prefix + name: details for name, details in matches.items()}
+    return check_committed({prefix + name: details for name, details in matches.items()})
 
 
 def _expand_pattern(filesystem: Any, path: str) -> list[str]:
@@ -141,7 +149,8 @@ def _expand_paths(filesystem: Any, path: Any, recursive: bool, maxdepth: int | N
             if recursive and (is_pattern or not filesystem.exists(match)):
                 match = (_MatchedDirectoryPath if filesystem.isdir(match) else _TreeEntryPath)(match)
             paths[match] = match
-            for descendant in filesystem.find(match, maxdepth, withdirs=True) if recursive else []:
+            descendants = _find_files(filesystem, match, maxdepth=maxdepth, withdirs=True) if recursive else {}
+            for descendant in check_committed(descendants):
                 paths.setdefault(descendant, _TreeEntryPath(descendant))
     if not paths:
         raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)

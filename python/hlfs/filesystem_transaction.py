@@ -48,6 +48,14 @@ def _raise_uncommitted(path: str) -> NoReturn:
     raise ValueError(f"{path!r} is part of a transaction that has not been committed")
 
 
+def check_committed(files: dict[str, Any]) -> dict[str, Any]:
+    """Returns `files`, which come from Transaction.apply_final_names, unless one exists only after the commit."""
+    for path, details in files.items():
+        if details.get("is_uncommitted"):
+            _raise_uncommitted(path)
+    return files
+
+
 class UncommittedFile(FileSystemFile):
     def __init__(self, filesystem: Any, path: str, mode: str) -> None:
         if "a" in mode or "r" in mode:
@@ -142,6 +150,19 @@ class Transaction(fsspec.transaction.Transaction):
         """Like check_independence, for an operation on the file that `path` resolves to."""
         if self.has_uncommitted_write(path):
             _raise_uncommitted(path)
+
+    def apply_final_names(self, files: dict[str, Any]) -> dict[str, Any]:
+        """Removes the temporary files from a result of find(), and adds the final names that do not exist yet."""
+        # Temporary names are random, so they identify a file under every path of its directory.
+        final_names = {posixpath.basename(file.path): posixpath.basename(file.resolved_path) for file in self.files}
+        result = {}
+        for path, details in files.items():
+            directory, name = posixpath.split(path)
+            if name not in final_names:
+                result[path] = details
+            elif (final_path := posixpath.join(directory, final_names[name])) not in files:
+                result[final_path] = details | {"is_uncommitted": True}
+        return result
 
     def complete(self, commit: bool = True) -> None:
         pending_files, self.files = list(reversed(self.files)), []

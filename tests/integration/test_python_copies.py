@@ -128,7 +128,7 @@ def test_nested_transaction_is_committed_with_the_outer_one(filesystem, tmp_path
         with pytest.raises(ValueError):
             filesystem.start_transaction()
         filesystem.pipe(f"{tmp_path}/last", b"")
-        assert filesystem.glob(f"{tmp_path}/[a-z]*") == []
+        assert all(name.startswith(".") for name in filesystem.client.listdir(tmp_path))
     assert sorted(filesystem.client.listdir(tmp_path)) == ["first", "inner", "last"]
 
 

@@ -29,7 +29,7 @@ def test_block_inside_a_started_transaction_ends_with_it(filesystem, tmp_path, e
         filesystem.pipe(f"{tmp_path}/discarded", b"")
         raise KeyError
     filesystem.pipe(f"{tmp_path}/last", b"")
-    assert filesystem.glob(f"{tmp_path}/[a-z]*") == []
+    assert all(name.startswith(".") for name in filesystem.client.listdir(tmp_path))
     filesystem.end_transaction() if commits else transaction.complete(commit=False)
     assert sorted(filesystem.client.listdir(tmp_path)) == ([*earlier_names, "inner", "last"] if commits else [])
 
@@ -108,3 +108,38 @@ def test_write_to_an_unresolvable_path_fails(filesystem, root, name, expected_er
     with pytest.raises(OSError) as raised, filesystem.transaction:
         filesystem.pipe(f"{root}/{name}", b"")
     assert raised.value.errno == expected_errno
+
+
+@pytest.mark.parametrize("pattern", ["run/*.txt", "current/*.txt", "*/ne?.txt", "**.txt"])
+def test_pattern_that_matches_an_uncommitted_file_is_refused(filesystem, root, pattern):
+    filesystem.pipe(f"{root}/run/net.txt", b"old")
+    with filesystem.transaction:
+        filesystem.pipe(f"{root}/run/new.txt", b"new")
+        for function in (filesystem.glob, filesystem.expand_path, filesystem.cat, filesystem.rm):
+            expect_refusal(function, f"{root}/{pattern}")
+        for function in (filesystem.mv, filesystem.copy, filesystem.get):
+            expect_refusal(function, f"{root}/{pattern}", f"{root}/run/logs/")
+    assert sorted(filesystem.client.listdir(f"{root}/run")) == ["logs", "net.txt", "new.txt", "result"]
+    assert filesystem.client.listdir(f"{root}/run/logs") == []
+
+
+def test_recursive_expansion_of_an_uncommitted_file_is_refused(filesystem, root):
+    with filesystem.transaction:
+        filesystem.pipe(f"{root}/run/new", b"new")
+        expect_refusal(filesystem.get, f"{root}/run", f"{root}/local", True)
+
+
+def test_uncommitted_name_is_no_pattern(filesystem, root):
+    with filesystem.transaction:
+        filesystem.pipe(f"{root}/run/resul[t]", b"new")
+        expect_refusal(filesystem.rm, f"{root}/run/resul[t]")
+    assert filesystem.cat(f"{root}/run/result") == b"old"
+
+
+def test_other_patterns_match_the_committed_files(filesystem, root):
+    with filesystem.transaction:
+        filesystem.pipe(f"{root}/run/result", b"new")
+        assert filesystem.glob(f"{root}/run/*") == [f"{root}/run/logs", f"{root}/run/result"]
+        assert filesystem.expand_path(f"{root}/run", True) == [f"{root}/run{name}" for name in ("", "/logs", "/result")]
+        filesystem.pipe(f"{root}/run/new", b"new")
+        assert filesystem.cat(f"{root}/run/r*") == {f"{root}/run/result": b"old"}
