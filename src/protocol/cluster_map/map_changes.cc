@@ -101,12 +101,15 @@ std::vector<size_t> count_replicas(const proto::ClusterMap& map) {
 // Failure domains and weights can give a server far more than an equal share of the replicas.
 Status check_added_replicas(proto::ClusterMap map, const StatusIndex& statuses,
                             const std::vector<size_t>& previous_counts) {
-  // Replicas that wait for space, or for a status that reports it, are placed later without a check.
-  if (std::ranges::any_of(map.shards(), &proto::ShardRecord::lacks_space)) place_replicas(map, {});
-  const std::vector<size_t> replica_counts = count_replicas(map);
+  const std::vector<size_t> planned_counts = count_replicas(map);
+  // Moves that wait for space, or for a status that reports it, are planned later without a check. Only some of them
+  // set lacks_space: the planner also keeps a member, or selects one in another member's domain.
+  if (!statuses.empty()) place_replicas(map, {});
+  const std::vector<size_t> final_counts = count_replicas(map);
   for (const proto::ServerRecord& server : map.servers()) {
-    if (replica_counts[server.id()] <= previous_counts[server.id()]) continue;
-    HLFS_TRY(check_descriptor_limit(server, statuses, replica_counts[server.id()] / kReplicaCount));
+    const size_t replica_count = std::max(planned_counts[server.id()], final_counts[server.id()]);
+    if (replica_count <= previous_counts[server.id()]) continue;
+    HLFS_TRY(check_descriptor_limit(server, statuses, replica_count / kReplicaCount));
   }
   return {};
 }

@@ -1,6 +1,9 @@
 // The check of the servers' limits of open files before an operator's change.
 #include <gtest/gtest.h>
 
+#include <array>
+#include <vector>
+
 #include "unit/cluster/map_model.h"
 
 namespace hlfs {
@@ -14,6 +17,29 @@ TEST(DescriptorLimitTest, RemovalCountsReplicasThatWaitForSpace) {
     proto::ChangeClusterRequest request;
     request.add_removed_servers(3);
     EXPECT_EQ(has_error(apply_change(model.map, request, StatusIndex(6)), ErrorCode::kInvalidArgument), limit == 320);
+  }
+}
+
+// Without its leader's report, a shard counts as large as the used space of a disk, so server 0 has space for only two.
+// The planner then accepts two replicas in one domain, or keeps the present members, until later statuses arrive.
+TEST(DescriptorLimitTest, ChangeCountsMovesThatWaitForReports) {
+  std::array<proto::ChangeClusterRequest, 3> requests;
+  requests[0].add_removed_servers(3);
+  requests[1].mutable_server_change()->set_failure_domain("rack1");
+  requests[2].mutable_server_change()->set_weight(1);
+  for (proto::ChangeClusterRequest& request : requests) {
+    if (request.has_server_change()) request.mutable_server_change()->set_server_id(3);
+    for (const uint64_t limit : {320, 1024}) {
+      MapModel model(6, 3, 4);
+      std::vector<proto::ServerStatus> statuses = model.make_statuses();
+      for (proto::ServerStatus& status : statuses) {
+        status.clear_reports();
+        status.set_available_bytes(status.capacity_bytes() / 4 * 3);
+        status.set_descriptor_limit(limit);
+      }
+      const Status result = apply_change(model.map, request, model.make_observations(statuses).statuses);
+      EXPECT_EQ(has_error(result, ErrorCode::kInvalidArgument), limit == 320) << request.ShortDebugString();
+    }
   }
 }
 
