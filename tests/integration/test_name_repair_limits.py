@@ -68,8 +68,8 @@ def test_repeated_link_keeps_the_link_count(servers):
             if f"link{index}" not in names:
                 client.link(f"/reference{index}", f"/link{index}")
         link_counts = [client.stat(f"/reference{index}").st_nlink for index in range(20)]
-    with expect_failure("repeated-link-corrupts-link-count"):
-        assert max(link_counts) == 2
+    assert max(link_counts) == 2
+    check_repair(servers)
 
 
 def test_lost_unlinks_of_moved_files_are_repaired(servers):

@@ -140,8 +140,11 @@ Result<Inode> locate_named_inode(const Shard& shard, Batch& rows, FileId file_id
 }
 
 void add_name(Batch& rows, Inode& inode, const proto::NameReference& name) {
-  // The row can exist on a deposed leader, whose successor has removed the name. That log entry never commits.
-  rows.put_bytes(make_name_key(inode.get_id(), FileId{name.directory_id()}, name.name()), {});
+  std::string name_key = make_name_key(inode.get_id(), FileId{name.directory_id()}, name.name());
+  // The row exists if an accepted data loss has removed only its entry, and on a deposed leader whose successor has
+  // removed the name.
+  if (inode.has_name() && rows.contains(name_key)) return;
+  rows.put_bytes(std::move(name_key), {});
   inode.get_attributes().set_link_count(inode.get_attributes().link_count() + 1);
   if (inode.is_directory()) inode.get_attributes().set_parent_id(name.directory_id());
 }
