@@ -48,6 +48,14 @@ void DescriptorBudget::release_descriptors() {
   close_idlest_streams(subtract_batch(std::min(streams_.size(), get_descriptor_limit() / 2)));
 }
 
+size_t DescriptorBudget::count_closing_streams() {
+  std::erase_if(closing_streams_, [](const std::weak_ptr<TlsStream>& weak_stream) {
+    const auto stream = weak_stream.lock();
+    return !stream || !stream->has_socket();
+  });
+  return closing_streams_.size();
+}
+
 bool DescriptorBudget::is_exhausted() const {
   return exhaustion_time_ && loop_.get_time() - *exhaustion_time_ < kExhaustionReportDuration;
 }
@@ -72,6 +80,7 @@ void DescriptorBudget::close_idlest_streams(size_t remaining_count) {
                            &ClientStream::idle_start_time);
   for (; streams_.size() > remaining_count; streams_.pop_back()) {
     count_event<"network.client_connection_evicted">();
+    closing_streams_.push_back(streams_.back().stream);
     streams_.back().loop->post([weak_stream = streams_.back().stream] {
       if (const auto stream = weak_stream.lock()) stream->fail({ErrorCode::kInterrupted, "too many open files"});
     });

@@ -25,6 +25,8 @@ class DescriptorBudget {
   void add_client_stream(const std::shared_ptr<TlsStream>& stream, EventLoop& stream_loop, int descriptor);
   // Closes at least one connection, if there is any.
   void release_descriptors();
+  // Returns the number of evicted connections that their threads have not closed yet. They count as handshakes.
+  size_t count_closing_streams();
   // Whether descriptors were scarce within the last minute.
   bool is_exhausted() const;
 
@@ -41,6 +43,7 @@ class DescriptorBudget {
 
   EventLoop& loop_;
   std::vector<ClientStream> streams_;
+  std::vector<std::weak_ptr<TlsStream>> closing_streams_;
   size_t refreshed_count_ = 0;  // The size of streams_ after the last refresh_streams().
   std::optional<Instant> exhaustion_time_;
 };

@@ -149,6 +149,10 @@ class TlsListener final : public Listener {
         std::min(transport_.get_options().maximum_handshake_count, DescriptorBudget::get_maximum_handshake_count());
     for (int accept_count = 0; accept_count < kAcceptsPerEvent;) {
       if (handshakes_.size() >= maximum_handshake_count) return handle_handshake_limit();
+      const size_t closing_count = transport_.get_descriptor_budget().count_closing_streams();
+      if (handshakes_.size() + closing_count >= DescriptorBudget::get_maximum_handshake_count()) {
+        return pause_accepting(kHandshakeLimitDelay);
+      }
       SocketAddress peer;
       FileDescriptor socket(accept4(socket_.descriptor.get_value(), reinterpret_cast<sockaddr*>(&peer.storage),
                                     &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));

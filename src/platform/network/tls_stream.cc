@@ -116,6 +116,11 @@ bool TlsStream::is_disconnected() const {
   return !socket_.is_open() || poll(&descriptor, 1, 0) > 0;
 }
 
+bool TlsStream::has_socket() const {
+  const std::scoped_lock lock(socket_mutex_);
+  return socket_.is_open();
+}
+
 void TlsStream::watch_socket() {
   watch_ = loop_->watch_descriptor(
       socket_.get_value(), [this] { shared_from_this()->handle_readable(); },

@@ -52,6 +52,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   Role get_peer_role() const { return session_.get_peer_role(); }
   Lane get_lane() const { return session_.get_lane(); }
   bool is_disconnected() const;
+  bool has_socket() const;
 
  private:
   // Returns false to end the reading.
@@ -96,7 +97,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   FrameWriter writer_;
   size_t unsent_ciphertext_bytes_ = 0;
 
-  mutable std::mutex socket_mutex_;  // Orders is_disconnected() and the assignments of socket_.
+  mutable std::mutex socket_mutex_;  // Orders is_disconnected(), has_socket() and the assignments of socket_.
   const Address peer_address_;
   const bool is_initiator_;
   bool is_established_ = false;

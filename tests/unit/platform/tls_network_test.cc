@@ -2,9 +2,13 @@
 
 #include <gmock/gmock.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
+#include <csignal>
+#include <filesystem>
 #include <future>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "common/event_counter.h"
@@ -29,6 +33,14 @@ Buffer generate_payload(size_t size) {
   std::string bytes(size, '\0');
   std::ranges::generate(bytes, std::minstd_rand(size));
   return Buffer(std::move(bytes));
+}
+
+// Lists a directory of /proc whose names are numbers.
+std::set<int> list_numbers(const char* path) {
+  std::set<int> numbers;
+  for (const auto& entry : std::filesystem::directory_iterator(path))
+    numbers.insert(std::stoi(entry.path().filename()));
+  return numbers;
 }
 
 // A TCP connection whose bytes the test controls.
@@ -364,6 +376,46 @@ TEST_P(TlsNetworkTest, DescriptorLimitClosesAnAnsweredClientBeforeAnOlderOneWith
   const bool is_closed = wait_until([&] { return waiting.close_cause || answered.close_cause; });
   ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
   EXPECT_TRUE(is_closed && answered.close_cause);
+}
+
+using BulkThreadTest = TlsNetworkTest;
+
+INSTANTIATE_TEST_SUITE_P(BulkLane, BulkThreadTest, testing::Values(Lane::kBulk));
+
+// The server's bulk thread sleeps in a signal handler, and so does not close the connections that are evicted.
+TEST_P(BulkThreadTest, StalledThreadDoesNotExhaustDescriptors) {
+  constexpr size_t kClientCount = 200;
+  const TlsNetworkOptions options{.handshake_timeout = kTestTimeout, .bulk_thread_count = 1};
+  TlsNetwork server(loop_, server_credentials_, options);
+  TlsNetwork client(loop_, client_credentials_, options);
+  const RecordedListener listener(server, kLoopback);
+  std::deque<RecordedConnection> connections;
+  const size_t initial_descriptor_count = list_numbers("/proc/self/fd").size();
+  connections.emplace_back(client.connect(listener.listener->get_address(), Lane::kBulk));
+  const std::set<int> other_thread_ids = list_numbers("/proc/self/task");
+  ASSERT_TRUE(wait_until([&] { return listener.accepted.size() == 1; }));
+  const auto previous_handler = signal(SIGUSR1, [](int) { sleep(2); });
+  const ScopeGuard restore_handler([&] { std::ignore = signal(SIGUSR1, previous_handler); });
+  while (connections.size() < kClientCount) {
+    connections.emplace_back(client.connect(listener.listener->get_address(), Lane::kBulk));
+  }
+  while (list_numbers("/proc/self/fd").size() < initial_descriptor_count + kClientCount)
+    std::this_thread::sleep_for(1ms);
+  for (const int thread_id : list_numbers("/proc/self/task")) {
+    if (!other_thread_ids.contains(thread_id)) ASSERT_EQ(tgkill(getpid(), thread_id, SIGUSR1), 0);
+  }
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const ScopeGuard restore_limit([&] { setrlimit(RLIMIT_NOFILE, &limit); });
+  const rlimit low_limit{list_numbers("/proc/self/fd").size() * 4 / 3, limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &low_limit), 0);
+  const uint64_t failure_count = get_event_counts()["network.accept_failed"];
+  EXPECT_TRUE(wait_until([&] {
+    return std::ranges::all_of(connections,
+                               [](const auto& other) { return other.is_established || other.close_cause; });
+  }));
+  EXPECT_TRUE(server.is_descriptor_limit_reached());
+  EXPECT_EQ(get_event_counts()["network.accept_failed"], failure_count);
 }
 
 TEST_P(TlsNetworkTest, CallsBeyondQueueLimitAreRefusedAndOthersSucceed) {
