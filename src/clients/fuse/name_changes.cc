@@ -40,6 +40,21 @@ Task<> correct_replaced_count(MountState& mount, NodeId node_id) {
   if (file) co_await mount.link_counts.correct_count(node_id, *file);
 }
 
+Task<std::optional<std::vector<std::string>>> read_call_paths(MountState& mount, const Caller& caller) {
+  const SystemCall call = co_await mount.processes.read_call(caller.thread_id);
+  if (!call.changes_name()) co_return std::nullopt;
+  co_return co_await mount.processes.read_paths(caller.thread_id, call);
+}
+
+// A repetition that fails in its lookups sends no LINK, so `refusal` may be that of an earlier call.
+Task<bool> is_repeated_link(MountState& mount, const Caller& caller, const Refusal& refusal, NodeId node_id,
+                            const EntryName& source_name) {
+  if (refusal.paths) {
+    if (const auto paths = co_await read_call_paths(mount, caller)) co_return paths == refusal.paths;
+  }
+  co_return refusal.node_ids[0] == node_id || refusal.source_name == source_name;
+}
+
 }  // namespace
 
 Task<Result<Attributes>> NameChanges::create_entry(const Caller& caller, Node& parent, const std::string& name,
@@ -70,7 +85,7 @@ Task<Result<NodeEntry>> NameChanges::link(Caller caller, NodeId node_id, NodeId 
   HLFS_CO_TRY(mount_.leased_paths.admit_change(caller.thread_id));
   for (Node* node : {&source, &parent}) mount_.observe_request(caller, *node);
   const EntryName target{parent.file_id, name};
-  const auto refusal = mount_.refused_calls.take_refusal(caller.thread_id, Refusal::Kind::kLink, target);
+  auto refusal = mount_.refused_calls.take_refusal(caller.thread_id, Refusal::Kind::kLink, target);
   const ThreadState thread = mount_.threads.take_state(caller.thread_id, source.file_id);
   // The revalidation of the target may have found a file that the lookup after it no longer found.
   const ResolvedFile& resolved = thread.resolved_file.node_id == node_id ? thread.resolved_file : thread.previous_file;
@@ -78,8 +93,9 @@ Task<Result<NodeEntry>> NameChanges::link(Caller caller, NodeId node_id, NodeId 
   if (parent.permissions.has_changed()) HLFS_CO_TRY(co_await mount_.authorize_directory(caller, parent, W_OK | X_OK));
 
   const bool is_name_known = resolved.node_id == node_id || source.kernel_link_count == 1;
-  const bool may_be_name = is_name_known && (!refusal || refusal->node_ids[0] != node_id);
   const EntryName source_name = resolved.node_id == node_id ? resolved.name : source.name;
+  if (refusal && !co_await is_repeated_link(mount_, caller, *refusal, node_id, source_name)) refusal.reset();
+  const bool may_be_name = is_name_known && (!refusal || refusal->node_ids[0] != node_id);
   const auto start_link = [&] {
     if (!may_be_name) return mount_.client.link(source.file_id, target);
     if (refusal) return link_current_file(caller, source_name, target);
@@ -98,7 +114,9 @@ Task<Result<NodeEntry>> NameChanges::link(Caller caller, NodeId node_id, NodeId 
                                 has_error(file, ErrorCode::kFileDeleted);
   if (refusal || !has_name_changed) co_return Failure(std::move(file.error()));
   count_event<"fuse.link_source_changed">();
-  co_return mount_.refused_calls.add_refusal(caller.thread_id, {Refusal::Kind::kLink, target, {node_id}});
+  auto paths = co_await read_call_paths(mount_, caller);
+  co_return mount_.refused_calls.add_refusal(caller.thread_id,
+                                             {Refusal::Kind::kLink, target, {node_id}, source_name, std::move(paths)});
 }
 
 Task<Status> NameChanges::authorize_link(const Caller& caller, const Node& source) {

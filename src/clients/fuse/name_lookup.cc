@@ -160,7 +160,12 @@ Task<Result<NodeVisibility>> NameLookup::select_visibility(const Caller& caller,
   if (mount_.refused_calls.has_refusal(caller.thread_id) && (caller.thread_id != 0 || is_directory(*file))) {
     const Node* directory = mount_.nodes.find_directory(lookup.parent_id, lookup.name.name, get_file_id(*file));
     if (mount_.refused_calls.requires_private_node(caller.thread_id, lookup.name, directory)) {
-      co_return NodeVisibility::kPrivate;
+      // A repeated removal can end without a request. A later O_PATH descriptor must not keep a private node.
+      const SystemCall call = co_await mount_.processes.read_call(caller.thread_id);
+      const bool has_removal_ended =
+          call.get_open_flags() &&
+          mount_.refused_calls.take_refusal(caller.thread_id, Refusal::Kind::kRemoval, lookup.name);
+      if (!has_removal_ended) co_return NodeVisibility::kPrivate;
     }
   }
   // The previous lookup of a caller without a thread id is unknown.

@@ -13,6 +13,7 @@ Task<Result<FileHandle*>> OpenOperations::open_file(Caller caller, NodeId node_i
   Node& node = mount_.nodes.get_node(node_id);
   mount_.observe_request(caller, node);
   mount_.threads.take_state(caller.thread_id, node.file_id);
+  mount_.refused_calls.remove_refusals(caller.thread_id);
   if (node.is_private) co_return mount_.refuse_private_node(caller, node);  // It would have a second page cache.
   const bool expects_read = (flags & O_ACCMODE) != O_WRONLY && (flags & O_TRUNC) == 0;
   if (expects_read) name_lookup_.expect_reads();

@@ -18,6 +18,8 @@ struct Refusal {
   Kind kind = Kind::kLookup;
   EntryName name;                // The name that is looked up, created by the link, or removed or replaced.
   std::vector<NodeId> node_ids;  // The former ancestors for kLookup, and the source for kLink.
+  EntryName source_name;         // For kLink.
+  std::optional<std::vector<std::string>> paths;  // For kLink: the call's arguments, if they are readable.
   Instant expiry;
 };
 

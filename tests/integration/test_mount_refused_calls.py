@@ -1,0 +1,93 @@
+"""The kernel's repetition of a refused call can end without a request. Later calls of the thread are not affected."""
+import contextlib
+import os
+import threading
+
+import pytest
+
+from known_issues import expect_failure
+from mount_support import AT_FDCWD, LIBC, requires_fuse
+from test_mount_isolation import mount_in_pid_namespace
+
+pytestmark = requires_fuse
+
+AT_SYMLINK_FOLLOW = 0x400
+
+
+def link_until_source_is_missing(source, remote_source, target):
+    """Another mount unlinks `source` meanwhile, so the last link fails with ENOENT."""
+    remote_source.write_text("earlier")
+    remover = threading.Timer(0.02, os.unlink, [remote_source])
+    remover.start()
+    with contextlib.suppress(FileNotFoundError):
+        while True:
+            os.link(source, target)
+            os.unlink(target)
+    remover.join()
+
+
+def count_wrong_links(local, remote, opened_name, open_flags):
+    """Links descriptors of `opened_name`, after a failed link of "source" and a remote replacement of `opened_name`."""
+    wrong_link_count = 0
+    for index in range(40):
+        target = local / f"target{index}"
+        link_until_source_is_missing(local / "source", remote / "source", target)
+        (remote / opened_name).write_text("opened")
+        (remote / "new").write_text("replacement")
+        descriptor = os.open(local / opened_name, open_flags)
+        os.rename(remote / opened_name, remote / f"old{index}")
+        os.rename(remote / "new", remote / opened_name)
+        result = LIBC.linkat(AT_FDCWD, b"/proc/self/fd/%d" % descriptor, AT_FDCWD, bytes(target), AT_SYMLINK_FOLLOW)
+        os.close(descriptor)
+        assert result == 0
+        wrong_link_count += (remote / target.name).read_text() != "opened"
+    return wrong_link_count
+
+
+@pytest.mark.parametrize("opened_name, open_flags", [("other", os.O_RDONLY), ("source", os.O_PATH)])
+def test_link_of_a_descriptor_links_its_file_after_a_failed_link(directories, opened_name, open_flags):
+    assert count_wrong_links(*directories, opened_name, open_flags) == 0
+
+
+def test_caller_outside_the_pid_namespace_links_the_file_of_its_descriptor(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    with mount_in_pid_namespace(cluster, tmp_path / "local"):
+        directories = {name: (tmp_path / "local" / name, cluster.get_mount(0) / name) for name in ("other", "source")}
+        for local, _ in directories.values():
+            local.mkdir()
+        assert count_wrong_links(*directories["other"], "other", os.O_RDONLY) == 0
+        wrong_link_count = count_wrong_links(*directories["source"], "source", os.O_RDONLY)
+    with expect_failure("unreadable-link-follows-refusal"):
+        assert wrong_link_count == 0
+
+
+def unlink_beside_remote_replacement(local, remote, name):
+    """Another mount gives `name` to a second file and unlinks that. The first file keeps another name."""
+    (remote / name).write_text("first")
+    (remote / "second").write_text("second")
+    os.link(remote / name, remote / f"{name}.kept")
+
+    def replace_and_unlink():
+        with contextlib.suppress(FileNotFoundError):
+            os.rename(remote / "second", remote / name)
+            os.unlink(remote / name)
+
+    thread = threading.Thread(target=replace_and_unlink)
+    thread.start()
+    with contextlib.suppress(FileNotFoundError):
+        os.unlink(local / name)
+    thread.join()
+
+
+def test_path_descriptor_can_be_reopened_after_a_failed_unlink(directories):
+    local, remote = directories
+    for index in range(200):
+        name = f"file{index}"
+        unlink_beside_remote_replacement(local, remote, name)
+        (remote / name).write_text("new")
+        descriptor = os.open(local / name, os.O_PATH)
+        try:
+            with open(f"/proc/self/fd/{descriptor}") as file:
+                assert file.read() == "new"
+        finally:
+            os.close(descriptor)
