@@ -147,8 +147,11 @@ void Replica::tick(const DiskCondition& disk) {
   if (leader_term_) leader_term_->log_watermark_if_due(now);
   snapshot_source_.expire_sessions(now);
   const std::optional<ServerId> leader = node_.get_leader();
+  // While the log waits for space, the leader may send no further entry, so the commit index does not show the lag.
+  const bool is_log_blocked = reserve_guard_.is_snapshot_due() && leader && !node_.is_leader() &&
+                              has_unconfirmed_writes() && log_.get_file().is_short_of_space();
   const bool is_snapshot_due =
-      (has_damaged_rows() && now >= next_replacement_time_) ||
+      (has_damaged_rows() && now >= next_replacement_time_) || is_log_blocked ||
       (reserve_guard_.is_snapshot_due() && node_.get_commit_index() > node_.get_written_index());
   if (is_snapshot_due && leader && !node_.is_leader() && snapshot_task_.empty()) {
     snapshot_task_.spawn(catch_up_by_snapshot(*leader));
@@ -157,6 +160,7 @@ void Replica::tick(const DiskCondition& disk) {
   if (state_.get_applied().index >= std::max<LogIndex>(1, std::min(recovered_index_, node_.get_written_index()))) {
     sweeper_.tick();
   }
+  if (is_log_blocked) blobs_.reclaim_released_files();
   if (blobs_.remove_released_files()) node_.request_commit_write();
   compact_log();
   if (checkpoint_task_.empty() && is_checkpoint_due(now, disk)) checkpoint_task_.spawn(write_checkpoint());

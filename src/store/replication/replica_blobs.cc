@@ -76,6 +76,10 @@ void ReplicaBlobs::record_misplaced_file(const proto::BlobId& id) {
 // The job runs although nothing awaits it. Applying the entry repeats it.
 void ReplicaBlobs::reclaim_file(const proto::BlobId& id) { std::ignore = store_.remove_blob(id); }
 
+void ReplicaBlobs::reclaim_released_files() {
+  for (const ReleasedFile& file : std::exchange(released_files_, {})) remover_.add_file(file.id);
+}
+
 bool ReplicaBlobs::remove_released_files() {
   while (!released_files_.empty() && released_files_.front().applied_index <= node_.get_durable_commit_index()) {
     remover_.add_file(released_files_.front().id);

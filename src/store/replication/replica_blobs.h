@@ -52,6 +52,8 @@ class ReplicaBlobs {
   void record_misplaced_file(const proto::BlobId& id);
   // Deletes the file of a blob that a committed entry deletes, before that entry is applied. For a full disk.
   void reclaim_file(const proto::BlobId& id);
+  // Passes all released files to the BlobRemover, for a log that needs their space to record their commitment.
+  void reclaim_released_files();
   // Passes the files that applied entries have released to the BlobRemover, as far as the log durably records their
   // commitment. A peer that lags needs either the file or that record. Returns whether other files still wait for it.
   // Call it on every tick.

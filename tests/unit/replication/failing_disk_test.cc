@@ -12,6 +12,7 @@ constexpr size_t kBlobBytes = 256 << 10;
 
 class FailingDiskTest : public testing::Test {
  protected:
+  explicit FailingDiskTest(const ReplicaClusterOptions& options = {}) : cluster_(options) {}
   void SetUp() override { ASSERT_EQ(cluster_.wait_for_convergence(), ""); }
   SimulatedDrive& get_drive(uint32_t server) { return cluster_.get_server(server).drive; }
   CheckedService& wait_for_service() {
@@ -37,7 +38,7 @@ class FailingDiskTest : public testing::Test {
     return simulator_.run_task(cluster_.get_server(server).host->find_blobs(ShardId{0})->verify_blob(blobs_.at(0)));
   }
 
-  ReplicaCluster cluster_{{}};
+  ReplicaCluster cluster_;
   Simulator& simulator_ = cluster_.get_simulator();
   std::vector<proto::BlobReference> blobs_;
 };
@@ -187,6 +188,51 @@ TEST_F(FailingDiskTest, FullFollowerBesideAnExcludedOneIsNoLackOfSpace) {
   cluster_.stop_server(2);
   ASSERT_TRUE(simulator_.run_until([&] { return cluster_.get_status(0)->excluded_learners_size() == 1; }, 10s));
   EXPECT_ERROR(add_blob(), ErrorCode::kUnreachable);
+}
+
+// Server 1 has no free block, and has passed every entry that it has received to its log, which waits for space.
+class BlockedLogTest : public FailingDiskTest {
+ protected:
+  BlockedLogTest() : FailingDiskTest({.replication = {}}) {}
+
+  void fill_follower() {
+    add_blobs(200);
+    simulator_.run_for(10s);
+    get_drive(1).get_options().capacity_bytes = get_drive(1).get_used_bytes();
+    simulator_.run_for(100ms);
+  }
+  void write_rows(size_t byte_count) {
+    constexpr size_t kValueBytes = 256 << 10;
+    for (size_t offset = 0; offset < byte_count; offset += kValueBytes) {
+      simulator_.run_task(wait_for_service().write_row("row", std::string(kValueBytes, 'v')));
+    }
+  }
+  // While server 2 is silent, the leader needs server 1 for a majority, which makes it append without space.
+  void force_follower_to_append() {
+    const Term term = cluster_.get_status(0)->term();
+    cluster_.get_server(2).process.pause();
+    simulator_.run_for(1500ms);
+    cluster_.get_server(2).process.resume();
+    simulator_.run_for(1s);
+    ASSERT_EQ(cluster_.get_status(0)->term(), term);
+  }
+};
+
+// The leader sends no further entry, so the follower's commit index does not pass its written index.
+TEST_F(BlockedLogTest, FollowerRemovesBlobsWhoseDeletionsItHasNotReceived) {
+  fill_follower();
+  write_rows(RaftOptions().maximum_inflight_bytes + (1 << 20));
+  force_follower_to_append();
+  delete_blobs(0, blobs_.size());
+  EXPECT_EQ(cluster_.wait_for_convergence(), "");
+}
+
+TEST_F(BlockedLogTest, FollowerRemovesBlobsWhoseDeletionsItCannotLog) {
+  fill_follower();
+  write_rows(4 << 20);
+  delete_blobs(0, blobs_.size());
+  force_follower_to_append();
+  EXPECT_EQ(cluster_.wait_for_convergence(), "");
 }
 
 }  // namespace
