@@ -10,5 +10,5 @@ Status: fixed
 - **Failed attempt:** refusing all writes of such a call. A tester model showed valid ones, such as a record and its header.
 - **Tests:** `test_mount_write_completion.py::test_asynchronous_rwf_append_keeps_the_append_of_another_mount`, and the batches in
   `test_mount_asynchronous_writes.py`.
-- **Cost:** that refusal. Each such `WRITE` also reads all control blocks of its call, which is quadratic: a tester model measured 13.7 s
+- **Cost:** [that refusal](bug-aio-write-that-equals-an-append-is-refused.md). Each such `WRITE` also reads all control blocks of its call, which is quadratic: a tester model measured 13.7 s
   instead of 0.8 for one call with 4,096 writes.

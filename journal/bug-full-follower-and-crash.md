@@ -14,3 +14,4 @@ the removal of a member. The first version spent half of the reserve on committe
 **Cost.** After a restart, a replica counts for a member's removal only after its first sweep; not measured.
 
 **Limit.** If another program has used the reserve too, the follower cannot store an uncommitted blob, and the shard waits for space or for the other server.
+New uploads [wait until their timeout](bug-upload-waits-beside-full-follower.md).

@@ -21,4 +21,4 @@ A rename alone was the first design. It leaves the last copy without its log rec
 nothing while one of its files is verified. Not measured.
 
 **Limits.** Nothing merges two copies that are damaged in different blocks; both are kept. The scrub does not read RocksDB's `MANIFEST` or the
-log. If the logs of all members are damaged at once, the group continues from its flushed rows, and then deletes those logs.
+log. A group whose logs are damaged at once [waits for the operator](bug-lost-logs-drop-writes-silently.md).

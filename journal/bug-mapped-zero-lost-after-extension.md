@@ -10,7 +10,7 @@ Status: fixed
   blocked for 40 ms, it waits for that page and will drop it. A readahead then fails, so that the kernel repeats it page by page.
   No zero was lost in 13,500 rounds.
 - **Limit:** changes of the same bytes from two mounts still [need a lock](../docs/posix.md#consistency-between-mounts). Without one, a
-  store that equals the byte of an outdated page is not written. Nor is such a zero if the call was blocked on another page for that long.
+  store that equals the byte of an outdated page is [not written](bug-mapped-store-of-former-value-is-lost.md). Nor is such a zero if the call was blocked on another page for that long.
 - **Failed attempts:** ending the period at any `READ` erased the other mount's record again. Answering the readahead lost about 1% of the
   zeros, because `invalidate_inode_pages2` had passed its first page. With a drop queued behind that reply, 0.5% remained.
 - **Tests:** `test_mount_extended_files.py::test_unlocked_zero_over_a_foreign_record_is_stored_after_an_extension` and `ExtendedFileTest`.

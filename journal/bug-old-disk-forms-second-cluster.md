@@ -24,3 +24,4 @@ awaits another log, so a restart of the only reachable copy needs that member or
 
 **Limit.** Two cases equal a restart with one lost disk, and serve until a newer map arrives: two old disks of three beside an empty
 former member, and a disk from the time of two servers beside the emptied other one. Both need that machine to have no witness of its removal.
+[A later fix](bug-restored-directories-adopt-former-member.md) narrows them to [an open bug](bug-former-configuration-serves.md).

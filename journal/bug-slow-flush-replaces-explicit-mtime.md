@@ -8,7 +8,7 @@ The explicit time stayed in 60 of 60 trials with 1 byte, in 1 of 60 with 1 MiB, 
 
 **Fix.** If the write's timestamp precedes the explicit time but its age does not prove that order, the home asks the writer for the
 current age, up to 8 times within 0.5 s. That bound survives stopped clocks, and its error is the transit time of the fastest reply.
-Calls that are closer than that still count as concurrent, and the write then sets the time. Only a round trip in each `write` could order them.
+Calls that are closer than that still count as concurrent, and [the write then sets the time](bug-distant-flush-replaces-explicit-mtime.md). Only a round trip in each `write` could order them.
 
 With `utime` directly after the `write`, the explicit time stayed in 100 of 100 trials each with 1, 3 and 9 MiB; before the fix, in 2, 0 and 0.
 In the opposite order, the write replaced the time in every trial.

@@ -1,6 +1,6 @@
 # Several disks per server
 
-**Problem.** The user's servers have 50 TB on a dozen hard disks, and one fast drive. With one directory per server, every log
+**Problem.** The target servers have 50 TB on a dozen hard disks, and one fast drive. With one directory per server, every log
 write went to a hard disk. By extrapolation to 22 million blobs, a catch-up without a missing blob took 30 minutes, and a scrub 23 days.
 
 All timings are from a 32-core machine with a load average of 70 to 270 from other work. "Hard disks" are ext4 on loop devices

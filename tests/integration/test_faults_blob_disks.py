@@ -9,6 +9,7 @@ import subprocess
 import pytest
 
 from fault_support import count_events, run_checked_load, skip_unless_command_succeeds
+from known_issues import expect_failure
 from local_cluster import kill_process, run_hlfs, wait_until
 from loop_disk import LoopDisk
 from mount_support import requires_fuse
@@ -90,6 +91,28 @@ def test_hung_failed_unmounted_and_replaced_disk_causes_no_error(start_cluster, 
         mount_tmpfs(stack, directories[1], "size=1g")
         load.wait_until(lambda: len(list_blobs(directories[1])) > 50)
         assert process.poll() is None and count_events(cluster, "replication.missing_blob_restored") > 0
+
+
+def test_killed_server_starts_while_a_blob_disk_hangs(start_cluster, tmp_path):
+    cluster = start_cluster(3, 0, 1)
+    directories = [tmp_path / "healthy", tmp_path / "hung"]
+    directories[1].mkdir()
+    disk = LoopDisk(tmp_path / "disk.image", directories[1], 64 << 20)
+    disk.mount()
+    with contextlib.ExitStack() as stack:
+        stack.callback(disk.unmount)
+        killed_process = restart_with_blob_directories(cluster, 0, directories)
+        subprocess.run(["fsfreeze", "--freeze", directories[1]], check=True)
+        stack.callback(subprocess.run, ["fsfreeze", "--unfreeze", directories[1]], check=True)
+        wait_until(lambda: "has not responded" in get_disk_failures(cluster))
+        killed_process.kill()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            killed_process.wait(2)
+        process = cluster.start_server(0)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(10)
+        with expect_failure("hung-disk-blocks-restart"):
+            assert process.returncode is None
 
 
 def test_disk_without_space_or_inodes_causes_no_error(start_cluster, tmp_path):

@@ -65,6 +65,14 @@ def test_aio_write_that_equals_an_append_of_its_batch_is_refused(directories):
     assert (directories[1] / "file").read_bytes() == b"firsta"
 
 
+def test_aio_write_may_equal_an_append_of_its_batch(directories):
+    with open(directories[0] / "file", "wb", buffering=0) as file:
+        file.write(b"first")
+        results = submit_writes((file.fileno(), b"a", os.RWF_APPEND), (file.fileno(), b"a", 0))
+    with expect_failure("aio-write-that-equals-an-append-is-refused"):
+        assert (results, (directories[1] / "file").read_bytes()) == ([1, 1], b"airsta")
+
+
 def test_io_uring_rwf_append_keeps_the_append_of_another_mount(directories):
     with open(directories[0] / "file", "wb") as file:
         (directories[1] / "file").write_bytes(b"first")

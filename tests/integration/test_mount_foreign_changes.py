@@ -1,13 +1,16 @@
 """Another mount changes a file while this one has data that it has not sent yet."""
 import errno
+import mmap
 import os
+import pathlib
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from known_issues import expect_failure
-from local_cluster import pause_processes
+from local_cluster import pause_processes, wait_until
 from mount_support import MIB, requires_fuse
 from test_mount_mapped_writes import evict_page_bases, mapped_file  # noqa: F401
 
@@ -31,6 +34,26 @@ def test_slow_flush_keeps_a_later_mtime_of_another_mount(start_cluster):
 
 
 @pytest.mark.native_only
+def test_flush_of_a_distant_mount_keeps_a_later_mtime_of_another_mount(start_cluster):
+    """strace delays each message of the writing mount by 100 ms."""
+    cluster = start_cluster(1, 2, 1)
+    paths = [cluster.get_mount(index) / "file" for index in range(2)]
+    pid = cluster.get_mount_pid(0)
+    with open(paths[0], "wb", buffering=0) as file, subprocess.Popen(
+            ["strace", "--follow-forks", "--output=/dev/null", "--trace=sendto", "--inject=sendto:delay_enter=100ms",
+             f"--attach={pid}"]) as tracer:
+        try:
+            wait_until(lambda: f"TracerPid:\t{tracer.pid}\n" in pathlib.Path(f"/proc/{pid}/status").read_text())
+            file.write(b"a")
+            os.utime(paths[1], (1000, 1000))
+            os.fsync(file.fileno())
+        finally:
+            tracer.terminate()
+    with expect_failure("distant-flush-replaces-explicit-mtime"):
+        assert os.stat(paths[1]).st_mtime == 1000
+
+
+@pytest.mark.native_only
 def test_store_and_foreign_write_share_a_page_whose_base_was_evicted(directories, mapped_file):  # noqa: F811
     _, mapping = mapped_file
     mapping[:1] = b"A"
@@ -41,3 +64,18 @@ def test_store_and_foreign_write_share_a_page_whose_base_was_evicted(directories
         mapping.flush()
     with open(directories[1] / "file", "rb") as other_file:
         assert other_file.read(2) == b"AB"
+
+
+def test_store_of_a_former_value_follows_a_synced_write_of_another_mount(directories):
+    """A mount drops its pages at most twice a second, so most stores find the former value in the page."""
+    (directories[0] / "file").write_bytes(b"A")
+    stored_values = []
+    with open(directories[0] / "file", "r+b", buffering=0) as file, mmap.mmap(file.fileno(), 1) as mapping:
+        for _ in range(5):
+            with open(directories[1] / "file", "r+b", buffering=0) as other_file:
+                other_file.write(b"B")
+            mapping[:1] = b"A"
+            mapping.flush()
+            stored_values.append((directories[1] / "file").read_bytes())
+    with expect_failure("mapped-store-of-former-value-is-lost"):
+        assert stored_values == [b"A"] * 5

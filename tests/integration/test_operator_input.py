@@ -5,6 +5,7 @@ import subprocess
 import pytest
 
 from fault_support import skip_unless_command_succeeds
+from known_issues import expect_failure
 from local_cluster import HLFS_BINARY, run_hlfs, wait_until
 from separate_servers import SeparateServers
 
@@ -51,6 +52,17 @@ def test_domains_ignore_case_and_plan_counts_the_replicas_that_a_new_rack_moves(
         old_shards = {shard for _, shard in old_replicas}
         moved_count = sum(shard in old_shards for _, shard in list_replicas(cluster, 12) - old_replicas)
         assert plan["moving_replica_count"] == moved_count > 0
+
+
+def test_join_of_two_servers_moves_no_existing_replica(start_cluster):
+    cluster = start_cluster(4, 0, 1)
+    old_replicas = list_replicas(cluster, 4)
+    cluster.add_servers(2)
+    cluster.wait_for_rebalance()
+    old_shards = {shard for _, shard in old_replicas}
+    moved_replicas = [replica for replica in list_replicas(cluster, 6) - old_replicas if replica[1] in old_shards]
+    with expect_failure("join-moves-existing-replicas"):
+        assert moved_replicas == []
 
 
 def test_member_refuses_to_run_without_its_disk_but_rejoins_with_a_replacement(tmp_path):
