@@ -1,7 +1,9 @@
-"""All servers are restored from a backup that predates a join."""
+"""All servers are restored from a backup that predates a join or an upgrade."""
 import shutil
+import tarfile
 
-from local_cluster import wait_until
+from format_fixture import SERVER_COUNT
+from local_cluster import REPOSITORY, LocalCluster, wait_until
 from monitoring_support import run_http_process, send_request
 from separate_servers import SeparateServers
 
@@ -31,3 +33,26 @@ def test_running_dashboard_follows_a_restore(tmp_path):
                 cluster.start_server(server_id)
             cluster.wait_until_healthy()
             wait_until(lambda: "\nhlfs_cluster_healthy 1" in send_request(port, "/metrics")[1], timeout=30)
+
+
+def test_running_dashboard_follows_a_restore_of_format_1(tmp_path):
+    cluster, backup = LocalCluster(tmp_path / "cluster"), LocalCluster(tmp_path / "backup")
+    with tarfile.open(REPOSITORY / "tests/fixtures/format-1.tar.xz") as archive:
+        for target in (cluster, backup):
+            archive.extractall(target.directory)
+    try:
+        cluster.start()
+        with run_http_process("--config", cluster.client_config, "dashboard", "--listen") as port:
+            cluster.wait_until_healthy()
+            wait_until(lambda: "\nhlfs_cluster_healthy 1" in send_request(port, "/metrics")[1])
+            cluster.stop()
+            wait_until(lambda: send_request(port, "/metrics")[0] == 503)
+            for server_id in range(SERVER_COUNT):
+                shutil.rmtree(cluster.get_data_directory(server_id))
+                shutil.copytree(backup.get_data_directory(server_id), cluster.get_data_directory(server_id))
+            for server_id in range(SERVER_COUNT):
+                cluster.start_server(server_id)
+            cluster.wait_until_healthy()
+            wait_until(lambda: "\nhlfs_cluster_healthy 1" in send_request(port, "/metrics")[1], timeout=30)
+    finally:
+        cluster.stop()

@@ -32,20 +32,22 @@ Task<HttpResponse> Dashboard::serve_status(const char* content_type, JsonFormatt
   co_return HttpResponse{.content_type = content_type, .body = format_status(*status_)};
 }
 
-// A client never replaces its map by an older one, which all servers have after a restore from a backup.
+// A client never replaces its map by an older one, which all servers have after a restore from a backup. Nor does it
+// accept another creation id, which a restored backup of format 1 gets.
 Task<Result<ClusterStatus>> Dashboard::fetch_status() {
-  HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await admin_->collect_snapshot());
+  const Result<ClusterSnapshot> snapshot = co_await admin_->collect_snapshot();
   const auto has_current_map = [&](const Result<proto::ServerStatus>& server) {
-    return server && server->map_version() >= snapshot.map->version();
+    return server && server->map_version() >= snapshot->map->version();
   };
-  if (std::ranges::none_of(snapshot.servers, has_current_map)) {
+  if (!snapshot || std::ranges::none_of(snapshot->servers, has_current_map)) {
     std::unique_ptr<AdminClient> admin = create_admin_();
     if (Result<ClusterStatus> status = co_await admin->get_status(); status && status->is_serving) {
       admin_ = std::move(admin);
       co_return status;
     }
   }
-  co_return summarize_cluster(snapshot);
+  if (!snapshot) co_return Failure(snapshot.error());
+  co_return summarize_cluster(*snapshot);
 }
 
 Task<> Dashboard::refresh_status() {
