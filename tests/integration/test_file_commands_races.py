@@ -123,3 +123,48 @@ def test_killed_get_leaves_no_partial_file_under_the_final_name(shared_cluster, 
     command = ["prlimit", f"--fsize={MIB}", "--core=0", HLFS_BINARY, "--config", shared_cluster.client_config]
     assert subprocess.run([*command, "get", "/killed", tmp_path]).returncode == -signal.SIGXFSZ
     assert not (tmp_path / "killed").exists()
+
+
+@pytest.mark.parametrize("replacement", ["symlink", "rename"])
+@pytest.mark.parametrize("command", ["get", "put"])
+def test_copy_of_a_replaced_directory_has_one_version(shared_cluster, client, tmp_path, command, replacement):
+    file_count = 400
+    source_module, target_module = (client, os) if command == "get" else (os, client)
+    source_open, target_open = (client.open, open) if command == "get" else (open, client.open)
+    client.makedirs(str(tmp_path))
+
+    def create_file(path, content):
+        with source_open(path, "w") as file:
+            file.write(content)
+
+    for version in ("old", "new"):
+        source_module.mkdir(f"{tmp_path}/{version}")
+        with concurrent.futures.ThreadPoolExecutor(32) as executor:
+            paths = [f"{tmp_path}/{version}/{index}" for index in range(file_count)]
+            list(executor.map(create_file, paths, [version] * file_count))
+        source_module.symlink(version, f"{tmp_path}/{version}-link")
+    source, target = f"{tmp_path}/old" + ("-link/" if replacement == "symlink" else ""), f"{tmp_path}/copy"
+
+    def list_copies():
+        with contextlib.suppress(FileNotFoundError):
+            return target_module.listdir(target)
+        return []
+
+    arguments = [HLFS_BINARY, "--config", shared_cluster.client_config, command, "-j", "1", "-r", source, target]
+    with subprocess.Popen(arguments, stderr=subprocess.PIPE, text=True) as process:
+        while len(list_copies()) < 2:
+            assert process.poll() in (None, 0)
+        with pause_processes(*([process.pid] if process.returncode is None else [])):
+            if replacement == "symlink":
+                source_module.rename(f"{tmp_path}/new-link", f"{tmp_path}/old-link")
+            else:
+                source_module.rename(f"{tmp_path}/old", f"{tmp_path}/archived")
+                source_module.rename(f"{tmp_path}/new", f"{tmp_path}/old")
+        error_text = process.communicate()[1]
+    for name in list_copies():
+        with target_open(f"{target}/{name}", "r") as file:
+            assert file.read() == "old"
+    if process.returncode == 0:
+        assert len(list_copies()) == file_count
+    else:
+        assert command == "put" and "the directory was replaced during the copy" in error_text

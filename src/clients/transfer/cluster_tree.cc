@@ -8,6 +8,8 @@ Status discard_value(const Result<T>& result) {
   return result.map([](const T& /*value*/) {});
 }
 
+FileId get_directory_id(const TreeDirectory& directory) { return FileId(std::get<1>(directory.identity)); }
+
 class ClusterFile final : public TreeFile {
  public:
   explicit ClusterFile(BlockingFile file) : file_(std::move(file)) {}
@@ -31,8 +33,10 @@ class ClusterTree final : public FileTree {
     return TreeEntry{std::move(attributes)};
   }
 
-  Result<std::vector<std::string>> list_names(const std::string& path) override {
-    HLFS_TRY_ASSIGN(std::vector<DirectoryEntry> entries, client_.list_directory(path));
+  Result<std::vector<std::string>> list_names(const TreeDirectory& directory) override {
+    ClientThread& thread = client_.get_thread();
+    const auto list_entries = [&] { return thread.get_client().list_directory(get_directory_id(directory)); };
+    HLFS_TRY_ASSIGN(std::vector<DirectoryEntry> entries, thread.run(list_entries));
     std::vector<std::string> names;
     names.reserve(entries.size());
     for (DirectoryEntry& entry : entries) names.push_back(std::move(entry.name));
@@ -41,9 +45,16 @@ class ClusterTree final : public FileTree {
 
   Result<OpenEntry> open_entry(const std::string& path, FinalSymlink symlink) override {
     HLFS_TRY_ASSIGN(TreeEntry entry, get_entry(path, symlink));
-    if (!is_regular_file(entry.attributes)) return OpenEntry{std::move(entry)};
-    HLFS_TRY_ASSIGN(BlockingFile file, client_.open_resolved_file(entry.attributes));
-    return OpenEntry{std::move(entry), std::make_unique<ClusterFile>(std::move(file))};
+    return open_resolved_entry(std::move(entry));
+  }
+
+  Result<OpenEntry> open_child(const TreeDirectory& directory, const std::string& name) override {
+    ClientThread& thread = client_.get_thread();
+    const auto look_up_child = [&] {
+      return thread.get_client().lookup({get_directory_id(directory), name}, {.needs_directory_times = true});
+    };
+    HLFS_TRY_ASSIGN(Attributes attributes, thread.run(look_up_child));
+    return open_resolved_entry({std::move(attributes)});
   }
 
   Result<std::unique_ptr<TreeFile>> create_open_file(const std::string& path, uint32_t mode) override {
@@ -87,6 +98,12 @@ class ClusterTree final : public FileTree {
   Status unlink(const std::string& path) override { return client_.unlink(path); }
 
  private:
+  Result<OpenEntry> open_resolved_entry(TreeEntry entry) {
+    if (!is_regular_file(entry.attributes)) return OpenEntry{std::move(entry)};
+    HLFS_TRY_ASSIGN(BlockingFile file, client_.open_resolved_file(entry.attributes));
+    return OpenEntry{std::move(entry), std::make_unique<ClusterFile>(std::move(file))};
+  }
+
   BlockingClient client_;
 };
 

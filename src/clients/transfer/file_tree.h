@@ -37,15 +37,22 @@ struct OpenEntry : TreeEntry {
   std::unique_ptr<TreeFile> file;  // Null unless the file is regular.
 };
 
+struct TreeDirectory {
+  std::string path;
+  FileIdentity identity;
+};
+
 // Every method that creates a name fails with kExists if it exists, and follows no symlink there.
 class FileTree {
  public:
   virtual ~FileTree() = default;
 
   virtual Result<TreeEntry> get_entry(const std::string& path, FinalSymlink symlink) = 0;
-  virtual Result<std::vector<std::string>> list_names(const std::string& path) = 0;
   // The attributes and the content are those of one file, also if `path` is replaced meanwhile.
   virtual Result<OpenEntry> open_entry(const std::string& path, FinalSymlink symlink) = 0;
+  // These two never use another directory that has taken `directory.path`. They may fail with kBusy then.
+  virtual Result<std::vector<std::string>> list_names(const TreeDirectory& directory) = 0;
+  virtual Result<OpenEntry> open_child(const TreeDirectory& directory, const std::string& name) = 0;
 
   virtual Result<std::unique_ptr<TreeFile>> create_open_file(const std::string& path, uint32_t mode) = 0;
   virtual Status create_directory(const std::string& path, uint32_t mode) = 0;

@@ -1,9 +1,10 @@
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
 #include <cerrno>
-#include <filesystem>
+#include <climits>
 
 #include "client/file_mode.h"
 #include "client/file_time.h"
@@ -66,39 +67,68 @@ Result<TreeEntry> read_entry(int descriptor, const std::string& path, int flags)
   return entry;
 }
 
+Result<TreeEntry> get_entry_at(int directory_descriptor, const std::string& path, FinalSymlink symlink) {
+  const int flags = symlink == FinalSymlink::kFollow ? 0 : AT_SYMLINK_NOFOLLOW;
+  HLFS_TRY_ASSIGN(TreeEntry entry, read_entry(directory_descriptor, path, flags));
+  if (!is_symlink(entry.attributes)) return entry;
+  std::string link_target(PATH_MAX, '\0');
+  const ssize_t length = readlinkat(directory_descriptor, path.c_str(), link_target.data(), link_target.size());
+  HLFS_TRY(check_call(length, "readlink"));
+  entry.attributes.set_symlink_target(link_target.substr(0, length));
+  return entry;
+}
+
+Result<OpenEntry> open_entry_at(int directory_descriptor, const std::string& path, FinalSymlink symlink) {
+  HLFS_TRY_ASSIGN(TreeEntry entry, get_entry_at(directory_descriptor, path, symlink));
+  if (!is_regular_file(entry.attributes)) return OpenEntry{std::move(entry)};
+  const int flags = symlink == FinalSymlink::kFollow ? 0 : O_NOFOLLOW;
+  FileDescriptor descriptor(openat(directory_descriptor, path.c_str(), flags | O_RDONLY | O_CLOEXEC));
+  HLFS_TRY(check_call(descriptor.get_value(), "open"));
+  HLFS_TRY_ASSIGN(entry, read_entry(descriptor.get_value(), "", AT_EMPTY_PATH));
+  if (!is_regular_file(entry.attributes))
+    return make_error(ErrorCode::kBusy, "the file changed its type during the copy");
+  return OpenEntry{std::move(entry), std::make_unique<LocalFile>(std::move(descriptor))};
+}
+
+// Each call resolves the path again, because a descriptor for each unfinished directory could exceed RLIMIT_NOFILE.
+Result<FileDescriptor> open_directory(const TreeDirectory& directory, int flags) {
+  FileDescriptor descriptor(open(directory.path.c_str(), flags | O_DIRECTORY | O_CLOEXEC));
+  HLFS_TRY(check_call(descriptor.get_value(), "open"));
+  HLFS_TRY_ASSIGN(const TreeEntry entry, read_entry(descriptor.get_value(), "", AT_EMPTY_PATH));
+  if (entry.get_identity() != directory.identity)
+    return make_error(ErrorCode::kBusy, "the directory was replaced during the copy");
+  return descriptor;
+}
+
 class LocalTree final : public FileTree {
  public:
   Result<TreeEntry> get_entry(const std::string& path, FinalSymlink symlink) override {
-    const int flags = symlink == FinalSymlink::kFollow ? 0 : AT_SYMLINK_NOFOLLOW;
-    HLFS_TRY_ASSIGN(TreeEntry entry, read_entry(AT_FDCWD, path, flags));
-    Attributes& attributes = entry.attributes;
-    std::error_code error;
-    if (is_symlink(attributes)) attributes.set_symlink_target(std::filesystem::read_symlink(path, error).string());
-    if (error) return make_system_error(error.value(), "readlink");
-    return entry;
+    return get_entry_at(AT_FDCWD, path, symlink);
   }
 
-  Result<std::vector<std::string>> list_names(const std::string& path) override {
+  Result<std::vector<std::string>> list_names(const TreeDirectory& directory) override {
+    HLFS_TRY_ASSIGN(const FileDescriptor descriptor, open_directory(directory, O_RDONLY));
     std::vector<std::string> names;
-    std::error_code error;
-    for (std::filesystem::directory_iterator entry(path, error); !error && entry != end(entry);
-         entry.increment(error)) {
-      names.push_back(entry->path().filename());
+    alignas(dirent64) char records[32 << 10];
+    while (true) {
+      const ssize_t size = getdents64(descriptor.get_value(), records, sizeof(records));
+      HLFS_TRY(check_call(size, "readdir"));
+      if (size == 0) return names;
+      for (ssize_t offset = 0; offset < size;) {
+        const auto* record = reinterpret_cast<const dirent64*>(records + offset);
+        if (const std::string_view name = record->d_name; name != "." && name != "..") names.emplace_back(name);
+        offset += record->d_reclen;
+      }
     }
-    if (error) return make_system_error(error.value(), "readdir");
-    return names;
   }
 
   Result<OpenEntry> open_entry(const std::string& path, FinalSymlink symlink) override {
-    HLFS_TRY_ASSIGN(TreeEntry entry, get_entry(path, symlink));
-    if (!is_regular_file(entry.attributes)) return OpenEntry{std::move(entry)};
-    const int flags = symlink == FinalSymlink::kFollow ? 0 : O_NOFOLLOW;
-    FileDescriptor descriptor(open(path.c_str(), flags | O_RDONLY | O_CLOEXEC));
-    HLFS_TRY(check_call(descriptor.get_value(), "open"));
-    HLFS_TRY_ASSIGN(entry, read_entry(descriptor.get_value(), "", AT_EMPTY_PATH));
-    if (!is_regular_file(entry.attributes))
-      return make_error(ErrorCode::kBusy, "the file changed its type during the copy");
-    return OpenEntry{std::move(entry), std::make_unique<LocalFile>(std::move(descriptor))};
+    return open_entry_at(AT_FDCWD, path, symlink);
+  }
+
+  Result<OpenEntry> open_child(const TreeDirectory& directory, const std::string& name) override {
+    HLFS_TRY_ASSIGN(const FileDescriptor descriptor, open_directory(directory, O_PATH));
+    return open_entry_at(descriptor.get_value(), name, FinalSymlink::kNoFollow);
   }
 
   Result<std::unique_ptr<TreeFile>> create_open_file(const std::string& path, uint32_t mode) override {

@@ -133,8 +133,13 @@ class TreeCopier {
     std::optional<FileIdentity> identity;
   };
 
+  struct ParentDirectory {
+    TreeDirectory source;
+    ScopeGuard metadata_guard;
+  };
+
   // Sets a directory's mode and times when the last job below it has finished.
-  using DirectoryGuard = std::shared_ptr<ScopeGuard>;
+  using DirectoryGuard = std::shared_ptr<ParentDirectory>;
 
   void add_copy(JobPool& pool, CopyPaths paths, DirectoryGuard parent) {
     pool.add_job([this, &pool, paths = std::move(paths), parent = std::move(parent)] {
@@ -152,13 +157,15 @@ class TreeCopier {
 
   Status copy_entry(JobPool& pool, CopyPaths paths, const DirectoryGuard& parent) {
     const FinalSymlink symlink = options_.is_recursive ? FinalSymlink::kNoFollow : FinalSymlink::kFollow;
-    HLFS_TRY_ASSIGN(OpenEntry entry, source_.open_entry(paths.source, symlink));
+    HLFS_TRY_ASSIGN(OpenEntry entry,
+                    parent ? source_.open_child(parent->source, paths.source.substr(parent->source.path.size() + 1))
+                           : source_.open_entry(paths.source, symlink));
     clear_foreign_privileges(entry.attributes);
     if (!parent && entry.file) {
       HLFS_TRY_ASSIGN(paths.target, resolve_final_symlink(target_, paths.target));
     }
     if (is_directory(entry.attributes)) {
-      HLFS_TRY(copy_directory(pool, paths, entry.attributes, parent));
+      HLFS_TRY(copy_directory(pool, paths, entry, parent));
     } else if (entry.attributes.link_count() > 1) {
       HLFS_TRY(copy_or_link_file(entry, paths.target));
     } else {
@@ -168,13 +175,17 @@ class TreeCopier {
     return {};
   }
 
-  Status copy_directory(JobPool& pool, const CopyPaths& paths, const Attributes& attributes, DirectoryGuard parent) {
+  Status copy_directory(JobPool& pool, const CopyPaths& paths, const TreeEntry& entry, DirectoryGuard parent) {
     if (!options_.is_recursive) return make_error(ErrorCode::kIsDirectory, "the source is a directory; use -r");
-    HLFS_TRY_ASSIGN(const std::vector<std::string> names, source_.list_names(paths.source));
+    const Attributes& attributes = entry.attributes;
+    const TreeDirectory directory{paths.source, entry.get_identity()};
+    HLFS_TRY_ASSIGN(const std::vector<std::string> names, source_.list_names(directory));
     HLFS_TRY(ensure_directory(paths.target, attributes.mode()));
-    const auto guard = std::make_shared<ScopeGuard>([this, paths, attributes, parent = std::move(parent)] {
-      if (!is_aborted_) record_status(paths, target_.set_metadata(paths.target, attributes));
-    });
+    const auto guard =
+        std::make_shared<ParentDirectory>(directory, ScopeGuard([this, paths, attributes, parent = std::move(parent)] {
+                                            if (!is_aborted_)
+                                              record_status(paths, target_.set_metadata(paths.target, attributes));
+                                          }));
     for (const std::string& name : names) add_copy(pool, {paths.source + "/" + name, paths.target + "/" + name}, guard);
     return {};
   }
