@@ -12,8 +12,7 @@ Status: fixed
   after an answer. Later requests wait for the reservation, at most 2 s. No clocks are compared. A new term, an evicted access, a
   lease, and a subject that has come from another shard all count as accesses. A transaction that needs an answer commits serially, so that a recovery aborts it.
   Also, a `stat` now skips an uncommitted change only if that concerns other names.
-- **Not ordered.** The link count and the times that follow from a name change are no subjects, because each link of a shared
-  reference file would then wait for an answer, and delay every `stat` of that file. That is an [open bug](bug-delayed-name-change-follows-stat.md).
+- **Later.** The link count and the times that follow from a name change became subjects in [a further fix](bug-delayed-name-change-follows-stat.md).
 - **Test.** `test_faults_late_changes.py::test_truncation_that_the_network_delays_does_not_follow_the_retry`; `DelayedChangeTest`
   (12 kinds of change, with slow servers, crashes and a growth); `SenderConfirmationTest`; `AccessTableTest`.
 - **Cost.** No round trip for a change without such an access: `RoundTripTest` is unchanged. Otherwise one round trip, and a second one for a

@@ -6,7 +6,6 @@ import time
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import import_hlfs
 from mount_support import requires_fuse
 from test_faults_killed_jobs import isolate_worker, private_network  # noqa: F401
@@ -43,5 +42,4 @@ def test_delayed_unlink_does_not_follow_a_stat(private_network, start_cluster, p
                     first_value = getattr(client.stat(path), attribute)
                 time.sleep(2)  # The lifetime of a request.
                 later_value = getattr(client.stat(path), attribute)
-    with expect_failure("delayed-name-change-follows-stat"):
-        assert later_value == first_value
+    assert later_value == first_value

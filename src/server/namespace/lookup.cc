@@ -20,36 +20,9 @@ proto::MigrationState get_migration_state(NamespaceShard& shard, Batch& rows, co
   return is_repairing ? proto::MIGRATION_STATE_REPAIRING : proto::MIGRATION_STATE_PLACED;
 }
 
-// Whether the uncommitted changes of `inode` concern only other names than the one that `request` uses. Any other
-// change may be that of a killed client, whose retry must see it.
-bool has_only_pending_links(Request& request, Inode inode) {
-  const proto::GetAttributes& message = request.message.get_attributes();
-  if (message.has_name() && !request.rows.peek_presence(make_name_key(
-                                inode.get_id(), FileId{message.name().directory_id()}, message.name().name()))) {
-    return false;
-  }
-  const proto::Inode proposed =
-      request.rows.peek<proto::Inode>(make_file_key(inode.get_id(), FileRow::kInode)).value_or(proto::Inode());
-  inode.get_attributes().set_link_count(proposed.attributes().link_count());
-  inode.get_attributes().set_change_time(proposed.attributes().change_time());
-  return inode.get_attributes().SerializeAsString() == proposed.attributes().SerializeAsString();
-}
-
-// The stat of a heavily linked file does not wait for its latest link. A directory is always read as proposed,
-// because its leases are revoked only until a change is proposed.
-std::optional<Inode> find_inode_to_read(Request& request, FileId file_id) {
-  if (!request.message.has_request_id() &&
-      request.rows.may_ignore_pending_writes(make_file_key(file_id, FileRow::kInode))) {
-    request.rows.set_ignores_pending_writes(true);
-    std::optional<Inode> inode = Inode::find(request.rows, file_id);
-    request.rows.set_ignores_pending_writes(false);
-    if (inode && !inode->is_directory() && has_only_pending_links(request, *inode)) {
-      count_event<"inode.read_before_pending_change">();
-      request.rows.set_ignores_pending_writes(true);
-      return inode;
-    }
-  }
-  return Inode::find(request.rows, file_id);
+// Conflicts with each name change of the file that a recovery could commit without a confirmation of its client.
+Lock make_shared_names_lock(FileId file_id) {
+  return {.domain = LockDomain::kNames, .file_id = file_id, .is_shared = true};
 }
 
 void reply_with_name(NamespaceShard& shard, Request& request, FileId directory_id) {
@@ -106,8 +79,9 @@ Task<Status> handle_lookup(NamespaceShard& shard, Request& request) {
   if (!entry) co_return make_error(ErrorCode::kNotFound);
   const FileId file_id{entry->file_id()};
   if (entry->home() == shard.id && shard.locks.is_readable(make_inode_lock(file_id)) &&
+      shard.locks.is_readable(make_shared_names_lock(file_id)) &&
       begin_access(shard, request, {make_subject(SubjectKind::kFile, file_id)})) {
-    if (std::optional<Inode> inode = find_inode_to_read(request, file_id)) {
+    if (std::optional<Inode> inode = Inode::find(request.rows, file_id)) {
       reply_with_inode(shard, request, *inode, message.options());
     }
   }
@@ -118,13 +92,9 @@ Task<Status> handle_lookup(NamespaceShard& shard, Request& request) {
 Task<Status> handle_get_attributes(NamespaceShard& shard, Request& request) {
   const proto::GetAttributes& message = request.message.get_attributes();
   const FileId file_id{message.file_id()};
-  if (message.has_name()) {
-    const NameHash hash = hash_name(FileId{message.name().directory_id()}, message.name().name());
-    HLFS_CO_TRY(
-        co_await shard.locks.wait_for_current_writers({LockDomain::kNames, file_id, hash, hash, /*is_shared=*/true}));
-  }
+  HLFS_CO_TRY(co_await shard.locks.wait_for_current_writers(make_shared_names_lock(file_id)));
   HLFS_CO_TRY(co_await shard.locks.wait_until_readable(make_inode_lock(file_id)));
-  std::optional<Inode> inode = find_inode_to_read(request, file_id);
+  std::optional<Inode> inode = Inode::find(request.rows, file_id);
   if (!inode) co_return make_missing_inode_error(shard, request.rows, file_id);
   if (inode->is_directory() && merge_entry_changes(*inode, message.entry_changes())) {
     HLFS_CO_TRY_ASSIGN(inode, co_await wait_for_writable_inode(shard, request.rows, file_id));

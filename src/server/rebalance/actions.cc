@@ -229,8 +229,7 @@ void RebalanceActions::apply_install(const proto::Action::InstallInode& action, 
   inode.row.set_arrival_index(rows.get_next_index());
   inode.save(rows);
   shard_.handles.record_arrival(file_id);
-  for (const SubjectKind kind : {SubjectKind::kFile, SubjectKind::kArrival})
-    shard_.accesses.record_takeover(make_subject(kind, file_id));
+  shard_.accesses.record_takeover(make_subject(SubjectKind::kFile, file_id));
   rows.enqueue(Queue::kRepair, {inode.row.arrival_index(), file_id});
   if (action.is_layout_move()) {
     update_shard_state(rows,

@@ -21,16 +21,16 @@ AccessSubject make_name_subject(const proto::NameReference& name) {
   return make_subject(kName, name.directory_id(), name.name());
 }
 
-// Returns 0 unless `request` changes the content or attributes of a file.
+// Returns 0 unless `request` changes the content or attributes of a file, which every change of its names does.
 uint64_t get_changed_file_id(const proto::ShardRequest& request) {
   return request.write().file_id() | request.set_attributes().file_id() | request.punch_hole().file_id() |
-         request.set_xattr().file_id();
+         request.set_xattr().file_id() | request.link().file_id() | request.remove().file_id() |
+         request.rename().file_id();
 }
 
 uint64_t get_read_file_id(const proto::ShardRequest& request) {
   return request.get_attributes().file_id() | request.read().file_id() | request.seek().file_id() |
-         request.get_xattr().file_id() | request.change_lock().file_id() | request.renew_handle().file_id() |
-         request.link().file_id() | request.remove().file_id() | request.rename().file_id();
+         request.get_xattr().file_id() | request.change_lock().file_id() | request.renew_handle().file_id();
 }
 
 boost::container::static_vector<const proto::NameReference*, 2> list_changed_names(const proto::ShardRequest& request) {
@@ -57,6 +57,8 @@ AccessSubjects list_accessed_subjects(const proto::ShardRequest& request) {
   if (request.get_attributes().has_name()) subjects.push_back(make_name_subject(request.get_attributes().name()));
   if (request.link().has_source()) subjects.push_back(make_name_subject(request.link().source()));
   if (request.has_begin_listing()) subjects.push_back(make_subject(kListing, request.begin_listing().directory_id()));
+  if (request.has_get_entry_change())
+    subjects.push_back(make_subject(kListing, request.get_entry_change().directory_id()));
   if (const uint64_t file_id = get_changed_file_id(request) | get_read_file_id(request))
     subjects.push_back(make_subject(kFile, file_id));
   return subjects;
@@ -68,13 +70,10 @@ AccessSubjects list_changed_subjects(const proto::ShardRequest& request) {
     subjects.push_back(make_name_subject(*name));
     subjects.push_back(make_subject(kListing, name->directory_id()));
   }
-  if (const uint64_t file_id = request.remove().file_id() | request.rename().file_id()) {
-    subjects.push_back(make_subject(kArrival, file_id));
-    if (request.has_rename() || request.remove().is_directory()) subjects.push_back(make_subject(kLease, file_id));
-  }
   if (const uint64_t file_id = get_changed_file_id(request)) {
     subjects.push_back(make_subject(kFile, file_id));
-    if (request.has_set_attributes()) subjects.push_back(make_subject(kLease, file_id));
+    if (request.has_set_attributes() || request.has_rename() || request.remove().is_directory())
+      subjects.push_back(make_subject(kLease, file_id));
   }
   return subjects;
 }

@@ -15,10 +15,9 @@
 namespace hlfs {
 
 enum class SubjectKind : uint8_t {
-  kFile,     // The content and attributes, apart from the link count and times that follow from name changes.
+  kFile,     // The content and attributes, including the link count.
   kName,     // One name of a directory.
-  kListing,  // All names of a directory.
-  kArrival,  // The names of a file, as its former home reported them.
+  kListing,  // All names of a directory, and the times that follow from their changes.
   kLease,    // What a client may cache about a directory.
 };
 

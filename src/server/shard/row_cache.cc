@@ -58,7 +58,6 @@ void RowCache::insert_pending_write(PendingWrites& writes, std::string key, RowV
   set_value(row, std::move(version.value));
   row.index = version.index;
   row.dependency = version.dependency;
-  row.determined_index = std::max(row.determined_index, version.determined_index);
   if (row.pending_write_count++ == 0) unsorted_rows_.at(get_table_id(row.key)).push_back(row);
   writes.emplace_back(row.index, &row);
 }

@@ -21,7 +21,6 @@ struct RowVersion {
   std::optional<std::string> value;  // Absent: the row does not exist.
   LogIndex index = 0;                // Of the latest write.
   LogIndex dependency = 0;           // What a reader of the row waits for.
-  LogIndex determined_index = 0;     // Of the latest determined write.
 };
 
 // One hash table holds the rows with pending (not yet applied) writes, and as many other rows and absences as fit in

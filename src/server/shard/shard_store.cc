@@ -54,15 +54,7 @@ void ShardStore::add_pending_write(std::string key, RowVersion version) {
   cache_.add_pending_write(std::move(key), std::move(version));
 }
 
-bool Batch::may_ignore_pending_writes(std::string_view key) const {
-  const LogIndex applied_index = store_.leadership_.get_applied_index();
-  const RowVersion* row = store_.cache_.find_row(key);
-  return dependency_ <= applied_index && row != nullptr && row->index > applied_index &&
-         row->determined_index <= applied_index;
-}
-
 const std::optional<std::string>& Batch::read_row(std::string_view key, LogIndex& dependency) {
-  if (reads_applied_rows_) return store_.uncached_row_ = store_.leadership_.get_rows().get(key);
   if (const auto written = writes_.find(key); written != writes_.end()) return written->second;
   if (const RowVersion* row = store_.cache_.find_row(key)) {
     dependency = std::max(dependency, row->dependency);
@@ -74,7 +66,6 @@ const std::optional<std::string>& Batch::read_row(std::string_view key, LogIndex
 }
 
 void Batch::scan(std::string_view begin, std::string_view end, const RowVisitor& visitor) {
-  HLFS_CHECK(!reads_applied_rows_);
   const RowCache::SortedRows& pending_rows = store_.cache_.sort_pending_rows(begin, end);
   scan_merged(pending_rows.lower_bound(begin), pending_rows.end(), store_.leadership_.get_rows(), begin, end, visitor,
               dependency_);
@@ -108,7 +99,6 @@ void Batch::propose_command(Urgency urgency, bool is_determined) {
              "blobs change without a row");
   if (writes_.empty()) return;
   if (store_.proposal_hook_) store_.proposal_hook_(*this);
-  HLFS_CHECK(!reads_applied_rows_);
   store_.cache_.release_applied_writes(store_.leadership_.get_applied_index());
   command_.mutable_writes()->Swap(&store_.spare_writes_);
   while (!writes_.empty()) {
@@ -120,7 +110,6 @@ void Batch::propose_command(Urgency urgency, bool is_determined) {
   const LogIndex index = store_.leadership_.propose(command_, urgency);
   for (proto::RowWrite& write : *command_.mutable_writes()) {
     RowVersion version{.index = index, .dependency = is_determined ? dependency_ : index};
-    if (is_determined) version.determined_index = index;
     if (write.has_value()) version.value = std::move(*write.mutable_value());
     store_.add_pending_write(std::move(*write.mutable_key()), std::move(version));
   }

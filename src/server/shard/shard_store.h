@@ -92,13 +92,6 @@ class Batch {
     LogIndex ignored_dependency = 0;
     return read_row(key, ignored_dependency).has_value();
   }
-  // Whether only uncommitted decisions have changed the row `key`, and nothing that the batch has read is uncommitted.
-  // A read of rows that change only together with `key` may then linearize before those decisions, of which nobody has
-  // been told, instead of waiting for them.
-  bool may_ignore_pending_writes(std::string_view key) const;
-  // While set, get() and contains() see only the applied rows, and the batch must neither scan nor write.
-  void set_ignores_pending_writes(bool ignores) { reads_applied_rows_ = ignores; }
-  bool ignores_pending_writes() const { return reads_applied_rows_; }
   // Does not see this batch's own writes. `visitor` may write to the batch, but not propose it.
   void scan(std::string_view begin, std::string_view end, const RowVisitor& visitor);
   void scan_prefix(std::string_view prefix, const RowVisitor& visitor) {
@@ -152,7 +145,6 @@ class Batch {
 
   ShardStore& store_;
   LogIndex dependency_ = 0;
-  bool reads_applied_rows_ = false;
   std::map<std::string, std::optional<std::string>, std::less<>> writes_;
   proto::Command command_;
 };

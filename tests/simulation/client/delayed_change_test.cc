@@ -56,7 +56,18 @@ Task<std::string> describe_attributes(Task<Result<Attributes>> task) {
   });
 }
 
+Task<std::string> describe_link_count_and_times(Task<Result<Attributes>> task) {
+  return describe_result(std::move(task), [](const Attributes& attributes) {
+    return fmt::format("link_count={} modify_time={} change_time={}", attributes.link_count(), attributes.modify_time(),
+                       attributes.change_time());
+  });
+}
+
 const std::map<std::string, Task<std::string> (*)(Side&)> kReads{
+    {"stat_other_link",
+     [](Side& side) { return describe_link_count_and_times(side.paths.get_attributes(side.get_path("first"))); }},
+    {"stat_directory",
+     [](Side& side) { return describe_link_count_and_times(side.paths.get_attributes(side.directory)); }},
     {"stat", [](Side& side) { return describe_attributes(side.paths.get_attributes(side.get_path("file"))); }},
     {"stat_new", [](Side& side) { return describe_attributes(side.paths.get_attributes(side.get_path("new"))); }},
     {"fstat", [](Side& side) { return describe_attributes(side.paths.get_client().get_attributes(side.file_id)); }},
@@ -136,6 +147,12 @@ INSTANTIATE_TEST_SUITE_P(, DelayedChangeTest,
                                          Case{"unlink", "stat"}, Case{"unlink", "list"}, Case{"rename", "stat"},
                                          Case{"rename", "stat_new"}, Case{"replace", "stat"}, Case{"rmdir", "lease"},
                                          Case{"rename_directory", "lease"}),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Attributes, DelayedChangeTest,
+                         testing::Values(Case{"link", "stat_other_link"}, Case{"unlink", "stat_other_link"},
+                                         Case{"rename", "stat_other_link"}, Case{"replace", "stat_other_link"},
+                                         Case{"create", "stat_directory"}, Case{"link", "stat_directory"},
+                                         Case{"unlink", "stat_directory"}, Case{"rmdir", "stat_directory"}),
                          testing::PrintToStringParamName());
 
 class SenderConfirmationTest : public ClientFixture {

@@ -340,7 +340,11 @@ TEST_F(HardLinkRaceTest, CountIsRefreshedIfTheKernelHasRemovedWhatItTookForTheLa
   link_remotely();
   std::optional<Status> unlinked;
   TaskScope scope;
-  scope.spawn(store_result(file_system_.get_name_changes().unlink(make_caller(), kRootNodeId, "source"), unlinked));
+  // A lookup that reached the server after the unlink would wait for its decision.
+  Timer unlink_timer(cluster_.get_simulator());
+  unlink_timer.start(1us, [&] {
+    scope.spawn(store_result(file_system_.get_name_changes().unlink(make_caller(), kRootNodeId, "source"), unlinked));
+  });
   EXPECT_EQ(resolve_name("target", kThreadId + 1), node_id);
   ASSERT_FALSE(unlinked) << "the lookup must precede the correction by the unlink";
   EXPECT_EQ(kernel_cache_.refreshed_node_ids, std::vector{node_id});

@@ -118,12 +118,17 @@ TEST_P(ParallelCommitScenario, RecoveryAbortsRenameThatFoundFileToReplace) {
   expect_name(other_name, replaced_id, 1);
 }
 
-TEST_P(ParallelCommitScenario, UndecidedLinkBlocksNoReadAndNoOtherLink) {
+TEST_P(ParallelCommitScenario, UndecidedLinkBlocksReadsButNoOtherLink) {
   const ExpectedEvents events{"transaction.predecessor_overtaken"};
   const PendingOutcome first_link = start_undecided_operation(make_link(source_, target_));
-  expect_name(source_, file_id_, 1);
-  EXPECT_EQ(expect_success(make_link(source_, find_name_on(holder_, "second"))).file().link_count(), 2);
+  // Another client's link would need a confirmation, and so commit serially from the start.
+  const PendingOutcome second_link =
+      start_operation(other_client_, make_link(source_, find_name_on(holder_, "second")));
+  EXPECT_EQ(wait_for_outcome(second_link).value_or(Outcome()).file().link_count(), 2);
+  const PendingOutcome read = start_operation(client_, make_lookup(source_));
+  simulator_.run_for(100ms);
   interrupt_coordinator();
+  EXPECT_EQ(wait_for_outcome(read).value_or(Outcome()).file().link_count(), 3);
   EXPECT_EQ(wait_for_outcome(first_link).value_or(Outcome()).file().link_count(), 3);
 }
 
@@ -405,10 +410,6 @@ class UncommittedAbortScenario : public ParallelCommitScenario {
     EXPECT_ERROR(execute(make_lookup(removed_name)), ErrorCode::kNotFound);
     EXPECT_OK(wait_for_outcome(outcome));
   }
-  void commit_in_recovery(const PendingOutcome& outcome) {
-    const ExpectedEvents events{"transaction.recovery_committed"};
-    EXPECT_OK(wait_for_outcome(outcome));
-  }
 };
 
 INSTANTIATE_TEST_SUITE_P(, UncommittedAbortScenario, testing::Values(Timing{.step = "forced"}), get_timing_name);
@@ -418,8 +419,12 @@ TEST_P(UncommittedAbortScenario, RenamedDirectoryIsNotCached) {
   const FileId renamed_id = create_directory(name);
   simulator_.run_for(15s);  // The leases expire.
   const PendingOutcome rename = start_operation_with_uncommitted_abort(make_rename(name, target_));
-  EXPECT_OK(cluster_.run_task(client_.get_client().get_directory_name(renamed_id)));  // Requests a lease.
+  TaskScope tasks;
+  std::optional<Result<EntryName>> current_name;
+  tasks.spawn(store_result(client_.get_client().get_directory_name(renamed_id), current_name));  // Requests a lease.
   expect_lookup_waits_for_recovery(name, rename);
+  cluster_.run_task(tasks.wait_until_empty());
+  EXPECT_OK(*current_name);
   EXPECT_FALSE(client_.get_client().find_lease(name, client_.get_process().get_time()));
   expect_name(target_, renamed_id, 1);
 }
@@ -437,11 +442,11 @@ TEST_P(UncommittedAbortScenario, RemovedDirectoryIsNotCached) {
   EXPECT_TRUE(has_error(execute(make_lookup(name)), ErrorCode::kNotFound));
 }
 
-TEST_P(UncommittedAbortScenario, OldLinkCountIsNotCached) {
+TEST_P(UncommittedAbortScenario, ReadOfTheLinkCountWaitsForTheRecovery) {
   const PendingOutcome link = start_operation_with_uncommitted_abort(make_link(source_, target_));
-  expect_name(source_, file_id_, 1);
-  commit_in_recovery(link);
+  const ExpectedEvents events{"transaction.recovery_committed"};
   expect_name(source_, file_id_, 2);
+  EXPECT_OK(wait_for_outcome(link));
 }
 
 TEST_P(UncommittedAbortScenario, AbortOfRecoveryIsNotOverturnedByLatePrepare) {

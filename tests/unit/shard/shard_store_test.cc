@@ -65,22 +65,6 @@ TEST_F(ShardStoreTest, ReaderOfDeterminedWriteDependsOnlyOnItsInputs) {
   EXPECT_EQ(rows.get_dependency(), input_index + 1);
 }
 
-TEST_F(ShardStoreTest, PendingWritesMayBeIgnoredUnlessOneIsDetermined) {
-  leadership_.rows.values = {{"a", "applied"}};
-  propose_row("a", "pending");
-  Batch reader(store_);
-  ASSERT_TRUE(reader.may_ignore_pending_writes("a"));
-  reader.set_ignores_pending_writes(true);
-  EXPECT_EQ(reader.get_bytes("a"), "applied");
-  EXPECT_EQ(reader.get_dependency(), 0);
-
-  Batch rows(store_);
-  rows.put_bytes("a", "determined");
-  rows.propose_determined_writes();
-  propose_row("a", "later");
-  EXPECT_FALSE(Batch(store_).may_ignore_pending_writes("a"));
-}
-
 TEST_F(ShardStoreTest, ScanDependsOnlyOnRowsThatItReaches) {
   leadership_.rows.values = {{"a", "1"}, {"c", "3"}};
   const LogIndex erase_index = propose_row("a", std::nullopt);
