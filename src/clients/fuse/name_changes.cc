@@ -48,11 +48,11 @@ Task<std::optional<std::vector<std::string>>> read_call_paths(MountState& mount,
 
 // A repetition that fails in its lookups sends no LINK, so `refusal` may be that of an earlier call.
 Task<bool> is_repeated_link(MountState& mount, const Caller& caller, const Refusal& refusal, NodeId node_id,
-                            const EntryName& source_name) {
+                            const EntryName& source_name, const EntryName& target) {
   if (refusal.paths) {
     if (const auto paths = co_await read_call_paths(mount, caller)) co_return paths == refusal.paths;
   }
-  co_return refusal.node_ids[0] == node_id || refusal.source_name == source_name;
+  co_return refusal.node_ids[0] == node_id || (refusal.source_name == source_name && refusal.name == target);
 }
 
 }  // namespace
@@ -94,7 +94,7 @@ Task<Result<NodeEntry>> NameChanges::link(Caller caller, NodeId node_id, NodeId 
 
   const bool is_name_known = resolved.node_id == node_id || source.kernel_link_count == 1;
   const EntryName source_name = resolved.node_id == node_id ? resolved.name : source.name;
-  if (refusal && !co_await is_repeated_link(mount_, caller, *refusal, node_id, source_name)) refusal.reset();
+  if (refusal && !co_await is_repeated_link(mount_, caller, *refusal, node_id, source_name, target)) refusal.reset();
   const bool may_be_name = is_name_known && (!refusal || refusal->node_ids[0] != node_id);
   const auto start_link = [&] {
     if (!may_be_name) return mount_.client.link(source.file_id, target);
@@ -102,6 +102,12 @@ Task<Result<NodeEntry>> NameChanges::link(Caller caller, NodeId node_id, NodeId 
     return mount_.client.link(source_name, target, source.file_id);
   };
   Result<Attributes> file = co_await start_link();
+  if (file && file->type() != source.type) {
+    // create_new_entry turns a reply of another type into EIO. The next lookup of `name` corrects the kernel's entry.
+    if (auto replaced = co_await mount_.client.get_attributes(source.file_id)) file = std::move(replaced);
+    // With a count of 0, vfs_link would fail the concurrent links of the same source.
+    if (file->link_count() == 0) file->set_link_count(1);
+  }
   if (file) {
     if (file->file_id() == source.file_id) {
       co_await mount_.sizes.prepare_assigning_reply(caller.thread_id, source, *file, /*is_truncation=*/false);

@@ -25,7 +25,10 @@ std::optional<Refusal> RefusedCalls::take_refusal(uint32_t thread_id, Refusal::K
   const auto thread = refusals_.find(thread_id);
   if (thread == refusals_.end()) return std::nullopt;
   const auto position = std::ranges::find_if(thread->second, [&](const Refusal& refusal) {
-    return refusal.kind == kind && refusal.name == name && runtime_.get_time() < refusal.expiry;
+    // The repetition of a link may resolve the target's directory to another one.
+    const bool ignores_directory = kind == Refusal::Kind::kLink && thread_id != 0;
+    const bool has_name = ignores_directory ? refusal.name.name == name.name : refusal.name == name;
+    return refusal.kind == kind && has_name && runtime_.get_time() < refusal.expiry;
   });
   if (position == thread->second.end()) return std::nullopt;
   Refusal refusal = std::move(*position);
