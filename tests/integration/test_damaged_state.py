@@ -1,4 +1,5 @@
 """A server deletes no damaged state that has no replacement, and no file of another program."""
+import contextlib
 import os
 import shutil
 import stat
@@ -83,6 +84,31 @@ def test_single_server_continues_without_its_log_on_request(start_cluster):
     with hlfs.Client(cluster.client_config, timeout=30) as client:
         assert all(client.read_bytes(f"/{name}") in (contents[f"/{name}"], b"") for name in client.listdir("/"))
     assert not (directory / "reset").exists()
+
+
+def test_single_server_continues_after_a_temporary_read_error(start_cluster):
+    cluster = start_cluster(1, 0, 1)
+    contents = write_flushed_files(cluster, 1)
+    path = find_largest_table_file(cluster, 0)
+    # A start deletes a table file that the manifest does not list yet.
+    wait_until(lambda: max(map(os.path.getmtime, path.parent.glob("MANIFEST-*"))) >= os.path.getmtime(path))
+    cluster.kill_server(0)
+    flip_bit(path, 0.5)
+    process = cluster.start_server(0)
+
+    def read_files_and_check_exit():
+        with contextlib.suppress(OSError), hlfs.Client(cluster.client_config, timeout=3) as client:
+            assert all(client.read_bytes(name) == content for name, content in contents.items())
+        return process.poll() is not None
+
+    wait_until(read_files_and_check_exit)
+    process = cluster.start_server(0)
+    wait_until(lambda: "cannot verify the rows" in read_log(cluster, 0))
+    assert (path.parent / "CORRUPT").exists()
+    flip_bit(path, 0.5)
+    cluster.wait_until_healthy()
+    check_files(cluster, contents)
+    assert process.poll() is None
 
 
 def test_fsck_has_damaged_rows_of_a_follower_rebuilt(start_cluster):

@@ -290,6 +290,10 @@ class PosixFileSystem final : public FileSystem {
     return open_rocksdb_database(root_path_ / path, may_create);
   }
 
+  Status verify_marked_database(const std::string& path) override {
+    return verify_marked_rocksdb_database(root_path_ / path);
+  }
+
   DiskSpace get_space() override {
     const auto root = get_root();
     return root ? read_disk_space((*root)->descriptor.get_value()) : DiskSpace();

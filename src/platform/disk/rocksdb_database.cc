@@ -494,6 +494,29 @@ Status check_space_for_running_flushes(const std::filesystem::path& path) {
                     space.free_bytes, flush_bytes);
 }
 
+Status verify_marked_rocksdb_database(const std::filesystem::path& directory) {
+  std::error_code error;
+  if (!std::filesystem::exists(directory / kCorruptionMarker, error)) return {};
+  // The page cache would hide damage on the device, or repeat a bad read.
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
+    const FileDescriptor file(open(entry->path().c_str(), O_RDONLY | O_CLOEXEC));
+    posix_fadvise(file.get_value(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+  rocksdb::Options options;
+  options.env = get_rocksdb_environment();
+  options.info_log = std::make_shared<ForwardingLogger>();
+  options.max_file_opening_threads = 1;
+  rocksdb::DB* opened = nullptr;
+  rocksdb::Status status = rocksdb::DB::OpenForReadOnly(options, directory, &opened);
+  const std::unique_ptr<rocksdb::DB> database(opened);
+  if (status.ok()) status = database->VerifyChecksum();
+  if (!status.ok()) return make_error(ErrorCode::kCorruption, "database {}: {}", directory.string(), status.ToString());
+  if (std::filesystem::remove(directory / kCorruptionMarker, error)) {
+    spdlog::warn("database {}: every block is intact, so the read error was temporary", directory.string());
+  }
+  return {};
+}
+
 Result<std::unique_ptr<Database>> open_rocksdb_database(const std::filesystem::path& directory, bool may_create) {
   std::error_code ignored;
   if (std::filesystem::exists(directory / kCorruptionMarker, ignored)) {

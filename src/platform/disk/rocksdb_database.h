@@ -17,6 +17,9 @@ namespace hlfs {
 // the database stays usable.
 Result<std::unique_ptr<Database>> open_rocksdb_database(const std::filesystem::path& directory, bool may_create);
 
+// Implements FileSystem::verify_marked_database(). The mark is the file CORRUPT.
+Status verify_marked_rocksdb_database(const std::filesystem::path& directory);
+
 // Fails with kNoSpace if the running flushes no longer fit on the file system of `path`, which must be that of the
 // databases. The caller then frees what it has just allocated, for which the flushes wait.
 Status check_space_for_running_flushes(const std::filesystem::path& path);

@@ -19,6 +19,9 @@ namespace hlfs {
 namespace {
 
 constexpr Duration kRetryDelay = 500ms;
+// Corrupt rows that no peer replaces are verified after this delay, and then during at most a tenth of the time.
+constexpr Duration kVerificationDelay = 5s;
+constexpr int kVerificationIdleFactor = 10;
 // An idle server writes to its log at this interval, which reveals a failed or hung disk.
 constexpr Duration kIdleWriteInterval = 10s;
 // With this file, an operator accepts that the log is missing.
@@ -48,6 +51,15 @@ Task<Status> require_files(Disk& disk, std::string directory) {
   if (!has_error(names, ErrorCode::kNotFound)) HLFS_CO_TRY(names);
   if (!names || names->empty()) co_return make_error(ErrorCode::kCorruption, "the files of {} are missing", directory);
   co_return Status{};
+}
+
+// Lets the rows in `directory` open again if the read error that has marked them as corrupt was temporary.
+Task<Status> verify_marked_rows(Disk& disk, std::string directory) {
+  return disk.run_job(DiskQueue::kBackground, directory, [directory](FileSystem& files) -> Status {
+    HLFS_TRY_ASSIGN(const auto names, list_directory_if_exists(files, directory));
+    for (const std::string& name : names) HLFS_TRY(files.verify_marked_database(fmt::format("{}/{}", directory, name)));
+    return {};
+  });
 }
 
 class LocalReplicaHost final : public ReplicaHost {
@@ -349,6 +361,7 @@ Task<> LocalReplicaHost::reconcile_slot(ShardId shard) {
   // The caller may be a handler or a service of the replica.
   co_await sleep_for(context_.runtime, 0s);
   Slot& slot = slots_.at(shard);
+  Instant verification_time = context_.runtime.get_time() + kVerificationDelay;
   while (slot.cleanup != Cleanup::kNone || (slot.should_exist && !slot.replica)) {
     Task<Status> step = slot.cleanup != Cleanup::kNone ? remove_replica_files(shard) : open_replica(shard);
     const Status status = co_await step;
@@ -357,6 +370,13 @@ Task<> LocalReplicaHost::reconcile_slot(ShardId shard) {
       spdlog::error("shard {}: {}", shard, describe_error(status.error()));
     }
     slot.error = status.error();
+    if (const Instant start_time = context_.runtime.get_time();
+        has_error(status, ErrorCode::kCorruption) && start_time >= verification_time) {
+      const Status result = co_await verify_marked_rows(context_.disks.get_primary(), get_rows_directory(shard));
+      if (!result) spdlog::error("shard {}: cannot verify the rows: {}", shard, describe_error(result.error()));
+      const Instant end_time = context_.runtime.get_time();
+      verification_time = end_time + kVerificationDelay + kVerificationIdleFactor * (end_time - start_time);
+    }
     co_await sleep_for(context_.runtime, kRetryDelay);
   }
   slot.is_reconciling = false;

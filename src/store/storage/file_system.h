@@ -132,6 +132,9 @@ class FileSystem {
   // Opens the database that occupies the existing directory `path`. Fails with kCorruption if it is damaged, or if it
   // is missing and not `may_create`.
   virtual Result<std::unique_ptr<Database>> open_database(const std::string& path, bool may_create) = 0;
+  // If a failed read has marked the closed database in `path` as corrupt, verifies it, and removes the mark if it is
+  // intact. Does nothing for any other path.
+  virtual Status verify_marked_database(const std::string& /*path*/) { return {}; }
   virtual DiskSpace get_space() = 0;
 
   // Returns the number of names between the data directory, which need not exist, and the root of its file system, if
