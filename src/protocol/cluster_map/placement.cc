@@ -250,17 +250,19 @@ class Planner {
   // Returns the best further member. Among equals, it is the first one after the group's own server.
   std::optional<uint32_t> select_host(const Group& group, bool prefers_new_hosts, bool ignores_space = false) const {
     std::optional<uint32_t> best_id;
-    std::tuple<size_t, bool, double, int, double, int> best_cost;
+    std::tuple<size_t, bool, bool, double, int, double, int> best_cost;
     for (size_t offset = 0; offset < hosts_.size(); ++offset) {
       const uint32_t id = (group.owner.value_or(0) + offset) % hosts_.size();
       if (!hosts_[id].is_usable || contains_id(group.members, id)) continue;
       const Host& host = hosts_[id];
       // The files of a group without an owner are leaving, so only the time of its copy matters.
       const double utilization = group.owner ? get_utilization(group, id, 1) : 0;
-      std::tuple cost(count_conflicts(group, id), prefers_new_hosts && !host.is_new, utilization,
+      // A server in maintenance may be down for any time, and is not replaced.
+      const bool delays_copy = map_.servers(id).is_in_maintenance() && !group.is_new && !is_member(group, id);
+      std::tuple cost(count_conflicts(group, id), delays_copy, prefers_new_hosts && !host.is_new, utilization,
                       group.is_new ? 0 : estimate_copy_count(host), host.total_load / host.weight, 0);
       if (best_id && cost >= best_cost) continue;
-      std::get<5>(cost) = compute_overlap(group, id);
+      std::get<6>(cost) = compute_overlap(group, id);
       if (best_id && cost >= best_cost) continue;
       const bool has_replica = is_member(group, id) && !is_full_destination(*group.record, id, statuses_);
       if (ignores_space || has_replica || space_.has_space_for(*group.record, id)) {

@@ -19,6 +19,8 @@ namespace hlfs {
 // While the replicas of a failed server are rebuilt, no other one moves, so the caller repeats the call after each
 // move.
 //
+// A server in maintenance gets a replica of an existing group only if rule 1 or 2 requires it.
+//
 // A follower is placed only on a server that has space for it according to `statuses` (SpaceBudget). If there is none,
 // the group gets lacks_space, and the caller repeats the call with later statuses.
 void place_replicas(proto::ClusterMap& map, const StatusIndex& statuses);

@@ -221,6 +221,23 @@ TEST(PlacementTest, RebuildHasManyDestinationsAndBalancesAfterwards) {
   }
 }
 
+TEST(PlacementTest, RebuildUsesAServerInMaintenanceOnlyForItsFailureDomain) {
+  // With 3 domains, server 1 is the only other one in the domain of server 4.
+  for (const auto& [server_count, domain_count] : {std::pair(12, 12), std::pair(6, 3)}) {
+    MapModel healthy(server_count, domain_count, 4);
+    proto::ChangeClusterRequest request;
+    request.mutable_maintenance_change()->add_servers(1);
+    request.mutable_maintenance_change()->set_is_in_maintenance(true);
+    ASSERT_OK(healthy.apply(request));
+    MapModel model = healthy;
+    model.map.mutable_servers(4)->set_is_failed(true);
+    plan_layout_and_replicas(model.map, {});
+    const auto [destinations, sources] = list_copies(healthy, model);
+    EXPECT_EQ(destinations.size(), 12);
+    EXPECT_EQ(std::ranges::count(destinations, 1), domain_count == 3 ? 12 : 0);
+  }
+}
+
 TEST(PlacementTest, RandomHistoriesEndInAStablePlacementOnUsableServers) {
   for (unsigned seed = 0; seed < 40; ++seed) {
     std::mt19937 random(seed);
