@@ -1,7 +1,7 @@
 # A follower whose log waited for space did not recover after deletions
 Status: fixed
 
-- **Found by:** CI, once on a loaded machine.
+- **Found by:** its integration test, once on a loaded machine.
 - **Symptom:** Large and then small files filled one follower's disk. After their deletion it stayed `REPLICA_BLOCKED`, with 120 KiB free.
   The other two members served.
 - **Cause:** A follower can pass more entries to its log than the disk holds: a whole backlog between two checks of the reserve, or while it

@@ -1,7 +1,7 @@
 # The check of descriptor limits accepted a concentration while a shard's report was missing
 Status: fixed
 
-- **Found by:** CI, twice on a loaded machine.
+- **Found by:** its integration test, twice on a loaded machine.
 - **Symptom:** A removal and a change of a failure domain were accepted, although one server would then get more replicas than its limit of
   open files permits.
 - **Cause:** Without its leader's report, a shard counts as large as the used space of a disk. The planner then finds no space on the last

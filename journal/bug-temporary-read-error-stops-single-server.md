@@ -1,7 +1,7 @@
 # One temporary bad read kept a single server's shard closed
 Status: fixed
 
-- **Found by:** a model's audit of the documented caveats.
+- **Found by:** a model. The documents had only a caveat, without a test.
 - **Symptom:** After one failed read of the rows, the server exited. At every later start that shard stayed closed, although its files were
   intact, until an operator deleted the file `CORRUPT`.
 - **Cause:** Only a rebuild from a peer removed that file.
