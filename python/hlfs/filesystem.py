@@ -8,6 +8,7 @@ import contextlib
 import datetime
 import errno
 import glob
+import inspect
 import io
 import os
 import posixpath
@@ -27,6 +28,8 @@ from .layered_file import LayeredFile, add_text_layer
 _TYPE_NAMES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory", stat.S_IFLNK: "link"}
 _BLOCK_BYTES = 4 << 20
 _THREAD_COUNT = 32
+# The releases of fsspec with this parameter select the targets of a copy by other rules than 2022.11.
+_HAS_FLATTENED_COPIES = "flatten" in inspect.signature(fsspec.utils.other_paths).parameters
 
 # fsspec keeps one instance per thread. They share a connection, and so its caches.
 _clients: weakref.WeakValueDictionary[tuple[str, float], Client] = weakref.WeakValueDictionary()
@@ -89,20 +92,31 @@ def _split_pattern(filesystem: Any, path: str) -> tuple[str, str]:
     return "", path
 
 
-def _find_matches(filesystem: Any, path: str, **options: Any) -> dict[str, Any]:
+def _has_trailing_slash(path: Any) -> bool:
+    return os.fsdecode(path).endswith("/")
+
+
+def _is_pattern(filesystem: Any, path: Any) -> bool:
+    return glob.has_magic(_split_pattern(filesystem, filesystem._strip_protocol(path))[1])
+
+
+def _find_matches(filesystem: Any, argument: Any, **options: Any) -> dict[str, Any]:
     """Like glob(detail=True), but a name that exists is never taken as a pattern."""
+    path = filesystem._strip_protocol(argument)
     prefix, pattern = _split_pattern(filesystem, path)
     if not glob.has_magic(pattern):
         return {path: filesystem.info(path)} if filesystem.lexists(path) else {}
     if isinstance(filesystem, HlfsFileSystem):
         filesystem.transaction.check_content_independence(path)
     matches = _Subtree(filesystem, prefix).glob(pattern, detail=True, **options)
+    if _has_trailing_slash(argument):
+        matches = {name: details for name, details in matches.items() if filesystem.isdir(prefix + name)}
     return check_committed({prefix + name: details for name, details in matches.items()})
 
 
-def _expand_pattern(filesystem: Any, path: str) -> list[str]:
-    path = filesystem._strip_protocol(path)
-    matches = [path] if filesystem.lexists(path) else list(_find_matches(filesystem, path))
+def _expand_pattern(filesystem: Any, argument: Any) -> list[str]:
+    path = filesystem._strip_protocol(argument)
+    matches = [path] if filesystem.lexists(path) else list(_find_matches(filesystem, argument))
     if not matches:
         raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
     return matches
@@ -138,13 +152,14 @@ def _copy_symlink(source_filesystem: Any, source: str, target_filesystem: Any, t
 def _expand_paths(filesystem: Any, path: Any, recursive: bool, maxdepth: int | None = None) -> list[str]:
     """Keeps the order of a list, which a copy pairs with the list of targets."""
     paths: dict[str, str] = {}
-    for pattern in map(filesystem._strip_protocol, [path] if isinstance(path, (str, os.PathLike)) else path):
+    for argument in [path] if isinstance(path, (str, os.PathLike)) else path:
+        pattern = filesystem._strip_protocol(argument)
         remainder = _split_pattern(filesystem, pattern)[1]
         is_pattern = glob.has_magic(remainder)
-        matches = list(_find_matches(filesystem, pattern)) if is_pattern else []
+        matches = list(_find_matches(filesystem, argument)) if is_pattern else []
         # Brackets without a match are more likely part of a missing name.
         if not matches and not set(remainder) & set("*?"):
-            matches = _expand_pattern(filesystem, pattern) if recursive else [pattern]
+            matches = _expand_pattern(filesystem, argument) if recursive else [pattern]
         for match in matches:
             if recursive and (is_pattern or not filesystem.exists(match)):
                 match = (_MatchedDirectoryPath if filesystem.isdir(match) else _TreeEntryPath)(match)
@@ -155,6 +170,12 @@ def _expand_paths(filesystem: Any, path: Any, recursive: bool, maxdepth: int | N
     if not paths:
         raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
     return list(paths.values())
+
+
+def _check_distinct_targets(targets: list[str]) -> None:
+    for target, source_count in collections.Counter(targets).items():
+        if source_count > 1:
+            raise FileExistsError(errno.EEXIST, f"{source_count} sources have this target", target)
 
 
 class _InstanceCache(fsspec.spec._Cached):
@@ -300,20 +321,47 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         if not glob.has_magic(name):
             return super().glob(path, **options)
         has_detail = options.pop("detail", False)
-        matches = _find_matches(self, name, **options)
+        matches = _find_matches(self, path, **options)
         return matches if has_detail else list(matches)
 
     def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> list[str]:
         return _expand_paths(self, path, recursive, maxdepth)
 
-    def put(self, lpath: Any, rpath: Any, recursive: bool = False, callback: Any = None, **options: Any) -> None:
+    def _plan_uploads(self, lpath: Any, rpath: Any, recursive: bool, maxdepth: int | None) -> dict[str, str]:
+        """Returns the target of each source of put(), by the rules of the installed fsspec."""
+        local = fsspec.filesystem("file")
+        sources = _expand_paths(local, lpath, recursive, maxdepth)
+        if not isinstance(rpath, (str, os.PathLike)):
+            return dict(zip(sources, fsspec.utils.other_paths(sources, self._strip_protocol(list(rpath)))))
+        target = self._strip_protocol(rpath)
+        is_directory = _has_trailing_slash(rpath) or self.isdir(target)
+        if not _HAS_FLATTENED_COPIES:
+            if is_directory and len(sources) == 1 and not local.isdir(sources[0]):
+                return {sources[0]: posixpath.join(target, posixpath.basename(sources[0]))}
+            return dict(zip(sources, fsspec.utils.other_paths(sources, target, exists=self.isdir(target))))
+        if not isinstance(lpath, (str, os.PathLike)):
+            targets = fsspec.utils.other_paths(sources, target, flatten=True)
+            _check_distinct_targets(targets)
+            return dict(zip(sources, targets))
+        if not recursive or maxdepth is not None:
+            sources = [source for source in sources if not local.isdir(source)]
+        keeps_name = len(sources) == 1 if _is_pattern(local, lpath) else is_directory and not _has_trailing_slash(lpath)
+        return dict(zip(sources, fsspec.utils.other_paths(sources, target, exists=keeps_name))) if sources else {}
+
+    def put(
+        self,
+        lpath: Any,
+        rpath: Any,
+        recursive: bool = False,
+        callback: Any = None,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
         """The inherited method expands `lpath` by fsspec's rules, and not by those of _expand_paths."""
-        sources = _expand_paths(fsspec.filesystem("file"), lpath, recursive)
-        rpath = self._strip_protocol(rpath if isinstance(rpath, (str, os.PathLike)) else list(rpath))
-        targets = fsspec.utils.other_paths(sources, rpath, exists=isinstance(rpath, str) and self.isdir(rpath))
+        targets = self._plan_uploads(lpath, rpath, recursive, maxdepth)
         callback = fsspec.Callback.as_callback(callback)
         callback.set_size(len(targets))
-        for source, target in callback.wrap(zip(sources, targets)):
+        for source, target in callback.wrap(targets.items()):
             callback.branch(source, target, options)
             self.put_file(source, target, **options)
 
@@ -368,9 +416,7 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
     def mv(self, path1: Any, path2: Any, **options: Any) -> None:
         """One atomic rename for each match of `path1`, into `path2` if that is a directory."""
         renames = self._plan_renames(path1, path2)
-        for target, source_count in collections.Counter(target for _, target in renames).items():
-            if source_count > 1:
-                raise FileExistsError(errno.EEXIST, f"{source_count} sources have this target", target)
+        _check_distinct_targets([target for _, target in renames])
         for source, target in renames:
             self.transaction.check_independence(source)
             self.transaction.check_independence(target, removes_content=True)

@@ -58,3 +58,34 @@ def test_rename_does_not_overtake_a_write_through_a_symlink(filesystem, tmp_path
             filesystem.pipe(f"{tmp_path}/run/link", b"new")
             filesystem.mv(f"{tmp_path}/file", f"{tmp_path}/published")
         assert filesystem.cat(f"{tmp_path}/published") == b"new"
+
+
+@pytest.mark.parametrize("has_directory", [False, True])
+def test_put_to_a_path_with_a_trailing_slash_keeps_each_file(filesystem, tmp_path, has_directory):
+    if has_directory:
+        filesystem.mkdir(f"{tmp_path}/results")
+    for name in "ab":
+        (tmp_path / name).write_text(name)
+        filesystem.put(f"{tmp_path}/{name}", f"{tmp_path}/results/")
+    assert filesystem.cat(f"{tmp_path}/results/*") == {f"{tmp_path}/results/{name}": name.encode() for name in "ab"}
+
+
+def test_put_honors_maxdepth(filesystem, tmp_path):
+    (tmp_path / "source/nested").mkdir(parents=True)
+    for name in ("a", "b", "nested/c"):
+        (tmp_path / "source" / name).touch()
+    filesystem.put(f"{tmp_path}/source", f"{tmp_path}/target", recursive=True, maxdepth=1)
+    assert filesystem.find(f"{tmp_path}/target") == [f"{tmp_path}/target/{name}" for name in "ab"]
+
+
+@pytest.mark.parametrize("pattern", ["*/", "[1i]*/"])
+def test_pattern_with_a_trailing_slash_matches_only_directories(filesystem, tmp_path, pattern):
+    filesystem.makedirs(f"{tmp_path}/runs/1")
+    filesystem.pipe({f"{tmp_path}/runs/1/out": b"1", f"{tmp_path}/runs/index": b"index"})
+    pattern = f"{tmp_path}/runs/{pattern}"
+    assert filesystem.glob(pattern) == [f"{tmp_path}/runs/1"]
+    assert filesystem.expand_path(pattern, recursive=True) == [f"{tmp_path}/runs/1", f"{tmp_path}/runs/1/out"]
+    filesystem.rm(pattern, recursive=True)
+    with pytest.raises(FileNotFoundError):
+        filesystem.rm(pattern, recursive=True)
+    assert filesystem.ls(f"{tmp_path}/runs") == [f"{tmp_path}/runs/index"]
