@@ -8,6 +8,7 @@ import io
 import operator
 import os
 import sys
+import weakref
 from typing import TYPE_CHECKING, Any
 
 from . import _native
@@ -19,6 +20,7 @@ if TYPE_CHECKING:
 # The values of hlfs.proto.LockMode.
 _LOCK_MODES = {fcntl.LOCK_UN: 0, fcntl.LOCK_SH: 1, fcntl.LOCK_EX: 2}
 BUFFER_BYTES = 128 << 10
+_EXIT_PRIORITY = -1000  # After the finalizers of multiprocessing itself.
 
 
 class File(io.RawIOBase):
@@ -96,6 +98,17 @@ class File(io.RawIOBase):
                 self._handle.close()
 
 
+def _flush_in_worker(reference: weakref.ref[File]) -> None:
+    file = reference()
+    if file is not None and not file.closed and sys.modules["multiprocessing"].parent_process() is not None:
+        file.flush()
+
+
+def _register_exit_flush(file: File) -> None:
+    """A multiprocessing worker ends with os._exit, which skips the library's exit hook."""
+    sys.modules["multiprocessing.util"].Finalize(file, _flush_in_worker, (weakref.ref(file),), None, _EXIT_PRIORITY)
+
+
 def add_buffer(raw: Any, buffer_bytes: int) -> io.BufferedIOBase:
     if not raw.writable():
         return io.BufferedReader(raw, buffer_bytes)
@@ -126,6 +139,10 @@ def open_file(
 
     handle = connection.open(path, "r" not in letters, "x" in letters, "w" in letters, "a" in letters, permissions)
     raw = File(handle, path, mode)
+    if raw.writable() and hasattr(utilities := sys.modules.get("multiprocessing.util"), "Finalize"):
+        _register_exit_flush(raw)
+        # A worker of the fork server clears its finalizers after it has imported the main module.
+        utilities.register_after_fork(raw, _register_exit_flush)  # type: ignore[union-attr]
     if buffering == 0:
         return raw
     buffered: Any = LayeredFile(add_buffer(raw, buffer_bytes), raw)

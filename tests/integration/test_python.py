@@ -510,3 +510,29 @@ def test_fsspec_recursive_copy_refuses_a_missing_source(filesystem, directory, t
     with pytest.raises(FileNotFoundError):
         filesystem.put([f"{tmp_path}/one", f"{tmp_path}/missing"], [f"{directory}/x", f"{directory}/y"], recursive=True)
     assert filesystem.ls(directory) == []
+
+
+@pytest.mark.parametrize("start_method", ["fork", "forkserver"])
+@pytest.mark.parametrize("opens_at_import", [False, True])
+def test_worker_exit_sends_unbuffered_writes(shared_cluster, client, directory, tmp_path, start_method,
+                                             opens_at_import):
+    (tmp_path / "main.py").write_text(f"""
+import multiprocessing, sys
+sys.path.insert(0, {os.path.dirname(hlfs.__path__[0])!r})
+import hlfs
+
+def open_log():
+    return hlfs.Client({str(shared_cluster.client_config)!r}).open("{directory}/log", "wb", buffering=0)
+
+log_file = open_log() if {opens_at_import} and __name__ != "__main__" else None
+
+def write_record():
+    global log_file
+    log_file = log_file or open_log()
+    log_file.write(b"record")
+
+if __name__ == "__main__":
+    multiprocessing.get_context({start_method!r}).Process(target=write_record).start()
+""")
+    result = subprocess.run([sys.executable, tmp_path / "main.py"], capture_output=True, timeout=120, check=True)
+    assert (result.stderr, client.read_bytes(f"{directory}/log")) == (b"", b"record")
