@@ -86,3 +86,33 @@ def read_growing_file_beside_renames(cluster):
 def test_rename_does_not_block_reads_of_a_growing_file(user_cluster):  # noqa: F811
     with expect_failure("user-mount-rename-of-growing-file-stalls"):
         run_processes([read_growing_file_beside_renames, user_cluster])
+
+
+def open_renamed_files(cluster, keeps_former_name):
+    os.setgid(NOBODY)
+    os.setuid(NOBODY)
+    LIBC.prctl(PR_SET_DUMPABLE, ctypes.c_long(1))
+    local, remote = (cluster.get_mount(index) for index in range(2))
+    durations = []
+    for index in range(3):
+        former_name, name = f"{index}.tmp", f"{index}.log"
+        with open(local / former_name, "w"):
+            (remote / former_name).chmod(0o664)
+            (remote / former_name).rename(remote / name)
+            if keeps_former_name:
+                assert not (local / former_name).exists()  # Drops the kernel's entry.
+                os.link(remote / name, remote / former_name)
+            start_time = time.monotonic()
+            with open(local / name, "a") as file:
+                durations.append(time.monotonic() - start_time)
+                assert os.fstat(file.fileno()).st_mode & 0o777 == 0o664
+    assert min(durations) < DEADLOCK_TIMEOUT_SECONDS
+
+
+def test_open_with_o_creat_does_not_stall_after_a_remote_chmod_and_rename(user_cluster):  # noqa: F811
+    run_processes([open_renamed_files, user_cluster, False])
+
+
+def test_open_with_o_creat_does_not_stall_for_an_uncached_hard_link(user_cluster):  # noqa: F811
+    with expect_failure("user-mount-refresh-waits-for-directory-lock"):
+        run_processes([open_renamed_files, user_cluster, True])

@@ -38,8 +38,15 @@ Task<> MountState::store_permissions(const Caller& caller, Node& node, const Att
   if (!node.permissions.has_changed() || kernel_cache.is_own_thread(caller.thread_id)) co_return;
   node.change_time = std::max<int64_t>(node.change_time, attributes.change_time());
   NodeAddress address{node.id, nodes.get_path(node.id)};
-  if ((co_await processes.read_call(caller.thread_id)).changes_name() && !is_directory(attributes))
-    address.path.clear();
+  const EntryName name = node.name;
+  const SystemCall call = co_await processes.read_call(caller.thread_id);
+  if (call.changes_name() && !is_directory(attributes)) address.path.clear();
+  if (call.may_create_file() && !is_directory(attributes) && !address.path.empty()) {
+    // The lookup of a name that the file has lost would wait for the directory's lock, which O_CREAT holds.
+    const auto file = co_await run_with_timeout(client.get_runtime(), kRefreshTimeout, client.lookup(name));
+    if (file && (*file ? (*file)->file_id() != attributes.file_id() : is_permanent(file->error().code)))
+      address.path.clear();
+  }
   for (int count = 0; count < kMaximumAttemptCount; ++count) {
     const auto stored =
         co_await run_with_timeout(client.get_runtime(), kRefreshTimeout, kernel_cache.refresh_permissions(address));
