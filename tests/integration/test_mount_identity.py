@@ -2,6 +2,7 @@
 import ctypes
 import errno
 import os
+import shutil
 import subprocess
 
 import pytest
@@ -67,3 +68,22 @@ def test_inode_numbers_stay_distinct_in_32_bits_and_in_a_double(directories):
     assert numbers == {path.stat().st_ino for path in directories[0].iterdir()}
     assert len({number & 0xffffffff for number in numbers}) == 400
     assert max(numbers) < 1 << 53
+
+
+def test_inode_numbers_stay_distinct_after_a_recovery(start_cluster):
+    cluster = start_cluster(3, 1)
+    cluster.wait_until_healthy()
+    for server_id in range(3):
+        cluster.kill_server(server_id)
+    for server_id in (1, 2):
+        shutil.rmtree(cluster.get_data_directory(server_id))
+    for server_id in range(3):
+        cluster.start_server(server_id)
+    wait_until(lambda: "SHARD_LOGS_LOST" in cluster.get_problem_codes())
+    cluster.run("cluster", "recover", 1, 2, "--accept-data-loss")
+    for index in range(60):
+        os.mknod(cluster.get_mount(0) / str(index))
+    numbers = {entry.inode() for entry in os.scandir(cluster.get_mount(0))}
+    assert numbers == {path.stat().st_ino for path in cluster.get_mount(0).iterdir()}
+    assert len({float(number) for number in numbers}) == len({number & 0xffffffff for number in numbers}) == 60
+    assert max(numbers) < 1 << 63
