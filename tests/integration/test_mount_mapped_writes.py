@@ -1,9 +1,12 @@
 """Stores through shared mappings, beside other changes of the file."""
 import ctypes
+import io
 import mmap
 import multiprocessing
 import os
 import re
+import subprocess
+import tarfile
 
 import pytest
 
@@ -139,3 +142,14 @@ def test_stores_that_an_invalidation_has_written_back_are_visible_after_exit(mou
     wait_until(lambda: count_visible_stores() == 3 * MIB)
     with expect_failure("mapped-writes-visible-late"):
         assert visible_count in (None, 3 * MIB)
+
+
+def test_sparse_tar_archives_unsynced_stores(directories):
+    # The close of an inherited descriptor would write the pages back, so the child starts first.
+    with subprocess.Popen(["sh", "-c", "read line; exec tar -cS file"], cwd=directories[0], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as tar, open(directories[0] / "file", "w+b") as file:
+        file.truncate(MIB)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:] = b"x" * MIB
+            archive = tar.communicate(b"\n")[0]
+    assert tarfile.open(fileobj=io.BytesIO(archive)).extractfile("file").read().count(b"x") == MIB

@@ -3,6 +3,8 @@
 #include <linux/capability.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "client/xattr_names.h"
 #include "fuse/size_updater.h"
 
@@ -11,9 +13,13 @@ namespace {
 
 constexpr std::string_view kCapabilityName = "security.capability";
 
+bool changes_size_or_times(const AttributeChanges& changes) {
+  return changes.size || changes.access_time || changes.modify_time || changes.sets_access_time_to_now ||
+         changes.sets_modify_time_to_now;
+}
+
 bool is_empty(const AttributeChanges& changes) {
-  return !changes.mode && !changes.user_id && !changes.group_id && !changes.size && !changes.access_time &&
-         !changes.modify_time && !changes.sets_access_time_to_now && !changes.sets_modify_time_to_now;
+  return !changes.mode && !changes.user_id && !changes.group_id && !changes_size_or_times(changes);
 }
 
 }  // namespace
@@ -33,6 +39,11 @@ Task<Result<Attributes>> AttributeOperations::get_attributes(Caller caller, Node
   co_await mount_.store_permissions(caller, node, attributes);
   co_await mount_.sizes.prepare_stat_reply(caller.thread_id, node, attributes);
   mount_.link_counts.prepare_stat_reply(caller.thread_id, node, attributes);
+  // `tar --sparse` takes a file without blocks for one hole, and sends no SEEK_DATA that would collect the stores.
+  if (const SizeUpdater* updater = node.content.size_updater;
+      updater != nullptr && updater->may_have_mapped_stores() && attributes.size() != 0) {
+    attributes.set_allocated_bytes(std::max<uint64_t>(attributes.allocated_bytes(), 1));
+  }
   co_return attributes;
 }
 
@@ -77,7 +88,11 @@ Task<Result<Attributes>> AttributeOperations::change_attributes(const Caller& ca
     if (caller.may_act_as_owner(file)) changes.privilege_removal = removal.value();
   } else if (changes.user_id || changes.group_id || !caller.is_superuser()) {
     HLFS_CO_TRY_ASSIGN(const Attributes file, co_await get_permission_attributes(node));
-    HLFS_CO_TRY(authorize_changes(node.permissions.select_checks(caller, file), file, is_open_for_writing, changes));
+    // Only the kernel knows the groups of thread id 0, and its checks of chmod and chown do not depend on the mode.
+    const bool keeps_kernel_checks =
+        caller.thread_id == 0 && !changes_size_or_times(changes) && node.permissions.has_reported_ownership(file);
+    HLFS_CO_TRY(authorize_changes(keeps_kernel_checks ? caller : node.permissions.select_checks(caller, file), file,
+                                  is_open_for_writing, changes));
   }
   co_return co_await mount_.client.set_attributes(node.file_id, changes);
 }

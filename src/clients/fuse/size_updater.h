@@ -24,6 +24,7 @@ class SizeUpdater {
   ~SizeUpdater() { node_.content.size_updater = nullptr; }
 
   bool has_divided_append() const { return divided_append_ != nullptr; }
+  bool may_have_mapped_stores() const { return page_cache_.has_read_write_handle(); }
   bool is_size_current() const { return bounds_.get_exact_size() == get_file_size(); }
   // Returns once the kernel has a size that is at least as recent as the client's at the time of the call.
   Task<> update_size();
