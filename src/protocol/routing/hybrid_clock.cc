@@ -77,6 +77,7 @@ void HybridClock::observe_wall_time(const WallClockReading& reading, Instant sen
   const Duration reply_delay(estimate - reading.time);
   const bool is_plausible = 0s <= reply_delay && reply_delay <= now - send_time;
   sample_ = {reading.time, send_time, now, is_plausible ? reply_delay : 0s, reading.pending_step};
+  if (reading.pending_step) step_observed_.notify_all();
 }
 
 }  // namespace hlfs

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "runtime/runtime.h"
+#include "runtime/task.h"
 
 namespace hlfs {
 
@@ -40,6 +41,8 @@ class HybridClock {
   WallClockReading publish_wall_clock(Duration step_delay);
   // `reading` is from the reply to a request that was sent at `send_time`.
   void observe_wall_time(const WallClockReading& reading, Instant send_time);
+  // Ends at the next observation of a reading with a pending step.
+  Notifier::Awaiter wait_for_pending_step() { return step_observed_.wait(); }
   // Until then, timestamps depend on the local wall clock alone, and no request may carry them.
   bool is_synchronized() const { return sample_.has_value(); }
 
@@ -57,6 +60,7 @@ class HybridClock {
 
   Runtime& runtime_;
   std::optional<Sample> sample_;
+  Notifier step_observed_;
   Timestamp latest_ = 0;
   Instant generation_time_;
   Timestamp request_time_ = 1;  // See kOldestPriority.

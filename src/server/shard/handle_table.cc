@@ -20,8 +20,9 @@ auto find_clients(Map& map, FileId file_id) {
 
 }  // namespace
 
-HandleTable::~HandleTable() {
+void HandleTable::end_subscriptions() {
   for (const auto& [key, subscriber] : subscribers_) notify_subscriber(key.first, subscriber);
+  subscribers_.clear();
 }
 
 void HandleTable::schedule_pruning() {

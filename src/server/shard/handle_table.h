@@ -21,7 +21,7 @@ class HandleTable {
   HandleTable(Runtime& runtime, RpcEndpoint& rpc, Duration outage_limit)
       : runtime_(runtime), rpc_(rpc), timeout_(outage_limit + outage_limit / 2), pruning_timer_(runtime) {}
   // Notifies all subscribers, so that they subscribe at the next leader.
-  ~HandleTable();
+  ~HandleTable() { end_subscriptions(); }
 
   Duration get_timeout() const { return timeout_; }
   void renew(FileId file_id, uint64_t client_id, const ChannelHandle& channel);
@@ -39,6 +39,8 @@ class HandleTable {
   void subscribe_to_change(FileId file_id, uint64_t client_id, const ChannelHandle& channel);
   // Notifies the subscribers other than the client `writer_id`, without waiting.
   void announce_change(FileId file_id, uint64_t writer_id);
+  // Notifies all subscribers, who then renew their handles early.
+  void end_subscriptions();
 
   // Waits, for a bounded time, until the client has released the locks of the descriptors that are closed by now.
   Task<> wait_for_closes(FileId file_id, uint64_t client_id);

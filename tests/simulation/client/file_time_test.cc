@@ -9,13 +9,19 @@ class FileTimeTest : public ClientFixture, public testing::WithParamInterface<ui
  protected:
   SimulatedProcess& get_wrong_server() { return cluster_.get_server(GetParam()).get_process(); }
 
-  // Rewrites a file on the shard that is `shard_offset` after that of the wrong server, and returns its modify_time.
-  Duration rewrite_file(PathClient& client, uint32_t shard_offset) {
+  // Returns a path on the shard that is `shard_offset` after that of the wrong server.
+  std::string find_shard_path(uint32_t shard_offset) {
     std::string name = "0";
     const uint32_t shard = (GetParam() + shard_offset) % cluster_.get_server_count();
     while (cluster_.get_admin().get_router().make_name_reference(kRootId, name).holder_hint() != shard) name += '0';
-    EXPECT_OK(run_task(client.write_file("/" + name, Buffer("content"))));
-    return Duration(run_task(client.get_attributes("/" + name)).value().modify_time());
+    return "/" + name;
+  }
+
+  // Returns the new modify_time.
+  Duration rewrite_file(PathClient& client, uint32_t shard_offset) {
+    const std::string path = find_shard_path(shard_offset);
+    EXPECT_OK(run_task(client.write_file(path, Buffer("content"))));
+    return Duration(run_task(client.get_attributes(path)).value().modify_time());
   }
 
   void expect_true_times() {
@@ -109,6 +115,28 @@ TEST_P(FileTimeTest, TimesStayOrderedAfterTheFastServerFails) {
   simulator_.run_for(10s);
   EXPECT_GT(rewrite_file(second_, 1), time);
   expect_advancing_times();
+}
+
+// The writer only renews its handle until after the step. The rounds cover the phases of that renewal.
+TEST_P(FileTimeTest, IdleWriterFollowsAStep) {
+  PathClient writer(cluster_.add_client(ClientOptions()).get_client());  // With the default renewal interval.
+  rewrite_file(writer, 1);
+  const std::string path = find_shard_path(1);
+  ASSERT_OK_AND_ASSIGN(const auto file, run_task(writer.open_file(path)));
+  for (int index = 0; index < 40; ++index) {
+    simulator_.run_for(3s + index * 50ms);
+    cluster_.get_server(0).get_process().step_wall_clock(30s);
+    const Duration initial_time = rewrite_file(second_, 0);
+    Duration earlier_time = initial_time;
+    while (earlier_time < initial_time + 30s) {
+      simulator_.run_for(20ms);
+      earlier_time = rewrite_file(second_, 0);
+    }
+    simulator_.run_for(100ms);  // More than the clocks drift between two renewals.
+    ASSERT_OK(run_task(file->write(0, Buffer("y"))));
+    ASSERT_OK(run_task(file->flush()));
+    EXPECT_GT(run_task(second_.get_attributes(path)).value().modify_time(), earlier_time.count()) << index;
+  }
 }
 
 TEST_P(FileTimeTest, ExplicitTimeIsOrderedWithABufferedWriteDespiteSkew) {
