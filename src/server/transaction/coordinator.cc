@@ -121,7 +121,6 @@ Task<> Coordinator::recover_transaction(proto::ProvisionalRecord provisional) {
   }
   propose_commit(transaction_id, intents, rows, false);
   order_membership = {};
-  // The locks stay, because a read may otherwise linearize before an uncommitted entry.
   co_await rows.wait_until_committed();
 }
 
