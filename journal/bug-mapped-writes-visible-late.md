@@ -17,6 +17,9 @@ Status: open
   arrived in large requests, each of which is committed. The tests below passed in 3 of 3 runs, and once on Linux 6.1. But that open broke
   a program's `F_SETLEASE` lease, and `SIGIO` killed the program. The kernel also
   [skips this writeback under congestion](bug-direct-read-into-mapping-is-lost.md), and an exit on Linux 6.1 still waits for no reply.
+- **Failed attempt:** committing each page, with the range divided into 32 concurrent invalidations so that they can share commits. The tests
+  below passed on Linux 7.3, but invalidating 16 MiB took 3.7 to 5.2 s instead of 0.6 to 0.7 (three runs each, under load). At that rate, a mapping of
+  1 GiB would delay the mount's opens of that file for over four minutes. It would not help on Linux 6.1 either.
 - **Tests:** `test_mount_mapped_writes.py::test_stores_after_close_are_visible_after_exit` and
   `test_stores_that_an_invalidation_has_written_back_are_visible_after_exit`, an expected failure that pauses the mount during the exit.
 - **Cost:** not measured.
