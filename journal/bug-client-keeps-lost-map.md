@@ -7,4 +7,6 @@ Status: open
 - **Cause:** `MapCache::install_update` ignores maps up to its own version. A single server also answers `kNotLeader` to a newer map
   version before it checks the client's history.
 - **Test:** `test_clients_after_restore.py::test_client_with_a_lost_cluster_map_is_refused`, an expected failure.
-- **Attempts:** None.
+- **Failed attempt:** Checking the history before the map version. The test passed, but an old image of the first server, cut off
+  from a cluster that still ran, then ended that cluster's clients with `EIO` (`DiskFromTheTimeOfOneServerGivesNoOutdatedAnswer`).
+  That server's answer is the same in both cases.
