@@ -6,17 +6,33 @@ Status: open
   Seven listed names could then be neither read nor removed. Nine older files had no name left and counted as misplaced, so no later
   rebalance or removal finished. `fsck` reports this; the status does not.
 - **Cause:** One shard falls back behind transactions that the other shards have committed.
-- **Partial fix:** `fsck --repair-names` repairs that case: links, unlinks and renames of files. The file's home restores or removes each
-  mismatched entry in a transaction that fails if the entry is consistent. It is a separate step, because it scans all rows and needs a
-  quiet cluster. It adds the request `ReconcileName`, and nothing to other requests.
-- **Still open:** Lost moves, handoffs, and creations, removals or renames of directories. Any violation that they leave prevents the whole
-  repair, except that a name in a removed directory is only skipped.
-- **Tests:** `NameRepairTest` and `test_accepted_data_loss.py::test_lost_renames_leave_a_consistent_tree` cover the fix.
-  `test_lost_directory_renames_leave_a_consistent_tree` is an expected failure.
+- **Partial fix:** `fsck --repair-names` repairs links, unlinks, renames and moves of files and directories, and creations and removals
+  of directories. It is a separate step, because it scans all rows and needs a quiet cluster. It adds the request `ReconcileName`, and nothing
+  to other requests. Each pass runs the first of these stages that has work:
+  1. Duplicate inodes and forward rows, because a birth shard without its row reports an existing file as deleted.
+  2. Missing and surplus entries. A surplus entry stays until the stored parents lead from the root to a name of its file.
+  3. Names that are taken or not connected to the root are replaced by a surplus entry, and otherwise move to `/lost+found`.
+  4. Pointers.
+- **Still open:**
+  - A lost handoff, widening or grant prevents the whole repair.
+  - So does a duplicate inode that has a later change than the one with the highest generation, or other content that an entry leads to.
+    Discarding it could delete readable data.
+  - If a shard repeats a lost move that the birth shard still has, the check of the forward row's generation in
+    `RebalanceActions::apply_action` aborts that server. This happens before any repair. It was seen only in the simulator, and has no test.
+- **Tests:** `NameRepairTest`, `test_accepted_data_loss.py` and `test_name_repair_limits.py::test_lost_moves_are_repaired` cover the fix.
+  `test_name_repair_limits.py::test_lost_widenings_are_repaired` is an expected failure.
+
+## Random losses
+
+A simulation that is not in the repository lost 300 random attempts to change names, with the resulting moves and without widenings. It required a
+clean check, a path to every inode, and a removal of a server. With one shard per server, 400 seeds showed only the three mistakes below, which are corrected.
+With two to four, 236 of 240 passed: two ended in the abort above, and two kept a duplicate.
+
+- No redirect leads to the holder of a removed directory, so the report has to name the shard of each entry.
+- For the same reason, pointers in such a directory cannot be updated. As part of the first stage, they repeated it without end.
+- An entry of a removed directory can name another removed directory, which cannot move to `/lost+found`.
 
 ## Designs that were not built
 
 - A repair within unlinks and moves needs no operator, but would run code that removes entries in every cluster.
-- Directories need a check for cycles: the parents that two homes store can be from different times.
-- A lost move leaves two inodes or none. The higher generation must win, and the forward row and the pointers must follow it.
-- A lost handoff or directory leaves ranges without grants. Their entries need a new holder, or a `lost+found` directory.
+- A lost handoff leaves a bucket with two holders or none. The repair would have to merge their entries and rebuild the grants.

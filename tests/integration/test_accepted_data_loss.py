@@ -2,7 +2,6 @@
 import json
 import shutil
 
-from known_issues import expect_failure
 from local_cluster import import_hlfs, wait_until
 from separate_servers import SeparateServers
 
@@ -75,6 +74,10 @@ def test_lost_renames_leave_a_consistent_tree(tmp_path):
 def test_lost_directory_renames_leave_a_consistent_tree(tmp_path):
     with SeparateServers(tmp_path / "cluster", 4) as cluster:
         lose_renames(cluster, lambda client, path: client.mkdir(path))
-        result = cluster.run("fsck", "--repair-names", *TIMEOUT, check=False)
-        with expect_failure("recover-leaves-partial-transactions"):
-            assert result.returncode == 0, result.stderr
+        assert ": done" in cluster.run("fsck", "--repair-names", *TIMEOUT).stdout
+        with hlfs.Client(cluster.client_config) as client:
+            names = client.listdir("/")
+            assert sorted(int(name.removeprefix("file").removeprefix("renamed")) for name in names) == list(range(40))
+            assert all(client.listdir(f"/{name}") == [] for name in names)
+        cluster.wait_for_rebalance()
+        cluster.run("fsck", *TIMEOUT)

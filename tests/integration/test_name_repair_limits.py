@@ -25,13 +25,15 @@ def servers(tmp_path):
 
 
 @contextlib.contextmanager
-def lose_operations(cluster):
-    """Two of four shards lose the operations of the context. No move is running or lost."""
-    cluster.wait_for_rebalance()
+def lose_operations(cluster, waits_for_moves=True):
+    """Two of four shards lose the operations of the context, which begins with a paused rebalance."""
+    if waits_for_moves:
+        cluster.wait_for_rebalance()
     cluster.run("rebalance", "pause")
 
     def is_settled():
-        report = cluster.run_json("fsck", "--compare-replicas", *TIMEOUT)
+        report = json.loads(cluster.run("fsck", "--json", "--compare-replicas", *TIMEOUT, check=False).stdout)
+        assert report["violation_count"] == 0
         return not report["uncompared_replica_count"] and not any(report["pending"].values())
 
     wait_until(is_settled)
@@ -80,8 +82,9 @@ def test_lost_unlinks_of_moved_files_are_repaired(servers):
     with lose_operations(servers) as client:
         for index in range(20):
             client.unlink(f"/old{index}")
-    with expect_failure("repair-refuses-lost-unlink"):
-        check_repair(servers)
+    check_repair(servers)
+    with hlfs.Client(servers.client_config) as client:
+        assert all(client.read_bytes(f"/{name}") == b"content" for name in client.listdir("/"))
 
 
 def test_lost_exchanges_of_names_are_repaired(servers):
@@ -93,5 +96,40 @@ def test_lost_exchanges_of_names_are_repaired(servers):
         for index in range(24):
             for source, target in ("ac", "ba", "cb"):
                 client.rename(f"/{source}{index}", f"/{target}{index}")
-    with expect_failure("repair-cannot-resolve-exchanged-names"):
+    check_repair(servers)
+    with hlfs.Client(servers.client_config) as client:
+        for name in set(client.listdir("/")) - {"lost+found"}:
+            assert client.stat(f"/{name}").st_nlink == 2
+
+
+def test_lost_moves_are_repaired(servers):
+    with hlfs.Client(servers.client_config) as client:
+        for index in range(40):
+            client.write_bytes(f"/scratch{index}", f"{index}".encode())
+        servers.run("rebalance", "pause")
+        for index in range(40):
+            client.rename(f"/scratch{index}", f"/final{index}")
+    with lose_operations(servers, waits_for_moves=False):
+        servers.run("rebalance", "resume")
+        servers.wait_for_rebalance()
+    report = json.loads(servers.run("fsck", "--json", *TIMEOUT, check=False).stdout)
+    assert "duplicate_inode" in report["violations"]
+    check_repair(servers)
+    with hlfs.Client(servers.client_config) as client:
+        names = client.listdir("/")
+        # A file is gone if only its new home has lost the move.
+        assert len(names) == report["file_count"] - report["violations"]["duplicate_inode"]
+        assert all(client.read_bytes(f"/{name}").decode() == name.removeprefix("final") for name in names)
+    servers.wait_for_rebalance()
+
+
+def test_lost_widenings_are_repaired(servers):
+    with hlfs.Client(servers.client_config) as client:
+        for index in range(12):
+            client.mkdir(f"/directory{index}")
+    with lose_operations(servers) as client:
+        for index in range(12):
+            for file_index in range(70):
+                client.write_bytes(f"/directory{index}/{file_index}", b"")
+    with expect_failure("recover-leaves-partial-transactions"):
         check_repair(servers)

@@ -1,4 +1,4 @@
-// Repairs a link, an unlink or a rename that only some shards have after an accepted data loss.
+// Repairs a change of names or a move that only some shards have after an accepted data loss.
 #pragma once
 
 #include "namespace/namespace_shard.h"

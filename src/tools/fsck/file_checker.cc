@@ -1,6 +1,7 @@
 #include "fsck/file_checker.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "common/ids.h"
 #include "layout/narrow_layout.h"
@@ -33,6 +34,14 @@ std::string describe_name(std::string_view name_detail) {
   return fmt::format("directory={:#x} name={}", decode_integer(name_detail, 0, 8), quote_bytes(name_detail.substr(8)));
 }
 
+ReportedName decode_name(std::string_view name_detail, std::optional<uint32_t> holder) {
+  return {decode_integer(name_detail, 0, 8), std::string(name_detail.substr(8)), holder};
+}
+
+InodeCopy make_inode_copy(uint32_t shard, const proto::Inode& inode) {
+  return {shard, inode.generation(), inode.attributes().change_time()};
+}
+
 // The first pass has parsed every value once.
 template <class Message>
 Message decode_message(std::string_view value) {
@@ -53,12 +62,10 @@ void FileChecker::add_fact(std::string_view key, std::string_view value) {
   ShardFacts& facts = shards_[shard];
   switch (static_cast<FactKind>(key[8])) {
     case FactKind::kInode:
-      if (inode_) return add_violation("duplicate_inode", "on shards {} and {}", home_, shard);
-      inode_ = decode_message<proto::Inode>(value);
-      home_ = shard;
-      return;
+      return add_inode(shard, decode_message<proto::Inode>(value));
     case FactKind::kForward:
       facts.forward = decode_message<proto::Forward>(value);
+      maximum_generation_ = std::max(maximum_generation_, facts.forward->generation());
       return;
     case FactKind::kPlacement:
       facts.placement = decode_message<proto::Placement>(value);
@@ -86,39 +93,100 @@ void FileChecker::add_fact(std::string_view key, std::string_view value) {
   }
 }
 
+void FileChecker::add_inode(uint32_t shard, proto::Inode inode) {
+  maximum_generation_ = std::max(maximum_generation_, inode.generation());
+  if (inode_) {
+    add_violation("duplicate_inode", "on shards {} and {}", home_, shard);
+    if (inode.generation() <= inode_->generation()) {
+      duplicates_.emplace(shard, std::move(inode));
+      return;
+    }
+    duplicates_.emplace(home_, std::move(*inode_));
+  }
+  inode_ = std::move(inode);
+  home_ = shard;
+}
+
 void FileChecker::add_name(std::string_view detail, uint32_t shard, std::string_view value) {
   const std::string_view name_detail = detail.substr(0, detail.size() - 2);
   if (static_cast<NameSource>(detail.back()) == NameSource::kNameSet) {
+    if (!duplicates_.empty()) return;
     finish_name();
     unmatched_name_ = name_detail;
     return;
   }
+  const auto entry = decode_message<proto::Entry>(value);
+  maximum_generation_ = std::max(maximum_generation_, entry.generation());
+  if (!duplicates_.empty()) {
+    shards_[entry.home()].is_entry_home = true;
+    return;
+  }
   ++shards_[shard].entry_count;
-  if (name_detail == unmatched_name_) {
+  const bool is_in_name_set = name_detail == unmatched_name_;
+  if (is_in_name_set) {
     unmatched_name_.clear();
+    if (!name_mismatch_.consistent_name) name_mismatch_.consistent_name = decode_name(name_detail, shard);
   } else {
     add_violation(inode_ ? "entry_without_name_row" : "entry_without_inode", "shard={} {}", shard,
                   describe_name(name_detail));
-    report_.has_mismatched_directory |= decode_message<proto::Entry>(value).type() == proto::FILE_TYPE_DIRECTORY;
-    record_mismatch(name_detail, /*has_entry=*/true);
+    name_mismatch_.surplus_entries.push_back(decode_name(name_detail, shard));
   }
-  if (inode_) check_entry(name_detail, shard, decode_message<proto::Entry>(value));
+  if (inode_) check_entry(name_detail, shard, entry, is_in_name_set);
 }
 
 void FileChecker::finish_name() {
   if (unmatched_name_.empty()) return;
   add_violation("name_row_without_entry", "{}", describe_name(unmatched_name_));
-  report_.has_mismatched_directory |= is_directory();
-  record_mismatch(unmatched_name_, /*has_entry=*/false);
+  name_mismatch_.missing_entries.push_back(decode_name(unmatched_name_, std::nullopt));
 }
 
-void FileChecker::record_mismatch(std::string_view name_detail, bool has_entry) {
-  auto& mismatches = report_.name_mismatches;
-  if (mismatches.size() >= FsckReport::kMaximumMismatchedFileCount && !mismatches.contains(file_id_)) return;
-  mismatches[file_id_].push_back({decode_integer(name_detail, 0, 8), std::string(name_detail.substr(8)), has_entry});
+void FileChecker::record_name_mismatch() {
+  if (name_mismatch_.missing_entries.empty() && name_mismatch_.surplus_entries.empty()) return;
+  if (report_.name_mismatches.size() >= FsckReport::kMaximumMismatchedFileCount && !is_directory()) return;
+  name_mismatch_.is_directory = is_directory();
+  name_mismatch_.has_name = has_name();
+  name_mismatch_.has_children =
+      std::ranges::any_of(shards_, [](const auto& item) { return item.second.entry_summary.entry_count() > 0; });
+  report_.name_mismatches.emplace(file_id_, std::move(name_mismatch_));
 }
 
-void FileChecker::check_entry(std::string_view name_detail, uint32_t shard, const proto::Entry& entry) {
+// inode_ descends from `duplicate`, so a duplicate with a later change_time has changed after the loss.
+bool FileChecker::may_discard_duplicate(uint32_t shard, const proto::Inode& duplicate) const {
+  const proto::Attributes& kept = inode_->attributes();
+  const proto::Attributes& discarded = duplicate.attributes();
+  if (kept.link_count() == 0 || discarded.link_count() == 0) return false;
+  const bool is_older = discarded.change_time() <= kept.change_time();
+  if (is_directory()) {
+    // A stat can advance the times of a directory.
+    const auto get_properties = [](const proto::Attributes& attributes) {
+      return std::tuple(attributes.parent_id(), attributes.mode(), attributes.user_id(), attributes.group_id(),
+                        attributes.xattr_count());
+    };
+    return duplicate.grant_version() <= inode_->grant_version() &&
+           (is_older || get_properties(discarded) == get_properties(kept));
+  }
+  const bool has_same_content = discarded.data_version() == kept.data_version() && discarded.size() == kept.size() &&
+                                discarded.modify_time() == kept.modify_time();
+  return is_older && (has_same_content || !shards_.at(shard).is_entry_home);
+}
+
+void FileChecker::record_home_mismatch() {
+  const bool has_only_wrong_entries = duplicates_.empty() && !has_wrong_forward_;
+  // Leaves capacity for the other mismatches, which must be repaired before any name.
+  if (report_.home_mismatches.size() >= FsckReport::kMaximumMismatchedFileCount / (has_only_wrong_entries ? 2 : 1))
+    return;
+  HomeMismatch& mismatch = report_.home_mismatches[file_id_];
+  mismatch.has_only_wrong_entries = has_only_wrong_entries;
+  mismatch.maximum_generation = maximum_generation_;
+  if (inode_) mismatch.home = make_inode_copy(home_, *inode_);
+  for (const auto& [shard, duplicate] : duplicates_) {
+    mismatch.duplicates.push_back(make_inode_copy(shard, duplicate));
+    mismatch.has_diverged |= !may_discard_duplicate(shard, duplicate);
+  }
+}
+
+void FileChecker::check_entry(std::string_view name_detail, uint32_t shard, const proto::Entry& entry,
+                              bool is_in_name_set) {
   const proto::Attributes& attributes = inode_->attributes();
   if (entry.type() != attributes.type()) add_violation("entry_type", "shard={} {}", shard, describe_name(name_detail));
   if (entry.home() != home_ || entry.generation() != inode_->generation()) {
@@ -127,6 +195,7 @@ void FileChecker::check_entry(std::string_view name_detail, uint32_t shard, cons
     } else {
       add_violation("pointer", "shard={} {} has home={} generation={}, expected home={} generation={}", shard,
                     describe_name(name_detail), entry.home(), entry.generation(), home_, inode_->generation());
+      has_wrong_pointer_ |= is_in_name_set;
     }
   }
   if (!is_directory()) {
@@ -143,8 +212,13 @@ void FileChecker::check_entry(std::string_view name_detail, uint32_t shard, cons
 }
 
 void FileChecker::finish() {
+  if (file_id_ == kRootId && is_directory()) reachability_.add_root();
+  // The other checks need one name set and one home.
+  if (!duplicates_.empty()) return record_home_mismatch();
   finish_name();
   check_forward_rows();
+  record_name_mismatch();
+  if (has_wrong_forward_ || has_wrong_pointer_) record_home_mismatch();
   for (const auto& [shard, facts] : shards_) {
     check_placement(shard, facts);
     check_queues(shard, facts);
@@ -152,7 +226,6 @@ void FileChecker::finish() {
   }
   check_grants();
   if (file_id_ == kRootId && is_directory()) {
-    reachability_.add_root();
     const uint64_t parent_id = inode_->attributes().parent_id();
     if (parent_id != kRootId) add_violation("directory_parent", "the root has parent_id={:#x}", parent_id);
   }
@@ -164,14 +237,19 @@ void FileChecker::check_forward_rows() {
   const bool has_tombstone =
       std::ranges::any_of(shards_, [](const auto& item) { return item.second.is_queued(kTombstoneQueue); });
   const bool is_away = inode_ && home_ != birth_shard;
-  if (is_away && !shards_[birth_shard].forward) add_violation("missing_forward", "home={}", home_);
+  if (is_away && !shards_[birth_shard].forward) {
+    add_violation("missing_forward", "home={}", home_);
+    has_wrong_forward_ = true;
+  }
   for (const auto& [shard, facts] : shards_) {
     if (!facts.forward) continue;
     if (shard != birth_shard || (inode_ ? !is_away : !has_tombstone)) {
       add_violation("unexpected_forward", "shard={}", shard);
+      has_wrong_forward_ |= shard == birth_shard;
     } else if (inode_ && (facts.forward->home() != home_ || facts.forward->generation() != inode_->generation())) {
       add_violation("outdated_forward", "home={} generation={}, expected home={} generation={}", facts.forward->home(),
                     facts.forward->generation(), home_, inode_->generation());
+      has_wrong_forward_ = true;
     }
   }
 }
@@ -232,6 +310,8 @@ void FileChecker::check_range(uint32_t shard, const ShardFacts& facts) {
   const proto::Range& range = facts.range ? *facts.range : proto::Range::default_instance();
   if (facts.range && !(is_directory() && has_name())) {
     add_violation("range_without_directory", "shard={}", shard);
+    if (report_.abandoned_ranges.size() < FsckReport::kMaximumMismatchedFileCount)
+      report_.abandoned_ranges.push_back({file_id_, shard, facts.entry_summary.entry_count() > 0});
   } else if (facts.range && !is_subset(range.buckets(), facts.grant.value_or(proto::BucketRuns{}))) {
     add_violation("range_outside_grant", "shard={}", shard);
   } else if (facts.range && range.is_narrow() != is_narrow(inode_->attributes())) {

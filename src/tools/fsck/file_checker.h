@@ -16,7 +16,7 @@
 namespace hlfs::fsck {
 
 // The second pass for one file or directory: checks that the facts of all shards about it agree. Its memory grows
-// with the number of shards, not with the number of names.
+// with the number of shards, not with the number of consistent names.
 class FileChecker {
  public:
   FileChecker(uint64_t file_id, const proto::ClusterMap& map, FsckReport& report, ReachabilityChecker& reachability)
@@ -42,15 +42,19 @@ class FileChecker {
     std::optional<proto::BucketRuns> grant;
     std::optional<proto::Range> range;
     proto::Range entry_summary;
-    uint64_t entry_count = 0;  // Entries that refer to the file.
+    uint64_t entry_count = 0;    // Entries that refer to the file.
+    bool is_entry_home = false;  // An entry names this shard as the home.
 
     bool is_queued(uint8_t queue) const;
   };
 
+  void add_inode(uint32_t shard, proto::Inode inode);
   void add_name(std::string_view detail, uint32_t shard, std::string_view value);
-  void check_entry(std::string_view name_detail, uint32_t shard, const proto::Entry& entry);
+  void check_entry(std::string_view name_detail, uint32_t shard, const proto::Entry& entry, bool is_in_name_set);
   void finish_name();
-  void record_mismatch(std::string_view name_detail, bool has_entry);
+  void record_name_mismatch();
+  void record_home_mismatch();
+  bool may_discard_duplicate(uint32_t shard, const proto::Inode& duplicate) const;
   void check_forward_rows();
   void check_placement(uint32_t shard, const ShardFacts& facts);
   void check_queues(uint32_t shard, const ShardFacts& facts);
@@ -71,6 +75,11 @@ class FileChecker {
   ReachabilityChecker& reachability_;
   std::optional<proto::Inode> inode_;
   uint32_t home_ = 0;
+  std::map<uint32_t, proto::Inode> duplicates_;  // By shard: the inodes whose generation is not above that of inode_.
+  uint32_t maximum_generation_ = 0;
+  bool has_wrong_forward_ = false;
+  bool has_wrong_pointer_ = false;  // In the entry of a name in the name set.
+  NameMismatch name_mismatch_;
   std::map<uint32_t, ShardFacts> shards_;
   std::string unmatched_name_;  // directory_id:8 name of the name-set row whose entry must come next.
   bool is_misplaced_ = false;

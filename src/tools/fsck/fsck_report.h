@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -11,11 +12,42 @@
 
 namespace hlfs {
 
-// A name that has either an entry or a name-set row.
-struct NameMismatch {
+struct ReportedName {
   uint64_t directory_id = 0;
   std::string name;
-  bool has_entry = false;
+  std::optional<uint32_t> holder;  // The shard with its entry. No redirect leads to the holder of a removed directory.
+};
+
+// A file or directory whose entries differ from its name set.
+struct NameMismatch {
+  std::vector<ReportedName> missing_entries;
+  std::vector<ReportedName> surplus_entries;
+  std::optional<ReportedName> consistent_name;  // The first name that has both an entry and a name-set row.
+  bool is_directory = false;
+  bool has_name = false;      // It has an inode whose name set is not empty.
+  bool has_children = false;  // Some shard stores entries of this directory.
+};
+
+struct InodeCopy {
+  uint32_t shard = 0;
+  uint32_t generation = 0;
+  int64_t change_time = 0;
+};
+
+// A file with several inodes, or whose forward row or entries name the wrong home.
+struct HomeMismatch {
+  std::optional<InodeCopy> home;  // The inode with the highest generation.
+  std::vector<InodeCopy> duplicates;
+  bool has_only_wrong_entries = false;  // Requests reach the home through the birth shard.
+  bool has_diverged = false;            // A duplicate has a state that must not be discarded.
+  uint32_t maximum_generation = 0;      // Of its inodes, entries and forward row.
+};
+
+// The range of a directory that has no inode or no name.
+struct AbandonedRange {
+  uint64_t directory_id = 0;
+  uint32_t shard = 0;
+  bool has_entries = false;
 };
 
 struct FsckReport {
@@ -41,9 +73,11 @@ struct FsckReport {
   std::map<std::string, uint64_t> violation_counts;
   // "KIND: description", for the first kExamplesPerKind violations of each kind. ASCII only.
   std::vector<std::string> violation_examples;
-  // By file id: all mismatches of up to kMaximumMismatchedFileCount files.
-  std::map<uint64_t, std::vector<NameMismatch>> name_mismatches;
-  bool has_mismatched_directory = false;
+  // For the repair. Each has up to kMaximumMismatchedFileCount elements, but name_mismatches has all directories.
+  std::map<uint64_t, NameMismatch> name_mismatches;  // By file id.
+  std::map<uint64_t, HomeMismatch> home_mismatches;  // By file id.
+  std::vector<AbandonedRange> abandoned_ranges;
+  std::vector<uint64_t> unreachable_directory_ids;
 
   uint64_t get_pending_count() const;
   uint64_t get_violation_count() const;

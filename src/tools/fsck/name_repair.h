@@ -1,7 +1,8 @@
-// Makes the entries that a check has reported agree with the name sets of their files.
+// Repairs the changes of names and the moves that an accepted data loss has left half applied. See docs/fsck.md.
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "fsck/fsck_report.h"
@@ -9,12 +10,14 @@
 
 namespace hlfs {
 
-// See proto::ReconcileName.
+// Sends `message` to `shard`, or to the file's home if that is absent. See proto::ReconcileName.
+Task<Status> send_reconciliation(Router& router, proto::ReconcileName message, std::optional<ShardId> shard = {});
+// Makes one entry agree with the name set.
 Task<Status> reconcile_name(Router& router, FileId file_id, FileId directory_id, std::string name);
 
-// Calls `report_outcome` with a line of ASCII text for each attempted name, and returns the number of changed entries.
-// A removal may free a name that the next call can restore. Fails without a change if `report` shows other damage of
-// the tree, because a name set may then be outdated, or a restored name unreachable.
+// Runs the first stage of the repair that has work, and returns the number of its changes. Unless that is 0, the caller
+// repeats the check and this call. Calls `report_outcome` with a line of ASCII text for each attempt. Fails without a
+// change if `report` shows damage that no stage repairs, because its mismatches may then be misleading.
 Task<Result<uint64_t>> repair_names(Router& router, const FsckReport& report,
                                     std::function<void(const std::string&)> report_outcome);
 

@@ -47,7 +47,11 @@ Status ReachabilityChecker::finish(FsckReport& report) {
     HLFS_TRY(jump_to_next_ancestors());
   }
   return records_->drain([&](std::string_view key, std::string_view /*value*/) {
-    if (key.back() == kAncestor) report.add_violation("unreachable_directory", "file={:#x}", decode_integer(key, 0, 8));
+    if (key.back() != kAncestor) return;
+    const uint64_t directory_id = decode_integer(key, 0, 8);
+    report.add_violation("unreachable_directory", "file={:#x}", directory_id);
+    if (report.unreachable_directory_ids.size() < FsckReport::kMaximumMismatchedFileCount)
+      report.unreachable_directory_ids.push_back(directory_id);
   });
 }
 

@@ -11,12 +11,14 @@ namespace hlfs::history {
 namespace {
 
 constexpr uint64_t kFileCount = 40;
+const EntryName kLostFound{kRootId, "lost+found"};
 
 EntryName make_name(std::string_view prefix, uint64_t index) { return {kRootId, fmt::format("{}{}", prefix, index)}; }
 
-// Creates files "aN" and "bN", and runs `make_operations(N)` while server 2 is down. Shards 0 and 1 then lose those.
-void lose_operations(SimulatedCluster& cluster,
-                     const std::function<std::vector<Operation>(uint64_t)>& make_operations) {
+// Creates files "aN" and "bN", and runs `make_operations(N)` while server 2 is down. Shards 0 and 1 then lose those,
+// and the work of the following `delay`.
+void lose_operations(SimulatedCluster& cluster, const std::function<std::vector<Operation>(uint64_t)>& make_operations,
+                     Duration delay = 1s) {
   SimulatedClient& client = cluster.add_client();
   for (uint64_t index = 0; index < kFileCount; ++index) {
     for (const char* prefix : {"a", "b"}) ASSERT_OK(cluster.execute(client, make_create(make_name(prefix, index))));
@@ -26,7 +28,7 @@ void lose_operations(SimulatedCluster& cluster,
   for (uint64_t index = 0; index < kFileCount; ++index) {
     for (const Operation& operation : make_operations(index)) ASSERT_OK(cluster.execute(client, operation));
   }
-  cluster.get_simulator().run_for(1s);
+  cluster.get_simulator().run_for(delay);
   for (const size_t index : {0, 1}) {
     cluster.get_server(index).crash();
     cluster.get_server(index).get_drive().wipe();
@@ -40,6 +42,7 @@ void lose_operations(SimulatedCluster& cluster,
 // No file moves before the loss, and the renamed ones move before the repair.
 SimulatedClusterOptions make_options() {
   SimulatedClusterOptions options;
+  options.creates_wide_directories = false;
   options.server.shard.move_delay = 20s;
   return options;
 }
@@ -51,6 +54,26 @@ Result<FsckReport> repair_until_unchanged(SimulatedCluster& cluster) {
                                                                                [](const std::string&) {})));
     if (change_count == 0) return report;
   }
+}
+
+// Requires violations of `kinds`, and that the repair removes all violations but no inode.
+void check_repair(SimulatedCluster& cluster, std::initializer_list<const char*> kinds) {
+  const FsckReport initial_report = cluster.run_fsck(false).value();
+  for (const char* kind : kinds) EXPECT_TRUE(initial_report.violation_counts.contains(kind)) << kind;
+  uint64_t duplicate_count = 0;
+  for (const auto& [file_id, mismatch] : initial_report.home_mismatches) duplicate_count += mismatch.duplicates.size();
+  const Result<FsckReport> report = repair_until_unchanged(cluster);
+  ASSERT_OK(report);
+  ASSERT_EQ(report->get_violation_count(), 0) << describe_report(*report);
+  const bool has_lost_found = cluster.execute(cluster.add_client(), make_lookup(kLostFound)).has_value();
+  EXPECT_EQ(report->file_count + report->directory_count + duplicate_count,
+            initial_report.file_count + initial_report.directory_count + (has_lost_found ? 1 : 0));
+  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({ServerId{3}})));
+  EXPECT_OK(cluster.check_convergence());
+}
+
+FileId create_directory(SimulatedCluster& cluster, SimulatedClient& client, const EntryName& name) {
+  return get_file_id(cluster.execute(client, make_create_directory(name)).value());
 }
 
 TEST(NameRepairTest, LostLinksUnlinksAndRenamesAreRepaired) {
@@ -82,7 +105,7 @@ TEST(NameRepairTest, LostLinksUnlinksAndRenamesAreRepaired) {
   EXPECT_OK(cluster.check_convergence());
 }
 
-TEST(NameRepairTest, FileKeepsItsOnlyEntryUntilItsFormerNameIsFree) {
+TEST(NameRepairTest, FileKeepsItsOnlyEntryIfItsFormerNameIsTaken) {
   SimulatedCluster cluster(make_options());
   SimulatedClient& writer = cluster.add_client();
   // Most entries "cN" are not on the home of their file.
@@ -95,29 +118,137 @@ TEST(NameRepairTest, FileKeepsItsOnlyEntryUntilItsFormerNameIsFree) {
                        make_create(make_name("c", index))};
   });
   const FsckReport initial_report = cluster.run_fsck(false).value();
-  const Result<FsckReport> report = repair_until_unchanged(cluster);
-  ASSERT_OK(report);
+  check_repair(cluster, {"entry_without_name_row", "name_row_without_entry"});
   SimulatedClient& client = cluster.add_client();
   size_t kept_entry_count = 0;
-  for (const auto& [file_id, mismatches] : report->name_mismatches) {
-    ASSERT_EQ(mismatches.size(), initial_report.name_mismatches.at(file_id).size());
-    kept_entry_count += std::ranges::count_if(mismatches, &NameMismatch::has_entry);
-    const auto missing_entry = std::ranges::find(mismatches, false, &NameMismatch::has_entry);
-    ASSERT_NE(missing_entry, mismatches.end());
-    const std::string& name = missing_entry->name;
-    ASSERT_OK(cluster.execute(client, make_rename({kRootId, name}, {kRootId, name + ".new"})));
+  for (const auto& [file_id, mismatch] : initial_report.name_mismatches) {
+    if (mismatch.missing_entries.empty() || mismatch.surplus_entries.empty()) continue;
+    const auto has_name = [&, id = file_id](const ReportedName& name) {
+      const Result<Outcome> outcome = cluster.execute(client, make_lookup({kRootId, name.name}));
+      return outcome && get_file_id(*outcome) == id;
+    };
+    EXPECT_NE(has_name(mismatch.missing_entries[0]), has_name(mismatch.surplus_entries[0])) << file_id;
+    kept_entry_count += has_name(mismatch.surplus_entries[0]) ? 1 : 0;
   }
   EXPECT_GT(kept_entry_count, 0);
-  ASSERT_OK(repair_until_unchanged(cluster));
-  EXPECT_OK(cluster.check_convergence());
 }
 
-TEST(NameRepairTest, LostDirectoryPreventsTheRepair) {
+TEST(NameRepairTest, LostExchangesAreRepaired) {
   SimulatedCluster cluster(make_options());
   lose_operations(cluster, [](uint64_t index) {
-    return std::vector{make_rename(make_name("a", index), make_name("renamed", index)),
-                       make_create_directory(make_name("temporary", index)),
+    return std::vector{make_rename(make_name("a", index), make_name("c", index)),
+                       make_rename(make_name("b", index), make_name("a", index)),
+                       make_rename(make_name("c", index), make_name("b", index))};
+  });
+  check_repair(cluster, {"entry_without_name_row", "name_row_without_entry"});
+}
+
+TEST(NameRepairTest, LostMovesAreRepaired) {
+  SimulatedCluster cluster(make_options());
+  lose_operations(
+      cluster,
+      [](uint64_t index) {
+        return std::vector{make_rename(make_name("a", index), make_name("renamed", index)),
+                           make_create(make_name("temporary", index), 100),
+                           make_rename(make_name("temporary", index), make_name("final", index))};
+      },
+      30s);
+  check_repair(cluster, {"duplicate_inode", "missing_forward", "unexpected_forward"});
+}
+
+TEST(NameRepairTest, LostSecondMovesAreRepaired) {
+  SimulatedCluster cluster(make_options());
+  SimulatedClient& writer = cluster.add_client();
+  for (uint64_t index = 0; index < 2 * kFileCount; ++index) {
+    ASSERT_OK(cluster.execute(writer, make_create(make_name("first", index))));
+    ASSERT_OK(cluster.execute(writer, make_rename(make_name("first", index), make_name("second", index))));
+  }
+  cluster.get_simulator().run_for(30s);
+  for (uint64_t index = 0; index < 2 * kFileCount; ++index)
+    ASSERT_OK(cluster.execute(writer, make_rename(make_name("second", index), make_name("third", index))));
+  lose_operations(cluster, [](uint64_t) { return std::vector<Operation>(); }, 30s);
+  check_repair(cluster, {"duplicate_inode"});
+}
+
+TEST(NameRepairTest, DuplicateWithANewWriteIsKept) {
+  SimulatedCluster cluster(make_options());
+  lose_operations(
+      cluster, [](uint64_t index) { return std::vector{make_rename(make_name("a", index), make_name("c", index))}; },
+      30s);
+  const FsckReport initial_report = cluster.run_fsck(false).value();
+  const auto duplicated = std::ranges::find_if(initial_report.home_mismatches,
+                                               [](const auto& item) { return !item.second.duplicates.empty(); });
+  ASSERT_NE(duplicated, initial_report.home_mismatches.end());
+  // A new client sends this to the birth shard, which has the duplicate.
+  const FileId file_id{duplicated->first};
+  ASSERT_OK(cluster.execute(cluster.add_client(), make_write(file_id, 0, 100, 1)));
+  ASSERT_OK(cluster.run_task(repair_names(cluster.get_admin().get_router(), initial_report, [](const auto&) {})));
+  EXPECT_ERROR(repair_until_unchanged(cluster), ErrorCode::kCorruption);
+  EXPECT_EQ(cluster.run_fsck(false)->violation_counts["duplicate_inode"], 1);
+  EXPECT_EQ(cluster.execute(cluster.add_client(), make_read(file_id, 0, 100))->length(), 100);
+}
+
+TEST(NameRepairTest, LostRemovalsOfDirectoriesAreRepaired) {
+  SimulatedCluster cluster(make_options());
+  SimulatedClient& writer = cluster.add_client();
+  std::vector<FileId> directory_ids;
+  for (uint64_t index = 0; index < kFileCount; ++index) {
+    directory_ids.push_back(create_directory(cluster, writer, make_name("temporary", index)));
+    ASSERT_OK(cluster.execute(writer, make_create({directory_ids.back(), "file"})));
+    ASSERT_OK(cluster.execute(writer, make_rename(make_name("temporary", index), make_name("directory", index))));
+  }
+  // The directories leave the shards of their ranges.
+  cluster.get_simulator().run_for(30s);
+  lose_operations(cluster, [&](uint64_t index) {
+    return std::vector{make_unlink({directory_ids[index], "file"}),
+                       make_remove_directory(make_name("directory", index))};
+  });
+  check_repair(cluster, {"range_without_directory"});
+  SimulatedClient& client = cluster.add_client();
+  const Result<Outcome> lost_found = cluster.execute(client, make_lookup(kLostFound));
+  ASSERT_OK(lost_found);
+  EXPECT_FALSE(cluster.execute(client, make_list(get_file_id(*lost_found)))->entries().empty());
+}
+
+TEST(NameRepairTest, LostCreationsOfDirectoriesAreRepaired) {
+  SimulatedCluster cluster(make_options());
+  SimulatedClient& writer = cluster.add_client();
+  lose_operations(cluster, [&](uint64_t index) {
+    const FileId directory_id = create_directory(cluster, writer, make_name("temporary", index));
+    return std::vector{make_rename(make_name("a", index), {directory_id, "file"}),
                        make_rename(make_name("temporary", index), make_name("directory", index))};
+  });
+  check_repair(cluster, {"entry_without_inode", "entry_without_name_row"});
+}
+
+TEST(NameRepairTest, CyclesOfDirectoriesAreRepaired) {
+  SimulatedCluster cluster(make_options());
+  SimulatedClient& writer = cluster.add_client();
+  std::vector<std::pair<FileId, FileId>> directory_ids;
+  for (uint64_t index = 0; index < kFileCount; ++index) {
+    const FileId parent_id = create_directory(cluster, writer, make_name("parent", index));
+    directory_ids.emplace_back(parent_id, create_directory(cluster, writer, make_name("temporary", index)));
+    ASSERT_OK(cluster.execute(writer, make_rename(make_name("temporary", index), {parent_id, "child"})));
+  }
+  lose_operations(cluster, [&](uint64_t index) {
+    const auto [parent_id, child_id] = directory_ids[index];
+    return std::vector{make_rename({parent_id, "child"}, make_name("child", index)),
+                       make_rename(make_name("parent", index), {child_id, "parent"})};
+  });
+  check_repair(cluster, {"directory_parent"});
+}
+
+TEST(NameRepairTest, LostWideningPreventsTheRepair) {
+  SimulatedCluster cluster(make_options());
+  SimulatedClient& writer = cluster.add_client();
+  std::array<FileId, 8> directory_ids;
+  for (uint64_t index = 0; index < directory_ids.size(); ++index)
+    directory_ids[index] = create_directory(cluster, writer, make_name("directory", index));
+  lose_operations(cluster, [&](uint64_t index) {
+    std::vector operations{make_rename(make_name("a", index), make_name("renamed", index))};
+    for (const FileId directory_id : directory_ids)
+      operations.push_back(make_create({directory_id, fmt::format("file{}", index)}));
+    return operations;
   });
   const auto violation_counts = cluster.run_fsck(false)->violation_counts;
   EXPECT_ERROR(repair_until_unchanged(cluster), ErrorCode::kCorruption);
@@ -129,6 +260,11 @@ Task<> expect_refused_reconciliations(Router& router, FileId file_id, std::strin
     const Status status = co_await reconcile_name(router, file_id, kRootId, name);
     EXPECT_TRUE(has_error(status, ErrorCode::kExists) || has_error(status, ErrorCode::kStaleEntry))
         << name << ": " << (status ? "the entry was changed" : describe_error(status.error()));
+    proto::ReconcileName message;
+    message.set_file_id(file_id);
+    *message.mutable_name() = router.make_name_reference(kRootId, name);
+    *message.mutable_new_name() = router.make_name_reference(kRootId, "replacement");
+    EXPECT_FALSE(co_await send_reconciliation(router, message)) << name;
     ++refusal_count;
     co_await sleep_for(router.get_runtime(), 1us * (router.get_runtime().generate_random() % 5000));
   }
