@@ -7,4 +7,4 @@ A tester model restarted one server beside a full one. Writes failed with `ENOSP
 
 **Fix.** Excluded members count as having space, so the error is temporary and the client repeats the write.
 
-**Test.** `FailingDiskTest.FullFollowerBesideAnExcludedOneIsNoLackOfSpace`. **Cost.** If that server stays down, such a write [fails at its timeout](bug-upload-waits-beside-full-follower.md) instead of at once.
+**Test.** `FailingDiskTest.FullFollowerBesideAnExcludedOneIsNoLackOfSpace`. **Cost.** If that server stays down, such a write [fails after 4 minutes or at its timeout](bug-upload-waits-beside-full-follower.md) instead of at once.

@@ -214,6 +214,11 @@ bool RaftNode::is_healthy(ServerId follower, Instant now) const {
          !followers_.at(follower).is_stopping;
 }
 
+Duration RaftNode::get_unresponsive_duration(ServerId follower) const {
+  const auto found = followers_.find(follower);
+  return found == followers_.end() ? 0s : found->second.unresponsive_duration;
+}
+
 bool RaftNode::is_majority_full() const {
   return is_leader() &&
          has_majority([&](ServerId voter) { return voter == self_ ? is_full_ : followers_.at(voter).is_full; });

@@ -138,6 +138,8 @@ class RaftNode {
   bool is_caught_up(ServerId follower, Instant now) const;
   // Like is_caught_up(), and `follower` is a voter that is neither slow nor stopping.
   bool is_healthy(ServerId follower, Instant now) const;
+  // On a leader: for how long `follower` has not answered in this term. Returns 0 for any other server.
+  Duration get_unresponsive_duration(ServerId follower) const;
   // Returns the other servers of the configuration, a voter under removal and the placement, the leader first.
   std::vector<ServerId> list_peers() const;
   proto::ReplicaStatus get_status(Instant now) const;

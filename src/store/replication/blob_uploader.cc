@@ -49,6 +49,9 @@ constexpr size_t kMaximumInlineChecksumBytes = 256 << 10;
 constexpr Duration kDeferralTimeout = 50ms;
 // Once all backlogs of a server add up to this many full ones, each may hold only one blob.
 constexpr size_t kFullBacklogsPerServer = 4;
+// Uploads wait this long for the space of a member that is down. It covers a reboot, and is below the default
+// `operation_timeout` of a client.
+constexpr Duration kMemberReturnTimeout = 4min;
 
 Task<Status> send_blob(const ReplicaContext& context, ShardId shard, ServerId receiver, proto::BlobReference blob,
                        Buffer content, bool is_move, std::shared_ptr<TransferState> transfers) {
@@ -79,12 +82,16 @@ Task<Status> defer_transfer(Runtime& runtime, std::shared_ptr<TransferState> tra
   co_return co_await transfer;
 }
 
-bool may_majority_have_space(const UploadProgress& progress, const proto::Configuration& configuration) {
+bool may_majority_have_space(const UploadProgress& progress, const RaftNode& node) {
+  const proto::Configuration& configuration = node.get_log().get_latest_configuration();
   std::vector<uint32_t> members(configuration.voters().begin(), configuration.voters().end());
   if (members.size() == 2) {
     members.insert(members.end(), configuration.learners().begin(), configuration.learners().end());
     if (configuration.has_removed_voter()) members.push_back(configuration.removed_voter());
   }
+  std::erase_if(members, [&](uint32_t member) {
+    return node.get_unresponsive_duration(ServerId{member}) >= kMemberReturnTimeout;
+  });
   const auto may_have_space = [&](uint32_t member) { return progress.may_have_space(ServerId{member}); };
   return 2 * std::ranges::count_if(members, may_have_space) > std::ssize(members);
 }
@@ -211,8 +218,8 @@ Task<Status> BlobUploader::replicate_blob(proto::BlobReference blob, Buffer cont
   };
   while (!has_quorum(&UploadProgress::is_stored) || !progress->outcomes.at(context_.self)) {
     if (!has_quorum(&UploadProgress::may_be_stored)) {
-      // One full disk beside an unresponsive or excluded replica is a temporary failure.
-      if (may_majority_have_space(*progress, node_.get_log().get_latest_configuration()) && !node_.is_majority_full()) {
+      // One full disk beside an unresponsive or excluded replica is a temporary failure, until kMemberReturnTimeout.
+      if (may_majority_have_space(*progress, node_) && !node_.is_majority_full()) {
         co_return make_error(ErrorCode::kUnreachable, "a majority of the replicas could not store the blob");
       }
       co_return make_error(ErrorCode::kNoSpace, "shard {} has no free space", shard_);

@@ -102,5 +102,41 @@ TEST(ExclusionTest, VoterStaysUntilItsUploadIsOnBothOtherVoters) {
   EXPECT_EQ(cluster.count_blob_files(2), 2);
 }
 
+TEST(ExclusionTest, UploadBesideAFullFollowerLacksSpaceOnlyAfterALongOutage) {
+  constexpr size_t kBlobBytes = 256 << 10;
+  ReplicaCluster cluster({});
+  Simulator& simulator = cluster.get_simulator();
+  ASSERT_EQ(cluster.wait_for_convergence(), "");
+  const auto add_blob = [&] { return simulator.run_task(cluster.find_service(0)->add_blob(kBlobBytes)); };
+  SimulatedDrive& drive = cluster.get_server(1).drive;
+  const auto fill_follower = [&] { drive.get_options().capacity_bytes = drive.get_used_bytes() * 109 / 100; };
+  ASSERT_OK(add_blob());
+  ASSERT_OK(add_blob());
+  simulator.run_for(2s);
+  const uint64_t capacity_bytes = drive.get_options().capacity_bytes;
+
+  fill_follower();
+  cluster.crash_server(2);
+  simulator.run_for(230s);
+  EXPECT_ERROR(add_blob(), ErrorCode::kUnreachable);
+  simulator.run_for(20s);
+  EXPECT_ERROR(add_blob(), ErrorCode::kNoSpace);
+
+  // The outage alone is no lack of space.
+  drive.get_options().capacity_bytes = capacity_bytes;
+  simulator.run_for(5s);
+  EXPECT_OK(add_blob());
+
+  // The member's return ends the failures, and its next outage is measured from its start.
+  simulator.run_for(2s);
+  fill_follower();
+  cluster.start_server(2);
+  ASSERT_TRUE(simulator.run_until([&] { return cluster.get_status(0)->voters_size() == 3; }, 10s));
+  EXPECT_OK(add_blob());
+  cluster.crash_server(2);
+  simulator.run_for(10s);
+  EXPECT_ERROR(add_blob(), ErrorCode::kUnreachable);
+}
+
 }  // namespace
 }  // namespace hlfs
