@@ -23,7 +23,9 @@ foreach(test_file IN LISTS test_files)
 endforeach()
 
 # The longest files start first.
-list(APPEND long_tests faults_disks faults_membership faults_processes faults_resources mount_coherence mount_pipelines)
+list(APPEND long_tests faults_disks faults_membership faults_processes faults_resources mount_coherence mount_pipelines
+     damaged_state former_members mount_concurrent_content mount_isolation mount_lifecycle mount_moved_directories
+     operator_commands restarts server_replacement workflow_benchmark)
 list(TRANSFORM long_tests PREPEND integration.test_)
 set_tests_properties(${long_tests} PROPERTIES COST 1000)
 
