@@ -15,3 +15,6 @@ A leader that alone is silent for 0.9 s is still replaced, as the failover withi
 
 **Tests.** `test_cpu_starvation.py::test_stall_of_all_servers_deposes_no_leader` had 18 elections before the fix, and none in 36 runs at a load average above 140 after it.
 `ServerStallTest` simulates stalls of many lengths.
+
+**Limit.** At a load average above 200 on 32 cores, single leaders are silent for that long. In one bulk overload of 60 mounts, followers timed out 161 times and the
+traffic was 2.3 times that of three copies, but every write succeeded. On the same machine with less other load, it was 1.01 times.

@@ -14,3 +14,6 @@ would then serve without those writes. Waiting for C instead restores [the block
 which needs only one fault. See [member-exclusion.md](member-exclusion.md).
 
 **Test.** `test_consecutive_pauses.py`.
+
+A developer model found the same with a second member whose disk another program had filled to the last byte. Its log stopped after a minute of
+writes, and requests still timed out 60 s after the first member's restart (one run). The status reported `REPLICA_BLOCKED`, but also "every shard serves".
