@@ -63,6 +63,10 @@ def compute_crc32c(content):
 
 def to_file_id(inode_number):
     """The inverse of the mount's to_inode_number."""
+    if 2**53 <= inode_number < 2**63:
+        inverse_multiplier = pow(0x9e3779b97f4a7c15, -1, 2**63)
+        while (inode_number := inode_number * inverse_multiplier % 2**63) < 2**53:
+            pass
     shard = inode_number >> 32 & 0xffff
     return shard << 48 | inode_number >> 48 << 32 | (inode_number - shard * 0x9e3779b9) & 0xffffffff
 
