@@ -1,9 +1,14 @@
 """Signals to, and calls of, a caller that the mount cannot identify."""
+import contextlib
+import errno
+import functools
 import os
+import pathlib
 import subprocess
 import sys
 import time
 
+from background_calls import repeat_in_background
 from known_issues import expect_failure
 from local_cluster import pause_processes, wait_until
 from test_mount_isolation import mount_in_pid_namespace, require_namespaces  # noqa: F401
@@ -41,3 +46,30 @@ def test_seek_to_the_end_does_not_stall_outside_the_pid_namespace(start_cluster,
             durations.append(time.monotonic() - start_time)
     with expect_failure("unreadable-seek-end-stalls"):
         assert max(durations) < 2
+
+
+def test_open_of_a_relinked_name_gets_no_estale_outside_the_pid_namespace(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    local, remote = tmp_path / "directory", cluster.get_mount(0) / "directory"
+    remote.mkdir()
+
+    def replace_file(name, index):
+        os.link(remote / str(index % 2), remote / name)
+        os.rename(remote / name, remote / "file")
+        (remote / name).unlink(missing_ok=True)
+
+    def link_file(name, _):
+        with contextlib.suppress(OSError):  # Only the errors of open are under test.
+            os.link("file", name)
+        with contextlib.suppress(OSError):
+            os.unlink(name)
+
+    with mount_in_pid_namespace(cluster, tmp_path), contextlib.chdir(local), contextlib.ExitStack() as stack:
+        for name in ("file", "0", "1"):
+            (local / name).touch()  # The mount must keep a node of each file.
+        for index, function in enumerate((replace_file, replace_file, link_file)):
+            stack.enter_context(repeat_in_background(functools.partial(function, f"temporary{index}")))
+        deadline = time.monotonic() + 8
+        with expect_failure("anonymous-open-gets-estale", errno.ESTALE):
+            while time.monotonic() < deadline:
+                pathlib.Path("file").read_bytes()
