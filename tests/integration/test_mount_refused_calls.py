@@ -2,9 +2,11 @@
 import contextlib
 import os
 import threading
+import time
 
 import pytest
 
+from background_calls import repeat_in_background
 from known_issues import expect_failure
 from mount_support import AT_FDCWD, LIBC, requires_fuse
 from test_mount_isolation import mount_in_pid_namespace
@@ -12,6 +14,7 @@ from test_mount_isolation import mount_in_pid_namespace
 pytestmark = requires_fuse
 
 AT_SYMLINK_FOLLOW = 0x400
+AT_EMPTY_PATH = 0x1000
 
 
 def link_until_source_is_missing(source, remote_source, target):
@@ -47,6 +50,32 @@ def count_wrong_links(local, remote, opened_name, open_flags):
 @pytest.mark.parametrize("opened_name, open_flags", [("other", os.O_RDONLY), ("source", os.O_PATH)])
 def test_link_of_a_descriptor_links_its_file_after_a_failed_link(directories, opened_name, open_flags):
     assert count_wrong_links(*directories, opened_name, open_flags) == 0
+
+
+@pytest.mark.parametrize("uses_empty_path", [False, True])
+def test_links_of_descriptors_with_equal_paths_link_their_files(directories, uses_empty_path):
+    local, remote = directories
+    target, contents = bytes(local / "run/target"), []
+
+    def recreate_directory(_):
+        with contextlib.suppress(OSError):  # It may contain the target.
+            (remote / "run").rmdir()
+        time.sleep(0.003)
+        (remote / "run").mkdir(exist_ok=True)
+        time.sleep(0.003)
+
+    with repeat_in_background(recreate_directory):
+        for index in range(400):
+            (remote / str(index)).write_text("opened")
+            descriptor = os.open(local / str(index), os.O_PATH)
+            os.rename(remote / str(index), remote / f"old{index}")
+            (remote / str(index)).write_text("replacement")
+            source = (descriptor, b"") if uses_empty_path else (AT_FDCWD, b"/proc/self/fd/%d" % descriptor)
+            if LIBC.linkat(*source, AT_FDCWD, target, AT_EMPTY_PATH | AT_SYMLINK_FOLLOW) == 0:
+                contents.append((remote / "run/target").read_text())
+                (remote / "run/target").unlink()
+            os.close(descriptor)
+    assert set(contents) == {"opened"}
 
 
 def test_caller_outside_the_pid_namespace_links_the_file_of_its_descriptor(start_cluster, tmp_path):
