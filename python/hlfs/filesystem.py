@@ -96,6 +96,13 @@ def _has_trailing_slash(path: Any) -> bool:
     return os.fsdecode(path).endswith("/")
 
 
+def _resolve_target(source_filesystem: Any, source: Any, target: str) -> str:
+    """Appends the name of `source` to a `target` with a trailing slash, unless `source` is a directory."""
+    if not _has_trailing_slash(target) or source_filesystem.isdir(source):
+        return target
+    return os.fsdecode(target) + posixpath.basename(source_filesystem._strip_protocol(source))
+
+
 def _is_pattern(filesystem: Any, path: Any) -> bool:
     return glob.has_magic(_split_pattern(filesystem, filesystem._strip_protocol(path))[1])
 
@@ -332,7 +339,7 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         local = fsspec.filesystem("file")
         sources = _expand_paths(local, lpath, recursive, maxdepth)
         if not isinstance(rpath, (str, os.PathLike)):
-            return dict(zip(sources, fsspec.utils.other_paths(sources, self._strip_protocol(list(rpath)))))
+            return dict(zip(sources, fsspec.utils.other_paths(sources, list(map(os.fsdecode, rpath)))))
         target = self._strip_protocol(rpath)
         is_directory = _has_trailing_slash(rpath) or self.isdir(target)
         if not _HAS_FLATTENED_COPIES:
@@ -366,6 +373,7 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
             self.put_file(source, target, **options)
 
     def put_file(self, lpath: Any, rpath: str, *arguments: Any, **options: Any) -> None:
+        rpath = _resolve_target(fsspec.filesystem("file"), lpath, rpath)
         if not _copy_symlink(fsspec.filesystem("file"), lpath, self, rpath):
             super().put_file(lpath, rpath, *arguments, **options)
 
@@ -439,6 +447,7 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
     def cp_file(self, path1: str, path2: str, creates_parents: bool = False, **options: Any) -> None:
         self.transaction.check_independence(self._strip_protocol(path1))
         self.transaction.check_content_independence(self._strip_protocol(path1))
+        path2 = _resolve_target(self, path1, path2)
         if _copy_symlink(self, path1, self, path2):
             return
         if self.isdir(path1):
