@@ -6,7 +6,9 @@ Status: fixed
   the replacement.
 - **Cause:** A repetition was recognized by its path arguments. They are equal for different files with `AT_EMPTY_PATH`, or with a reused
   descriptor number in `/proc/self/fd`.
-- **Fix:** If the refused call had an empty path, or one in `/dev/fd` or `/proc/*/fd`, only a request with the same node is its repetition.
-  Other paths that lead to a descriptor belong to [an open bug](bug-unreadable-link-follows-refusal.md).
+- **Fix:** A request with another node is a repetition only if the thread has looked up that node since the refusal. A lookup by a system call
+  that changes no name ends the refusal. [Unreadable calls](bug-unreadable-link-follows-refusal.md) keep a narrower case.
+- **Failed attempt:** Recognizing descriptors by their paths (empty, `/dev/fd`, `/proc/*/fd`). A second tester model used a path relative to a
+  descriptor of `/proc/self/fd`, and 54 of 600 calls linked the replacement.
 - **Test:** `test_mount_refused_calls.py::test_links_of_descriptors_with_equal_paths_link_their_files`.
-- **Cost:** None in a link that is not refused.
+- **Cost:** After a refused link, each lookup of the repetition reads its system call. Not measured.

@@ -1,5 +1,7 @@
 """The kernel's repetition of a refused call can end without a request. Later calls of the thread are not affected."""
+import concurrent.futures
 import contextlib
+import functools
 import os
 import threading
 import time
@@ -52,10 +54,21 @@ def test_link_of_a_descriptor_links_its_file_after_a_failed_link(directories, op
     assert count_wrong_links(*directories, opened_name, open_flags) == 0
 
 
-@pytest.mark.parametrize("uses_empty_path", [False, True])
-def test_links_of_descriptors_with_equal_paths_link_their_files(directories, uses_empty_path):
+def link_descriptor(descriptor, path_kind, target):
+    """Returns whether linkat succeeded. The path arguments are equal for all descriptors with one number."""
+    procfs_descriptor = os.open("/proc/self/fd", os.O_PATH)
+    sources = {"empty": (descriptor, b""), "absolute": (AT_FDCWD, b"/proc/self/fd/%d" % descriptor),
+               "relative": (procfs_descriptor, b"%d" % descriptor)}
+    result = LIBC.linkat(*sources[path_kind], AT_FDCWD, bytes(target), AT_EMPTY_PATH | AT_SYMLINK_FOLLOW)
+    os.close(procfs_descriptor)
+    return result == 0
+
+
+@pytest.mark.parametrize("opens_in_other_thread", [False, True])
+@pytest.mark.parametrize("path_kind", ["empty", "absolute", "relative"])
+def test_links_of_descriptors_with_equal_paths_link_their_files(directories, path_kind, opens_in_other_thread):
     local, remote = directories
-    target, contents = bytes(local / "run/target"), []
+    contents = []
 
     def recreate_directory(_):
         with contextlib.suppress(OSError):  # It may contain the target.
@@ -64,14 +77,14 @@ def test_links_of_descriptors_with_equal_paths_link_their_files(directories, use
         (remote / "run").mkdir(exist_ok=True)
         time.sleep(0.003)
 
-    with repeat_in_background(recreate_directory):
+    with repeat_in_background(recreate_directory), concurrent.futures.ThreadPoolExecutor(1) as executor:
         for index in range(400):
             (remote / str(index)).write_text("opened")
-            descriptor = os.open(local / str(index), os.O_PATH)
+            open_path = functools.partial(os.open, local / str(index), os.O_PATH)
+            descriptor = executor.submit(open_path).result() if opens_in_other_thread else open_path()
             os.rename(remote / str(index), remote / f"old{index}")
             (remote / str(index)).write_text("replacement")
-            source = (descriptor, b"") if uses_empty_path else (AT_FDCWD, b"/proc/self/fd/%d" % descriptor)
-            if LIBC.linkat(*source, AT_FDCWD, target, AT_EMPTY_PATH | AT_SYMLINK_FOLLOW) == 0:
+            if link_descriptor(descriptor, path_kind, local / "run/target"):
                 contents.append((remote / "run/target").read_text())
                 (remote / "run/target").unlink()
             os.close(descriptor)

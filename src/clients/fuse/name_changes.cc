@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <cstdio>
-#include <filesystem>
 #include <utility>
 
 #include "common/event_counter.h"
@@ -47,18 +46,12 @@ Task<std::optional<std::vector<std::string>>> read_call_paths(MountState& mount,
   co_return co_await mount.processes.read_paths(caller.thread_id, call);
 }
 
-// An empty `path` stands for the descriptor of a call with AT_EMPTY_PATH.
-bool is_descriptor_path(const std::string& path) {
-  const std::filesystem::path directory = std::filesystem::path(path).parent_path();
-  return path.empty() || directory == "/dev/fd" || (path.starts_with("/proc/") && directory.filename() == "fd");
-}
-
 // A repetition that fails in its lookups sends no LINK, so `refusal` may be that of an earlier call.
 Task<bool> is_repeated_link(MountState& mount, const Caller& caller, const Refusal& refusal, NodeId node_id,
                             const EntryName& source_name, const EntryName& target) {
   if (refusal.paths) {
-    // Equal paths can stand for different descriptors, but the repetition of such a link has the same source.
-    if (refusal.node_ids[0] != node_id && std::ranges::any_of(*refusal.paths, is_descriptor_path)) co_return false;
+    // Equal paths can stand for different descriptors. A repetition has the same source, or has looked up the new one.
+    if (std::ranges::count(refusal.node_ids, node_id) == 0) co_return false;
     if (const auto paths = co_await read_call_paths(mount, caller)) co_return paths == refusal.paths;
   }
   co_return refusal.node_ids[0] == node_id || (refusal.source_name == source_name && refusal.name == target);

@@ -135,6 +135,8 @@ void NameLookup::record_result(const Caller& caller, const Node& parent, const s
   mount_.threads.get_recent_lookups(caller.thread_id).record_lookup(parent.id, name, entry ? entry->node_id : 0);
   if (entry == nullptr || is_directory(entry->attributes)) return;
   const Attributes& file = entry->attributes;
+  if (Refusal* link = mount_.refused_calls.find_readable_link(caller.thread_id))
+    link->node_ids.push_back(entry->node_id);
   if (prefetching_lookup_count_ > 0) --prefetching_lookup_count_;
   if (caller.thread_id == 0) {
     mount_.threads.record_anonymous_lookup(get_file_id(file), {parent.file_id, name}, mount_.get_time());
@@ -155,6 +157,11 @@ Task<Result<NodeVisibility>> NameLookup::select_visibility(const Caller& caller,
   } else if (co_await is_renamed_source(lookup, *file)) {
     count_event<"fuse.source_renamed_to_target">();
     co_return NodeVisibility::kPrivate;
+  }
+  // The lookup of another system call, such as an open with O_PATH, shows that the refused link has ended.
+  if (mount_.refused_calls.find_readable_link(caller.thread_id) != nullptr) {
+    const SystemCall call = co_await mount_.processes.read_call(caller.thread_id);
+    if (!call.is_unreadable() && !call.changes_name()) mount_.refused_calls.remove_refusals(caller.thread_id);
   }
   // Callers without a thread id share their refusals, and one of them may be about to open the file.
   if (mount_.refused_calls.has_refusal(caller.thread_id) && (caller.thread_id != 0 || is_directory(*file))) {

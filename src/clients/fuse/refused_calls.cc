@@ -43,6 +43,13 @@ bool RefusedCalls::has_refused_lookup(uint32_t thread_id) const {
   return thread->second.back().kind == Refusal::Kind::kLookup && runtime_.get_time() < thread->second.back().expiry;
 }
 
+Refusal* RefusedCalls::find_readable_link(uint32_t thread_id) {
+  const auto thread = refusals_.find(thread_id);
+  if (thread == refusals_.end()) return nullptr;
+  Refusal& refusal = thread->second.back();
+  return refusal.paths && runtime_.get_time() < refusal.expiry ? &refusal : nullptr;
+}
+
 void RefusedCalls::remove_refusals(uint32_t thread_id) {
   if (thread_id != 0) refusals_.erase(thread_id);
 }

@@ -16,9 +16,10 @@ struct Refusal {
   enum class Kind : uint8_t { kLookup, kLink, kRemoval };
 
   Kind kind = Kind::kLookup;
-  EntryName name;                // The name that is looked up, created by the link, or removed or replaced.
-  std::vector<NodeId> node_ids;  // The former ancestors for kLookup, and the source for kLink.
-  EntryName source_name;         // For kLink.
+  EntryName name;  // The name that is looked up, created by the link, or removed or replaced.
+  // For kLookup, the former ancestors. For kLink, the source, and with `paths` the results of the later lookups.
+  std::vector<NodeId> node_ids;
+  EntryName source_name;                          // For kLink.
   std::optional<std::vector<std::string>> paths;  // For kLink: the call's arguments, if they are readable.
   Instant expiry;
 };
@@ -33,6 +34,8 @@ class RefusedCalls {
   std::optional<Refusal> take_refusal(uint32_t thread_id, Refusal::Kind kind, const EntryName& name);
   bool has_refusal(uint32_t thread_id) const { return refusals_.contains(thread_id); }
   bool has_refused_lookup(uint32_t thread_id) const;
+  // Returns the thread's refusal if it has `paths`, or null. The pointer is valid until the next suspension.
+  Refusal* find_readable_link(uint32_t thread_id);
   // For a request that cannot belong to a repetition.
   void remove_refusals(uint32_t thread_id);
   // Whether the repetition must resolve `name` to a private node. `node` is the name's current one, or null.
