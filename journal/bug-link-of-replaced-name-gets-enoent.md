@@ -3,9 +3,11 @@
 Status: open
 
 - **Found by:** a tester model.
-- **Symptom:** Two processes of one mount link a name onto which another mount keeps renaming files and symbolic links. 7 of 3,354 iterations got
-  ENOENT, in one run with server faults and without a control run.
-- **Cause** (not confirmed): Probably the kernel sees a link count of 0 for the replaced file that it has resolved, and `vfs_link` fails without
-  a request. An [earlier fix](bug-repeated-link-fails.md) added this case to [the kernel's limits](../docs/posix.md); whether it caused it is unknown.
-- **Attempts:** No fix was attempted, for lack of time.
-- **Test:** `test_mount_link_limits.py::test_link_of_a_replaced_name_gets_no_enoent`, an expected failure. It injects no faults, and has not reproduced the bug in two runs.
+- **Symptom:** Processes of one mount link a name and unlink their links, while another mount keeps renaming files onto that name. Four of them got
+  ENOENT 54 times in 8 s.
+- **Cause:** One process has resolved the name to a file. The other mount replaces it, and a second process unlinks the file's last name.
+  `vfs_link` then fails at the link count of 0 without a request: in a build that changed the mount's own ENOENT to another error, all 54 remained.
+  That build also showed [a bug of the mount](bug-link-of-symlink-gets-enoent.md), which is fixed.
+- **Why it is open:** The mount is not asked, so it cannot refuse the call. Keeping the count of a deleted file above 0 would suppress
+  `IN_DELETE_SELF` ([options](fuse-nodes.md)). The same workload fails on ext4, in 3 of 3 runs.
+- **Test:** `test_mount_link_limits.py::test_link_of_a_replaced_name_gets_no_enoent`, an expected failure.

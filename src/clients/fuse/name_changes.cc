@@ -89,13 +89,12 @@ Task<Result<NodeEntry>> NameChanges::link(Caller caller, NodeId node_id, NodeId 
   const EntryName target{parent.file_id, name};
   auto refusal = mount_.refused_calls.take_refusal(caller.thread_id, Refusal::Kind::kLink, target);
   const ThreadState thread = mount_.threads.take_state(caller.thread_id, source.file_id);
-  // The revalidation of the target may have found a file that the lookup after it no longer found.
-  const ResolvedFile& resolved = thread.resolved_file.node_id == node_id ? thread.resolved_file : thread.previous_file;
+  const EntryName* resolved_name = thread.find_resolved_name(node_id);
   HLFS_CO_TRY(co_await authorize_link(caller, source));
   if (parent.permissions.has_changed()) HLFS_CO_TRY(co_await mount_.authorize_directory(caller, parent, W_OK | X_OK));
 
-  const bool is_name_known = resolved.node_id == node_id || source.kernel_link_count == 1;
-  const EntryName source_name = resolved.node_id == node_id ? resolved.name : source.name;
+  const bool is_name_known = resolved_name != nullptr || source.kernel_link_count == 1;
+  const EntryName source_name = resolved_name != nullptr ? *resolved_name : source.name;
   if (refusal && !co_await is_repeated_link(mount_, caller, *refusal, node_id, source_name, target)) refusal.reset();
   const bool may_be_name = is_name_known && (!refusal || refusal->node_ids[0] != node_id);
   const auto start_link = [&] {

@@ -141,9 +141,7 @@ void NameLookup::record_result(const Caller& caller, const Node& parent, const s
   if (caller.thread_id == 0) {
     mount_.threads.record_anonymous_lookup(get_file_id(file), {parent.file_id, name}, mount_.get_time());
   }
-  if (is_symlink(file)) return;
-  ThreadState& thread = mount_.threads.get_state(caller.thread_id);
-  thread.previous_file = std::exchange(thread.resolved_file, {entry->node_id, {parent.file_id, name}});
+  mount_.threads.get_state(caller.thread_id).record_file({entry->node_id, {parent.file_id, name}}, is_symlink(file));
 }
 
 Task<Result<NodeVisibility>> NameLookup::select_visibility(const Caller& caller, TargetLookup lookup,

@@ -9,6 +9,8 @@ namespace {
 // A rename sends the lookup of its target directly after the reply for its source.
 constexpr Duration kAnonymousLookupTimeout = 1s;
 constexpr size_t kMaximumAnonymousLookupCount = 256;
+// A link's source, the MAXSYMLINKS symbolic links in the path of its target, and the target.
+constexpr size_t kMaximumSymlinkCount = 42;
 constexpr size_t kMaximumStateCount = 1 << 13;
 
 }  // namespace
@@ -27,6 +29,25 @@ const RecentLookups::Lookup* RecentLookups::find_lookup(NodeId parent_id, std::s
     if (lookup.parent_id == parent_id && lookup.name == name) return &lookup;
   }
   return nullptr;
+}
+
+void ThreadState::record_file(ResolvedFile file, bool is_symlink) {
+  if (!is_symlink) {
+    previous_file = std::exchange(resolved_file, std::move(file));
+    return;
+  }
+  std::erase_if(resolved_symlinks, [&](const ResolvedFile& symlink) { return symlink.node_id == file.node_id; });
+  if (resolved_symlinks.size() == kMaximumSymlinkCount) resolved_symlinks.erase(resolved_symlinks.begin());
+  resolved_symlinks.push_back(std::move(file));
+}
+
+const EntryName* ThreadState::find_resolved_name(NodeId node_id) const {
+  // The revalidation of a link's target may have found a file that the lookup after it no longer found.
+  for (const ResolvedFile* file : {&resolved_file, &previous_file}) {
+    if (file->node_id == node_id) return &file->name;
+  }
+  const auto symlink = std::ranges::find(resolved_symlinks, node_id, &ResolvedFile::node_id);
+  return symlink == resolved_symlinks.end() ? nullptr : &symlink->name;
 }
 
 ThreadState& ThreadHistory::get_state(uint32_t thread_id) {

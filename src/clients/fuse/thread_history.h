@@ -51,10 +51,15 @@ struct RenameLookups {
 };
 
 struct ThreadState {
+  void record_file(ResolvedFile file, bool is_symlink);
+  // Returns the name under which the thread has recently found the node, or null.
+  const EntryName* find_resolved_name(NodeId node_id) const;
+
   std::optional<RenameLookups> rename_lookups;  // Any other lookup or a GETATTR resets it.
   RecentLookups recent_lookups;
   ResolvedFile resolved_file;  // Of the latest lookup that found neither a directory nor a symbolic link.
   ResolvedFile previous_file;  // Of the one before it.
+  std::vector<ResolvedFile> resolved_symlinks;  // The latest comes last.
 };
 
 // A state lasts until thousands of other threads have sent requests, so an empty one must be safe.
