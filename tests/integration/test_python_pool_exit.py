@@ -1,4 +1,5 @@
 """The writes of a worker that multiprocessing.Pool terminates."""
+import signal
 import subprocess
 import sys
 
@@ -22,13 +23,13 @@ def write_record():
 with multiprocessing.get_context("fork").Pool(1) as pool:
     pool.apply(write_record)
 """
-TIMEOUT_EXIT_STATUS = 124
 
 
 def test_terminated_pool_keeps_unbuffered_writes(start_cluster):
     config = str(start_cluster(1).client_config)
-    result = subprocess.run(["timeout", "15", sys.executable, "-c", POOL_SCRIPT, hlfs.__path__[0], config])
-    if result.returncode == TIMEOUT_EXIT_STATUS:
+    command = [sys.executable, "-c", POOL_SCRIPT, hlfs.__path__[0], config]
+    result = subprocess.run(["timeout", "--signal=KILL", "15", *command])  # Kills the worker and `timeout` too.
+    if result.returncode == -signal.SIGKILL:
         pytest.xfail("POOL_SCRIPT exceeded its timeout of 15 s")
     result.check_returncode()
     content = hlfs.Client(config).read_bytes("/log")
