@@ -1,10 +1,17 @@
 # `put -r` fails after overlayfs copies up its source directory
 
-Status: open
+Status: fixed
 
 - **Found by:** a tester model.
 - **Symptom:** One file was created in a lower-layer directory of overlayfs during its `put -r`. 491 to 500 of 500 files failed, in 3 of 3 runs.
-- **Cause:** An [earlier fix](bug-copy-mixes-directory-versions.md) caused this bug. It compares the directory's device, inode number and birth time for
-  each child. The copy-up changes that identity, so `put` reports a replaced directory.
-- **Attempts:** No fix was attempted, for lack of time. The earlier fix stays, because its bug gave a wrong copy without an error.
-- **Test:** `test_copy_limits.py::test_put_survives_an_overlayfs_copy_up`, an expected failure, also where overlayfs cannot be mounted.
+- **Cause:** An [earlier fix](bug-copy-mixes-directory-versions.md) caused this bug. It compared the directory's device, inode number and birth time for
+  each child. The copy-up changes that identity, so `put` reported a replaced directory.
+- **Fix:** `put` keeps a descriptor of each unfinished directory, and opens the children with it. So it also finishes the old version of a
+  replaced directory, as `get` does.
+- **Limit:** These descriptors take at most a quarter of the hard `RLIMIT_NOFILE` (131,072 with systemd's default). For further
+  directories the comparison remains.
+- **Rejected:** Without the birth time, the comparison would miss a reused inode number. Layers on different file systems also change that number.
+- **Tests:** `test_copy_limits.py::test_put_survives_an_overlayfs_copy_up` (an expected failure where overlayfs cannot be mounted) and
+  `test_put_of_a_tree_that_is_deeper_than_the_descriptor_limit`. `test_file_commands_races.py::test_copy_of_a_replaced_directory_has_one_version`
+  no longer accepts a failure of `put`.
+- **Cost:** One descriptor for each unfinished directory.

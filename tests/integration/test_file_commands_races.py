@@ -164,7 +164,4 @@ def test_copy_of_a_replaced_directory_has_one_version(shared_cluster, client, tm
     for name in list_copies():
         with target_open(f"{target}/{name}", "r") as file:
             assert file.read() == "old"
-    if process.returncode == 0:
-        assert len(list_copies()) == file_count
-    else:
-        assert command == "put" and "the directory was replaced during the copy" in error_text
+    assert (process.returncode, len(list_copies())) == (0, file_count), error_text

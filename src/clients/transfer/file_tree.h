@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "event_loop/file_descriptor.h"
 #include "library/blocking_client.h"
 
 namespace hlfs {
@@ -35,11 +36,14 @@ class TreeFile {
 
 struct OpenEntry : TreeEntry {
   std::unique_ptr<TreeFile> file;  // Null unless the file is regular.
+  // Only for a local directory, and only within the tree's share of RLIMIT_NOFILE.
+  std::shared_ptr<const FileDescriptor> directory_descriptor;
 };
 
 struct TreeDirectory {
   std::string path;
   FileIdentity identity;
+  std::shared_ptr<const FileDescriptor> descriptor;  // From OpenEntry. Allows one call of list_names.
 };
 
 // Every method that creates a name fails with kExists if it exists, and follows no symlink there.

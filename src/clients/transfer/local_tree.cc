@@ -1,8 +1,10 @@
 #include <dirent.h>
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
+#include <atomic>
 #include <cerrno>
 #include <climits>
 
@@ -78,11 +80,32 @@ Result<TreeEntry> get_entry_at(int directory_descriptor, const std::string& path
   return entry;
 }
 
+// Returns null if the open fails, or if directories already use a quarter of RLIMIT_NOFILE.
+std::shared_ptr<const FileDescriptor> open_retained_directory(int parent_descriptor, const std::string& path,
+                                                              int flags) {
+  static std::atomic<rlim_t> retained_count = 0;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const bool is_within_limit = ++retained_count <= limit.rlim_cur / 4;
+  const int value = is_within_limit ? openat(parent_descriptor, path.c_str(), flags | O_DIRECTORY) : -1;
+  std::shared_ptr<const FileDescriptor> descriptor(new FileDescriptor(value), [](const FileDescriptor* released) {
+    delete released;
+    --retained_count;
+  });
+  return descriptor->is_open() ? descriptor : nullptr;
+}
+
 Result<OpenEntry> open_entry_at(int directory_descriptor, const std::string& path, FinalSymlink symlink) {
   HLFS_TRY_ASSIGN(TreeEntry entry, get_entry_at(directory_descriptor, path, symlink));
+  const int flags = (symlink == FinalSymlink::kFollow ? 0 : O_NOFOLLOW) | O_RDONLY | O_CLOEXEC;
+  if (is_directory(entry.attributes)) {
+    if (auto descriptor = open_retained_directory(directory_descriptor, path, flags)) {
+      HLFS_TRY_ASSIGN(entry, read_entry(descriptor->get_value(), "", AT_EMPTY_PATH));
+      return OpenEntry{std::move(entry), nullptr, std::move(descriptor)};
+    }
+  }
   if (!is_regular_file(entry.attributes)) return OpenEntry{std::move(entry)};
-  const int flags = symlink == FinalSymlink::kFollow ? 0 : O_NOFOLLOW;
-  FileDescriptor descriptor(openat(directory_descriptor, path.c_str(), flags | O_RDONLY | O_CLOEXEC));
+  FileDescriptor descriptor(openat(directory_descriptor, path.c_str(), flags));
   HLFS_TRY(check_call(descriptor.get_value(), "open"));
   HLFS_TRY_ASSIGN(entry, read_entry(descriptor.get_value(), "", AT_EMPTY_PATH));
   if (!is_regular_file(entry.attributes))
@@ -90,14 +113,15 @@ Result<OpenEntry> open_entry_at(int directory_descriptor, const std::string& pat
   return OpenEntry{std::move(entry), std::make_unique<LocalFile>(std::move(descriptor))};
 }
 
-// Each call resolves the path again, because a descriptor for each unfinished directory could exceed RLIMIT_NOFILE.
-Result<FileDescriptor> open_directory(const TreeDirectory& directory, int flags) {
+// Without a retained descriptor, this also fails if the identity of the same directory changes, as on overlayfs.
+Result<std::shared_ptr<const FileDescriptor>> open_directory(const TreeDirectory& directory, int flags) {
+  if (directory.descriptor) return directory.descriptor;
   FileDescriptor descriptor(open(directory.path.c_str(), flags | O_DIRECTORY | O_CLOEXEC));
   HLFS_TRY(check_call(descriptor.get_value(), "open"));
   HLFS_TRY_ASSIGN(const TreeEntry entry, read_entry(descriptor.get_value(), "", AT_EMPTY_PATH));
   if (entry.get_identity() != directory.identity)
     return make_error(ErrorCode::kBusy, "the directory was replaced during the copy");
-  return descriptor;
+  return std::make_shared<const FileDescriptor>(std::move(descriptor));
 }
 
 class LocalTree final : public FileTree {
@@ -107,11 +131,11 @@ class LocalTree final : public FileTree {
   }
 
   Result<std::vector<std::string>> list_names(const TreeDirectory& directory) override {
-    HLFS_TRY_ASSIGN(const FileDescriptor descriptor, open_directory(directory, O_RDONLY));
+    HLFS_TRY_ASSIGN(const auto descriptor, open_directory(directory, O_RDONLY));
     std::vector<std::string> names;
     alignas(dirent64) char records[32 << 10];
     while (true) {
-      const ssize_t size = getdents64(descriptor.get_value(), records, sizeof(records));
+      const ssize_t size = getdents64(descriptor->get_value(), records, sizeof(records));
       HLFS_TRY(check_call(size, "readdir"));
       if (size == 0) return names;
       for (ssize_t offset = 0; offset < size;) {
@@ -127,8 +151,8 @@ class LocalTree final : public FileTree {
   }
 
   Result<OpenEntry> open_child(const TreeDirectory& directory, const std::string& name) override {
-    HLFS_TRY_ASSIGN(const FileDescriptor descriptor, open_directory(directory, O_PATH));
-    return open_entry_at(descriptor.get_value(), name, FinalSymlink::kNoFollow);
+    HLFS_TRY_ASSIGN(const auto descriptor, open_directory(directory, O_PATH));
+    return open_entry_at(descriptor->get_value(), name, FinalSymlink::kNoFollow);
   }
 
   Result<std::unique_ptr<TreeFile>> create_open_file(const std::string& path, uint32_t mode) override {

@@ -175,10 +175,10 @@ class TreeCopier {
     return {};
   }
 
-  Status copy_directory(JobPool& pool, const CopyPaths& paths, const TreeEntry& entry, DirectoryGuard parent) {
+  Status copy_directory(JobPool& pool, const CopyPaths& paths, const OpenEntry& entry, DirectoryGuard parent) {
     if (!options_.is_recursive) return make_error(ErrorCode::kIsDirectory, "the source is a directory; use -r");
     const Attributes& attributes = entry.attributes;
-    const TreeDirectory directory{paths.source, entry.get_identity()};
+    const TreeDirectory directory{paths.source, entry.get_identity(), entry.directory_descriptor};
     HLFS_TRY_ASSIGN(const std::vector<std::string> names, source_.list_names(directory));
     HLFS_TRY(ensure_directory(paths.target, attributes.mode()));
     const auto guard =
