@@ -1,11 +1,15 @@
 # A worker that `multiprocessing.Pool` terminates loses its unbuffered writes
 
-Status: open
+Status: fixed
 
 - **Found by:** a tester model.
 - **Symptom:** In `with multiprocessing.Pool(...)`, a worker wrote to a global file with `buffering=0` and called no `flush()`. The file had 0 of
   60 bytes, in 3 of 3 runs. The built-in `open` keeps all of them, and so does hlfs after `pool.close()` and `pool.join()`.
 - **Cause:** The end of the block sends SIGTERM to the workers, so the finalizer of an [earlier fix](bug-worker-exit-drops-writes.md) does not run.
   That fix is incomplete, but did not cause this bug.
-- **Attempts:** No fix was attempted, for lack of time.
-- **Test:** `test_python_pool_exit.py::test_terminated_pool_keeps_unbuffered_writes`, an expected failure.
+- **Fix:** With `buffering=0`, `write` returns once the data is durable. That also covers SIGKILL and `os._exit` in any process.
+- **Limit:** The raw layer of a buffered file (`raw`, `detach()`) still collects writes until `flush()`. Tests of the library's write buffer use it.
+- **Rejected:** A SIGTERM handler would take the signal from the application, and miss SIGKILL.
+- **Tests:** `test_python_pool_exit.py`.
+- **Cost:** One round trip and one log write for each unbuffered `write`. 1,000 writes of 100 bytes took 1.08 s instead of 0.06 s (one run, four
+  servers on one loaded machine). Buffered files and fsspec are unaffected.

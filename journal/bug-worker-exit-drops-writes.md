@@ -8,5 +8,6 @@ Status: fixed
 - **Cause:** The worker ends with `os._exit`, which skips the library's exit hook.
 - **Fix:** Each writable file registers a finalizer with `multiprocessing`, which flushes the raw layer and prints an error.
 - **Limit:** Finalizers run when the worker's function returns. A thread that writes later must flush, as must a caller of `os._exit`.
+- **Later:** With `buffering=0`, [each write waits for the server](bug-terminated-pool-drops-writes.md). The finalizer remains for the raw layer of a buffered file.
 - **Test:** `test_python.py::test_worker_exit_sends_unbuffered_writes`.
 - **Cost:** Such a worker's exit waits for the servers.

@@ -30,7 +30,15 @@ class Connection:
     def __init__(self, config_path: StrOrBytesPath, timeout_seconds: float, is_reconnection: bool, /) -> None: ...
     def is_inherited(self) -> bool: ...
     def open(
-        self, path: StrOrBytesPath, may_create: bool, must_create: bool, truncates: bool, appends: bool, mode: int, /
+        self,
+        path: StrOrBytesPath,
+        may_create: bool,
+        must_create: bool,
+        truncates: bool,
+        appends: bool,
+        is_unbuffered: bool,
+        mode: int,
+        /,
     ) -> Handle: ...
     def read_file(self, path: StrOrBytesPath, /) -> bytes: ...
     def write_file(self, path: StrOrBytesPath, data: ReadableBuffer, mode: int, is_exclusive: bool, /) -> None: ...

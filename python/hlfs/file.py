@@ -24,7 +24,10 @@ _EXIT_PRIORITY = -1000  # After the finalizers of multiprocessing itself.
 
 
 class File(io.RawIOBase):
-    """The counterpart of io.FileIO. Writes are durable and visible to other clients after flush() or close()."""
+    """The counterpart of io.FileIO. Writes are durable and visible to other clients after flush() or close().
+
+    If the file was opened with `buffering=0`, each write() also flushes.
+    """
 
     def __init__(self, handle: _native.Handle, name: StrOrBytesPath, mode: str) -> None:
         self._handle = handle
@@ -137,7 +140,9 @@ def open_file(
             raise ValueError("text mode requires buffering")
         io.TextIOWrapper(io.BytesIO(), **text_options)
 
-    handle = connection.open(path, "r" not in letters, "x" in letters, "w" in letters, "a" in letters, permissions)
+    handle = connection.open(
+        path, "r" not in letters, "x" in letters, "w" in letters, "a" in letters, buffering == 0, permissions
+    )
     raw = File(handle, path, mode)
     if raw.writable() and hasattr(utilities := sys.modules.get("multiprocessing.util"), "Finalize"):
         _register_exit_flush(raw)

@@ -21,7 +21,7 @@ class FileSystemFile(LayeredFile):
 
     def __init__(self, filesystem: Any, path: str, mode: str, **open_options: int) -> None:
         """`mode` is a binary mode."""
-        raw = filesystem.client.open(path, mode, buffering=0, **open_options)
+        raw = filesystem.client.open(path, mode, **open_options).detach()  # With buffering=0, each write would flush.
         super().__init__(add_buffer(raw, BUFFER_BYTES), raw)
         self.fs, self.path = filesystem, path
 

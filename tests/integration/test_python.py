@@ -522,7 +522,7 @@ sys.path.insert(0, {os.path.dirname(hlfs.__path__[0])!r})
 import hlfs
 
 def open_log():
-    return hlfs.Client({str(shared_cluster.client_config)!r}).open("{directory}/log", "wb", buffering=0)
+    return hlfs.Client({str(shared_cluster.client_config)!r}).open("{directory}/log", "wb").detach()
 
 log_file = open_log() if {opens_at_import} and __name__ != "__main__" else None
 

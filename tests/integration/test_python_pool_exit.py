@@ -1,17 +1,15 @@
-"""The writes of a worker that multiprocessing.Pool terminates."""
-import signal
+"""The writes of a worker that multiprocessing.Pool terminates, and of a killed process."""
 import subprocess
 import sys
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import import_hlfs
 
 hlfs = import_hlfs()
 
 POOL_SCRIPT = """
-import multiprocessing, os, sys
+import multiprocessing, os, signal, sys
 sys.path.insert(0, os.path.dirname(sys.argv[1]))
 import hlfs
 
@@ -19,19 +17,33 @@ def write_record():
     global log_file
     log_file = hlfs.Client(sys.argv[2]).open("/log", "wb", buffering=0)
     log_file.write(b"record")
+    os.write(write_descriptor, b"x")
+    signal.pause()  # An idle worker could exit before the signal, or die with a lock of the pool.
 
+read_descriptor, write_descriptor = os.pipe()
 with multiprocessing.get_context("fork").Pool(1) as pool:
-    pool.apply(write_record)
+    pool.apply_async(write_record)
+    os.read(read_descriptor, 1)
+"""
+KILLED_SCRIPT = """
+import os, signal, sys
+sys.path.insert(0, os.path.dirname(sys.argv[1]))
+import hlfs
+
+log_file = hlfs.Client(sys.argv[2]).open(sys.argv[3], sys.argv[4], buffering=0)
+log_file.write(b"record")
+os.kill(os.getpid(), signal.SIGKILL)
 """
 
 
-def test_terminated_pool_keeps_unbuffered_writes(start_cluster):
-    config = str(start_cluster(1).client_config)
-    command = [sys.executable, "-c", POOL_SCRIPT, hlfs.__path__[0], config]
-    result = subprocess.run(["timeout", "--signal=KILL", "15", *command])  # Kills the worker and `timeout` too.
-    if result.returncode == -signal.SIGKILL:
-        pytest.xfail("POOL_SCRIPT exceeded its timeout of 15 s")
-    result.check_returncode()
-    content = hlfs.Client(config).read_bytes("/log")
-    with expect_failure("terminated-pool-drops-writes"):
-        assert content == b"record"
+def test_terminated_pool_keeps_unbuffered_writes(shared_cluster):
+    config = str(shared_cluster.client_config)
+    subprocess.run([sys.executable, "-Bc", POOL_SCRIPT, hlfs.__path__[0], config], timeout=120, check=True)
+    assert hlfs.Client(config).read_bytes("/log") == b"record"
+
+
+@pytest.mark.parametrize("mode", ["wb", "w+b", "xb", "ab"])
+def test_killed_process_keeps_unbuffered_writes(shared_cluster, mode):
+    config, path = str(shared_cluster.client_config), f"/log-{mode}"
+    subprocess.run([sys.executable, "-Bc", KILLED_SCRIPT, hlfs.__path__[0], config, path, mode], timeout=120)
+    assert hlfs.Client(config).read_bytes(path) == b"record"

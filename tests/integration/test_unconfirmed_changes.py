@@ -13,7 +13,7 @@ WORKER_SCRIPT = f"""
 import concurrent.futures, json, sys, time
 from local_cluster import import_hlfs
 client = import_hlfs().Client(sys.argv[1], timeout={TIMEOUT_SECONDS})
-files = [client.open("/" + str(index), "r+b", buffering=0) for index in range({FILE_COUNT})]
+files = [client.open("/" + str(index), "r+b").detach() for index in range({FILE_COUNT})]
 def write_file(file):
     start_time, error_number = time.monotonic(), 0
     try:

@@ -247,10 +247,10 @@ void define_handle(py::class_<Handle> type) {
 
 void define_content_methods(py::class_<ClientConnection>& type) {
   type.def("open", [](const ClientConnection& self, py::handle path, bool may_create, bool must_create, bool truncates,
-                      bool appends, uint32_t mode) {
+                      bool appends, bool is_unbuffered, uint32_t mode) {
     return Handle(
         {call_path(self, &BlockingClient::open_file, path, OpenOptions{may_create, must_create, truncates, mode}),
-         appends},
+         appends, is_unbuffered},
         path);
   });
   type.def("read_file", [](const ClientConnection& self, py::handle path) {

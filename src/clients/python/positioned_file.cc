@@ -4,8 +4,11 @@
 
 namespace hlfs {
 
-PositionedFile::PositionedFile(BlockingFile file, bool appends)
-    : file_(std::move(file)), appends_(appends), position_(appends ? *file_.get_cached_size() : 0) {}
+PositionedFile::PositionedFile(BlockingFile file, bool appends, bool is_unbuffered)
+    : file_(std::move(file)),
+      appends_(appends),
+      is_unbuffered_(is_unbuffered),
+      position_(appends ? *file_.get_cached_size() : 0) {}
 
 Result<BufferList> PositionedFile::read(size_t length) {
   const std::lock_guard lock(*mutex_);
@@ -18,7 +21,12 @@ Status PositionedFile::write(std::string_view data) {
   const std::lock_guard lock(*mutex_);
   HLFS_TRY(append_status_);
   if (data.empty()) return {};
-  if (!appends_) return file_.write(position_, data).map([&] { position_ += data.size(); });
+  if (!appends_) {
+    HLFS_TRY(file_.write(position_, data));
+    if (is_unbuffered_) HLFS_TRY(file_.flush());
+    position_ += data.size();
+    return {};
+  }
   HLFS_TRY(file_.append(data));
   append_status_ = file_.flush();
   position_ = file_.get_cached_size().value_or(position_);

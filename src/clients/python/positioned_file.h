@@ -9,12 +9,14 @@ namespace hlfs {
 // A file with a position, like an open file description. Thread-safe.
 class PositionedFile {
  public:
-  PositionedFile(BlockingFile file, bool appends);
+  // With `is_unbuffered`, each write waits for the server, and so survives the end of the process.
+  PositionedFile(BlockingFile file, bool appends, bool is_unbuffered);
   PositionedFile(PositionedFile&&) noexcept = default;
 
   BlockingFile& get_file() { return file_; }
   Result<BufferList> read(size_t length);
-  // A failed call has not written `data`. An append waits for the server, which assigns its position.
+  // A failed call keeps the position, so it may be repeated. An append waits for the server, which assigns its
+  // position.
   Status write(std::string_view data);
   // The parameters are those of lseek.
   Result<uint64_t> seek(int64_t offset, int whence);
@@ -23,6 +25,7 @@ class PositionedFile {
  private:
   BlockingFile file_;
   bool appends_;
+  bool is_unbuffered_;
   std::unique_ptr<std::mutex> mutex_ = std::make_unique<std::mutex>();
   uint64_t position_ = 0;
   // Reported by the next call, because Python's buffered files repeat a failed write, and this one may have an effect.
