@@ -1,11 +1,18 @@
 # fsspec's recursive `get` mixes two versions of a replaced directory
 
-Status: open
+Status: fixed
 
 - **Found by:** a tester model.
 - **Symptom:** The source, a symlink to a directory, was replaced by a rename during `get(recursive=True)`. The call succeeded, and the target had
   3 or 4 old files and 496 or 497 new ones, in 3 of 3 runs.
-- **Cause:** `get` lists the source once, and then resolves each child's path from the root. The [fix of `hlfs get -r`](bug-copy-mixes-directory-versions.md)
-  does not cover fsspec.
-- **Attempts:** No fix was attempted, for lack of time.
-- **Test:** `test_copy_limits.py::test_fsspec_get_of_a_replaced_directory_has_one_version`, an expected failure.
+- **Cause:** `get`, `put` and `copy` listed the source once, and then resolved each child's path from the root.
+  The [fix of `hlfs get -r`](bug-copy-mixes-directory-versions.md)
+  did not cover fsspec. `copy` also succeeded with a part of a source that was renamed meanwhile.
+- **Fix:** The symlinks in the source's path are resolved once, so the call finishes the old version. Before and after each entry, the inode
+  number of its directory is compared with the listed one. The call raises `EBUSY` if a directory was replaced, or if the source is gone.
+- **Limits:** The comparison misses a directory that is replaced and restored within the copy of one file, and a local one that is removed and
+  created again with the same inode number. Each match of a pattern is a source of its own, as in a shell.
+- **Rejected:** `put` cannot keep a descriptor for each directory, because fsspec lists the whole tree first. Local inode numbers alone would repeat
+  [a bug of `hlfs put`](bug-put-fails-after-overlayfs-copy-up.md), so a local directory with its listed change time, or a mount point, also passes.
+- **Tests:** The `test_fsspec_*` tests of `test_copy_limits.py`.
+- **Cost:** Two `stat` calls for each entry. `get` of 1,000 small files took about 6 s instead of 4 s (two runs, four servers on one loaded machine).

@@ -22,6 +22,7 @@ import fsspec
 
 from .client import Client
 from .filesystem_file import FileSystemFile
+from .filesystem_source import ListedDirectory, resolve_directory, use_listed_path
 from .filesystem_transaction import StartedTransaction, Transaction, UncommittedFile, check_committed, trace_path
 from .layered_file import LayeredFile, add_text_layer
 
@@ -132,6 +133,10 @@ def _expand_pattern(filesystem: Any, argument: Any) -> list[str]:
 class _TreeEntryPath(str):
     """A result of a recursive expansion that was not followed if it is a symlink."""
 
+    # For use_listed_path. A subdirectory has its own ListedDirectory, and every other entry has that of its parent.
+    listed_directory: ListedDirectory | None = None
+    listed_path = ""
+
 
 class _MatchedDirectoryPath(_TreeEntryPath):
     """A match of a pattern whose descendants are in the expansion, also if it is a symlink."""
@@ -156,6 +161,24 @@ def _copy_symlink(source_filesystem: Any, source: str, target_filesystem: Any, t
     return True
 
 
+def _find_descendants(filesystem: Any, path: str, maxdepth: int | None) -> list[_TreeEntryPath]:
+    root = resolve_directory(filesystem, path)
+    if root is None:
+        return []
+    files = check_committed(_find_files(filesystem, root.path, maxdepth=maxdepth, withdirs=True))
+    root.check_identity(filesystem)
+    files.pop(root.path, None)
+    directories, descendants = {root.path: root}, []
+    for name, details in files.items():
+        directory = directories.get(posixpath.dirname(name))
+        if details["type"] == "directory" and not details["islink"]:
+            directory = directories[name] = ListedDirectory(name, details["ino"], details["created"], directory)
+        descendant = _TreeEntryPath(posixpath.join(path, name.removeprefix(root.path).lstrip("/")))
+        descendant.listed_directory, descendant.listed_path = directory, name
+        descendants.append(descendant)
+    return descendants
+
+
 def _expand_paths(filesystem: Any, path: Any, recursive: bool, maxdepth: int | None = None) -> list[str]:
     """Keeps the order of a list, which a copy pairs with the list of targets."""
     paths: dict[str, str] = {}
@@ -171,9 +194,8 @@ def _expand_paths(filesystem: Any, path: Any, recursive: bool, maxdepth: int | N
             if recursive and (is_pattern or not filesystem.exists(match)):
                 match = (_MatchedDirectoryPath if filesystem.isdir(match) else _TreeEntryPath)(match)
             paths[match] = match
-            descendants = _find_files(filesystem, match, maxdepth=maxdepth, withdirs=True) if recursive else {}
-            for descendant in check_committed(descendants):
-                paths.setdefault(descendant, _TreeEntryPath(descendant))
+            for descendant in _find_descendants(filesystem, match, maxdepth) if recursive else []:
+                paths.setdefault(descendant, descendant)
     if not paths:
         raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
     return list(paths.values())
@@ -374,11 +396,16 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
 
     def put_file(self, lpath: Any, rpath: str, *arguments: Any, **options: Any) -> None:
         rpath = _resolve_target(fsspec.filesystem("file"), lpath, rpath)
-        if not _copy_symlink(fsspec.filesystem("file"), lpath, self, rpath):
-            super().put_file(lpath, rpath, *arguments, **options)
+        with use_listed_path(fsspec.filesystem("file"), lpath) as source:
+            if not _copy_symlink(fsspec.filesystem("file"), source, self, rpath):
+                super().put_file(source, rpath, *arguments, **options)
 
     def get_file(self, rpath: str, lpath: Any, callback: Any = None, outfile: Any = None, **options: Any) -> None:
         """The inherited method truncates the target before it opens the source."""
+        with use_listed_path(self, rpath) as source:
+            self._download_entry(source, lpath, callback, outfile, **options)
+
+    def _download_entry(self, rpath: str, lpath: Any, callback: Any, outfile: Any, **options: Any) -> None:
         if fsspec.utils.isfilelike(lpath):
             outfile = lpath
         elif _copy_symlink(self, rpath, fsspec.filesystem("file"), lpath):
@@ -448,19 +475,20 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         self.transaction.check_independence(self._strip_protocol(path1))
         self.transaction.check_content_independence(self._strip_protocol(path1))
         path2 = _resolve_target(self, path1, path2)
-        if _copy_symlink(self, path1, self, path2):
-            return
-        if self.isdir(path1):
-            self.makedirs(path2, exist_ok=True)
-            return
-        if self.exists(path2) and self.info(path1)["ino"] == self.info(path2)["ino"]:
-            raise shutil.SameFileError(f"{path1!r} and {path2!r} are the same file")
-        if creates_parents and not self.isdir(self._parent(path2)):
-            self.makedirs(self._parent(path2), exist_ok=True)
-        with self._open(path1, "rb") as source, self.open(path2, "wb") as target:
-            if isinstance(target, UncommittedFile):
-                target.source_entries = trace_path(self.client, source.path)
-            shutil.copyfileobj(source, target, _BLOCK_BYTES)
+        with use_listed_path(self, path1) as source_path:
+            if _copy_symlink(self, source_path, self, path2):
+                return
+            if self.isdir(source_path):
+                self.makedirs(path2, exist_ok=True)
+                return
+            if self.exists(path2) and self.info(source_path)["ino"] == self.info(path2)["ino"]:
+                raise shutil.SameFileError(f"{path1!r} and {path2!r} are the same file")
+            if creates_parents and not self.isdir(self._parent(path2)):
+                self.makedirs(self._parent(path2), exist_ok=True)
+            with self._open(source_path, "rb") as source, self.open(path2, "wb") as target:
+                if isinstance(target, UncommittedFile):
+                    target.source_entries = trace_path(self.client, self._strip_protocol(path1))
+                shutil.copyfileobj(source, target, _BLOCK_BYTES)
 
     def touch(self, path: str, truncate: bool = True, **options: Any) -> None:
         if not truncate and self.transaction.has_uncommitted_write(self._strip_protocol(path)):

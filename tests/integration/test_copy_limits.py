@@ -1,33 +1,89 @@
-"""Open bugs of recursive copies whose source changes."""
+"""Recursive copies whose source changes."""
+import errno
 import os
 import subprocess
 
-import fsspec
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import HLFS_BINARY
-from test_python_copies import filesystem  # noqa: F401
+from test_python_copies import filesystem, select_file_systems  # noqa: F401
 
 FILE_COUNT = 300
 
 
-def test_fsspec_get_of_a_replaced_directory_has_one_version(filesystem, tmp_path):  # noqa: F811
+def create_versions(source, root):
+    """Creates the files {old,new}/tree/nested/{0,1,2}, whose content is their version."""
     for version in ("old", "new"):
-        filesystem.mkdir(f"{tmp_path}/{version}")
-        filesystem.pipe({f"{tmp_path}/{version}/{index}": version.encode() for index in range(3)})
-    filesystem.symlink("old", f"{tmp_path}/current")
-    filesystem.symlink("new", f"{tmp_path}/next")
+        source.makedirs(f"{root}/{version}/tree/nested")
+        source.pipe({f"{root}/{version}/tree/nested/{index}": version.encode() for index in range(3)})
 
-    def replace_symlink(*arguments, **options):
-        if (tmp_path / "copy/0").exists() and filesystem.islink(f"{tmp_path}/next"):
-            filesystem.client.rename(f"{tmp_path}/next", f"{tmp_path}/current")
 
-    callback = fsspec.Callback(hooks={"replace": replace_symlink})
-    filesystem.get(f"{tmp_path}/current", f"{tmp_path}/copy", recursive=True, callback=callback)
-    versions = {(tmp_path / f"copy/{index}").read_text() for index in range(3)}
-    with expect_failure("fsspec-get-mixes-directory-versions"):
-        assert len(versions) == 1
+def copy_with_change(filesystem, monkeypatch, method, source_path, target_path, change_source):  # noqa: F811
+    """Calls `change_source` after the copy of the file named 0."""
+    method_name = {"copy": "cp_file", "get": "get_file", "put": "put_file"}[method]
+    copy_file = getattr(filesystem, method_name)
+
+    def copy_and_change(path, *arguments, **options):
+        copy_file(path, *arguments, **options)
+        if path.endswith("/0"):
+            change_source()
+
+    monkeypatch.setattr(filesystem, method_name, copy_and_change)
+    getattr(filesystem, method)(source_path, target_path, recursive=True)
+
+
+def read_copies(target, root):
+    return [target.cat_file(path) for path in target.find(f"{root}/copy")]
+
+
+@pytest.mark.parametrize("suffix", ["", "/tree"])
+@pytest.mark.parametrize("method", ["copy", "get", "put"])
+def test_fsspec_copy_of_a_replaced_symlink_has_one_version(filesystem, monkeypatch, tmp_path,  # noqa: F811
+                                                           method, suffix):
+    source, target = select_file_systems(filesystem, method)
+    module = getattr(source, "client", os)
+    create_versions(source, tmp_path)
+    module.symlink("old", f"{tmp_path}/current")
+    module.symlink("new", f"{tmp_path}/next")
+    copy_with_change(filesystem, monkeypatch, method, f"{tmp_path}/current{suffix}", f"{tmp_path}/copy",
+                     lambda: module.rename(f"{tmp_path}/next", f"{tmp_path}/current"))
+    assert not source.exists(f"{tmp_path}/next")
+    assert read_copies(target, tmp_path) == [b"old"] * 3
+
+
+@pytest.mark.parametrize("suffix, is_replaced", [("", True), ("/tree", True), ("/tree/nested", True), ("", False)])
+@pytest.mark.parametrize("method", ["copy", "get", "put"])
+def test_fsspec_copy_of_a_renamed_directory_fails(filesystem, monkeypatch, tmp_path,  # noqa: F811
+                                                  method, suffix, is_replaced):
+    source, target = select_file_systems(filesystem, method)
+    module = getattr(source, "client", os)
+    create_versions(source, tmp_path)
+
+    def rename_directory():
+        module.rename(f"{tmp_path}/old{suffix}", f"{tmp_path}/archived")
+        if is_replaced:
+            module.rename(f"{tmp_path}/new{suffix}", f"{tmp_path}/old{suffix}")
+
+    with pytest.raises(OSError) as error:
+        copy_with_change(filesystem, monkeypatch, method, f"{tmp_path}/old/tree", f"{tmp_path}/copy", rename_directory)
+    assert (error.value.errno, read_copies(target, tmp_path)) == (errno.EBUSY, [b"old"])
+
+
+@pytest.mark.parametrize("method", ["copy", "get", "put"])
+def test_fsspec_copy_survives_a_replaced_file(filesystem, monkeypatch, tmp_path, method):  # noqa: F811
+    source, target = select_file_systems(filesystem, method)
+    create_versions(source, tmp_path)
+    paths = [f"{tmp_path}/{version}/tree/nested/1" for version in ("new", "old")]
+    copy_with_change(filesystem, monkeypatch, method, f"{tmp_path}/old", f"{tmp_path}/copy",
+                     lambda: getattr(source, "client", os).rename(*paths))
+    assert read_copies(target, tmp_path) == [b"old", b"new", b"old"]
+
+
+def test_fsspec_copy_skips_a_removed_subdirectory(filesystem, monkeypatch, tmp_path):  # noqa: F811
+    create_versions(filesystem, tmp_path)
+    copy_with_change(filesystem, monkeypatch, "copy", f"{tmp_path}/old", f"{tmp_path}/copy",
+                     lambda: filesystem.rm(f"{tmp_path}/old/tree", recursive=True))
+    assert read_copies(filesystem, tmp_path) == [b"old"]
 
 
 @pytest.fixture
@@ -47,9 +103,31 @@ def overlay_directory(tmp_path):
 def test_put_survives_an_overlayfs_copy_up(shared_cluster, filesystem, overlay_directory, tmp_path):  # noqa: F811
     target = f"{tmp_path}/target"
     command = [HLFS_BINARY, "--config", shared_cluster.client_config, "put", "-r", overlay_directory, target]
-    with subprocess.Popen(["timeout", "--signal=KILL", "15", *command], stderr=subprocess.DEVNULL) as process:
+    with subprocess.Popen(command) as process:
         while process.poll() is None and not filesystem.exists(target):
             os.sched_yield()
         (overlay_directory / "job.log").touch()
-    with expect_failure("put-fails-after-overlayfs-copy-up"):
-        assert process.returncode == 0
+    assert (process.returncode, len(filesystem.ls(target))) == (0, FILE_COUNT)
+
+
+def test_fsspec_put_survives_an_overlayfs_copy_up(filesystem, monkeypatch, overlay_directory, tmp_path):  # noqa: F811
+    copy_with_change(filesystem, monkeypatch, "put", str(overlay_directory), f"{tmp_path}/target",
+                     (overlay_directory / "job.log").touch)
+    assert len(filesystem.ls(f"{tmp_path}/target")) == FILE_COUNT
+
+
+def test_fsspec_put_survives_an_automount(filesystem, monkeypatch, overlay_directory, tmp_path):  # noqa: F811
+    (overlay_directory / "mount").mkdir()  # The lazy unmount of overlay_directory includes it.
+    command = ["mount", "-t", "tmpfs", "tmpfs", overlay_directory / "mount"]
+    copy_with_change(filesystem, monkeypatch, "put", str(overlay_directory), f"{tmp_path}/target",
+                     lambda: subprocess.run(command, check=True))
+    assert filesystem.isdir(f"{tmp_path}/target/mount")
+
+
+def test_put_of_a_tree_that_is_deeper_than_the_descriptor_limit(shared_cluster, filesystem, tmp_path):  # noqa: F811
+    nested_path = "/".join(["d"] * 150)
+    (tmp_path / "source" / nested_path).mkdir(parents=True)
+    (tmp_path / "source" / nested_path / "file").write_text("content")
+    command = ["prlimit", "--nofile=128", HLFS_BINARY, "--config", shared_cluster.client_config]
+    subprocess.run([*command, "put", "-r", tmp_path / "source", tmp_path / "target"], check=True)
+    assert filesystem.cat_file(f"{tmp_path}/target/{nested_path}/file") == b"content"
