@@ -22,6 +22,7 @@ import fsspec
 
 from .client import Client
 from .filesystem_file import FileSystemFile
+from .filesystem_mapper import Mapper
 from .filesystem_source import ListedDirectory, resolve_directory, use_listed_path
 from .filesystem_transaction import StartedTransaction, Transaction, UncommittedFile, check_committed, trace_path
 from .layered_file import LayeredFile, add_text_layer
@@ -31,6 +32,7 @@ _BLOCK_BYTES = 4 << 20
 _THREAD_COUNT = 32
 # The releases of fsspec with this parameter select the targets of a copy by other rules than 2022.11.
 _HAS_FLATTENED_COPIES = "flatten" in inspect.signature(fsspec.utils.other_paths).parameters
+_HAS_MAXDEPTH_IN_COPIES = "maxdepth" in inspect.signature(fsspec.AbstractFileSystem.get).parameters
 
 # fsspec keeps one instance per thread. They share a connection, and so its caches.
 _clients: weakref.WeakValueDictionary[tuple[str, float], Client] = weakref.WeakValueDictionary()
@@ -95,6 +97,16 @@ def _split_pattern(filesystem: Any, path: str) -> tuple[str, str]:
 
 def _has_trailing_slash(path: Any) -> bool:
     return os.fsdecode(path).endswith("/")
+
+
+def _check_trailing_slash(filesystem: Any, path: Any) -> None:
+    if _has_trailing_slash(path) and not filesystem.isdir(path) and filesystem.lexists(path):
+        raise NotADirectoryError(errno.ENOTDIR, os.strerror(errno.ENOTDIR), path)
+
+
+def _check_maxdepth_support(maxdepth: int | None) -> None:
+    if maxdepth is not None and not _HAS_MAXDEPTH_IN_COPIES:
+        raise ValueError(f"maxdepth={maxdepth} is not supported by copy and get of fsspec {fsspec.__version__}")
 
 
 def _resolve_target(source_filesystem: Any, source: Any, target: str) -> str:
@@ -347,10 +359,13 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
 
     def glob(self, path: str, **options: Any) -> Any:
         name = self._strip_protocol(path)
-        if not glob.has_magic(name):
-            return super().glob(path, **options)
         has_detail = options.pop("detail", False)
-        matches = _find_matches(self, path, **options)
+        if glob.has_magic(name):
+            matches = _find_matches(self, path, **options)
+        else:
+            matches = super().glob(path, detail=True, **options)
+            if _has_trailing_slash(path):  # fsspec 2022.11 lists the directory.
+                matches = check_committed(self.transaction.apply_final_names(matches))
         return matches if has_detail else list(matches)
 
     def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> list[str]:
@@ -400,6 +415,10 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
             if not _copy_symlink(fsspec.filesystem("file"), source, self, rpath):
                 super().put_file(source, rpath, *arguments, **options)
 
+    def get(self, *arguments: Any, **options: Any) -> None:
+        _check_maxdepth_support(options.get("maxdepth"))
+        super().get(*arguments, **options)
+
     def get_file(self, rpath: str, lpath: Any, callback: Any = None, outfile: Any = None, **options: Any) -> None:
         """The inherited method truncates the target before it opens the source."""
         with use_listed_path(self, rpath) as source:
@@ -422,6 +441,7 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
                 callback.relative_update(len(data))
 
     def rm_file(self, path: str) -> None:
+        _check_trailing_slash(self, path)
         self.transaction.check_independence(self._strip_protocol(path), removes_content=True)
         self.client.unlink(self._strip_protocol(path))
 
@@ -429,6 +449,8 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         if maxdepth is not None:
             raise ValueError(f"maxdepth={maxdepth} is not supported by rm")
         patterns = path if isinstance(path, (list, tuple)) else [path]
+        for pattern in patterns:
+            _check_trailing_slash(self, pattern)
         matches = sorted({match for pattern in patterns for match in _expand_pattern(self, pattern)}, reverse=True)
         for match in matches:
             self.transaction.check_independence(match, removes_content=True)
@@ -440,6 +462,8 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         if isinstance(path2, list):
             return [rename for paths in zip(path1, path2, strict=True) for rename in self._plan_renames(*paths)]
         patterns = path1 if isinstance(path1, list) else [path1]
+        for pattern in patterns:
+            _check_trailing_slash(self, pattern)
         sources = [match for pattern in patterns for match in _expand_pattern(self, pattern)]
         target = self._prepare_target(path2)
         if sources == [target]:
@@ -469,6 +493,7 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
 
     def copy(self, path1: Any, path2: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
         """The inherited method would ignore a missing parent of a target like a source that has vanished."""
+        _check_maxdepth_support(options.get("maxdepth"))
         super().copy(path1, path2, recursive, *arguments, creates_parents=recursive, **options)
 
     def cp_file(self, path1: str, path2: str, creates_parents: bool = False, **options: Any) -> None:
@@ -535,6 +560,9 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
                 file.write(value)
         else:
             self.client.write_bytes(self._prepare_target(path), value, exclusive=mode == "create")
+
+    def get_mapper(self, root: str = "", *arguments: Any, **options: Any) -> Mapper:
+        return Mapper(root, self, *arguments, **options)
 
     @property
     def transaction(self) -> Transaction:

@@ -89,3 +89,31 @@ def test_pattern_with_a_trailing_slash_matches_only_directories(filesystem, tmp_
     with pytest.raises(FileNotFoundError):
         filesystem.rm(pattern, recursive=True)
     assert filesystem.ls(f"{tmp_path}/runs") == [f"{tmp_path}/runs/index"]
+
+
+def test_glob_of_a_directory_has_no_temporary_names(filesystem, tmp_path):
+    filesystem.pipe(f"{tmp_path}/old", b"1")
+    expected_paths = filesystem.glob(f"{tmp_path}/")
+    with filesystem.transaction:
+        filesystem.pipe(f"{tmp_path}/old", b"2")
+        assert filesystem.glob(f"{tmp_path}/") == list(filesystem.glob(f"{tmp_path}/", detail=True)) == expected_paths
+        filesystem.pipe(f"{tmp_path}/new", b"3")
+        with contextlib.suppress(ValueError):  # Later releases of fsspec return the directory itself.
+            assert filesystem.glob(f"{tmp_path}/") == [str(tmp_path)]
+
+
+@pytest.mark.parametrize("method", ["rm", "rm_file", "mv"])
+def test_name_with_a_trailing_slash_does_not_remove_a_file(filesystem, tmp_path, method):
+    filesystem.pipe(f"{tmp_path}/file", b"1")
+    with pytest.raises(NotADirectoryError):
+        getattr(filesystem, method)(f"{tmp_path}/file/", *([f"{tmp_path}/moved"] if method == "mv" else []))
+    assert filesystem.ls(str(tmp_path)) == [f"{tmp_path}/file"]
+
+
+@pytest.mark.parametrize("method", ["copy", "get"])
+def test_copy_does_not_ignore_maxdepth(filesystem, tmp_path, method):
+    filesystem.makedirs(f"{tmp_path}/source/nested")
+    filesystem.pipe({f"{tmp_path}/source/{name}": b"" for name in ("a", "b", "nested/c")})
+    with contextlib.suppress(ValueError):
+        getattr(filesystem, method)(f"{tmp_path}/source", f"{tmp_path}/target", recursive=True, maxdepth=1)
+    assert not (filesystem.exists if method == "copy" else os.path.exists)(f"{tmp_path}/target/nested/c")
