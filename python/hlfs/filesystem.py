@@ -435,6 +435,8 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         callback = fsspec.Callback.as_callback(callback)
         with self.open(rpath, "rb", **options) as source, contextlib.ExitStack() as stack:
             callback.set_size(getattr(source, "size", None))
+            if outfile is None and not os.path.exists(parent := os.path.dirname(lpath) or "."):
+                os.makedirs(parent, exist_ok=True)
             target = lpath if outfile is lpath else stack.enter_context(outfile or open(lpath, "wb"))
             while data := source.read(_BLOCK_BYTES):
                 target.write(data)

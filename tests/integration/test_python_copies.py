@@ -152,3 +152,10 @@ def test_file_leaves_the_transaction_when_it_ends(filesystem, tmp_path, method):
     getattr(filesystem.open(f"{tmp_path}/file", "wb", autocommit=False), method)()
     filesystem.rm(str(tmp_path), recursive=True)
     assert not filesystem.exists(str(tmp_path))
+
+
+def test_get_creates_the_parents_of_a_file(filesystem, tmp_path):
+    """Later releases of fsspec than 2022.11 omit the directories from a `get` with `maxdepth`."""
+    filesystem.pipe_file(f"{tmp_path}/file", b"content")
+    filesystem.get_file(f"{tmp_path}/file", f"{tmp_path}/target/nested/file")
+    assert (tmp_path / "target/nested/file").read_bytes() == b"content"
