@@ -15,8 +15,8 @@ Status: open
   4. Pointers.
 - **Still open:**
   - A lost handoff, widening or grant prevents the whole repair.
-  - So does a duplicate inode that has a later change than the one with the highest generation, or other content that an entry leads to.
-    Discarding it could delete readable data.
+  - So does a duplicate inode that [cannot be discarded](../docs/fsck.md#duplicate-inodes), because it may have a confirmed change or
+    readable data.
   - If a shard repeats a lost move that the birth shard still has, the check of the forward row's generation in
     `RebalanceActions::apply_action` aborts that server. This happens before any repair. It was seen only in the simulator, and has no test.
 - **Tests:** `NameRepairTest`, `test_accepted_data_loss.py` and `test_name_repair_limits.py::test_lost_moves_are_repaired` cover the fix.

@@ -25,15 +25,19 @@ def servers(tmp_path):
 
 
 @contextlib.contextmanager
-def lose_operations(cluster, waits_for_moves=True):
-    """Two of four shards lose the operations of the context, which begins with a paused rebalance."""
-    if waits_for_moves:
+def lose_operations(cluster, misplaced_count=0):
+    """Two of four shards lose the operations of the context, which begins with a paused rebalance.
+
+    `misplaced_count` is the number of moves that the caller has queued while the rebalance was paused.
+    """
+    if misplaced_count == 0:
         cluster.wait_for_rebalance()
     cluster.run("rebalance", "pause")
 
     def is_settled():
         report = json.loads(cluster.run("fsck", "--json", "--compare-replicas", *TIMEOUT, check=False).stdout)
         assert report["violation_count"] == 0
+        assert report["misplaced_count"] == misplaced_count
         return not report["uncompared_replica_count"] and not any(report["pending"].values())
 
     wait_until(is_settled)
@@ -50,6 +54,10 @@ def lose_operations(cluster, waits_for_moves=True):
     wait_until(lambda: "SHARD_LOGS_LOST" in cluster.get_problem_codes())
     cluster.run("cluster", "recover", 0, 1, "--accept-data-loss")
     cluster.run("rebalance", "resume")
+
+
+def read_report(cluster):
+    return json.loads(cluster.run("fsck", "--json", *TIMEOUT, check=False).stdout)
 
 
 def check_repair(cluster):
@@ -82,9 +90,11 @@ def test_lost_unlinks_of_moved_files_are_repaired(servers):
     with lose_operations(servers) as client:
         for index in range(20):
             client.unlink(f"/old{index}")
+    file_count = read_report(servers)["file_count"]
+    assert file_count > 0
     check_repair(servers)
     with hlfs.Client(servers.client_config) as client:
-        assert all(client.read_bytes(f"/{name}") == b"content" for name in client.listdir("/"))
+        assert [client.read_bytes(f"/{name}") for name in client.listdir("/")] == [b"content"] * file_count
 
 
 def test_lost_exchanges_of_names_are_repaired(servers):
@@ -98,8 +108,13 @@ def test_lost_exchanges_of_names_are_repaired(servers):
                 client.rename(f"/{source}{index}", f"/{target}{index}")
     check_repair(servers)
     with hlfs.Client(servers.client_config) as client:
-        for name in set(client.listdir("/")) - {"lost+found"}:
-            assert client.stat(f"/{name}").st_nlink == 2
+        names = client.listdir("/")
+        paths = [f"/{name}" for name in names if name != "lost+found"]
+        if "lost+found" in names:
+            paths += [f"/lost+found/{name}" for name in client.listdir("/lost+found")]
+        assert [client.stat(path).st_nlink for path in paths] == [2] * 96
+        expected_contents = [f"{prefix}{index}".encode() for index in range(24) for prefix in "aabb"]
+        assert sorted(client.read_bytes(path) for path in paths) == sorted(expected_contents)
 
 
 def test_lost_moves_are_repaired(servers):
@@ -109,18 +124,56 @@ def test_lost_moves_are_repaired(servers):
         servers.run("rebalance", "pause")
         for index in range(40):
             client.rename(f"/scratch{index}", f"/final{index}")
-    with lose_operations(servers, waits_for_moves=False):
+    misplaced_count = read_report(servers)["misplaced_count"]
+    assert misplaced_count > 0
+    with lose_operations(servers, misplaced_count):
         servers.run("rebalance", "resume")
         servers.wait_for_rebalance()
-    report = json.loads(servers.run("fsck", "--json", *TIMEOUT, check=False).stdout)
+    report = read_report(servers)
     assert "duplicate_inode" in report["violations"]
     check_repair(servers)
     with hlfs.Client(servers.client_config) as client:
         names = client.listdir("/")
         # A file is gone if only its new home has lost the move.
-        assert len(names) == report["file_count"] - report["violations"]["duplicate_inode"]
+        assert len(names) == report["file_count"] - report["violations"]["duplicate_inode"] > 0
         assert all(client.read_bytes(f"/{name}").decode() == name.removeprefix("final") for name in names)
     servers.wait_for_rebalance()
+
+
+def test_changed_duplicates_prevent_every_change(servers):
+    with hlfs.Client(servers.client_config) as client:
+        for index in range(40):
+            client.write_bytes(f"/old{index}", f"{index}".encode())
+    with lose_operations(servers) as client:
+        for index in range(40):
+            client.rename(f"/old{index}", f"/new{index}")
+        servers.run("rebalance", "resume")
+        servers.wait_for_rebalance()
+    violations = read_report(servers)["violations"]
+    with hlfs.Client(servers.client_config) as client:
+        names = client.listdir("/")
+        indexes = [index for index in range(40) if f"old{index}" in names and f"new{index}" in names]
+        assert len(indexes) > 3
+        client.link(f"/old{indexes[0]}", "/link")
+        client.chmod(f"/old{indexes[1]}", 0o400)
+        client.setxattr(f"/old{indexes[2]}", "user.key", b"first")
+    with hlfs.Client(servers.client_config) as client:
+        for index in indexes:
+            client.setxattr(f"/new{index}", "user.key", b"second")
+    result = servers.run("fsck", "--repair-names", *TIMEOUT, check=False)
+    assert result.returncode != 0 and result.stdout.count("keep file=") == 3, result.stdout + result.stderr
+    assert read_report(servers)["violations"] == violations
+    with hlfs.Client(servers.client_config) as client:
+        assert client.read_bytes("/link") == f"{indexes[0]}".encode()
+        assert client.stat(f"/old{indexes[1]}").st_mode & 0o777 == 0o400
+        assert client.getxattr(f"/old{indexes[2]}", "user.key") == b"first"
+        # The documented resolution.
+        for path in ["/link"] + [f"/old{index}" for index in indexes[:3]]:
+            client.unlink(path)
+    wait_until(lambda: read_report(servers)["violations"]["duplicate_inode"] == violations["duplicate_inode"] - 3)
+    check_repair(servers)
+    with hlfs.Client(servers.client_config) as client:
+        assert [int(client.read_bytes(f"/new{index}")) for index in indexes] == indexes
 
 
 def test_lost_widenings_are_repaired(servers):

@@ -54,10 +54,10 @@ Status run_fsck_command(const std::string& config_path, FsckArguments arguments)
   HLFS_TRY_ASSIGN(const Config config, read_client_config(config_path));
   AdminSession session(config);
   HLFS_TRY_ASSIGN(FsckReport report, check_and_print_report(session, arguments));
-  while (arguments.repairs_names && report.get_violation_count() > 0) {
+  for (bool is_first_pass = true; arguments.repairs_names && report.get_violation_count() > 0; is_first_pass = false) {
     const auto print_line = [](const std::string& line) { print_text("{}\n", line); };
     HLFS_TRY_ASSIGN(const uint64_t change_count,
-                    session.loop.run_task(repair_names(session.admin.get_router(), report, print_line)));
+                    session.loop.run_task(repair_names(session.admin.get_router(), report, is_first_pass, print_line)));
     if (change_count == 0) break;
     HLFS_TRY_ASSIGN(report, check_and_print_report(session, arguments));
   }

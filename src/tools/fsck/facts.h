@@ -11,13 +11,13 @@ namespace hlfs::fsck {
 
 // A fact's key is file_id:8 kind:1 detail shard:4. The comments give the detail and the value.
 enum class FactKind : uint8_t {
-  kInode,         // No detail; Inode.
+  kInode,         // No detail; a digest of the name-set and xattr rows:8, and Inode.
   kForward,       // No detail; Forward.
   kPlacement,     // No detail; Placement.
   kResidue,       // No detail; no value.
   kRowsNoInode,   // No detail; no value. The shard has 'F' rows of the file, but no inode.
   kQueueItem,     // queue:1 order:8; no value.
-  kGrant,         // No detail, and the shard is the holder; BucketRuns.
+  kGrant,         // The inode's shard:4, and the key's shard is the holder; BucketRuns.
   kRange,         // No detail; Range.
   kEntrySummary,  // No detail; a Range with the number and the buckets of the directory's entries on the shard.
   kName,          // directory_id:8 name NameSource:2; nothing for kNameSet, Entry for kEntry.

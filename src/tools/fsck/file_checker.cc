@@ -62,7 +62,8 @@ void FileChecker::add_fact(std::string_view key, std::string_view value) {
   ShardFacts& facts = shards_[shard];
   switch (static_cast<FactKind>(key[8])) {
     case FactKind::kInode:
-      return add_inode(shard, decode_message<proto::Inode>(value));
+      facts.digest = decode_integer(value, 0, 8);
+      return add_inode(shard, decode_message<proto::Inode>(value.substr(8)));
     case FactKind::kForward:
       facts.forward = decode_message<proto::Forward>(value);
       maximum_generation_ = std::max(maximum_generation_, facts.forward->generation());
@@ -80,7 +81,7 @@ void FileChecker::add_fact(std::string_view key, std::string_view value) {
       facts.queue_items.push_back({static_cast<uint8_t>(detail[0]), decode_integer(detail, 1, 8)});
       return;
     case FactKind::kGrant:
-      facts.grant = decode_message<proto::BucketRuns>(value);
+      if (decode_integer(detail, 0, 4) == home_) facts.grant = decode_message<proto::BucketRuns>(value);
       return;
     case FactKind::kRange:
       facts.range = decode_message<proto::Range>(value);
@@ -150,28 +151,37 @@ void FileChecker::record_name_mismatch() {
   report_.name_mismatches.emplace(file_id_, std::move(name_mismatch_));
 }
 
-// inode_ descends from `duplicate`, so a duplicate with a later change_time has changed after the loss.
+// Users can change both inodes after the loss, so the order of their change times proves nothing.
 bool FileChecker::may_discard_duplicate(uint32_t shard, const proto::Inode& duplicate) const {
   const proto::Attributes& kept = inode_->attributes();
   const proto::Attributes& discarded = duplicate.attributes();
   if (kept.link_count() == 0 || discarded.link_count() == 0) return false;
-  const bool is_older = discarded.change_time() <= kept.change_time();
+  // inode_ has left `shard` with every change that `duplicate` has.
+  const bool is_ancestor = inode_->generation() == duplicate.generation() + 1 && inode_->departure_shard() == shard &&
+                           discarded.change_time() <= inode_->departure_change_time();
+  const auto get_properties = [](const proto::Attributes& attributes) {
+    return std::tuple(attributes.mode(), attributes.user_id(), attributes.group_id(), attributes.access_time());
+  };
+  const bool has_same_metadata =
+      shards_.at(shard).digest == shards_.at(home_).digest && get_properties(discarded) == get_properties(kept);
+  const bool has_same_time = discarded.modify_time() == kept.modify_time();
   if (is_directory()) {
-    // A stat can advance the times of a directory.
-    const auto get_properties = [](const proto::Attributes& attributes) {
-      return std::tuple(attributes.parent_id(), attributes.mode(), attributes.user_id(), attributes.group_id(),
-                        attributes.xattr_count());
-    };
+    // A stat can advance modify_time of a directory, but only to times_set_at.
+    const bool has_automatic_time = discarded.modify_time() == duplicate.times_set_at();
     return duplicate.grant_version() <= inode_->grant_version() &&
-           (is_older || get_properties(discarded) == get_properties(kept));
+           (is_ancestor || (has_same_metadata && (has_same_time || has_automatic_time)));
   }
-  const bool has_same_content = discarded.data_version() == kept.data_version() && discarded.size() == kept.size() &&
-                                discarded.modify_time() == kept.modify_time();
-  return is_older && (has_same_content || !shards_.at(shard).is_entry_home);
+  const bool has_same_content =
+      discarded.data_version() == kept.data_version() && discarded.size() == kept.size() && has_same_time;
+  if (is_ancestor) return has_same_content || !shards_.at(shard).is_entry_home;
+  return has_same_metadata && has_same_content && duplicate.modify_time_set_at() == inode_->modify_time_set_at();
 }
 
 void FileChecker::record_home_mismatch() {
   const bool has_only_wrong_entries = duplicates_.empty() && !has_wrong_forward_;
+  const bool has_diverged = std::ranges::any_of(
+      duplicates_, [this](const auto& item) { return !may_discard_duplicate(item.first, item.second); });
+  if (has_diverged) ++(is_directory() ? report_.diverged_directory_count : report_.diverged_file_count);
   // Leaves capacity for the other mismatches, which must be repaired before any name.
   if (report_.home_mismatches.size() >= FsckReport::kMaximumMismatchedFileCount / (has_only_wrong_entries ? 2 : 1))
     return;
@@ -179,10 +189,8 @@ void FileChecker::record_home_mismatch() {
   mismatch.has_only_wrong_entries = has_only_wrong_entries;
   mismatch.maximum_generation = maximum_generation_;
   if (inode_) mismatch.home = make_inode_copy(home_, *inode_);
-  for (const auto& [shard, duplicate] : duplicates_) {
-    mismatch.duplicates.push_back(make_inode_copy(shard, duplicate));
-    mismatch.has_diverged |= !may_discard_duplicate(shard, duplicate);
-  }
+  mismatch.has_diverged = has_diverged;
+  for (const auto& [shard, duplicate] : duplicates_) mismatch.duplicates.push_back(make_inode_copy(shard, duplicate));
 }
 
 void FileChecker::check_entry(std::string_view name_detail, uint32_t shard, const proto::Entry& entry,
@@ -213,8 +221,13 @@ void FileChecker::check_entry(std::string_view name_detail, uint32_t shard, cons
 
 void FileChecker::finish() {
   if (file_id_ == kRootId && is_directory()) reachability_.add_root();
-  // The other checks need one name set and one home.
-  if (!duplicates_.empty()) return record_home_mismatch();
+  if (!duplicates_.empty()) {
+    // These violations prevent the repair, so it has to know them before it discards an inode.
+    for (const auto& [shard, facts] : shards_) check_range(shard, facts);
+    check_grants();
+    // The other checks need one name set and one home.
+    return record_home_mismatch();
+  }
   finish_name();
   check_forward_rows();
   record_name_mismatch();

@@ -44,6 +44,7 @@ class FileChecker {
     proto::Range entry_summary;
     uint64_t entry_count = 0;    // Entries that refer to the file.
     bool is_entry_home = false;  // An entry names this shard as the home.
+    uint64_t digest = 0;         // Of the name-set and xattr rows of this shard's inode.
 
     bool is_queued(uint8_t queue) const;
   };

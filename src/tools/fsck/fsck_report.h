@@ -78,6 +78,9 @@ struct FsckReport {
   std::map<uint64_t, HomeMismatch> home_mismatches;  // By file id.
   std::vector<AbandonedRange> abandoned_ranges;
   std::vector<uint64_t> unreachable_directory_ids;
+  // Inodes with HomeMismatch::has_diverged, including those for which home_mismatches has no capacity.
+  uint64_t diverged_file_count = 0;
+  uint64_t diverged_directory_count = 0;
 
   uint64_t get_pending_count() const;
   uint64_t get_violation_count() const;

@@ -28,6 +28,17 @@ Status check_repairable(const FsckReport& report) {
   return {};
 }
 
+Failure refuse_diverged_inodes(const FsckReport& report,
+                               const std::function<void(const std::string&)>& report_outcome) {
+  for (const auto& [file_id, mismatch] : report.home_mismatches) {
+    if (!mismatch.has_diverged) continue;
+    report_outcome(fmt::format("keep file={:#x}: its inodes on shards {} and {} differ", file_id, mismatch.home->shard,
+                               mismatch.duplicates.front().shard));
+  }
+  return make_error(ErrorCode::kCorruption, "cannot repair names: the homes of {} files are inconsistent",
+                    report.diverged_file_count + report.diverged_directory_count);
+}
+
 proto::ReconcileName make_message(uint64_t file_id) {
   proto::ReconcileName message;
   message.set_file_id(file_id);
@@ -54,10 +65,15 @@ class RepairPass {
       : router_(router), report_(report), report_outcome_(std::move(report_outcome)) {}
 
   Task<Result<uint64_t>> run_stages() {
+    // A file whose duplicate is discarded may stay unreachable until the stages that need /lost+found.
+    if (report_.violation_counts.contains("duplicate_inode")) {
+      const Result<uint64_t> lost_found_id = co_await find_lost_found();
+      if (has_error(lost_found_id, ErrorCode::kExists)) co_return Failure(lost_found_id.error());
+    }
     // While a forward row is wrong, the birth shard may report an existing file as deleted.
     size_t wrong_home_count = 0;
     for (const auto& [file_id, mismatch] : report_.home_mismatches) {
-      if (mismatch.has_only_wrong_entries) continue;
+      if (mismatch.has_only_wrong_entries || mismatch.has_diverged) continue;
       ++wrong_home_count;
       HLFS_CO_TRY(co_await repair_home(file_id, mismatch));
     }
@@ -76,8 +92,9 @@ class RepairPass {
     if (change_count_ == 0) HLFS_CO_TRY(co_await reconnect_cycles());
     // The update of pointers does not reach the entries of a removed directory.
     if (change_count_ == 0 && report_.abandoned_ranges.empty()) {
-      for (const auto& [file_id, mismatch] : report_.home_mismatches)
-        HLFS_CO_TRY(co_await repair_home(file_id, mismatch));
+      for (const auto& [file_id, mismatch] : report_.home_mismatches) {
+        if (!mismatch.has_diverged) HLFS_CO_TRY(co_await repair_home(file_id, mismatch));
+      }
     }
     co_return change_count_;
   }
@@ -128,11 +145,6 @@ class RepairPass {
       co_return Status{};
     }
     const InodeCopy& home = *mismatch.home;
-    if (mismatch.has_diverged) {
-      report_outcome_(fmt::format("keep file={:#x}: its inodes on shards {} and {} differ", file_id, home.shard,
-                                  mismatch.duplicates.front().shard));
-      co_return Status{};
-    }
     for (const InodeCopy& duplicate : mismatch.duplicates) {
       proto::ReconcileName::DiscardDuplicate& discard = *message.mutable_discard_duplicate();
       discard.set_generation(duplicate.generation);
@@ -256,6 +268,12 @@ class RepairPass {
     const ShardResult creation = co_await router_.call_holder(name, call);
     if (creation) co_return creation->attributes().file_id();
     if (!has_error(creation, ErrorCode::kExists)) co_return Failure(creation.error());
+    co_return co_await find_lost_found();
+  }
+
+  // Fails with kExists if the name belongs to another kind of file.
+  Task<Result<uint64_t>> find_lost_found() {
+    const proto::NameReference name = router_.make_name_reference(kRootId, kLostFoundName);
     ShardCall lookup = router_.make_call(kReconcileTimeout);
     *lookup.request.mutable_lookup()->mutable_name() = name;
     HLFS_CO_TRY_ASSIGN(const proto::ShardReply entry, co_await router_.call_holder(name, lookup));
@@ -270,14 +288,26 @@ class RepairPass {
                          kLostFoundName, kLostFoundMode);
   }
 
+  Task<Result<bool>> has_entry(const ReportedName& name) {
+    ShardCall call = router_.make_call(kReconcileTimeout);
+    const proto::NameReference reference = make_reference(name);
+    *call.request.mutable_lookup()->mutable_name() = reference;
+    const ShardResult reply = co_await router_.call_holder(reference, call);
+    if (!reply && !has_error(reply, ErrorCode::kNotFound)) co_return Failure(reply.error());
+    co_return reply.has_value();
+  }
+
   Task<Result<bool>> move_to_lost_found(uint64_t file_id, ReportedName name) {
     if (lost_found_id_ == 0) {
       HLFS_CO_TRY_ASSIGN(lost_found_id_, co_await create_lost_found());
     }
-    const ReportedName new_name{
-        lost_found_id_,
-        fmt::format("{:x}-{:x}-{}", name.directory_id, file_id, name.name).substr(0, kMaximumNameBytes)};
-    co_return co_await replace_name(file_id, name, new_name);
+    // Truncation, or an earlier repair, can give two names of the file the same result.
+    for (std::string suffix;; suffix = fmt::format(".{}", ++collision_count_)) {
+      const std::string text = fmt::format("{:x}-{:x}{}-{}", name.directory_id, file_id, suffix, name.name);
+      const ReportedName new_name{lost_found_id_, text.substr(0, kMaximumNameBytes)};
+      HLFS_CO_TRY_ASSIGN(const bool is_taken, co_await has_entry(new_name));
+      if (!is_taken) co_return co_await replace_name(file_id, name, new_name);
+    }
   }
 
   Task<Status> reconnect_blocked_names() {
@@ -328,6 +358,7 @@ class RepairPass {
   // By file id: the names whose entries could not be restored.
   std::map<uint64_t, std::vector<ReportedName>> blocked_names_;
   uint64_t lost_found_id_ = 0;
+  uint64_t collision_count_ = 0;  // Of names in /lost+found.
 };
 
 }  // namespace
@@ -347,11 +378,16 @@ Task<Status> reconcile_name(Router& router, FileId file_id, FileId directory_id,
   return send_reconciliation(router, std::move(message));
 }
 
-Task<Result<uint64_t>> repair_names(Router& router, const FsckReport& report,
+Task<Result<uint64_t>> repair_names(Router& router, const FsckReport& report, bool is_first_pass,
                                     std::function<void(const std::string&)> report_outcome) {
   HLFS_CO_TRY(check_repairable(report));
-  RepairPass pass(router, report, std::move(report_outcome));
-  co_return co_await pass.run_stages();
+  // The stages need the one parent of each directory.
+  if (report.diverged_directory_count > 0 || (is_first_pass && report.diverged_file_count > 0))
+    co_return refuse_diverged_inodes(report, report_outcome);
+  RepairPass pass(router, report, report_outcome);
+  HLFS_CO_TRY_ASSIGN(const uint64_t change_count, co_await pass.run_stages());
+  if (change_count == 0 && report.diverged_file_count > 0) co_return refuse_diverged_inodes(report, report_outcome);
+  co_return change_count;
 }
 
 }  // namespace hlfs

@@ -18,7 +18,9 @@ Task<Status> reconcile_name(Router& router, FileId file_id, FileId directory_id,
 // Runs the first stage of the repair that has work, and returns the number of its changes. Unless that is 0, the caller
 // repeats the check and this call. Calls `report_outcome` with a line of ASCII text for each attempt. Fails without a
 // change if `report` shows damage that no stage repairs, because its mismatches may then be misleading.
-Task<Result<uint64_t>> repair_names(Router& router, const FsckReport& report,
+// A diverged duplicate has the same effect, except that of a file if `is_first_pass` is false: the discard of other
+// duplicates may have made files unreachable, so their names are repaired before the call fails.
+Task<Result<uint64_t>> repair_names(Router& router, const FsckReport& report, bool is_first_pass,
                                     std::function<void(const std::string&)> report_outcome);
 
 }  // namespace hlfs

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "history/workload/operations.h"
+#include "layout/name_hash.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
 
@@ -42,18 +43,30 @@ void lose_operations(SimulatedCluster& cluster, const std::function<std::vector<
 // No file moves before the loss, and the renamed ones move before the repair.
 SimulatedClusterOptions make_options() {
   SimulatedClusterOptions options;
-  options.creates_wide_directories = false;
   options.server.shard.move_delay = 20s;
   return options;
 }
 
-Result<FsckReport> repair_until_unchanged(SimulatedCluster& cluster) {
-  while (true) {
-    HLFS_TRY_ASSIGN(FsckReport report, cluster.run_fsck(false));
-    HLFS_TRY_ASSIGN(const uint64_t change_count, cluster.run_task(repair_names(cluster.get_admin().get_router(), report,
-                                                                               [](const std::string&) {})));
+SimulatedClusterOptions make_narrow_options() {
+  SimulatedClusterOptions options = make_options();
+  options.creates_wide_directories = false;
+  return options;
+}
+
+// The first pass uses `report`, which may be outdated.
+Result<FsckReport> repair_until_unchanged(SimulatedCluster& cluster, FsckReport report) {
+  for (bool is_first_pass = true;; is_first_pass = false) {
+    HLFS_TRY_ASSIGN(const uint64_t change_count,
+                    cluster.run_task(repair_names(cluster.get_admin().get_router(), report, is_first_pass,
+                                                  [](const std::string&) {})));
     if (change_count == 0) return report;
+    HLFS_TRY_ASSIGN(report, cluster.run_fsck(false));
   }
+}
+
+Result<FsckReport> repair_until_unchanged(SimulatedCluster& cluster) {
+  HLFS_TRY_ASSIGN(FsckReport report, cluster.run_fsck(false));
+  return repair_until_unchanged(cluster, std::move(report));
 }
 
 // Requires violations of `kinds`, and that the repair removes all violations but no inode.
@@ -182,14 +195,180 @@ TEST(NameRepairTest, DuplicateWithANewWriteIsKept) {
   // A new client sends this to the birth shard, which has the duplicate.
   const FileId file_id{duplicated->first};
   ASSERT_OK(cluster.execute(cluster.add_client(), make_write(file_id, 0, 100, 1)));
-  ASSERT_OK(cluster.run_task(repair_names(cluster.get_admin().get_router(), initial_report, [](const auto&) {})));
+  ASSERT_OK(cluster.run_task(
+      repair_names(cluster.get_admin().get_router(), initial_report, /*is_first_pass=*/true, [](const auto&) {})));
   EXPECT_ERROR(repair_until_unchanged(cluster), ErrorCode::kCorruption);
   EXPECT_EQ(cluster.run_fsck(false)->violation_counts["duplicate_inode"], 1);
   EXPECT_EQ(cluster.execute(cluster.add_client(), make_read(file_id, 0, 100))->length(), 100);
 }
 
-TEST(NameRepairTest, LostRemovalsOfDirectoriesAreRepaired) {
+// Loses the renames from "`prefix`N" to "cN" and their moves. Returns each N whose file has an inode under each name.
+std::vector<uint64_t> create_duplicates(SimulatedCluster& cluster, std::string_view prefix) {
+  lose_operations(
+      cluster,
+      [&](uint64_t index) { return std::vector{make_rename(make_name(prefix, index), make_name("c", index))}; }, 30s);
+  std::vector<uint64_t> indexes;
+  SimulatedClient& client = cluster.add_client();
+  for (uint64_t index = 0; index < kFileCount; ++index) {
+    if (cluster.execute(client, make_lookup(make_name(prefix, index))) &&
+        cluster.execute(client, make_lookup(make_name("c", index)))) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
+// Runs make_operation(file id) on the inode that the entry `name` leads to.
+void change_inode(SimulatedCluster& cluster, const EntryName& name,
+                  const std::function<Operation(FileId)>& make_operation) {
+  SimulatedClient& client = cluster.add_client();
+  ASSERT_OK(cluster.execute(client, make_operation(get_file_id(cluster.execute(client, make_lookup(name)).value()))));
+}
+
+size_t count_diverged_files(SimulatedCluster& cluster) {
+  return std::ranges::count_if(cluster.run_fsck(false).value().home_mismatches,
+                               [](const auto& item) { return item.second.has_diverged; });
+}
+
+TEST(NameRepairTest, ChangedDuplicateIsKeptIfTheOtherInodeChangesLater) {
   SimulatedCluster cluster(make_options());
+  const std::vector<uint64_t> indexes = create_duplicates(cluster, "a");
+  ASSERT_GE(indexes.size(), 4);
+  const auto get_name = [&](size_t position) { return make_name("a", indexes[position]); };
+  change_inode(cluster, get_name(0), [&](FileId) { return make_link(get_name(0), {kRootId, "link"}); });
+  change_inode(cluster, get_name(1), [](FileId id) { return make_set_mode(id, 0600); });
+  change_inode(cluster, get_name(2), [](FileId id) { return make_set_xattr(id, "user.key", "first"); });
+  change_inode(cluster, get_name(3), [&](FileId) { return make_rename(get_name(3), {kRootId, "renamed"}); });
+  for (const uint64_t index : indexes)
+    change_inode(cluster, make_name("c", index), [](FileId id) { return make_set_xattr(id, "user.key", "second"); });
+  EXPECT_EQ(count_diverged_files(cluster), 4);
+  EXPECT_ERROR(repair_until_unchanged(cluster), ErrorCode::kCorruption);
+  EXPECT_OK(cluster.execute(cluster.add_client(), make_lookup({kRootId, "link"})));
+  EXPECT_OK(cluster.execute(cluster.add_client(), make_lookup({kRootId, "renamed"})));
+}
+
+TEST(NameRepairTest, UnchangedDuplicateIsDiscardedIfTheOtherInodeChanges) {
+  SimulatedCluster cluster(make_options());
+  const std::vector<uint64_t> indexes = create_duplicates(cluster, "a");
+  for (const uint64_t index : indexes)
+    change_inode(cluster, make_name("c", index), [](FileId id) { return make_set_mode(id, 0600); });
+  check_repair(cluster, {"duplicate_inode"});
+  for (const uint64_t index : indexes)
+    EXPECT_EQ(cluster.execute(cluster.add_client(), make_lookup(make_name("c", index))).value().file().mode(), 0600);
+}
+
+TEST(NameRepairTest, DuplicateDirectoryWithAChangedXattrIsKept) {
+  SimulatedCluster cluster(make_options());
+  SimulatedClient& writer = cluster.add_client();
+  for (uint64_t index = 0; index < kFileCount; ++index) {
+    const FileId directory_id = create_directory(cluster, writer, make_name("directory", index));
+    ASSERT_OK(cluster.execute(writer, make_set_xattr(directory_id, "user.key", "first")));
+  }
+  const std::vector<uint64_t> indexes = create_duplicates(cluster, "directory");
+  ASSERT_FALSE(indexes.empty());
+  EXPECT_EQ(count_diverged_files(cluster), 0);
+  change_inode(cluster, make_name("directory", indexes[0]),
+               [](FileId id) { return make_set_xattr(id, "user.key", "second"); });
+  EXPECT_EQ(count_diverged_files(cluster), 1);
+}
+
+// Loses the moves from "aN" to "cN", and the renames to "dN". Some files are then readable only through a duplicate.
+void lose_moves_and_later_renames(SimulatedCluster& cluster) {
+  SimulatedClient& writer = cluster.add_client();
+  lose_operations(cluster, [&](uint64_t index) {
+    if (index == 0) {
+      for (uint64_t moved = 0; moved < kFileCount; ++moved)
+        EXPECT_OK(cluster.execute(writer, make_rename(make_name("a", moved), make_name("c", moved))));
+      cluster.get_simulator().run_for(30s);
+    }
+    return std::vector{make_rename(make_name("c", index), make_name("d", index))};
+  });
+}
+
+std::set<FileId> list_readable_files(SimulatedCluster& cluster) {
+  std::set<FileId> file_ids;
+  for (uint64_t index = 0; index < kFileCount; ++index) {
+    for (const char* prefix : {"a", "c", "d"}) {
+      if (const Result<Outcome> outcome = cluster.execute(cluster.add_client(), make_lookup(make_name(prefix, index))))
+        file_ids.insert(get_file_id(*outcome));
+    }
+  }
+  return file_ids;
+}
+
+void change_first_duplicate(SimulatedCluster& cluster, const FsckReport& report) {
+  for (const auto& [file_id, mismatch] : report.home_mismatches) {
+    if (mismatch.duplicates.empty() || mismatch.duplicates[0].shard != get_birth_shard(FileId{file_id})) continue;
+    ASSERT_OK(cluster.execute(cluster.add_client(), make_write(FileId{file_id}, 0, 100, 1)));
+    return;
+  }
+  FAIL() << "no birth shard has a duplicate";
+}
+
+void check_refusal_without_change(SimulatedCluster& cluster, ErrorCode expected_code) {
+  const std::set<FileId> readable_ids = list_readable_files(cluster);
+  const auto violation_counts = cluster.run_fsck(false).value().violation_counts;
+  EXPECT_ERROR(repair_until_unchanged(cluster), expected_code);
+  EXPECT_EQ(cluster.run_fsck(false).value().violation_counts, violation_counts);
+  EXPECT_EQ(list_readable_files(cluster), readable_ids);
+}
+
+TEST(NameRepairTest, ChangedDuplicatePreventsEveryChange) {
+  SimulatedCluster cluster(make_options());
+  lose_moves_and_later_renames(cluster);
+  change_first_duplicate(cluster, cluster.run_fsck(false).value());
+  check_refusal_without_change(cluster, ErrorCode::kCorruption);
+}
+
+TEST(NameRepairTest, UnusableLostFoundPreventsTheDiscardOfDuplicates) {
+  SimulatedCluster cluster(make_options());
+  ASSERT_OK(cluster.execute(cluster.add_client(), make_create(kLostFound)));
+  lose_moves_and_later_renames(cluster);
+  check_refusal_without_change(cluster, ErrorCode::kExists);
+}
+
+TEST(NameRepairTest, DuplicateThatChangesDuringTheRepairLeavesOtherFilesReadable) {
+  SimulatedCluster cluster(make_options());
+  lose_moves_and_later_renames(cluster);
+  const std::set<FileId> readable_ids = list_readable_files(cluster);
+  const FsckReport report = cluster.run_fsck(false).value();
+  change_first_duplicate(cluster, report);
+  EXPECT_ERROR(repair_until_unchanged(cluster, report), ErrorCode::kCorruption);
+  EXPECT_THAT(list_readable_files(cluster), testing::IsSupersetOf(readable_ids));
+  EXPECT_THAT(cluster.run_fsck(false).value().violation_counts,
+              testing::ElementsAre(testing::Pair("duplicate_inode", 1)));
+}
+
+TEST(NameRepairTest, TruncatedNamesInLostFoundAreDistinct) {
+  SimulatedCluster cluster(make_options());
+  SimulatedClient& writer = cluster.add_client();
+  const auto make_long_name = [](uint64_t index, char suffix) {
+    return EntryName{kRootId, fmt::format("{:x<{}}{}", index, kMaximumNameBytes - 1, suffix)};
+  };
+  for (uint64_t index = 0; index < kFileCount; ++index) {
+    ASSERT_OK(cluster.execute(writer, make_create(make_name("reference", index))));
+    for (const char suffix : {'1', '2', '3'})
+      ASSERT_OK(cluster.execute(writer, make_link(make_name("reference", index), make_long_name(index, suffix))));
+  }
+  lose_operations(cluster, [&](uint64_t index) {
+    std::vector<Operation> operations;
+    for (const char suffix : {'1', '2', '3'}) {
+      operations.push_back(make_unlink(make_long_name(index, suffix)));
+      operations.push_back(make_create(make_long_name(index, suffix)));
+    }
+    return operations;
+  });
+  check_repair(cluster, {"name_row_without_entry"});
+  SimulatedClient& client = cluster.add_client();
+  const FileId lost_found_id = get_file_id(cluster.execute(client, make_lookup(kLostFound)).value());
+  const Outcome listing = cluster.execute(client, make_list(lost_found_id)).value();
+  std::map<uint64_t, size_t> name_counts;
+  for (const ListedEntry& entry : listing.entries()) ++name_counts[entry.file_id()];
+  EXPECT_THAT(name_counts, testing::Contains(testing::Pair(testing::_, 3)));
+}
+
+void check_lost_directory_removals(const SimulatedClusterOptions& options) {
+  SimulatedCluster cluster(options);
   SimulatedClient& writer = cluster.add_client();
   std::vector<FileId> directory_ids;
   for (uint64_t index = 0; index < kFileCount; ++index) {
@@ -210,8 +389,13 @@ TEST(NameRepairTest, LostRemovalsOfDirectoriesAreRepaired) {
   EXPECT_FALSE(cluster.execute(client, make_list(get_file_id(*lost_found)))->entries().empty());
 }
 
-TEST(NameRepairTest, LostCreationsOfDirectoriesAreRepaired) {
-  SimulatedCluster cluster(make_options());
+TEST(NameRepairTest, LostRemovalsOfDirectoriesAreRepaired) {
+  check_lost_directory_removals(make_options());
+  check_lost_directory_removals(make_narrow_options());
+}
+
+void check_lost_directory_creations(const SimulatedClusterOptions& options) {
+  SimulatedCluster cluster(options);
   SimulatedClient& writer = cluster.add_client();
   lose_operations(cluster, [&](uint64_t index) {
     const FileId directory_id = create_directory(cluster, writer, make_name("temporary", index));
@@ -221,14 +405,24 @@ TEST(NameRepairTest, LostCreationsOfDirectoriesAreRepaired) {
   check_repair(cluster, {"entry_without_inode", "entry_without_name_row"});
 }
 
-TEST(NameRepairTest, CyclesOfDirectoriesAreRepaired) {
-  SimulatedCluster cluster(make_options());
+TEST(NameRepairTest, LostCreationsOfDirectoriesAreRepaired) {
+  check_lost_directory_creations(make_options());
+  check_lost_directory_creations(make_narrow_options());
+}
+
+void check_directory_cycles(const SimulatedClusterOptions& options) {
+  SimulatedCluster cluster(options);
   SimulatedClient& writer = cluster.add_client();
   std::vector<std::pair<FileId, FileId>> directory_ids;
   for (uint64_t index = 0; index < kFileCount; ++index) {
     const FileId parent_id = create_directory(cluster, writer, make_name("parent", index));
     directory_ids.emplace_back(parent_id, create_directory(cluster, writer, make_name("temporary", index)));
     ASSERT_OK(cluster.execute(writer, make_rename(make_name("temporary", index), {parent_id, "child"})));
+    if (!options.creates_wide_directories) continue;
+    // The first entry on a shard acquires a grant, whose loss is not repaired.
+    const EntryName later_name{directory_ids.back().second, "parent"};
+    ASSERT_OK(cluster.execute(writer, make_create(later_name)));
+    ASSERT_OK(cluster.execute(writer, make_unlink(later_name)));
   }
   lose_operations(cluster, [&](uint64_t index) {
     const auto [parent_id, child_id] = directory_ids[index];
@@ -238,8 +432,13 @@ TEST(NameRepairTest, CyclesOfDirectoriesAreRepaired) {
   check_repair(cluster, {"directory_parent"});
 }
 
+TEST(NameRepairTest, CyclesOfDirectoriesAreRepaired) {
+  check_directory_cycles(make_options());
+  check_directory_cycles(make_narrow_options());
+}
+
 TEST(NameRepairTest, LostWideningPreventsTheRepair) {
-  SimulatedCluster cluster(make_options());
+  SimulatedCluster cluster(make_narrow_options());
   SimulatedClient& writer = cluster.add_client();
   std::array<FileId, 8> directory_ids;
   for (uint64_t index = 0; index < directory_ids.size(); ++index)

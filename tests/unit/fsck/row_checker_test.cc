@@ -249,6 +249,18 @@ TEST(RowCheckerTest, QueuedCleanupIsPending) {
               ElementsAre(Pair("commit_record", 1), Pair("orphan", 1), Pair("residue", 1), Pair("tombstone", 1)));
 }
 
+TEST(RowCheckerTest, RangesOfADuplicateDirectoryAreCheckedAgainstTheNewestInode) {
+  TestRows rows;
+  for (const std::string& key :
+       {make_key('F', kDirectory, "I"), make_grant_key(kDirectory, 0), make_grant_key(kDirectory, 1)})
+    rows.shards[1][key] = rows.shards[0][key];
+  rows.edit_inode(0, kDirectory, [](auto& inode, auto& /*attributes*/) { inode.set_generation(2); });
+  EXPECT_THAT(rows.check_rows().violation_counts, Contains(Key("duplicate_inode")));
+  EXPECT_FALSE(rows.check_rows().violation_counts.contains("range_outside_grant"));
+  rows.shards[0].erase(make_grant_key(kDirectory, 1));
+  EXPECT_THAT(rows.check_rows().violation_counts, Contains(Key("range_outside_grant")));
+}
+
 struct Corruption {
   std::string expected_kind;
   void (*apply)(TestRows& rows);
