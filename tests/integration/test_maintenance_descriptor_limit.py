@@ -1,5 +1,4 @@
 """The check of descriptor limits counts the moves that wait for the end of a maintenance."""
-from known_issues import expect_failure
 from local_cluster import wait_until
 from separate_servers import SeparateServers
 from test_replica_concentration import SHARD_OPTIONS, make_specifications, start_servers
@@ -12,5 +11,4 @@ def test_concentration_during_a_maintenance_is_refused(tmp_path):
         cluster.wait_until_healthy()
         wait_until(lambda: cluster.run("server", "maintenance", "start", 0, check=False).returncode == 0)
         result = cluster.run("server", "set", 1, "--weight", 1, check=False)
-        with expect_failure("maintenance-bypasses-descriptor-check"):
-            assert result.returncode == 1 and "server 0: the server's limit of open files is 320" in result.stderr
+        assert result.returncode == 1 and "server 0: the server's limit of open files is 320" in result.stderr

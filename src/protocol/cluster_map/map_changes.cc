@@ -98,18 +98,49 @@ std::vector<size_t> count_replicas(const proto::ClusterMap& map) {
   return replica_counts;
 }
 
+// Returns the highest replica count of each server in `map` and in the plans that follow it without a check, once the
+// servers `returning_ids` have ended their maintenance.
+std::vector<size_t> predict_replica_counts(proto::ClusterMap map, const std::vector<int>& returning_ids = {}) {
+  for (const int id : returning_ids) map.mutable_servers(id)->set_is_in_maintenance(false);
+  std::vector<size_t> counts = count_replicas(map);
+  const auto plan_and_count = [&] {
+    place_replicas(map, {});
+    const auto get_maximum = [](size_t left, size_t right) { return std::max(left, right); };
+    std::ranges::transform(counts, count_replicas(map), counts.begin(), get_maximum);
+  };
+  // Moves wait for space, or for a status that reports it. Only some of them set lacks_space: the planner also keeps a
+  // member, or selects one in another member's domain.
+  plan_and_count();
+  if (std::ranges::none_of(map.servers(), &proto::ServerRecord::is_failed)) return counts;
+  // Moves for balance wait until no failed server is a leaving member.
+  map.mutable_map_group()->clear_leaving_members();
+  for (proto::ShardRecord& shard : *map.mutable_shards()) shard.clear_leaving_members();
+  plan_and_count();
+  return counts;
+}
+
 // Failure domains and weights can give a server far more than an equal share of the replicas.
-Status check_added_replicas(proto::ClusterMap map, const StatusIndex& statuses,
+Status check_added_replicas(const proto::ClusterMap& map, const StatusIndex& statuses,
                             const std::vector<size_t>& previous_counts) {
-  const std::vector<size_t> planned_counts = count_replicas(map);
-  // Moves that wait for space, or for a status that reports it, are planned later without a check. Only some of them
-  // set lacks_space: the planner also keeps a member, or selects one in another member's domain.
-  if (!statuses.empty()) place_replicas(map, {});
-  const std::vector<size_t> final_counts = count_replicas(map);
-  for (const proto::ServerRecord& server : map.servers()) {
-    const size_t replica_count = std::max(planned_counts[server.id()], final_counts[server.id()]);
-    if (replica_count <= previous_counts[server.id()]) continue;
-    HLFS_TRY(check_descriptor_limit(server, statuses, replica_count / kReplicaCount));
+  const auto check_count = [&](int id, size_t replica_count) {
+    if (replica_count <= previous_counts[id]) return Status();
+    return check_descriptor_limit(map.servers(id), statuses, replica_count / kReplicaCount);
+  };
+  const std::vector<size_t> counts = statuses.empty() ? count_replicas(map) : predict_replica_counts(map);
+  std::vector<int> maintenance_ids;
+  for (int id = 0; id < map.servers_size(); ++id) {
+    HLFS_TRY(check_count(id, counts[id]));
+    if (map.servers(id).is_in_maintenance()) maintenance_ids.push_back(id);
+  }
+  if (maintenance_ids.empty()) return {};
+  const std::vector<size_t> later_counts = predict_replica_counts(map, maintenance_ids);
+  for (int id = 0; id < map.servers_size(); ++id) HLFS_TRY(check_count(id, later_counts[id]));
+  // The first server to end its maintenance can get the postponed replicas of all. This bound spares most plans.
+  size_t postponed_count = 0;
+  for (const int id : maintenance_ids) postponed_count += later_counts[id] - std::min(later_counts[id], counts[id]);
+  for (const int id : maintenance_ids) {
+    if (check_count(id, counts[id] + postponed_count)) continue;
+    HLFS_TRY(check_count(id, predict_replica_counts(map, {id})[id]));
   }
   return {};
 }

@@ -43,5 +43,42 @@ TEST(DescriptorLimitTest, ChangeCountsMovesThatWaitForReports) {
   }
 }
 
+Status set_weight(MapModel& model, uint32_t server_id, uint64_t weight, uint64_t descriptor_limit) {
+  for (proto::ServerRecord& server : *model.map.mutable_servers()) server.set_descriptor_limit(descriptor_limit);
+  proto::ChangeClusterRequest request;
+  request.mutable_server_change()->set_server_id(server_id);
+  request.mutable_server_change()->set_weight(weight);
+  return model.apply(request);
+}
+
+// Server 3 shares its domain only with server 0.
+TEST(DescriptorLimitTest, ChangeCountsMovesThatWaitForAMaintenance) {
+  for (const uint64_t limit : {320, 1024}) {
+    MapModel model(6, 3, 4);
+    model.map.mutable_servers(0)->set_is_in_maintenance(true);
+    EXPECT_EQ(has_error(set_weight(model, 3, 1, limit), ErrorCode::kInvalidArgument), limit == 320);
+    EXPECT_TRUE(model.map.servers(0).is_in_maintenance());
+  }
+}
+
+// Together, servers 0 and 3 would take 4 replicas each from server 6. The first one to end its maintenance takes all 8.
+TEST(DescriptorLimitTest, ChangeCountsMovesToTheFirstServerThatEndsItsMaintenance) {
+  for (const bool is_in_maintenance : {false, true}) {
+    MapModel model(9, 3, 4);
+    for (const int id : {0, 3}) model.map.mutable_servers(id)->set_is_in_maintenance(is_in_maintenance);
+    EXPECT_EQ(has_error(set_weight(model, 6, 1, 320), ErrorCode::kInvalidArgument), is_in_maintenance);
+  }
+}
+
+// No replica moves for balance until those of server 1 are rebuilt. Server 5 then gets those of server 2.
+TEST(DescriptorLimitTest, ChangeCountsMovesThatWaitForARebuild) {
+  for (const uint64_t limit : {320, 1024}) {
+    MapModel model(8, 3, 4);
+    model.map.mutable_servers(1)->set_is_failed(true);
+    plan_layout_and_replicas(model.map, {});
+    EXPECT_EQ(has_error(set_weight(model, 2, 1, limit), ErrorCode::kInvalidArgument), limit == 320);
+  }
+}
+
 }  // namespace
 }  // namespace hlfs
