@@ -92,7 +92,12 @@ void RaftNode::send_probes(Instant now) {
   if (now < next_probe_time_ || (!is_recovering() && (reports_.empty() || leader_))) return;
   next_probe_time_ = now + probe_delay_;
   probe_delay_ = std::min(2 * probe_delay_, options_.lease_duration / 2);
-  std::set<ServerId> targets = list_reported_voters(get_best_report());
+  const proto::ProbeReply best = get_best_report();
+  std::set<ServerId> targets = list_reported_voters(best);
+  // The log of an excluded member ends the wait beside an empty voter. The placement omits a member that is leaving.
+  if (list_empty_majority().size() == 1) {
+    for (const uint32_t learner : best.configuration().excluded_learners()) targets.emplace(learner);
+  }
   targets.insert(placement_.begin(), placement_.end());
   targets.insert(contacts_.begin(), contacts_.end());
   for (const auto& [server, report] : reports_) targets.insert(server);

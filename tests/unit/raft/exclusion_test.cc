@@ -214,6 +214,27 @@ TEST_F(RaftExclusionTest, ReplacementThatIsDownIsExcludedToo) {
   EXPECT_THAT(get_status(0).learners(), IsEmpty());
 }
 
+// Server 2 knows that it is a learner, so it sends no message that would make server 0 probe it.
+TEST_F(RaftExclusionTest, RestartBesideAnEmptyVoterProbesTheExcludedMemberThatIsLeaving) {
+  group_.get_node(2).prepare_stop();
+  group_.run_for(1s);
+  ASSERT_THAT(get_status(2).excluded_learners(), ElementsAre(2));
+  group_.members[2].is_isolated = true;
+  group_.set_placement({0, 1, 3}, 2);
+  group_.run_for(1s);
+  const LogIndex index = commit_command(0);
+
+  group_.members[1].disk = {};
+  for (const uint32_t id : {0, 1, 3}) group_.restart_node(id);
+  group_.set_placement({0, 1, 3}, 2);
+  expect_no_leader({0, 1, 3});
+  ASSERT_THAT(get_status(0).empty_voters(), ElementsAre(1));
+  group_.members[2].is_isolated = false;
+  group_.run_for(1s);
+  ASSERT_FALSE(group_.get_node(0).is_recovering());
+  expect_leader_with_command(index);
+}
+
 TEST_F(RaftExclusionTest, OverrideContinuesWithSurvivingVoterAndLearner) {
   for (const uint32_t lost_id : {0, 1}) {
     for (const bool restarts_survivors : {false, true}) {
