@@ -1,27 +1,36 @@
-# Eight seeds of the simulation campaign stall
+# Eight seeds of the simulation campaign stalled
 
-Status: open
+Status: fixed
 
-**Found by** `simulation_campaign --count 100000`. Each of the 8 seeds fails again with `--replay`.
+**Found by** `simulation_campaign --count 100000`.
 
-**Effect.** A shard stays unavailable after the faults heal. Each seed fails by a timeout, which neither shows nor excludes a loss or a wrong answer.
-The seeds were not run on an earlier version, so a regression is not excluded.
+**Effect.** A shard stayed unavailable after the faults had healed. All eight seeds now pass the history check, fsck and the comparison of replicas,
+and are in `regression_seeds.txt`. None showed a loss or a wrong answer.
 
-## A corrupt identity: 24720, 32811, 34279, 41908, 42178
+## A bug of the product: 37099, 61692, 67742
 
-The scenario corrupts files, and one server then reports `identity` and `cluster_map` as corrupt. It refuses every start: "the data directory contains
-'replicas' but no intact 'identity'". The scenario neither restores the file nor empties the directory, as that message asks, and runs `cluster recover`
-only after `kLostServer`. The status shows `SHARD_BLOCKED` for that server. This resembles
-[a restart before the exclusion](bug-restart-before-exclusion-blocks.md), but the voters of the blocked shards were not traced.
+The status showed `SHARD_LOGS_LOST`, because a restarted voter [never probed the excluded member](bug-leaving-excluded-member-is-not-probed.md) whose
+log it awaited. In each seed that member was server 0, which a join had made a leaving member.
 
-## A shard without a log: 37099, 61692, 67742
+| Seed | Shard | Emptied voter | Restarted voter |
+|---|---|---|---|
+| 37099 | 1 | 1 | 2, after a power loss |
+| 61692 | 2 | 2 | 3, after a power loss |
+| 67742 | 18 | 1 | 2, after an I/O error |
 
-The status shows `SHARD_LOGS_LOST` for one shard and one server. The cause is unknown.
+The fix changes the messages of a run from the start of that wait, and so the later random faults of the first two seeds.
 
-| Seed | Shard | Faults |
-|---|---|---|
-| 37099 | 1 | `kInterruptedPromotion` empties server 1, 2.3 s after the cluster's start. Server 2 lost power 1.1 s earlier |
-| 61692 | 2 | `kInterruptedPromotion` empties server 2, 2.5 s after the cluster's start. Server 3 loses power 0.6 s later |
-| 67742 | 18 | The seed enables clock steps, I/O errors and empty disks. Its sequence of faults was not examined |
+## A missing step of the operator: 24720, 32811, 34279, 41908, 42178
 
-**Test.** Only the replays. There is no directed test.
+Repeated `kCorruptFile` faults damaged both `identity` and `cluster_map` of one server. Nothing then proves to which cluster its replicas belong, so it
+[exits](../docs/replication.md#cluster-identity), and its error asks for the file or for an empty data directory. The scenario did neither, so the server
+stayed down for good. It ran `cluster recover` only after `kLostServer`.
+
+In each blocked group that server was a voter. In 24720, 34279 and 41908 another member had
+[restarted before its exclusion](bug-restart-before-exclusion-blocks.md). In 32811 and 42178 the third member
+[was excluded](bug-excluded-member-gives-no-majority.md). Both waits are open bugs, and end when the server returns.
+
+**Change of the scenario.** Once the faults have healed, the operator empties the directory of a server that exits with this error, but only if the
+scenario has corrupted both files. It forces no recovery, and every check remains. The logs of the five seeds are unchanged up to the healing.
+
+**Cost.** None besides that of the first fix.

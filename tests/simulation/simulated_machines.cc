@@ -53,6 +53,10 @@ void SimulatedServer::handle_failure(Error error) {
   failures_.push_back(std::move(error));
   restart_timer_.start(0s, [this] {
     crash();
+    if (wiping_error_substring_ && failures_.back().message.find(*wiping_error_substring_) != std::string::npos) {
+      spdlog::info("simulation: the drive of {} is wiped", process_.get_name());
+      get_drive().wipe();
+    }
     restart_timer_.start(500ms, [this] { start(); });
   });
 }

@@ -47,6 +47,8 @@ class SimulatedServer {
   void request_stop();
   // With kPowerLoss the drive drops or tears unsynced writes, also if the server is not running.
   void crash(CrashMode mode = CrashMode::kProcessExit);
+  // From now on, the drive is wiped after an exit whose error message contains `substring`.
+  void wipe_drive_after_failure(std::string substring) { wiping_error_substring_ = std::move(substring); }
 
   bool is_running() const { return server_ != nullptr; }
   // Null unless it is running.
@@ -68,6 +70,7 @@ class SimulatedServer {
   SimulatedDriveSet drives_;
   SimulatedWitness witness_;
   std::vector<Error> failures_;
+  std::optional<std::string> wiping_error_substring_;
   Timer restart_timer_;
   std::unique_ptr<Server> server_;
   bool is_stopping_ = false;

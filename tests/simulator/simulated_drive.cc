@@ -143,6 +143,7 @@ void SimulatedDrive::corrupt_file(const std::string& path, uint64_t offset) {
   bytes.resize(kDiskBlockBytes);
   bytes[offset % kDiskBlockBytes] ^= 1 << files_->generate_random(8);
   block = Buffer(std::move(bytes));
+  corrupted_paths_.insert(path);
 }
 
 void SimulatedDrive::set_unreadable(const std::string& path, bool is_unreadable) {

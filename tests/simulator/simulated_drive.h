@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -61,6 +62,8 @@ class SimulatedDrive {
   // Damages a random file or database whose path contains `substring`. Returns false if there is none. A damaged
   // database fails its next open.
   bool corrupt_random_file(std::string_view substring = {});
+  // Whether corrupt_file() has ever damaged `path`, even if the file has been rewritten since.
+  bool was_corrupted(const std::string& path) const { return corrupted_paths_.contains(path); }
   // Copies no file content.
   std::shared_ptr<const DriveImage> save_image() const;
 
@@ -83,6 +86,7 @@ class SimulatedDrive {
   DriveOptions options_;
   Instant last_job_end_time_;
   std::unique_ptr<SimulatedFileSystem> files_;
+  std::set<std::string> corrupted_paths_;
   bool is_open_ = false;
 };
 

@@ -27,6 +27,12 @@ bool has_undecided_transaction(SimulatedServer& simulated_server, ShardId shard)
          });
 }
 
+// Without both records of its cluster, a server refuses to start until the operator empties its data directory.
+void empty_unidentifiable_directory(SimulatedServer& server) {
+  if (!server.get_drive().was_corrupted("identity") || !server.get_drive().was_corrupted("cluster_map")) return;
+  server.wipe_drive_after_failure("but no intact 'identity'");
+}
+
 }  // namespace
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, BackgroundLoad& load, const RunConfiguration& configuration)
@@ -47,6 +53,7 @@ void FaultInjector::schedule_fault(size_t server_index) { fault_tasks_.spawn(inj
 Status FaultInjector::heal_faults() {
   fault_tasks_.cancel_all();
   cluster_.heal_faults();
+  if (damaged_server_) empty_unidentifiable_directory(cluster_.get_server(*damaged_server_));
   if (!configuration_.cluster.blob_drives.empty()) simulator_.run_for(kDiskDetectionDelay);
   if (lost_server_) HLFS_TRY(unblock_groups());
   cluster_.run_task(administrator_tasks_.wait_until_empty());
