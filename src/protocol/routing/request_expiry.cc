@@ -7,6 +7,8 @@ namespace {
 
 // NTP changes the rate of a clock by at most 500 parts per million.
 constexpr int kTimePerDrift = 1000;
+// Each prepare of an rmdir repeats its contacts. A holder without a contact causes a confirmation.
+constexpr int kMaximumContactCount = 64;
 
 }  // namespace
 
@@ -33,6 +35,12 @@ void RequestExpiry::set_sender(proto::ShardRequest& request) const {
   if (request.has_rename()) {
     add_contact(request.rename().source().holder_hint());
     add_contact(request.rename().target().holder_hint());
+  }
+  if (!request.remove().is_directory()) return;
+  // Only the directory's home knows its holders.
+  for (const auto& [shard, reading] : readings_) {
+    if (sender.contacts_size() == kMaximumContactCount) break;
+    add_contact(shard);
   }
 }
 

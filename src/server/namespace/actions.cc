@@ -4,6 +4,7 @@
 #include "namespace/entries.h"
 #include "namespace/grants.h"
 #include "namespace/inode.h"
+#include "namespace/sender_confirmation.h"
 #include "namespace/widening_triggers.h"
 
 namespace hlfs {
@@ -145,6 +146,9 @@ Task<Result<PreparedAction>> NamespaceActions::prepare_lock_parent(proto::Action
   HLFS_CO_TRY_ASSIGN(PreparedAction prepared, co_await lock_action(action, owner));
   Result<Inode> directory = co_await wait_for_readable_inode(shard_, rows, FileId{action.lock_parent().directory_id()});
   if (!directory && !has_error(directory, ErrorCode::kFileDeleted)) co_return Failure(std::move(directory.error()));
+  // A wait could deadlock: the owner of the reservation takes its locks after the confirmation.
+  if (!begin_anonymous_access(shard_, make_subject(SubjectKind::kFile, action.lock_parent().directory_id())))
+    co_return make_error(ErrorCode::kConflict, "a change of an ancestor awaits the confirmation of its client");
   const uint64_t parent_id = directory && directory->has_name() ? directory->get_attributes().parent_id() : 0;
   if (parent_id == 0 || parent_id != action.lock_parent().expected_parent_id())
     prepared.result.set_parent_id(parent_id);
@@ -156,6 +160,8 @@ Task<Result<PreparedAction>> NamespaceActions::prepare_drop_range(proto::Action&
   HLFS_CO_TRY_ASSIGN(PreparedAction prepared, co_await lock_action(action, owner));
   shard_.ranges.discard_pending_copies(directory_id);
   if (rows.get_or_default<proto::Range>(make_range_key(directory_id)).entry_count() > 0) {
+    // The removal of an entry holds its lock during the confirmation, so no reservation matters here.
+    shard_.accesses.record_takeover(make_subject(SubjectKind::kListing, directory_id));
     co_return make_error(ErrorCode::kNotEmpty);
   }
   co_return prepared;

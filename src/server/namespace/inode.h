@@ -7,6 +7,10 @@ namespace hlfs {
 
 inline Lock make_inode_lock(FileId file_id) { return {LockDomain::kInode, file_id}; }
 inline Lock make_names_lock(FileId file_id) { return {LockDomain::kNames, file_id}; }
+// Conflicts with each name change of the file that a recovery could commit without a confirmation of its client.
+inline Lock make_shared_names_lock(FileId file_id) {
+  return {.domain = LockDomain::kNames, .file_id = file_id, .is_shared = true};
+}
 inline Lock make_grants_lock(FileId directory_id) { return {LockDomain::kGrants, directory_id}; }
 
 // An inode row in memory. It is outdated after any suspension, unless the caller holds its inode and names locks.

@@ -20,11 +20,6 @@ proto::MigrationState get_migration_state(NamespaceShard& shard, Batch& rows, co
   return is_repairing ? proto::MIGRATION_STATE_REPAIRING : proto::MIGRATION_STATE_PLACED;
 }
 
-// Conflicts with each name change of the file that a recovery could commit without a confirmation of its client.
-Lock make_shared_names_lock(FileId file_id) {
-  return {.domain = LockDomain::kNames, .file_id = file_id, .is_shared = true};
-}
-
 void reply_with_name(NamespaceShard& shard, Request& request, FileId directory_id) {
   request.rows.scan_prefix(make_file_key(directory_id, FileRow::kName), [&](std::string_view key, std::string_view) {
     request.reply.mutable_lookup()->set_name(parse_name_key(key).name);

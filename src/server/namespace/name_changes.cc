@@ -44,11 +44,15 @@ std::vector<AddressedAction> make_range_drops(FileId directory_id, const proto::
   return drops;
 }
 
-Task<Result<Inode>> wait_for_named_inode(Shard& shard, Batch& rows, FileId file_id,
+Task<Result<Inode>> wait_for_named_inode(Coordinator& coordinator, Request& request, FileId file_id,
                                          const proto::NameReference* source) {
+  Shard& shard = coordinator.get_shard();
+  // The reply has the link count, which a recovery could still change after the end of that client.
+  if (coordinator.get_decision_order().has_other_client(file_id, request.message.client_id()))
+    HLFS_CO_TRY(co_await shard.locks.wait_for_current_writers(make_shared_names_lock(file_id)));
   // A move holds the lock only for its last step, after which prepares would be wasted.
   HLFS_CO_TRY(co_await shard.locks.wait_until_writable(make_inode_lock(file_id)));
-  co_return locate_named_inode(shard, rows, file_id, source);
+  co_return locate_named_inode(shard, request.rows, file_id, source);
 }
 
 Task<Status> commit_operation(NamespaceShard& shard, Transaction& transaction, Request& request, FileId file_id) {
@@ -152,7 +156,7 @@ Task<Status> handle_link(NamespaceShard& shard, Coordinator& coordinator, Reques
   const FileId file_id{message.file_id()};
   const proto::NameReference* source = message.has_source() ? &message.source() : nullptr;
   HLFS_CO_TRY(validate_name(message.target().name()));
-  HLFS_CO_TRY_ASSIGN(const Inode planned_inode, co_await wait_for_named_inode(shard, request.rows, file_id, source));
+  HLFS_CO_TRY_ASSIGN(const Inode planned_inode, co_await wait_for_named_inode(coordinator, request, file_id, source));
   if (planned_inode.is_directory()) co_return make_error(ErrorCode::kNotPermitted, "cannot hard-link a directory");
   HLFS_CO_TRY(check_free_space(shard));
   // A client that has cached the file's id sends no lookup.
@@ -179,7 +183,7 @@ Task<Status> handle_remove(NamespaceShard& shard, Coordinator& coordinator, Requ
   const proto::Remove& message = request.message.remove();
   const FileId file_id{message.file_id()};
   HLFS_CO_TRY_ASSIGN(const Inode planned_inode,
-                     co_await wait_for_named_inode(shard, request.rows, file_id, &message.name()));
+                     co_await wait_for_named_inode(coordinator, request, file_id, &message.name()));
   if (planned_inode.is_directory() != message.is_directory()) {
     co_return make_error(message.is_directory() ? ErrorCode::kNotDirectory : ErrorCode::kIsDirectory);
   }
@@ -198,7 +202,7 @@ Task<Status> handle_rename(NamespaceShard& shard, Coordinator& coordinator, Requ
   const proto::Rename& message = request.message.rename();
   const FileId file_id{message.file_id()};
   HLFS_CO_TRY(validate_name(message.target().name()));
-  Result<Inode> planned_inode = co_await wait_for_named_inode(shard, request.rows, file_id, &message.source());
+  Result<Inode> planned_inode = co_await wait_for_named_inode(coordinator, request, file_id, &message.source());
   if (has_error(planned_inode, ErrorCode::kMoved)) count_event<"race.rename_after_move">();
   if (!planned_inode) co_return Failure(std::move(planned_inode.error()));
   const proto::Entry entry = planned_inode->make_entry(shard.id);

@@ -52,6 +52,11 @@ bool begin_access(Shard& shard, const Request& request, const AccessSubjects& su
   return may_begin;
 }
 
+bool begin_anonymous_access(Shard& shard, AccessSubject subject) {
+  shard.accesses.record_takeover(subject);
+  return shard.locks.is_readable(make_reservation_lock(subject));
+}
+
 Task<Status> wait_for_reservations(Shard& shard, AccessSubjects subjects) {
   count_event<"sender.reservation_awaited">();
   for (const AccessSubject& subject : subjects) {

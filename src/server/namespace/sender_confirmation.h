@@ -15,6 +15,8 @@ Task<Status> confirm_sender(NamespaceShard& shard, Request& request);
 
 // Records the access. Returns false if it must first call wait_for_reservations().
 bool begin_access(Shard& shard, const Request& request, const AccessSubjects& subjects);
+// The same for a prepared action, which does not name its client. Returns false if `subject` is reserved.
+bool begin_anonymous_access(Shard& shard, AccessSubject subject);
 // Waits for the reservations that exist now.
 Task<Status> wait_for_reservations(Shard& shard, AccessSubjects subjects);
 

@@ -293,6 +293,8 @@ Task<Status> handle_set_attributes(NamespaceShard& shard, Request& request) {
   const FileId file_id{message.file_id()};
   HLFS_CO_TRY(validate_write(std::max(message.size(), message.minimum_size()), 0));
   const bool changes_access = message.has_mode() || message.has_user_id() || message.has_group_id();
+  // The reply has the link count, as that of a stat does.
+  HLFS_CO_TRY(co_await shard.locks.wait_for_current_writers(make_shared_names_lock(file_id)));
   std::optional<ScopeGuard> lease_revocation;
   while (true) {
     HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_file(shard, request, file_id, message.requires_lock()));

@@ -30,7 +30,14 @@ uint64_t get_changed_file_id(const proto::ShardRequest& request) {
 
 uint64_t get_read_file_id(const proto::ShardRequest& request) {
   return request.get_attributes().file_id() | request.read().file_id() | request.seek().file_id() |
-         request.get_xattr().file_id() | request.change_lock().file_id() | request.renew_handle().file_id();
+         request.get_xattr().file_id() | request.change_lock().file_id() | request.renew_handle().file_id() |
+         request.get_layout().directory_id();
+}
+
+// Returns 0 unless `request` drops this shard's range of a directory. The home of an rmdir may have one.
+uint64_t get_dropped_directory_id(const proto::ShardRequest& request) {
+  return request.remove().is_directory() ? request.remove().file_id()
+                                         : request.prepare().intent().action().drop_range().directory_id();
 }
 
 boost::container::static_vector<const proto::NameReference*, 2> list_changed_names(const proto::ShardRequest& request) {
@@ -52,7 +59,10 @@ AccessSubject make_subject(SubjectKind kind, uint64_t file_id, std::string_view 
 
 AccessSubjects list_accessed_subjects(const proto::ShardRequest& request) {
   AccessSubjects subjects;
-  for (const proto::NameReference* name : list_changed_names(request)) subjects.push_back(make_name_subject(*name));
+  for (const proto::NameReference* name : list_changed_names(request)) {
+    subjects.push_back(make_name_subject(*name));
+    subjects.push_back(make_subject(kEntries, name->directory_id()));
+  }
   if (request.has_lookup()) subjects.push_back(make_name_subject(request.lookup().name()));
   if (request.get_attributes().has_name()) subjects.push_back(make_name_subject(request.get_attributes().name()));
   if (request.link().has_source()) subjects.push_back(make_name_subject(request.link().source()));
@@ -74,6 +84,9 @@ AccessSubjects list_changed_subjects(const proto::ShardRequest& request) {
     subjects.push_back(make_subject(kFile, file_id));
     if (request.has_set_attributes() || request.has_rename() || request.remove().is_directory())
       subjects.push_back(make_subject(kLease, file_id));
+  }
+  if (const uint64_t directory_id = get_dropped_directory_id(request)) {
+    for (const SubjectKind kind : {kListing, kEntries}) subjects.push_back(make_subject(kind, directory_id));
   }
   return subjects;
 }

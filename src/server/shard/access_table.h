@@ -18,6 +18,7 @@ enum class SubjectKind : uint8_t {
   kFile,     // The content and attributes, including the link count.
   kName,     // One name of a directory.
   kListing,  // All names of a directory, and the times that follow from their changes.
+  kEntries,  // The existence of a directory, as far as the changes of its names depend on it.
   kLease,    // What a client may cache about a directory.
 };
 
@@ -39,7 +40,7 @@ class AccessTable {
 
   // An access of SubjectKind::kLease lasts for the duration of a lease.
   void record_access(AccessSubject subject, const proto::ShardRequest& request);
-  // For a subject for which another shard has answered until now.
+  // For a subject for which another shard has answered until now, or an access whose client is unknown.
   void record_takeover(AccessSubject subject);
   void record_inherited_leases(Instant expiry) { lease_horizon_ = expiry; }
 

@@ -86,7 +86,8 @@ Task<> Coordinator::recover_transaction(proto::ProvisionalRecord provisional) {
                                          provisional.request_sequence());
   }
   const DecisionOrder::Key order_key{file_id, provisional.log_index()};
-  ScopeGuard order_membership = decision_order_.add_member(order_key, shard_.runtime.get_time());
+  ScopeGuard order_membership =
+      decision_order_.add_member(order_key, shard_.runtime.get_time(), provisional.client_id());
 
   // 2. Ask the participants. One that lacks its intent fences the transaction's term, so it cannot appear later.
   std::vector<proto::IntentReference> intents(provisional.intents().begin(), provisional.intents().end());

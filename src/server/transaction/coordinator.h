@@ -31,6 +31,7 @@ class Coordinator {
   // Counts the undecided provisional records as intents.
   void add_to_report(proto::ShardReport& report) const;
   Shard& get_shard() { return shard_; }
+  const DecisionOrder& get_decision_order() const { return decision_order_; }
 
  private:
   friend class Transaction;

@@ -17,13 +17,15 @@ class DecisionOrder {
   using Key = std::pair<FileId, LogIndex>;
   struct Member {
     Instant proposal_time;
+    uint64_t client_id = 0;
     Notifier became_first;
   };
 
   // The transaction stays a member until the guard is destroyed.
-  ScopeGuard add_member(Key key, Instant proposal_time) {
+  ScopeGuard add_member(Key key, Instant proposal_time, uint64_t client_id) {
     HLFS_CHECK(!members_.contains(key), "file_id={} has two transactions at index={}", key.first, key.second);
     members_[key].proposal_time = proposal_time;
+    members_[key].client_id = client_id;
     return ScopeGuard([this, key] {
       const auto next = members_.erase(members_.find(key));
       if (next != members_.end() && is_first(next->first)) next->second.became_first.notify_all();
@@ -31,6 +33,12 @@ class DecisionOrder {
   }
 
   bool is_first(Key key) const { return find_first(key.first)->first == key; }
+  bool has_other_client(FileId file_id, uint64_t client_id) const {
+    for (auto member = find_first(file_id); member != members_.end() && member->first.first == file_id; ++member) {
+      if (member->second.client_id != client_id) return true;
+    }
+    return false;
+  }
   // The file must have a member.
   Instant get_oldest_proposal_time(FileId file_id) const { return find_first(file_id)->second.proposal_time; }
   Member& get_member(Key key) { return members_.at(key); }

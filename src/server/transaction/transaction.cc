@@ -169,7 +169,8 @@ void Transaction::propose_provisional_record(const Request& request, FileId file
   rows_.put(make_provisional_key(id_), record);
   rows_.propose_writes();
   provisional_key_ = {file_id, record.log_index()};
-  order_membership_ = coordinator_.decision_order_.add_member(*provisional_key_, shard_.runtime.get_time());
+  order_membership_ =
+      coordinator_.decision_order_.add_member(*provisional_key_, shard_.runtime.get_time(), record.client_id());
 }
 
 Task<Status> Transaction::acquire_locks(LockSet locks) {

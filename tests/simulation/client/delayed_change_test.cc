@@ -11,6 +11,9 @@ struct Side {
   std::string directory;
   FileId file_id;  // Of "file".
   std::unique_ptr<OpenFile> file;
+  FileId directory_id;
+  FileId child_id;  // Of the directory "child".
+  FileId inner_id;  // Of the directory "child/inner", if the case has it.
 
   std::string get_path(const std::string& name) const { return directory + "/" + name; }
 };
@@ -42,6 +45,13 @@ const std::map<std::string, Task<> (*)(Side&)> kChanges{
     {"rmdir", [](Side& side) { return discard_result(side.paths.remove_directory(side.get_path("child"))); }},
     {"rename_directory",
      [](Side& side) { return discard_result(side.paths.rename(side.get_path("child"), side.get_path("new"))); }},
+    // By id, because the wait for the job's lease of "child" would outlast the delay of the change.
+    {"remove_inner",
+     [](Side& side) { return discard_result(side.paths.get_client().remove_directory({side.child_id, "inner"})); }},
+    {"move_inner",
+     [](Side& side) {
+       return discard_result(side.paths.get_client().rename({side.child_id, "inner"}, {side.directory_id, "new"}));
+     }},
 };
 
 template <class T, class Describe>
@@ -63,7 +73,47 @@ Task<std::string> describe_link_count_and_times(Task<Result<Attributes>> task) {
   });
 }
 
+// For a change that a case uses as its read: it fails with kNotFound once it has succeeded.
+template <class T>
+Task<std::string> describe_refusal(Task<Result<T>> task) {
+  const Result<T> result = co_await task;
+  co_return std::string(get_error_name(result ? ErrorCode::kNotFound : result.error().code));
+}
+
+Task<std::string> replace_child(Side& side) {
+  EXPECT_OK(co_await side.paths.create_directories(side.get_path("empty")));
+  co_return co_await describe_refusal(side.paths.rename(side.get_path("empty"), side.get_path("child")));
+}
+
+// Calls by file id take no lease of that directory.
+Task<std::string> create_and_unlink_by_id(Side& side) {
+  Client& client = side.paths.get_client();
+  const EntryName name{side.child_id, "temporary"};
+  const Result<Attributes> file = co_await client.create(name, NewFile());
+  if (!file) co_return std::string(get_error_name(file.error().code));
+  EXPECT_OK(co_await client.unlink(name));
+  co_return "created";
+}
+
+Task<std::string> create_cycle_by_id(Side& side) {
+  return describe_refusal(side.paths.get_client().rename({side.directory_id, "child"}, {side.inner_id, "child"}));
+}
+
+Task<std::string> change_mode(Side& side) {
+  return describe_result(side.paths.get_client().set_attributes(side.file_id, {.mode = 0600}),
+                         [](const Attributes& attributes) { return attributes.link_count(); });
+}
+
 const std::map<std::string, Task<std::string> (*)(Side&)> kReads{
+    {"chmod", change_mode},
+    {"rmdir", [](Side& side) { return describe_refusal(side.paths.remove_directory(side.get_path("child"))); }},
+    {"replace_child", replace_child},
+    {"create_and_unlink_by_id", create_and_unlink_by_id},
+    {"create_cycle_by_id", create_cycle_by_id},
+    {"list_by_id",
+     [](Side& side) {
+       return describe_result(side.paths.get_client().list_directory(side.child_id), std::ranges::size);
+     }},
     {"stat_other_link",
      [](Side& side) { return describe_link_count_and_times(side.paths.get_attributes(side.get_path("first"))); }},
     {"stat_directory",
@@ -96,7 +146,11 @@ bool run_case(const Case& test_case, uint64_t seed, Fault fault) {
   SimulatedClient& job_machine = cluster.add_client();
   Side job{PathClient(job_machine.get_client()), fmt::format("/{}", seed)};
   Side retry{PathClient(cluster.add_client().get_client()), job.directory};
-  EXPECT_OK(cluster.run_task(job.paths.create_directories(job.get_path("child"))));
+  job.child_id = retry.child_id = cluster.run_task(job.paths.create_directories(job.get_path("child"))).value();
+  if (test_case.change.ends_with("_inner")) {
+    retry.inner_id = cluster.run_task(job.paths.create_directories(job.get_path("child/inner"))).value();
+    job.directory_id = retry.directory_id = cluster.run_task(job.paths.resolve_directory(job.directory)).value();
+  }
   EXPECT_OK(cluster.run_task(job.paths.create_file(job.get_path("other"))));
   job.file_id = get_file_id(cluster.run_task(job.paths.create_file(job.get_path("first"), Buffer("data"))).value());
   retry.file_id = job.file_id;
@@ -152,7 +206,14 @@ INSTANTIATE_TEST_SUITE_P(Attributes, DelayedChangeTest,
                          testing::Values(Case{"link", "stat_other_link"}, Case{"unlink", "stat_other_link"},
                                          Case{"rename", "stat_other_link"}, Case{"replace", "stat_other_link"},
                                          Case{"create", "stat_directory"}, Case{"link", "stat_directory"},
-                                         Case{"unlink", "stat_directory"}, Case{"rmdir", "stat_directory"}),
+                                         Case{"unlink", "stat_directory"}, Case{"rmdir", "stat_directory"},
+                                         Case{"link", "chmod"}),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Directories, DelayedChangeTest,
+                         testing::Values(Case{"remove_inner", "rmdir"}, Case{"move_inner", "rmdir"},
+                                         Case{"remove_inner", "replace_child"},
+                                         Case{"move_inner", "create_cycle_by_id"}, Case{"rmdir", "list_by_id"},
+                                         Case{"rmdir", "create_and_unlink_by_id"}),
                          testing::PrintToStringParamName());
 
 class SenderConfirmationTest : public ClientFixture {
@@ -192,6 +253,28 @@ TEST_F(SenderConfirmationTest, PausedSenderDelaysAReaderByAtMostTheLifetimeAndSu
   run_task(tasks_.wait_until_empty());
   EXPECT_OK(*status_);
   EXPECT_EQ(describe_content(run_task(second_.read_file("/file"))), "d");
+}
+
+// The delay begins at each step of the unlink, so also between the lookup of the directory and the change.
+TEST_F(SenderConfirmationTest, UnlinkThatOutlastsItsLeaseDoesNotFollowAFailedRemoveDirectory) {
+  SimulatedProcess& process = first_machine_.get_process();
+  for (Duration offset = 0us; offset < 2ms; offset += 50us) {
+    const std::string directory = fmt::format("/{}", offset / 1us);
+    ASSERT_OK(run_task(first_.create_directory(directory)));
+    ASSERT_OK(run_task(first_.create_file(directory + "/file")));
+    simulator_.run_for(5s);  // The lease expires.
+    tasks_.spawn(store_result(first_.unlink(directory + "/file"), status_));
+    simulator_.run_for(offset);
+    cluster_.get_network().set_send_delay(process, kRequestLifetime - 100ms);
+    simulator_.run_for(10ms);
+    process.pause();
+    const Status removal = run_task(second_.remove_directory(directory));
+    simulator_.run_for(5s);
+    EXPECT_EQ(run_task(second_.get_attributes(directory + "/file")).has_value(), !removal) << directory;
+    cluster_.get_network().set_send_delay(process, 0s);
+    process.resume();
+    run_task(tasks_.wait_until_empty());
+  }
 }
 
 TEST_F(SenderConfirmationTest, QueuedBlocksOfASlowWriterDoNotDelayAReader) {

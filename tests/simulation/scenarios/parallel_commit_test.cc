@@ -121,15 +121,55 @@ TEST_P(ParallelCommitScenario, RecoveryAbortsRenameThatFoundFileToReplace) {
 TEST_P(ParallelCommitScenario, UndecidedLinkBlocksReadsButNoOtherLink) {
   const ExpectedEvents events{"transaction.predecessor_overtaken"};
   const PendingOutcome first_link = start_undecided_operation(make_link(source_, target_));
-  // Another client's link would need a confirmation, and so commit serially from the start.
+  // Of the same client, and so with a provisional record. Its decision must survive a power loss directly afterwards.
   const PendingOutcome second_link =
       start_operation(other_client_, make_link(source_, find_name_on(holder_, "second")));
   EXPECT_EQ(wait_for_outcome(second_link).value_or(Outcome()).file().link_count(), 2);
   const PendingOutcome read = start_operation(client_, make_lookup(source_));
-  simulator_.run_for(100ms);
   interrupt_coordinator();
   EXPECT_EQ(wait_for_outcome(read).value_or(Outcome()).file().link_count(), 3);
   EXPECT_EQ(wait_for_outcome(first_link).value_or(Outcome()).file().link_count(), 3);
+}
+
+TEST_P(ParallelCommitScenario, LinkCountsTheUndecidedLinkOfAKilledClient) {
+  const ExpectedEvents events{"transaction.recovery_committed"};
+  start_undecided_operation(make_link(source_, target_));
+  other_client_.crash();
+  const PendingOutcome link = start_operation(client_, make_link(source_, find_name_on(holder_, "second")));
+  simulator_.run_for(100ms);
+  interrupt_coordinator();
+  EXPECT_EQ(wait_for_outcome(link).value_or(Outcome()).file().link_count(), 3);
+  expect_name(source_, file_id_, 3);
+}
+
+TEST_P(ParallelCommitScenario, ModeChangeCountsTheUndecidedLinkOfAKilledClient) {
+  const ExpectedEvents events{"transaction.recovery_committed"};
+  start_undecided_operation(make_link(source_, target_));
+  other_client_.crash();
+  std::optional<Result<Attributes>> file;
+  TaskScope tasks;
+  tasks.spawn(store_result(client_.get_client().set_attributes(file_id_, {.mode = 0644}), file));
+  simulator_.run_for(100ms);
+  interrupt_coordinator();
+  cluster_.run_task(tasks.wait_until_empty());
+  EXPECT_EQ(file->value_or(Attributes()).link_count(), 2);
+}
+
+// The first link's wait for its holder is the longest that a link of another client has to wait.
+TEST_P(ParallelCommitScenario, LinkToASilentShardDelaysAnotherClientsLinkOnlyOnce) {
+  cluster_.get_network().partition(get_process(kHome), get_process(holder_));
+  const PendingOutcome blocked_link = start_operation(other_client_, make_link(source_, target_));
+  simulator_.run_for(100ms);
+  const Instant start_time = simulator_.get_time();
+  for (int index = 0; index < 20; ++index) {
+    const Instant deadline = std::max(start_time + kPeerTimeout, simulator_.get_time()) + 200ms;
+    const EntryName name = find_name_on(kHome, fmt::format("link_{}_", index));
+    EXPECT_EQ(expect_success(make_link(source_, name)).file().link_count(), index + 2);
+    EXPECT_LT(simulator_.get_time(), deadline) << "index=" << index;
+    simulator_.run_for(300ms);
+  }
+  cluster_.get_network().heal_all();
+  EXPECT_OK(wait_for_outcome(blocked_link));
 }
 
 TEST_P(ParallelCommitScenario, RecoveryDecidesLinksOfOneFileInLogOrder) {
@@ -424,7 +464,8 @@ TEST_P(UncommittedAbortScenario, RenamedDirectoryIsNotCached) {
   tasks.spawn(store_result(client_.get_client().get_directory_name(renamed_id), current_name));  // Requests a lease.
   expect_lookup_waits_for_recovery(name, rename);
   cluster_.run_task(tasks.wait_until_empty());
-  EXPECT_OK(*current_name);
+  ASSERT_OK(*current_name);
+  EXPECT_EQ((*current_name)->name, target_.name);
   EXPECT_FALSE(client_.get_client().find_lease(name, client_.get_process().get_time()));
   expect_name(target_, renamed_id, 1);
 }
