@@ -350,6 +350,18 @@ TEST_F(HardLinkRaceTest, CountIsRefreshedIfTheKernelHasRemovedWhatItTookForTheLa
   EXPECT_EQ(kernel_cache_.refreshed_node_ids, std::vector{node_id});
 }
 
+TEST_F(HardLinkRaceTest, CountIsRefreshedBeforeALookupThatFollowsThePendingUnlinkReturns) {
+  const NodeId node_id = resolve_name("source");
+  link_remotely();
+  std::optional<Status> unlinked;
+  TaskScope scope;
+  scope.spawn(store_result(file_system_.get_name_changes().unlink(make_caller(), kRootNodeId, "source"), unlinked));
+  EXPECT_EQ(resolve_name("target", kThreadId + 1), node_id);
+  EXPECT_EQ(kernel_cache_.refreshed_node_ids, std::vector{node_id});
+  cluster_.run_task(scope.wait_until_empty());
+  EXPECT_OK(*unlinked);
+}
+
 // linkat of a descriptor sends no lookup.
 TEST_F(HardLinkRaceTest, UnlinkCorrectsTheKernelsCountIfAnotherClientAddedAName) {
   const ExpectedEvents events{"fuse.link_count_corrected"};
