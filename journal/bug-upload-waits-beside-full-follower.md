@@ -7,7 +7,9 @@ Status: open
 - **Cause:** the blob needs two copies, and `ENOSPC` needs a majority that is full. The member that was down counted as one that may still store it, however long it was down.
 - **Partial fix:** a member that has not answered its leader for 4 minutes no longer counts. That is below the default timeout of 5 minutes. On three
   servers, the first write failed with `ENOSPC` after 240 s, later ones within 0.03 s, and writes succeeded once the member had returned.
-- **Cost:** beside a full follower, a write fails with `ENOSPC` if the member would have returned in the fifth minute.
+- **Cost:** beside a full follower, a write fails with `ENOSPC` if the member would have returned in the fifth minute. With more than three servers, writes also
+  fail between the fourth minute and the member's replacement, which begins after 300 s by default, although the cluster has the space. A tester model
+  measured 17 of 36 writes that failed with `ENOSPC` on five servers before the replacement.
 - **Still open:** a write whose timeout ends within those 4 minutes fails with `EIO`. A new leader starts them again.
 - **Limit:** if another program has used the follower's reserve too, its spare log segments were used up after about 4 minutes of a waiting write,
   with and without the fix. Small writes then timed out too, also in the first 5 s after the member's return: the shard [waits for space](../docs/disk-format.md#full-disk).
