@@ -28,6 +28,10 @@ class ReplicaSupervisor {
   Status check_growth();
   // Treats the data directory as current, even if this server has stored a later map before.
   void accept_stored_map() { last_map_.record_map(*stored_map_); }
+  // Returns the version of the witness file while the cluster map is older, and otherwise 0.
+  uint64_t get_awaited_map_version() const {
+    return maps_.get_map()->version() < get_witnessed_version() ? get_witnessed_version() : 0;
+  }
 
  private:
   Task<> follow_map();

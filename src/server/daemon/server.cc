@@ -86,7 +86,9 @@ class Server::Implementation {
     if (options_.location) *status.mutable_location() = *options_.location;
     if (id_) status.set_server_id(*id_);
     status.set_is_starting(id_ && !host_);
+    if (!id_) status.set_awaited_map_version(adoption_map_version_);
     if (!host_) return status;
+    status.set_awaited_map_version(supervisor_->get_awaited_map_version());
     status.set_has_restored_map(status.map_version() > 0 && last_map_.supersedes(*maps_.get_map()));
     if (const SlownessDetector& detector = latency_monitor_->get_detector(); detector.is_slow()) {
       *status.mutable_slowness() = detector.get_report();
@@ -317,6 +319,7 @@ class Server::Implementation {
     HLFS_TRY(last_map_.check_adoption(id, map));
     HLFS_TRY_ASSIGN(const MapIdentity witnessed_map, witness_.read_version(id));
     if (map.version() < get_minimum_version(witnessed_map, map)) {
+      adoption_map_version_ = witnessed_map.version;
       return make_error(ErrorCode::kInvalidArgument, "cluster map {} is older than version {} of the witness file",
                         map.version(), witnessed_map.version);
     }
@@ -400,6 +403,7 @@ class Server::Implementation {
   LastMapRecord last_map_;
   uint64_t incarnation_;
   std::optional<ServerId> id_;
+  uint64_t adoption_map_version_ = 0;  // Of the witness file, once check_adoption has refused an older map.
   Future<Status> start_status_;
   Semaphore join_mutex_{1};
   ClientChannels client_channels_{kClientChannelCount};

@@ -26,6 +26,9 @@ struct ProblemType {
 };
 
 constexpr ProblemType kProblemTypes[] = {
+    {"WITNESS_NEWER_THAN_MAP",
+     "Start the cluster's other servers. Only if all servers were restored from an earlier backup: delete the server's "
+     ".witness file and restart it."},
     {"SHARD_BLOCKED",
      "Start the awaited servers. If one will never return: hlfs cluster recover ID --accept-data-loss"},
     {"SHARD_LOGS_LOST",
@@ -116,6 +119,10 @@ class HealthCheck {
     if (status) check_disks(server, *status);
     if (status && status->is_starting()) {
       add_cause("SERVER_STARTING", "server {} ({}) is reading its data directory", server.id(), server.address());
+    }
+    if (status && status->awaited_map_version() != 0) {
+      add_cause("WITNESS_NEWER_THAN_MAP", "server {} ({}) waits for cluster map {}, which its witness file records",
+                server.id(), server.address(), status->awaited_map_version());
     }
     if (server.is_failed()) {
       add_cause("SERVER_FAILED", "server {} ({}) stayed down", server.id(), server.address());
