@@ -1,6 +1,8 @@
 """The kernel's repetition of a refused call can end without a request. Later calls of the thread are not affected."""
 import concurrent.futures
 import contextlib
+import ctypes
+import errno
 import functools
 import os
 import threading
@@ -60,6 +62,7 @@ def link_descriptor(descriptor, path_kind, target):
     sources = {"empty": (descriptor, b""), "absolute": (AT_FDCWD, b"/proc/self/fd/%d" % descriptor),
                "relative": (procfs_descriptor, b"%d" % descriptor)}
     result = LIBC.linkat(*sources[path_kind], AT_FDCWD, bytes(target), AT_EMPTY_PATH | AT_SYMLINK_FOLLOW)
+    assert result == 0 or ctypes.get_errno() == errno.ENOENT
     os.close(procfs_descriptor)
     return result == 0
 

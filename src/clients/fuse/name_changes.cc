@@ -40,8 +40,8 @@ Task<> correct_replaced_count(MountState& mount, NodeId node_id) {
   if (file) co_await mount.link_counts.correct_count(node_id, *file);
 }
 
-Task<std::optional<std::vector<std::string>>> read_call_paths(MountState& mount, const Caller& caller) {
-  const SystemCall call = co_await mount.processes.read_call(caller.thread_id);
+Task<std::optional<std::vector<std::string>>> read_call_paths(MountState& mount, const Caller& caller,
+                                                              SystemCall call) {
   if (!call.changes_name()) co_return std::nullopt;
   co_return co_await mount.processes.read_paths(caller.thread_id, call);
 }
@@ -52,7 +52,8 @@ Task<bool> is_repeated_link(MountState& mount, const Caller& caller, const Refus
   if (refusal.paths) {
     // Equal paths can stand for different descriptors. A repetition has the same source, or has looked up the new one.
     if (std::ranges::count(refusal.node_ids, node_id) == 0) co_return false;
-    if (const auto paths = co_await read_call_paths(mount, caller)) co_return paths == refusal.paths;
+    const SystemCall call = co_await mount.processes.read_call(caller.thread_id);
+    if (const auto paths = co_await read_call_paths(mount, caller, call)) co_return paths == refusal.paths;
   }
   co_return refusal.node_ids[0] == node_id || (refusal.source_name == source_name && refusal.name == target);
 }
@@ -89,17 +90,21 @@ Task<Result<NodeEntry>> NameChanges::link(Caller caller, NodeId node_id, NodeId 
   const EntryName target{parent.file_id, name};
   auto refusal = mount_.refused_calls.take_refusal(caller.thread_id, Refusal::Kind::kLink, target);
   const ThreadState thread = mount_.threads.take_state(caller.thread_id, source.file_id);
-  const EntryName* resolved_name = thread.find_resolved_name(node_id);
+  // A symbolic link has several if a path leads through another of its names.
+  const std::vector<EntryName> resolved_names = thread.find_resolved_names(node_id, target);
   HLFS_CO_TRY(co_await authorize_link(caller, source));
   if (parent.permissions.has_changed()) HLFS_CO_TRY(co_await mount_.authorize_directory(caller, parent, W_OK | X_OK));
 
-  const bool is_name_known = resolved_name != nullptr || source.kernel_link_count == 1;
-  const EntryName source_name = resolved_name != nullptr ? *resolved_name : source.name;
+  const bool is_name_known = resolved_names.empty() ? source.kernel_link_count == 1 : resolved_names.size() == 1;
+  const EntryName source_name = resolved_names.empty() ? source.name : resolved_names.front();
   if (refusal && !co_await is_repeated_link(mount_, caller, *refusal, node_id, source_name, target)) refusal.reset();
   const bool may_be_name = is_name_known && (!refusal || refusal->node_ids[0] != node_id);
   const auto start_link = [&] {
     if (!may_be_name) return mount_.client.link(source.file_id, target);
-    if (refusal) return link_current_file(caller, source_name, target);
+    if (refusal) {
+      const bool excludes_symlink = source.type != proto::FILE_TYPE_SYMLINK && refusal->call.may_follow_link_source();
+      return link_current_file(caller, source.file_id, source_name, target, excludes_symlink);
+    }
     return mount_.client.link(source_name, target, source.file_id);
   };
   Result<Attributes> file = co_await start_link();
@@ -121,9 +126,10 @@ Task<Result<NodeEntry>> NameChanges::link(Caller caller, NodeId node_id, NodeId 
                                 has_error(file, ErrorCode::kFileDeleted);
   if (refusal || !has_name_changed) co_return Failure(std::move(file.error()));
   count_event<"fuse.link_source_changed">();
-  auto paths = co_await read_call_paths(mount_, caller);
-  co_return mount_.refused_calls.add_refusal(caller.thread_id,
-                                             {Refusal::Kind::kLink, target, {node_id}, source_name, std::move(paths)});
+  const SystemCall call = co_await mount_.processes.read_call(caller.thread_id);
+  auto paths = co_await read_call_paths(mount_, caller, call);
+  co_return mount_.refused_calls.add_refusal(
+      caller.thread_id, {Refusal::Kind::kLink, target, {node_id}, source_name, std::move(paths), call});
 }
 
 Task<Status> NameChanges::authorize_link(const Caller& caller, const Node& source) {
@@ -135,14 +141,17 @@ Task<Status> NameChanges::authorize_link(const Caller& caller, const Node& sourc
 }
 
 // No repetition is left, so this links whichever file has the name, of which the kernel has checked nothing.
-Task<Result<Attributes>> NameChanges::link_current_file(const Caller& caller, const EntryName& source,
-                                                        const EntryName& target) {
-  if (caller.is_superuser() || mount_.processes.read_protection_level("hardlinks") == 0) {
-    co_return co_await mount_.client.link(source, target);
-  }
+// With `excludes_symlink`, it links the resolved file instead of a symbolic link, which only the kernel can follow.
+Task<Result<Attributes>> NameChanges::link_current_file(const Caller& caller, FileId resolved_id,
+                                                        const EntryName& source, const EntryName& target,
+                                                        bool excludes_symlink) {
+  const bool is_restricted = !caller.is_superuser() && mount_.processes.read_protection_level("hardlinks") != 0;
+  if (!is_restricted && !excludes_symlink) co_return co_await mount_.client.link(source, target);
   while (true) {
     HLFS_CO_TRY_ASSIGN(const Attributes file, co_await mount_.client.lookup(source));
-    if (!may_link(caller.without_kernel_checks(), file)) co_return make_error(ErrorCode::kNotPermitted);
+    if (excludes_symlink && is_symlink(file)) co_return co_await mount_.client.link(resolved_id, target);
+    if (is_restricted && !may_link(caller.without_kernel_checks(), file))
+      co_return make_error(ErrorCode::kNotPermitted);
     Result<Attributes> linked = co_await mount_.client.link(source, target, get_file_id(file));
     if (!has_error(linked, ErrorCode::kUnexpectedFile)) co_return linked;
   }

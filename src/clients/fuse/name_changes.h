@@ -35,7 +35,8 @@ class NameChanges {
 
   Operand find_operand(const ThreadState& thread, NodeId parent_id, const std::string& name);
   Task<Status> authorize_link(const Caller& caller, const Node& source);
-  Task<Result<Attributes>> link_current_file(const Caller& caller, const EntryName& source, const EntryName& target);
+  Task<Result<Attributes>> link_current_file(const Caller& caller, FileId resolved_id, const EntryName& source,
+                                             const EntryName& target, bool excludes_symlink);
   Task<Status> remove_entry(Caller caller, NodeId parent_id, std::string name, bool is_directory);
   Task<Status> rename_entry(const Caller& caller, const Node& parent, const std::string& name, const Node& new_parent,
                             const std::string& new_name, RenameMode mode, bool needs_source_check,

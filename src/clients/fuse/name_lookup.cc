@@ -144,6 +144,15 @@ void NameLookup::record_result(const Caller& caller, const Node& parent, const s
   mount_.threads.get_state(caller.thread_id).record_file({entry->node_id, {parent.file_id, name}}, is_symlink(file));
 }
 
+// The lookup of another system call, such as an open with O_PATH, shows that the refused link has ended.
+Task<> NameLookup::remove_ended_link(uint32_t thread_id) {
+  const SystemCall call = co_await mount_.processes.read_call(thread_id);
+  const std::vector<std::string> paths = co_await mount_.leased_paths.read_call_paths(thread_id);
+  const Refusal* link = mount_.refused_calls.find_readable_link(thread_id);
+  if (link == nullptr || call.is_unreadable()) co_return;
+  if (call != link->call || (!paths.empty() && paths != link->paths)) mount_.refused_calls.remove_refusals(thread_id);
+}
+
 Task<Result<NodeVisibility>> NameLookup::select_visibility(const Caller& caller, TargetLookup lookup,
                                                            const Result<Attributes>& file) {
   if (!file) {
@@ -156,11 +165,8 @@ Task<Result<NodeVisibility>> NameLookup::select_visibility(const Caller& caller,
     count_event<"fuse.source_renamed_to_target">();
     co_return NodeVisibility::kPrivate;
   }
-  // The lookup of another system call, such as an open with O_PATH, shows that the refused link has ended.
-  if (mount_.refused_calls.find_readable_link(caller.thread_id) != nullptr) {
-    const SystemCall call = co_await mount_.processes.read_call(caller.thread_id);
-    if (!call.is_unreadable() && !call.changes_name()) mount_.refused_calls.remove_refusals(caller.thread_id);
-  }
+  if (mount_.refused_calls.find_readable_link(caller.thread_id) != nullptr)
+    co_await remove_ended_link(caller.thread_id);
   // Callers without a thread id share their refusals, and one of them may be about to open the file.
   if (mount_.refused_calls.has_refusal(caller.thread_id) && (caller.thread_id != 0 || is_directory(*file))) {
     const Node* directory = mount_.nodes.find_directory(lookup.parent_id, lookup.name.name, get_file_id(*file));

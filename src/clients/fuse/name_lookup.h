@@ -23,6 +23,7 @@ class NameLookup {
   Task<Result<NodeEntry>> lookup_for_repair(const Caller& caller, const Node& parent, const std::string& name);
   Task<Result<NodeEntry>> resolve_name(const Caller& caller, Node& parent, const std::string& name);
   Task<Result<Attributes>> find_file(const Caller& caller, const Node& parent, const std::string& name);
+  Task<> remove_ended_link(uint32_t thread_id);
   Task<Result<NodeVisibility>> select_visibility(const Caller& caller, TargetLookup lookup,
                                                  const Result<Attributes>& file);
   Task<bool> is_renamed_source(const TargetLookup& lookup, const Attributes& file);

@@ -7,6 +7,7 @@
 
 #include "common/result.h"
 #include "fuse/node_table.h"
+#include "fuse/system_call.h"
 #include "runtime/runtime.h"
 
 namespace hlfs {
@@ -21,6 +22,7 @@ struct Refusal {
   std::vector<NodeId> node_ids;
   EntryName source_name;                          // For kLink.
   std::optional<std::vector<std::string>> paths;  // For kLink: the call's arguments, if they are readable.
+  SystemCall call;                                // For kLink.
   Instant expiry;
 };
 

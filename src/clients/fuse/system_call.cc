@@ -178,6 +178,10 @@ bool SystemCall::is_exclusive_rename() const {
   return number == SYS_renameat2 && (arguments[4] & RENAME_NOREPLACE) != 0;
 }
 
+bool SystemCall::may_follow_link_source() const {
+  return is_unknown() || (number == SYS_linkat && (arguments[4] & AT_SYMLINK_FOLLOW) != 0);
+}
+
 bool SystemCall::changes_directory() const { return is_one_of(number, {SYS_chdir, SYS_fchdir, SYS_chroot}); }
 
 bool SystemCall::may_read_times() const {

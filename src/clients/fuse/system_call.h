@@ -42,6 +42,8 @@ struct SystemCall {
   bool sends_request_for_directory() const;
   bool may_rename() const;
   bool is_exclusive_rename() const;
+  // For a link: whether it may follow a symbolic link at the end of its source path.
+  bool may_follow_link_source() const;
   bool changes_directory() const;
   bool may_read_times() const;
   // Whether read_path_arguments knows which arguments are the paths.

@@ -36,18 +36,22 @@ void ThreadState::record_file(ResolvedFile file, bool is_symlink) {
     previous_file = std::exchange(resolved_file, std::move(file));
     return;
   }
-  std::erase_if(resolved_symlinks, [&](const ResolvedFile& symlink) { return symlink.node_id == file.node_id; });
+  std::erase(resolved_symlinks, file);
   if (resolved_symlinks.size() == kMaximumSymlinkCount) resolved_symlinks.erase(resolved_symlinks.begin());
   resolved_symlinks.push_back(std::move(file));
 }
 
-const EntryName* ThreadState::find_resolved_name(NodeId node_id) const {
+std::vector<EntryName> ThreadState::find_resolved_names(NodeId node_id, const EntryName& excluded_name) const {
+  const auto is_match = [&](const ResolvedFile& file) { return file.node_id == node_id && file.name != excluded_name; };
   // The revalidation of a link's target may have found a file that the lookup after it no longer found.
   for (const ResolvedFile* file : {&resolved_file, &previous_file}) {
-    if (file->node_id == node_id) return &file->name;
+    if (is_match(*file)) return {file->name};
   }
-  const auto symlink = std::ranges::find(resolved_symlinks, node_id, &ResolvedFile::node_id);
-  return symlink == resolved_symlinks.end() ? nullptr : &symlink->name;
+  std::vector<EntryName> names;
+  for (const ResolvedFile& symlink : resolved_symlinks) {
+    if (is_match(symlink)) names.push_back(symlink.name);
+  }
+  return names;
 }
 
 ThreadState& ThreadHistory::get_state(uint32_t thread_id) {

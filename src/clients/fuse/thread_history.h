@@ -35,6 +35,8 @@ class RecentLookups {
 };
 
 struct ResolvedFile {
+  bool operator==(const ResolvedFile&) const = default;
+
   NodeId node_id = 0;
   EntryName name;
 };
@@ -52,8 +54,8 @@ struct RenameLookups {
 
 struct ThreadState {
   void record_file(ResolvedFile file, bool is_symlink);
-  // Returns the name under which the thread has recently found the node, or null.
-  const EntryName* find_resolved_name(NodeId node_id) const;
+  // Returns the distinct names, other than `excluded_name`, under which the thread has recently found the node.
+  std::vector<EntryName> find_resolved_names(NodeId node_id, const EntryName& excluded_name) const;
 
   std::optional<RenameLookups> rename_lookups;  // Any other lookup or a GETATTR resets it.
   RecentLookups recent_lookups;
