@@ -3,6 +3,7 @@ import ctypes
 import mmap
 import os
 import random
+import subprocess
 import time
 
 import pytest
@@ -95,3 +96,16 @@ def test_truncations_of_two_mounts_stall_no_call(directories):
                   *([measure_calls, directories[0], call] for call in [os.ftruncate, append_record] + [read_range] * 2))
     with expect_failure("truncation-stalls-resize"):
         assert not has_stalled[0]
+
+
+def test_seek_to_the_end_does_not_stall_after_a_local_truncation(directories):
+    path, durations = directories[0] / "job.log", []
+    for _ in range(3):
+        path.write_bytes(b"x" * 10_000)
+        with open(path, "rb", buffering=0) as reader:
+            subprocess.run(["sh", "-c", ': > "$0"', path], check=True)
+            time.sleep(0.5)
+            start_time = time.monotonic()
+            assert reader.seek(0, os.SEEK_END) == 0
+            durations.append(time.monotonic() - start_time)
+    assert min(durations) < 1

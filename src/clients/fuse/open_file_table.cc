@@ -109,8 +109,11 @@ Task<Result<Attributes>> OpenFileTable::get_handle_attributes(uint32_t thread_id
   SizeUpdater& size_updater = handle.open_node.size_updater;
   if (!size_updater.is_size_current()) {
     ScopeGuard holder;
-    if ((co_await page_context_.processes.read_call(thread_id)).is_seek())
+    if ((co_await page_context_.processes.read_call(thread_id)).is_seek()) {
+      // lseek holds the inode's lock, so the kernel has applied each earlier assignment.
+      node.content.size_bounds.confirm_reply();
       holder = size_updater.get_inode_lock().register_holder();
+    }
     co_await size_updater.update_size();
   }
   if (handle.open_node.has_cached_appends) {
