@@ -33,11 +33,34 @@ void start_lock_change(fuse_req_t request, const fuse_file_info* info, const Fil
                 send_success);
 }
 
+// An exit closes the files in the order of their descriptors. The next holder of a lock that this releases must see the
+// process's writes of the other files, such as the rollback journal of a database.
+Task<> settle_other_files(RequestContext& context, const FileHandle& handle, uint32_t thread_id, bool is_killed) {
+  if (!handle.file->holds_lock()) co_return;
+  for (const FileId file_id : context.writers.list_written_files(thread_id)) {
+    if (file_id == handle.file->get_file_id()) continue;
+    const std::unique_ptr<OpenFile> file = context.file_system.get_open_files().duplicate_handle(file_id);
+    if (!file) continue;
+    if (is_killed) {
+      co_await context.writers.settle_writes(*file, thread_id);
+    } else {
+      std::ignore = co_await file->flush_and_keep_error();  // The file's own handles report the error.
+    }
+  }
+}
+
+Task<Status> close_descriptor(RequestContext& context, FileHandle& handle, uint64_t lock_owner, uint32_t thread_id) {
+  co_await settle_other_files(context, handle, thread_id, /*is_killed=*/false);
+  co_return co_await context.file_system.get_open_files().flush(handle, lock_owner);
+}
+
 Task<> close_after_kill(RequestContext& context, FileHandle& handle, uint64_t lock_owner, uint32_t thread_id) {
   if (handle.is_writable() && handle.open_node.divided_append) {
     Task<Status> task = context.file_system.get_open_files().discard_killed_append(handle);
     std::ignore = co_await context.writers.track_write(*handle.file, thread_id, std::move(task));
   }
+  handle.get_page_cache().record_close(handle.access_mode);
+  co_await settle_other_files(context, handle, thread_id, /*is_killed=*/true);
   // The flush may have been canceled before it started the unlock, which continues in the background.
   std::ignore = co_await run_with_timeout(context.client.get_runtime(), 0s,
                                           handle.file->release_locks(lock_owner, /*is_flock=*/false));
@@ -46,10 +69,10 @@ Task<> close_after_kill(RequestContext& context, FileHandle& handle, uint64_t lo
 
 void add_close_handlers(fuse_lowlevel_ops& handlers) {
   handlers.flush = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
-    start_request(
-        request, get_open_files(request).flush(get_handle(info), info->lock_owner), send_success,
-        SignalDetection::kPolling,
-        close_after_kill(get_context(request), get_handle(info), info->lock_owner, fuse_req_ctx(request)->pid));
+    RequestContext& context = get_context(request);
+    const uint32_t thread_id = fuse_req_ctx(request)->pid;
+    start_request(request, close_descriptor(context, get_handle(info), info->lock_owner, thread_id), send_success,
+                  SignalDetection::kPolling, close_after_kill(context, get_handle(info), info->lock_owner, thread_id));
   };
   handlers.release = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
     get_context(request).writers.prune_writers(*get_handle(info).file);

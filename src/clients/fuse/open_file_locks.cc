@@ -8,6 +8,13 @@ constexpr Duration kReadPollInterval = 1ms;
 
 }  // namespace
 
+std::unique_ptr<OpenFile> OpenFileTable::duplicate_handle(FileId file_id) const {
+  for (const auto& [address, handle] : handles_) {
+    if (handle->file->get_file_id() == file_id) return handle->file->duplicate_handle();
+  }
+  return nullptr;
+}
+
 Task<Status> OpenFileTable::change_lock(FileHandle& handle, FileLock lock, std::function<bool()> is_canceled) {
   OpenNode& open_node = handle.open_node;
   OpenFile& file = *handle.file;

@@ -27,6 +27,16 @@ void WriterTracker::prune_writers(const OpenFile& file) {
   if (entry->second.empty()) writers_.erase(entry);
 }
 
+std::vector<FileId> WriterTracker::list_written_files(uint32_t thread_id) const {
+  const uint32_t process_id = read_process_id(thread_id);
+  std::vector<FileId> file_ids;
+  for (const auto& [file_id, writers] : writers_) {
+    if (std::ranges::count(writers | std::views::values, process_id, &Writer::process_id) != 0)
+      file_ids.push_back(file_id);
+  }
+  return file_ids;
+}
+
 // Covers all files, because two killed processes can close the same files in opposite orders.
 void WriterTracker::record_kill(uint32_t process_id) {
   for (Writer& writer : writers_ | std::views::values | std::views::join | std::views::values) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "client/open_file.h"
 
@@ -20,6 +21,8 @@ class WriterTracker {
   Task<Status> track_write(const OpenFile& file, uint32_t thread_id, Task<Status> write);
   // Forgets the writers of a file that has no buffered writes.
   void prune_writers(const OpenFile& file);
+  // Returns the files in which the process of `thread_id` may have buffered writes.
+  std::vector<FileId> list_written_files(uint32_t thread_id) const;
   // For the close of a killed process. Returns once the file has no buffered write that may be from that process.
   // Discards stalled writes only if all their writers were killed.
   Task<> settle_writes(OpenFile& file, uint32_t thread_id);

@@ -1,0 +1,91 @@
+"""The next holder of a lock sees the buffered writes of a process whose end has released it."""
+import contextlib
+import fcntl
+import multiprocessing
+import os
+import signal
+import sqlite3
+import time
+
+import pytest
+
+from mount_support import requires_fuse
+
+pytestmark = requires_fuse
+
+CONTEXT = multiprocessing.get_context("fork")
+ROW_COUNT = 3000
+WAITER_COUNT = 4
+
+
+def connect_database(path, synchronous="FULL"):
+    database = sqlite3.connect(path, isolation_level=None, timeout=60)
+    database.execute(f"PRAGMA synchronous={synchronous}")
+    return database
+
+
+def update_without_commit(path, has_updated):
+    database = connect_database(path, "OFF")
+    database.execute("BEGIN")
+    database.execute("UPDATE variants SET version = 1")  # Exceeds the page cache, so SQLite writes to the database.
+    has_updated.set()
+    time.sleep(600)
+
+
+def commit_row(path, index):
+    connect_database(path).execute("INSERT INTO jobs VALUES (?)", (index,))
+
+
+def kill_transaction(writer_path, waiter_path):
+    """Returns the number of uncommitted updates, the number of committed rows, and the result of integrity_check."""
+    with contextlib.closing(connect_database(writer_path)) as database:
+        database.executescript("CREATE TABLE jobs (id); CREATE TABLE variants (version, data); BEGIN")
+        database.executemany("INSERT INTO variants VALUES (0, ?)", [(b"x" * 1000,)] * ROW_COUNT)
+        database.execute("COMMIT")
+    has_updated = CONTEXT.Event()
+    writer = CONTEXT.Process(target=update_without_commit, args=(writer_path, has_updated))
+    writer.start()
+    assert has_updated.wait(60)
+    waiters = [CONTEXT.Process(target=commit_row, args=(waiter_path, index)) for index in range(WAITER_COUNT)]
+    for waiter in waiters:
+        waiter.start()
+    time.sleep(0.05)
+    writer.kill()
+    for process in [writer, *waiters]:
+        process.join()
+    assert [waiter.exitcode for waiter in waiters] == [0] * WAITER_COUNT
+    with contextlib.closing(connect_database(waiter_path)) as database:
+        queries = ["SELECT sum(version) FROM variants", "SELECT count(*) FROM jobs", "PRAGMA integrity_check"]
+        return tuple(database.execute(query).fetchone()[0] for query in queries)
+
+
+def test_killed_transaction_with_an_unsynced_journal_is_rolled_back(directories):
+    results = {kill_transaction(*(path / f"{index}.db" for path in directories)) for index in range(20)}
+    assert results == {(0, WAITER_COUNT, "ok")}
+
+
+def write_under_lock(directory, has_lock, is_killed):
+    fcntl.lockf(os.open(directory / "lock", os.O_RDWR), fcntl.LOCK_EX)
+    descriptors = [os.open(directory / f"journal{index}", os.O_WRONLY | os.O_CREAT) for index in range(20)]
+    has_lock.set()
+    time.sleep(0.2)
+    for descriptor in descriptors:
+        os.write(descriptor, b"record")
+    if is_killed:
+        os.kill(os.getpid(), signal.SIGKILL)
+    os._exit(0)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_next_holder_sees_the_writes_of_other_files(directories, is_killed):
+    local, remote = directories
+    (local / "lock").touch()
+    has_lock = CONTEXT.Event()
+    writer = CONTEXT.Process(target=write_under_lock, args=(local, has_lock, is_killed))
+    writer.start()
+    assert has_lock.wait(60)
+    with open(remote / "lock", "r+") as lock:
+        fcntl.lockf(lock, fcntl.LOCK_EX)
+        contents = {(remote / f"journal{index}").read_bytes() for index in reversed(range(20))}
+    writer.join()
+    assert contents == {b"record"}
