@@ -1,6 +1,7 @@
 """Lost changes of names that `fsck --repair-names` must repair."""
 import contextlib
 import json
+import re
 import shutil
 
 import pytest
@@ -174,6 +175,41 @@ def test_changed_duplicates_prevent_every_change(servers):
     check_repair(servers)
     with hlfs.Client(servers.client_config) as client:
         assert [int(client.read_bytes(f"/new{index}")) for index in indexes] == indexes
+
+
+def test_removal_of_all_listed_names_resolves_a_refusal(servers):
+    """Each inode has a name row without an entry, so no unlink deletes it."""
+    def move_files():
+        servers.run("rebalance", "resume")
+        servers.wait_for_rebalance()
+        servers.run("rebalance", "pause")
+
+    indexes = range(80)
+    with hlfs.Client(servers.client_config) as client:
+        for index in indexes:
+            client.write_bytes(f"/old{index}", b"content")
+            client.link(f"/old{index}", f"/runa{index}")
+        file_ids = [client.stat(f"/old{index}").st_ino for index in indexes]
+    with lose_operations(servers) as client:
+        for index in indexes:
+            client.unlink(f"/runa{index}")
+            client.rename(f"/old{index}", f"/mid{index}")
+        move_files()
+        for index in indexes:
+            client.rename(f"/mid{index}", f"/new{index}")
+        move_files()
+        for index in indexes:
+            client.link(f"/new{index}", f"/runb{index}")
+    output = servers.run("fsck", "--repair-names", *TIMEOUT, check=False).stdout
+    kept_ids = {int(text, 16) for text in re.findall(r"keep file=(\w+)", output)}
+    assert kept_ids
+    with hlfs.Client(servers.client_config) as client:
+        names = client.listdir("/")
+    for name in names:
+        if file_ids[int(re.search(r"\d+", name)[0])] in kept_ids:
+            with hlfs.Client(servers.client_config) as client:
+                client.unlink(f"/{name}")
+    wait_until(lambda: servers.run("fsck", "--repair-names", *TIMEOUT, check=False).returncode == 0, timeout=90)
 
 
 def test_lost_widenings_are_repaired(servers):

@@ -171,6 +171,8 @@ bool FileChecker::may_discard_duplicate(uint32_t shard, const proto::Inode& dupl
     return duplicate.grant_version() <= inode_->grant_version() &&
            (is_ancestor || (has_same_metadata && (has_same_time || has_automatic_time)));
   }
+  // Users have removed every name through which they could change it. Name rows without entries keep both inodes.
+  if (std::ranges::none_of(shards_, [](const auto& item) { return item.second.is_entry_home; })) return true;
   const bool has_same_content =
       discarded.data_version() == kept.data_version() && discarded.size() == kept.size() && has_same_time;
   if (is_ancestor) return has_same_content || !shards_.at(shard).is_entry_home;
