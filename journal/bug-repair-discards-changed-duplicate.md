@@ -10,9 +10,12 @@ Status: fixed
   that shard with all its changes, or if both have the same state, including a digest of their names and extended attributes.
 - **Test:** `NameRepairTest.ChangedDuplicateIsKeptIfTheOtherInodeChangesLater`, `DuplicateDirectoryWithAChangedXattrIsKept`, and
   `test_name_repair_limits.py::test_changed_duplicates_prevent_every_change`. `UnchangedDuplicateIsDiscardedIfTheOtherInodeChanges` shows
-  that a change of the kept inode alone causes no refusal.
-- **Cost:** the row of a moved inode has two new fields of about 13 bytes, which older servers ignore. The repair now refuses two differing
-  inodes if the kept one has moved more than once since they separated, or was moved by an older server.
-- **Limit:** the comparison with the `ctime` of the move relies on the order of file times.
+  that a `chmod` of the kept inode alone causes no refusal; an append does.
+- **Cost:** the row of a moved inode has three new fields of about 16 bytes, which older servers ignore. The repair now refuses two differing
+  inodes if the kept one has moved more than once since they separated, or was moved by an older server. It also refuses a duplicate directory
+  in which a file was created through the old name.
+- **Failed attempt:** comparing only the `ctime`. A second tester model paused a client with buffered writes until after the recovery. They got
+  their old time, and the repair discarded 13 of 33. The move now stores the data version too: `test_repair_discards_no_late_buffered_write`.
+- **Limit:** such a write is still discarded if the loss included other writes of that file before its move.
 - **Rejected design:** comparing only the states. A rename of the duplicate after the loss then looks like a lost rename, which must be
   repaired.

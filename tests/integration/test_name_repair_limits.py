@@ -1,8 +1,12 @@
 """Lost changes of names that `fsck --repair-names` must repair."""
 import contextlib
 import json
+import os
 import re
 import shutil
+import signal
+import subprocess
+import sys
 
 import pytest
 
@@ -210,6 +214,47 @@ def test_removal_of_all_listed_names_resolves_a_refusal(servers):
             with hlfs.Client(servers.client_config) as client:
                 client.unlink(f"/{name}")
     wait_until(lambda: servers.run("fsck", "--repair-names", *TIMEOUT, check=False).returncode == 0, timeout=90)
+
+
+PAUSED_WRITER_SCRIPT = """
+import contextlib, os, signal, sys, hlfs
+client = hlfs.Client(sys.argv[1], timeout=5)
+files = [client.open(f"/final{index}", "r+b").detach() for index in range(40)]
+for file in files:
+    file.write(b"new!")
+os.kill(os.getpid(), signal.SIGSTOP)
+for file in files:
+    with contextlib.suppress(OSError):
+        file.close()
+        print(file.name)
+"""
+
+
+def test_repair_discards_no_late_buffered_write(servers):
+    with hlfs.Client(servers.client_config) as client:
+        for index in range(40):
+            client.write_bytes(f"/scratch{index}", b"old!")
+        servers.run("rebalance", "pause")
+        for index in range(40):
+            client.rename(f"/scratch{index}", f"/final{index}")
+    with lose_operations(servers, read_report(servers)["misplaced_count"]) as client:
+        writer = subprocess.Popen([sys.executable, "-B", "-c", PAUSED_WRITER_SCRIPT, servers.client_config], text=True,
+                                  stdout=subprocess.PIPE, env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)})
+        servers.callback(writer.kill)
+        os.waitpid(writer.pid, os.WUNTRACED)
+        for index in range(40):
+            client.chmod(f"/final{index}", 0o640)
+        servers.run("rebalance", "resume")
+        servers.wait_for_rebalance()
+    writer.send_signal(signal.SIGCONT)
+    confirmed_paths = writer.communicate()[0].split()
+    assert confirmed_paths
+    result = servers.run("fsck", "--repair-names", *TIMEOUT, check=False)
+    if result.returncode != 0:
+        assert "keep file=" in result.stdout
+        return
+    with hlfs.Client(servers.client_config) as client:
+        assert {client.read_bytes(path) for path in confirmed_paths if client.exists(path)} == {b"new!"}
 
 
 def test_lost_widenings_are_repaired(servers):

@@ -281,6 +281,7 @@ void Move::add_actions(std::vector<AddressedAction>& actions) {
   install.mutable_inode()->set_generation(inode.row.generation() + 1);
   install.mutable_inode()->set_departure_shard(shard_.id);
   install.mutable_inode()->set_departure_change_time(inode.row.attributes().change_time());
+  install.mutable_inode()->set_departure_data_version(inode.row.attributes().data_version());
   install.set_move_id(move_id_);
   install.set_is_layout_move(is_layout_move());
   if (const ShardId birth_shard = get_birth_shard(file_id_); birth_shard != destination_) {

@@ -156,9 +156,10 @@ bool FileChecker::may_discard_duplicate(uint32_t shard, const proto::Inode& dupl
   const proto::Attributes& kept = inode_->attributes();
   const proto::Attributes& discarded = duplicate.attributes();
   if (kept.link_count() == 0 || discarded.link_count() == 0) return false;
-  // inode_ has left `shard` with every change that `duplicate` has.
+  // inode_ has left `shard` with every change that `duplicate` has. A buffered write can have an old change_time.
   const bool is_ancestor = inode_->generation() == duplicate.generation() + 1 && inode_->departure_shard() == shard &&
-                           discarded.change_time() <= inode_->departure_change_time();
+                           discarded.change_time() <= inode_->departure_change_time() &&
+                           discarded.data_version() <= inode_->departure_data_version();
   const auto get_properties = [](const proto::Attributes& attributes) {
     return std::tuple(attributes.mode(), attributes.user_id(), attributes.group_id(), attributes.access_time());
   };
