@@ -147,7 +147,7 @@ Task<Result<PreparedAction>> NamespaceActions::prepare_lock_parent(proto::Action
   Result<Inode> directory = co_await wait_for_readable_inode(shard_, rows, FileId{action.lock_parent().directory_id()});
   if (!directory && !has_error(directory, ErrorCode::kFileDeleted)) co_return Failure(std::move(directory.error()));
   // A wait could deadlock: the owner of the reservation takes its locks after the confirmation.
-  if (!begin_anonymous_access(shard_, make_subject(SubjectKind::kFile, action.lock_parent().directory_id())))
+  if (!begin_anonymous_access(shard_, make_subject(SubjectKind::kParent, action.lock_parent().directory_id())))
     co_return make_error(ErrorCode::kConflict, "a change of an ancestor awaits the confirmation of its client");
   const uint64_t parent_id = directory && directory->has_name() ? directory->get_attributes().parent_id() : 0;
   if (parent_id == 0 || parent_id != action.lock_parent().expected_parent_id())

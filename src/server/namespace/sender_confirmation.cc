@@ -25,8 +25,10 @@ ChannelHandle select_channel(NamespaceShard& shard, const Request& request) {
 Task<Status> confirm_sender(NamespaceShard& shard, Request& request) {
   LockSet locks;
   std::ranges::transform(list_changed_subjects(request.message), std::back_inserter(locks), make_reservation_lock);
-  if (const uint64_t replaced_id = request.reply.rename().replaced_file_id())
-    locks.push_back(make_reservation_lock(make_subject(SubjectKind::kFile, replaced_id)));
+  if (const uint64_t replaced_id = request.reply.rename().replaced_file_id()) {
+    for (const SubjectKind kind : {SubjectKind::kFile, SubjectKind::kParent})
+      locks.push_back(make_reservation_lock(make_subject(kind, replaced_id)));
+  }
   LockGuard reservation = shard.locks.restore(std::move(locks), {kOldestPriority});
   reservation.block_reads();
   const proto::SenderProbe probe;

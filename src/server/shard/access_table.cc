@@ -84,6 +84,7 @@ AccessSubjects list_changed_subjects(const proto::ShardRequest& request) {
     subjects.push_back(make_subject(kFile, file_id));
     if (request.has_set_attributes() || request.has_rename() || request.remove().is_directory())
       subjects.push_back(make_subject(kLease, file_id));
+    if (request.has_rename() || request.remove().is_directory()) subjects.push_back(make_subject(kParent, file_id));
   }
   if (const uint64_t directory_id = get_dropped_directory_id(request)) {
     for (const SubjectKind kind : {kListing, kEntries}) subjects.push_back(make_subject(kind, directory_id));

@@ -19,12 +19,13 @@ enum class SubjectKind : uint8_t {
   kName,     // One name of a directory.
   kListing,  // All names of a directory, and the times that follow from their changes.
   kEntries,  // The existence of a directory, as far as the changes of its names depend on it.
+  kParent,   // The parent of a directory, as far as the check for a cycle depends on it.
   kLease,    // What a client may cache about a directory.
 };
 
 // The second member is a hash. A collision only causes a needless confirmation.
 using AccessSubject = std::pair<SubjectKind, uint64_t>;
-using AccessSubjects = boost::container::static_vector<AccessSubject, 6>;
+using AccessSubjects = boost::container::static_vector<AccessSubject, 8>;
 
 AccessSubject make_subject(SubjectKind kind, uint64_t file_id, std::string_view name = {});
 // Returns what `request` reads or changes.

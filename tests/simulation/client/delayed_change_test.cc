@@ -277,6 +277,25 @@ TEST_F(SenderConfirmationTest, UnlinkThatOutlastsItsLeaseDoesNotFollowAFailedRem
   }
 }
 
+Task<> repeat_mode_changes(Client& client, FileId file_id) {
+  for (uint32_t index = 0;; ++index) EXPECT_OK(co_await client.set_attributes(file_id, {.mode = 0700 + index % 2}));
+}
+
+TEST_F(SenderConfirmationTest, AttributeChangesOfAnAncestorDoNotStarveARename) {
+  const FileId directory_id = run_task(first_.create_directories("/done")).value();
+  ASSERT_OK(run_task(first_.create_directories("/incoming/run")));
+  TaskScope changes;
+  for (int index = 0; index < 64; ++index) {
+    SimulatedClient& machine = cluster_.add_client();
+    cluster_.get_network().set_send_delay(machine.get_process(), 10ms + index * 100us);
+    changes.spawn(repeat_mode_changes(machine.get_client(), directory_id));
+  }
+  simulator_.run_for(3s);
+  const Instant start_time = simulator_.get_time();
+  EXPECT_OK(run_task(first_.rename("/incoming/run", "/done/run")));
+  EXPECT_LT(simulator_.get_time() - start_time, 1s);
+}
+
 TEST_F(SenderConfirmationTest, QueuedBlocksOfASlowWriterDoNotDelayAReader) {
   cluster_.get_network().limit_bandwidth(first_machine_.get_process(), 1'000'000);
   ASSERT_OK(run_task(file_->write(0, Buffer(std::string(3 * kTransferBlockBytes, 's')))));
