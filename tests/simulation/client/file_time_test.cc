@@ -158,6 +158,97 @@ TEST_P(FileTimeTest, SlowFlushKeepsALaterExplicitTime) {
   EXPECT_EQ(run_task(second_.get_attributes("/file")).value().modify_time(), 1);
 }
 
+// The request of the write expires only after the longest pause.
+TEST_P(FileTimeTest, WriteAfterAPauseWithStoppedClocksGetsItsTime) {
+  rewrite_file(first_, 0);
+  const std::string path = find_shard_path(0);
+  ASSERT_OK_AND_ASSIGN(const auto file, run_task(first_.open_file(path)));
+  for (const Duration pause_duration : {300ms, 1000ms, 4000ms}) {
+    for (const Duration flush_delay : {0ms, 700ms}) {
+      SCOPED_TRACE(fmt::format("pause={}s flush_delay={}s", to_seconds(pause_duration), to_seconds(flush_delay)));
+      first_machine_.get_process().pause(PauseMode::kStoppedClocks);
+      simulator_.run_for(pause_duration);
+      const Duration earlier_time = rewrite_file(second_, 1);
+      simulator_.run_for(100ms);  // More than the clocks drift between two polls.
+      first_machine_.get_process().resume();
+      ASSERT_OK(run_task(file->write(0, Buffer("y"))));
+      simulator_.run_for(flush_delay);
+      ASSERT_OK(run_task(file->flush()));
+      const Duration time(run_task(second_.get_attributes(path)).value().modify_time());
+      EXPECT_GT(time, earlier_time);
+      EXPECT_LT(time, earlier_time + 200ms);
+    }
+  }
+}
+
+TEST_P(FileTimeTest, WriteAfterAPauseGetsItsTimeFromANewLeader) {
+  simulator_.run_for(3s);
+  rewrite_file(first_, 0);
+  const std::string path = find_shard_path(0);
+  ASSERT_OK_AND_ASSIGN(const auto file, run_task(first_.open_file(path)));
+  first_machine_.get_process().pause(PauseMode::kStoppedClocks);
+  get_wrong_server().crash();
+  simulator_.run_for(10s);
+  const Duration earlier_time = rewrite_file(second_, 1);
+  simulator_.run_for(100ms);
+  first_machine_.get_process().resume();
+  ASSERT_OK(run_task(file->write(0, Buffer("y"))));
+  ASSERT_OK(run_task(file->flush()));
+  EXPECT_GT(run_task(second_.get_attributes(path)).value().modify_time(), earlier_time.count());
+}
+
+TEST_P(FileTimeTest, ExplicitTimeIsOrderedWithAWriteAfterAPause) {
+  ASSERT_OK(run_task(first_.write_file("/file", Buffer("x"))));
+  ASSERT_OK_AND_ASSIGN(const auto file, run_task(first_.open_file("/file")));
+  for (const bool is_write_first : {false, true}) {
+    first_machine_.get_process().pause(PauseMode::kStoppedClocks);
+    simulator_.run_for(1s);
+    first_machine_.get_process().resume();
+    for (const bool is_write : {is_write_first, !is_write_first}) {
+      if (is_write) {
+        ASSERT_OK(run_task(file->write(0, Buffer("y"))));
+      } else {
+        ASSERT_OK(run_task(second_.get_client().set_attributes(file->get_file_id(), {.modify_time = 1})));
+      }
+      simulator_.run_for(50ms);
+    }
+    ASSERT_OK(run_task(file->flush()));
+    EXPECT_EQ(run_task(second_.get_attributes("/file")).value().modify_time() == 1, is_write_first);
+  }
+}
+
+// The home queries the age of the first write after the client has accepted the second.
+TEST_P(FileTimeTest, SlowFlushKeepsTheTimeOfTheLastWrite) {
+  rewrite_file(first_, 0);
+  const std::string path = find_shard_path(0);
+  ASSERT_OK_AND_ASSIGN(const auto file, run_task(first_.open_file(path)));
+  simulator_.get_network().limit_bandwidth(first_machine_.get_process(), 10 << 20);
+  ASSERT_OK(run_task(file->write(0, Buffer(std::string(3 << 20, 'y')))));
+  simulator_.run_for(500ms);
+  ASSERT_OK(run_task(file->write(kTransferBlockBytes, Buffer("y"))));
+  const Timestamp later_time = first_machine_.get_client().get_router().get_clock().generate_timestamp();
+  ASSERT_OK(run_task(file->flush()));
+  EXPECT_LE(run_task(second_.get_attributes(path)).value().modify_time(), later_time);
+}
+
+// Neither the transfer nor the step may count as a pause of the writer.
+TEST_P(FileTimeTest, SlowFlushKeepsTheTimeOfTheWriteDespiteAStep) {
+  rewrite_file(first_, 0);
+  const std::string path = find_shard_path(0);
+  ASSERT_OK_AND_ASSIGN(const auto file, run_task(first_.open_file(path)));
+  simulator_.get_network().limit_bandwidth(first_machine_.get_process(), 512 << 10);
+  for (const Duration step : {0s, 30s, 7200s}) {
+    ASSERT_OK(run_task(file->write(0, Buffer(std::string(3 << 20, 'y')))));
+    simulator_.run_for(20ms);
+    const Duration later_time = rewrite_file(second_, 1);
+    for (uint32_t index = 0; index < cluster_.get_server_count(); ++index)
+      cluster_.get_server(index).get_process().step_wall_clock(step);
+    ASSERT_OK(run_task(file->flush()));
+    EXPECT_GT(rewrite_file(second_, 1), later_time + step + 3s);
+    EXPECT_LT(run_task(second_.get_attributes(path)).value().modify_time(), later_time.count()) << to_seconds(step);
+  }
+}
+
 TEST_P(FileTimeTest, WriterThatHasNotObservedALeadReplacesAnExplicitTime) {
   ASSERT_OK(run_task(first_.write_file("/file", Buffer("x"))));
   ASSERT_OK_AND_ASSIGN(const auto file, run_task(first_.open_file("/file")));

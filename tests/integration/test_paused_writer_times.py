@@ -1,0 +1,47 @@
+"""The mtime of a write that directly follows a pause in which the clocks of its client were stopped."""
+import os
+import subprocess
+import sys
+import time
+
+from known_issues import expect_failure
+from local_cluster import import_hlfs
+
+hlfs = import_hlfs()
+
+WRITER_SCRIPT = """
+import sys
+from local_cluster import import_hlfs
+with import_hlfs().Client(sys.argv[1]) as client, client.open("/later", "wb").detach() as file:
+    input("opened\\n")
+    file.write(b"x")
+"""
+
+
+def measure_write_lead(cluster, pause_machine, restarts_server):
+    """Returns by how many nanoseconds the mtime of the write follows that of another client's write in the pause."""
+    time.sleep(2)  # The server polls the cluster's time once per second.
+    with subprocess.Popen([sys.executable, "-Buc", WRITER_SCRIPT, cluster.client_config], bufsize=0,
+                          cwd=os.path.dirname(__file__), stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:
+        assert writer.stdout.readline() == b"opened\n"
+        with pause_machine(writer.pid):
+            if restarts_server:
+                cluster.kill_server(0)
+                cluster.start_server(0)
+                cluster.wait_until_healthy()
+            time.sleep(3)
+            cluster.run("put", "-", "/earlier", input="x")
+            writer.stdin.write(b"\n")
+        assert writer.wait(timeout=60) == 0
+    with hlfs.Client(cluster.client_config) as client:
+        return client.stat("/later").st_mtime_ns - client.stat("/earlier").st_mtime_ns
+
+
+def test_write_after_a_pause_has_a_later_mtime(pause_machine, start_cluster):
+    assert measure_write_lead(start_cluster(1), pause_machine, restarts_server=False) > 0
+
+
+def test_write_after_a_pause_with_a_server_restart_has_a_later_mtime(pause_machine, start_cluster):
+    lead_ns = measure_write_lead(start_cluster(1), pause_machine, restarts_server=True)
+    with expect_failure("restart-hides-writer-pause"):
+        assert lead_ns > 0
