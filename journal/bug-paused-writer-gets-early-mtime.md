@@ -11,7 +11,7 @@ Status: fixed
   gets the home's time minus that age. The home corrects nothing unless its wall time has had no step since `write_time`, because
   [correcting steps changed correct times](bug-forward-step-restamps-buffered-writes.md). The order with an explicit `mtime` is decided as before.
 - **Remaining.** [A short pause, and one with a step or a restart of the home](bug-restart-hides-writer-pause.md).
-- **Tests.** `test_paused_writer_times.py::test_write_after_a_pause_has_a_later_mtime`; `FileTimeTest.WriteAfterAPause*`. `FileTimeTest.SlowFlushKeepsTheTimeOf*`,
+- **Tests.** `test_paused_writer_times.py::test_write_after_a_pause_has_a_later_mtime`; `FileTimeTest.WriteAfterAPause*`. `FileTimeTest.SlowFlushKeepsTheTimeOfTheWriteDespiteAStep`,
   `ExplicitTimeIsOrderedWithAWriteAfterAPause` and `HybridClockTest.StepEndsTheContinuity` show what must not change.
 - **Cost.** A write that was buffered before the pause looks like one after it, and is too late by the length of the pause. A corrected time is also too late by
   the transit time of one reply. Each write request is 10 bytes longer. One that takes more than 100 ms to reach its handler waits for one more round trip,

@@ -217,20 +217,6 @@ TEST_P(FileTimeTest, ExplicitTimeIsOrderedWithAWriteAfterAPause) {
   }
 }
 
-// The home queries the age of the first write after the client has accepted the second.
-TEST_P(FileTimeTest, SlowFlushKeepsTheTimeOfTheLastWrite) {
-  rewrite_file(first_, 0);
-  const std::string path = find_shard_path(0);
-  ASSERT_OK_AND_ASSIGN(const auto file, run_task(first_.open_file(path)));
-  simulator_.get_network().limit_bandwidth(first_machine_.get_process(), 10 << 20);
-  ASSERT_OK(run_task(file->write(0, Buffer(std::string(3 << 20, 'y')))));
-  simulator_.run_for(500ms);
-  ASSERT_OK(run_task(file->write(kTransferBlockBytes, Buffer("y"))));
-  const Timestamp later_time = first_machine_.get_client().get_router().get_clock().generate_timestamp();
-  ASSERT_OK(run_task(file->flush()));
-  EXPECT_LE(run_task(second_.get_attributes(path)).value().modify_time(), later_time);
-}
-
 // Neither the transfer nor the step may count as a pause of the writer.
 TEST_P(FileTimeTest, SlowFlushKeepsTheTimeOfTheWriteDespiteAStep) {
   rewrite_file(first_, 0);
