@@ -8,8 +8,12 @@ Status: fixed
   In WAL mode with `locking_mode=EXCLUSIVE`, committed rows vanished in 8 of 40 rounds. Jobs that exited with a lock file lost 7 to 9 of 200 increments.
 - **Cause:** An exit closes descriptors in ascending order. The database's `FLUSH` released the `fcntl` locks while the journal's writes were still in
   the mount's buffer, so the next holder rolled nothing back.
-- **Fix:** The `FLUSH` of a locked file first waits for the other files that the process has written.
+- **Fix:** A `FLUSH` that releases an `fcntl` lock first waits for the other files that the process may have written, written-back mappings included.
 - **Test:** `test_killed_lock_holder.py`.
-- **Cost:** That `close` also waits for the shards of those files. Speed was not measured.
-- **Limit:** If a killed process's writes [stall for 3 s and are discarded](bug-killed-job-late-writes.md), or the mount dies, unsynced files can be
-  inconsistent with each other, as after the crash of a machine.
+- **Cost:** That `close` also waits for the shards of those files, and of all files with unknown writers. A killed process holds its lock for up to 3 s
+  longer. Speed was not measured.
+- **Limit:** If a killed process's writes stall for 3 s, its lock is released, and they [may be discarded](bug-killed-job-late-writes.md). Unsynced files
+  can then be inconsistent with each other, as after the crash of a machine or of the mount.
+- **Failed attempt:** The first fix waited at every `close` of a file that any process of the mount had locked, and scanned all handles for each written
+  file. A second tester model found that an exit with 3,000 locked files took 108 s, that a `close` without a lock and a killed job's lock outlasted
+  an outage of another shard, and that mapped writes were not covered.

@@ -1,6 +1,9 @@
 """The next holder of a lock sees the buffered writes of a process whose end has released it."""
+import concurrent.futures
 import contextlib
+import ctypes
 import fcntl
+import mmap
 import multiprocessing
 import os
 import signal
@@ -9,6 +12,7 @@ import time
 
 import pytest
 
+from local_cluster import pause_processes, wait_until
 from mount_support import requires_fuse
 
 pytestmark = requires_fuse
@@ -64,24 +68,36 @@ def test_killed_transaction_with_an_unsynced_journal_is_rolled_back(directories)
     assert results == {(0, WAITER_COUNT, "ok")}
 
 
-def write_under_lock(directory, has_lock, is_killed):
+def store_through_mapping(descriptor, data):
+    """The mmap module would duplicate `descriptor`, and the close of that duplicate flushes."""
+    libc = ctypes.CDLL(None)
+    libc.mmap.restype = ctypes.c_void_p
+    protection = mmap.PROT_READ | mmap.PROT_WRITE
+    address = libc.mmap(None, ctypes.c_size_t(len(data)), protection, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+    ctypes.memmove(address, data, len(data))
+
+
+def write_under_lock(directory, has_lock, write_data, is_killed):
     fcntl.lockf(os.open(directory / "lock", os.O_RDWR), fcntl.LOCK_EX)
-    descriptors = [os.open(directory / f"journal{index}", os.O_WRONLY | os.O_CREAT) for index in range(20)]
+    descriptors = [os.open(directory / f"journal{index}", os.O_RDWR) for index in range(20)]
     has_lock.set()
     time.sleep(0.2)
     for descriptor in descriptors:
-        os.write(descriptor, b"record")
+        write_data(descriptor, b"record")
     if is_killed:
         os.kill(os.getpid(), signal.SIGKILL)
     os._exit(0)
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
-def test_next_holder_sees_the_writes_of_other_files(directories, is_killed):
+@pytest.mark.parametrize("write_data", [os.write, store_through_mapping])
+def test_next_holder_sees_the_writes_of_other_files(directories, write_data, is_killed):
     local, remote = directories
     (local / "lock").touch()
+    for index in range(20):
+        (local / f"journal{index}").write_bytes(b"former")
     has_lock = CONTEXT.Event()
-    writer = CONTEXT.Process(target=write_under_lock, args=(local, has_lock, is_killed))
+    writer = CONTEXT.Process(target=write_under_lock, args=(local, has_lock, write_data, is_killed))
     writer.start()
     assert has_lock.wait(60)
     with open(remote / "lock", "r+") as lock:
@@ -89,3 +105,17 @@ def test_next_holder_sees_the_writes_of_other_files(directories, is_killed):
         contents = {(remote / f"journal{index}").read_bytes() for index in reversed(range(20))}
     writer.join()
     assert contents == {b"record"}
+
+
+def test_close_without_an_own_lock_does_not_wait_for_other_files(start_cluster):
+    cluster = start_cluster(1, 1)
+    directory = cluster.get_mount(0)
+    (directory / "reference").touch()
+    with open(directory / "reference") as reference, open(directory / "log", "wb", buffering=0) as log:
+        fcntl.flock(reference, fcntl.LOCK_SH)
+        duplicate = os.dup(reference.fileno())
+        log.write(b"first")
+        os.fsync(log.fileno())
+        with concurrent.futures.ThreadPoolExecutor(1) as executor, pause_processes(cluster.get_server_pid(0)):
+            executor.submit(log.write, b"second").result(timeout=30)
+            wait_until(executor.submit(os.close, duplicate).done, timeout=30)

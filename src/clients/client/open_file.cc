@@ -36,6 +36,8 @@ const ChangeTracker& OpenFile::get_changes() const { return file_->get_changes()
 
 bool OpenFile::holds_lock() const { return file_->get_locks().holds_lock(); }
 
+bool OpenFile::holds_record_lock(uint64_t owner) const { return file_->get_locks().is_conversion({.owner = owner}); }
+
 bool OpenFile::has_own_locks() const { return !file_->get_locks().list_unlocks(handle_id_).empty(); }
 
 bool OpenFile::is_shared_memory() const { return file_->is_shared_memory(); }

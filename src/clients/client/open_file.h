@@ -46,6 +46,8 @@ class OpenFile {
   const ChangeTracker& get_changes() const;
   // Whether any owner of this client has a lock on the file.
   bool holds_lock() const;
+  // Whether `owner` has a lock of the file that is not an flock.
+  bool holds_record_lock(uint64_t owner) const;
   // Whether close() would release a lock.
   bool has_own_locks() const;
   // As of the latest grant of a lock; see FileLocks.was_shared_memory in proto/rows.proto.

@@ -35,22 +35,22 @@ void start_lock_change(fuse_req_t request, const fuse_file_info* info, const Fil
 
 // An exit closes the files in the order of their descriptors. The next holder of a lock that this releases must see the
 // process's writes of the other files, such as the rollback journal of a database.
-Task<> settle_other_files(RequestContext& context, const FileHandle& handle, uint32_t thread_id, bool is_killed) {
-  if (!handle.file->holds_lock()) co_return;
+// A killed process does not wait for stalled writes, because its lock would block others for the whole outage.
+Task<> settle_other_files(RequestContext& context, const FileHandle& handle, uint64_t lock_owner, uint32_t thread_id,
+                          bool is_killed) {
+  if (!handle.file->holds_record_lock(lock_owner)) co_return;
   for (const FileId file_id : context.writers.list_written_files(thread_id)) {
-    if (file_id == handle.file->get_file_id()) continue;
-    const std::unique_ptr<OpenFile> file = context.file_system.get_open_files().duplicate_handle(file_id);
-    if (!file) continue;
-    if (is_killed) {
-      co_await context.writers.settle_writes(*file, thread_id);
-    } else {
-      std::ignore = co_await file->flush_and_keep_error();  // The file's own handles report the error.
+    const std::shared_ptr<OpenFile> file = context.file_system.get_open_files().find_open_file(file_id);
+    if (!file || file_id == handle.file->get_file_id()) continue;
+    while (!co_await file->wait_while_writes_advance(kStallTimeout)) {
+      if (is_killed) co_return;
     }
+    context.writers.prune_writers(*file);
   }
 }
 
 Task<Status> close_descriptor(RequestContext& context, FileHandle& handle, uint64_t lock_owner, uint32_t thread_id) {
-  co_await settle_other_files(context, handle, thread_id, /*is_killed=*/false);
+  co_await settle_other_files(context, handle, lock_owner, thread_id, /*is_killed=*/false);
   co_return co_await context.file_system.get_open_files().flush(handle, lock_owner);
 }
 
@@ -60,7 +60,7 @@ Task<> close_after_kill(RequestContext& context, FileHandle& handle, uint64_t lo
     std::ignore = co_await context.writers.track_write(*handle.file, thread_id, std::move(task));
   }
   handle.get_page_cache().record_close(handle.access_mode);
-  co_await settle_other_files(context, handle, thread_id, /*is_killed=*/true);
+  co_await settle_other_files(context, handle, lock_owner, thread_id, /*is_killed=*/true);
   // The flush may have been canceled before it started the unlock, which continues in the background.
   std::ignore = co_await run_with_timeout(context.client.get_runtime(), 0s,
                                           handle.file->release_locks(lock_owner, /*is_flock=*/false));

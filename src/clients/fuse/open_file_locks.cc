@@ -8,11 +8,9 @@ constexpr Duration kReadPollInterval = 1ms;
 
 }  // namespace
 
-std::unique_ptr<OpenFile> OpenFileTable::duplicate_handle(FileId file_id) const {
-  for (const auto& [address, handle] : handles_) {
-    if (handle->file->get_file_id() == file_id) return handle->file->duplicate_handle();
-  }
-  return nullptr;
+std::shared_ptr<OpenFile> OpenFileTable::find_open_file(FileId file_id) const {
+  const OpenNode* open_node = find_open_node(file_id);
+  return open_node == nullptr ? nullptr : open_node->size_updater.get_file();
 }
 
 Task<Status> OpenFileTable::change_lock(FileHandle& handle, FileLock lock, std::function<bool()> is_canceled) {

@@ -61,8 +61,8 @@ class OpenFileTable : private FileObserver {
 
   // ---- Locks and closing (open_file_locks.cc) ----
 
-  // Returns a further handle of a file that the kernel has open, or null.
-  std::unique_ptr<OpenFile> duplicate_handle(FileId file_id) const;
+  // Returns a handle of a file that the kernel has open, or null.
+  std::shared_ptr<OpenFile> find_open_file(FileId file_id) const;
   // Waits out conflicts if `is_canceled` is set.
   Task<Status> change_lock(FileHandle& handle, FileLock lock, std::function<bool()> is_canceled);
   // For every close(2).

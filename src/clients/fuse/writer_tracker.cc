@@ -29,10 +29,10 @@ void WriterTracker::prune_writers(const OpenFile& file) {
 
 std::vector<FileId> WriterTracker::list_written_files(uint32_t thread_id) const {
   const uint32_t process_id = read_process_id(thread_id);
+  const auto may_be_caller = [process_id](const Writer& writer) { return writer.may_be_process(process_id); };
   std::vector<FileId> file_ids;
   for (const auto& [file_id, writers] : writers_) {
-    if (std::ranges::count(writers | std::views::values, process_id, &Writer::process_id) != 0)
-      file_ids.push_back(file_id);
+    if (std::ranges::any_of(writers | std::views::values, may_be_caller)) file_ids.push_back(file_id);
   }
   return file_ids;
 }
@@ -46,9 +46,7 @@ void WriterTracker::record_kill(uint32_t process_id) {
 
 Task<> WriterTracker::settle_writes(OpenFile& file, uint32_t thread_id) {
   const uint32_t process_id = read_process_id(thread_id);
-  const auto may_be_caller = [process_id](const Writer& writer) {
-    return writer.process_id == process_id || writer.process_id == kUnknownId;
-  };
+  const auto may_be_caller = [process_id](const Writer& writer) { return writer.may_be_process(process_id); };
   record_kill(process_id);
   while (!co_await file.wait_while_writes_advance(kStallTimeout)) {
     const auto writers = writers_[file.get_file_id()] | std::views::values;

@@ -29,6 +29,8 @@ class WriterTracker {
 
  private:
   struct Writer {
+    bool may_be_process(uint32_t id) const { return process_id == id || process_id == kUnknownId; }
+
     uint32_t process_id = kUnknownId;
     uint32_t request_count = 0;  // Of the running requests, whose data may not be buffered yet.
     bool is_killed = false;
