@@ -16,6 +16,6 @@ Status: fixed
   in which a file was created through the old name.
 - **Failed attempt:** comparing only the `ctime`. A second tester model paused a client with buffered writes until after the recovery. They got
   their old time, and the repair discarded 13 of 33. The move now stores the data version too: `test_repair_discards_no_late_buffered_write`.
-- **Limit:** such a write is still discarded if the loss included other writes of that file before its move.
+- **Limit:** such a write [is still discarded](bug-repair-discards-late-write.md) if the loss included other writes of that file.
 - **Rejected design:** comparing only the states. A rename of the duplicate after the loss then looks like a lost rename, which must be
   repaired.

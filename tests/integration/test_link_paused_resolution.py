@@ -162,7 +162,8 @@ def test_link_ignores_a_target_that_was_briefly_a_link_of_its_source(cluster):
     """Two mounts link one target and unlink it. Each version of the source keeps a second name."""
     local, remote = (cluster.get_mount(index) / "shared-target" for index in range(2))
     remote.mkdir()
-    (remote / "source").touch()
+    (remote / "first").touch()
+    os.link(remote / "first", remote / "source")
     deadline = time.monotonic() + 10
 
     def replace_source(index):

@@ -230,7 +230,8 @@ for file in files:
 """
 
 
-def test_repair_discards_no_late_buffered_write(servers):
+@pytest.mark.parametrize("loses_append", [False, True])
+def test_repair_discards_no_late_buffered_write(servers, loses_append):
     with hlfs.Client(servers.client_config) as client:
         for index in range(40):
             client.write_bytes(f"/scratch{index}", b"old!")
@@ -244,6 +245,9 @@ def test_repair_discards_no_late_buffered_write(servers):
         os.waitpid(writer.pid, os.WUNTRACED)
         for index in range(40):
             client.chmod(f"/final{index}", 0o640)
+            if loses_append:
+                with client.open(f"/final{index}", "ab") as file:
+                    file.write(b"tail")
         servers.run("rebalance", "resume")
         servers.wait_for_rebalance()
     writer.send_signal(signal.SIGCONT)
@@ -254,7 +258,9 @@ def test_repair_discards_no_late_buffered_write(servers):
         assert "keep file=" in result.stdout
         return
     with hlfs.Client(servers.client_config) as client:
-        assert {client.read_bytes(path) for path in confirmed_paths if client.exists(path)} == {b"new!"}
+        contents = {client.read_bytes(path)[:4] for path in confirmed_paths if client.exists(path)}
+    with expect_failure("repair-discards-late-write") if loses_append else contextlib.nullcontext():
+        assert contents == {b"new!"}
 
 
 def test_lost_widenings_are_repaired(servers):
