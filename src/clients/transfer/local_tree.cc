@@ -80,19 +80,22 @@ Result<TreeEntry> get_entry_at(int directory_descriptor, const std::string& path
   return entry;
 }
 
-// Returns null if the open fails, or if directories already use a quarter of RLIMIT_NOFILE.
+// Returns null if the open fails, or if connections and files might need the descriptor. Directories get a quarter of
+// the RLIMIT_NOFILE above kReservedDescriptorCount, and no more once the process uses half of the limit.
 std::shared_ptr<const FileDescriptor> open_retained_directory(int parent_descriptor, const std::string& path,
                                                               int flags) {
+  constexpr rlim_t kReservedDescriptorCount = 512;
   static std::atomic<rlim_t> retained_count = 0;
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  const bool is_within_limit = ++retained_count <= limit.rlim_cur / 4;
+  const bool is_within_limit = kReservedDescriptorCount + 4 * ++retained_count <= limit.rlim_cur;
   const int value = is_within_limit ? openat(parent_descriptor, path.c_str(), flags | O_DIRECTORY) : -1;
   std::shared_ptr<const FileDescriptor> descriptor(new FileDescriptor(value), [](const FileDescriptor* released) {
     delete released;
     --retained_count;
   });
-  return descriptor->is_open() ? descriptor : nullptr;
+  // openat returns the lowest unused number.
+  return descriptor->is_open() && static_cast<rlim_t>(value) < limit.rlim_cur / 2 ? descriptor : nullptr;
 }
 
 Result<OpenEntry> open_entry_at(int directory_descriptor, const std::string& path, FinalSymlink symlink) {
