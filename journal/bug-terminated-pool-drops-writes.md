@@ -13,3 +13,5 @@ Status: fixed
 - **Tests:** `test_python_pool_exit.py`.
 - **Cost:** One round trip and one log write for each unbuffered `write`. 1,000 writes of 100 bytes took 1.08 s instead of 0.06 s (one run, four
   servers on one loaded machine). Buffered files and fsspec are unaffected.
+- **Remainder:** A tester model found that an unbuffered append returned normally in an outage, and only the next call raised. That delay keeps
+  `io.BufferedWriter` from repeating an append. With `buffering=0`, the write itself now raises too (`test_python.py::test_unbuffered_append_raises_its_own_error`).

@@ -184,7 +184,7 @@ def test_file_objects(client, directory):
 
 def increment_counter(client, path):
     for _ in range(20):
-        with client.open(path, "r+b", buffering=0) as file:
+        with client.open(path, "r+b").detach() as file:  # close() must flush before it releases the lock.
             file.flock(fcntl.LOCK_EX)
             value = int(file.read())
             file.seek(0)
@@ -408,6 +408,16 @@ def test_fsspec_reports_every_error_of_an_outage(start_cluster):
     with pytest.raises(OSError):
         filesystem.end_transaction()
     assert hlfs.Client(cluster.client_config).read_bytes("/result") == b"old"
+
+
+def test_unbuffered_append_raises_its_own_error(start_cluster):
+    cluster = start_cluster(1)
+    file = hlfs.Client(cluster.client_config, timeout=5).open("/log", "ab", buffering=0)
+    cluster.stop()
+    with pytest.raises(OSError):
+        file.write(b"record")
+    with pytest.raises(OSError):
+        file.close()
 
 
 def test_fsspec_find_raises_the_error_of_a_subdirectory(filesystem, directory, monkeypatch):

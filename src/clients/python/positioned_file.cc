@@ -30,7 +30,7 @@ Status PositionedFile::write(std::string_view data) {
   HLFS_TRY(file_.append(data));
   append_status_ = file_.flush();
   position_ = file_.get_cached_size().value_or(position_);
-  return {};
+  return is_unbuffered_ ? append_status_ : Status{};
 }
 
 Result<uint64_t> PositionedFile::seek(int64_t offset, int whence) {
