@@ -9,3 +9,7 @@ Status: fixed
 - **Cost:** One lookup for each pattern.
 - **Mistake in the first fix:** a tester model found that it missed the sources of `put`, and `fsspec.open`
   (`test_fsspec_put_and_open_use_the_named_files`).
+- **Remainder:** a tester model found that `get` and `copy` of fsspec 2026.9 still selected the target as for a pattern. `run[1]` and `run[2]` were
+  merged into one directory, and `get("sample[1].bam", "output.bam")` created a directory. Both now select their targets as `put` does
+  (`test_python_copies.py::test_copy_of_a_name_with_brackets_creates_a_file` and `test_brackets_do_not_change_the_target_of_a_directory`, which
+  fail without the fix only with such a release).

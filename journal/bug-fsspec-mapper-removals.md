@@ -10,3 +10,5 @@ Status: fixed
   `fsspec.get_mapper(url)` [cannot use it](bug-fsspec-url-mapper-hides-errors.md).
 - **Tests:** `test_fsspec_mapper.py`.
 - **Cost:** `clear()` of the file system's root raises `EINVAL`; it did nothing before.
+- **Remainder:** A tester model found that `delitems(["sample[1]"])` removed `sample1`, and that `mapper["sample[1]"]` and `pop` returned a dictionary of other
+  keys. These and `getitems` now use literal names too (`test_missing_key_is_no_pattern`).

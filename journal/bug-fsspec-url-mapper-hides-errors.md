@@ -3,7 +3,8 @@
 Status: open
 
 - **Found by:** a developer model, during the [fix of `filesystem.get_mapper()`](bug-fsspec-mapper-removals.md).
-- **Symptom:** `clear()` returns normally although `rm` has raised, and the keys remain. The other symptoms of that bug have the same cause.
+- **Symptom:** `clear()` returns normally although `rm` has raised, and the keys remain. The other symptoms of that bug have the same cause:
+  a missing key such as `sample[1]` is a pattern, so its read or removal takes `sample1`.
 - **Cause:** The function constructs fsspec's own `FSMap` for every file system, whose removals call `rm` inside a bare `except`.
 - **Attempts:** The override of `get_mapper` is not called, and no exception passes that `except`. A patch of `FSMap` at the import of hlfs
   was rejected, because it would change the other file systems of the process. The fix belongs in fsspec.

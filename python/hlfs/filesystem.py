@@ -23,7 +23,7 @@ import fsspec
 from .client import Client
 from .filesystem_file import FileSystemFile
 from .filesystem_mapper import Mapper
-from .filesystem_source import ListedDirectory, resolve_directory, use_listed_path
+from .filesystem_source import ListedDirectory, list_subdirectory, resolve_directory, use_listed_path
 from .filesystem_transaction import StartedTransaction, Transaction, UncommittedFile, check_committed, trace_path
 from .layered_file import LayeredFile, add_text_layer
 
@@ -125,7 +125,10 @@ def _find_matches(filesystem: Any, argument: Any, **options: Any) -> dict[str, A
     path = filesystem._strip_protocol(argument)
     prefix, pattern = _split_pattern(filesystem, path)
     if not glob.has_magic(pattern):
-        return {path: filesystem.info(path)} if filesystem.lexists(path) else {}
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError):  # The name can be removed after lexists().
+            if filesystem.lexists(path):
+                return {path: filesystem.info(path)}
+        return {}
     if isinstance(filesystem, HlfsFileSystem):
         filesystem.transaction.check_content_independence(path)
     matches = _Subtree(filesystem, prefix).glob(pattern, detail=True, **options)
@@ -142,12 +145,16 @@ def _expand_pattern(filesystem: Any, argument: Any) -> list[str]:
     return matches
 
 
-class _TreeEntryPath(str):
-    """A result of a recursive expansion that was not followed if it is a symlink."""
+class _ListedPath(str):
+    """A source of one call of copy(), get() or put(). It must not outlive that call."""
 
     # For use_listed_path. A subdirectory has its own ListedDirectory, and every other entry has that of its parent.
     listed_directory: ListedDirectory | None = None
     listed_path = ""
+
+
+class _TreeEntryPath(_ListedPath):
+    """A result of a recursive expansion that was not followed if it is a symlink."""
 
 
 class _MatchedDirectoryPath(_TreeEntryPath):
@@ -174,7 +181,7 @@ def _copy_symlink(source_filesystem: Any, source: str, target_filesystem: Any, t
 
 
 def _find_descendants(filesystem: Any, path: str, maxdepth: int | None) -> list[_TreeEntryPath]:
-    root = resolve_directory(filesystem, path)
+    root = resolve_directory(filesystem, getattr(path, "listed_path", "") or path)
     if root is None:
         return []
     files = check_committed(_find_files(filesystem, root.path, maxdepth=maxdepth, withdirs=True))
@@ -191,20 +198,49 @@ def _find_descendants(filesystem: Any, path: str, maxdepth: int | None) -> list[
     return descendants
 
 
-def _expand_paths(filesystem: Any, path: Any, recursive: bool, maxdepth: int | None = None) -> list[str]:
+def _list_matches(filesystem: Any, argument: Any) -> list[str]:
+    """Like _find_matches, but resolves the directory at the start of the pattern `argument` once for all matches."""
+    pattern = base = filesystem._strip_protocol(argument)
+    prefix = _split_pattern(filesystem, pattern)[0]
+    while glob.has_magic(base.removeprefix(prefix)):
+        base = posixpath.dirname(base)
+    root = resolve_directory(filesystem, base)
+    if root is None:
+        return list(_find_matches(filesystem, argument))
+    if isinstance(filesystem, HlfsFileSystem):
+        filesystem.transaction.check_content_independence(pattern)
+    suffix = pattern.removeprefix(base).lstrip("/") + ("/" if _has_trailing_slash(argument) else "")
+    directories, matches = {root.path: root}, []
+    for name in _find_matches(filesystem, posixpath.join(root.path, suffix)):
+        is_descendant = name != root.path and name.startswith(root.path.rstrip("/") + "/")
+        if not is_descendant and name != root.path:  # root.path has a wildcard character, and was removed.
+            continue
+        match = _ListedPath(posixpath.join(base, name.removeprefix(root.path).lstrip("/")) if is_descendant else base)
+        match.listed_path = name
+        parent = posixpath.dirname(name) if is_descendant else name
+        match.listed_directory = list_subdirectory(filesystem, parent, directories)
+        matches.append(match)
+    root.check_identity(filesystem)
+    return matches
+
+
+def _expand_paths(filesystem: Any, path: Any, recursive: bool, maxdepth: int | None, is_copy: bool = True) -> list[str]:
     """Keeps the order of a list, which a copy pairs with the list of targets."""
     paths: dict[str, str] = {}
     for argument in [path] if isinstance(path, (str, os.PathLike)) else path:
         pattern = filesystem._strip_protocol(argument)
         remainder = _split_pattern(filesystem, pattern)[1]
         is_pattern = glob.has_magic(remainder)
-        matches = list(_find_matches(filesystem, argument)) if is_pattern else []
+        matches = list((_list_matches if is_copy else _find_matches)(filesystem, argument)) if is_pattern else []
         # Brackets without a match are more likely part of a missing name.
         if not matches and not set(remainder) & set("*?"):
             matches = _expand_pattern(filesystem, argument) if recursive else [pattern]
         for match in matches:
             if recursive and (is_pattern or not filesystem.exists(match)):
-                match = (_MatchedDirectoryPath if filesystem.isdir(match) else _TreeEntryPath)(match)
+                listing = getattr(match, "__dict__", {})
+                is_directory = filesystem.isdir(listing.get("listed_path", match))
+                match = (_MatchedDirectoryPath if is_directory else _TreeEntryPath)(match)
+                vars(match).update(listing)
             paths[match] = match
             for descendant in _find_descendants(filesystem, match, maxdepth) if recursive else []:
                 paths.setdefault(descendant, descendant)
@@ -217,6 +253,21 @@ def _check_distinct_targets(targets: list[str]) -> None:
     for target, source_count in collections.Counter(targets).items():
         if source_count > 1:
             raise FileExistsError(errno.EEXIST, f"{source_count} sources have this target", target)
+
+
+def _select_targets(
+    filesystem: Any, argument: Any, sources: list[str], target: str, is_directory: bool, omits_directories: bool
+) -> dict[str, str]:
+    """The rules of _HAS_FLATTENED_COPIES. `sources` is the expansion of `argument`; `is_directory` is of `target`."""
+    if not isinstance(argument, (str, os.PathLike)):
+        targets = fsspec.utils.other_paths(sources, target, flatten=True)
+        _check_distinct_targets(targets)
+        return dict(zip(sources, targets))
+    if omits_directories:
+        sources = [source for source in sources if not filesystem.isdir(source)]
+    is_pattern = _is_pattern(filesystem, argument)
+    keeps_name = len(sources) == 1 if is_pattern else is_directory and not _has_trailing_slash(argument)
+    return dict(zip(sources, fsspec.utils.other_paths(sources, target, exists=keeps_name))) if sources else {}
 
 
 class _InstanceCache(fsspec.spec._Cached):
@@ -363,13 +414,33 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         if glob.has_magic(name):
             matches = _find_matches(self, path, **options)
         else:
-            matches = super().glob(path, detail=True, **options)
+            try:
+                matches = super().glob(path, detail=True, **options)
+            except (FileNotFoundError, NotADirectoryError):  # The name was removed between exists() and info().
+                matches = {}
             if _has_trailing_slash(path):  # fsspec 2022.11 lists the directory.
                 matches = check_committed(self.transaction.apply_final_names(matches))
         return matches if has_detail else list(matches)
 
     def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> list[str]:
-        return _expand_paths(self, path, recursive, maxdepth)
+        # The conversion drops listed_directory, because the caller can use a path at any later time.
+        return [type(match)(match) for match in _expand_paths(self, path, recursive, maxdepth, is_copy=False)]
+
+    def _plan_copies(
+        self, source: Any, target_filesystem: Any, target: Any, recursive: bool, maxdepth: int | None
+    ) -> list[tuple[Any, Any]]:
+        """Returns the source and the target of each entry of copy() or get(), by the rules of the installed fsspec."""
+        _check_maxdepth_support(maxdepth)
+        if _HAS_FLATTENED_COPIES and isinstance(source, list) and isinstance(target, list):
+            return list(zip(source, target, strict=True))
+        sources = _expand_paths(self, source, recursive, maxdepth)
+        if not _HAS_FLATTENED_COPIES or not isinstance(target, str):
+            return list(zip(sources, fsspec.utils.other_paths(sources, target)))
+        is_directory = _has_trailing_slash(target) or target_filesystem.isdir(target)
+        targets = _select_targets(self, source, sources, target, is_directory, not recursive or maxdepth is not None)
+        if target_filesystem is not self and hasattr(fsspec.utils, "check_contained"):
+            fsspec.utils.check_contained(target, list(targets.values()))
+        return list(targets.items())
 
     def _plan_uploads(self, lpath: Any, rpath: Any, recursive: bool, maxdepth: int | None) -> dict[str, str]:
         """Returns the target of each source of put(), by the rules of the installed fsspec."""
@@ -383,14 +454,7 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
             if is_directory and len(sources) == 1 and not local.isdir(sources[0]):
                 return {sources[0]: posixpath.join(target, posixpath.basename(sources[0]))}
             return dict(zip(sources, fsspec.utils.other_paths(sources, target, exists=self.isdir(target))))
-        if not isinstance(lpath, (str, os.PathLike)):
-            targets = fsspec.utils.other_paths(sources, target, flatten=True)
-            _check_distinct_targets(targets)
-            return dict(zip(sources, targets))
-        if not recursive or maxdepth is not None:
-            sources = [source for source in sources if not local.isdir(source)]
-        keeps_name = len(sources) == 1 if _is_pattern(local, lpath) else is_directory and not _has_trailing_slash(lpath)
-        return dict(zip(sources, fsspec.utils.other_paths(sources, target, exists=keeps_name))) if sources else {}
+        return _select_targets(local, lpath, sources, target, is_directory, not recursive or maxdepth is not None)
 
     def put(
         self,
@@ -406,7 +470,7 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         callback = fsspec.Callback.as_callback(callback)
         callback.set_size(len(targets))
         for source, target in callback.wrap(targets.items()):
-            callback.branch(source, target, options)
+            callback.branch(str(source), target, options)
             self.put_file(source, target, **options)
 
     def put_file(self, lpath: Any, rpath: str, *arguments: Any, **options: Any) -> None:
@@ -415,9 +479,29 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
             if not _copy_symlink(fsspec.filesystem("file"), source, self, rpath):
                 super().put_file(source, rpath, *arguments, **options)
 
-    def get(self, *arguments: Any, **options: Any) -> None:
-        _check_maxdepth_support(options.get("maxdepth"))
-        super().get(*arguments, **options)
+    def get(
+        self,
+        rpath: Any,
+        lpath: Any,
+        recursive: bool = False,
+        callback: Any = None,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        """The inherited method takes an existing name as a pattern, and accepts several sources with one target."""
+        local = fsspec.filesystem("file")
+        if isinstance(lpath, (str, os.PathLike)):
+            lpath = fsspec.implementations.local.make_path_posix(os.fsdecode(lpath))
+        copies = self._plan_copies(rpath, local, lpath, recursive, maxdepth)
+        callback = fsspec.Callback.as_callback(callback)
+        callback.set_size(len(copies))
+        for source, target in callback.wrap(copies):
+            if hasattr(type(callback), "branched"):  # An instance of fsspec 2022.11 has every attribute.
+                with callback.branched(str(source), target) as file_callback:
+                    self.get_file(source, target, callback=file_callback, **options)
+            else:
+                callback.branch(str(source), target, options)
+                self.get_file(source, target, **options)
 
     def get_file(self, rpath: str, lpath: Any, callback: Any = None, outfile: Any = None, **options: Any) -> None:
         """The inherited method truncates the target before it opens the source."""
@@ -494,9 +578,16 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         self.client.symlink(target, self._prepare_target(path))
 
     def copy(self, path1: Any, path2: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
-        """The inherited method would ignore a missing parent of a target like a source that has vanished."""
-        _check_maxdepth_support(options.get("maxdepth"))
-        super().copy(path1, path2, recursive, *arguments, creates_parents=recursive, **options)
+        """Like get(). The inherited method would also ignore a missing parent of a target like a removed source."""
+        options.update(zip(("maxdepth", "on_error") if _HAS_MAXDEPTH_IN_COPIES else ("on_error",), arguments))
+        on_error = options.pop("on_error", None) or ("ignore" if recursive else "raise")
+        path2 = os.fsdecode(path2) if isinstance(path2, os.PathLike) else path2
+        for source, target in self._plan_copies(path1, self, path2, recursive, options.pop("maxdepth", None)):
+            try:
+                self.cp_file(source, target, creates_parents=recursive, **options)
+            except FileNotFoundError:
+                if on_error == "raise":
+                    raise
 
     def cp_file(self, path1: str, path2: str, creates_parents: bool = False, **options: Any) -> None:
         self.transaction.check_independence(self._strip_protocol(path1))
@@ -539,6 +630,10 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         paths = self.expand_path(path, recursive=recursive)
         if not isinstance(path, list) and paths == [self._strip_protocol(path)]:
             return self.cat_file(paths[0], **options)
+        return self._read_files(paths, on_error, **options)
+
+    def _read_files(self, paths: list[str], on_error: str = "raise", **options: Any) -> dict[str, Any]:
+        """Like cat(), but no path is a pattern."""
         futures = _call_concurrently(lambda match: self.cat_file(match, **options), paths)
         contents: dict[str, Any] = {}
         for match, future in zip(paths, futures):

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import errno
+import os
 from typing import Any
 
 import fsspec
@@ -10,7 +12,7 @@ from .filesystem_transaction import trace_path
 
 
 class Mapper(fsspec.FSMap):
-    """The inherited removals hide every error, and take a missing name as a pattern."""
+    """The inherited removals hide every error. They and the inherited reads take a missing name as a pattern."""
 
     def clear(self) -> None:
         """Keeps a symlink that is the root. Like rm(), refuses the root of the file system."""
@@ -18,6 +20,36 @@ class Mapper(fsspec.FSMap):
         if self.fs.exists(directory):
             self.fs.rm(directory, recursive=True)
             self.fs.makedirs(directory, exist_ok=True)
+
+    def getitems(self, keys: Any, on_error: str = "raise") -> dict[str, Any]:
+        paths = {key: self._key_to_str(key) for key in keys}
+        contents = self.fs._read_files(list(paths.values()), on_error="return")
+        values = {}
+        for key, path in paths.items():
+            value = KeyError(key) if isinstance(contents[path], self.missing_exceptions) else contents[path]
+            if on_error == "return" or not isinstance(value, BaseException):
+                values[key] = value
+            elif on_error == "raise":
+                raise value
+        return values
+
+    def delitems(self, keys: Any) -> None:
+        """Like rm(), removes nothing if a key is missing."""
+        paths = dict.fromkeys(self._key_to_str(key) for key in keys)
+        for path in paths:
+            if not self.fs.lexists(path):
+                raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
+            self.fs.transaction.check_independence(self.fs._strip_protocol(path), removes_content=True)
+        for path in paths:
+            self.fs.rm_file(path)
+
+    def __getitem__(self, key: str, default: Any = None) -> Any:
+        try:
+            return self.fs.cat_file(self._key_to_str(key))
+        except self.missing_exceptions as error:
+            if default is not None:
+                return default
+            raise KeyError(key) from error
 
     def __delitem__(self, key: str) -> None:
         try:

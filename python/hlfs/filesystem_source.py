@@ -6,9 +6,14 @@ import contextlib
 import dataclasses
 import errno
 import os
+import pathlib
+import posixpath
+import time
 from typing import Any, Iterator
 
 from .filesystem_transaction import trace_path
+
+_TIMESTAMP_GRANULARITY_SECONDS = 0.02  # Two ticks of a kernel with HZ=100.
 
 
 def _get_status(filesystem: Any, path: str) -> os.stat_result | None:
@@ -25,6 +30,8 @@ class ListedDirectory:
     inode_number: int
     change_time: float
     parent: ListedDirectory | None = None
+    is_subdirectory: bool = True  # False for a source and its ancestors.
+    listing_time: float = dataclasses.field(default_factory=time.time)
 
     def check_identity(self, filesystem: Any) -> None:
         """Raises EBUSY unless `path` still names this directory, or ENOENT if it is a removed subdirectory."""
@@ -33,11 +40,14 @@ class ListedDirectory:
             return
         if self.parent:
             self.parent.check_identity(filesystem)
-            if not status:
+            if not status and self.is_subdirectory:
                 raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), self.path)
         # A local inode number also changes by an automount, and on vfat or overlayfs by the eviction of the inode.
+        # A replacement changes the st_ctime of this directory or of an ancestor, unless that is of the same clock tick.
         is_local = not hasattr(filesystem, "client")
-        if not (is_local and status and (status.st_ctime == self.change_time or os.path.ismount(self.path))):
+        is_recent = abs(self.listing_time - self.change_time) < _TIMESTAMP_GRANULARITY_SECONDS
+        is_unchanged = status and status.st_ctime == self.change_time and not is_recent
+        if not (is_local and (is_unchanged or os.path.ismount(self.path))):
             raise OSError(errno.EBUSY, "the directory was replaced or removed during the copy", self.path)
 
 
@@ -50,7 +60,28 @@ def resolve_directory(filesystem: Any, path: str) -> ListedDirectory | None:
         resolved_path = trace_path(client, path)[-1] if client else os.path.realpath(path)
         if os.path.samestat(status, (client or os).stat(resolved_path)):
             path = resolved_path
-    return ListedDirectory(path, status.st_ino, status.st_ctime)
+    parent = None if client else _list_ancestors(path)
+    return ListedDirectory(path, status.st_ino, status.st_ctime, parent, is_subdirectory=False)
+
+
+def _list_ancestors(path: str) -> ListedDirectory | None:
+    """Returns the parent of the local `path`."""
+    directory = None
+    for ancestor in reversed(pathlib.Path(path).parents):
+        status = ancestor.stat()
+        directory = ListedDirectory(str(ancestor), status.st_ino, status.st_ctime, directory, is_subdirectory=False)
+    return directory
+
+
+def list_subdirectory(filesystem: Any, path: str, directories: dict[str, ListedDirectory]) -> ListedDirectory:
+    """Adds `path` and its parents to `directories`, which has one of its ancestors."""
+    if path not in directories:
+        parent = list_subdirectory(filesystem, posixpath.dirname(path), directories)
+        status = _get_status(filesystem, path)
+        if not status:
+            return parent
+        directories[path] = ListedDirectory(path, status.st_ino, status.st_ctime, parent)
+    return directories[path]
 
 
 @contextlib.contextmanager

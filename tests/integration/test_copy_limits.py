@@ -2,6 +2,7 @@
 import errno
 import os
 import subprocess
+import time
 
 import pytest
 
@@ -18,7 +19,8 @@ def create_versions(source, root):
         source.pipe({f"{root}/{version}/tree/nested/{index}": version.encode() for index in range(3)})
 
 
-def copy_with_change(filesystem, monkeypatch, method, source_path, target_path, change_source):  # noqa: F811
+def copy_with_change(filesystem, monkeypatch, method, source_path, target_path, change_source,  # noqa: F811
+                     recursive=True):
     """Calls `change_source` after the copy of the file named 0."""
     method_name = {"copy": "cp_file", "get": "get_file", "put": "put_file"}[method]
     copy_file = getattr(filesystem, method_name)
@@ -29,32 +31,36 @@ def copy_with_change(filesystem, monkeypatch, method, source_path, target_path, 
             change_source()
 
     monkeypatch.setattr(filesystem, method_name, copy_and_change)
-    getattr(filesystem, method)(source_path, target_path, recursive=True)
+    getattr(filesystem, method)(source_path, target_path, recursive=recursive)
 
 
 def read_copies(target, root):
     return [target.cat_file(path) for path in target.find(f"{root}/copy")]
 
 
-@pytest.mark.parametrize("suffix", ["", "/tree"])
+@pytest.mark.parametrize("suffix, recursive", [("", True), ("/tree", True), ("/*", True), ("/tree/nested/*", True),
+                                               ("/*/*/*", True), ("/tree/nested/*", False)])
 @pytest.mark.parametrize("method", ["copy", "get", "put"])
 def test_fsspec_copy_of_a_replaced_symlink_has_one_version(filesystem, monkeypatch, tmp_path,  # noqa: F811
-                                                           method, suffix):
+                                                           method, suffix, recursive):
     source, target = select_file_systems(filesystem, method)
     module = getattr(source, "client", os)
     create_versions(source, tmp_path)
+    if not recursive:
+        target.makedirs(f"{tmp_path}/copy")
     module.symlink("old", f"{tmp_path}/current")
     module.symlink("new", f"{tmp_path}/next")
     copy_with_change(filesystem, monkeypatch, method, f"{tmp_path}/current{suffix}", f"{tmp_path}/copy",
-                     lambda: module.rename(f"{tmp_path}/next", f"{tmp_path}/current"))
+                     lambda: module.rename(f"{tmp_path}/next", f"{tmp_path}/current"), recursive)
     assert not source.exists(f"{tmp_path}/next")
     assert read_copies(target, tmp_path) == [b"old"] * 3
 
 
 @pytest.mark.parametrize("suffix, is_replaced", [("", True), ("/tree", True), ("/tree/nested", True), ("", False)])
+@pytest.mark.parametrize("pattern", ["", "/*/*"])
 @pytest.mark.parametrize("method", ["copy", "get", "put"])
 def test_fsspec_copy_of_a_renamed_directory_fails(filesystem, monkeypatch, tmp_path,  # noqa: F811
-                                                  method, suffix, is_replaced):
+                                                  method, pattern, suffix, is_replaced):
     source, target = select_file_systems(filesystem, method)
     module = getattr(source, "client", os)
     create_versions(source, tmp_path)
@@ -65,8 +71,44 @@ def test_fsspec_copy_of_a_renamed_directory_fails(filesystem, monkeypatch, tmp_p
             module.rename(f"{tmp_path}/new{suffix}", f"{tmp_path}/old{suffix}")
 
     with pytest.raises(OSError) as error:
-        copy_with_change(filesystem, monkeypatch, method, f"{tmp_path}/old/tree", f"{tmp_path}/copy", rename_directory)
+        copy_with_change(filesystem, monkeypatch, method, f"{tmp_path}/old/tree{pattern}", f"{tmp_path}/copy",
+                         rename_directory)
     assert (error.value.errno, read_copies(target, tmp_path)) == (errno.EBUSY, [b"old"])
+
+
+def test_fsspec_put_distinguishes_directories_with_one_change_time(filesystem, monkeypatch, tmp_path):  # noqa: F811
+    create_versions(select_file_systems(filesystem, "put")[0], tmp_path)
+    directories = [path for path in tmp_path.rglob("*") if path.is_dir()]
+    for _ in range(1000):
+        for directory in directories * 2:  # The first change after a stat can get a fine-grained timestamp.
+            directory.chmod(0o775)
+        if len({directory.stat().st_ctime for directory in directories}) == 1:
+            break
+    time.sleep(0.1)  # A more recent change time never identifies a directory.
+
+    def replace_parent():
+        os.rename(tmp_path / "old", tmp_path / "archived")
+        os.rename(tmp_path / "new", tmp_path / "old")
+
+    with pytest.raises(OSError) as error:
+        copy_with_change(filesystem, monkeypatch, "put", f"{tmp_path}/old/tree", f"{tmp_path}/copy", replace_parent)
+    assert (error.value.errno, read_copies(filesystem, tmp_path)) == (errno.EBUSY, [b"old"])
+
+
+@pytest.mark.parametrize("replaces_symlink", [True, False])
+def test_result_of_expand_path_names_the_current_file(filesystem, tmp_path, replaces_symlink):  # noqa: F811
+    create_versions(filesystem, tmp_path)
+    filesystem.symlink("old", f"{tmp_path}/current")
+    path = filesystem.expand_path(f"{tmp_path}/current", recursive=True)[-1]
+    if replaces_symlink:
+        filesystem.rm(f"{tmp_path}/current")
+        filesystem.symlink("new", f"{tmp_path}/current")
+    else:
+        filesystem.rm(f"{tmp_path}/old", recursive=True)
+        filesystem.mv(f"{tmp_path}/new", f"{tmp_path}/old")
+    filesystem.get_file(path, f"{tmp_path}/copy")
+    filesystem.cp_file(path, f"{tmp_path}/copy")
+    assert (tmp_path / "copy").read_bytes() == filesystem.cat_file(f"{tmp_path}/copy") == b"new"
 
 
 @pytest.mark.parametrize("method", ["copy", "get", "put"])
@@ -103,7 +145,7 @@ def overlay_directory(tmp_path):
 def test_put_survives_an_overlayfs_copy_up(shared_cluster, filesystem, overlay_directory, tmp_path):  # noqa: F811
     target = f"{tmp_path}/target"
     command = [HLFS_BINARY, "--config", shared_cluster.client_config, "put", "-r", overlay_directory, target]
-    with subprocess.Popen(command) as process:
+    with subprocess.Popen(["timeout", "--signal=KILL", "15", *command]) as process:
         while process.poll() is None and not filesystem.exists(target):
             os.sched_yield()
         (overlay_directory / "job.log").touch()
@@ -124,10 +166,25 @@ def test_fsspec_put_survives_an_automount(filesystem, monkeypatch, overlay_direc
     assert filesystem.isdir(f"{tmp_path}/target/mount")
 
 
-def test_put_of_a_tree_that_is_deeper_than_the_descriptor_limit(shared_cluster, filesystem, tmp_path):  # noqa: F811
-    nested_path = "/".join(["d"] * 150)
+@pytest.mark.parametrize("limit", [128, 600])
+def test_put_of_a_tree_that_is_deeper_than_the_descriptor_limit(shared_cluster, filesystem, tmp_path,  # noqa: F811
+                                                                limit):
+    nested_path = "/".join(["d"] * (limit + 22))
     (tmp_path / "source" / nested_path).mkdir(parents=True)
     (tmp_path / "source" / nested_path / "file").write_text("content")
-    command = ["prlimit", "--nofile=128", HLFS_BINARY, "--config", shared_cluster.client_config]
+    command = ["prlimit", f"--nofile={limit}", HLFS_BINARY, "--config", shared_cluster.client_config]
     subprocess.run([*command, "put", "-r", tmp_path / "source", tmp_path / "target"], check=True)
+    assert filesystem.cat_file(f"{tmp_path}/target/{nested_path}/file") == b"content"
+
+
+@pytest.mark.parametrize("limit", [256, 1024])
+def test_put_leaves_the_last_descriptors_to_files(shared_cluster, filesystem, tmp_path, limit):  # noqa: F811
+    """Inherited descriptors replace those of connections and jobs, whose number varies. 60 descriptors are free."""
+    nested_path = "/".join(["d"] * 100)
+    (tmp_path / "source" / nested_path).mkdir(parents=True)
+    (tmp_path / "source" / nested_path / "file").write_text("content")
+    script = f'for number in {{3..{limit - 61}}}; do eval "exec $number</dev/null"; done; exec "$@"'
+    command = ["prlimit", f"--nofile={limit}", "bash", "-c", script, "bash", HLFS_BINARY]
+    arguments = ["--config", shared_cluster.client_config, "put", "-r", tmp_path / "source", tmp_path / "target"]
+    subprocess.run([*command, *arguments], check=True, timeout=120)
     assert filesystem.cat_file(f"{tmp_path}/target/{nested_path}/file") == b"content"

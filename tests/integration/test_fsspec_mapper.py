@@ -32,6 +32,20 @@ def test_missing_name_is_no_pattern(filesystem, tmp_path):  # noqa: F811
     assert dict(mapper) == {"store1/key": b"1"}
 
 
+@pytest.mark.parametrize("key", ["sample[1]", "sample*"])
+@pytest.mark.parametrize("method", ["__getitem__", "pop", "getitems", "delitems"])
+def test_missing_key_is_no_pattern(filesystem, tmp_path, method, key):  # noqa: F811
+    mapper = filesystem.get_mapper(str(tmp_path))
+    mapper.update({"sample1": b"1", "other": b"2"})
+    with pytest.raises(FileNotFoundError if method == "delitems" else KeyError):
+        getattr(mapper, method)(["other", key] if method.endswith("items") else key)
+    assert mapper.getitems([key, "sample1", "other"], on_error="omit") == {"sample1": b"1", "other": b"2"}
+    assert isinstance(mapper.getitems([key], on_error="return")[key], KeyError)
+    mapper[key] = b"3"
+    mapper.delitems([key, "other", key])
+    assert (dict(mapper), mapper.pop(key, b"default")) == ({"sample1": b"1"}, b"default")
+
+
 @pytest.mark.parametrize("method, arguments", [("clear", []), ("pop", ["key"]), ("__delitem__", ["key"])])
 def test_removal_raises_its_error(filesystem, tmp_path, method, arguments):  # noqa: F811
     mapper = filesystem.get_mapper(str(tmp_path))

@@ -1,6 +1,7 @@
 """fsspec calls whose patterns or transactions meet symlinks, missing names and other transactions."""
 import contextlib
 import importlib
+import inspect
 import os
 
 import fsspec
@@ -114,6 +115,23 @@ def test_name_with_a_trailing_slash_does_not_remove_a_file(filesystem, tmp_path,
 def test_copy_does_not_ignore_maxdepth(filesystem, tmp_path, method):
     filesystem.makedirs(f"{tmp_path}/source/nested")
     filesystem.pipe({f"{tmp_path}/source/{name}": b"" for name in ("a", "b", "nested/c")})
-    with contextlib.suppress(ValueError):
+    has_maxdepth = "maxdepth" in inspect.signature(fsspec.AbstractFileSystem.get).parameters
+    with contextlib.nullcontext() if has_maxdepth else pytest.raises(ValueError, match="maxdepth=1"):
         getattr(filesystem, method)(f"{tmp_path}/source", f"{tmp_path}/target", recursive=True, maxdepth=1)
-    assert not (filesystem.exists if method == "copy" else os.path.exists)(f"{tmp_path}/target/nested/c")
+    copies = (filesystem if method == "copy" else fsspec.filesystem("file")).find(f"{tmp_path}/target")
+    assert copies == [f"{tmp_path}/target/{name}" for name in "ab" if has_maxdepth]
+
+
+@pytest.mark.parametrize("has_detail", [False, True])
+@pytest.mark.parametrize("name", ["lock", "lock[1]"])
+def test_glob_of_a_name_that_is_removed_meanwhile(filesystem, monkeypatch, tmp_path, name, has_detail):
+    filesystem.touch(f"{tmp_path}/{name}")
+    get_details = filesystem.info
+
+    def remove_and_get_details(path, **options):
+        filesystem.rm_file(path)
+        return get_details(path, **options)
+
+    monkeypatch.setattr(filesystem, "info", remove_and_get_details)
+    matches = filesystem.glob(f"{tmp_path}/{name}", detail=has_detail)
+    assert list(matches) == filesystem.ls(str(tmp_path))

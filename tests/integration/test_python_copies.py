@@ -1,5 +1,7 @@
 """The completeness of fsspec's copies and transactions."""
+import contextlib
 import importlib
+import inspect
 import os
 import stat
 
@@ -159,3 +161,39 @@ def test_get_creates_the_parents_of_a_file(filesystem, tmp_path):
     filesystem.pipe_file(f"{tmp_path}/file", b"content")
     filesystem.get_file(f"{tmp_path}/file", f"{tmp_path}/target/nested/file")
     assert (tmp_path / "target/nested/file").read_bytes() == b"content"
+
+
+@pytest.mark.parametrize("name", ["sample[1].bam", "run[1]/sample.bam"])
+@pytest.mark.parametrize("method", ["copy", "get", "put"])
+def test_copy_of_a_name_with_brackets_creates_a_file(filesystem, tmp_path, method, name):
+    source, target = select_file_systems(filesystem, method)
+    source.makedirs(f"{tmp_path}/run[1]")
+    source.pipe_file(f"{tmp_path}/{name}", b"content")
+    getattr(filesystem, method)(f"{tmp_path}/{name}", f"{tmp_path}/output.bam")
+    assert target.cat_file(f"{tmp_path}/output.bam") == b"content"
+
+
+@pytest.mark.parametrize("method", ["copy", "get", "put"])
+def test_brackets_do_not_change_the_target_of_a_directory(filesystem, tmp_path, method):
+    source, target = select_file_systems(filesystem, method)
+    copies = []
+    for index, name in enumerate(["run1", "run[2]"]):
+        source.makedirs(f"{tmp_path}/{name}")
+        source.pipe_file(f"{tmp_path}/{name}/counts", b"")
+        target.makedirs(archive := f"{tmp_path}/archive{index}")
+        getattr(filesystem, method)(f"{tmp_path}/{name}", archive, recursive=True)
+        copies.append([path.removeprefix(archive).replace(name, "NAME") for path in target.find(archive)])
+    assert copies[0] == copies[1] != []
+
+
+@pytest.mark.parametrize("method", ["copy", "get"])
+def test_list_with_equal_base_names_loses_no_file(filesystem, tmp_path, method):
+    source, target = select_file_systems(filesystem, method)
+    for name in "ab":
+        source.makedirs(f"{tmp_path}/{name}")
+        source.pipe_file(f"{tmp_path}/{name}/counts", name.encode())
+        target.makedirs(f"{tmp_path}/archive/{name}")
+    is_flattened = "flatten" in inspect.signature(fsspec.utils.other_paths).parameters
+    with pytest.raises(FileExistsError, match="2 sources") if is_flattened else contextlib.nullcontext():
+        getattr(filesystem, method)([f"{tmp_path}/{name}/counts" for name in "ab"], f"{tmp_path}/archive/")
+    assert len(target.find(f"{tmp_path}/archive")) == (0 if is_flattened else 2)
