@@ -19,11 +19,12 @@ import weakref
 from typing import Any, Callable, Iterator
 
 import fsspec
+from fsspec.implementations.local import LocalFileSystem, make_path_posix
 
 from .client import Client
 from .filesystem_file import FileSystemFile
 from .filesystem_mapper import Mapper
-from .filesystem_source import ListedDirectory, list_subdirectory, resolve_directory, use_listed_path
+from .filesystem_source import ListedDirectory, check_removed, list_subdirectory, resolve_directory, use_listed_path
 from .filesystem_transaction import StartedTransaction, Transaction, UncommittedFile, check_committed, trace_path
 from .layered_file import LayeredFile, add_text_layer
 
@@ -184,7 +185,8 @@ def _find_descendants(filesystem: Any, path: str, maxdepth: int | None) -> list[
     root = resolve_directory(filesystem, getattr(path, "listed_path", "") or path)
     if root is None:
         return []
-    files = check_committed(_find_files(filesystem, root.path, maxdepth=maxdepth, withdirs=True))
+    lister = filesystem if isinstance(filesystem, HlfsFileSystem) else _LocalLister()
+    files = check_committed(_find_files(lister, root.path, maxdepth=maxdepth, withdirs=True))
     root.check_identity(filesystem)
     files.pop(root.path, None)
     directories, descendants = {root.path: root}, []
@@ -210,7 +212,8 @@ def _list_matches(filesystem: Any, argument: Any) -> list[str]:
     if isinstance(filesystem, HlfsFileSystem):
         filesystem.transaction.check_content_independence(pattern)
     suffix = pattern.removeprefix(base).lstrip("/") + ("/" if _has_trailing_slash(argument) else "")
-    directories, matches = {root.path: root}, []
+    directories = {root.path: root}
+    matches: list[str] = []
     for name in _find_matches(filesystem, posixpath.join(root.path, suffix)):
         is_descendant = name != root.path and name.startswith(root.path.rstrip("/") + "/")
         if not is_descendant and name != root.path:  # root.path has a wildcard character, and was removed.
@@ -231,7 +234,9 @@ def _expand_paths(filesystem: Any, path: Any, recursive: bool, maxdepth: int | N
         pattern = filesystem._strip_protocol(argument)
         remainder = _split_pattern(filesystem, pattern)[1]
         is_pattern = glob.has_magic(remainder)
-        matches = list((_list_matches if is_copy else _find_matches)(filesystem, argument)) if is_pattern else []
+        matches: list[str] = []
+        if is_pattern:
+            matches = _list_matches(filesystem, argument) if is_copy else list(_find_matches(filesystem, argument))
         # Brackets without a match are more likely part of a missing name.
         if not matches and not set(remainder) & set("*?"):
             matches = _expand_pattern(filesystem, argument) if recursive else [pattern]
@@ -491,7 +496,7 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         """The inherited method takes an existing name as a pattern, and accepts several sources with one target."""
         local = fsspec.filesystem("file")
         if isinstance(lpath, (str, os.PathLike)):
-            lpath = fsspec.implementations.local.make_path_posix(os.fsdecode(lpath))
+            lpath = make_path_posix(os.fsdecode(lpath))
         copies = self._plan_copies(rpath, local, lpath, recursive, maxdepth)
         callback = fsspec.Callback.as_callback(callback)
         callback.set_size(len(copies))
@@ -582,12 +587,15 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         options.update(zip(("maxdepth", "on_error") if _HAS_MAXDEPTH_IN_COPIES else ("on_error",), arguments))
         on_error = options.pop("on_error", None) or ("ignore" if recursive else "raise")
         path2 = os.fsdecode(path2) if isinstance(path2, os.PathLike) else path2
+        skipped_sources = []
         for source, target in self._plan_copies(path1, self, path2, recursive, options.pop("maxdepth", None)):
             try:
                 self.cp_file(source, target, creates_parents=recursive, **options)
             except FileNotFoundError:
                 if on_error == "raise":
                     raise
+                skipped_sources.append(source)
+        check_removed(self, skipped_sources)
 
     def cp_file(self, path1: str, path2: str, creates_parents: bool = False, **options: Any) -> None:
         self.transaction.check_independence(self._strip_protocol(path1))
@@ -694,6 +702,20 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         path = self._strip_protocol(path) if "r" in mode else self._prepare_target(path)
         is_read_only = "r" in mode and "+" not in mode
         return (FileSystemFile if autocommit or is_read_only else UncommittedFile)(self, path, mode)
+
+
+class _LocalLister(LocalFileSystem):
+    """The inherited find() skips an unreadable directory, and in 2022.11 also one with a file that is being removed."""
+
+    walk = HlfsFileSystem.walk
+
+    def ls(self, path: str, detail: bool = True, **options: Any) -> list[dict[str, Any]]:
+        descriptions = []
+        with os.scandir(path) as entries:
+            for entry in entries:
+                with contextlib.suppress(FileNotFoundError):
+                    descriptions.append(self.info(entry))
+        return descriptions
 
 
 fsspec.register_implementation(HlfsFileSystem.protocol, HlfsFileSystem, clobber=True)

@@ -84,6 +84,21 @@ def list_subdirectory(filesystem: Any, path: str, directories: dict[str, ListedD
     return directories[path]
 
 
+def check_removed(filesystem: Any, skipped_paths: list[Any]) -> None:
+    """Raises EBUSY if the listed directory of one of `skipped_paths` has another name within its source."""
+    missing_paths: dict[str, dict[int, str]] = {}  # By the path of the source and the inode number.
+    for directory in {getattr(path, "listed_directory", None) for path in skipped_paths}:
+        if directory and not filesystem.isdir(directory.path):
+            root = directory
+            while root.parent:
+                root = root.parent
+            missing_paths.setdefault(root.path, {})[directory.inode_number] = directory.path
+    for root_path, paths in missing_paths.items():
+        for details in filesystem.find(root_path, withdirs=True, detail=True).values():
+            if details["ino"] in paths and not details["islink"]:
+                raise OSError(errno.EBUSY, "the directory was renamed during the copy", paths[details["ino"]])
+
+
 @contextlib.contextmanager
 def use_listed_path(filesystem: Any, path: Any) -> Iterator[Any]:
     """Yields the path at which to read the source `path`, and raises unless it stayed in its listed directory."""

@@ -1,4 +1,5 @@
 """Recursive copies whose source changes."""
+import contextlib
 import errno
 import os
 import subprocess
@@ -126,6 +127,41 @@ def test_fsspec_copy_skips_a_removed_subdirectory(filesystem, monkeypatch, tmp_p
     copy_with_change(filesystem, monkeypatch, "copy", f"{tmp_path}/old", f"{tmp_path}/copy",
                      lambda: filesystem.rm(f"{tmp_path}/old/tree", recursive=True))
     assert read_copies(filesystem, tmp_path) == [b"old"]
+
+
+@pytest.mark.parametrize("new_path", ["old/tree/renamed", "old/moved"])
+def test_fsspec_copy_reports_a_renamed_subdirectory(filesystem, monkeypatch, tmp_path, new_path):  # noqa: F811
+    create_versions(filesystem, tmp_path)
+    with pytest.raises(OSError) as error:
+        copy_with_change(filesystem, monkeypatch, "copy", f"{tmp_path}/old", f"{tmp_path}/copy",
+                         lambda: filesystem.mv(f"{tmp_path}/old/tree/nested", f"{tmp_path}/{new_path}"))
+    assert error.value.errno == errno.EBUSY
+
+
+@pytest.mark.parametrize("suffix", ["", "/*", "/tree/nested"])
+def test_fsspec_put_reports_an_unreadable_directory(filesystem, monkeypatch, tmp_path, suffix):  # noqa: F811
+    def scan_directory(path, scan_readable_directory=os.scandir):  # No mode stops root.
+        if str(path).endswith("/nested"):
+            raise PermissionError(errno.EACCES, "injected", path)
+        return scan_readable_directory(path)
+
+    create_versions(select_file_systems(filesystem, "put")[0], tmp_path)
+    monkeypatch.setattr(os, "scandir", scan_directory)
+    with pytest.raises(PermissionError):
+        filesystem.put(f"{tmp_path}/old{suffix}", f"{tmp_path}/copy", recursive=True)
+
+
+def test_fsspec_put_keeps_the_siblings_of_a_removed_file(filesystem, monkeypatch, tmp_path):  # noqa: F811
+    def scan_and_remove_file(path, scan_directory=os.scandir):
+        entries = list(scan_directory(path))
+        if str(path).endswith("/nested"):
+            os.unlink(f"{path}/1")
+        return contextlib.nullcontext(entries)
+
+    create_versions(select_file_systems(filesystem, "put")[0], tmp_path)
+    monkeypatch.setattr(os, "scandir", scan_and_remove_file)
+    filesystem.put(f"{tmp_path}/old", f"{tmp_path}/copy", recursive=True)
+    assert read_copies(filesystem, tmp_path) == [b"old"] * 2
 
 
 @pytest.fixture
