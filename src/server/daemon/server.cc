@@ -236,7 +236,8 @@ class Server::Implementation {
     rpc_.register_handler(kChangeClusterMethod, std::bind_front(&Implementation::handle_change, this));
     rpc_.register_handler(kForceRecoveryMethod, std::bind_front(&Implementation::handle_force_recovery, this));
     rpc_.register_handler(kGetServerStatusMethod, [this](const auto& request, IncomingCall call) {
-      call.send_reply(get_status(request.includes_reports()));
+      if (!request.probes_disks()) return call.send_reply(get_status(request.includes_reports()));
+      tasks_.spawn(reply_after_probes(request.includes_reports(), std::move(call)));
     });
     rpc_.register_handler(kGetMetricsMethod,
                           [this](const auto& /*request*/, IncomingCall call) { call.send_reply(get_metrics()); });
@@ -250,6 +251,11 @@ class Server::Implementation {
     rpc_.register_handler(method, [this, handler](typename M::Request request, IncomingCall call) {
       tasks_.spawn(reply_when_finished((this->*handler)(std::move(request)), std::move(call)));
     });
+  }
+
+  Task<> reply_after_probes(bool includes_reports, IncomingCall call) {
+    co_await disks_.probe_blob_disks();
+    call.send_reply(get_status(includes_reports));
   }
 
   void handle_shard_request(proto::ShardRequest request, IncomingCall call) {

@@ -56,8 +56,6 @@ Task<Status> BlobScrubber::scrub_blob(proto::BlobReference blob) {
 }
 
 void BlobScrubber::request_repair(const proto::BlobReference& blob) {
-  // Every missing blob then looks unreadable, and the sweep fetches those.
-  if (context_.disks.has_unavailable_disk()) return;
   if (requested_ids_.size() >= kMaximumRetriedBlobCount || !requested_ids_.emplace(blob.id()).second) return;
   request_tasks_.spawn(run_requested_repair(blob));
 }
@@ -67,6 +65,15 @@ Task<> BlobScrubber::run_requested_repair(proto::BlobReference blob) {
     const ScopeGuard lock = co_await request_lock_.acquire();
     co_return co_await scrub_blob(blob);
   };
+  // Beside an unavailable disk, every missing blob looks unreadable, and the sweep fetches those.
+  bool is_missing = false;
+  if (context_.disks.has_unavailable_disk()) {
+    is_missing = !(co_await blobs_.get_store().contains_blob(blob, /*was_durable=*/true)).value_or(true);
+  }
+  if (is_missing) {
+    requested_ids_.erase(BlobKey(blob.id()));
+    co_return;
+  }
   if (!co_await try_repair()) {
     ++failed_request_count_;
     Backoff backoff(context_.runtime, 1s, context_.options.scrub_start_delay / kRetriesPerStartDelay);

@@ -27,7 +27,8 @@ struct BlobDisk {
   std::optional<Error> failure = Error{ErrorCode::kBusy, "the directory is not open yet"};
   // Increases whenever the disk becomes available. It may have any content then.
   uint64_t open_count = 0;
-  uint64_t disk_id = 0;                     // Not 0 while the disk is available or is being opened.
+  uint64_t served_request_count = 0;  // The calls of DiskSet::probe_blob_disks() before its last periodic probe began.
+  uint64_t disk_id = 0;               // Not 0 while the disk is available or is being opened.
   std::optional<uint32_t> owner_server_id;  // See DiskStatus.
   uint64_t device_id = 0;
   uint64_t device_capacity_bytes = 0;  // As of the opening, because some file systems report a varying one.

@@ -37,6 +37,14 @@ Task<Status> DiskSet::open_blob_disks(DiskOwner owner) {
   co_return Status();
 }
 
+Task<> DiskSet::probe_blob_disks() {
+  const uint64_t request_count = ++probe_request_count_;
+  probe_requested_.notify_all();
+  for (const BlobDisk& disk : blob_disks_) {
+    while (!disk.failure && disk.served_request_count < request_count) co_await probe_finished_.wait();
+  }
+}
+
 Task<Status> DiskSet::load_records() {
   const Result<std::string> bytes = co_await primary_.read_state_file(kRecordsPath);
   // The blob disks describe themselves, so only the check of their mounts is lost with this file.
@@ -131,10 +139,17 @@ Task<> DiskSet::monitor_disk(BlobDisk& disk, Future<bool> first_attempt) {
     const bool was_opened = status.has_value();
     const Instant open_time = runtime_.get_time();
     while (status) {
-      co_await sleep_for(runtime_, runtime_.add_jitter(options_.probe_interval));
+      if (disk.served_request_count == probe_request_count_) {
+        co_await wait_with_timeout(runtime_, probe_requested_, runtime_.add_jitter(options_.probe_interval));
+      }
+      const uint64_t request_count = probe_request_count_;
       status = co_await probe_disk(disk);
+      if (!status) break;
+      disk.served_request_count = request_count;
+      probe_finished_.notify_all();
     }
     close_disk(disk, status.error());
+    probe_finished_.notify_all();
     if (runtime_.get_time() - open_time > options_.maximum_reopen_delay) reopen_delay = 0s;
     if (was_opened) reopen_delay = std::clamp(2 * reopen_delay, options_.probe_interval, options_.maximum_reopen_delay);
     co_await sleep_for(runtime_, was_opened ? reopen_delay : options_.probe_interval);

@@ -48,6 +48,8 @@ class DiskSet {
   // becomes unavailable, and its tasks fail; one that works again, or its replacement, becomes available. Fails only
   // for the primary disk. Call it again once the server has an id, before any blob is stored.
   Task<Status> open_blob_disks(DiskOwner owner);
+  // Returns once each blob disk is unavailable, or has passed a probe that began after this call.
+  Task<> probe_blob_disks();
   void set_creation_id(uint64_t creation_id) { owner_.creation_id = creation_id; }
 
   Disk& get_primary() const { return primary_; }
@@ -105,6 +107,9 @@ class DiskSet {
   uint64_t generation_ = 0;
   std::string stored_records_;
   Semaphore records_mutex_{1};
+  uint64_t probe_request_count_ = 0;
+  Notifier probe_requested_;
+  Notifier probe_finished_;
   TaskScope monitor_tasks_;
 };
 

@@ -16,6 +16,8 @@ namespace {
 
 constexpr Duration kMapTimeout = 5s;
 constexpr Duration kQueryTimeout = 2s;
+// Above DiskSetOptions::probe_timeout, after which the server reports a hung disk.
+constexpr Duration kProbeTimeout = 15s;
 // For an empty server to get its id, open its replicas and probe their peers.
 constexpr Duration kEmptyServerTimeout = 15s;
 
@@ -185,7 +187,7 @@ Task<Result<proto::ServerStatus>> AdminClient::query_server(Address address, boo
   co_return co_await rpc_.call(address, kGetServerStatusMethod, request, {.timeout = kQueryTimeout});
 }
 
-Task<Result<proto::ServerStatus>> AdminClient::query_member(proto::ServerRecord server) {
+Task<Result<proto::ServerStatus>> AdminClient::query_member(proto::ServerRecord server, bool probes_disks) {
   if (is_removed(server)) co_return make_error(ErrorCode::kNotFound, "the server was removed");
   HLFS_CO_TRY_ASSIGN(proto::ServerStatus status, co_await query_server(server.address(), true));
   HLFS_CO_TRY(check_same_cluster(*maps_.get_map(), server.address(), status));
@@ -195,7 +197,12 @@ Task<Result<proto::ServerStatus>> AdminClient::query_member(proto::ServerRecord 
     co_return make_error(ErrorCode::kNotFound, "{} has the data directory of server {}", server.address(),
                          status.server_id());
   }
-  co_return status;
+  if (!probes_disks || status.disks_size() <= 1) co_return status;
+  // A second request, so that only a server that has answered gets the longer timeout.
+  proto::GetServerStatusRequest request;
+  request.set_includes_reports(true);
+  request.set_probes_disks(true);
+  co_return co_await rpc_.call(server.address(), kGetServerStatusMethod, request, {.timeout = kProbeTimeout});
 }
 
 Task<std::map<Address, proto::ServerStatus>> AdminClient::query_other_seeds(const proto::ClusterMap& map) {
@@ -466,7 +473,7 @@ Task<Result<std::vector<ShardId>>> AdminClient::recover_without(std::vector<Serv
   co_return std::vector(unblocked_groups.begin(), unblocked_groups.end());
 }
 
-Task<Result<ClusterSnapshot>> AdminClient::collect_snapshot() {
+Task<Result<ClusterSnapshot>> AdminClient::collect_snapshot(bool probes_disks) {
   HLFS_CO_TRY(co_await load_map());
   ClusterSnapshot snapshot;
   // A newer map may name further servers, which the next iteration asks.
@@ -474,7 +481,7 @@ Task<Result<ClusterSnapshot>> AdminClient::collect_snapshot() {
     snapshot.map = maps_.get_map();
     std::vector<Task<Result<proto::ServerStatus>>> queries;
     for (int id = static_cast<int>(snapshot.servers.size()); id < snapshot.map->servers_size(); ++id) {
-      queries.push_back(query_member(snapshot.map->servers(id)));
+      queries.push_back(query_member(snapshot.map->servers(id), probes_disks));
     }
     std::ranges::move(co_await wait_for_all(std::move(queries)), std::back_inserter(snapshot.servers));
     const auto newest = std::ranges::max_element(
@@ -501,8 +508,8 @@ Task<Result<ClusterSnapshot>> AdminClient::wait_for_snapshot(Instant deadline) {
   }
 }
 
-Task<Result<ClusterStatus>> AdminClient::get_status() {
-  HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await collect_snapshot());
+Task<Result<ClusterStatus>> AdminClient::get_status(bool probes_disks) {
+  HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await collect_snapshot(probes_disks));
   co_return summarize_cluster(snapshot);
 }
 
@@ -522,10 +529,10 @@ Task<Result<RebalanceStatus>> AdminClient::get_rebalance_status(Duration samplin
   co_return second;
 }
 
-Task<Status> AdminClient::wait_for_status(bool ClusterStatus::* condition, Duration timeout) {
+Task<Status> AdminClient::wait_for_status(bool ClusterStatus::* condition, Duration timeout, bool probes_disks) {
   const Instant deadline = runtime_.get_time() + timeout;
   for (Backoff backoff = create_backoff(runtime_);; co_await backoff.wait()) {
-    const Result<ClusterStatus> status = co_await get_status();
+    const Result<ClusterStatus> status = co_await get_status(probes_disks);
     if (status && (*status).*condition) co_return Status();
     const bool has_expired = runtime_.get_time() >= deadline;
     if (status && has_expired) co_return make_timeout_error(*status);
@@ -538,7 +545,7 @@ Task<Status> AdminClient::wait_until_serving(Duration timeout) {
 }
 
 Task<Status> AdminClient::wait_until_healthy(Duration timeout) {
-  return wait_for_status(&ClusterStatus::is_healthy, timeout);
+  return wait_for_status(&ClusterStatus::is_healthy, timeout, /*probes_disks=*/true);
 }
 
 Task<Status> AdminClient::wait_for_map_work(std::function<std::string(const proto::ClusterMap&)> describe_work,

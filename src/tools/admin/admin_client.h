@@ -38,8 +38,9 @@ class AdminClient {
   Task<Result<std::vector<ShardId>>> recover_without(std::vector<ServerId> lost_servers, Duration timeout = 1min);
 
   // Asks every server, and fails only if none answers.
-  Task<Result<ClusterSnapshot>> collect_snapshot();
-  Task<Result<ClusterStatus>> get_status();
+  // With `probes_disks`, the servers first probe their blob disks, whose state is otherwise one probe interval old.
+  Task<Result<ClusterSnapshot>> collect_snapshot(bool probes_disks = false);
+  Task<Result<ClusterStatus>> get_status(bool probes_disks = false);
   // Takes two samples, `sampling_interval` apart, while a rebalance runs.
   Task<Result<RebalanceStatus>> get_rebalance_status(Duration sampling_interval = 500ms);
 
@@ -67,7 +68,7 @@ class AdminClient {
                                    uint64_t incarnation);
   Task<Result<ClusterSnapshot>> wait_for_snapshot(Instant deadline);
   Task<Result<proto::ServerStatus>> query_server(Address address, bool includes_reports);
-  Task<Result<proto::ServerStatus>> query_member(proto::ServerRecord server);
+  Task<Result<proto::ServerStatus>> query_member(proto::ServerRecord server, bool probes_disks);
   Task<Result<proto::ServerStatus>> wait_for_server(Address address, Instant deadline);
   Task<Result<ServerStatuses>> wait_for_servers(const std::vector<ServerSpecification>& servers, Instant deadline);
   Task<Status> attempt_creation(const std::vector<ServerSpecification>& servers,
@@ -79,7 +80,7 @@ class AdminClient {
                               std::set<ShardId>& unblocked_groups);
   // Waits until `describe_work` returns an empty string.
   Task<Status> wait_for_map_work(std::function<std::string(const proto::ClusterMap&)> describe_work, Instant deadline);
-  Task<Status> wait_for_status(bool ClusterStatus::* condition, Duration timeout);
+  Task<Status> wait_for_status(bool ClusterStatus::* condition, Duration timeout, bool probes_disks = false);
 
   Runtime& runtime_;
   RpcEndpoint rpc_;

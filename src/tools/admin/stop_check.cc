@@ -26,7 +26,8 @@ std::string describe_outage(const proto::ShardRecord& group, const StatusIndex& 
     if (is_stopped(voter) || voter >= statuses.size()) return false;
     const proto::ReplicaStatus* replica = find_replica(statuses[voter], group.id());
     return is_caught_up(leader, replica, voter) && replica->blocked_reason().empty() && !may_lack_blobs(*replica) &&
-           !statuses[voter]->is_full() && statuses[voter]->awaited_map_version() == 0;
+           !statuses[voter]->is_full() && !statuses[voter]->has_no_blob_disk() &&
+           statuses[voter]->awaited_map_version() == 0;
   };
   const auto& voters = leader.replica->voters();
   const auto remaining_count = std::ranges::count_if(voters, remains_current);

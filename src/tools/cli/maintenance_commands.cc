@@ -19,7 +19,8 @@ void register_stop_check_command(Command server) {
   auto& ids = command.create_state<std::vector<uint32_t>>();
   command.add_required("ID", ids, "The servers that would stop together");
   set_admin_action(command, [&ids](AdminSession& session) -> Status {
-    HLFS_TRY_ASSIGN(const ClusterSnapshot snapshot, session.loop.run_task(session.admin.collect_snapshot()));
+    HLFS_TRY_ASSIGN(const ClusterSnapshot snapshot,
+                    session.loop.run_task(session.admin.collect_snapshot(/*probes_disks=*/true)));
     HLFS_TRY(check_stop(snapshot, ids));
     print_servers(*snapshot.map, ids, "can stop");
     return {};
