@@ -20,5 +20,5 @@ A rename alone was the first design. It leaves the last copy without its log rec
 **Cost.** A rebuild starts about 0.5 s later. The scrub reads up to 24 MiB/s more, and a store writes
 nothing while one of its files is verified. Not measured.
 
-**Limits.** Nothing merges two copies that are damaged in different blocks; both are kept. The scrub does not read RocksDB's `MANIFEST` or the
-log. A group whose logs are damaged at once [waits for the operator](bug-lost-logs-drop-writes-silently.md).
+**Limits.** Nothing merges two copies that are damaged in different blocks; both are kept. The scrub does not read the log; it reads RocksDB's `MANIFEST`
+since [a later fix](bug-unverified-rocksdb-manifest.md). A group whose logs are damaged at once [waits for the operator](bug-lost-logs-drop-writes-silently.md).

@@ -27,6 +27,7 @@
 #include "disk/compaction_rate_limiter.h"
 #include "disk/disk_space.h"
 #include "disk/rocksdb_environment.h"
+#include "disk/rocksdb_manifest.h"
 #include "event_loop/file_descriptor.h"
 #include "runtime/synchronization.h"
 
@@ -398,6 +399,18 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
     return std::max<off_t>(0, lseek(file.get_value(), 0, SEEK_END));
   }
 
+  Status verify_manifest() override {
+    HLFS_TRY_ASSIGN(const LiveManifest manifest, find_live_manifest());
+    Status result = verify_rocksdb_manifest(instance_->directory, manifest.name, manifest.byte_count);
+    if (!has_error(result, ErrorCode::kCorruption)) return result;
+    // A compaction may have replaced the manifest.
+    HLFS_TRY_ASSIGN(const LiveManifest later_manifest, find_live_manifest());
+    if (later_manifest.name != manifest.name) return {};
+    instance_->damage_record->set_damage(result.error());
+    update_compaction_option();
+    return result;
+  }
+
   std::optional<Error> get_damage() const override { return instance_->damage_record->get_damage(); }
   void clear_damage() override {
     instance_->damage_record->set_damage(std::nullopt);
@@ -405,6 +418,21 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
   }
 
  private:
+  struct LiveManifest {
+    std::string name;
+    uint64_t byte_count = 0;  // Of its complete records.
+  };
+
+  Result<LiveManifest> find_live_manifest() const {
+    LiveManifest manifest;
+    std::vector<std::string> paths;
+    HLFS_TRY(convert_status(instance_->database->GetLiveFiles(paths, &manifest.byte_count, /*flush_memtable=*/false)));
+    for (const std::string& path : paths) {
+      if (path.starts_with("/MANIFEST-")) manifest.name = path.substr(1);
+    }
+    return manifest;
+  }
+
   // Writes would otherwise stall behind a compaction that always fails. The next call repeats a failed change.
   void update_compaction_option() {
     const bool is_damaged = get_damage().has_value();

@@ -23,6 +23,10 @@ Task<Status> RowScrubber::run_pass(bool is_paced) {
                            static_cast<double>(context_.options.minimum_scrub_bytes_per_second);
     co_await sleep_for(context_.runtime, std::chrono::duration_cast<Duration>(1s * seconds));
   }
+  if (const Status status = co_await state_.get_store().verify_manifest(); !status) {
+    spdlog::error("shard {}: cannot verify the rows: {}", shard_, describe_error(status.error()));
+    co_return status;
+  }
   // An operator has restored the file, or the device can read it again.
   if (was_damaged) state_.get_store().clear_damage();
   co_return Status{};

@@ -89,6 +89,8 @@ class Database : public KeyValueReader {
   virtual std::vector<std::string> list_table_files() = 0;
   // Reads one of them from the device, and returns its size, or 0 if it is no longer used. Fails with kCorruption.
   virtual Result<uint64_t> verify_table_file(const std::string& name) = 0;
+  // Does the same for the other files that an open reads, if the database has any.
+  virtual Status verify_manifest() { return {}; }
   // The damage that a verification or a compaction has found, also before this open. No compaction starts until
   // clear_damage(). Does not block.
   virtual std::optional<Error> get_damage() const = 0;

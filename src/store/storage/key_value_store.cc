@@ -100,6 +100,7 @@ class BufferedStore final : public KeyValueStore {
   Task<Result<uint64_t>> verify_table_file(std::string name) override {
     return generation_->verify_table_file(std::move(name));
   }
+  Task<Status> verify_manifest() override { return generation_->verify_manifest(); }
   std::optional<Error> get_damage() const override { return generation_->get_database().get_damage(); }
   void clear_damage() override { generation_->clear_damage(); }
 

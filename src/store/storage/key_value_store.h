@@ -67,6 +67,7 @@ class KeyValueStore : public KeyValueReader {
   virtual uint64_t estimate_size() const = 0;
   virtual Task<std::vector<std::string>> list_table_files() = 0;
   virtual Task<Result<uint64_t>> verify_table_file(std::string name) = 0;
+  virtual Task<Status> verify_manifest() = 0;
   virtual std::optional<Error> get_damage() const = 0;
   virtual void clear_damage() = 0;
 

@@ -22,6 +22,13 @@ struct LogIdentity {
   uint64_t log_id;
 };
 
+struct ManifestEntry {
+  uint32_t file_number;
+  uint32_t block_count;  // 0 if it is unknown.
+};
+// The block count of each segment that must exist, by file number.
+using LogManifest = std::map<uint64_t, uint64_t>;
+
 struct IndexedBatch {
   LogBatchLocation location;
   uint64_t file_number;
@@ -63,21 +70,23 @@ Result<std::set<uint64_t>> list_segment_numbers(FileSystem& files) {
 }
 
 // The manifest holds no data, so a damaged one counts as empty. A log of data format 1 has none.
-Result<std::set<uint64_t>> read_manifest(FileSystem& files) {
+Result<LogManifest> read_manifest(FileSystem& files) {
   Result<std::string> content = read_state_file(files, kLogManifestPath);
   if (has_error(content, ErrorCode::kNotFound) || has_error(content, ErrorCode::kCorruption)) content.emplace();
   HLFS_TRY(content);
-  std::set<uint64_t> file_numbers;
-  for (std::string_view bytes = *content; const auto file_number = parse_fixed<uint64_t>(bytes);
-       bytes.remove_prefix(sizeof(uint64_t))) {
-    file_numbers.insert(*file_number);
+  LogManifest manifest;
+  for (std::string_view bytes = *content; const auto entry = parse_fixed<ManifestEntry>(bytes);
+       bytes.remove_prefix(sizeof(ManifestEntry))) {
+    manifest.emplace(entry->file_number, entry->block_count);
   }
-  return file_numbers;
+  return manifest;
 }
 
-Status write_manifest(FileSystem& files, const std::set<uint64_t>& file_numbers) {
+Status write_manifest(FileSystem& files, const LogManifest& manifest) {
   std::string content;
-  for (const uint64_t& file_number : file_numbers) content += view_bytes(file_number);
+  for (const auto& [file_number, block_count] : manifest) {
+    content += view_bytes(ManifestEntry{static_cast<uint32_t>(file_number), static_cast<uint32_t>(block_count)});
+  }
   return write_state_file(files, kLogManifestPath, content);
 }
 
@@ -121,15 +130,24 @@ Result<LogScan> scan_log(FileSystem& files, uint64_t new_log_id) {
   LogScan scan;
   HLFS_TRY_ASSIGN(scan.log_id, load_log_id(files, new_log_id));
   HLFS_TRY_ASSIGN(const auto file_numbers, list_segment_numbers(files));
-  HLFS_TRY_ASSIGN(const auto expected_numbers, read_manifest(files));
-  for (const uint64_t file_number : expected_numbers) {
+  HLFS_TRY_ASSIGN(const LogManifest manifest, read_manifest(files));
+  for (const auto& [file_number, block_count] : manifest) {
     if (file_numbers.contains(file_number)) continue;
     return make_error(ErrorCode::kCorruption, "{} is missing", get_log_segment_path(file_number));
   }
-  for (const uint64_t file_number : file_numbers) HLFS_TRY(scan_segment(files, file_number, scan));
-  if (file_numbers != expected_numbers) {
+  LogManifest found_segments;
+  for (const uint64_t file_number : file_numbers) {
+    HLFS_TRY(scan_segment(files, file_number, scan));
+    found_segments.emplace(file_number, scan.segments_by_number.at(file_number).capacity_bytes / kDiskBlockBytes);
+  }
+  for (const auto& [file_number, block_count] : manifest) {
+    if (found_segments.at(file_number) >= block_count) continue;
+    return make_error(ErrorCode::kCorruption, "{} is truncated: it has {} of {} blocks",
+                      get_log_segment_path(file_number), found_segments.at(file_number), block_count);
+  }
+  if (found_segments != manifest) {
     // The other files become spare segments. A full disk must not prevent the start.
-    if (const Status status = write_manifest(files, file_numbers); !has_error(status, ErrorCode::kNoSpace))
+    if (const Status status = write_manifest(files, found_segments); !has_error(status, ErrorCode::kNoSpace))
       HLFS_TRY(status);
   }
   return scan;
@@ -222,10 +240,12 @@ std::string get_log_segment_path(uint64_t file_number) {
 
 Result<LogSegment> create_log_segment(FileSystem& files, uint64_t file_number, size_t capacity_bytes) {
   const std::string path = get_log_segment_path(file_number);
-  HLFS_TRY_ASSIGN(auto file_numbers, read_manifest(files));
+  HLFS_TRY_ASSIGN(LogManifest manifest, read_manifest(files));
   // A failed attempt may have listed the file, which must exist from then on.
-  if (file_numbers.insert(file_number).second) HLFS_TRY(create_zeroed_file(files, path, capacity_bytes));
-  HLFS_TRY(write_manifest(files, file_numbers));
+  if (manifest.emplace(file_number, capacity_bytes / kDiskBlockBytes).second) {
+    HLFS_TRY(create_zeroed_file(files, path, capacity_bytes));
+  }
+  HLFS_TRY(write_manifest(files, manifest));
   LogSegment segment{.file_number = file_number};
   HLFS_TRY_ASSIGN(segment.file, files.open_file(path, OpenMode::kWriteLog));
   HLFS_TRY_ASSIGN(segment.capacity_bytes, segment.file->get_size());
@@ -233,9 +253,9 @@ Result<LogSegment> create_log_segment(FileSystem& files, uint64_t file_number, s
 }
 
 Status remove_log_segment(FileSystem& files, uint64_t file_number) {
-  HLFS_TRY_ASSIGN(auto file_numbers, read_manifest(files));
-  file_numbers.erase(file_number);
-  HLFS_TRY(write_manifest(files, file_numbers));
+  HLFS_TRY_ASSIGN(LogManifest manifest, read_manifest(files));
+  manifest.erase(file_number);
+  HLFS_TRY(write_manifest(files, manifest));
   return files.remove_path(get_log_segment_path(file_number));
 }
 

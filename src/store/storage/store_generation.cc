@@ -146,6 +146,16 @@ Task<Result<uint64_t>> StoreGeneration::verify_table_file(std::string name) {
       [name = std::move(name)](State& state, FileSystem&) { return state.database->verify_table_file(name); });
 }
 
+Task<Status> StoreGeneration::verify_manifest() {
+  return run_job([](State& state, FileSystem& files) -> Status {
+    const Result<std::string> content = read_state_file(files, get_current_path(state.directory));
+    if (has_error(content, ErrorCode::kCorruption) || has_error(content, ErrorCode::kNotFound)) {
+      HLFS_TRY(state.write_current_file(files));
+    }
+    return state.database->verify_manifest();
+  });
+}
+
 void StoreGeneration::clear_damage() {
   disk_.submit_job(DiskQueue::kMetadata, state_->directory,
                    [state = state_](FileSystem&) { state->database->clear_damage(); });

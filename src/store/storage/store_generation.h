@@ -44,6 +44,8 @@ class StoreGeneration {
   Task<Status> flush_database();
   Task<std::vector<std::string>> list_table_files();
   Task<Result<uint64_t>> verify_table_file(std::string name);
+  // Also rewrites the file "current" if it is damaged. Only for the current generation.
+  Task<Status> verify_manifest();
   void clear_damage();
   // After a failure, either this generation or the previous one is current.
   Task<Status> make_current();

@@ -38,6 +38,33 @@ TEST(TableDamageTest, EveryFlippedBitBeforeTheFooterIsCorruption) {
   EXPECT_ERROR(open_rocksdb_database(directory, /*may_create=*/false), ErrorCode::kCorruption);
 }
 
+TEST(TableDamageTest, FlippedBitsOfAManifestWithSeveralBlocksAreCorruption) {
+  const PosixMachine machine;
+  const std::filesystem::path directory = machine.directory / "database";
+  std::filesystem::create_directory(directory);
+  ASSERT_OK_AND_ASSIGN(auto database, open_rocksdb_database(directory, /*may_create=*/true));
+  // The manifest has the first and the last key of each file. So few files start no compaction.
+  for (const char letter : {'a', 'b', 'c'}) {
+    const std::string key(10'000, letter);
+    ASSERT_OK(database->write(std::array{RowChange{key, "value"}}));
+    ASSERT_OK(database->flush());
+    ASSERT_OK(database->verify_manifest());
+  }
+  std::string name;
+  std::ifstream(directory / "CURRENT") >> name;
+  const size_t byte_count = std::filesystem::file_size(directory / name);
+  ASSERT_GT(byte_count, 32 << 10);
+  for (const size_t offset : {size_t{0}, size_t{5}, size_t{6}, size_t{32 << 10}, byte_count - 1}) {
+    SCOPED_TRACE(offset);
+    flip_bit(directory / name, offset, 7);
+    EXPECT_ERROR(database->verify_manifest(), ErrorCode::kCorruption);
+    flip_bit(directory / name, offset, 7);
+  }
+  EXPECT_OK(database->verify_manifest());
+  std::filesystem::resize_file(directory / name, byte_count - 1);
+  EXPECT_ERROR(database->verify_manifest(), ErrorCode::kCorruption);
+}
+
 TEST(TableDamageTest, EmptyFileIsCorruption) {
   const PosixMachine machine;
   const std::filesystem::path directory = machine.directory / "database";
