@@ -18,6 +18,5 @@ Status: fixed
   A member that lags while its peers restart more often needs a snapshot, as `LaggingFollowerPassesBlobThatWasDeletedBeforeRestart` now expects.
   `Ping` and `CommitRecord` have a new field each.
 - **Failed attempts:** None.
-- **Limits:** A full disk must be able to delete files. So a replica whose flush fails for lack of space removes released files without it, and so does a full
-  follower that cannot append. If all logs of the group are lost before its next flush, and its rows are the newest, those files return without content.
+- **Limits:** A full disk [removes files without a flush](bug-full-disk-removes-blobs-before-flush.md).
   If the destination's leader loses its whole data directory and both followers lose their logs, a file that has just moved is lost.
