@@ -18,17 +18,13 @@ with import_hlfs().Client(sys.argv[1]) as client, client.open("/later", "wb").de
 """
 
 
-def measure_write_lead(cluster, pause_machine, restarts_server):
+def measure_write_lead(cluster, pause_machine):
     """Returns by how many nanoseconds the mtime of the write follows that of another client's write in the pause."""
     time.sleep(2)  # The server polls the cluster's time once per second.
     with subprocess.Popen([sys.executable, "-Buc", WRITER_SCRIPT, cluster.client_config], bufsize=0,
                           cwd=os.path.dirname(__file__), stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:
         assert writer.stdout.readline() == b"opened\n"
         with pause_machine(writer.pid):
-            if restarts_server:
-                cluster.kill_server(0)
-                cluster.start_server(0)
-                cluster.wait_until_healthy()
             time.sleep(3)
             cluster.run("put", "-", "/earlier", input="x")
             writer.stdin.write(b"\n")
@@ -38,10 +34,6 @@ def measure_write_lead(cluster, pause_machine, restarts_server):
 
 
 def test_write_after_a_pause_has_a_later_mtime(pause_machine, start_cluster):
-    assert measure_write_lead(start_cluster(1), pause_machine, restarts_server=False) > 0
-
-
-def test_write_after_a_pause_with_a_server_restart_has_a_later_mtime(pause_machine, start_cluster):
-    lead_ns = measure_write_lead(start_cluster(1), pause_machine, restarts_server=True)
-    with expect_failure("restart-hides-writer-pause"):
+    lead_ns = measure_write_lead(start_cluster(1), pause_machine)
+    with expect_failure("paused-writer-gets-early-mtime"):
         assert lead_ns > 0

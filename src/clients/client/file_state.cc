@@ -145,9 +145,8 @@ Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data
     if (locks_.is_lost()) co_return make_lock_lost_error();
     table_.buffered_bytes_ -= writes_.get_byte_count();
     const Timestamp time = session_.get_router().get_clock().generate_timestamp();
-    const size_t length = writes_.add_write(offset, data,
-                                            {locks_.holds_lock(), time, std::exchange(byte_mask, {}), privilege_removal,
-                                             session_.get_runtime().get_time()});
+    const size_t length =
+        writes_.add_write(offset, data, {locks_.holds_lock(), time, std::exchange(byte_mask, {}), privilege_removal});
     table_.buffered_bytes_ += writes_.get_byte_count();
     table_.has_unsealed_writes_ = true;
     last_write_time_ = session_.get_runtime().get_time();
@@ -215,7 +214,6 @@ Task<ShardResult> FileState::call_write(const PendingWrite& write, bool has_pred
   request.set_is_append(!write.offset);
   request.set_requires_lock(write.properties.requires_lock);
   request.set_write_time(write.properties.time);
-  request.set_write_clock_ns(write.properties.monotonic_time.time_since_epoch().count());
   request.set_privilege_removal(write.properties.privilege_removal);
   request.set_write_age((session_.get_runtime().get_time() - last_write_time_).count());
   request.set_byte_mask(write.properties.byte_mask);

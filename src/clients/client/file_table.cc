@@ -15,7 +15,6 @@ FileTable::FileTable(Session& session) : session_(session), contents_(session), 
   });
   rpc.register_handler(kGetWriteAgeMethod, [this](const proto::GetWriteAgeRequest& request, IncomingCall call) {
     proto::GetWriteAgeReply reply;
-    reply.set_clock_ns(session_.get_runtime().get_time().time_since_epoch().count());
     const std::shared_ptr<FileState> file = find_file(FileId{request.file_id()});
     if (file && file->has_writes()) {
       reply.set_write_age((session_.get_runtime().get_time() - file->get_last_write_time()).count());

@@ -18,7 +18,6 @@ struct WriteProperties {
   // Unless it is empty, only the bytes that it selects are written (common/byte_mask.h). They lie within one block.
   std::string byte_mask;
   proto::PrivilegeRemoval privilege_removal = proto::PRIVILEGE_REMOVAL_NONE;
-  Instant monotonic_time;  // When `time` was generated.
 };
 
 // Contiguous bytes within one block, or for the end of the file, that become one Write request.

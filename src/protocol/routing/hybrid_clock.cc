@@ -14,9 +14,6 @@ constexpr Duration kMinimumAnnouncedStep = 100ms;
 
 Timestamp compute_leading_advance(Duration elapsed) { return (elapsed - elapsed / kLeadDecayDivisor).count(); }
 
-// Includes steps that are too small for an announcement.
-bool is_step(Duration offset_change) { return std::chrono::abs(offset_change) > kMinimumAnnouncedStep / 2; }
-
 }  // namespace
 
 Timestamp HybridClock::generate_timestamp() {
@@ -81,13 +78,6 @@ void HybridClock::observe_wall_time(const WallClockReading& reading, Instant sen
   const bool is_plausible = 0s <= reply_delay && reply_delay <= now - send_time;
   sample_ = {reading.time, send_time, now, is_plausible ? reply_delay : 0s, reading.pending_step};
   if (reading.pending_step) step_observed_.notify_all();
-  const Duration wall_offset = compute_wall_offset();
-  if (is_step(wall_offset - wall_offset_)) last_step_time_ = get_wall_time();
-  wall_offset_ = wall_offset;
-}
-
-bool HybridClock::is_continuous_since(Timestamp time) const {
-  return is_synchronized() && time > last_step_time_ && !is_step(compute_wall_offset() - wall_offset_);
 }
 
 }  // namespace hlfs

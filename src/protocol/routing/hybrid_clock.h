@@ -25,8 +25,7 @@ class HybridClock {
   // A timestamp that is further ahead of the wall time comes from a wrong clock, and is discarded.
   static constexpr Duration kMaximumLead = 1h;
 
-  explicit HybridClock(Runtime& runtime)
-      : runtime_(runtime), last_step_time_(get_wall_time()), wall_offset_(compute_wall_offset()) {}
+  explicit HybridClock(Runtime& runtime) : runtime_(runtime) {}
 
   // Returns a timestamp above every one that was generated or observed, and not discarded.
   Timestamp generate_timestamp();
@@ -46,8 +45,6 @@ class HybridClock {
   Notifier::Awaiter wait_for_pending_step() { return step_observed_.wait(); }
   // Until then, timestamps depend on the local wall clock alone, and no request may carry them.
   bool is_synchronized() const { return sample_.has_value(); }
-  // Whether the wall time is known to have advanced like the monotonic clock since it was `time`.
-  bool is_continuous_since(Timestamp time) const;
 
  private:
   struct Sample {
@@ -61,16 +58,12 @@ class HybridClock {
     Timestamp extrapolate_time(Instant now) const { return wall_time + (now - receive_time + reply_delay).count(); }
   };
 
-  Duration compute_wall_offset() const { return Duration(get_wall_time()) - runtime_.get_time().time_since_epoch(); }
-
   Runtime& runtime_;
   std::optional<Sample> sample_;
   Notifier step_observed_;
   Timestamp latest_ = 0;
   Instant generation_time_;
   Timestamp request_time_ = 1;  // See kOldestPriority.
-  Timestamp last_step_time_;    // The wall time at construction, or at the first observation after the latest step.
-  Duration wall_offset_;        // compute_wall_offset() at construction, or at the latest observation.
 };
 
 }  // namespace hlfs

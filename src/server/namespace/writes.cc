@@ -14,10 +14,6 @@ namespace hlfs {
 namespace {
 
 constexpr int kMaximumAgeQueryCount = 8;
-// A write_time is corrected only if it is too early by more than kMaximumWriteTimeLag plus the drift of the clocks
-// during the write's age.
-constexpr Duration kMaximumWriteTimeLag = 100ms;
-constexpr int kAgePerDrift = 20;
 
 // The sender of an expired request may have been killed, and its retry on another client may have written the file.
 Status check_expiry(const Shard& shard, const Request& request, const proto::Inode& inode) {
@@ -64,32 +60,9 @@ void record_content_change(NamespaceShard& shard, Request& request, Inode& inode
 }
 
 // The shard's clock has observed that of the client, so it limits only a client whose clock is far ahead.
-Timestamp get_write_time(NamespaceShard& shard, const proto::Write& message, Timestamp write_time) {
+Timestamp get_write_time(NamespaceShard& shard, const proto::Write& message) {
   const Timestamp now = shard.router.get_clock().generate_timestamp();
-  return message.has_write_time() ? std::min(write_time, now) : now;
-}
-
-// Whether write_time is too early for a write that had `age` at `wall_time`. After a step, the two are not comparable.
-bool is_write_time_behind(const HybridClock& clock, const proto::Write& message, Timestamp wall_time, Duration age) {
-  return message.write_time() < wall_time - (age + age / kAgePerDrift + kMaximumWriteTimeLag).count() &&
-         clock.is_continuous_since(message.write_time());
-}
-
-// The clock of a client that was paused with stopped clocks is behind until its next reply. In the request, that looks
-// like a slow transfer, but an age that the sender reports after a query excludes the transfer. Returns write_time if
-// it is plausible, and otherwise the latest time at which the write can have occurred.
-Task<Timestamp> query_write_time(NamespaceShard& shard, const Request& request) {
-  const proto::Write& message = request.message.write();
-  HybridClock& clock = shard.router.get_clock();
-  proto::GetWriteAgeRequest query;
-  query.set_file_id(message.file_id());
-  const Timestamp query_time = clock.get_wall_time();
-  const auto reply = co_await shard.rpc.call(select_channel(shard, request), kGetWriteAgeMethod, query,
-                                             {.timeout = kRequestLifetime / 4});
-  if (!reply) co_return message.write_time();
-  const Duration age(reply->clock_ns() - message.write_clock_ns());
-  if (!is_write_time_behind(clock, message, query_time, age)) co_return message.write_time();
-  co_return clock.generate_timestamp() - age.count();
+  return message.has_write_time() ? std::min(message.write_time(), now) : now;
 }
 
 // Whether another client has set modify_time while the data was buffered. The age shows that even if the writer's clock
@@ -192,12 +165,6 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
   if (!message.is_append() && !data.empty()) {
     registration = shard.running_writes.add_write(FileId{message.file_id()}, message.offset() + data.size());
   }
-  Timestamp write_time = message.write_time();
-  if (const HybridClock& clock = shard.router.get_clock();
-      message.has_write_clock_ns() &&
-      is_write_time_behind(clock, message, clock.get_wall_time(), Duration(message.write_age()))) {
-    write_time = co_await query_write_time(shard, request);
-  }
   // Each suspension restarts the loop, because the size, and with it the offset of an append, may have changed.
   while (true) {
     HLFS_CO_TRY_ASSIGN(Inode inode,
@@ -272,7 +239,7 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
     }
     if (masked_write) record_mapped_write(request, inode.get_id(), message.offset(), message.byte_mask());
     const Timestamp modify_time = inode.get_attributes().modify_time();
-    record_content_change(shard, request, inode, get_write_time(shard, message, write_time));
+    record_content_change(shard, request, inode, get_write_time(shard, message));
     if (keeps_modify_time) inode.get_attributes().set_modify_time(modify_time);
     if (message.has_later_changes()) inode.record_change(shard.router.get_clock().generate_timestamp());
     remove_privileges(message.privilege_removal(), inode);

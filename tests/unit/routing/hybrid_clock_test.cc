@@ -63,23 +63,6 @@ TEST_F(HybridClockTest, SecondStepKeepsTheFirst) {
   }
 }
 
-TEST_F(HybridClockTest, StepEndsTheContinuity) {
-  EXPECT_FALSE(HybridClock(follower_process_).is_continuous_since(simulator_.get_wall_time() + 1));
-  for (const Duration step : std::initializer_list<Duration>{80ms, 30s, 2h}) {
-    simulator_.run_for(1s);
-    const Timestamp time = first_.get_wall_time();
-    simulator_.run_for(1s);
-    poll_reference(first_);
-    EXPECT_TRUE(first_.is_continuous_since(time)) << to_seconds(step);
-    reference_process_.step_wall_clock(step);
-    poll_reference(first_);
-    simulator_.run_for(3s);
-    EXPECT_FALSE(first_.is_continuous_since(time)) << to_seconds(step);
-    for (HybridClock* clock : {&first_, &reference_}) poll_reference(*clock);
-    EXPECT_FALSE(first_.is_continuous_since(time)) << to_seconds(step);
-  }
-}
-
 TEST_F(HybridClockTest, PauseOfTheReferenceCausesNoStep) {
   reference_process_.pause(PauseMode::kStoppedClocks);
   simulator_.run_for(5s);
