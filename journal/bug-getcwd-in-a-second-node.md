@@ -11,6 +11,9 @@ lock for that. It costs that lookup one more round trip.
 
 **What remains.** A move to another parent. Also a lookup by a rename or an unreadable call, because `vfs_rename` succeeds without a request if both operands are one node.
 
+While two mounts renamed held directories, a tester model found `/proc/self/fd/N` still wrong after 7 idle seconds in 3 of 25 rounds: twice "(deleted)", and once
+a former path. That probably has this cause, which was not confirmed.
+
 **Attempt that failed.** A build that returned the first node under any parent passed the test. But between parents `__d_unalias` only tries `s_vfs_rename_mutex`:
 on a late mount beside unrelated renames, 7 of 38 `stat` calls of the new name failed with `ESTALE`, and none of 38 without that change.
 Refusing the second lookup would hide the directory from every process. Two existing nodes cannot be merged, and `getcwd` tests `d_unlinked` and sends

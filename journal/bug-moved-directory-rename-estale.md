@@ -7,4 +7,6 @@ Found by a model's stress test, [twice per 13,000 renames](fuse-paths.md#two-rac
 The failures may instead have had [the cause that was fixed since](bug-contended-directory-rename-estale.md): six threads on three mounts now made 9,260 renames, of which 3,114 succeeded, without `ESTALE`.
 That is too few to rule it out.
 
+A tester model's record of 306,179 calls had one such `ESTALE`, of a rename within one directory. It waited 3.2 s in a partition, while its source changed from a directory to a file.
+
 **Test.** `test_mount_name_limits.py::test_mounts_move_the_same_directories_between_parents`, which has not shown the failure.
