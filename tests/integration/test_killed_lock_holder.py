@@ -13,12 +13,13 @@ import time
 import pytest
 
 from local_cluster import pause_processes, wait_until
-from mount_support import requires_fuse
+from mount_support import LIBC, requires_fuse
 
 pytestmark = requires_fuse
 
 CONTEXT = multiprocessing.get_context("fork")
 ROW_COUNT = 3000
+SYNC_FILE_RANGE_WRITE = 2
 WAITER_COUNT = 4
 
 
@@ -119,3 +120,48 @@ def test_close_without_an_own_lock_does_not_wait_for_other_files(start_cluster):
         with concurrent.futures.ThreadPoolExecutor(1) as executor, pause_processes(cluster.get_server_pid(0)):
             executor.submit(log.write, b"second").result(timeout=30)
             wait_until(executor.submit(os.close, duplicate).done, timeout=30)
+
+
+def lock_files(paths, has_locks, may_end, log_path):
+    """Ends after `may_end`. With `log_path`, it writes to that file and is killed."""
+    for path in paths:
+        fcntl.lockf(os.open(path, os.O_RDONLY), fcntl.LOCK_SH)
+    log = log_path and os.open(log_path, os.O_WRONLY)
+    has_locks.set()
+    may_end.wait()
+    if log:
+        os.write(log, b"line")
+        os.kill(os.getpid(), signal.SIGKILL)
+    os._exit(0)
+
+
+@pytest.mark.parametrize("is_own_write", [False, True])
+def test_stalled_write_delays_the_release_of_many_locks_only_once(start_cluster, is_own_write):
+    cluster = start_cluster(5, 1, shards_per_server=1)
+    paths = [cluster.get_mount(0) / f"file{index}" for index in range(80)]
+    for path in paths:
+        path.write_bytes(b"content")
+    cluster.wait_for_rebalance()
+    layout = {path: str(cluster.run_json("info", f"/{path.name}")["data_shard"]) for path in paths}
+    replica_names = [set(os.listdir(cluster.get_data_directory(server_id) / "replicas")) for server_id in (3, 4)]
+    stopped_shards = set.intersection(*replica_names)
+    log_path = next(path for path in paths if layout[path] in stopped_shards)
+    locked_paths = [path for path in paths if layout[path] not in stopped_shards][:20]
+    assert len(locked_paths) == 20
+    has_locks, may_end = CONTEXT.Event(), CONTEXT.Event()
+    job = CONTEXT.Process(target=lock_files, args=(locked_paths, has_locks, may_end, is_own_write and log_path))
+    job.start()
+    assert has_locks.wait(60)
+    with contextlib.ExitStack() as stack:
+        if not is_own_write:
+            log = stack.enter_context(open(log_path, "r+b"))
+            mapping = stack.enter_context(mmap.mmap(log.fileno(), 0))
+            mapping[:4] = b"LINE"
+            mapping.flush()
+        stack.enter_context(pause_processes(cluster.get_server_pid(3), cluster.get_server_pid(4)))
+        if not is_own_write:
+            mapping[:4] = b"line"
+            assert LIBC.sync_file_range(log.fileno(), ctypes.c_long(0), ctypes.c_long(0), SYNC_FILE_RANGE_WRITE) == 0
+        may_end.set()
+        job.join(timeout=45)
+        assert job.exitcode == (-signal.SIGKILL if is_own_write else 0)

@@ -35,15 +35,18 @@ void start_lock_change(fuse_req_t request, const fuse_file_info* info, const Fil
 
 // An exit closes the files in the order of their descriptors. The next holder of a lock that this releases must see the
 // process's writes of the other files, such as the rollback journal of a database.
-// A killed process does not wait for stalled writes, because its lock would block others for the whole outage.
+// Stalled writes end the wait if the process is killed or they may be another's, because its lock blocks others.
 Task<> settle_other_files(RequestContext& context, const FileHandle& handle, uint64_t lock_owner, uint32_t thread_id,
                           bool is_killed) {
   if (!handle.file->holds_record_lock(lock_owner)) co_return;
-  for (const FileId file_id : context.writers.list_written_files(thread_id)) {
+  Runtime& runtime = context.client.get_runtime();
+  for (const auto [file_id, is_writer_known] : context.writers.list_written_files(thread_id)) {
     const std::shared_ptr<OpenFile> file = context.file_system.get_open_files().find_open_file(file_id);
     if (!file || file_id == handle.file->get_file_id()) continue;
-    while (!co_await file->wait_while_writes_advance(kStallTimeout)) {
-      if (is_killed) co_return;
+    const bool ends_at_stall = is_killed || !is_writer_known;
+    while (!(ends_at_stall && context.writers.has_stalled(file_id, runtime.get_time()))) {
+      if (co_await file->wait_while_writes_advance(kStallTimeout)) break;
+      context.writers.record_stall(file_id, runtime.get_time());
     }
     context.writers.prune_writers(*file);
   }

@@ -7,6 +7,11 @@
 #include "runtime/synchronization.h"
 
 namespace hlfs {
+namespace {
+
+constexpr Duration kStallRecordLifetime = 30s;
+
+}  // namespace
 
 Task<Status> WriterTracker::track_write(const OpenFile& file, uint32_t thread_id, Task<Status> write) {
   prune_writers(file);
@@ -23,18 +28,32 @@ Task<Status> WriterTracker::track_write(const OpenFile& file, uint32_t thread_id
 void WriterTracker::prune_writers(const OpenFile& file) {
   const auto entry = writers_.find(file.get_file_id());
   if (entry == writers_.end() || file.has_writes()) return;
+  stall_expiries_.erase(file.get_file_id());
   std::erase_if(entry->second, [](const auto& writer) { return writer.second.request_count == 0; });
   if (entry->second.empty()) writers_.erase(entry);
 }
 
-std::vector<FileId> WriterTracker::list_written_files(uint32_t thread_id) const {
+std::vector<WriterTracker::WrittenFile> WriterTracker::list_written_files(uint32_t thread_id) const {
   const uint32_t process_id = read_process_id(thread_id);
   const auto may_be_caller = [process_id](const Writer& writer) { return writer.may_be_process(process_id); };
-  std::vector<FileId> file_ids;
-  for (const auto& [file_id, writers] : writers_) {
-    if (std::ranges::any_of(writers | std::views::values, may_be_caller)) file_ids.push_back(file_id);
+  std::vector<WrittenFile> files;
+  for (const auto& [file_id, writers_by_thread] : writers_) {
+    const auto writers = writers_by_thread | std::views::values;
+    if (std::ranges::none_of(writers, may_be_caller)) continue;
+    files.push_back(
+        {file_id, process_id != kUnknownId && std::ranges::count(writers, process_id, &Writer::process_id) != 0});
   }
-  return file_ids;
+  return files;
+}
+
+void WriterTracker::record_stall(FileId file_id, Instant now) {
+  std::erase_if(stall_expiries_, [now](const auto& stall) { return stall.second <= now; });
+  stall_expiries_[file_id] = now + kStallRecordLifetime;
+}
+
+bool WriterTracker::has_stalled(FileId file_id, Instant now) const {
+  const auto stall = stall_expiries_.find(file_id);
+  return stall != stall_expiries_.end() && now < stall->second;
 }
 
 // Covers all files, because two killed processes can close the same files in opposite orders.

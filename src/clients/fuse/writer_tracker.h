@@ -17,12 +17,20 @@ class WriterTracker {
   // For the pages of a mapping, and for a caller outside the mount's PID namespace.
   static constexpr uint32_t kUnknownId = 0;
 
+  struct WrittenFile {
+    FileId file_id;
+    bool is_writer_known = false;  // Otherwise the writes may all be from other processes.
+  };
+
   // Runs `write`, which buffers data of `thread_id` in `file`.
   Task<Status> track_write(const OpenFile& file, uint32_t thread_id, Task<Status> write);
   // Forgets the writers of a file that has no buffered writes.
   void prune_writers(const OpenFile& file);
   // Returns the files in which the process of `thread_id` may have buffered writes.
-  std::vector<FileId> list_written_files(uint32_t thread_id) const;
+  std::vector<WrittenFile> list_written_files(uint32_t thread_id) const;
+  // The record of a stall ends after a timeout, or when prune_writers() finds no buffered write.
+  void record_stall(FileId file_id, Instant now);
+  bool has_stalled(FileId file_id, Instant now) const;
   // For the close of a killed process. Returns once the file has no buffered write that may be from that process.
   // Discards stalled writes only if all their writers were killed.
   Task<> settle_writes(OpenFile& file, uint32_t thread_id);
@@ -40,6 +48,7 @@ class WriterTracker {
 
   // The inner key is the thread id.
   std::map<FileId, std::map<uint32_t, Writer>> writers_;
+  std::map<FileId, Instant> stall_expiries_;
 };
 
 }  // namespace hlfs
