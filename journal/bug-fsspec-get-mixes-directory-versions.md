@@ -10,8 +10,8 @@ Status: fixed
   did not cover fsspec. `copy` also succeeded with a part of a source that was renamed meanwhile.
 - **Fix:** The symlinks in the source's path are resolved once, so the call finishes the old version. Before and after each entry, the inode
   number of its directory is compared with the listed one. The call raises `EBUSY` if a directory was replaced, or if the source is gone.
-- **Limits:** The comparison misses a directory that is replaced and restored within the copy of one file, and a local one that is removed and
-  created again with the same inode number. Each element of a list is a source of its own, and `cat` resolves each match of a pattern separately.
+- **Remainder:** The comparison [misses some replacements](bug-fsspec-misses-replaced-directory.md), and can
+  [fail `put` without one](bug-fsspec-put-fails-after-inode-eviction.md). Each element of a list is a source of its own, like an argument of `cp`.
 - **Rejected:** `put` cannot keep a descriptor for each directory, because fsspec lists the whole tree first. Local inode numbers alone would repeat
   [a bug of `hlfs put`](bug-put-fails-after-overlayfs-copy-up.md), so a local directory with its listed change time, or a mount point, also passes.
 - **Tests:** The `test_fsspec_*` tests of `test_copy_limits.py`.

@@ -9,7 +9,7 @@ Status: fixed
 - **Fix:** `put` keeps a descriptor of each unfinished directory, and opens the children with it. So it also finishes the old version of a
   replaced directory, as `get` does.
 - **Limit:** These descriptors take at most a quarter of the hard `RLIMIT_NOFILE` above 512 (130,944 with systemd's default). For further
-  directories the comparison remains.
+  directories the comparison remains, and so does [the failure](bug-put-without-descriptors-fails-after-copy-up.md).
 - **Rejected:** Without the birth time, the comparison would miss a reused inode number. Layers on different file systems also change that number.
 - **Tests:** `test_copy_limits.py::test_put_survives_an_overlayfs_copy_up` (an expected failure where overlayfs cannot be mounted) and
   `test_put_of_a_tree_that_is_deeper_than_the_descriptor_limit`. `test_file_commands_races.py::test_copy_of_a_replaced_directory_has_one_version`

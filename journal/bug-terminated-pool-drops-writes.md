@@ -15,3 +15,4 @@ Status: fixed
   servers on one loaded machine). Buffered files and fsspec are unaffected.
 - **Remainder:** A tester model found that an unbuffered append returned normally in an outage, and only the next call raised. That delay keeps
   `io.BufferedWriter` from repeating an append. With `buffering=0`, the write itself now raises too (`test_python.py::test_unbuffered_append_raises_its_own_error`).
+  Later writes [repeat that error](bug-unbuffered-append-repeats-error.md).

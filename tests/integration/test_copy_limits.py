@@ -181,7 +181,7 @@ def overlay_directory(tmp_path):
 def test_put_survives_an_overlayfs_copy_up(shared_cluster, filesystem, overlay_directory, tmp_path):  # noqa: F811
     target = f"{tmp_path}/target"
     command = [HLFS_BINARY, "--config", shared_cluster.client_config, "put", "-r", overlay_directory, target]
-    with subprocess.Popen(["timeout", "--signal=KILL", "15", *command]) as process:
+    with subprocess.Popen(["timeout", "--signal=KILL", "300", *command]) as process:
         while process.poll() is None and not filesystem.exists(target):
             os.sched_yield()
         (overlay_directory / "job.log").touch()

@@ -1,5 +1,6 @@
 """The Python package, and through it the blocking library and path resolution."""
 import concurrent.futures
+import contextlib
 import errno
 import fcntl
 import importlib
@@ -17,6 +18,7 @@ import numpy
 import pytest
 
 from background_calls import repeat_in_background
+from known_issues import expect_failure
 from local_cluster import import_hlfs
 from mount_support import expect_errno
 
@@ -418,6 +420,21 @@ def test_unbuffered_append_raises_its_own_error(start_cluster):
         file.write(b"record")
     with pytest.raises(OSError):
         file.close()
+
+
+def test_unbuffered_append_succeeds_after_a_failed_one(client, directory):
+    path = f"{directory}/log"
+    file = client.open(path, "ab", buffering=0)
+    try:
+        client.truncate(path, 2**63 - 1)
+        expect_errno(errno.EFBIG, file.write, b"refused")
+        client.truncate(path, 0)
+        with expect_failure("unbuffered-append-repeats-error", errno.EFBIG):
+            file.write(b"record")
+    finally:
+        with contextlib.suppress(OSError):  # close() raises the stored error.
+            file.close()
+    assert client.read_bytes(path) == b"record"
 
 
 def test_fsspec_find_raises_the_error_of_a_subdirectory(filesystem, directory, monkeypatch):
