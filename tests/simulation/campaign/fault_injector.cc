@@ -384,8 +384,10 @@ Task<> FaultInjector::damage_drive(Fault fault, size_t server_index) {
     co_return cluster_.destroy_server(server_index);
   }
   if (fault == Fault::kBlobDiskReplacement) {
+    ++running_replacement_count_;
     co_await replace_blob_drive(server);
     co_await sleep_for(simulator_, kDiskDetectionDelay + configuration_.maximum_fault_duration);
+    --running_replacement_count_;
   } else {
     server.crash(CrashMode::kPowerLoss);
     if (fault == Fault::kCorruptFile)
@@ -398,7 +400,8 @@ Task<> FaultInjector::damage_drive(Fault fault, size_t server_index) {
   }
   if (has_latent_damage_) co_return;
   const Status status = co_await cluster_.get_admin().wait_until_healthy(kAdministratorTimeout);
-  if (status && damage_count == damage_count_) damaged_server_.reset();
+  // An earlier replacement of a blob disk may still restore its old image, which damages this server again.
+  if (status && damage_count == damage_count_ && running_replacement_count_ == 0) damaged_server_.reset();
 }
 
 // One follower is excluded and returns, the other is cut off near that promotion, and the leader then loses its disk

@@ -66,6 +66,7 @@ class FaultInjector {
   size_t crashed_client_count_ = 0;
   std::optional<size_t> damaged_server_;
   size_t damage_count_ = 0;
+  size_t running_replacement_count_ = 0;  // Of blob disks.
   Semaphore blob_drive_mutex_{1};
   bool has_latent_damage_ = false;  // The status does not show a corrupt block that nothing has read yet.
   bool has_injected_disk_faults_ = false;
