@@ -1,22 +1,16 @@
-# The accepted loss of the last minute's log destroyed older files
-Status: fixed
+# The accepted loss of the last minute's log destroys older files
+Status: open
 
 - **Found by:** a tester model.
 - **Symptom:** 100 flushed files were renamed into another directory, and 38 s after their moves all logs were lost. After `log/reset` or
   `cluster recover`, 78 to 96 of them gave `EIO` for good. Files that a rename had replaced had neither content.
-- **Causes:**
-  1. A replica removed a blob file once its log had the deletion. Without the log, it continues from flushed rows that still reference the file.
-  2. A move's source could flush its decision while the destination had the file only in its log. Then no rows had the file, whatever its size.
-- **Fix:**
-  1. A released file also waits for a flush of the rows. That flush starts within 1 s, so an idle shard returns the space too.
-  2. The destination's leader flushes its rows before the source decides. The source keeps its commit record until the destination has flushed
-     the resolution too, because a restored intent without that record would abort. A recovery continues from the newest rows of a group.
-- **Tests:** `LostLogTest`, one simulated test for each cause.
-- **Cost:** A replica that deletes blobs flushes every second instead of every 16 MiB or 60 s, which causes more compactions. A batch of moves
-  costs up to two flushes at its destination, and writers of its files wait for the first.
-  A join that moves a quarter of 40,000 small files took 8.4 s instead of 6.5 s (one run each, on a loaded machine); the rate beside a foreground load is not measured.
-  A member that lags while its peers restart more often needs a snapshot, as `LaggingFollowerPassesBlobThatWasDeletedBeforeRestart` now expects.
-  `Ping` and `CommitRecord` have a new field each.
-- **Failed attempts:** None.
-- **Limits:** A full disk [removes files without a flush](bug-full-disk-removes-blobs-before-flush.md).
-  If the destination's leader loses its whole data directory and both followers lose their logs, a file that has just moved is lost.
+- **Causes:** A replica removes a blob file once its log has the deletion. Without the log, it continues from flushed rows that still reference the file.
+  Also, a move's source can flush its decision while the destination has the file only in its log.
+- **Failed attempt** (`3ae88bf`, undone): A blob file waited for a flush of its deletion, and a move for a flush at its destination. That kept 600 of 600
+  files through six losses. But every eighth flush starts a compaction of the whole base level, and old table files are deleted at 64 MiB/s. With 2.4 GB of
+  rows and no fault, 40 deletions per second left 19 GiB of them in 180 s, and RocksDB stalled writes. The shards also no longer fell back together, so
+  `fsck --repair-names` refused [a half-applied widening](bug-recover-leaves-partial-transactions.md) in 4 of 4 runs, instead of none.
+- **Second attempt:** Deletions in large shards waited for the regular flush. The flushes of moves remained, and about 40 renames per second still left 19 GiB in
+  60 s. A disk that fills in plain use is worse than this bug, which needs the loss of every copy of a log.
+- **Not built:** A move's source could keep its rows and blobs until the destination's regular flush. That needs a new state of a move.
+- **Test:** `test_accepted_data_loss.py::test_log_reset_keeps_the_content_of_an_older_file`, an expected failure.

@@ -1,5 +1,4 @@
 """What follows an operator's decision to continue without lost log entries."""
-import contextlib
 import errno
 import json
 import os
@@ -37,36 +36,30 @@ def test_log_reset_repeats_no_file_id(start_cluster):
     assert len(set(file_ids)) == len(file_ids)
 
 
-def test_truncation_on_a_full_disk_is_undone_completely_or_not_at_all(tmp_path):
-    with SeparateServers(tmp_path / "cluster", 1) as cluster:
-        cluster.create_cluster(["size=128m"], create_options=("--shards-per-server", 1))
-        directory = cluster.get_data_directory(0)
-        content = os.urandom(100_000)
+def test_log_reset_keeps_the_content_of_an_older_file(start_cluster):
+    cluster = start_cluster(1, 0, 1)
+    directory, content = cluster.get_data_directory(0), os.urandom(100_000)
 
-        def count_blob_files():
-            return len(list(directory.glob("replicas/0/blobs/??/*")))
+    def count_checkpoints():
+        return cluster.run_json("events")["events"]["replication.checkpoint_written"]
 
-        with hlfs.Client(cluster.client_config, timeout=60) as client:
-            wait_until(lambda: cluster.run_json("events")["events"]["replication.checkpoint_written"] >= 2)
-            for path in ("/file", "/other"):
-                client.write_bytes(path, content)
-            client.truncate("/other", 0)
-            wait_until(lambda: count_blob_files() == 1)  # The removal follows a flush.
-            with contextlib.suppress(OSError), open(directory / "filler", "wb", buffering=0) as filler:
-                while True:
-                    filler.write(bytes(1 << 20))
-            client.truncate("/file", 0)
-            wait_until(lambda: count_blob_files() == 0)
-        cluster.kill_server(0)
-        (directory / "filler").unlink()
-        shutil.rmtree(directory / "log")
-        (directory / "log").mkdir()
-        (directory / "log/reset").touch()
-        cluster.start_server(0)
-        with hlfs.Client(cluster.client_config, timeout=60) as client:
-            if client.stat("/file").st_size > 0:
-                with expect_failure("full-disk-removes-blobs-before-flush", errno.EIO):
-                    assert client.read_bytes("/file") == content
+    wait_until(lambda: count_checkpoints() >= 2)
+    with hlfs.Client(cluster.client_config, timeout=60) as client:
+        client.write_bytes("/file", content)
+        checkpoint_count = count_checkpoints()
+        wait_until(lambda: count_checkpoints() > checkpoint_count, timeout=300)
+        client.truncate("/file", 0)
+        wait_until(lambda: not list(directory.glob("replicas/0/blobs/??/*")), timeout=300)
+    cluster.kill_server(0)
+    shutil.rmtree(directory / "log")
+    (directory / "log").mkdir()
+    (directory / "log/reset").touch()
+    cluster.start_server(0)
+    with hlfs.Client(cluster.client_config, timeout=60) as client:
+        # The counted checkpoint may be that of the map group.
+        if client.exists("/file"):
+            with expect_failure("lost-log-loses-old-files", errno.EIO):
+                assert client.read_bytes("/file") in (content, b"")
 
 
 def lose_renames(cluster, create_path):

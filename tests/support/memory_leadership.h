@@ -53,7 +53,6 @@ class MemoryLeadership final : public Leadership {
   Task<> wait_until_applied(LogIndex index, Urgency /*urgency*/) override {
     while (applied_index_ < index) co_await applied_.wait();
   }
-  Task<Status> flush_rows() override { co_return Status{}; }
   bool has_lease() const override { return true; }
   Task<> confirm_term() override { co_return; }
   bool is_rebuilding_on(ServerId /*member*/) const override { return false; }

@@ -294,8 +294,6 @@ class ShardService::Implementation {
         if (request.message.ping().renewed_sequence() != 0)
           shard_.renewals.record_renewal(request.message, shard_.runtime.get_time());
         if (request.message.ping().requests_wall_clock()) report_reference_clock(shard_.router, request.reply);
-        if (request.message.ping().flushes_rows() && request.call.get_role() >= Role::kServer)
-          return shard_.leadership.flush_rows();
         return make_ready_task<Status>({});
       case Operation::kGetReport:
         return make_ready_task<Status>(handle_get_report(request));

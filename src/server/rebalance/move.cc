@@ -332,8 +332,6 @@ Task<Status> Move::commit_moves(std::vector<Move*> moves, Timestamp priority) {
 
   // 2. Prepare the inodes at the destination and the forward rows at the birth shards.
   HLFS_CO_TRY(co_await prepare_in_groups(transaction, std::move(actions)));
-  // The decision deletes the originals, which may be older than the writes that the loss of a log may undo.
-  HLFS_CO_TRY(co_await transaction.flush_intents(moves.front()->destination_));
   co_await reach_batch_step(shard, "move.prepared", file_ids);
 
   // 3. Decide.

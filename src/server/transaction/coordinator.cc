@@ -6,7 +6,6 @@ namespace hlfs {
 namespace {
 
 constexpr Duration kRetryDelay = 100ms;
-constexpr Duration kFlushRetryDelay = 1s;
 constexpr Duration kRecordDeletionDelay = 100ms;  // So that one log entry deletes many commit records.
 
 std::vector<uint32_t> list_participants(std::span<const proto::IntentReference> intents) {
@@ -152,24 +151,14 @@ Task<> Coordinator::finish_abort(proto::TransactionId transaction_id, std::vecto
 }
 
 void Coordinator::propose_commit(const proto::TransactionId& transaction_id,
-                                 std::span<const proto::IntentReference> intents, Batch& rows, bool is_determined,
-                                 std::optional<ShardId> flushing_participant) {
+                                 std::span<const proto::IntentReference> intents, Batch& rows, bool is_determined) {
   proto::CommitRecord record;
-  if (flushing_participant) record.set_flushing_participant(*flushing_participant);
   *record.mutable_transaction_id() = transaction_id;
   for (const uint32_t participant : list_participants(intents)) record.add_participants(participant);
   if (!intents.empty()) rows.put(make_commit_key(transaction_id), record);
   is_determined ? rows.propose_determined_writes() : rows.propose_writes();
   if (!intents.empty())
     tasks_.spawn(finish_commit(std::move(record), is_determined ? 0 : rows.get_dependency(), is_determined));
-}
-
-Task<Status> Coordinator::request_flush(ShardId participant) {
-  ShardCall call = shard_.router.make_call(kPeerTimeout);
-  call.request.mutable_ping()->set_flushes_rows(true);
-  call.request.mutable_ping()->set_confirms_term(true);  // A deposed leader may lack the entries.
-  HLFS_CO_TRY(co_await shard_.router.call_shard(participant, call));
-  co_return Status{};
 }
 
 Task<> Coordinator::retire_sequence(uint64_t sequence, LogIndex index) {
@@ -187,11 +176,6 @@ Task<> Coordinator::finish_commit(proto::CommitRecord record, LogIndex index, bo
     const std::vector<bool> results = co_await wait_for_all(std::move(resolves));
     if (std::ranges::count(results, false) == 0) break;
     co_await sleep_for(shard_.runtime, kRetryDelay);
-  }
-  // Without the record, a participant that falls back to its flushed intent would abort it.
-  while (record.has_flushing_participant()) {
-    if (co_await request_flush(ShardId{record.flushing_participant()})) break;
-    co_await sleep_for(shard_.runtime, kFlushRetryDelay);
   }
   finished_keys_.push_back(make_commit_key(record.transaction_id()));
   if (!deletion_timer_.is_running()) deletion_timer_.start(kRecordDeletionDelay, [this] { delete_finished_records(); });

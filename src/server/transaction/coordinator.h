@@ -40,8 +40,7 @@ class Coordinator {
   Task<bool> query_intent(proto::TransactionId transaction_id, proto::IntentReference intent);
   // Adds the commit record to `rows` if there are `intents`, proposes `rows`, and starts the resolution.
   void propose_commit(const proto::TransactionId& transaction_id, std::span<const proto::IntentReference> intents,
-                      Batch& rows, bool is_determined, std::optional<ShardId> flushing_participant = {});
-  Task<Status> request_flush(ShardId participant);
+                      Batch& rows, bool is_determined);
   Task<> finish_commit(proto::CommitRecord record, LogIndex index, bool needs_markers);
   Task<> retire_sequence(uint64_t sequence, LogIndex index);
   void delete_finished_records();

@@ -179,13 +179,6 @@ Task<Status> Transaction::acquire_locks(LockSet locks) {
   co_return Status{};
 }
 
-Task<Status> Transaction::flush_intents(ShardId participant) {
-  flushing_participant_ = participant;
-  const Status status = co_await coordinator_.request_flush(participant);
-  has_failed_ |= !status;
-  co_return status;
-}
-
 // Returns whether every later leader would commit now, with the same reply. All prepares have succeeded.
 Task<bool> Transaction::wait_until_determined() {
   if (!provisional_key_ || needs_serial_commit_) co_return false;
@@ -214,7 +207,7 @@ void Transaction::apply_local_actions() {
 void Transaction::propose_decision(bool is_determined) {
   if (provisional_key_) rows_.erase(make_provisional_key(id_));
   const LogIndex dependency = rows_.get_dependency();
-  coordinator_.propose_commit(id_, intents_, rows_, is_determined, flushing_participant_);
+  coordinator_.propose_commit(id_, intents_, rows_, is_determined);
   // Whoever takes these locks next reads the proposed rows.
   local_actions_.clear();
   locks_.clear();

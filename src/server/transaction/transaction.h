@@ -45,11 +45,6 @@ class Transaction {
   // Takes locks on this shard until the decision.
   Task<Status> acquire_locks(LockSet locks);
 
-  // Waits until `participant`, a remote shard, has flushed its intents, and keeps the commit record until it has
-  // flushed their resolution. A commit then takes effect there even if it loses all logs. After a failure, the
-  // transaction must not commit.
-  Task<Status> flush_intents(ShardId participant);
-
   // Adds the local actions and the commit record to `rows`, and proposes them. That is the linearization point, and
   // the outcome may be revealed once `rows` is committed.
   void commit();
@@ -76,7 +71,6 @@ class Transaction {
   bool is_committed_ = false;
   // A prepare was refused or redirected, or has a result. A later leader would abort the provisional record.
   bool needs_serial_commit_ = false;
-  std::optional<ShardId> flushing_participant_;
   std::optional<DecisionOrder::Key> provisional_key_;
   ScopeGuard order_membership_;
   std::vector<proto::IntentReference> intents_;  // Those that may exist.

@@ -47,13 +47,6 @@ Task<> LeaderTerm::wait_until_applied(LogIndex index, Urgency urgency) {
   co_await entry_waiters_[offset].wait();
 }
 
-Task<Status> LeaderTerm::flush_rows() {
-  const LogIndex index = get_applied_index();
-  const ScopeGuard lock = co_await flush_lock_.acquire();
-  if (state_.get_store().get_durable_index() < index) HLFS_CO_TRY(co_await state_.get_store().flush());
-  co_return Status{};
-}
-
 bool LeaderTerm::is_rebuilding_on(ServerId member) const {
   const proto::ReplicaStatus status = node_.get_status(context_.runtime.get_time());
   const auto& excluded_ids = status.excluded_learners();

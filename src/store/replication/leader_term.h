@@ -38,7 +38,6 @@ class LeaderTerm final : public Leadership {
   LogIndex get_next_index() const override { return node_.get_log().get_last_index() + 1; }
   LogIndex propose(const proto::Command& command, Urgency urgency) override;
   Task<> wait_until_applied(LogIndex index, Urgency urgency) override;
-  Task<Status> flush_rows() override;
   bool has_lease() const override { return is_current() && node_.has_lease(context_.runtime.get_time()); }
   Task<> confirm_term() override;
   bool is_rebuilding_on(ServerId member) const override;
@@ -70,7 +69,6 @@ class LeaderTerm final : public Leadership {
   LogIndex notified_index_;
   std::deque<Notifier> entry_waiters_;  // For the entries after `notified_index_`.
   std::map<uint64_t, Notifier> round_waiters_;
-  Semaphore flush_lock_{1};  // The callers that wait for it share the next flush.
 
   size_t next_reader_index_ = 0;
   uint64_t required_bytes_ = 0;

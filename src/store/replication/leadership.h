@@ -56,8 +56,6 @@ class Leadership {
   virtual LogIndex propose(const proto::Command& command, Urgency urgency) = 0;
   // Waits until `index` is committed and applied. With kImmediate, deferred entries up to it are sent at once.
   virtual Task<> wait_until_applied(LogIndex index, Urgency urgency = Urgency::kImmediate) = 0;
-  // Makes the rows as of get_applied_index() durable on this replica, so that they survive the loss of all logs.
-  virtual Task<Status> flush_rows() = 0;
 
   // Waits until a majority has confirmed that no later leader was elected before this call. The commitment of an entry
   // confirms the same for the time of its proposal. Concurrent calls share one round of heartbeats.

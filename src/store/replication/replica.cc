@@ -16,8 +16,6 @@ constexpr size_t kRetainedLogsPerServer = 8;
 // A follower applies fewer committed entries at its next tick, which saves a wakeup.
 constexpr LogIndex kMinimumApplyCount = 8;
 constexpr Duration kMinimumCheckpointInterval = 250ms;
-// The flush interval while the removal of released blob files waits for a flush.
-constexpr Duration kReleaseFlushInterval = 1s;
 constexpr Duration kUploadFailureLifetime = 2s;
 // A disk or a store that makes no progress for this many lease durations has stalled.
 constexpr int kLeasesPerStall = 5;
@@ -163,15 +161,9 @@ void Replica::tick(const DiskCondition& disk) {
     sweeper_.tick();
   }
   if (is_log_blocked) blobs_.reclaim_released_files();
-  // The flush may need the space of the released files.
-  const bool is_flush_blocked = checkpoint_error_ && (checkpoint_error_->code == ErrorCode::kNoSpace || disk.is_full);
-  if (blobs_.remove_released_files(/*requires_flush=*/!is_flush_blocked)) node_.request_commit_write();
+  if (blobs_.remove_released_files()) node_.request_commit_write();
   compact_log();
   if (checkpoint_task_.empty() && is_checkpoint_due(now, disk)) checkpoint_task_.spawn(write_checkpoint());
-  if (checkpoint_task_.empty() && !checkpoint_error_ && blobs_.has_unflushed_release() &&
-      now >= next_release_flush_time_) {
-    checkpoint_task_.spawn(flush_releases());
-  }
   flush_output();
 }
 
@@ -345,17 +337,6 @@ Task<> Replica::write_checkpoint() {
   log_.append_checkpoint(shard_, node_, flushed_index);
   checkpoint_error_.reset();
   last_checkpoint_time_ = context_.runtime.get_time();
-}
-
-// Unlike a checkpoint, this appends nothing to the log.
-Task<> Replica::flush_releases() {
-  const ScopeGuard lock = co_await store_lock_.acquire();
-  if (!blobs_.has_unflushed_release()) co_return;
-  const Result<LogIndex> flushed = co_await state_.get_store().flush();
-  next_release_flush_time_ = context_.runtime.get_time() + kReleaseFlushInterval;
-  if (flushed) co_return;
-  spdlog::error("shard {}: cannot flush: {}", shard_, describe_error(flushed.error()));
-  checkpoint_error_ = flushed.error();  // Checkpoints repeat the flush.
 }
 
 Task<> Replica::catch_up_by_snapshot(ServerId source) {

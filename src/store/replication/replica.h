@@ -95,8 +95,6 @@ class Replica {
 
   bool is_checkpoint_due(Instant now, const DiskCondition& disk) const;
   Task<> write_checkpoint();
-  // Flushes the rows, so that the released blob files can be removed.
-  Task<> flush_releases();
   Task<> catch_up_by_snapshot(ServerId source);
   Task<Status> install_snapshot(DownloadedSnapshot snapshot);
 
@@ -135,7 +133,6 @@ class Replica {
   uint64_t flushing_bytes_ = 0;
   bool has_unflushed_configuration_ = false;  // The first one, or one that begins or ends the time of a sole voter.
   Instant last_checkpoint_time_;
-  Instant next_release_flush_time_;
   std::optional<Error> checkpoint_error_;
   std::optional<Error> snapshot_error_;
   int snapshot_failure_count_ = 0;

@@ -80,19 +80,13 @@ void ReplicaBlobs::reclaim_released_files() {
   for (const ReleasedFile& file : std::exchange(released_files_, {})) remover_.add_file(file.id);
 }
 
-bool ReplicaBlobs::remove_released_files(bool requires_flush) {
-  LogIndex durable_index = node_.get_durable_commit_index();
-  if (requires_flush) durable_index = std::min(durable_index, state_.get_store().get_durable_index());
-  while (!released_files_.empty() && released_files_.front().applied_index <= durable_index) {
+bool ReplicaBlobs::remove_released_files() {
+  while (!released_files_.empty() && released_files_.front().applied_index <= node_.get_durable_commit_index()) {
     remover_.add_file(released_files_.front().id);
     released_files_.pop_front();
   }
   remover_.start_removals();
-  return !released_files_.empty() && released_files_.back().applied_index > node_.get_durable_commit_index();
-}
-
-bool ReplicaBlobs::has_unflushed_release() const {
-  return !released_files_.empty() && released_files_.back().applied_index > state_.get_store().get_durable_index();
+  return !released_files_.empty();
 }
 
 void ReplicaBlobs::handle_applied(const proto::Command& command) {

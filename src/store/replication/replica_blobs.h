@@ -56,11 +56,8 @@ class ReplicaBlobs {
   void reclaim_released_files();
   // Passes the files that applied entries have released to the BlobRemover, as far as the log durably records their
   // commitment. A peer that lags needs either the file or that record. Returns whether other files still wait for it.
-  // With `requires_flush`, they also wait for the flush of those entries: after the loss of its log, a replica
-  // continues from its flushed rows, and needs their files. Call it on every tick.
-  bool remove_released_files(bool requires_flush);
-  // Whether the flushed rows may still reference a released file.
-  bool has_unflushed_release() const;
+  // Call it on every tick.
+  bool remove_released_files();
   // Call after each applied command, and with an empty one after a snapshot.
   void handle_applied(const proto::Command& command);
   // Returns, once, the partitions of the blobs that were added without being known to be durable here.

@@ -159,20 +159,6 @@ TEST_F(ReplicaHostTest, LaggingFollowerPassesBlobThatWasDeletedBeforeRestart) {
       [&] { return cluster_->count_blob_files(0) + cluster_->count_blob_files(1) == 0; }, 2s));
   for (const uint32_t id : {0, 1}) cluster_->crash_server(id);
   for (const uint32_t id : {0, 1, 2}) cluster_->start_server(id);
-  // The files outlast the flush of their deletion, and a restart drops the flushed entries.
-  const uint64_t snapshot_count = get_event_count("snapshot_installed");
-  EXPECT_EQ(cluster_->wait_for_convergence(), "");
-  EXPECT_EQ(get_event_count("snapshot_installed"), snapshot_count + 1);
-}
-
-TEST_F(ReplicaHostTest, LaggingFollowerPassesDeletedBlobWithoutSnapshot) {
-  start_cluster();
-  cluster_->crash_server(2);
-  ASSERT_OK_AND_ASSIGN(const proto::BlobReference blob, add_blob());
-  delete_blob(blob);
-  ASSERT_TRUE(get_simulator().run_until(
-      [&] { return cluster_->count_blob_files(0) + cluster_->count_blob_files(1) == 0; }, 2s));
-  cluster_->start_server(2);
   const uint64_t waiver_count = get_event_count("deleted_blob_waived");
   EXPECT_EQ(cluster_->wait_for_convergence(), "");
   EXPECT_EQ(get_event_count("deleted_blob_waived"), waiver_count + 1);
