@@ -4,6 +4,7 @@ import os
 import pytest
 
 from local_cluster import import_hlfs, wait_until
+from separate_servers import SeparateServers
 
 hlfs = import_hlfs()
 
@@ -24,8 +25,11 @@ def test_fsck_has_rows_with_a_damaged_manifest_rebuilt(start_cluster, pattern):
     cluster.run("put", "-", "/file", input="content")
     assert count_damaged_copies(cluster) == 0
     for server_id in range(3):
-        flip_bit(max(cluster.get_data_directory(server_id).glob(f"replicas/0/rows/{pattern}")))
-        assert count_damaged_copies(cluster) == 1
+        path = max(cluster.get_data_directory(server_id).glob(f"replicas/0/rows/{pattern}"))
+        flip_bit(path)
+        # The count is 0 if the rebuild finishes before fsck repeats its attempt.
+        assert count_damaged_copies(cluster) <= 1
+        assert "cannot verify the rows" in (cluster.directory / f"log/server-{server_id}.log").read_text()
         wait_until(lambda: count_damaged_copies(cluster) == 0)
         cluster.wait_until_healthy()
     for server_id in range(3):
@@ -34,6 +38,53 @@ def test_fsck_has_rows_with_a_damaged_manifest_rebuilt(start_cluster, pattern):
         cluster.start_server(server_id)
     cluster.wait_until_healthy()
     assert cluster.run("get", "/file", "-").stdout == "content"
+
+
+def restart_servers(cluster, server_count):
+    for server_id in range(server_count):
+        cluster.kill_server(server_id)
+    for server_id in range(server_count):
+        cluster.start_server(server_id)
+    cluster.wait_until_healthy()
+
+
+def verify_content_until(cluster, predicate):
+    """Repeats fsck until `predicate` is true. Its exit status is ignored, because a damaged replica may still lead."""
+    def verify_content():
+        cluster.run("fsck", "--verify-content", "--timeout", 1, check=False)
+        return predicate()
+
+    wait_until(verify_content)
+
+
+def test_rows_are_rebuilt_if_every_manifest_is_damaged(start_cluster):
+    cluster = start_cluster(3, 0, 1)
+    cluster.run("put", "-", "/file", input="content")
+    for server_id in range(3):
+        flip_bit(max(cluster.get_data_directory(server_id).glob("replicas/0/rows/*/MANIFEST-*")))
+    verify_content_until(cluster, lambda: cluster.run_json("events")["events"]["replication.snapshot_installed"] >= 3)
+    cluster.wait_until_healthy()
+    restart_servers(cluster, 3)
+    assert cluster.run("get", "/file", "-").stdout == "content"
+
+
+def test_single_server_with_a_damaged_manifest_copies_its_rows_to_new_servers(tmp_path):
+    with SeparateServers(tmp_path / "cluster", 3) as cluster:
+        cluster.create_cluster(["size=256m"], create_options=("--shards-per-server", 1))
+        cluster.run("put", "-", "/file", input="content")
+        # After a checkpoint and a restart, the log no longer begins at index 1, so a new member needs a snapshot.
+        wait_until(lambda: cluster.run_json("events")["events"]["replication.checkpoint_written"] >= 2)
+        restart_servers(cluster, 1)
+        flip_bit(max(cluster.get_data_directory(0).glob("replicas/0/rows/*/MANIFEST-*")))
+        verify_content_until(cluster, lambda: "REPLICA_BLOCKED" in cluster.get_problem_codes())
+        for server_id in (1, 2):
+            cluster.mount_disk(server_id)
+            cluster.start_server(server_id)
+        cluster.run("cluster", "join", *cluster.addresses[1:])
+        cluster.run("rebalance", "wait", "--timeout", 90)
+        cluster.wait_until_healthy()
+        restart_servers(cluster, 3)
+        assert cluster.run("get", "/file", "-").stdout == "content"
 
 
 def test_fsck_has_a_damaged_generation_number_rewritten(start_cluster):

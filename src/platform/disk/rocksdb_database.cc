@@ -100,6 +100,7 @@ class DamageRecord {
     std::error_code ignored;
     if (!std::filesystem::exists(marker_path_, ignored)) return;
     damage_ = make_error(ErrorCode::kCorruption, "database {} is marked as damaged", directory.string()).value();
+    has_damaged_tables_ = true;
   }
 
   std::optional<Error> get_damage() const {
@@ -107,8 +108,13 @@ class DamageRecord {
     return damage_;
   }
 
+  bool has_damaged_tables() const {
+    const std::lock_guard lock(mutex_);
+    return has_damaged_tables_;
+  }
+
   // The marker is empty, so that it fits on a full disk. If it is lost, the next scrub finds the damage again.
-  void set_damage(std::optional<Error> damage) {
+  void set_damage(std::optional<Error> damage, bool is_in_table_file = true) {
     if (damage) {
       const FileDescriptor marker(open(marker_path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
       fsync(marker.get_value());
@@ -116,6 +122,7 @@ class DamageRecord {
       unlink(marker_path_.c_str());
     }
     const std::lock_guard lock(mutex_);
+    has_damaged_tables_ = damage && (is_in_table_file || has_damaged_tables_);
     damage_ = std::move(damage);
   }
 
@@ -123,6 +130,7 @@ class DamageRecord {
   const std::filesystem::path marker_path_;
   mutable std::mutex mutex_;
   std::optional<Error> damage_;
+  bool has_damaged_tables_ = false;
 };
 
 class ErrorListener final : public rocksdb::EventListener {
@@ -406,12 +414,13 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
     // A compaction may have replaced the manifest.
     HLFS_TRY_ASSIGN(const LiveManifest later_manifest, find_live_manifest());
     if (later_manifest.name != manifest.name) return {};
-    instance_->damage_record->set_damage(result.error());
+    instance_->damage_record->set_damage(result.error(), /*is_in_table_file=*/false);
     update_compaction_option();
     return result;
   }
 
   std::optional<Error> get_damage() const override { return instance_->damage_record->get_damage(); }
+  bool has_damaged_tables() const override { return instance_->damage_record->has_damaged_tables(); }
   void clear_damage() override {
     instance_->damage_record->set_damage(std::nullopt);
     update_compaction_option();

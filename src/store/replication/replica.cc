@@ -402,8 +402,10 @@ void Replica::serve_fetch(proto::FetchBlobRequest request, IncomingCall call) {
 void Replica::serve_snapshot(const proto::ReadSnapshotRequest& request, IncomingCall call) {
   // The term of a recovering replica can be older than its rows.
   if (is_installing_ || node_.is_recovering()) return call.send_error({ErrorCode::kBusy, "the replica is recovering"});
-  // A read of the damaged block would end the process.
-  if (has_damaged_rows()) return call.send_error({ErrorCode::kBusy, "the rows of the leader are damaged"});
+  // A read of the damaged block would end the process. With a damaged manifest, only a snapshot saves the rows.
+  if (state_.get_store().has_damaged_tables()) {
+    return call.send_error({ErrorCode::kBusy, "the rows of the leader are damaged"});
+  }
   Result<std::string> chunk = snapshot_source_.read_chunk(request);
   if (!chunk) return call.send_error(chunk.error());
   proto::ReadSnapshotResponse response;

@@ -94,6 +94,8 @@ class Database : public KeyValueReader {
   // The damage that a verification or a compaction has found, also before this open. No compaction starts until
   // clear_damage(). Does not block.
   virtual std::optional<Error> get_damage() const = 0;
+  // Whether that damage may be in a table file. Otherwise every row is readable until the database closes.
+  virtual bool has_damaged_tables() const { return get_damage().has_value(); }
   virtual void clear_damage() = 0;
 };
 

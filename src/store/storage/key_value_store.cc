@@ -102,6 +102,7 @@ class BufferedStore final : public KeyValueStore {
   }
   Task<Status> verify_manifest() override { return generation_->verify_manifest(); }
   std::optional<Error> get_damage() const override { return generation_->get_database().get_damage(); }
+  bool has_damaged_tables() const override { return generation_->get_database().has_damaged_tables(); }
   void clear_damage() override { generation_->clear_damage(); }
 
   Task<Result<std::unique_ptr<KeyValueLoader>>> begin_replacement() override {

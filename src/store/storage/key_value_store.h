@@ -69,6 +69,7 @@ class KeyValueStore : public KeyValueReader {
   virtual Task<Result<uint64_t>> verify_table_file(std::string name) = 0;
   virtual Task<Status> verify_manifest() = 0;
   virtual std::optional<Error> get_damage() const = 0;
+  virtual bool has_damaged_tables() const = 0;
   virtual void clear_damage() = 0;
 
   // The store keeps its content, and stays usable, until the loader commits.
