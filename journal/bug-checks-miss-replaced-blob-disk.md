@@ -8,6 +8,7 @@ Status: fixed
 - **Fix:** For these two commands, each server with blob directories answers after a probe that began after the request.
 - **Test:** `test_blob_disk_commands.py::test_command_notices_a_disk_change_before_the_periodic_probe`.
 - **Cost:** A second request and one synced write on each blob disk for each poll. A hung disk delays the commands until its probe times out, after 10 s.
+  With 9 s for each synced write, a tester model once saw `ok-to-stop` wait for two probes, time out after 15 s, and refuse with a false "has no leader".
   `GetServerStatusRequest` has a new field.
 - **Failed attempts:** None.
 - **Limits:** `status` without `--wait`, the metrics and the dashboard show the last periodic probe.
