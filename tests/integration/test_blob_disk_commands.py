@@ -57,7 +57,9 @@ def test_fsck_repairs_damaged_blobs_beside_a_failed_disk(cluster):
     for path in paths:
         with open(path, "r+b") as file:
             os.pwrite(file.fileno(), b"damaged bytes", 5000)
-    assert count_bad_copies() > 0
+    # The count is 0 if the repair finishes before fsck repeats an attempt.
+    count_bad_copies()
+    wait_until(lambda: not any(b"damaged bytes" in path.read_bytes() for path in paths))
     wait_until(lambda: count_bad_copies() == 0)
 
 
