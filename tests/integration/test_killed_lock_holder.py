@@ -12,6 +12,7 @@ import time
 
 import pytest
 
+from known_issues import expect_failure
 from local_cluster import pause_processes, wait_until
 from mount_support import LIBC, requires_fuse
 
@@ -122,6 +123,23 @@ def test_close_without_an_own_lock_does_not_wait_for_other_files(start_cluster):
             wait_until(executor.submit(os.close, duplicate).done, timeout=30)
 
 
+def create_files(cluster):
+    """Returns 80 names of a cluster of five: those that stay available without servers 3 and 4, and the others."""
+    names = [f"file{index}" for index in range(80)]
+    for name in names:
+        (cluster.get_mount(0) / name).write_bytes(b"content")
+    cluster.wait_for_rebalance()
+    replica_names = [set(os.listdir(cluster.get_data_directory(server_id) / "replicas")) for server_id in (3, 4)]
+    stopped_shards = set.intersection(*replica_names)
+    shards = {name: str(cluster.run_json("info", f"/{name}")["data_shard"]) for name in names}
+    stalled_names = [name for name in names if shards[name] in stopped_shards]
+    return [name for name in names if name not in stalled_names], stalled_names
+
+
+def pause_two_servers(cluster):
+    return pause_processes(cluster.get_server_pid(3), cluster.get_server_pid(4))
+
+
 def lock_files(paths, has_locks, may_end, log_path):
     """Ends after `may_end`. With `log_path`, it writes to that file and is killed."""
     for path in paths:
@@ -138,15 +156,9 @@ def lock_files(paths, has_locks, may_end, log_path):
 @pytest.mark.parametrize("is_own_write", [False, True])
 def test_stalled_write_delays_the_release_of_many_locks_only_once(start_cluster, is_own_write):
     cluster = start_cluster(5, 1, shards_per_server=1)
-    paths = [cluster.get_mount(0) / f"file{index}" for index in range(80)]
-    for path in paths:
-        path.write_bytes(b"content")
-    cluster.wait_for_rebalance()
-    layout = {path: str(cluster.run_json("info", f"/{path.name}")["data_shard"]) for path in paths}
-    replica_names = [set(os.listdir(cluster.get_data_directory(server_id) / "replicas")) for server_id in (3, 4)]
-    stopped_shards = set.intersection(*replica_names)
-    log_path = next(path for path in paths if layout[path] in stopped_shards)
-    locked_paths = [path for path in paths if layout[path] not in stopped_shards][:20]
+    available_names, stalled_names = create_files(cluster)
+    log_path = cluster.get_mount(0) / stalled_names[0]
+    locked_paths = [cluster.get_mount(0) / name for name in available_names[:20]]
     assert len(locked_paths) == 20
     has_locks, may_end = CONTEXT.Event(), CONTEXT.Event()
     job = CONTEXT.Process(target=lock_files, args=(locked_paths, has_locks, may_end, is_own_write and log_path))
@@ -158,10 +170,73 @@ def test_stalled_write_delays_the_release_of_many_locks_only_once(start_cluster,
             mapping = stack.enter_context(mmap.mmap(log.fileno(), 0))
             mapping[:4] = b"LINE"
             mapping.flush()
-        stack.enter_context(pause_processes(cluster.get_server_pid(3), cluster.get_server_pid(4)))
+        stack.enter_context(pause_two_servers(cluster))
         if not is_own_write:
             mapping[:4] = b"line"
             assert LIBC.sync_file_range(log.fileno(), ctypes.c_long(0), ctypes.c_long(0), SYNC_FILE_RANGE_WRITE) == 0
         may_end.set()
         job.join(timeout=45)
         assert job.exitcode == (-signal.SIGKILL if is_own_write else 0)
+
+
+def start_locked_writer(lock_path, paths, write_data, is_killed):
+    """Returns a process that holds the lock, and an event after which it writes `paths` and ends."""
+    has_lock, may_write = CONTEXT.Event(), CONTEXT.Event()
+
+    def write_files():
+        fcntl.lockf(os.open(lock_path, os.O_RDWR), fcntl.LOCK_EX)
+        descriptors = [os.open(path, os.O_RDWR) for path in paths]
+        for descriptor in descriptors:
+            write_data(descriptor, b"old")
+            os.fsync(descriptor)
+        has_lock.set()
+        may_write.wait()
+        for descriptor in descriptors:
+            write_data(descriptor, b"new")
+        if is_killed:
+            os.kill(os.getpid(), signal.SIGKILL)
+        os._exit(0)
+
+    writer = CONTEXT.Process(target=write_files)
+    writer.start()
+    assert has_lock.wait(120)
+    return writer, may_write
+
+
+def acquire_lock(descriptor, timeout):
+    """Returns whether the lock was free within `timeout` seconds, and closes `descriptor`."""
+    deadline = time.monotonic() + timeout
+    with open(descriptor, "r+") as file:
+        while time.monotonic() < deadline:
+            with contextlib.suppress(BlockingIOError):
+                fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                return True
+            time.sleep(0.1)
+    return False
+
+
+def pause_and_acquire_lock(start_cluster, file_count, write_data, is_killed, timeout):
+    """Returns whether a writer's end releases its lock while its other files are unavailable."""
+    cluster = start_cluster(5, 2, shards_per_server=1)
+    available_names, stalled_names = create_files(cluster)
+    assert len(stalled_names) >= file_count
+    local = cluster.get_mount(0)
+    writer, may_write = start_locked_writer(
+        local / available_names[0], [local / name for name in stalled_names[:file_count]], write_data, is_killed)
+    # A lookup could wait for a paused server.
+    lock = os.open(cluster.get_mount(1) / available_names[0], os.O_RDWR)
+    with pause_two_servers(cluster):
+        may_write.set()
+        is_released = acquire_lock(lock, timeout)
+    writer.join()
+    return is_released
+
+
+def test_killed_holder_waits_for_its_stalled_files_concurrently(start_cluster):
+    assert pause_and_acquire_lock(start_cluster, 12, os.write, is_killed=True, timeout=30)
+
+
+def test_lock_outlasts_a_stalled_mapped_store(start_cluster):
+    is_released = pause_and_acquire_lock(start_cluster, 1, store_through_mapping, is_killed=False, timeout=10)
+    with expect_failure("unlock-precedes-stalled-mapped-write"):
+        assert not is_released

@@ -11,6 +11,9 @@
 namespace hlfs {
 namespace {
 
+// Replaces kStallTimeout for a file that has just stalled, so that it does not add up for many locks.
+constexpr Duration kRepeatedStallTimeout = 300ms;
+
 OpenFileTable& get_open_files(fuse_req_t request) { return get_file_system(request).get_open_files(); }
 
 // Only fuse_direct_io passes a lock owner.
@@ -33,23 +36,31 @@ void start_lock_change(fuse_req_t request, const fuse_file_info* info, const Fil
                 send_success);
 }
 
+// Returns false if the wait has ended at a stall.
+Task<bool> wait_for_file_writes(RequestContext& context, std::shared_ptr<OpenFile> file, bool ends_at_stall) {
+  Runtime& runtime = context.client.get_runtime();
+  const bool is_repeated = ends_at_stall && context.writers.has_stalled(file->get_file_id(), runtime.get_time());
+  while (!co_await file->wait_while_writes_advance(is_repeated ? kRepeatedStallTimeout : kStallTimeout)) {
+    context.writers.record_stall(file->get_file_id(), runtime.get_time());
+    if (ends_at_stall) co_return false;
+  }
+  context.writers.prune_writers(*file);
+  co_return true;
+}
+
 // An exit closes the files in the order of their descriptors. The next holder of a lock that this releases must see the
 // process's writes of the other files, such as the rollback journal of a database.
 // Stalled writes end the wait if the process is killed or they may be another's, because its lock blocks others.
 Task<> settle_other_files(RequestContext& context, const FileHandle& handle, uint64_t lock_owner, uint32_t thread_id,
                           bool is_killed) {
   if (!handle.file->holds_record_lock(lock_owner)) co_return;
-  Runtime& runtime = context.client.get_runtime();
+  std::vector<Task<bool>> waits;
   for (const auto [file_id, is_writer_known] : context.writers.list_written_files(thread_id)) {
-    const std::shared_ptr<OpenFile> file = context.file_system.get_open_files().find_open_file(file_id);
+    std::shared_ptr<OpenFile> file = context.file_system.get_open_files().find_open_file(file_id);
     if (!file || file_id == handle.file->get_file_id()) continue;
-    const bool ends_at_stall = is_killed || !is_writer_known;
-    while (!(ends_at_stall && context.writers.has_stalled(file_id, runtime.get_time()))) {
-      if (co_await file->wait_while_writes_advance(kStallTimeout)) break;
-      context.writers.record_stall(file_id, runtime.get_time());
-    }
-    context.writers.prune_writers(*file);
+    waits.push_back(wait_for_file_writes(context, std::move(file), is_killed || !is_writer_known));
   }
+  co_await wait_for_all(std::move(waits));
 }
 
 Task<Status> close_descriptor(RequestContext& context, FileHandle& handle, uint64_t lock_owner, uint32_t thread_id) {
