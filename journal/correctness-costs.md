@@ -1,14 +1,16 @@
 # The cost of the correctness fixes
 
-Commit `518bb70` against release 0.1.0, in three alternating runs on an idle machine with 32 AMD EPYC vCPUs.
+Commit `65a2d93` against release 0.1.0, in three alternating runs on an idle machine with 32 AMD EPYC vCPUs.
 [performance.md](../docs/performance.md#one-machine-beside-glusterfs) has the commands and every run.
 
-| Pipeline mix | Median throughput against 0.1.0 | Worst run against the best of 0.1.0 | At `f0af831`, on another machine |
-|---|---|---|---|
-| Mounts, 4 KiB | 33% | 30% | 51% |
-| Mounts, 17-128 KiB | 64% | 59% | 76% |
-| Mounts, 1-4 MiB | 106% | 102% | 110% |
-| Library, 4 KiB | 103% | 82% | 93% |
+| Pipeline mix | Median throughput against 0.1.0 | Worst run against the best of 0.1.0 | Median at `518bb70` | At `f0af831`, on another machine |
+|---|---|---|---|---|
+| Mounts, 4 KiB | 32% | 29% | 33% | 51% |
+| Mounts, 17-128 KiB | 60% | 56% | 64% | 76% |
+| Mounts, 1-4 MiB | 107% | 100% | 106% | 110% |
+| Library, 4 KiB | 92% | 66% | 103% | 93% |
+
+An earlier set of runs, at `88888a5`, is not used: its vCPUs waited 197 to 774 s for the host in four of the six runs, against at most 7 s here.
 
 The fixes were not timed one by one. The probable cause of the further loss with small files is
 [`default_permissions`](bug-mount-skips-permission-checks.md), with which a rename takes four round trips instead of two.
