@@ -1,4 +1,5 @@
 """A rename fails with the error of a state that existed, although the kernel looks up its operands one by one."""
+import concurrent.futures
 import ctypes
 import errno
 import json
@@ -78,6 +79,34 @@ def test_rename_finds_the_target_of_a_failed_call_with_the_same_arguments(direct
     finally:
         for descriptor in descriptors.values():
             os.close(descriptor)
+
+
+def rename_to_itself(path) -> int:
+    return 0 if LIBC.rename(bytes(path), bytes(path)) == 0 else ctypes.get_errno()
+
+
+def test_rename_of_a_name_to_itself_sees_one_type(directories):
+    def recreate_name():
+        for create_file, remove_file in [(os.mknod, os.unlink), (os.mkdir, os.rmdir)] * 300:
+            create_file(remote / "name")
+            remove_file(remote / "name")
+
+    local, remote = directories
+    error_numbers = set()
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        changes = executor.submit(recreate_name)
+        while not changes.done():
+            error_numbers.add(rename_to_itself(local / "name"))
+        changes.result()
+    assert error_numbers <= {0, errno.ENOENT}
+
+
+def test_rename_of_a_name_to_itself_ignores_the_type_of_an_earlier_call(directories):
+    local, remote = directories
+    for create_file, remove_file in [(os.mknod, os.unlink), (os.mkdir, os.rmdir)] * 3:
+        create_file(remote / "name")
+        assert rename_to_itself(local / "name") == 0
+        remove_file(remote / "name")
 
 
 def test_unreadable_rename_never_sees_both_names(user_cluster):  # noqa: F811

@@ -23,9 +23,15 @@ Task<bool> should_hide_rename_target(MountState& mount, uint32_t thread_id, cons
   if (paths.size() != 2) co_return false;
   const EntryName entry{parent.file_id, name};
   const FileId file_id = file ? get_file_id(*file) : FileId{};
-  if (!lookups || lookups->call != call || lookups->paths != paths || lookups->source == entry ||
-      lookups->target.value_or(entry) != entry || lookups->source_id == parent.file_id ||
-      !has_last_component(paths[1], name)) {
+  if (lookups && (lookups->call != call || lookups->paths != paths)) lookups.reset();
+  // No rename changes the type of a name, so it was missing between the two lookups. That holds for either operand.
+  if (lookups && lookups->source == entry && has_last_component(paths[1], name) &&
+      (!file || lookups->is_source_directory != is_directory(*file))) {
+    mount.threads.get_state(thread_id).rename_lookups = lookups;
+    co_return file.has_value();
+  }
+  if (!lookups || lookups->source == entry || lookups->target.value_or(entry) != entry ||
+      lookups->source_id == parent.file_id || !has_last_component(paths[1], name)) {
     if (file && has_last_component(paths[0], name)) {
       mount.threads.get_state(thread_id).rename_lookups =
           RenameLookups{call, std::move(paths), entry, file_id, file->change_time(), is_directory(*file)};
