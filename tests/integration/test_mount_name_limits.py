@@ -187,3 +187,18 @@ def test_mounts_move_the_same_directories_between_parents(directories):
     assert len(list(directories[0].glob("*/*/child"))) == 3
     with expect_failure("moved-directory-rename-estale"):
         assert errno.ESTALE not in error_numbers
+
+
+@pytest.mark.parametrize("link_directory", ["/proc/self/fd", "/dev/fd"])
+def test_procfs_link_of_a_moved_directory_has_attributes(mounted_cluster, directories, link_directory):
+    local, remote = directories
+    (local / "a/held").mkdir(parents=True)
+    (local / "b").mkdir()
+    descriptor = os.open(local / "a/held", os.O_RDONLY)
+    try:
+        with hide_mount_point(mounted_cluster.get_mount(0)):
+            os.rename(remote / "a/held", remote / "b/held")
+            os.chmod(f"{link_directory}/{descriptor}", 0o750)
+            assert os.stat(f"{link_directory}/{descriptor}").st_mode == (remote / "b/held").stat().st_mode == 0o40750
+    finally:
+        os.close(descriptor)

@@ -19,7 +19,8 @@ def test_moved_and_removed_directory_has_attributes(start_cluster):
         with pause_processes(cluster.get_mount_pid(0)):
             os.rename(remote / "a/held", remote / "b/held")
             os.rmdir(remote / "b/held")
+        assert stat.S_ISDIR(os.stat(f"/proc/self/fd/{descriptor}").st_mode)
         with expect_failure("removed-moved-directory-gives-enoent", errno.ENOENT):
-            assert stat.S_ISDIR(os.stat(f"/proc/self/fd/{descriptor}").st_mode)
+            assert os.stat("..", dir_fd=descriptor).st_ino == (remote / "b").stat().st_ino
     finally:
         os.close(descriptor)

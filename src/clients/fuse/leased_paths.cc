@@ -68,6 +68,10 @@ std::vector<std::string> LeasedPaths::Walk::list_all_paths() const {
 
 bool LeasedPaths::Walk::may_follow_parent() const { return !has_all_paths || count_occurrences("..").get_total() != 0; }
 
+bool LeasedPaths::Walk::ends_in_procfs_link() const {
+  return paths && paths->size() == 1 && is_procfs_link(paths->front());
+}
+
 LeasedPaths::Walk* LeasedPaths::find_walk(uint32_t thread_id) {
   const auto found = walks_.find(thread_id);
   return found == walks_.end() ? nullptr : found->second.get();
@@ -294,7 +298,7 @@ Task<Result<Attributes>> LeasedPaths::get_directory_attributes(const Caller& cal
   }
   // A path that enters the mount in an unknown way may have ".." in a symbolic link of another file system.
   if (directory.id != kRootNodeId && attributes.parent_id() != directory.name.directory_id &&
-      !(is_search && found_id == directory.file_id) &&
+      !(is_search && found_id == directory.file_id) && !walk->ends_in_procfs_link() &&
       (walk->may_follow_parent() || !co_await find_start_ids(caller.thread_id, *walk))) {
     HLFS_CO_TRY(co_await monitor_.confirm_parent(directory, attributes));
   }

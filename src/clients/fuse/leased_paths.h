@@ -64,6 +64,7 @@ class LeasedPaths {
     std::vector<std::string> list_all_paths() const;
     Occurrences count_occurrences(std::string_view name) const;
     bool may_follow_parent() const;
+    bool ends_in_procfs_link() const;
 
     SystemCall call;
     std::optional<std::vector<std::string>> paths;  // Once they have been read.

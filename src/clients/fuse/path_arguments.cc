@@ -1,6 +1,9 @@
 #include "fuse/path_arguments.h"
 
+#include <fnmatch.h>
+
 #include <algorithm>
+#include <array>
 #include <ranges>
 
 namespace hlfs {
@@ -17,6 +20,12 @@ std::vector<std::string_view> split_path(std::string_view path) {
 
 bool ends_with_component(std::string_view path, std::string_view name) {
   return path.substr(path.find_last_of('/') + 1) == name;
+}
+
+bool is_procfs_link(const std::string& path) {
+  return std::ranges::any_of(
+      std::array{"/dev/fd/[0-9]*", "/proc/*/fd/[0-9]*", "/proc/*/cwd"},
+      [&](const char* pattern) { return fnmatch(pattern, path.c_str(), FNM_PATHNAME | FNM_PERIOD) == 0; });
 }
 
 void Occurrences::add_path(std::string_view path, std::string_view name) {

@@ -1,6 +1,7 @@
 // What the path arguments of a system call tell about its lookups.
 #pragma once
 
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -10,6 +11,8 @@ namespace hlfs {
 std::vector<std::string_view> split_path(std::string_view path);
 // Whether `name` is the last component of `path`, and no slash follows it.
 bool ends_with_component(std::string_view path, std::string_view name);
+// Whether `path` ends in a link of procfs to a descriptor or working directory. The kernel follows it without a lookup.
+bool is_procfs_link(const std::string& path);
 
 // The occurrences of one name in the paths of a call.
 struct Occurrences {
