@@ -8,13 +8,17 @@ import multiprocessing
 import os
 import signal
 import sqlite3
+import subprocess
 import time
 
 import pytest
 
+from fault_support import skip_unless_command_succeeds
 from known_issues import expect_failure
 from local_cluster import pause_processes, wait_until
-from mount_support import LIBC, requires_fuse
+from mount_support import LIBC, MIB, requires_fuse
+from test_faults_network import private_network  # noqa: F401
+from test_mount_write_reservations import THROTTLE_COMMAND
 
 pytestmark = requires_fuse
 
@@ -240,3 +244,24 @@ def test_lock_outlasts_a_stalled_mapped_store(start_cluster):
     is_released = pause_and_acquire_lock(start_cluster, 1, store_through_mapping, is_killed=False, timeout=10)
     with expect_failure("unlock-precedes-stalled-mapped-write"):
         assert not is_released
+
+
+@pytest.mark.native_only
+def test_killed_holder_waits_for_queued_writes_on_a_slow_link(private_network, start_cluster):  # noqa: F811
+    def write_data(descriptor, data):
+        os.pwrite(descriptor, data * MIB if data == b"new" else data, 0)
+
+    skip_unless_command_succeeds("unshare", "--net", *THROTTLE_COMMAND)
+    cluster = start_cluster(1, 2)
+    local, remote = cluster.get_mount(0), cluster.get_mount(1)
+    names = [f"file{index}" for index in range(60)]
+    for name in ["lock", *names]:
+        (local / name).touch()
+    writer, may_write = start_locked_writer(local / "lock", [local / name for name in names], write_data, True)
+    with open(remote / "lock", "r+") as lock:
+        subprocess.run(THROTTLE_COMMAND, check=True)
+        may_write.set()
+        fcntl.lockf(lock, fcntl.LOCK_EX)
+        stale_names = [name for name in reversed(names) if (remote / name).stat().st_size != 3 * MIB]
+    writer.join()
+    assert stale_names == []

@@ -279,6 +279,7 @@ Task<> FileState::send_write(std::shared_ptr<FileState> /*self*/, const PendingW
   }
   table_.buffered_bytes_ -= write.get_size();
   writes_.remove_write(write.sequence);
+  ++finished_write_count_;
   write_advanced_.notify_all();
   table_.write_finished_.notify_all();
   send_sealed_writes();
@@ -296,8 +297,7 @@ Task<> FileState::wait_for_writes() {
   while (writes_.has_write_up_to(sequence)) co_await write_advanced_.wait();
 }
 
-Task<bool> FileState::wait_while_writes_advance(Duration timeout) {
-  const uint64_t sequence = writes_.get_last_sequence();
+Task<bool> FileState::wait_while_writes_advance(uint64_t sequence, Duration timeout) {
   send_all_writes();
   while (writes_.has_write_up_to(sequence)) {
     if (!co_await wait_with_timeout(session_.get_runtime(), write_advanced_, timeout)) co_return false;

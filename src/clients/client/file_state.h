@@ -45,11 +45,13 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Task<ShardResult> send_change(ShardCall& call);
   // Sends the writes that are buffered now, and waits until each has succeeded or failed.
   Task<> wait_for_writes();
-  // The same, but returns false once no write has finished for `timeout`.
-  Task<bool> wait_while_writes_advance(Duration timeout);
+  // The same for the writes up to `sequence`, but returns false once no write has finished for `timeout`.
+  Task<bool> wait_while_writes_advance(uint64_t sequence, Duration timeout);
+  uint64_t get_last_write_sequence() const { return writes_.get_last_sequence(); }
   // Fails the buffered writes, and abandons the requests of those that were sent.
   Task<> discard_writes();
   bool has_writes() const { return writes_.get_write_count() > 0; }
+  uint64_t get_finished_write_count() const { return finished_write_count_; }
   Instant get_last_write_time() const { return last_write_time_; }
   bool has_single_unsent_write() const { return writes_.get_write_count() == 1 && sent_write_count_ == 0; }
   // Sends that write and `changes`, which must leave the size alone, in one request.
@@ -113,6 +115,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Instant last_write_time_;
   std::optional<LaterChanges> later_changes_;
   size_t sent_write_count_ = 0;
+  uint64_t finished_write_count_ = 0;
   std::map<uint64_t, Notifier> write_waits_;  // By sequence. Notified when a sent write has finished or is discarded.
   std::set<uint64_t>
       streamed_sequences_;        // Of the writes in flight on the bulk lane, which start in order at the home.

@@ -107,7 +107,13 @@ Task<Status> OpenFile::flush_and_keep_error() {
 
 bool OpenFile::has_writes() const { return file_->has_writes(); }
 
-Task<bool> OpenFile::wait_while_writes_advance(Duration timeout) { return file_->wait_while_writes_advance(timeout); }
+uint64_t OpenFile::get_finished_write_count() const { return file_->get_finished_write_count(); }
+
+Task<bool> OpenFile::wait_while_writes_advance(uint64_t sequence, Duration timeout) {
+  return file_->wait_while_writes_advance(sequence, timeout);
+}
+
+uint64_t OpenFile::get_last_write_sequence() const { return file_->get_last_write_sequence(); }
 
 Task<> OpenFile::discard_writes() { return file_->discard_writes(); }
 

@@ -74,8 +74,12 @@ class OpenFile {
   // For a caller that may ignore the result. Reports no error from before the handle was opened.
   Task<Status> flush_and_keep_error();
   bool has_writes() const;
+  // Increases whenever a buffered write of the file succeeds or fails.
+  uint64_t get_finished_write_count() const;
   // Sends the buffered writes of all handles of the file. Returns false once none has finished for `timeout`.
-  Task<bool> wait_while_writes_advance(Duration timeout);
+  Task<bool> wait_while_writes_advance(uint64_t sequence, Duration timeout);
+  // The `sequence` that covers all writes that are buffered now.
+  uint64_t get_last_write_sequence() const;
   // Fails those writes with kOutcomeUnknown. See RequestExpiry for the ones that were sent.
   Task<> discard_writes();
   // Flushes, and releases the locks that were last taken through this handle.

@@ -2,6 +2,7 @@
 
 #include <sys/file.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "fuse/conversions.h"
@@ -36,16 +37,23 @@ void start_lock_change(fuse_req_t request, const fuse_file_info* info, const Fil
                 send_success);
 }
 
-// Returns false if the wait has ended at a stall.
-Task<bool> wait_for_file_writes(RequestContext& context, std::shared_ptr<OpenFile> file, bool ends_at_stall) {
-  Runtime& runtime = context.client.get_runtime();
-  const bool is_repeated = ends_at_stall && context.writers.has_stalled(file->get_file_id(), runtime.get_time());
-  while (!co_await file->wait_while_writes_advance(is_repeated ? kRepeatedStallTimeout : kStallTimeout)) {
-    context.writers.record_stall(file->get_file_id(), runtime.get_time());
-    if (ends_at_stall) co_return false;
-  }
-  context.writers.prune_writers(*file);
-  co_return true;
+struct UnsettledFile {
+  std::shared_ptr<OpenFile> file;
+  uint64_t last_sequence = 0;  // Later writes do not prolong the wait.
+  bool ends_at_stall = false;
+  bool is_settled = false;
+};
+
+// Returns whether a write has finished during the wait.
+Task<bool> wait_for_file_writes(RequestContext& context, UnsettledFile& entry) {
+  OpenFile& file = *entry.file;
+  const uint64_t finished_count = file.get_finished_write_count();
+  const bool is_repeated =
+      entry.ends_at_stall && context.writers.has_stalled(file.get_file_id(), context.client.get_runtime().get_time());
+  entry.is_settled =
+      co_await file.wait_while_writes_advance(entry.last_sequence, is_repeated ? kRepeatedStallTimeout : kStallTimeout);
+  context.writers.prune_writers(file);
+  co_return file.get_finished_write_count() != finished_count;
 }
 
 // An exit closes the files in the order of their descriptors. The next holder of a lock that this releases must see the
@@ -54,13 +62,26 @@ Task<bool> wait_for_file_writes(RequestContext& context, std::shared_ptr<OpenFil
 Task<> settle_other_files(RequestContext& context, const FileHandle& handle, uint64_t lock_owner, uint32_t thread_id,
                           bool is_killed) {
   if (!handle.file->holds_record_lock(lock_owner)) co_return;
-  std::vector<Task<bool>> waits;
+  std::vector<UnsettledFile> files;
   for (const auto [file_id, is_writer_known] : context.writers.list_written_files(thread_id)) {
     std::shared_ptr<OpenFile> file = context.file_system.get_open_files().find_open_file(file_id);
     if (!file || file_id == handle.file->get_file_id()) continue;
-    waits.push_back(wait_for_file_writes(context, std::move(file), is_killed || !is_writer_known));
+    const uint64_t last_sequence = file->get_last_write_sequence();
+    files.push_back({std::move(file), last_sequence, is_killed || !is_writer_known});
   }
-  co_await wait_for_all(std::move(waits));
+  while (!files.empty()) {
+    std::vector<Task<bool>> waits;
+    waits.reserve(files.size());
+    for (UnsettledFile& entry : files) waits.push_back(wait_for_file_writes(context, entry));
+    const bool has_advanced = std::ranges::count(co_await wait_for_all(std::move(waits)), true) != 0;
+    std::erase_if(files, [](const UnsettledFile& entry) { return entry.is_settled; });
+    // On a slow link, the remaining writes may only have been queued behind those that have finished.
+    if (has_advanced) continue;
+    for (const UnsettledFile& entry : files) {
+      context.writers.record_stall(entry.file->get_file_id(), context.client.get_runtime().get_time());
+    }
+    std::erase_if(files, [](const UnsettledFile& entry) { return entry.ends_at_stall; });
+  }
 }
 
 Task<Status> close_descriptor(RequestContext& context, FileHandle& handle, uint64_t lock_owner, uint32_t thread_id) {

@@ -67,7 +67,7 @@ Task<> WriterTracker::settle_writes(OpenFile& file, uint32_t thread_id) {
   const uint32_t process_id = read_process_id(thread_id);
   const auto may_be_caller = [process_id](const Writer& writer) { return writer.may_be_process(process_id); };
   record_kill(process_id);
-  while (!co_await file.wait_while_writes_advance(kStallTimeout)) {
+  while (!co_await file.wait_while_writes_advance(file.get_last_write_sequence(), kStallTimeout)) {
     const auto writers = writers_[file.get_file_id()] | std::views::values;
     if (!writers.empty() && std::ranges::all_of(writers, &Writer::is_killed)) co_return co_await file.discard_writes();
     if (std::ranges::none_of(writers, may_be_caller)) co_return;

@@ -75,7 +75,7 @@ TEST_F(RequestExpiryTest, DiscardedLargeWriteExpiresWithoutAForeignChange) {
   Client& client = first_.get_client();
   cluster_.get_network().isolate(first_machine_.get_process());
   ASSERT_OK(run_task(file_->append(large_content_)));
-  ASSERT_FALSE(run_task(file_->wait_while_writes_advance(3s)));
+  ASSERT_FALSE(run_task(file_->wait_while_writes_advance(file_->get_last_write_sequence(), 3s)));
   run_task(file_->discard_writes());
   run_task(client.get_router().get_request_expiry().wait_for_expiry());
   cluster_.heal_faults();
