@@ -9,9 +9,15 @@ Status: open
   3. a subdirectory is renamed, and renamed back before the end of the copy;
   4. a regular file is renamed;
   5. an entry is moved from a directory that is not yet listed to one that is. `get` and `put` list in the same way.
-- **Cause:** A recursive `copy` takes a missing source as removed, unless `check_removed` finds its directory under another name. In case 1 the match has no
-  `ListedDirectory` of its own. In case 2 only the former match is searched. In case 3 the path is a directory again. In case 4 no inode number is
-  kept. In case 5 the entry is in no listing, because a listing of a tree is no snapshot.
-- **Attempts:** The earlier fix covers only a listed subdirectory that keeps its new name. No further one was tried, because several fixes of this code
-  caused regressions. `on_error="raise"` reports cases 1 to 4, but also each removed file.
-- **Test:** `test_copy_known_issues.py::test_fsspec_copy_has_each_renamed_entry_or_raises`, an expected failure.
+- **Cause:** In cases 1 to 4, a recursive `copy` took a missing source as removed, unless `check_removed` found its directory under another name. In case 1 the
+  match has no `ListedDirectory` of its own. In case 2 only the former match is searched. In case 3 the path is a directory again. In case 4 no inode number was
+  kept. In case 5 the entry is in no listing, because a listing of a tree is no snapshot. Nor is the content of a directory that has another name only
+  during its own listing.
+- **Fix of cases 1 to 4:** Each listed entry keeps its inode number. A `copy` that has skipped one lists its source again at its end, and raises `EBUSY`
+  if that number is at a path that it has not copied.
+- **Cost:** A second listing, only after a skipped entry. A listed temporary file that gets its final name before its copy now causes `EBUSY`, after all
+  other entries are copied; fsspec's local file system omits that file silently.
+- **Remainder:** Case 5 is open. A comparison with a second listing was rejected without a trial: it cannot distinguish a moved entry from a new one, so each
+  copy of a growing tree would fail.
+- **Tests:** `test_copy_known_issues.py::test_fsspec_copy_has_each_renamed_entry_or_raises`, whose case `during_listing` is an expected failure, and
+  `test_fsspec_copy_skips_a_file_that_left_its_source`.

@@ -16,7 +16,7 @@ import shutil
 import stat
 import threading
 import weakref
-from typing import Any, Callable, Iterator
+from typing import Any, Callable, Iterable, Iterator
 
 import fsspec
 from fsspec.implementations.local import LocalFileSystem, make_path_posix
@@ -132,7 +132,8 @@ def _find_matches(filesystem: Any, argument: Any, **options: Any) -> dict[str, A
         return {}
     if isinstance(filesystem, HlfsFileSystem):
         filesystem.transaction.check_content_independence(path)
-    matches = _Subtree(filesystem, prefix).glob(pattern, detail=True, **options)
+    lister = filesystem if isinstance(filesystem, HlfsFileSystem) else _LocalPatternLister()
+    matches = _Subtree(lister, prefix).glob(pattern, detail=True, **options)
     if _has_trailing_slash(argument):
         matches = {name: details for name, details in matches.items() if filesystem.isdir(prefix + name)}
     return check_committed({prefix + name: details for name, details in matches.items()})
@@ -147,11 +148,12 @@ def _expand_pattern(filesystem: Any, argument: Any) -> list[str]:
 
 
 class _ListedPath(str):
-    """A source of one call of copy(), get() or put(). It must not outlive that call."""
+    """A source of one call of cat(), copy(), get() or put(). It must not outlive that call."""
 
     # For use_listed_path. A subdirectory has its own ListedDirectory, and every other entry has that of its parent.
     listed_directory: ListedDirectory | None = None
     listed_path = ""
+    inode_number = 0  # For _check_skipped_sources.
 
 
 class _TreeEntryPath(_ListedPath):
@@ -196,6 +198,7 @@ def _find_descendants(filesystem: Any, path: str, maxdepth: int | None) -> list[
             directory = directories[name] = ListedDirectory(name, details["ino"], details["created"], directory)
         descendant = _TreeEntryPath(posixpath.join(path, name.removeprefix(root.path).lstrip("/")))
         descendant.listed_directory, descendant.listed_path = directory, name
+        descendant.inode_number = details["ino"]
         descendants.append(descendant)
     return descendants
 
@@ -214,12 +217,12 @@ def _list_matches(filesystem: Any, argument: Any) -> list[str]:
     suffix = pattern.removeprefix(base).lstrip("/") + ("/" if _has_trailing_slash(argument) else "")
     directories = {root.path: root}
     matches: list[str] = []
-    for name in _find_matches(filesystem, posixpath.join(root.path, suffix)):
+    for name, details in _find_matches(filesystem, posixpath.join(root.path, suffix)).items():
         is_descendant = name != root.path and name.startswith(root.path.rstrip("/") + "/")
         if not is_descendant and name != root.path:  # root.path has a wildcard character, and was removed.
             continue
         match = _ListedPath(posixpath.join(base, name.removeprefix(root.path).lstrip("/")) if is_descendant else base)
-        match.listed_path = name
+        match.listed_path, match.inode_number = name, details.get("ino", 0)
         parent = posixpath.dirname(name) if is_descendant else name
         match.listed_directory = list_subdirectory(filesystem, parent, directories)
         matches.append(match)
@@ -254,10 +257,44 @@ def _expand_paths(filesystem: Any, path: Any, recursive: bool, maxdepth: int | N
     return list(paths.values())
 
 
+def _check_skipped_sources(
+    filesystem: Any, path: Any, maxdepth: int | None, sources: list[str], skipped_sources: set[str]
+) -> None:
+    """Lists `path` again, and raises EBUSY if it has the inode of a skipped source at a path that was not copied."""
+    skipped_paths = {source.inode_number: source for source in skipped_sources if isinstance(source, _ListedPath)}
+    if not skipped_paths:
+        return
+    copied_paths = set(sources) - skipped_sources
+    for argument in [path] if isinstance(path, (str, os.PathLike)) else path:
+        # Not _expand_paths, which raises for a match that is being removed.
+        entries = _find_matches(filesystem, argument)
+        for match in list(filter(filesystem.isdir, entries)):
+            entries |= filesystem.find(match, maxdepth=maxdepth, withdirs=True, detail=True)
+        for name, details in entries.items():
+            if details.get("ino") in skipped_paths and name not in copied_paths:
+                skipped_path = str(skipped_paths[details["ino"]])
+                raise OSError(errno.EBUSY, "the source or its target was renamed during the copy", skipped_path)
+
+
 def _check_distinct_targets(targets: list[str]) -> None:
     for target, source_count in collections.Counter(targets).items():
         if source_count > 1:
             raise FileExistsError(errno.EEXIST, f"{source_count} sources have this target", target)
+
+
+def _check_paired_targets(source_filesystem: Any, target_filesystem: Any, copies: Iterable[tuple[Any, Any]]) -> None:
+    """Refuses different files with one target. Only a repeated target costs a stat."""
+    sources_by_target = collections.defaultdict(set)
+    for source, target in copies:
+        if isinstance(target, (str, os.PathLike)):  # get() also accepts file objects.
+            source_path, target_path = source_filesystem._strip_protocol(source), os.fsdecode(target)
+            if _has_trailing_slash(target):
+                target_path += posixpath.basename(source_path)
+            sources_by_target[target_filesystem._strip_protocol(target_path)].add(source_path)
+    for target, sources in sources_by_target.items():
+        # A write to a device such as /dev/stdout replaces nothing.
+        if len(sources) > 1 and (target_filesystem.isfile(target) or not target_filesystem.exists(target)):
+            _check_distinct_targets([target for source in sources if source_filesystem.isfile(source)])
 
 
 def _select_targets(
@@ -472,6 +509,7 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
     ) -> None:
         """The inherited method expands `lpath` by fsspec's rules, and not by those of _expand_paths."""
         targets = self._plan_uploads(lpath, rpath, recursive, maxdepth)
+        _check_paired_targets(fsspec.filesystem("file"), self, targets.items())
         callback = fsspec.Callback.as_callback(callback)
         callback.set_size(len(targets))
         for source, target in callback.wrap(targets.items()):
@@ -498,6 +536,7 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         if isinstance(lpath, (str, os.PathLike)):
             lpath = make_path_posix(os.fsdecode(lpath))
         copies = self._plan_copies(rpath, local, lpath, recursive, maxdepth)
+        _check_paired_targets(self, local, copies)
         callback = fsspec.Callback.as_callback(callback)
         callback.set_size(len(copies))
         for source, target in callback.wrap(copies):
@@ -587,8 +626,11 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         options.update(zip(("maxdepth", "on_error") if _HAS_MAXDEPTH_IN_COPIES else ("on_error",), arguments))
         on_error = options.pop("on_error", None) or ("ignore" if recursive else "raise")
         path2 = os.fsdecode(path2) if isinstance(path2, os.PathLike) else path2
+        maxdepth = options.pop("maxdepth", None)
+        copies = self._plan_copies(path1, self, path2, recursive, maxdepth)
+        _check_paired_targets(self, self, copies)
         skipped_sources = []
-        for source, target in self._plan_copies(path1, self, path2, recursive, options.pop("maxdepth", None)):
+        for source, target in copies:
             try:
                 self.cp_file(source, target, creates_parents=recursive, **options)
             except FileNotFoundError:
@@ -596,6 +638,8 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
                     raise
                 skipped_sources.append(source)
         check_removed(self, skipped_sources)
+        if recursive and skipped_sources:
+            _check_skipped_sources(self, path1, maxdepth, [source for source, _ in copies], set(skipped_sources))
 
     def cp_file(self, path1: str, path2: str, creates_parents: bool = False, **options: Any) -> None:
         self.transaction.check_independence(self._strip_protocol(path1))
@@ -635,16 +679,20 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
             return file.read(-1 if end is None else max(end - offset, 0))
 
     def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
-        paths = self.expand_path(path, recursive=recursive)
+        paths = _expand_paths(self, path, recursive, None)
         if not isinstance(path, list) and paths == [self._strip_protocol(path)]:
             return self.cat_file(paths[0], **options)
         return self._read_files(paths, on_error, **options)
 
+    def _read_listed_file(self, path: str, **options: Any) -> bytes:
+        with use_listed_path(self, path) as listed_path:
+            return self.cat_file(listed_path, **options)
+
     def _read_files(self, paths: list[str], on_error: str = "raise", **options: Any) -> dict[str, Any]:
         """Like cat(), but no path is a pattern."""
-        futures = _call_concurrently(lambda match: self.cat_file(match, **options), paths)
+        futures = _call_concurrently(lambda match: self._read_listed_file(match, **options), paths)
         contents: dict[str, Any] = {}
-        for match, future in zip(paths, futures):
+        for match, future in zip(map(str, paths), futures):  # str() drops the state of a _ListedPath.
             if on_error == "raise" or future.exception() is None:
                 contents[match] = future.result()
             elif on_error == "return":
@@ -716,6 +764,12 @@ class _LocalLister(LocalFileSystem):
                 with contextlib.suppress(FileNotFoundError):
                     descriptions.append(self.info(entry))
         return descriptions
+
+
+class _LocalPatternLister(_LocalLister):
+    """Skips an unreadable directory, because glob() also lists directories that its pattern does not match."""
+
+    walk = LocalFileSystem.walk
 
 
 fsspec.register_implementation(HlfsFileSystem.protocol, HlfsFileSystem, clobber=True)

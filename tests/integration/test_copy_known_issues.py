@@ -1,6 +1,7 @@
-"""The open bugs of fsspec's copies and of `put -r`. Each change of a source happens at a fixed step of the copy."""
+"""Open and fixed bugs of fsspec's copies and of `put -r`. Each source changes at a fixed step of the copy."""
 import contextlib
 import errno
+import io
 import os
 import shutil
 import subprocess
@@ -72,8 +73,28 @@ def test_fsspec_copy_has_each_renamed_entry_or_raises(filesystem, monkeypatch, t
         filesystem.copy(root + pattern, f"{tmp_path}/copy", recursive=True)
     contents = sorted(read_copies(filesystem, tmp_path))
     assert renames
-    with expect_failure("fsspec-copy-misses-renamed-entry"):
+    with expect_failure("fsspec-copy-misses-renamed-entry") if case == "during_listing" else contextlib.nullcontext():
         assert errors or contents == [b"a", b"b", b"c"]
+
+
+@pytest.mark.parametrize("pattern", ["", "/?"])
+@pytest.mark.parametrize("change", ["removed", "moved_out", "hard_link", "symlink"])
+def test_fsspec_copy_skips_a_file_that_left_its_source(filesystem, monkeypatch, tmp_path,  # noqa: F811
+                                                       change, pattern):
+    def change_source():
+        if change == "moved_out":
+            filesystem.mv(f"{directory}/1", f"{directory}/unmatched" if pattern else f"{tmp_path}/moved")
+        else:
+            filesystem.rm(f"{directory}/1")
+        filesystem.pipe_file(f"{directory}/3", b"new")
+
+    create_versions(filesystem, tmp_path)
+    directory = f"{tmp_path}/old/tree/nested"
+    if change.endswith("link"):
+        filesystem.rm(f"{directory}/1")
+        (filesystem.symlink if change == "symlink" else filesystem.link)(f"{directory}/2", f"{directory}/1")
+    copy_with_change(filesystem, monkeypatch, "copy", directory + pattern, f"{tmp_path}/copy", change_source)
+    assert read_copies(filesystem, tmp_path) == [b"old"] * 2
 
 
 def test_fsspec_copy_of_a_restored_directory_has_one_version(filesystem, monkeypatch, tmp_path):  # noqa: F811
@@ -113,8 +134,31 @@ def test_fsspec_cat_of_a_pattern_has_one_version(filesystem, monkeypatch, tmp_pa
     call_around(monkeypatch, filesystem, "cat_file", "/1",
                 lambda: filesystem.client.rename(f"{tmp_path}/next", f"{tmp_path}/current"))
     versions = set(filesystem.cat(f"{tmp_path}/current/tree/nested/*").values())
-    with expect_failure("fsspec-misses-replaced-directory"):
-        assert len(versions) == 1
+    assert len(versions) == 1
+
+
+@pytest.mark.parametrize("version", ["old", "new"])
+def test_fsspec_cat_reports_only_its_replaced_directory(filesystem, monkeypatch, tmp_path, version):  # noqa: F811
+    def replace_directory():
+        filesystem.client.rename(f"{tmp_path}/{version}", f"{tmp_path}/archived")
+        filesystem.copy(f"{tmp_path}/archived", f"{tmp_path}/{version}", recursive=True)
+
+    create_versions(filesystem, tmp_path)
+    call_around(monkeypatch, filesystem, "cat_file", "/1", replace_directory)
+    with collect_errors(errno.EBUSY) as errors:
+        filesystem.cat(f"{tmp_path}/old/tree/nested/*")
+    assert bool(errors) == (version == "old")
+
+
+def test_key_of_cat_names_the_current_file(filesystem, tmp_path):  # noqa: F811
+    create_versions(filesystem, tmp_path)
+    filesystem.symlink("old", f"{tmp_path}/current")
+    paths = list(filesystem.cat(f"{tmp_path}/current/tree/nested/*"))
+    assert paths == [f"{tmp_path}/current/tree/nested/{index}" for index in range(3)]
+    filesystem.rm(f"{tmp_path}/current")
+    filesystem.symlink("new", f"{tmp_path}/current")
+    filesystem.get_file(paths[0], f"{tmp_path}/copy")
+    assert (tmp_path / "copy").read_bytes() == b"new"
 
 
 @pytest.mark.parametrize("method", ["copy", "put"])
@@ -124,12 +168,31 @@ def test_lists_with_one_directory_target_lose_no_file(filesystem, tmp_path, meth
     sources = [f"{tmp_path}/{version}/tree/nested/0" for version in ("old", "new")]
     with collect_errors(errno.EEXIST) as errors:
         getattr(filesystem, method)(sources, [f"{tmp_path}/copy/"] * 2)
-    with expect_failure("fsspec-paired-lists-overwrite-sources"):
-        assert errors
+    assert errors and read_copies(filesystem, tmp_path) == []
+
+
+@pytest.mark.parametrize("method", ["copy", "get", "put"])
+def test_lists_with_one_file_target_are_refused(filesystem, tmp_path, method):  # noqa: F811
+    source, target = select_file_systems(filesystem, method)
+    create_versions(source, tmp_path)
+    sources = [f"{tmp_path}/old/tree/nested/{index}" for index in range(2)]
+    with pytest.raises(FileExistsError, match="2 sources"):
+        getattr(filesystem, method)(sources, [f"{tmp_path}/copy", tmp_path / "copy"])
+    assert not target.exists(f"{tmp_path}/copy")
+
+
+def test_repeated_target_that_loses_no_file_is_accepted(filesystem, tmp_path):  # noqa: F811
+    create_versions(filesystem, tmp_path)
+    sources = [f"{tmp_path}/{version}/tree/nested/0" for version in ("old", "new")]
+    buffer = io.BytesIO()
+    filesystem.get(sources, [buffer] * 2)
+    filesystem.get(sources, [os.devnull] * 2)
+    filesystem.copy([f"{tmp_path}/old", f"{tmp_path}/new"], [f"{tmp_path}/copy"] * 2)
+    filesystem.copy([sources[0], f"{tmp_path}/missing/0"], [f"{tmp_path}/copy/"] * 2, on_error="ignore")
+    assert (buffer.getvalue(), read_copies(filesystem, tmp_path)) == (b"oldnew", [b"old"])
 
 
 def test_fsspec_put_of_a_pattern_keeps_the_siblings_of_a_removed_file(filesystem, monkeypatch, tmp_path):  # noqa: F811
-    """Passes with a release of fsspec whose local listing skips only the removed file."""
     def scan_and_remove_file(path, scan_directory=os.scandir):
         entries = list(scan_directory(path))
         if str(path).endswith("/old/tree/nested"):
@@ -141,8 +204,19 @@ def test_fsspec_put_of_a_pattern_keeps_the_siblings_of_a_removed_file(filesystem
         patch.setattr(os, "scandir", scan_and_remove_file)
         filesystem.put(f"{tmp_path}/source/*/tree/nested/*", f"{tmp_path}/copy", recursive=True)
     contents = sorted(read_copies(filesystem, tmp_path))
-    with expect_failure("fsspec-put-pattern-skips-directory"):
-        assert contents == [b"new"] * 3 + [b"old"] * 2
+    assert contents == [b"new"] * 3 + [b"old"] * 2
+
+
+def test_fsspec_put_of_a_pattern_skips_an_unreadable_directory(filesystem, monkeypatch, tmp_path):  # noqa: F811
+    def scan_directory(path, scan_readable_directory=os.scandir):  # No mode stops root.
+        if str(path).endswith("/new"):
+            raise PermissionError(errno.EACCES, "injected", path)
+        return scan_readable_directory(path)
+
+    create_versions(select_file_systems(filesystem, "put")[0], tmp_path)
+    monkeypatch.setattr(os, "scandir", scan_directory)
+    filesystem.put(f"{tmp_path}/o*/tree/nested/*", f"{tmp_path}/copy")
+    assert read_copies(filesystem, tmp_path) == [b"old"] * 3
 
 
 @pytest.mark.parametrize("pattern, log_directory", [("", "project"), ("/*", "project/results")])
