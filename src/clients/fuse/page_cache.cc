@@ -151,12 +151,13 @@ void PageCache::record_truncation(uint64_t size) {
                       dropped_foreign_count_);
 }
 
-Task<> PageCache::track_extension(uint32_t thread_id, ByteRange range, bool has_foreign_bytes) {
+Task<> PageCache::track_extension(uint32_t thread_id, std::optional<SystemCall> call, ByteRange range,
+                                  bool has_foreign_bytes) {
   const auto extension = std::make_shared<Extension>(ZeroedTail(range), thread_id, has_foreign_bytes, foreign_count_);
   extensions_.push_back(extension);
   const ScopeGuard on_end([&] { std::erase(extensions_, extension); });
-  extension->call =
-      (co_await run_with_timeout(context_.runtime, 0s, context_.processes.read_call(thread_id))).value_or(SystemCall());
+  if (!call) call = co_await run_with_timeout(context_.runtime, 0s, context_.processes.read_call(thread_id));
+  extension->call = call.value_or(SystemCall());
   co_await context_.kernel_cache.wait_for_lock(node_id_);
   extension->has_ended.set_value(true);
   if (!extension->has_foreign_bytes) co_return;
@@ -188,7 +189,8 @@ Task<bool> PageCache::wait_for_end_of_call(Extension& extension) {
     if (co_await run_with_timeout(runtime, kLockedPageTimeout, extension.has_ended.get_value())) co_return true;
     // Another call may have taken the inode's lock before the mount.
     const std::optional<SystemCall> call =
-        co_await run_with_timeout(runtime, 0s, context_.processes.read_call(extension.thread_id));
+        (co_await run_with_timeout(runtime, kLockedPageTimeout, context_.processes.sample_call(extension.thread_id)))
+            .value_or(std::nullopt);
     if (call && !extension.call.is_unknown() && *call != extension.call) co_return true;
     blocked_count = call ? blocked_count + 1 : 0;
   }

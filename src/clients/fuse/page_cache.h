@@ -60,8 +60,8 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   void record_truncation(uint64_t size);
   // The kernel may zero `range`, which follows its former size in one page, until the call of `thread_id` has ended.
   // If `range` gets bytes of another mount before that, zeros there are no stores until this has dropped the page, or a
-  // READ has filled it after the call.
-  Task<> track_extension(uint32_t thread_id, ByteRange range, bool has_foreign_bytes);
+  // READ has filled it after the call. `call` may be absent only while that thread waits for a reply.
+  Task<> track_extension(uint32_t thread_id, std::optional<SystemCall> call, ByteRange range, bool has_foreign_bytes);
   // For a READ that has fetched the content of `range`. Waits for those calls, unless they wait for the READ. Fails
   // only for a readahead, which the kernel repeats page by page.
   Task<Status> wait_for_extensions(ByteRange range, const ChangeTracker& changes);

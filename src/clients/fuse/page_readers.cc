@@ -60,7 +60,7 @@ Task<bool> PageReaders::wait_for_end_of_call(uint32_t thread_id, SystemCall call
   std::optional<ProcessorTime> initial_time;
   for (Duration interval = kMinimumPollInterval;; interval = std::min(2 * interval, kMaximumPollInterval)) {
     co_await sleep_for(runtime_, interval);
-    const std::optional<SystemCall> current = co_await run_with_timeout(runtime_, 0s, processes_.read_call(thread_id));
+    const std::optional<SystemCall> current = co_await processes_.sample_call(thread_id);
     if (!awaited_thread_id_ || current.value_or(call) != call) co_return true;
     if (current || interval < kMaximumPollInterval) continue;
     const ProcessorTime time = co_await processes_.read_processor_time(thread_id);

@@ -28,7 +28,8 @@ struct SchedulingState {
   uint64_t voluntary_switch_count = 0;
 };
 
-// A `thread_id` is that of a caller whose request has no reply yet.
+// A `thread_id` is that of a caller whose request, other than FLUSH, has no reply yet. Any other thread may be in
+// execve, which holds a lock of its entries in /proc while it waits for the mount to close its files.
 class ProcessInspector {
  public:
   virtual ~ProcessInspector() = default;
@@ -57,7 +58,8 @@ class ProcessInspector {
 
   // Returns nothing if the thread does not exist.
   virtual std::optional<SchedulingState> read_scheduling_state(uint32_t thread_id) = 0;
-  // May wait for a FLUSH of the thread's process.
+  // These two may wait for a FLUSH of the thread's process. The first returns nothing if the thread is not blocked.
+  virtual Task<std::optional<SystemCall>> sample_call(uint32_t thread_id) = 0;
   virtual Task<ProcessorTime> read_processor_time(uint32_t thread_id) = 0;
 };
 

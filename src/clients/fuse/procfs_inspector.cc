@@ -90,6 +90,10 @@ std::optional<SchedulingState> ProcfsInspector::read_scheduling_state(uint32_t t
   return SchedulingState{status.get_value("State").starts_with('R'), std::stoull(switch_count)};
 }
 
+Task<std::optional<SystemCall>> ProcfsInspector::sample_call(uint32_t thread_id) {
+  return threads_.run([thread_id] { return SystemCallReader().read_call(thread_id); });
+}
+
 Task<ProcessorTime> ProcfsInspector::read_processor_time(uint32_t thread_id) {
   return threads_.run([thread_id] { return hlfs::read_processor_time(thread_id); });
 }

@@ -29,6 +29,7 @@ class ProcfsInspector final : public ProcessInspector {
   Task<std::vector<std::vector<std::string>>> list_mount_points() override;
   int read_protection_level(std::string_view kind) override;
   std::optional<SchedulingState> read_scheduling_state(uint32_t thread_id) override;
+  Task<std::optional<SystemCall>> sample_call(uint32_t thread_id) override;
   Task<ProcessorTime> read_processor_time(uint32_t thread_id) override;
 
  private:

@@ -104,11 +104,14 @@ bool SizeUpdater::may_have_foreign_tail() const {
 // When a reply raises the size, Linux 7.3 zeroes the last page beyond the former one. The caller does that at any time
 // after the reply, so a foreign change that is still unknown can precede it.
 void SizeUpdater::protect_foreign_tail(uint32_t thread_id, uint64_t end_offset) {
+  // The parts of a short write are stored after its end.
+  std::optional<SystemCall> call;
+  if (divided_append_ && divided_append_->thread_id == thread_id) call = divided_append_->call;
   for (const uint64_t size : std::set{bounds_.get_expected_range().minimum, bounds_.get_expected_range().maximum}) {
     if (size >= end_offset || size % get_page_size() == 0) continue;
     const uint64_t page_end_offset = size - size % get_page_size() + get_page_size();
-    tail_drops_.spawn(
-        page_cache_.track_extension(thread_id, {size, std::min(end_offset, page_end_offset)}, may_have_foreign_tail()));
+    tail_drops_.spawn(page_cache_.track_extension(thread_id, call, {size, std::min(end_offset, page_end_offset)},
+                                                  may_have_foreign_tail()));
   }
 }
 

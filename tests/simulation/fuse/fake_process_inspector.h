@@ -11,6 +11,7 @@ namespace hlfs {
 class FakeProcessInspector final : public ProcessInspector {
  public:
   Task<SystemCall> read_call(uint32_t) override { co_return call; }
+  Task<std::optional<SystemCall>> sample_call(uint32_t) override { co_return call; }
   Task<uint64_t> read_write_length(uint32_t, SystemCall, uint64_t) override { co_return call.arguments[2]; }
   Task<std::string> read_write_data(uint32_t, SystemCall, size_t) override { co_return std::string(); }
   Task<std::optional<std::vector<std::string>>> read_paths(uint32_t, SystemCall) override { co_return paths; }
