@@ -18,7 +18,6 @@ from known_issues import expect_failure
 from local_cluster import pause_processes, wait_until
 from mount_support import LIBC, MIB, requires_fuse
 from test_faults_network import private_network  # noqa: F401
-from test_mount_write_reservations import THROTTLE_COMMAND
 
 pytestmark = requires_fuse
 
@@ -201,7 +200,7 @@ def start_locked_writer(lock_path, paths, write_data, is_killed):
             os.kill(os.getpid(), signal.SIGKILL)
         os._exit(0)
 
-    writer = CONTEXT.Process(target=write_files)
+    writer = CONTEXT.Process(target=write_files, daemon=True)
     writer.start()
     assert has_lock.wait(120)
     return writer, may_write
@@ -232,7 +231,7 @@ def pause_and_acquire_lock(start_cluster, file_count, write_data, is_killed, tim
     with pause_two_servers(cluster):
         may_write.set()
         is_released = acquire_lock(lock, timeout)
-    writer.join()
+    wait_until(lambda: not writer.is_alive(), timeout=120)
     return is_released
 
 
@@ -246,22 +245,51 @@ def test_lock_outlasts_a_stalled_mapped_store(start_cluster):
         assert not is_released
 
 
+@contextlib.contextmanager
+def throttle_link(rate):
+    command = f"tc qdisc add dev lo root tbf rate {rate} burst 1mb latency 50ms".split()
+    skip_unless_command_succeeds("unshare", "--net", *command)
+    subprocess.run(command, check=True)
+    try:
+        yield
+    finally:
+        subprocess.run("tc qdisc del dev lo root".split(), check=True)
+
+
+def write_large_version(descriptor, data):
+    os.pwrite(descriptor, data * MIB if data == b"new" else data, 0)
+
+
 @pytest.mark.native_only
 def test_killed_holder_waits_for_queued_writes_on_a_slow_link(private_network, start_cluster):  # noqa: F811
-    def write_data(descriptor, data):
-        os.pwrite(descriptor, data * MIB if data == b"new" else data, 0)
-
-    skip_unless_command_succeeds("unshare", "--net", *THROTTLE_COMMAND)
     cluster = start_cluster(1, 2)
     local, remote = cluster.get_mount(0), cluster.get_mount(1)
     names = [f"file{index}" for index in range(60)]
     for name in ["lock", *names]:
         (local / name).touch()
-    writer, may_write = start_locked_writer(local / "lock", [local / name for name in names], write_data, True)
-    with open(remote / "lock", "r+") as lock:
-        subprocess.run(THROTTLE_COMMAND, check=True)
+    writer, may_write = start_locked_writer(local / "lock", [local / name for name in names], write_large_version, True)
+    with throttle_link("200mbit"):
         may_write.set()
-        fcntl.lockf(lock, fcntl.LOCK_EX)
+        assert acquire_lock(os.open(remote / "lock", os.O_RDWR), timeout=240)
         stale_names = [name for name in reversed(names) if (remote / name).stat().st_size != 3 * MIB]
-    writer.join()
+    wait_until(lambda: not writer.is_alive(), timeout=120)
     assert stale_names == []
+
+
+@pytest.mark.native_only
+def test_killed_holder_waits_for_writes_behind_other_processes(private_network, start_cluster):  # noqa: F811
+    cluster = start_cluster(1, 2)
+    local, remote = cluster.get_mount(0), cluster.get_mount(1)
+    for name in ("lock", "state"):
+        (local / name).touch()
+    writer, may_write = start_locked_writer(local / "lock", [local / "state"], write_large_version, True)
+    with concurrent.futures.ThreadPoolExecutor(16) as executor, throttle_link("50mbit"):
+        for index in range(16):
+            executor.submit((local / f"bulk{index}").write_bytes, b"b" * (10 * MIB))
+        time.sleep(2)
+        may_write.set()
+        assert acquire_lock(os.open(remote / "lock", os.O_RDWR), timeout=240)
+        size = (remote / "state").stat().st_size
+    wait_until(lambda: not writer.is_alive(), timeout=120)
+    with expect_failure("queued-write-counts-as-stalled"):
+        assert size == 3 * MIB

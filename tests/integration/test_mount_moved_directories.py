@@ -10,8 +10,11 @@ import time
 
 import pytest
 
+from known_issues import expect_failure
 from local_cluster import pause_processes
 from mount_support import expect_errno, get_working_directory, rename_with_io_uring
+
+REPAIR_TIMEOUT_SECONDS = 0.25  # After this time, a change no longer waits for the other mount.
 
 
 @contextlib.contextmanager
@@ -74,6 +77,13 @@ def test_rename_between_a_file_and_a_former_ancestor_has_the_right_error(directo
 
 @pytest.mark.parametrize("idle_seconds", [0, 8])  # The longer time exceeds the leases and the watch that chdir starts.
 def test_getcwd_follows_other_mounts(directories, monkeypatch, idle_seconds):
+    def check_change(expected_path, change, *paths):
+        start_time = time.monotonic()
+        change(*paths)
+        is_late = time.monotonic() - start_time >= REPAIR_TIMEOUT_SECONDS
+        with expect_failure("getcwd-on-a-late-mount") if is_late else contextlib.nullcontext():
+            assert get_working_directory() == expected_path
+
     first, second = directories
     (second / "x/y/z").mkdir(parents=True)
     (second / "other").mkdir()
@@ -81,10 +91,8 @@ def test_getcwd_follows_other_mounts(directories, monkeypatch, idle_seconds):
     time.sleep(idle_seconds)
     for source, target, expected in [("x/y/z", "x/y/w", "x/y/w"), ("x/y", "other/v", "other/v/w"),
                                      ("other", "x/other", "x/other/v/w")]:
-        os.rename(second / source, second / target)
-        assert get_working_directory() == first / expected
-    os.rmdir(second / "x/other/v/w")
-    assert get_working_directory() is None
+        check_change(first / expected, os.rename, second / source, second / target)
+    check_change(None, os.rmdir, second / "x/other/v/w")
 
 
 @pytest.mark.parametrize("has_entries", [False, True])
