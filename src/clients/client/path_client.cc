@@ -61,6 +61,22 @@ Task<Result<Attributes>> create_leaf(PathClient& paths, PathWalker& walker, Path
   co_return co_await client.create(std::move(leaf.entry), std::move(file), std::move(content), walker.get_lease_use());
 }
 
+// A trailing slash requires a directory, and the precondition ties that check to the renamed file.
+Task<Result<Attributes>> rename_leaf(Client& client, PathWalker& walker, const PathLeaf& source, const PathLeaf& target,
+                                     RenameMode mode) {
+  while (true) {
+    RenamePreconditions preconditions;
+    if (source.has_trailing_slash || target.has_trailing_slash) {
+      HLFS_CO_TRY_ASSIGN(const Attributes attributes, co_await client.lookup(source.entry));
+      if (!is_directory(attributes)) co_return make_error(ErrorCode::kNotDirectory);
+      preconditions.source_id = get_file_id(attributes);
+    }
+    Result<Attributes> renamed =
+        co_await client.rename(source.entry, target.entry, mode, preconditions, walker.get_lease_use());
+    if (!has_error(renamed, ErrorCode::kUnexpectedFile)) co_return renamed;
+  }
+}
+
 struct CreatedOrFound {
   Attributes attributes;
   bool is_created;
@@ -277,10 +293,14 @@ Task<Result<Attributes>> PathClient::link(std::string source, std::string target
     if (!target_leaf && !is_permanent(target_leaf.error().code)) co_return Failure(target_leaf.error());
     HLFS_CO_TRY(co_await walker.resolve_existing(source, FinalSymlink::kNoFollow, {}));
     HLFS_CO_TRY(target_leaf);
-    HLFS_CO_TRY(co_await check_new_leaf(client_, *target_leaf));
+    if (!target_leaf->has_ordinary_name()) co_return make_error(ErrorCode::kExists);
     const Result<Attributes> existing = co_await client_.lookup(target_leaf->entry);
-    if (!existing && existing.error().code != ErrorCode::kNotFound) co_return existing;
-    co_return make_error(existing ? ErrorCode::kExists : ErrorCode::kNotPermitted);
+    if (has_error(existing, ErrorCode::kNotFound) && !target_leaf->has_trailing_slash)
+      co_return make_error(ErrorCode::kNotPermitted);
+    HLFS_CO_TRY(existing);
+    // The source may have been renamed to the target between the lookups.
+    HLFS_CO_TRY(co_await walker.resolve_existing(source, FinalSymlink::kNoFollow, {}));
+    co_return make_error(ErrorCode::kExists);
   });
 }
 
@@ -304,12 +324,7 @@ Task<Result<Attributes>> PathClient::rename(std::string source, std::string targ
     if (!target_leaf.has_ordinary_name()) {
       co_return make_error(mode == RenameMode::kNoReplace ? ErrorCode::kExists : ErrorCode::kBusy);
     }
-    if (source_leaf.has_trailing_slash || target_leaf.has_trailing_slash) {
-      HLFS_CO_TRY_ASSIGN(const Attributes attributes, co_await client_.lookup(source_leaf.entry));
-      if (!is_directory(attributes)) co_return make_error(ErrorCode::kNotDirectory);
-    }
-    Result<Attributes> renamed =
-        co_await client_.rename(source_leaf.entry, target_leaf.entry, mode, {}, walker.get_lease_use());
+    Result<Attributes> renamed = co_await rename_leaf(client_, walker, source_leaf, target_leaf, mode);
     if (has_error(renamed, ErrorCode::kIsDirectory) &&
         (co_await is_ancestor(client_, walker, target_leaf.entry, source_leaf.entry.directory_id)).value_or(false)) {
       co_return make_error(ErrorCode::kNotEmpty);

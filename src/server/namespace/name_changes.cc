@@ -65,7 +65,7 @@ Task<Status> commit_operation(NamespaceShard& shard, Transaction& transaction, R
 }
 
 // Changes the name set of a file together with its entries. A parallel commit locks the names first. A serial commit
-// locks them only for the instant of the decision, so it never delays a move.
+// locks them only for the instant of the decision, so it delays no move unless its target is refused.
 class NameChange {
  public:
   // `source` and `target` may be null; see proto::Action::ChangeNames.
@@ -89,7 +89,7 @@ class NameChange {
   void require_serial_commit() { is_parallel_ = false; }
 
   Task<Result<std::vector<PrepareResult>>> prepare_entries(std::vector<AddressedAction> actions) {
-    if (!is_parallel_) co_return co_await transaction_.prepare_all(std::move(actions));
+    if (!is_parallel_) co_return co_await prepare_serially(std::move(actions));
     HLFS_CO_TRY(co_await transaction_.prepare_locally(action_));
     co_return co_await transaction_.prepare_with_provisional_record(std::move(actions), request_, file_id_,
                                                                     has_several_names_);
@@ -113,6 +113,18 @@ class NameChange {
   }
 
  private:
+  // A refused PutEntry leaves no lock, and the file may have lacked the source at that instant, even if it has it
+  // again. Only a repetition under the source's lock gives an error that describes both names.
+  Task<Result<std::vector<PrepareResult>>> prepare_serially(std::vector<AddressedAction> actions) {
+    Result<std::vector<PrepareResult>> results = co_await transaction_.prepare_all(actions);
+    const bool is_target_refused = has_error(results, ErrorCode::kExists) || has_error(results, ErrorCode::kNoSpace);
+    if (!is_target_refused || !action_.change_names().has_source()) co_return results;
+    HLFS_CO_TRY(co_await transaction_.prepare_locally(action_));
+    std::erase_if(actions, [](const AddressedAction& action) { return !action.second.has_put_entry(); });
+    HLFS_CO_TRY(co_await transaction_.prepare_all(std::move(actions)));
+    co_return make_error(ErrorCode::kConflict, "the target for file_id={} has changed since its refusal", file_id_);
+  }
+
   NamespaceShard& shard_;
   Transaction& transaction_;
   Request& request_;
