@@ -9,5 +9,6 @@ Status: fixed
 - **Fix:** After `EEXIST`, or `ENOSPC` of a full bucket, the home locks and checks the source, and prepares the target again. It returns the second refusal.
   If there is none, it aborts and the client retries. A second check of the source alone would miss the rename back.
 - **Not affected:** `EISDIR`, `ENOTDIR`, `ENOTEMPTY` and `EINVAL` of a rename, which the home decides while both entries are locked.
-- **Cost:** A refused serial link or rename takes a second prepare, during which a move of the file cannot commit. Not measured.
+- **Cost:** A refused serial link or rename takes a second prepare, during which a move of the file cannot commit. In one run on a shared machine,
+  six clients repeated refused links during a throttled move of 100 MiB: 24,621 links instead of 31,849, and 19.8 s for the move instead of 19.7 s.
 - **Tests:** `MovingSourceScenario`. The full bucket has no test of this race.
