@@ -151,4 +151,8 @@ def open_file(
     if buffering == 0:
         return raw
     buffered: Any = LayeredFile(add_buffer(raw, buffer_bytes), raw)
-    return buffered if is_binary else add_text_layer(buffered, line_buffering=buffering == 1, **text_options)
+    if is_binary:
+        return buffered
+    text_file: Any = add_text_layer(buffered, line_buffering=buffering == 1, **text_options)
+    text_file.mode = mode
+    return text_file

@@ -563,3 +563,11 @@ if __name__ == "__main__":
 """)
     result = subprocess.run([sys.executable, tmp_path / "main.py"], capture_output=True, timeout=120, check=True)
     assert (result.stderr, client.read_bytes(f"{directory}/log")) == (b"", b"record")
+
+
+@pytest.mark.parametrize("mode", ["r", "rt", "r+", "w", "w+", "a"])
+def test_text_file_has_the_mode_of_the_built_in_open(client, directory, tmp_path, mode):
+    client.write_bytes(f"{directory}/file", b"")
+    (tmp_path / "file").touch()
+    with client.open(f"{directory}/file", mode) as file, open(tmp_path / "file", mode) as local_file:
+        assert file.mode == local_file.mode
