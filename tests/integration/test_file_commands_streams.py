@@ -40,3 +40,19 @@ def test_stream_keeps_the_permissions_of_the_replaced_file(start_cluster):
     cluster.run("put", "-", "/file", input="new")
     status = path.stat()
     assert (path.read_text(), status.st_mode & 0o7777, status.st_uid, status.st_gid) == ("new", 0o600, 1234, 5678)
+
+
+@pytest.mark.parametrize("script", ["echo 1 >a; echo 2 >b", "exec 4>b 3>a; echo 2 >&4; echo 1 >&3"])
+def test_put_reads_several_pipes(shared_cluster, tmp_path, script):
+    shared_cluster.run("mkdir", "-p", tmp_path)
+    shared_cluster.run("put", "-", tmp_path / "a", input="old")
+    for name in "ab":
+        os.mkfifo(tmp_path / name)
+    (tmp_path / "c").write_text("3\n")
+    with subprocess.Popen(["sh", "-c", script], cwd=tmp_path) as writer:
+        try:
+            subprocess.run([HLFS_BINARY, "--config", shared_cluster.client_config, "put", *"abc", tmp_path],
+                           cwd=tmp_path, check=True, timeout=120)
+        finally:
+            writer.kill()
+    assert shared_cluster.run("get", *(tmp_path / name for name in "abc"), "-").stdout == "1\n2\n3\n"

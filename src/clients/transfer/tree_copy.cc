@@ -166,6 +166,8 @@ class TreeCopier {
     }
     if (is_directory(entry.attributes)) {
       HLFS_TRY(copy_directory(pool, paths, entry, parent));
+    } else if (!entry.file && !options_.is_recursive && options_.copy_stream) {
+      HLFS_TRY(options_.copy_stream(paths));
     } else if (entry.attributes.link_count() > 1) {
       HLFS_TRY(copy_or_link_file(entry, paths.target));
     } else {

@@ -24,6 +24,8 @@ struct CopyOptions {
   size_t thread_count = 64;
   // Called for each file that fails, from any thread.
   std::function<void(const CopyPaths& paths, const Error& error)> on_error;
+  // If set, reads a source that is a pipe, a socket or a device, unless the copy is recursive. Called from any thread.
+  std::function<Status(const CopyPaths& paths)> copy_stream;
 };
 
 // Copies files, and directories into new or existing ones, in parallel. Keeps hard links, special files, holes, modes

@@ -21,18 +21,20 @@ struct TransferArguments {
   uint32_t job_count = CopyOptions().thread_count;
 };
 
-Status copy_paths(FileTree& source, FileTree& target, const TransferArguments& arguments, TransferProgress& progress) {
+Status copy_paths(FileTree& source, FileTree& target, const TransferArguments& arguments, CopyOptions options,
+                  TransferProgress& progress) {
   if (arguments.job_count == 0 || arguments.job_count > kMaximumJobCount) {
     return make_usage_error("--jobs is {}, expected 1 to {}", arguments.job_count, kMaximumJobCount);
   }
   HLFS_TRY_ASSIGN(const std::vector<CopyPaths> pairs, pair_with_target(arguments.paths, target));
   std::atomic<uint64_t> error_count = 0;
-  const auto print_error = [&](const CopyPaths& paths, const Error& error) {
+  options.is_recursive = arguments.is_recursive;
+  options.thread_count = arguments.job_count;
+  options.on_error = [&](const CopyPaths& paths, const Error& error) {
     ++error_count;
     print_text(stderr, "hlfs: {}\n", add_paths_to_error(paths, error).message);
   };
-  const Status status =
-      copy_trees(source, target, pairs, {arguments.is_recursive, arguments.job_count, print_error}, progress);
+  const Status status = copy_trees(source, target, pairs, options, progress);
   if (status) return {};
   return make_error(status.error().code, "the copy is incomplete: {} failed, {} copied", error_count.load(),
                     progress.name_count.load());
@@ -70,7 +72,13 @@ Status put_files(const BlockingClient& client, const TransferArguments& argument
     HLFS_TRY_ASSIGN(const auto stream, add_path(paths[0], open_stream(*source, paths[0], O_RDONLY, STDIN_FILENO)));
     if (stream.is_open()) return add_path(paths[1], put_stream(stream, *target, paths[1], progress));
   }
-  return copy_paths(*source, *target, arguments, progress);
+  CopyOptions options;
+  options.copy_stream = [&](const CopyPaths& paths) -> Status {
+    const FileDescriptor stream(open(paths.source.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!stream.is_open()) return make_system_error(errno, "open");
+    return put_stream(stream, *target, paths.target, progress);
+  };
+  return copy_paths(*source, *target, arguments, std::move(options), progress);
 }
 
 // Returns the canonical /proc/PID/fd/N that is among the final symlinks of `path`, or an empty path.
@@ -113,7 +121,7 @@ Status get_files(const BlockingClient& client, const TransferArguments& argument
     if (stream.is_open()) return {};
   }
   const ProgressLine line(progress);
-  return copy_paths(*source, *target, arguments, progress);
+  return copy_paths(*source, *target, arguments, {}, progress);
 }
 
 void add_transfer_arguments(Command command, const std::string& paths_description,
