@@ -21,6 +21,7 @@ from typing import Any, Callable, Iterable, Iterator
 import fsspec
 from fsspec.implementations.local import LocalFileSystem, make_path_posix
 
+from . import _native
 from .client import Client
 from .filesystem_file import FileSystemFile
 from .filesystem_mapper import Mapper
@@ -276,6 +277,22 @@ def _check_skipped_sources(
                 raise OSError(errno.EBUSY, "the source or its target was renamed during the copy", skipped_path)
 
 
+def _check_distinct_files(client: Client, path: str, local_path: Any) -> None:
+    """Raises SameFileError if `local_path` names the file `path` through a mount."""
+    try:
+        local_status = os.stat(local_path)
+    except OSError:  # The copy creates the file, or raises the same error.
+        return
+    if not stat.S_ISREG(local_status.st_mode) or os.major(local_status.st_dev) != 0:  # FUSE has the major number 0.
+        return
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+        status = client.stat(path)
+        # st_ctime_ns distinguishes a file of another cluster or file system with the same inode number.
+        inode_number = _native.to_inode_number(status.st_ino)
+        if (inode_number, status.st_ctime_ns) == (local_status.st_ino, local_status.st_ctime_ns):
+            raise shutil.SameFileError(f"{path!r} and the local {local_path!r} are the same file")
+
+
 def _check_distinct_targets(targets: list[str]) -> None:
     for target, source_count in collections.Counter(targets).items():
         if source_count > 1:
@@ -520,6 +537,8 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         rpath = _resolve_target(fsspec.filesystem("file"), lpath, rpath)
         with use_listed_path(fsspec.filesystem("file"), lpath) as source:
             if not _copy_symlink(fsspec.filesystem("file"), source, self, rpath):
+                if not self._intrans:  # A transaction writes a temporary file.
+                    _check_distinct_files(self.client, self._strip_protocol(rpath), source)
                 super().put_file(source, rpath, *arguments, **options)
 
     def get(
@@ -560,6 +579,8 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         elif self.isdir(rpath):
             os.makedirs(lpath, exist_ok=True)
             return
+        elif outfile is None:
+            _check_distinct_files(self.client, self._strip_protocol(rpath), lpath)
         callback = fsspec.Callback.as_callback(callback)
         with self.open(rpath, "rb", **options) as source, contextlib.ExitStack() as stack:
             callback.set_size(getattr(source, "size", None))

@@ -6,6 +6,7 @@
 #include <sys/statvfs.h>
 
 #include "client/file_time.h"
+#include "client/inode_number.h"
 #include "client/open_file.h"
 #include "client/types.h"
 
@@ -13,8 +14,6 @@ namespace hlfs {
 
 // `mode` has type and permission bits.
 NewFile to_new_file(mode_t mode, dev_t device = 0);
-// A bijection. All shards count through the same indexes, but cpio keeps only 32 bits of st_ino, and JavaScript 53.
-ino_t to_inode_number(FileId file_id);
 struct stat to_stat(const Attributes& attributes);
 struct statvfs to_statvfs(const SpaceUsage& usage);
 FileLock to_file_lock(const struct flock& lock, uint64_t owner);

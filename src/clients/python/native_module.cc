@@ -9,6 +9,7 @@
 #include <future>
 
 #include "client/file_mode.h"
+#include "client/inode_number.h"
 #include "client/tree_removal.h"
 #include "common/thread_start.h"
 #include "library/blocking_client.h"
@@ -348,6 +349,7 @@ void define_name_methods(py::class_<ClientConnection>& type) {
 
 PYBIND11_MODULE(_native, module) {
   module.def("make_temporary_path", [](py::handle path) { return py::bytes(make_temporary_path(encode_path(path))); });
+  module.def("to_inode_number", [](uint64_t file_id) { return to_inode_number(FileId(file_id)); });
   stat_result_type = py::object(py::module_::import("os").attr("stat_result")).release();
   std::atexit(block_openssl_calls);
   pthread_atfork(nullptr, nullptr, [] { ++fork_generation; });
