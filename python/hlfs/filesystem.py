@@ -623,6 +623,14 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
             return [(source, posixpath.join(target, posixpath.basename(source))) for source in sources]
         return [(source, target) for source in sources]
 
+    def _check_symlink_rename(self, source: str, target: str) -> None:
+        """Like GNU mv, refuses a rename that would replace a file with a symlink to that file."""
+        if not self.islink(source) or self.islink(target) or not self.isfile(target):
+            return
+        is_file = self.info(source)["type"] == "file"  # isfile() raises for a symlink loop.
+        if is_file and trace_path(self.client, source)[-1] == trace_path(self.client, target)[-1]:
+            raise shutil.SameFileError(f"{source!r} is a symlink to {target!r}")
+
     def mv(self, path1: Any, path2: Any, **options: Any) -> None:
         """One atomic rename for each match of `path1`, into `path2` if that is a directory."""
         renames = self._plan_renames(path1, path2)
@@ -630,6 +638,7 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         for source, target in renames:
             self.transaction.check_independence(source)
             self.transaction.check_independence(target, removes_content=True)
+            self._check_symlink_rename(source, target)
         for source, target in renames:
             self.client.rename(source, target)
 

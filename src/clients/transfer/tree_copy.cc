@@ -64,6 +64,9 @@ Status copy_data_ranges(TreeFile& source, TreeFile& target, uint64_t size, Trans
   return target.close();
 }
 
+// Returns `path` up to and including its last slash.
+std::string get_parent_prefix(const std::string& path) { return path.substr(0, path.rfind('/') + 1); }
+
 // Returns the path of the file that the final symlink of `path` names, or `path` if it is no symlink.
 Result<std::string> resolve_final_symlink(FileTree& tree, std::string path) {
   for (int symlink_count = 0; symlink_count <= kMaximumSymlinkCount; ++symlink_count) {
@@ -164,6 +167,7 @@ class TreeCopier {
     if (!parent && entry.file) {
       HLFS_TRY_ASSIGN(paths.target, resolve_final_symlink(target_, paths.target));
     }
+    if (is_symlink(entry.attributes)) HLFS_TRY(check_symlink_replacement(paths, entry.attributes.symlink_target()));
     if (is_directory(entry.attributes)) {
       HLFS_TRY(copy_directory(pool, paths, entry, parent));
     } else if (!entry.file && !options_.is_recursive && options_.copy_stream) {
@@ -175,6 +179,22 @@ class TreeCopier {
     }
     ++progress_.name_count;
     return {};
+  }
+
+  // Refuses to replace the file that the source symlink names, or that its copy would name.
+  Status check_symlink_replacement(const CopyPaths& paths, const std::string& link_text) {
+    const Result<TreeEntry> replaced = target_.get_entry(paths.target, FinalSymlink::kNoFollow);
+    if (!replaced && !is_permanent(replaced.error().code)) return Failure(replaced.error());
+    if (!replaced || !is_regular_file(replaced->attributes)) return {};
+    const std::string link_path = link_text.starts_with('/') ? link_text : get_parent_prefix(paths.target) + link_text;
+    HLFS_TRY_ASSIGN(bool is_same_file, resolves_to_name(target_, link_path, paths.target));
+    if (!is_same_file && options_.is_same_file && replaced->attributes.link_count() == 1) {
+      const Result<TreeEntry> file = source_.get_entry(paths.source, FinalSymlink::kFollow);
+      if (!file && !is_permanent(file.error().code)) return Failure(file.error());
+      is_same_file = file && options_.is_same_file(file->attributes, replaced->attributes);
+    }
+    if (!is_same_file) return {};
+    return make_error(ErrorCode::kInvalidArgument, "the source is a symlink to the same file");
   }
 
   Status copy_directory(JobPool& pool, const CopyPaths& paths, const OpenEntry& entry, DirectoryGuard parent) {
@@ -281,6 +301,21 @@ class TreeCopier {
 Status copy_trees(FileTree& source, FileTree& target, const std::vector<CopyPaths>& paths, const CopyOptions& options,
                   TransferProgress& progress) {
   return TreeCopier(source, target, options, progress).copy_all(paths);
+}
+
+Result<bool> resolves_to_name(FileTree& tree, const std::string& path, const std::string& file_path) {
+  const auto compare_names = [&]() -> Result<bool> {
+    HLFS_TRY_ASSIGN(const std::string resolved_path, resolve_final_symlink(tree, path));
+    const std::string parent = get_parent_prefix(resolved_path);
+    const std::string file_parent = get_parent_prefix(file_path);
+    if (resolved_path.substr(parent.size()) != file_path.substr(file_parent.size())) return false;
+    HLFS_TRY_ASSIGN(const TreeEntry directory, tree.get_entry(parent + ".", FinalSymlink::kFollow));
+    HLFS_TRY_ASSIGN(const TreeEntry file_directory, tree.get_entry(file_parent + ".", FinalSymlink::kFollow));
+    return directory.get_identity() == file_directory.get_identity();
+  };
+  Result<bool> is_same_name = compare_names();
+  if (!is_same_name && is_permanent(is_same_name.error().code)) return false;
+  return is_same_name;
 }
 
 Status copy_from_stream(int descriptor, FileTree& target, const std::string& path, TransferProgress& progress) {

@@ -26,6 +26,8 @@ struct CopyOptions {
   std::function<void(const CopyPaths& paths, const Error& error)> on_error;
   // If set, reads a source that is a pipe, a socket or a device, unless the copy is recursive. Called from any thread.
   std::function<Status(const CopyPaths& paths)> copy_stream;
+  // If set, tells whether two entries are one file, which a mount makes possible.
+  std::function<bool(const Attributes& source, const Attributes& target)> is_same_file;
 };
 
 // Copies files, and directories into new or existing ones, in parallel. Keeps hard links, special files, holes, modes
@@ -35,6 +37,9 @@ struct CopyOptions {
 // cluster is unavailable. Returns the first error.
 Status copy_trees(FileTree& source, FileTree& target, const std::vector<CopyPaths>& paths, const CopyOptions& options,
                   TransferProgress& progress);
+
+// Whether `path`, after its final symlinks, is the name `file_path` of a regular file. Another hard link is not.
+Result<bool> resolves_to_name(FileTree& tree, const std::string& path, const std::string& file_path);
 
 // Creates or atomically replaces the file at `path` with everything that `descriptor` delivers. A replaced regular file
 // keeps its permission bits, owner and group.

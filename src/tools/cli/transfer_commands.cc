@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/file_command.h"
 #include "cli/output.h"
+#include "client/inode_number.h"
 #include "event_loop/file_descriptor.h"
 
 namespace hlfs {
@@ -62,6 +63,12 @@ bool is_descriptor_path(std::string_view path) {
   return path == "-" || path == "/dev/stdin" || path.starts_with("/dev/fd/") || path.starts_with("/proc/self/fd/");
 }
 
+// The change time distinguishes a file of another cluster or file system with the same inode number.
+bool is_mounted_file(const Attributes& local_file, const Attributes& cluster_file) {
+  return local_file.file_id() == to_inode_number(get_file_id(cluster_file)) &&
+         local_file.change_time() == cluster_file.change_time();
+}
+
 Status put_files(const BlockingClient& client, const TransferArguments& arguments) {
   const std::unique_ptr<FileTree> source = make_local_tree();
   const std::unique_ptr<FileTree> target = make_cluster_tree(client);
@@ -73,6 +80,7 @@ Status put_files(const BlockingClient& client, const TransferArguments& argument
     if (stream.is_open()) return add_path(paths[1], put_stream(stream, *target, paths[1], progress));
   }
   CopyOptions options;
+  options.is_same_file = is_mounted_file;
   options.copy_stream = [&](const CopyPaths& paths) -> Status {
     const FileDescriptor stream(open(paths.source.c_str(), O_RDONLY | O_CLOEXEC));
     if (!stream.is_open()) return make_system_error(errno, "open");
@@ -121,7 +129,11 @@ Status get_files(const BlockingClient& client, const TransferArguments& argument
     if (stream.is_open()) return {};
   }
   const ProgressLine line(progress);
-  return copy_paths(*source, *target, arguments, {}, progress);
+  CopyOptions options;
+  options.is_same_file = [](const Attributes& cluster_file, const Attributes& local_file) {
+    return is_mounted_file(local_file, cluster_file);
+  };
+  return copy_paths(*source, *target, arguments, std::move(options), progress);
 }
 
 void add_transfer_arguments(Command command, const std::string& paths_description,

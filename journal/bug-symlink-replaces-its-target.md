@@ -1,0 +1,13 @@
+# `hlfs mv` of a symlink onto its own target deletes the file
+
+Status: fixed
+
+- **Found by:** a tester model.
+- **Symptom:** `hlfs mv /work/in.bam /data` of a symlink to `/data/in.bam` exited with 0 and left a symlink to itself. So did `put -r`, `get -r` and fsspec's `mv`.
+  GNU `mv` refuses. `hlfs ln` never replaces a name.
+- **Cause:** It is a valid `rename`, and no command compared the files.
+- **Fix:** Both `mv` refuse if the source resolves to the target's name. `put -r` and `get -r` refuse if the copied symlink would, or if the source names a target
+  with one link through a mount. `rename` in the library, in `hlfs.Client` and on a mount is unchanged.
+- **Limit:** As in GNU `mv`, the check and the rename are separate steps.
+- **Tests:** `test_symlink_replacement.py`, which also runs its cases with GNU `mv`, and `test_python_moves.py`.
+- **Cost:** One `lstat` for each source of `mv` and each copied symlink, and several more if a symlink replaces a regular file.

@@ -1,0 +1,54 @@
+"""`hlfs mv`, `put -r` and `get -r` of a symlink onto the file that it names."""
+import os
+import subprocess
+
+import pytest
+
+# The text of the symlink work/file, and whether GNU mv refuses to move it to data/file.
+SYMLINK_CASES = [("../data/file", True), ("../alias/file", True), ("chain", True), ("../data/other", False),
+                 ("missing", False), ("file", False), ("../data", False)]
+
+
+def create_symlink_tree(root, link_text):
+    for name in ("data", "work"):
+        (root / name).mkdir(parents=True)
+    for name in ("file", "other"):
+        (root / "data" / name).write_text("content")
+    (root / "alias").symlink_to("data")
+    (root / "work/chain").symlink_to("../data/file")
+    (root / "work/file").symlink_to(link_text)
+
+
+@pytest.mark.parametrize("link_text, is_refused", SYMLINK_CASES)
+@pytest.mark.parametrize("command", ["coreutils", "mv", "put", "get"])
+def test_symlink_does_not_replace_its_target(mounted_cluster, directories, command, link_text, is_refused):
+    root = directories[0]
+    create_symlink_tree(root, link_text)
+    source = f"{root}/work/file" if command == "put" else f"/{root.name}/work/file"
+    target = f"{root}/data" if command == "get" else f"/{root.name}/data"
+    if command == "coreutils":
+        result = subprocess.run(["mv", "work/file", "data"], cwd=root, capture_output=True, text=True, timeout=120)
+    else:
+        result = mounted_cluster.run(command, *([] if command == "mv" else ["-r"]), source, target, check=False)
+        is_refused |= command != "mv" and link_text == "file"  # The copy of this symlink would name its own path.
+        assert ("same file" in result.stderr) == is_refused
+    assert (result.returncode, (directories[1] / "data/file").is_symlink()) == (int(is_refused), not is_refused)
+
+
+@pytest.mark.parametrize("link_text, exit_status", [("../data/file", 1), ("../data/link", 0), ("../file", 0)])
+def test_moved_symlink_may_replace_another_hard_link(mounted_cluster, directories, link_text, exit_status):
+    root = directories[0]
+    create_symlink_tree(root, link_text)
+    for name in ("data/link", "file"):
+        os.link(root / "data/file", root / name)
+    result = mounted_cluster.run("mv", f"/{root.name}/work/file", f"/{root.name}/data", check=False)
+    assert (result.returncode, (directories[1] / "data/file").read_text()) == (exit_status, "content")
+
+
+def test_put_of_an_absolute_symlink_replaces_only_a_copy_of_its_target(mounted_cluster, directories):
+    root = directories[0]
+    create_symlink_tree(root, root / "data/file")
+    mounted_cluster.run("put", root / "work/file", f"/{root.name}/copy")
+    mounted_cluster.run("put", "-r", root / "work/file", f"/{root.name}/copy")
+    assert mounted_cluster.run("put", "-r", f"{root}/work/.", f"/{root.name}/data", check=False).returncode == 1
+    assert (directories[1] / "copy").is_symlink() and (directories[1] / "copy").read_text() == "content"
