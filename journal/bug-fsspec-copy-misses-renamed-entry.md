@@ -13,11 +13,11 @@ Status: open
   match has no `ListedDirectory` of its own. In case 2 only the former match is searched. In case 3 the path is a directory again. In case 4 no inode number was
   kept. In case 5 the entry is in no listing, because a listing of a tree is no snapshot. Nor is the content of a directory that has another name only
   during its own listing.
-- **Fix of cases 1 to 4:** Each listed entry keeps its inode number. A `copy` that has skipped one lists its source again at its end, and raises `EBUSY`
-  if that number is at a path that it has not copied.
-- **Cost:** A second listing, only after a skipped entry. A listed temporary file that gets its final name before its copy now causes `EBUSY`, after all
-  other entries are copied; fsspec's local file system omits that file silently.
+- **Fix of cases 1 to 4:** Each listed entry keeps its inode number. A `copy` that has skipped one lists its source again at its end.
+  If that number is at a path that it has not copied, it [copies that file](bug-fsspec-copy-raises-false-ebusy.md) or raises `EBUSY`.
+- **Cost:** A second listing, only after a skipped entry.
 - **Remainder:** Case 5 is open. A comparison with a second listing was rejected without a trial: it cannot distinguish a moved entry from a new one, so each
-  copy of a growing tree would fail.
+  copy of a growing tree would fail. A renamed symlink or file with several links is also omitted if it cannot be copied under its new name, because it
+  looks like a new link (`test_fsspec_copy_reports_a_new_name_without_a_target`, an expected failure).
 - **Tests:** `test_copy_known_issues.py::test_fsspec_copy_has_each_renamed_entry_or_raises`, whose case `during_listing` is an expected failure, and
   `test_fsspec_copy_skips_a_file_that_left_its_source`.

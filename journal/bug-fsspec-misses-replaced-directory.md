@@ -12,7 +12,8 @@ Status: open
 - **Fix of case 3:** `cat` of a pattern or with `recursive` lists and compares like `get`. It finishes the old version behind a replaced symlink, and
   a file of a replaced directory fails with `EBUSY`.
 - **Cost:** Two `stat` calls for each file. `cat` of 1,000 small files in 200 directories took 0.84 s instead of 0.64 s (medians of three runs, four
-  servers on one loaded machine).
+  servers on one loaded machine). For 1,500 small files in one directory, a tester model measured 2.6 to 3.9 times the former duration (six alternating pairs,
+  ten servers on one loaded machine).
 - **Remainder:** Cases 1 and 2 are open, and no fix was tried. The Python client cannot open a file relative to a directory, and `put` cannot keep a
   descriptor for each directory. `hlfs get -r` and `hlfs put -r` [finish the old version](bug-copy-mixes-directory-versions.md).
 - **Tests:** `test_copy_known_issues.py::test_fsspec_copy_of_a_restored_directory_has_one_version` and `test_fsspec_put_of_a_recreated_directory_has_one_version`,

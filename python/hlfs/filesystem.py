@@ -32,6 +32,7 @@ from .layered_file import LayeredFile, add_text_layer
 _TYPE_NAMES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory", stat.S_IFLNK: "link"}
 _BLOCK_BYTES = 4 << 20
 _THREAD_COUNT = 32
+_RENAMED_FILE_RETRY_COUNT = 3
 # The releases of fsspec with this parameter select the targets of a copy by other rules than 2022.11.
 _HAS_FLATTENED_COPIES = "flatten" in inspect.signature(fsspec.utils.other_paths).parameters
 _HAS_MAXDEPTH_IN_COPIES = "maxdepth" in inspect.signature(fsspec.AbstractFileSystem.get).parameters
@@ -154,7 +155,7 @@ class _ListedPath(str):
     # For use_listed_path. A subdirectory has its own ListedDirectory, and every other entry has that of its parent.
     listed_directory: ListedDirectory | None = None
     listed_path = ""
-    inode_number = 0  # For _check_skipped_sources.
+    inode_number = 0  # For _copy_renamed_files.
 
 
 class _TreeEntryPath(_ListedPath):
@@ -258,23 +259,39 @@ def _expand_paths(filesystem: Any, path: Any, recursive: bool, maxdepth: int | N
     return list(paths.values())
 
 
-def _check_skipped_sources(
-    filesystem: Any, path: Any, maxdepth: int | None, sources: list[str], skipped_sources: set[str]
-) -> None:
-    """Lists `path` again, and raises EBUSY if it has the inode of a skipped source at a path that was not copied."""
-    skipped_paths = {source.inode_number: source for source in skipped_sources if isinstance(source, _ListedPath)}
-    if not skipped_paths:
-        return
-    copied_paths = set(sources) - skipped_sources
+def _find_inodes(filesystem: Any, path: Any, maxdepth: int | None, inode_numbers: set[int]) -> dict[str, Any]:
+    """Lists the source `path` of a recursive copy again, and returns the entries with one of `inode_numbers`."""
+    entries: dict[str, Any] = {}
     for argument in [path] if isinstance(path, (str, os.PathLike)) else path:
         # Not _expand_paths, which raises for a match that is being removed.
-        entries = _find_matches(filesystem, argument)
-        for match in list(filter(filesystem.isdir, entries)):
+        matches = _find_matches(filesystem, argument)
+        entries |= matches
+        for match in filter(filesystem.isdir, matches):
             entries |= filesystem.find(match, maxdepth=maxdepth, withdirs=True, detail=True)
-        for name, details in entries.items():
-            if details.get("ino") in skipped_paths and name not in copied_paths:
-                skipped_path = str(skipped_paths[details["ino"]])
-                raise OSError(errno.EBUSY, "the source or its target was renamed during the copy", skipped_path)
+    return {name: details for name, details in entries.items() if details.get("ino") in inode_numbers}
+
+
+def _map_parent_targets(copies: list[tuple[Any, Any]], target_root: Any) -> dict[str, str]:
+    """Returns the target of each source in `copies`, and of each ancestor that has one at or below `target_root`."""
+    strip_protocol = HlfsFileSystem._strip_protocol
+    targets = {source: strip_protocol(target) for source, target in copies}
+    if isinstance(target_root, str):
+        prefix = strip_protocol(target_root).rstrip("/") + "/"
+        for source, target in list(targets.items()):
+            while target != prefix and target.startswith(prefix):
+                source, target = posixpath.dirname(source), posixpath.dirname(target)
+                targets.setdefault(source, target)
+    return targets
+
+
+def _derive_target(source: str, targets: dict[str, str]) -> str | None:
+    """Returns the target of `source` by its nearest ancestor in `targets`, or None without one."""
+    ancestor = source
+    while ancestor not in targets:
+        if ancestor == posixpath.dirname(ancestor):
+            return None
+        ancestor = posixpath.dirname(ancestor)
+    return posixpath.join(targets[ancestor], source.removeprefix(ancestor).lstrip("/")).rstrip("/")
 
 
 def _check_distinct_files(client: Client, path: str, local_path: Any) -> None:
@@ -669,7 +686,41 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
                 skipped_sources.append(source)
         check_removed(self, skipped_sources)
         if recursive and skipped_sources:
-            _check_skipped_sources(self, path1, maxdepth, [source for source, _ in copies], set(skipped_sources))
+            self._copy_renamed_files(path1, path2, maxdepth, copies, set(skipped_sources), options)
+
+    def _copy_renamed_files(
+        self,
+        path1: Any,
+        path2: Any,
+        maxdepth: int | None,
+        copies: list[tuple[Any, Any]],
+        skipped_sources: set[str],
+        options: dict[str, Any],
+    ) -> None:
+        """Copies the files of `skipped_sources` under their new names in `path1`, or raises EBUSY."""
+        inode_numbers = {source.inode_number for source in skipped_sources if isinstance(source, _ListedPath)}
+        targets = _map_parent_targets(copies, path2)
+        copied_sources = {source for source, _ in copies} - skipped_sources
+        written_targets = {targets[source] for source in copied_sources}
+        for retry_index in range(_RENAMED_FILE_RETRY_COUNT + 1):
+            if not inode_numbers:
+                return
+            entries, inode_numbers = _find_inodes(self, path1, maxdepth, inode_numbers), set()
+            for source, details in entries.items():
+                if source in copied_sources or source in written_targets:
+                    continue
+                target = _derive_target(source, targets)
+                is_directory = details["type"] == "directory" and not details["islink"]
+                if not target or target in written_targets or is_directory or retry_index == _RENAMED_FILE_RETRY_COUNT:
+                    if source not in skipped_sources and (details["islink"] or details["nlink"] > 1):
+                        continue  # This can be a link that was created after the first listing.
+                    raise OSError(errno.EBUSY, "the source or its target was renamed during the copy", source)
+                try:
+                    self.cp_file(_TreeEntryPath(source), target, creates_parents=True, **options)
+                    copied_sources.add(source)
+                    written_targets.add(target)
+                except FileNotFoundError:
+                    inode_numbers.add(details["ino"])
 
     def cp_file(self, path1: str, path2: str, creates_parents: bool = False, **options: Any) -> None:
         self.transaction.check_independence(self._strip_protocol(path1))

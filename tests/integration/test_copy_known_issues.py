@@ -262,3 +262,61 @@ def test_put_with_few_descriptors_survives_a_copy_up(shared_cluster, filesystem,
     file_count = len(filesystem.ls(target))
     with expect_failure("put-without-descriptors-fails-after-copy-up"):
         assert (process.returncode, file_count) == (0, FILE_COUNT)
+
+
+@pytest.mark.parametrize("pattern", ["", "/*", "/*/*"])
+@pytest.mark.parametrize("change", ["rename", "rename_twice", "rename_and_remove", "link", "symlink"])
+def test_fsspec_copy_has_a_file_under_its_new_name(filesystem, monkeypatch, tmp_path, change, pattern):  # noqa: F811
+    def change_source():
+        if change.endswith("link"):
+            filesystem.mkdir(f"{root}/c")
+            getattr(filesystem, change)(f"{tmp_path}/reference", f"{root}/c/out")
+            # A matched directory is a source of its own, whose removal raises EBUSY.
+            filesystem.rm(f"{root}/b/out.tmp" if pattern == "/*" else f"{root}/b", recursive=True)
+        else:
+            filesystem.mv(f"{root}/b/out.tmp", f"{root}/b/out")
+
+    root = f"{tmp_path}/runs"
+    for name in "ab":
+        filesystem.makedirs(f"{root}/{name}")
+    filesystem.pipe({f"{root}/a/0": b"first", f"{tmp_path}/reference": b"second"})
+    getattr(filesystem, change if change.endswith("link") else "mv")(f"{tmp_path}/reference", f"{root}/b/out.tmp")
+    if change == "rename_twice":
+        call_around(monkeypatch, filesystem, "cp_file", "/out", lambda: filesystem.mv(f"{root}/b/out", f"{root}/a"))
+    elif change == "rename_and_remove":
+        call_around(monkeypatch, filesystem, "cp_file", "/out", lambda: filesystem.rm(f"{root}/b/out"))
+    copy_with_change(filesystem, monkeypatch, "copy", root + pattern, f"hlfs://{tmp_path}/copy", change_source)
+    expected = {f"{tmp_path}/copy/a/0": b"first"}
+    if change != "rename_and_remove":
+        parent_name = {"rename": "b", "rename_twice": "a"}.get(change, "c")
+        expected[f"{tmp_path}/copy/{parent_name}/out"] = b"second"
+    assert filesystem.cat(filesystem.find(f"{tmp_path}/copy")) == expected
+
+
+def test_fsspec_copy_reports_a_file_that_is_renamed_in_each_pass(filesystem, monkeypatch, tmp_path):  # noqa: F811
+    def rename_and_copy(path, *arguments, copy_file=filesystem.cp_file, **options):
+        if "/nested/1" in path:
+            filesystem.client.rename(path, path + "x")  # ENAMETOOLONG ends an unbounded loop.
+        copy_file(path, *arguments, **options)
+
+    create_versions(filesystem, tmp_path)
+    monkeypatch.setattr(filesystem, "cp_file", rename_and_copy)
+    with collect_errors(errno.EBUSY) as errors:
+        filesystem.copy(f"{tmp_path}/old", f"{tmp_path}/copy", recursive=True)
+    assert errors
+
+
+@pytest.mark.parametrize("has_hard_link", [False, True])
+def test_fsspec_copy_reports_a_new_name_without_a_target(filesystem, monkeypatch, tmp_path,  # noqa: F811
+                                                         has_hard_link):
+    create_versions(filesystem, tmp_path)
+    root = f"{tmp_path}/old/tree"
+    filesystem.mkdir(f"{root}/empty")
+    if has_hard_link:
+        filesystem.link(f"{root}/nested/1", f"{tmp_path}/link")
+    with collect_errors(errno.EBUSY) as errors:
+        copy_with_change(filesystem, monkeypatch, "copy", f"{root}/*/*", f"{tmp_path}/copy",
+                         lambda: filesystem.mv(f"{root}/nested/1", f"{root}/empty"))
+    assert not filesystem.exists(f"{tmp_path}/empty")
+    with expect_failure("fsspec-copy-misses-renamed-entry") if has_hard_link else contextlib.nullcontext():
+        assert errors
