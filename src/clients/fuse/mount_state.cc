@@ -41,6 +41,10 @@ Task<> MountState::store_permissions(const Caller& caller, Node& node, const Att
   const EntryName name = node.name;
   const SystemCall call = co_await processes.read_call(caller.thread_id);
   if (call.changes_name() && !is_directory(attributes)) address.path.clear();
+  if (attributes.link_count() == 0 && !is_directory(attributes) && !call.changes_name() && caller.thread_id != 0) {
+    // No path leads to an unlinked file, but the caller's descriptor does.
+    address = {.node_id = address.node_id, .reader_thread_ids = {caller.thread_id}};
+  }
   if (call.may_create_file() && !is_directory(attributes) && !address.path.empty()) {
     // The lookup of a name that the file has lost would wait for the directory's lock, which O_CREAT holds.
     const auto file = co_await run_with_timeout(client.get_runtime(), kRefreshTimeout, client.lookup(name));
