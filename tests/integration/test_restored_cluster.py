@@ -1,8 +1,12 @@
-"""All servers are restored from a backup that predates a join or an upgrade."""
+"""All servers are restored from a backup that predates a join or an upgrade, or that was taken in a rolling restart."""
 import shutil
 import tarfile
+import time
+
+import pytest
 
 from format_fixture import SERVER_COUNT
+from known_issues import expect_failure
 from local_cluster import REPOSITORY, LocalCluster, wait_until
 from monitoring_support import run_http_process, send_request
 from separate_servers import SeparateServers
@@ -56,3 +60,94 @@ def test_running_dashboard_follows_a_restore_of_format_1(tmp_path):
             wait_until(lambda: "\nhlfs_cluster_healthy 1" in send_request(port, "/metrics")[1], timeout=30)
     finally:
         cluster.stop()
+
+
+def back_up_server(cluster, server_id):
+    shutil.copytree(cluster.get_data_directory(server_id), cluster.directory / f"backup{server_id}")
+
+
+def restore_server(cluster, server_id):
+    cluster.unmount_disk(server_id)
+    cluster.mount_disk(server_id)
+    shutil.copytree(cluster.directory / f"backup{server_id}", cluster.get_data_directory(server_id), dirs_exist_ok=True)
+    cluster.start_server(server_id)
+
+
+def restore_backup_before_join(cluster, removes_server=False):
+    """Backs up servers 0-2, joins the others, restores the backup and writes /new. The other servers stay down."""
+    cluster.create_cluster(["size=256m"] * 3, create_options=("--shards-per-server", 2))
+    for server_id in range(3):
+        cluster.kill_server(server_id)
+    for server_id in range(3):
+        back_up_server(cluster, server_id)
+    for server_id in range(len(cluster.addresses)):
+        if server_id >= 3:
+            cluster.mount_disk(server_id)
+        cluster.start_server(server_id)
+    cluster.run("cluster", "join", *cluster.addresses[3:])
+    cluster.wait_for_rebalance()
+    if removes_server:
+        cluster.kill_server(2)
+        cluster.run("server", "remove", 2)
+        cluster.wait_for_rebalance()
+    for server_id in range(len(cluster.addresses)):
+        cluster.kill_server(server_id)
+    for server_id in range(3):
+        restore_server(cluster, server_id)
+    cluster.wait_until_healthy()
+    cluster.run("put", "-", "/new", input="content")
+
+
+def assert_restored_cluster_is_intact(cluster):
+    time.sleep(5)  # Several rounds of the repair of maps between peers.
+    result = cluster.run("status", "--wait", 30, check=False)
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert [server["id"] for server in cluster.run_json("status")["servers"]] == [0, 1, 2]
+    assert cluster.run("get", "/new", "-").stdout == "content"
+
+
+def test_restored_cluster_ignores_a_server_that_joined_after_the_backup(tmp_path):
+    with SeparateServers(tmp_path / "cluster", 4) as cluster:
+        restore_backup_before_join(cluster)
+        cluster.start_server(3)
+        with expect_failure("later-server-overrides-restore"):
+            assert_restored_cluster_is_intact(cluster)
+            for server_id in range(3):
+                cluster.kill_server(server_id)
+            cluster.start_server(0)
+            time.sleep(3)  # Server 0 knows no leader, and only server 3 contacts it.
+            for server_id in (1, 2):
+                cluster.start_server(server_id)
+            assert_restored_cluster_is_intact(cluster)
+
+
+@pytest.mark.parametrize("server_count, removes_server", [(4, True), (6, False)])
+def test_restored_cluster_ignores_a_later_replacement_or_group(tmp_path, server_count, removes_server):
+    with SeparateServers(tmp_path / "cluster", server_count) as cluster:
+        restore_backup_before_join(cluster, removes_server)
+        for server_id in range(3, server_count):
+            cluster.start_server(server_id)
+        with expect_failure("later-replacement-overrides-restore"):
+            assert_restored_cluster_is_intact(cluster)
+
+
+@pytest.mark.parametrize("server_order", [(0, 1, 2), (2, 1, 0)])
+def test_restore_of_copies_from_a_rolling_restart_serves_the_newest_copy(tmp_path, server_order):
+    with SeparateServers(tmp_path / "cluster", 3) as cluster:
+        processes = cluster.create_cluster(["size=256m"] * 3, create_options=("--shards-per-server", 2))
+        for server_id in server_order:
+            cluster.run("put", "-", f"/file{server_id}", input=str(server_id) * 100_000)
+            processes[server_id].terminate()
+            processes[server_id].wait()
+            back_up_server(cluster, server_id)
+            cluster.start_server(server_id)
+            cluster.wait_until_healthy()
+        for server_id in range(3):
+            cluster.kill_server(server_id)
+        for server_id in range(3):
+            restore_server(cluster, server_id)
+        with expect_failure("rolling-backup-elects-no-leader"):
+            cluster.run("status", "--wait", 45)
+            for server_id in range(3):
+                assert cluster.run("get", f"/file{server_id}", "-").stdout == str(server_id) * 100_000
+            cluster.run("fsck")
