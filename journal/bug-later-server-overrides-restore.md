@@ -1,6 +1,6 @@
 # A server that joined after the backup destroys the restored cluster
 
-Status: open
+Status: fixed
 
 - **Found by:** a tester model.
 - **Symptom:** Three servers were restored from a backup that predates the join of a fourth. When the fourth one started, they took its map,

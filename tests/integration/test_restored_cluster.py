@@ -110,15 +110,14 @@ def test_restored_cluster_ignores_a_server_that_joined_after_the_backup(tmp_path
     with SeparateServers(tmp_path / "cluster", 4) as cluster:
         restore_backup_before_join(cluster)
         cluster.start_server(3)
-        with expect_failure("later-server-overrides-restore"):
-            assert_restored_cluster_is_intact(cluster)
-            for server_id in range(3):
-                cluster.kill_server(server_id)
-            cluster.start_server(0)
-            time.sleep(3)  # Server 0 knows no leader, and only server 3 contacts it.
-            for server_id in (1, 2):
-                cluster.start_server(server_id)
-            assert_restored_cluster_is_intact(cluster)
+        assert_restored_cluster_is_intact(cluster)
+        for server_id in range(3):
+            cluster.kill_server(server_id)
+        cluster.start_server(0)
+        time.sleep(3)  # Server 0 knows no leader, and only server 3 contacts it.
+        for server_id in (1, 2):
+            cluster.start_server(server_id)
+        assert_restored_cluster_is_intact(cluster)
 
 
 @pytest.mark.parametrize("server_count, removes_server", [(4, True), (6, False)])

@@ -69,7 +69,8 @@ void MapCache::install_map(proto::ClusterMap map) {
   std::ignore = install_update(std::move(update));
 }
 
-Status MapCache::install_update(proto::MapUpdate update) {
+Status MapCache::install_update(proto::MapUpdate update,
+                                const std::function<Status(const proto::ClusterMap&)>& update_filter) {
   HLFS_CHECK(parent_ == nullptr && may_access_shared_state());
   if (update.map().version() <= map_->version()) return {};
   MapChangeIndex changes = changes_;
@@ -79,6 +80,7 @@ Status MapCache::install_update(proto::MapUpdate update) {
     return Failure(map.error());
   }
   HLFS_TRY(check_cluster(*map));
+  if (update_filter) HLFS_TRY(update_filter(*map));
   if (map_filter_) HLFS_TRY(map_filter_(*map));
   rpc_.set_creation_id(map->creation_id());
   changes_ = std::move(changes);

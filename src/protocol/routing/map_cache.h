@@ -44,7 +44,9 @@ class MapCache {
   // Ignores a map that is not newer than the current one, or that belongs to another cluster.
   void install_map(proto::ClusterMap map);
   // The same. Fails for a newer map that is refused, and with kConflict if the sender must send its whole map.
-  Status install_update(proto::MapUpdate update);
+  // `update_filter`, if set, precedes the map filter.
+  Status install_update(proto::MapUpdate update,
+                        const std::function<Status(const proto::ClusterMap&)>& update_filter = {});
   // Returns the current map for a process that has at least `base_version`, which may be 0.
   proto::MapUpdate make_update(uint64_t base_version) const { return changes_.make_update(*map_, base_version); }
   Notifier::Awaiter wait_for_change() { return changed_.wait(); }

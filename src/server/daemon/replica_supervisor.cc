@@ -231,7 +231,9 @@ Task<> ReplicaSupervisor::synchronize_peer(ServerId peer) {
   std::optional<Duration> adoption_delay = knows_leader() ? 0s : kUnconfirmedAdoptionDelay;
   // The empty peer may have left the groups that this map lists, and would complete their former majorities.
   if (last_map_.supersedes(*maps_.get_map())) adoption_delay.reset();
-  std::ignore = co_await distributor_.synchronize_server(peer, false, adoption_delay);
+  const proto::ServerRecord* own_record = find_server(*maps_.get_map(), id_);
+  const Address own_address = own_record == nullptr ? Address() : own_record->address();
+  std::ignore = co_await distributor_.synchronize_server(peer, false, adoption_delay, own_address);
   peers_in_repair_.erase(peer);
 }
 

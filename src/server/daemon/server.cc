@@ -357,6 +357,28 @@ class Server::Implementation {
     co_return status;
   }
 
+  // A sender that the current map does not list may have joined after the backup from which all listed servers were
+  // restored. If `next_map` retains enough of them, one of them has that map unless its history was abandoned.
+  Status check_map_sender(const Address& sender_address, const proto::ClusterMap& next_map) {
+    const proto::ClusterMap& map = *maps_.get_map();
+    if (find_server_by_address(map, sender_address) != nullptr) return {};
+    std::vector<Address> retained_addresses;
+    for (const proto::ServerRecord& server : map.servers()) {
+      const proto::ServerRecord* next_record = find_server(next_map, server.id());
+      if (next_record != nullptr && is_usable(*next_record)) retained_addresses.push_back(server.address());
+    }
+    // With fewer, one old disk and one lost server could leave no other source of `next_map`.
+    if (retained_addresses.size() < kReplicaCount) return {};
+    maps_.start_refresh(retained_addresses[next_map_source_index_++ % retained_addresses.size()]);
+    Status status = make_error(
+        ErrorCode::kInvalidArgument,
+        "refusing cluster map {} from {}, which map {} does not list. If that server joined after the backup "
+        "from which the cluster was restored, stop it and empty its directories",
+        next_map.version(), sender_address, map.version());
+    if (!std::exchange(has_logged_unlisted_sender_, true)) spdlog::warn("{}", status.error().message);
+    return status;
+  }
+
   Task<Status> install_map(proto::InstallMapRequest request) {
     const uint64_t base_version = request.update().base_version();
     // An error also tells the sender that the server is still down. Once it has an id, the map's filter checks its
@@ -366,7 +388,10 @@ class Server::Implementation {
       HLFS_CO_TRY(check_adoption(ServerId{request.recipient()}, request.update().map()));
     }
     HLFS_CO_TRY(co_await join_as(ServerId{request.recipient()}, request.update().map().creation_id()));
-    HLFS_CO_TRY(maps_.install_update(std::move(*request.mutable_update())));
+    const auto check_sender = [&](const proto::ClusterMap& map) {
+      return request.has_sender_address() ? check_map_sender(request.sender_address(), map) : Status();
+    };
+    HLFS_CO_TRY(maps_.install_update(std::move(*request.mutable_update()), check_sender));
     distributor_.broadcast_map(
         std::vector<ServerId>(request.further_recipients().begin(), request.further_recipients().end()), base_version);
     co_return Status();
@@ -410,6 +435,8 @@ class Server::Implementation {
   uint64_t incarnation_;
   std::optional<ServerId> id_;
   uint64_t adoption_map_version_ = 0;  // Of the witness file, once check_adoption has refused an older map.
+  size_t next_map_source_index_ = 0;
+  bool has_logged_unlisted_sender_ = false;
   Future<Status> start_status_;
   Semaphore join_mutex_{1};
   ClientChannels client_channels_{kClientChannelCount};

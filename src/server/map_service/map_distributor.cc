@@ -30,8 +30,9 @@ Task<> MapDistributor::send_to_subtree(std::vector<ServerId> recipients, uint64_
 
 Task<Result<proto::EmptyReply>> MapDistributor::send_map(ServerId recipient,
                                                          std::span<const ServerId> further_recipients,
-                                                         uint64_t base_version) {
+                                                         uint64_t base_version, std::optional<Address> sender_address) {
   proto::InstallMapRequest request;
+  if (sender_address) request.set_sender_address(*sender_address);
   request.set_recipient(recipient);
   *request.mutable_update() = maps_.make_update(base_version);
   request.mutable_further_recipients()->Assign(further_recipients.begin(), further_recipients.end());
@@ -39,11 +40,12 @@ Task<Result<proto::EmptyReply>> MapDistributor::send_map(ServerId recipient,
   if (server == nullptr) co_return make_error(ErrorCode::kNotFound, "the map has no server {}", recipient);
   auto reply = co_await rpc_.call(server->address(), kInstallMapMethod, request, {.timeout = options_.request_timeout});
   if (base_version == 0 || !has_error(reply, ErrorCode::kConflict)) co_return reply;
-  co_return co_await send_map(recipient, further_recipients, 0);
+  co_return co_await send_map(recipient, further_recipients, 0, sender_address);
 }
 
 Task<Result<proto::ServerStatus>> MapDistributor::synchronize_server(ServerId server, bool includes_reports,
-                                                                     std::optional<Duration> adoption_delay) {
+                                                                     std::optional<Duration> adoption_delay,
+                                                                     std::optional<Address> sender_address) {
   const proto::ServerRecord* record = find_server(*maps_.get_map(), server);
   if (record == nullptr || is_removed(*record)) co_return make_error(ErrorCode::kNotFound);
   const Address address = record->address();
@@ -71,7 +73,7 @@ Task<Result<proto::ServerStatus>> MapDistributor::synchronize_server(ServerId se
   if (status.has_server_id() && status.server_id() != server) co_return make_error(ErrorCode::kNotFound);
   if (status.map_version() < version) {
     count_event<"cluster.outdated_map_replaced">();
-    HLFS_CO_TRY(co_await send_map(server, {}, status.map_version()));
+    HLFS_CO_TRY(co_await send_map(server, {}, status.map_version(), sender_address));
   }
   co_return status;
 }

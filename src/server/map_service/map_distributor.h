@@ -23,13 +23,15 @@ class MapDistributor {
 
   // Returns the status of `server`, after whichever side has the older map has received the newer one. This is also
   // how a server with an empty disk learns its id, unless it gets one within `adoption_delay`, or that is absent.
+  // Every caller but the map leader passes its `sender_address`, for which `server` may refuse the map.
   Task<Result<proto::ServerStatus>> synchronize_server(ServerId server, bool includes_reports,
-                                                       std::optional<Duration> adoption_delay = 0s);
+                                                       std::optional<Duration> adoption_delay = 0s,
+                                                       std::optional<Address> sender_address = std::nullopt);
 
  private:
   Task<> send_to_subtree(std::vector<ServerId> recipients, uint64_t base_version);
   Task<Result<proto::EmptyReply>> send_map(ServerId recipient, std::span<const ServerId> further_recipients,
-                                           uint64_t base_version);
+                                           uint64_t base_version, std::optional<Address> sender_address = std::nullopt);
 
   RpcEndpoint& rpc_;
   MapCache& maps_;
