@@ -10,3 +10,4 @@ Status: open
 - **Not tried:** Hiding the target only if the last components of the two paths differ, which would leave the race for `ln a directory/`.
 - **Tests:** `test_mount_link_errors.py`: `test_link_never_sees_both_names` is an expected failure, and
   `test_link_finds_the_target_of_a_failed_call_with_the_same_arguments` fails with the attempt.
+- **Also seen,** twice in 772,000 recorded calls and without a test: `link(a, a)` succeeded, presumably because `a` was removed between the two lookups.
