@@ -36,7 +36,8 @@ bool record_created_shards(proto::ClusterMap& map, const Observations& observati
     const LeaderView leader = find_leader(shard, observations.statuses);
     // A follower that still recovers would wait for the leader forever if that were lost now.
     const auto is_ready = [&](const proto::FollowerStatus& follower) {
-      return follower.is_caught_up() || is_unresponsive(follower.server());
+      return follower.is_caught_up() || is_unresponsive(follower.server()) ||
+             observations.blocked_servers.contains(follower.server());
     };
     if (has_committed_members(shard, leader) && std::ranges::all_of(leader.replica->followers(), is_ready)) {
       created_shards.push_back(&shard);
@@ -233,6 +234,17 @@ void record_removed_servers(proto::ClusterMap& map) {
 }
 
 }  // namespace
+
+bool is_bootstrap_blocked(const proto::ClusterMap& map, uint32_t id, const proto::ServerStatus& status) {
+  // No other server's replicas would be rebuilt, so files would move to a shard that keeps only two copies.
+  if (map.servers(id).membership() != proto::MEMBERSHIP_REMOVING) return false;
+  return std::ranges::any_of(map.shards(), [&](const proto::ShardRecord& shard) {
+    if (!shard.needs_bootstrap() || !contains_id(shard.members(), id)) return false;
+    const proto::ReplicaStatus* replica = find_replica(&status, shard.id());
+    // Without a leader, blocked_reason can also describe a wait for other servers.
+    return replica == nullptr || replica->is_closed() || (replica->has_leader() && !replica->blocked_reason().empty());
+  });
+}
 
 bool is_replacement_suspended(const proto::ClusterMap& map, const Observations& observations) {
   const auto is_down = [&](const auto& server) {

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster_map/status_queries.h"
@@ -17,7 +18,11 @@ struct Observations {
   // For the replacement timeout of a server that is down: the downtime under earlier leaders, minus the part up to the
   // end of the server's maintenance and during suspensions of replacements.
   std::map<uint32_t, Duration> downtime_corrections;
+  std::set<uint32_t> blocked_servers;  // is_bootstrap_blocked() has held for ClusterOptions::removal_timeout.
 };
+
+// Whether server `id` is being removed and lacks a working replica of a new shard, as with a full or hung disk.
+bool is_bootstrap_blocked(const proto::ClusterMap& map, uint32_t id, const proto::ServerStatus& status);
 
 bool is_replacement_suspended(const proto::ClusterMap& map, const Observations& observations);
 

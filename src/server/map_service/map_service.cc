@@ -112,6 +112,11 @@ Task<> MapService::poll_server(ServerId id) {
   } else if (!server.first_failure_time) {
     server.first_failure_time = runtime_.get_time();
   }
+  if (!status || !is_bootstrap_blocked(*maps_.get_map(), id, *status)) {
+    server.first_blocked_time.reset();
+  } else if (!server.first_blocked_time) {
+    server.first_blocked_time = runtime_.get_time();
+  }
   if (status) {
     server.status = std::move(*status);
     co_await bootstrap_shards(id, server.status->incarnation());
@@ -136,7 +141,9 @@ Task<> MapService::bootstrap_shards(ServerId id, uint64_t incarnation) {
       const std::optional<Instant> failure_time =
           member < servers_.size() ? servers_[member].first_failure_time : std::nullopt;
       const bool is_unresponsive = failure_time && runtime_.get_time() - *failure_time >= options_.removal_timeout;
-      if (is_unresponsive || map->servers(member).is_failed()) request.add_lost_servers(member);
+      if (is_unresponsive || map->servers(member).is_failed() || has_block_timed_out(member)) {
+        request.add_lost_servers(member);
+      }
     }
   }
   if (request.shards().empty() || map->map_group().needs_bootstrap() || update_mutex_.get_used_count() > 0) co_return;
@@ -144,6 +151,11 @@ Task<> MapService::bootstrap_shards(ServerId id, uint64_t incarnation) {
   // The next poll repeats a request that has failed.
   std::ignore = co_await rpc_.call(map->servers(id).address(), kBootstrapShardsMethod, request,
                                    {.timeout = options_.request_timeout});
+}
+
+bool MapService::has_block_timed_out(uint32_t id) const {
+  const std::optional<Instant> blocked_time = id < servers_.size() ? servers_[id].first_blocked_time : std::nullopt;
+  return blocked_time && runtime_.get_time() - *blocked_time >= options_.removal_timeout;
 }
 
 Observations MapService::get_observations() {
@@ -163,6 +175,7 @@ Observations MapService::get_observations() {
     if (is_suspended) correction = std::max(-downtime, correction - std::min(downtime, elapsed_time));
     if (server.is_in_maintenance()) correction = -downtime;
     if (downtime > 0s) observations.downtime_corrections[server.id()] = correction;
+    if (has_block_timed_out(server.id())) observations.blocked_servers.insert(server.id());
   }
   return observations;
 }

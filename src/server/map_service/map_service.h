@@ -26,7 +26,8 @@ class MapService : public LeaderService {
   struct ServerState {
     std::optional<proto::ServerStatus> status;
     std::optional<Instant> first_failure_time;
-    Duration downtime_correction{};  // See Observations.
+    std::optional<Instant> first_blocked_time;  // See is_bootstrap_blocked().
+    Duration downtime_correction{};             // See Observations.
     bool is_being_polled = false;
   };
 
@@ -35,6 +36,7 @@ class MapService : public LeaderService {
   void start_poll(ServerId id);
   Task<> poll_server(ServerId id);
   Task<> bootstrap_shards(ServerId id, uint64_t incarnation);
+  bool has_block_timed_out(uint32_t id) const;
   Observations get_observations();
 
   Task<> commit_change(proto::ChangeClusterRequest request, IncomingCall call);
