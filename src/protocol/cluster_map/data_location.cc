@@ -24,9 +24,10 @@ Status check_member_location(uint32_t id, const proto::DataLocation& location, c
   };
   if (!is_mounted_in(next_map) || is_mounted_in(stored_map)) return {};
   return make_error(ErrorCode::kInvalidArgument,
-                    "the disk of server {} is not mounted: {} was on a file system of its own, and is now on the "
-                    "enclosing one. Mount the disk or its replacement, or choose another data directory",
-                    id, location.path());
+                    "the disk of server {} is not mounted: {} was at depth {} of its file system, and is now at depth "
+                    "{}. Mount the disk or its replacement as before, not through a bind mount of a deeper directory, "
+                    "or choose another data directory",
+                    id, location.path(), find_server(next_map, id)->location().depth(), location.depth());
 }
 
 bool is_mount_point_unrecorded(uint32_t id, const proto::DataLocation& location, const proto::ClusterMap& map) {
