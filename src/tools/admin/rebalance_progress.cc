@@ -18,6 +18,15 @@ double estimate_step_seconds(const proto::LayoutTable& table, double step_count)
   return kAssumedOverheadSeconds + step_count / static_cast<double>(count_owners(table)) / kAssumedStepsPerSecond;
 }
 
+// Format 1 has queued files without their sizes. Its state has none of the fields that such an enqueue now changes.
+uint64_t estimate_unrecorded_bytes(const proto::ShardState& state) {
+  if (state.layout_misplaced_bytes() != 0 || state.undiscovered_count() != 0 || state.undiscovered_bytes() != 0 ||
+      state.file_count() <= 0) {
+    return 0;
+  }
+  return state.data_bytes() / state.file_count() * std::min(state.layout_misplaced_count(), state.file_count());
+}
+
 void summarize_precopy(const proto::ClusterMap& map, const std::vector<const proto::ShardReport*>& reports,
                        RebalanceStatus& status) {
   double inode_count = 0;
@@ -77,6 +86,8 @@ void summarize_progress(const proto::ClusterMap& map, const std::vector<const pr
   }
   status.remaining_file_count = inode_count;
   status.remaining_bytes = byte_count;
+  // The measured rates omit these bytes, so eta_seconds must omit them too.
+  for (const proto::ShardReport* report : reports) status.remaining_bytes += estimate_unrecorded_bytes(report->state());
   if (status.state != "running" || inode_count + directory_count == 0) return;
   // Directly after a precopy, the throttles are at their minimum and the rates would mislead.
   if (status.precopied_bytes > status.remaining_bytes / 4 * 3 &&
