@@ -1,4 +1,5 @@
 """All servers are restored from a backup that predates a join or an upgrade, or that was taken in a rolling restart."""
+import copy
 import shutil
 import tarfile
 import time
@@ -98,7 +99,15 @@ def restore_backup_before_join(cluster, removes_server=False):
     cluster.run("put", "-", "/new", input="content")
 
 
-def assert_restored_cluster_is_intact(cluster):
+def assert_restored_cluster_is_intact(cluster, listed_server_count=3):
+    """The commands' configuration has the addresses of the first `listed_server_count` servers."""
+    config = cluster.admin_config.read_text()
+    for address in cluster.addresses[listed_server_count:]:
+        config = config.replace(f"address = {address}\n", "")
+    cluster = copy.copy(cluster)
+    cluster.admin_config = cluster.directory / "restored.conf"
+    cluster.admin_config.touch(0o600)
+    cluster.admin_config.write_text(config)
     time.sleep(5)  # Several rounds of the repair of maps between peers.
     result = cluster.run("status", "--wait", 30, check=False)
     assert result.returncode == 0, result.stdout + result.stderr
@@ -127,7 +136,7 @@ def test_restored_cluster_ignores_a_later_replacement_or_group(tmp_path, server_
         for server_id in range(3, server_count):
             cluster.start_server(server_id)
         with expect_failure("later-replacement-overrides-restore"):
-            assert_restored_cluster_is_intact(cluster)
+            assert_restored_cluster_is_intact(cluster, listed_server_count=server_count)
 
 
 @pytest.mark.parametrize("server_order", [(0, 1, 2), (2, 1, 0)])
@@ -149,3 +158,25 @@ def test_restore_of_copies_from_a_rolling_restart_serves_the_newest_copy(tmp_pat
         for server_id in range(3):
             assert cluster.run("get", f"/file{server_id}", "-").stdout == str(server_id) * 100_000
         cluster.run("fsck")
+
+
+def test_restored_cluster_ignores_a_removed_server_that_missed_the_restore(tmp_path):
+    with SeparateServers(tmp_path / "cluster", 4) as cluster:
+        cluster.create_cluster(["size=256m"] * 4, create_options=("--shards-per-server", 2))
+        for action in (cluster.kill_server, lambda server_id: back_up_server(cluster, server_id), cluster.start_server):
+            for server_id in range(4):
+                action(server_id)
+        cluster.wait_until_healthy()
+        for action in ["start", "end"] * 20:  # The abandoned history gets the higher map version.
+            cluster.run("server", "maintenance", action, 0)
+        for server_id in range(4):
+            cluster.kill_server(server_id)
+        for server_id in range(3):
+            restore_server(cluster, server_id)
+        wait_until(lambda: cluster.run("cluster", "recover", 3, "--accept-data-loss", check=False).returncode == 0)
+        cluster.run("server", "remove", 3)
+        cluster.wait_for_rebalance()
+        cluster.run("put", "-", "/new", input="content")
+        cluster.start_server(3)
+        time.sleep(10)
+        assert_restored_cluster_is_intact(cluster)

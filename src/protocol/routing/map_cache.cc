@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "cluster_map/map_queries.h"
 #include "common/check.h"
 #include "common/event_counter.h"
 #include "routing/map_identity.h"
@@ -113,7 +114,12 @@ Address MapCache::select_address() {
   const size_t index = seed_count == 0 || server_count == 0 ? turn : turn / 2;
   if (server_count == 0 || (seed_count != 0 && turn % 2 == 0)) return seed_addresses_[index % seed_count];
   // The offset keeps equal lists from yielding each address twice in a row.
-  return map_->servers(static_cast<int>((index + (server_count + 1) / 2) % server_count)).address();
+  for (size_t step = 0; step < server_count; ++step) {
+    const auto& server = map_->servers(static_cast<int>((index + step + (server_count + 1) / 2) % server_count));
+    // A removed server may have missed a restore, and hold the map of an abandoned history.
+    if (!is_removed(server)) return server.address();
+  }
+  return {};
 }
 
 void MapCache::reload_seed_addresses() {

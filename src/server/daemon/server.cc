@@ -364,6 +364,7 @@ class Server::Implementation {
     if (find_server_by_address(map, sender_address) != nullptr) return {};
     std::vector<Address> retained_addresses;
     for (const proto::ServerRecord& server : map.servers()) {
+      if (is_removed(server)) continue;
       const proto::ServerRecord* next_record = find_server(next_map, server.id());
       if (next_record != nullptr && is_usable(*next_record)) retained_addresses.push_back(server.address());
     }
