@@ -305,8 +305,8 @@ def _check_distinct_files(client: Client, path: str, local_path: Any) -> None:
     with contextlib.suppress(FileNotFoundError, NotADirectoryError):
         status = client.stat(path)
         # st_ctime_ns distinguishes a file of another cluster or file system with the same inode number.
-        inode_number = _native.to_inode_number(status.st_ino)
-        if (inode_number, status.st_ctime_ns) == (local_status.st_ino, local_status.st_ctime_ns):
+        has_same_inode = _native.to_inode_number(status.st_ino) == local_status.st_ino
+        if has_same_inode and local_status.st_ctime_ns <= status.st_ctime_ns <= os.stat(local_path).st_ctime_ns:
             raise shutil.SameFileError(f"{path!r} and the local {local_path!r} are the same file")
 
 
@@ -642,7 +642,7 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
 
     def _check_symlink_rename(self, source: str, target: str) -> None:
         """Like GNU mv, refuses a rename that would replace a file with a symlink to that file."""
-        if not self.islink(source) or self.islink(target) or not self.isfile(target):
+        if self.islink(target) or not self.isfile(target) or not self.islink(source):
             return
         is_file = self.info(source)["type"] == "file"  # isfile() raises for a symlink loop.
         if is_file and trace_path(self.client, source)[-1] == trace_path(self.client, target)[-1]:

@@ -1,7 +1,9 @@
 """fsspec's put and get between a mount and its own cluster."""
+import concurrent.futures
 import importlib
 import os
 import shutil
+import threading
 
 import fsspec
 import pytest
@@ -49,3 +51,22 @@ def test_copy_through_a_mount_replaces_another_file(filesystem, directories):
     with filesystem.transaction:  # Writes a temporary file.
         filesystem.put_file(f"{root}/a", f"/{root.name}/a", callback=ProgressChecker())
     assert list(filesystem.cat(f"/{root.name}/*").values()) == [b"a"] * 5
+
+
+def test_get_to_itself_is_refused_beside_changes_of_the_file(filesystem, directories):
+    def change_mode():
+        while not has_ended.is_set():
+            (directories[1] / "file").chmod(0o644)
+
+    root, has_ended = directories[0], threading.Event()
+    (root / "file").write_text("content")
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        changes = executor.submit(change_mode)
+        try:
+            for _ in range(100):
+                with pytest.raises(shutil.SameFileError):
+                    filesystem.get(f"/{root.name}/file", f"{root}/file")
+        finally:
+            has_ended.set()
+        changes.result()
+    assert (root / "file").read_text() == "content"

@@ -1,8 +1,11 @@
 """`hlfs mv`, `put -r` and `get -r` of a symlink onto the file that it names."""
+import itertools
 import os
 import subprocess
 
 import pytest
+
+from local_cluster import pause_processes
 
 # The text of the symlink work/file, and whether GNU mv refuses to move it to data/file.
 SYMLINK_CASES = [("../data/file", True), ("../alias/file", True), ("chain", True), ("../data/other", False),
@@ -52,3 +55,42 @@ def test_put_of_an_absolute_symlink_replaces_only_a_copy_of_its_target(mounted_c
     mounted_cluster.run("put", "-r", root / "work/file", f"/{root.name}/copy")
     assert mounted_cluster.run("put", "-r", f"{root}/work/.", f"/{root.name}/data", check=False).returncode == 1
     assert (directories[1] / "copy").is_symlink() and (directories[1] / "copy").read_text() == "content"
+
+
+def test_put_of_absolute_symlinks_keeps_hard_linked_targets(mounted_cluster, directories, tmp_path):
+    root = directories[0]
+    (root / "first").write_text("content")
+    os.link(root / "first", root / "second")
+    for name in ("first", "second"):
+        (tmp_path / name).symlink_to(root / name)
+    assert mounted_cluster.run("put", "-r", f"{tmp_path}/.", f"/{root.name}", check=False).returncode == 1
+    assert [path.read_text() for path in directories[1].iterdir()] == ["content"] * 2
+
+
+def test_put_exchanges_the_names_of_a_file_and_its_symlink(mounted_cluster, directories, tmp_path):
+    root = directories[0]
+    for index in range(20):
+        for directory, file_suffix, link_suffix in [(root, "old", "new"), (tmp_path, "new", "old")]:
+            (directory / f"{index}.{file_suffix}").write_text(file_suffix)
+            (directory / f"{index}.{link_suffix}").symlink_to(f"{index}.{file_suffix}")
+    mounted_cluster.run("put", "-r", f"{tmp_path}/.", f"/{root.name}")
+    assert [path.read_text() for path in directories[1].iterdir()] == ["new"] * 40
+
+
+def test_mv_of_a_directory_does_not_wait_for_its_holders(start_cluster):
+    def has_first_shard(name):
+        (root / name).touch()
+        shard = cluster.run_json("info", f"/{name}")["hashed_shard"]
+        (root / name).unlink()
+        return shard == 0
+
+    cluster = start_cluster(6, 1, shards_per_server=1)
+    cluster.wait_until_healthy()
+    root = cluster.get_mount(0)
+    source, target = itertools.islice(filter(has_first_shard, map(str, range(400))), 2)
+    (root / source).mkdir()
+    for index in range(100):
+        (root / source / str(index)).touch()
+    with pause_processes(cluster.get_server_pid(3), cluster.get_server_pid(4)):
+        cluster.run("mv", f"/{source}", f"/{target}", timeout=60)
+    assert os.listdir(root) == [target]

@@ -121,10 +121,11 @@ class TreeCopier {
         std::ranges::any_of(all_paths, [](const CopyPaths& paths) { return paths.target.ends_with("/."); });
     std::optional<JobPool> pool;
     for (const CopyPaths& paths : all_paths) {
-      if (!pool || may_overlap) pool.emplace(options_.thread_count);
+      if (may_overlap) finish_jobs(pool);
+      if (!pool) pool.emplace(options_.thread_count);
       add_copy(*pool, paths, nullptr);
     }
-    pool.reset();
+    finish_jobs(pool);
     return status_;
   }
 
@@ -150,6 +151,17 @@ class TreeCopier {
     });
   }
 
+  // A refused symlink is tried once more at the end, because it may lead through another one that the copy replaces.
+  void finish_jobs(std::optional<JobPool>& pool) {
+    pool.reset();
+    if (refused_symlinks_.empty()) return;
+    is_repeating_symlinks_ = true;
+    pool.emplace(1);
+    for (auto& [paths, parent] : std::exchange(refused_symlinks_, {})) add_copy(*pool, paths, std::move(parent));
+    pool.reset();
+    is_repeating_symlinks_ = false;
+  }
+
   void record_status(const CopyPaths& paths, const Status& status) {
     if (status) return;
     if (!is_permanent(status.error().code) || status.error().code == ErrorCode::kNoSpace) is_aborted_ = true;
@@ -167,7 +179,15 @@ class TreeCopier {
     if (!parent && entry.file) {
       HLFS_TRY_ASSIGN(paths.target, resolve_final_symlink(target_, paths.target));
     }
-    if (is_symlink(entry.attributes)) HLFS_TRY(check_symlink_replacement(paths, entry.attributes.symlink_target()));
+    if (is_symlink(entry.attributes)) {
+      const Status status = check_symlink_replacement(paths, entry.attributes.symlink_target());
+      if (has_error(status, ErrorCode::kInvalidArgument) && !is_repeating_symlinks_) {
+        const std::lock_guard lock(mutex_);
+        refused_symlinks_.emplace_back(paths, parent);
+        return {};
+      }
+      HLFS_TRY(status);
+    }
     if (is_directory(entry.attributes)) {
       HLFS_TRY(copy_directory(pool, paths, entry, parent));
     } else if (!entry.file && !options_.is_recursive && options_.copy_stream) {
@@ -188,7 +208,7 @@ class TreeCopier {
     if (!replaced || !is_regular_file(replaced->attributes)) return {};
     const std::string link_path = link_text.starts_with('/') ? link_text : get_parent_prefix(paths.target) + link_text;
     HLFS_TRY_ASSIGN(bool is_same_file, resolves_to_name(target_, link_path, paths.target));
-    if (!is_same_file && options_.is_same_file && replaced->attributes.link_count() == 1) {
+    if (!is_same_file && options_.is_same_file) {
       const Result<TreeEntry> file = source_.get_entry(paths.source, FinalSymlink::kFollow);
       if (!file && !is_permanent(file.error().code)) return Failure(file.error());
       is_same_file = file && options_.is_same_file(file->attributes, replaced->attributes);
@@ -294,6 +314,8 @@ class TreeCopier {
   std::mutex mutex_;
   Status status_;
   std::map<FileIdentity, FirstCopy> first_copies_;
+  std::vector<std::pair<CopyPaths, DirectoryGuard>> refused_symlinks_;
+  bool is_repeating_symlinks_ = false;  // Changes only while no job runs.
 };
 
 }  // namespace

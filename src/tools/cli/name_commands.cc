@@ -64,12 +64,13 @@ Status apply_to_pairs(const BlockingClient& client, const NameArguments& argumen
 
 // Like GNU mv, refuses a rename that would replace a file with a symlink to that file.
 Status check_symlink_rename(FileTree& tree, const CopyPaths& paths) {
-  const Result<TreeEntry> source = tree.get_entry(paths.source, FinalSymlink::kNoFollow);
-  if (!source && !is_permanent(source.error().code)) return Failure(source.error());
-  if (!source || !is_symlink(source->attributes)) return {};
+  // The target is first, because the attributes of a source directory need each of its holders.
   const Result<TreeEntry> replaced = tree.get_entry(paths.target, FinalSymlink::kNoFollow);
   if (!replaced && !is_permanent(replaced.error().code)) return Failure(replaced.error());
   if (!replaced || !is_regular_file(replaced->attributes)) return {};
+  const Result<TreeEntry> source = tree.get_entry(paths.source, FinalSymlink::kNoFollow);
+  if (!source && !is_permanent(source.error().code)) return Failure(source.error());
+  if (!source || !is_symlink(source->attributes)) return {};
   HLFS_TRY_ASSIGN(const bool is_same_file, resolves_to_name(tree, paths.source, paths.target));
   if (!is_same_file) return {};
   return make_error(ErrorCode::kInvalidArgument, "the source is a symlink to the same file");
