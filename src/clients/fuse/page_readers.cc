@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kMinimumPollInterval = 50us;
 constexpr Duration kMaximumPollInterval = 2ms;
+constexpr Duration kSampleTimeout = 100ms;
 constexpr Duration kProcessorTimeTimeout = 100ms;
 // /proc counts in units of 10 ms, and divides a thread's time between the two modes by samples.
 constexpr Duration kSufficientUserTime = 20ms;
@@ -60,7 +61,9 @@ Task<bool> PageReaders::wait_for_end_of_call(uint32_t thread_id, SystemCall call
   std::optional<ProcessorTime> initial_time;
   for (Duration interval = kMinimumPollInterval;; interval = std::min(2 * interval, kMaximumPollInterval)) {
     co_await sleep_for(runtime_, interval);
-    const std::optional<SystemCall> current = co_await processes_.sample_call(thread_id);
+    const auto sample = co_await run_with_timeout(runtime_, kSampleTimeout, processes_.sample_call(thread_id));
+    if (!sample && processes_.read_scheduling_state(thread_id).value_or(SchedulingState()).is_in_execve) co_return true;
+    const std::optional<SystemCall> current = sample.value_or(std::nullopt);
     if (!awaited_thread_id_ || current.value_or(call) != call) co_return true;
     if (current || interval < kMaximumPollInterval) continue;
     const ProcessorTime time = co_await processes_.read_processor_time(thread_id);

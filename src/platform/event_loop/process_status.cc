@@ -82,6 +82,9 @@ uint64_t ProcessStatus::get_mask(std::string_view field) const {
   return mask;
 }
 
+// execve closes files after the other threads have ended, and before it maps the new program.
+bool ProcessStatus::is_in_execve() const { return get_numbers("VmExe") == std::vector<uint32_t>{0}; }
+
 uint32_t read_process_id(pid_t thread_id) {
   const std::vector<uint32_t> ids = ProcessStatus(thread_id).get_numbers("Tgid");
   return ids.empty() ? 0 : ids.front();
@@ -103,9 +106,7 @@ bool is_process_killed(pid_t thread_id) {
   // An exiting thread releases its address space before it closes its files, and handles no further signal.
   if (code_size.empty()) return (pending & to_mask(SIGKILL)) != 0 || has_exit_signal(thread_id);
   if ((pending & get_fatal_signals(status)) != 0) return true;
-  // execve closes files after the other threads have ended, and before it maps the new program.
-  const bool is_in_execve = code_size.front() == 0;
-  return has_thread_sigkill(status) && (is_in_execve || has_exit_signal(thread_id));
+  return has_thread_sigkill(status) && (status.is_in_execve() || has_exit_signal(thread_id));
 }
 
 bool is_thread_exiting(pid_t thread_id) {

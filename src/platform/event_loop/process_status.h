@@ -20,6 +20,7 @@ class ProcessStatus {
   std::vector<uint32_t> get_numbers(std::string_view field) const;
   // For fields with a hexadecimal number, such as "CapEff".
   uint64_t get_mask(std::string_view field) const;
+  bool is_in_execve() const;
   std::string_view get_value(std::string_view field) const;
 
  private:
