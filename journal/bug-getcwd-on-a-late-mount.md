@@ -10,4 +10,5 @@ The rename [waits 300 ms](fuse-semantics.md#moved-working-directories). A call t
 **Test.** `test_mount_kernel_limits.py::test_getcwd_follows_a_move_while_the_mount_is_paused`.
 
 **Overload.** `test_getcwd_follows_other_mounts` failed once, with the sanitizers at a load average of 170. On one processor beside 30 busy loops, 3 of 52
-renames left the former path, and each of them had taken over a second. That test expects this failure only if the change has taken at least 250 ms.
+renames left the former path, and each of them had taken over a second. That test expects this failure only if the change has taken at least 250 ms,
+and in at most two of its three rounds.

@@ -75,24 +75,30 @@ def test_rename_between_a_file_and_a_former_ancestor_has_the_right_error(directo
             expect_errno(errno.ENOTDIR, lambda: os.rename(first / "x", "file", dst_dir_fd=descriptor))
 
 
-@pytest.mark.parametrize("idle_seconds", [0, 8])  # The longer time exceeds the leases and the watch that chdir starts.
-def test_getcwd_follows_other_mounts(directories, monkeypatch, idle_seconds):
-    def check_change(expected_path, change, *paths):
-        start_time = time.monotonic()
-        change(*paths)
-        is_late = time.monotonic() - start_time >= REPAIR_TIMEOUT_SECONDS
-        with expect_failure("getcwd-on-a-late-mount") if is_late else contextlib.nullcontext():
-            assert get_working_directory() == expected_path
-
-    first, second = directories
+def check_working_directory(first, second, monkeypatch, idle_seconds):
+    """Returns False for an outdated path after a change that has stopped waiting for the first mount."""
     (second / "x/y/z").mkdir(parents=True)
     (second / "other").mkdir()
     monkeypatch.chdir(first / "x/y/z")
     time.sleep(idle_seconds)
-    for source, target, expected in [("x/y/z", "x/y/w", "x/y/w"), ("x/y", "other/v", "other/v/w"),
-                                     ("other", "x/other", "x/other/v/w")]:
-        check_change(first / expected, os.rename, second / source, second / target)
-    check_change(None, os.rmdir, second / "x/other/v/w")
+    for source, target, expected in [("x/y/z", "x/y/w", first / "x/y/w"), ("x/y", "other/v", first / "other/v/w"),
+                                     ("other", "x/other", first / "x/other/v/w"), ("x/other/v/w", None, None)]:
+        start_time = time.monotonic()
+        os.rename(second / source, second / target) if target else os.rmdir(second / source)
+        duration = time.monotonic() - start_time
+        if (path := get_working_directory()) != expected:
+            assert duration >= REPAIR_TIMEOUT_SECONDS, f"path={path}, expected {expected}"
+            return False
+    return True
+
+
+@pytest.mark.parametrize("idle_seconds", [0, 8])  # The longer time exceeds the leases and the watch that chdir starts.
+def test_getcwd_follows_other_mounts(directories, monkeypatch, idle_seconds):
+    first, second = directories
+    results = [check_working_directory(first / name, second / name, monkeypatch, idle_seconds) for name in "abc"]
+    assert any(results)
+    with expect_failure("getcwd-on-a-late-mount"):
+        assert all(results)
 
 
 @pytest.mark.parametrize("has_entries", [False, True])
