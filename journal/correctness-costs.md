@@ -39,3 +39,15 @@ overlap in every row, so a cost below their spread is not excluded.
 | Mounts, 17-128 KiB | 4.8, 9.4, 7.2 | 5.1, 6.8, 8.0 |
 | Mounts, 1-4 MiB | 1.02, 1.51, 1.74 | 1.21, 1.45, 1.55 |
 | Library, 4 KiB | 75, 83, 123 | 93, 96, 84 |
+
+## The last set of fixes
+
+Commit `89b9bb4` against 0.1.0, in the same way, on another machine. The vCPUs waited 8 to 11 s for 0.1.0, and 12 to 43 s for this commit. With 1-4 MiB files,
+both versions varied by a factor of two, so these runs do not replace the documented figures.
+
+| Pipeline mix | 0.1.0 | `89b9bb4` |
+|---|---|---|
+| Mounts, 4 KiB | 36.2, 40.7, 39.1 | 11.6, 10.9, 11.0 |
+| Mounts, 17-128 KiB | 17.5, 16.4, 15.7 | 9.0, 9.8, 9.0 |
+| Mounts, 1-4 MiB | 0.95, 0.44, 0.43 | 0.44, 0.84, 0.83 |
+| Library, 4 KiB | 124, 128, 128 | 120, 125, 112 |
