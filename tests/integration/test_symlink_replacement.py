@@ -1,4 +1,5 @@
 """`hlfs mv`, `put -r` and `get -r` of a symlink onto the file that it names."""
+import concurrent.futures
 import itertools
 import os
 import subprocess
@@ -94,3 +95,37 @@ def test_mv_of_a_directory_does_not_wait_for_its_holders(start_cluster):
     with pause_processes(cluster.get_server_pid(3), cluster.get_server_pid(4)):
         cluster.run("mv", f"/{source}", f"/{target}", timeout=60)
     assert os.listdir(root) == [target]
+
+
+def test_put_of_a_symlink_is_refused_beside_changes_of_its_target(mounted_cluster, directories, tmp_path):
+    root = directories[0]
+    (root / "file").write_text("content")
+    (tmp_path / "file").symlink_to(root / "file")
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        for _ in range(10):
+            command = executor.submit(mounted_cluster.run, "put", "-r", tmp_path / "file", f"/{root.name}", check=False)
+            while not command.done():
+                (directories[1] / "file").chmod(0o644)
+            assert command.result().returncode == 1
+    assert (root / "file").read_text() == "content"
+
+
+@pytest.mark.parametrize("names", [("latest", "result"), ("result", "latest")])
+def test_put_of_a_symlink_chain_keeps_its_file(mounted_cluster, directories, tmp_path, names):
+    root = directories[0]
+    (root / "result").write_text("content")
+    (root / "latest").symlink_to("result")
+    for name in names:
+        (tmp_path / name).symlink_to(root / "latest")
+    sources = [tmp_path / name for name in names]
+    assert mounted_cluster.run("put", "-r", "--jobs", 1, *sources, f"/{root.name}", check=False).returncode == 1
+    assert (root / "result").read_text() == "content"
+
+
+def test_put_replaces_a_hard_link_with_a_symlink_to_another_name(mounted_cluster, directories, tmp_path):
+    root = directories[0]
+    (root / "reference").write_text("content")
+    os.link(root / "reference", root / "input")
+    (tmp_path / "input").symlink_to(root / "reference")
+    mounted_cluster.run("put", "-r", tmp_path / "input", f"/{root.name}")
+    assert (root / "input").is_symlink() and (root / "input").read_text() == "content"

@@ -89,6 +89,25 @@ Result<std::string> resolve_final_symlink(FileTree& tree, std::string path) {
   return make_error(ErrorCode::kSymlinkLoop);
 }
 
+// Whether `path`, after its final symlinks, is the name `file_path`. Another hard link is not.
+Result<bool> compare_resolved_name(FileTree& tree, const std::string& path, FileTree& file_tree,
+                                   const std::string& file_path, const FileComparator& is_same_file) {
+  HLFS_TRY_ASSIGN(const std::string resolved_path, resolve_final_symlink(tree, path));
+  const std::string parent = get_parent_prefix(resolved_path);
+  const std::string file_parent = get_parent_prefix(file_path);
+  if (resolved_path.substr(parent.size()) != file_path.substr(file_parent.size())) return false;
+  for (const CopyPaths& paths : {CopyPaths{resolved_path, file_path}, CopyPaths{parent + ".", file_parent + "."}}) {
+    HLFS_TRY_ASSIGN(const TreeEntry first, tree.get_entry(paths.source, FinalSymlink::kFollow));
+    HLFS_TRY_ASSIGN(const TreeEntry second, file_tree.get_entry(paths.target, FinalSymlink::kFollow));
+    if (!is_same_file(first, second)) return false;
+  }
+  return true;
+}
+
+Failure make_same_file_error() {
+  return make_error(ErrorCode::kInvalidArgument, "the source is a symlink to the same file");
+}
+
 // Whether two regular files have the same mode, modification time and content.
 Result<bool> is_identical_copy(const OpenEntry& source, const OpenEntry& target) {
   const auto get_metadata = [](const Attributes& file) {
@@ -180,13 +199,13 @@ class TreeCopier {
       HLFS_TRY_ASSIGN(paths.target, resolve_final_symlink(target_, paths.target));
     }
     if (is_symlink(entry.attributes)) {
-      const Status status = check_symlink_replacement(paths, entry.attributes.symlink_target());
-      if (has_error(status, ErrorCode::kInvalidArgument) && !is_repeating_symlinks_) {
+      HLFS_TRY_ASSIGN(const bool is_loop, check_symlink_replacement(paths, entry.attributes.symlink_target()));
+      if (is_loop && is_repeating_symlinks_) return make_same_file_error();
+      if (is_loop) {
         const std::lock_guard lock(mutex_);
         refused_symlinks_.emplace_back(paths, parent);
         return {};
       }
-      HLFS_TRY(status);
     }
     if (is_directory(entry.attributes)) {
       HLFS_TRY(copy_directory(pool, paths, entry, parent));
@@ -201,20 +220,21 @@ class TreeCopier {
     return {};
   }
 
-  // Refuses to replace the file that the source symlink names, or that its copy would name.
-  Status check_symlink_replacement(const CopyPaths& paths, const std::string& link_text) {
+  // Refuses to replace the file that the source symlink names. Returns whether its copy would name that file.
+  Result<bool> check_symlink_replacement(const CopyPaths& paths, const std::string& link_text) {
     const Result<TreeEntry> replaced = target_.get_entry(paths.target, FinalSymlink::kNoFollow);
     if (!replaced && !is_permanent(replaced.error().code)) return Failure(replaced.error());
-    if (!replaced || !is_regular_file(replaced->attributes)) return {};
-    const std::string link_path = link_text.starts_with('/') ? link_text : get_parent_prefix(paths.target) + link_text;
-    HLFS_TRY_ASSIGN(bool is_same_file, resolves_to_name(target_, link_path, paths.target));
-    if (!is_same_file && options_.is_same_file) {
-      const Result<TreeEntry> file = source_.get_entry(paths.source, FinalSymlink::kFollow);
-      if (!file && !is_permanent(file.error().code)) return Failure(file.error());
-      is_same_file = file && options_.is_same_file(file->attributes, replaced->attributes);
+    if (!replaced || !is_regular_file(replaced->attributes)) return false;
+    if (options_.is_same_file) {
+      const Result<bool> is_same_name =
+          compare_resolved_name(source_, paths.source, target_, paths.target, options_.is_same_file);
+      if (!is_same_name && !is_permanent(is_same_name.error().code)) return Failure(is_same_name.error());
+      // This copy may have closed the loop by replacing a symlink that led to the target.
+      if (is_same_name ? *is_same_name : has_error(is_same_name, ErrorCode::kSymlinkLoop))
+        return make_same_file_error();
     }
-    if (!is_same_file) return {};
-    return make_error(ErrorCode::kInvalidArgument, "the source is a symlink to the same file");
+    const std::string link_path = link_text.starts_with('/') ? link_text : get_parent_prefix(paths.target) + link_text;
+    return resolves_to_name(target_, link_path, paths.target);
   }
 
   Status copy_directory(JobPool& pool, const CopyPaths& paths, const OpenEntry& entry, DirectoryGuard parent) {
@@ -326,16 +346,9 @@ Status copy_trees(FileTree& source, FileTree& target, const std::vector<CopyPath
 }
 
 Result<bool> resolves_to_name(FileTree& tree, const std::string& path, const std::string& file_path) {
-  const auto compare_names = [&]() -> Result<bool> {
-    HLFS_TRY_ASSIGN(const std::string resolved_path, resolve_final_symlink(tree, path));
-    const std::string parent = get_parent_prefix(resolved_path);
-    const std::string file_parent = get_parent_prefix(file_path);
-    if (resolved_path.substr(parent.size()) != file_path.substr(file_parent.size())) return false;
-    HLFS_TRY_ASSIGN(const TreeEntry directory, tree.get_entry(parent + ".", FinalSymlink::kFollow));
-    HLFS_TRY_ASSIGN(const TreeEntry file_directory, tree.get_entry(file_parent + ".", FinalSymlink::kFollow));
-    return directory.get_identity() == file_directory.get_identity();
-  };
-  Result<bool> is_same_name = compare_names();
+  Result<bool> is_same_name = compare_resolved_name(
+      tree, path, tree, file_path,
+      [](const auto& first, const auto& second) { return first.get_identity() == second.get_identity(); });
   if (!is_same_name && is_permanent(is_same_name.error().code)) return false;
   return is_same_name;
 }

@@ -19,6 +19,8 @@ struct CopyPaths {
   std::string target;  // The copy itself, not its directory.
 };
 
+using FileComparator = std::function<bool(const TreeEntry& source, const TreeEntry& target)>;
+
 struct CopyOptions {
   bool is_recursive = false;
   size_t thread_count = 64;
@@ -27,7 +29,7 @@ struct CopyOptions {
   // If set, reads a source that is a pipe, a socket or a device, unless the copy is recursive. Called from any thread.
   std::function<Status(const CopyPaths& paths)> copy_stream;
   // If set, tells whether two entries are one file, which a mount makes possible.
-  std::function<bool(const Attributes& source, const Attributes& target)> is_same_file;
+  FileComparator is_same_file;
 };
 
 // Copies files, and directories into new or existing ones, in parallel. Keeps hard links, special files, holes, modes

@@ -63,10 +63,9 @@ bool is_descriptor_path(std::string_view path) {
   return path == "-" || path == "/dev/stdin" || path.starts_with("/dev/fd/") || path.starts_with("/proc/self/fd/");
 }
 
-// The change time distinguishes a file of another cluster or file system with the same inode number.
-bool is_mounted_file(const Attributes& local_file, const Attributes& cluster_file) {
-  return local_file.file_id() == to_inode_number(get_file_id(cluster_file)) &&
-         local_file.change_time() == cluster_file.change_time();
+// Also true for a file of another cluster or file system with the same inode number.
+bool is_mounted_file(const TreeEntry& local_file, const TreeEntry& cluster_file) {
+  return local_file.attributes.file_id() == to_inode_number(get_file_id(cluster_file.attributes));
 }
 
 Status put_files(const BlockingClient& client, const TransferArguments& arguments) {
@@ -130,7 +129,7 @@ Status get_files(const BlockingClient& client, const TransferArguments& argument
   }
   const ProgressLine line(progress);
   CopyOptions options;
-  options.is_same_file = [](const Attributes& cluster_file, const Attributes& local_file) {
+  options.is_same_file = [](const TreeEntry& cluster_file, const TreeEntry& local_file) {
     return is_mounted_file(local_file, cluster_file);
   };
   return copy_paths(*source, *target, arguments, std::move(options), progress);
