@@ -8,8 +8,7 @@ Status: fixed
 - **Cause:** It is a valid `rename`, and no command compared the files.
 - **Fix:** Both `mv` refuse if the source resolves to the target's name. `put -r` and `get -r` refuse if the copied symlink would, or if the source is a loop or resolves to the target's name
   through a mount, which equal inode numbers of the file and its directory show. `rename` in the library, in `hlfs.Client` and on a mount is unchanged.
-- **Limit:** As in GNU `mv`, the check and the rename are separate steps. A source that no longer leads to the target, because the same copy has
-  already redirected a symlink in its path, replaces that target like any other source.
+- **Limit:** As in GNU `mv`, the check and the rename are separate steps. [A remainder](bug-redirected-symlink-replaces-its-target.md) is open.
 - **Tests:** `test_symlink_replacement.py`, which also runs its cases with GNU `mv`, and `test_python_moves.py`.
 - **Cost:** One `lstat` for each source of `mv` and each copied symlink, and several more if a symlink replaces a regular file.
 - **Failed attempt:** A second tester model found three mistakes in the first fix. It excepted targets with several links, so symlinks replaced all their names. It refused

@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from known_issues import expect_failure
 from local_cluster import pause_processes
 
 # The text of the symlink work/file, and whether GNU mv refuses to move it to data/file.
@@ -129,3 +130,15 @@ def test_put_replaces_a_hard_link_with_a_symlink_to_another_name(mounted_cluster
     (tmp_path / "input").symlink_to(root / "reference")
     mounted_cluster.run("put", "-r", tmp_path / "input", f"/{root.name}")
     assert (root / "input").is_symlink() and (root / "input").read_text() == "content"
+
+
+def test_put_keeps_the_file_behind_a_symlink_that_it_redirects(mounted_cluster, directories, tmp_path):
+    root = directories[0]
+    for directory, version in [(root, "v1"), (tmp_path, "v2")]:
+        (directory / "v1").mkdir()
+        (directory / "current").symlink_to(version)
+    (root / "v1/file").write_text("content")
+    (tmp_path / "v1/file").symlink_to(root / "current/file")
+    mounted_cluster.run("put", "-r", "--jobs", 1, tmp_path / "current", tmp_path / "v1", f"/{root.name}", check=False)
+    with expect_failure("redirected-symlink-replaces-its-target"):
+        assert not (root / "v1/file").is_symlink()
