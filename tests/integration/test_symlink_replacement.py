@@ -139,6 +139,6 @@ def test_put_keeps_the_file_behind_a_symlink_that_it_redirects(mounted_cluster, 
         (directory / "current").symlink_to(version)
     (root / "v1/file").write_text("content")
     (tmp_path / "v1/file").symlink_to(root / "current/file")
-    mounted_cluster.run("put", "-r", "--jobs", 1, tmp_path / "current", tmp_path / "v1", f"/{root.name}", check=False)
+    mounted_cluster.run("put", "-r", "--jobs", 1, tmp_path / "v1", tmp_path / "current", f"/{root.name}", check=False)
     with expect_failure("redirected-symlink-replaces-its-target"):
         assert not (root / "v1/file").is_symlink()
