@@ -142,3 +142,28 @@ def test_put_keeps_the_file_behind_a_symlink_that_it_redirects(mounted_cluster, 
     mounted_cluster.run("put", "-r", "--jobs", 1, tmp_path / "v1", tmp_path / "current", f"/{root.name}", check=False)
     with expect_failure("redirected-symlink-replaces-its-target"):
         assert not (root / "v1/file").is_symlink()
+
+
+def test_put_exchanges_the_names_of_a_file_and_its_absolute_symlink(mounted_cluster, directories, tmp_path):
+    root = directories[0]
+    for index in range(20):
+        for directory, file_suffix, link_suffix in [(root, "old", "new"), (tmp_path, "new", "old")]:
+            (directory / f"{index}.{file_suffix}").write_text(file_suffix)
+            (directory / f"{index}.{link_suffix}").symlink_to(root / f"{index}.{file_suffix}")
+    results = [mounted_cluster.run("put", "-r", f"{tmp_path}/.", f"/{root.name}", check=False) for _ in range(2)]
+    assert (results[1].returncode, [path.read_text() for path in root.iterdir()]) == (0, ["new"] * 40)
+    with expect_failure("valid-symlink-copy-is-refused"):
+        assert results[0].returncode == 0
+
+
+def test_mv_of_a_symlink_is_refused_beside_replacements_of_its_target(mounted_cluster, directories):
+    root, remote = directories
+    create_symlink_tree(root, "../data/file")
+    arguments = ["mv", f"/{root.name}/work/file", f"/{root.name}/data"]
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        for _ in range(100):
+            command = executor.submit(mounted_cluster.run, *arguments, check=False)
+            while not command.done():
+                os.mknod(remote / "data/new")
+                os.rename(remote / "data/new", remote / "data/file")
+            assert command.result().returncode == 1

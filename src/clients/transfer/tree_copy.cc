@@ -96,12 +96,9 @@ Result<bool> compare_resolved_name(FileTree& tree, const std::string& path, File
   const std::string parent = get_parent_prefix(resolved_path);
   const std::string file_parent = get_parent_prefix(file_path);
   if (resolved_path.substr(parent.size()) != file_path.substr(file_parent.size())) return false;
-  for (const CopyPaths& paths : {CopyPaths{resolved_path, file_path}, CopyPaths{parent + ".", file_parent + "."}}) {
-    HLFS_TRY_ASSIGN(const TreeEntry first, tree.get_entry(paths.source, FinalSymlink::kFollow));
-    HLFS_TRY_ASSIGN(const TreeEntry second, file_tree.get_entry(paths.target, FinalSymlink::kFollow));
-    if (!is_same_file(first, second)) return false;
-  }
-  return true;
+  HLFS_TRY_ASSIGN(const TreeEntry directory, tree.get_entry(parent + ".", FinalSymlink::kFollow));
+  HLFS_TRY_ASSIGN(const TreeEntry file_directory, file_tree.get_entry(file_parent + ".", FinalSymlink::kFollow));
+  return is_same_file(directory, file_directory);
 }
 
 Failure make_same_file_error() {
