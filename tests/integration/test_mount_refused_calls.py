@@ -80,17 +80,28 @@ def test_links_of_descriptors_with_equal_paths_link_their_files(directories, pat
         (remote / "run").mkdir(exist_ok=True)
         time.sleep(0.003)
 
-    with repeat_in_background(recreate_directory), concurrent.futures.ThreadPoolExecutor(1) as executor:
-        for index in range(400):
-            (remote / str(index)).write_text("opened")
-            open_path = functools.partial(os.open, local / str(index), os.O_PATH)
-            descriptor = executor.submit(open_path).result() if opens_in_other_thread else open_path()
-            os.rename(remote / str(index), remote / f"old{index}")
-            (remote / str(index)).write_text("replacement")
-            if link_descriptor(descriptor, path_kind, local / "run/target"):
-                contents.append((remote / "run/target").read_text())
-                (remote / "run/target").unlink()
-            os.close(descriptor)
+    def link_replaced_file(name):
+        (remote / name).write_text("opened")
+        open_path = functools.partial(os.open, local / name, os.O_PATH)
+        descriptor = executor.submit(open_path).result() if opens_in_other_thread else open_path()
+        os.rename(remote / name, remote / f"old{name}")
+        (remote / name).write_text("replacement")
+        is_linked = link_descriptor(descriptor, path_kind, local / "run/target")
+        if is_linked:
+            contents.append((remote / "run/target").read_text())
+            (remote / "run/target").unlink()
+        os.close(descriptor)
+        return is_linked
+
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        with repeat_in_background(recreate_directory):
+            for index in range(400):
+                link_replaced_file(str(index))
+        # Each of those links may overlap an rmdir and fail. The second link of each pair below overlaps none.
+        for index in range(20):
+            with repeat_in_background(recreate_directory):
+                link_replaced_file(f"first{index}")
+            assert link_replaced_file(f"second{index}")
     assert set(contents) == {"opened"}
 
 
