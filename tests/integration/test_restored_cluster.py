@@ -154,7 +154,8 @@ def test_restore_of_copies_from_a_rolling_restart_serves_the_newest_copy(tmp_pat
             cluster.kill_server(server_id)
         for server_id in range(3):
             restore_server(cluster, server_id)
-        cluster.run("status", "--wait", 45)
+        with expect_failure("rolling-backup-elects-no-leader"):
+            cluster.run("status", "--wait", 45)
         for server_id in range(3):
             assert cluster.run("get", f"/file{server_id}", "-").stdout == str(server_id) * 100_000
         cluster.run("fsck")

@@ -212,7 +212,6 @@ class RaftNode {
   bool is_sole_leader() const { return is_leader() && get_configuration().voters_size() == 1; }
   void abandon_obsolete_log(Instant now);
   bool accept_lost_voter(const std::vector<ServerId>& lost_servers);
-  bool are_both_voters_restored() const;
 
   // raft_election.cc
   void reset_election_deadline(Instant now);
@@ -308,7 +307,7 @@ class RaftNode {
   std::map<ServerId, Instant> report_times_;
   std::set<ServerId> contacts_;  // Servers that sent a message during the recovery.
   std::optional<proto::RaftMessage> postponed_vote_request_;
-  std::optional<ServerId> lost_voter_;   // One of two voters, from a forced recovery or a restore until an election.
+  std::optional<ServerId> lost_voter_;   // One of two voters, from force_recovery() until there is a leader.
   uint64_t forced_settled_version_ = 0;  // settled_version_ at the last forced recovery.
   bool may_have_issued_lease_ = false;
   Instant next_probe_time_;

@@ -86,23 +86,6 @@ bool RaftNode::accept_lost_voter(const std::vector<ServerId>& lost_servers) {
   return std::exchange(lost_voter_, lost_voter) != lost_voter;
 }
 
-// Whether this learner has a committed entry that both voters have lost, which takes two old disks. In copies from a
-// rolling restart, each log ends with the exclusion of its own server, so no voter would become a candidate.
-bool RaftNode::are_both_voters_restored() const {
-  const auto& voters = get_configuration().voters();
-  if (voters.size() != 2 || is_voter(self_)) return false;
-  if (!std::ranges::equal(voters, log_.get_configuration(commit_index_).voters())) return false;
-  const auto is_elector = [&](ServerId server) { return server == self_ || contains_id(voters, server); };
-  return std::ranges::all_of(voters, [&](uint32_t voter) {
-    const auto report = reports_.find(ServerId{voter});
-    if (report == reports_.end() || report->second.is_empty()) return false;
-    // Alone or with a fourth server, an old log could form a majority that is disjoint from this replica's.
-    const std::set<ServerId> former_voters = list_reported_voters(report->second);
-    return report->second.configuration().voters_size() >= 2 && std::ranges::all_of(former_voters, is_elector) &&
-           decode_position(report->second.last()) < log_.get_position(commit_index_);
-  });
-}
-
 // Probes continue after the recovery while there is no leader: a reported entry that was never committed can
 // disappear, and no candidate would then be complete enough.
 void RaftNode::send_probes(Instant now) {
@@ -259,7 +242,6 @@ void RaftNode::finish_recovery_if_answered(Instant now) {
   if (contains_id(voters, self_) && !std::ranges::all_of(best.configuration().excluded_learners(), has_answered)) {
     count_event<"raft.recovered_without_excluded_learner">();
   }
-  if (are_both_voters_restored()) lost_voter_ = ServerId{get_configuration().voters(0)};
   finish_recovery(now);
 }
 

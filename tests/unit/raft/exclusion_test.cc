@@ -278,38 +278,6 @@ TEST_F(RaftExclusionTest, OverrideElectsLearnerWithTheMoreCompleteLog) {
   commit_command(2);
 }
 
-TEST_F(RaftExclusionTest, NewestDiskOfRollingRestartLeadsUnlessAVoterIsEmpty) {
-  for (const bool has_empty_voter : {false, true}) {
-    SCOPED_TRACE(fmt::format("has_empty_voter={}", has_empty_voter));
-    create_group();
-    std::vector<RaftNode::DurableState> disks;
-    LogIndex index = 0;
-    for (const uint32_t id : {0, 1, 2}) {
-      index = commit_command(group_.wait_for_leader());
-      group_.get_node(id).prepare_stop();
-      group_.run_for(2s);
-      ASSERT_THAT(get_status(id).excluded_learners(), ElementsAre(id));
-      disks.push_back(group_.members[id].disk);
-      // ScriptedGroup omits the commit position, which a real log stores with each entry.
-      disks.back().committed = disks.back().log.get_position(group_.get_last_index(id) - 1);
-      restart_node(id);
-      group_.run_for(9s);
-    }
-    if (has_empty_voter) disks[0] = {};
-    for (const uint32_t id : {0, 1, 2}) {
-      group_.members[id].disk = disks[id];
-      restart_node(id);
-    }
-    if (has_empty_voter) {
-      expect_no_leader({0, 1, 2});
-    } else {
-      expect_leader_with_command(index);
-      group_.run_for(9s);
-      EXPECT_THAT(get_status(0).voters(), UnorderedElementsAre(0, 1, 2));
-    }
-  }
-}
-
 TEST_F(RaftExclusionTest, OverrideLetsNoMemberLeadAlone) {
   isolate_until_excluded(2);
   group_.members[0].is_isolated = true;
