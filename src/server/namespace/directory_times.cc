@@ -1,6 +1,7 @@
 #include "namespace/directory_times.h"
 
 #include "namespace/entries.h"
+#include "namespace/recovery_offset.h"
 
 namespace hlfs {
 namespace {
@@ -30,8 +31,9 @@ proto::EntryChange read_entry_change(const Shard& shard, Batch& rows, FileId dir
   change.set_shard(shard.id);
   change.set_log_index(std::max(range.change_index(), range.is_time_unpublished() ? kFormat1Index : 0));
   change.set_time(range.modified_time());
+  const uint64_t applied_index = add_recovery_offset(shard, shard.leadership.get_applied_index());
   // A later leader would repeat an uncommitted resolution at another index, which would count as another change.
-  if (change.log_index() > shard.leadership.get_applied_index()) rows.depend_on_all_entries();
+  if (change.log_index() > applied_index) rows.depend_on_all_entries();
   return change;
 }
 

@@ -2,6 +2,7 @@
 
 #include "common/event_counter.h"
 #include "namespace/inode.h"
+#include "namespace/recovery_offset.h"
 #include "namespace/widening_triggers.h"
 
 namespace hlfs {
@@ -94,7 +95,7 @@ void change_entry(NamespaceShard& shard, Batch& rows, const EntryAddress& addres
   range->set_entry_count(range->entry_count() + int{new_entry != nullptr} - int{old_entry.has_value()});
   if (range->is_narrow() && new_entry != nullptr) range->set_added_entry_count(range->added_entry_count() + 1);
   range->set_modified_time(std::max(range->modified_time(), time));
-  range->set_change_index(rows.get_next_index());
+  range->set_change_index(add_recovery_offset(shard, rows.get_next_index()));
   record_changed_entries(shard, rows, address.directory_id, *range);
   save_range(rows, address.directory_id, *range);
 }
