@@ -28,6 +28,8 @@ list(APPEND long_tests faults_disks faults_membership faults_processes faults_re
      operator_commands restarts server_replacement workflow_benchmark)
 list(TRANSFORM long_tests PREPEND integration.test_)
 set_tests_properties(${long_tests} PROPERTIES COST 1000)
+# Its 3,000 threads would starve concurrent tests.
+set_tests_properties(integration.test_contended_file_lock PROPERTIES RUN_SERIAL ON)
 
 # Programs without a sanitizer's runtime load these libraries too.
 foreach(library slow_initialization slow_thread_creation stopped_clocks wall_clock_offset)
