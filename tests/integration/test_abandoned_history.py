@@ -80,3 +80,4 @@ def test_restored_server_catches_up_after_a_restore_of_all(tmp_path, restart_cou
         missing_count, unexpected_count = len(expected_paths - paths), len(paths - expected_paths)
         with expect_failure("abandoned-backup-overrides-restore"):
             assert (status.returncode, missing_count, unexpected_count) == (0, 0, 0), status.stderr
+            cluster.run("fsck", "--compare-replicas", "--timeout", 30)
