@@ -52,7 +52,7 @@ class RaftNode {
   void set_exit_detector(std::function<bool(ServerId)> detector) { exit_detector_ = std::move(detector); }
   // Operator override. Stops waiting for the status's unanswered voters, and for the entries that only they reported,
   // if all of them are in `lost_servers`. If one of two voters is lost, a learner's vote replaces its vote in the next
-  // election. The end of a wait raises the term to at least `minimum_term`. Returns whether the call had an effect.
+  // election. Returns whether the call had an effect, which raises the term to at least `minimum_term`.
   bool force_recovery(const std::vector<ServerId>& lost_servers, Instant now, Term minimum_term = 0);
   // Asks the leader to exclude this replica, which is about to exit.
   void prepare_stop() { is_stopping_ = declines_leadership_ = acknowledgment_.is_due = true; }

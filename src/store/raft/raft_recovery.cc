@@ -54,13 +54,17 @@ bool RaftNode::force_recovery(const std::vector<ServerId>& lost_servers, Instant
     empty_voters = std::vector<ServerId>(excluded_learners.begin(), excluded_learners.end());
   }
   std::ranges::copy(empty_voters, std::back_inserter(awaited_voters));
-  if (awaited_voters.empty()) return accept_lost_voter(lost_servers);
+  const Term term = std::max(term_ + kForcedTermIncrement, minimum_term);
+  if (awaited_voters.empty()) {
+    if (!accept_lost_voter(lost_servers)) return false;
+    become_follower(term, now);  // The election without the lost voter can lose entries too.
+    return true;
+  }
   if (!std::ranges::all_of(awaited_voters, [&](ServerId voter) { return contains_id(lost_servers, voter); })) {
     return false;
   }
   count_event<"raft.recovery_forced">();
   forced_settled_version_ = settled_version_;
-  const Term term = std::max(term_ + kForcedTermIncrement, minimum_term);
   if (is_recovering()) {
     term_ = term;
     may_have_issued_lease_ = true;
