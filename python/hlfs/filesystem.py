@@ -310,6 +310,16 @@ def _check_distinct_files(client: Client, path: str, local_path: Any) -> None:
             raise shutil.SameFileError(f"{path!r} and the local {local_path!r} are the same file")
 
 
+def _is_mounted_name(client: Client, path: str, link_text: str) -> bool:
+    """Whether `link_text` is absolute, and resolves to the name `path` through a mount of this machine."""
+    if not link_text.startswith("/") or not os.path.isfile(link_text):
+        return False
+    local_directory, name = os.path.split(os.path.realpath(link_text))
+    if name != posixpath.basename(path):
+        return False
+    return os.stat(local_directory).st_ino == _native.to_inode_number(client.stat(posixpath.dirname(path)).st_ino)
+
+
 def _check_distinct_targets(targets: list[str]) -> None:
     for target, source_count in collections.Counter(targets).items():
         if source_count > 1:
@@ -645,7 +655,8 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         if self.islink(target) or not self.isfile(target) or not self.islink(source):
             return
         is_file = self.info(source)["type"] == "file"  # isfile() raises for a symlink loop.
-        if is_file and trace_path(self.client, source)[-1] == trace_path(self.client, target)[-1]:
+        is_same_name = is_file and trace_path(self.client, source)[-1] == trace_path(self.client, target)[-1]
+        if is_same_name or _is_mounted_name(self.client, target, self.client.readlink(source)):
             raise shutil.SameFileError(f"{source!r} is a symlink to {target!r}")
 
     def mv(self, path1: Any, path2: Any, **options: Any) -> None:

@@ -66,6 +66,7 @@ Result<TreeEntry> read_entry(int descriptor, const std::string& path, int flags)
   attributes.set_device(makedev(status.stx_rdev_major, status.stx_rdev_minor));
   attributes.set_access_time(convert_time(status.stx_atime));
   attributes.set_modify_time(convert_time(status.stx_mtime));
+  attributes.set_change_time(convert_time(status.stx_ctime));
   return entry;
 }
 

@@ -153,8 +153,15 @@ class TreeCopier {
     std::optional<FileIdentity> identity;
   };
 
+  // The target of a source directory that the caller has named.
+  struct TargetRoot {
+    std::string path;
+    TreeEntry entry;
+  };
+
   struct ParentDirectory {
     TreeDirectory source;
+    std::shared_ptr<const TargetRoot> target_root;
     ScopeGuard metadata_guard;
   };
 
@@ -209,9 +216,9 @@ class TreeCopier {
     } else if (!entry.file && !options_.is_recursive && options_.copy_stream) {
       HLFS_TRY(options_.copy_stream(paths));
     } else if (entry.attributes.link_count() > 1) {
-      HLFS_TRY(copy_or_link_file(entry, paths.target));
+      HLFS_TRY(copy_or_link_file(entry, paths));
     } else {
-      HLFS_TRY(copy_file(entry, paths.target));
+      HLFS_TRY(copy_file(entry, paths));
     }
     ++progress_.name_count;
     return {};
@@ -238,15 +245,33 @@ class TreeCopier {
     if (!options_.is_recursive) return make_error(ErrorCode::kIsDirectory, "the source is a directory; use -r");
     const Attributes& attributes = entry.attributes;
     const TreeDirectory directory{paths.source, entry.get_identity(), entry.directory_descriptor};
+    std::shared_ptr<const TargetRoot> root = parent ? parent->target_root : nullptr;
+    if (root) {
+      HLFS_TRY_ASSIGN(const bool is_root, is_one_file({paths.source, root->path}, entry, root->entry));
+      if (is_root) return make_error(ErrorCode::kInvalidArgument, "cannot copy a directory into itself");
+    }
     HLFS_TRY_ASSIGN(const std::vector<std::string> names, source_.list_names(directory));
     HLFS_TRY(ensure_directory(paths.target, attributes.mode()));
-    const auto guard =
-        std::make_shared<ParentDirectory>(directory, ScopeGuard([this, paths, attributes, parent = std::move(parent)] {
-                                            if (!is_aborted_)
-                                              record_status(paths, target_.set_metadata(paths.target, attributes));
-                                          }));
+    if (!root) {
+      HLFS_TRY_ASSIGN(const TreeEntry root_entry, target_.get_entry(paths.target, FinalSymlink::kNoFollow));
+      root = std::make_shared<TargetRoot>(paths.target, root_entry);
+    }
+    const auto guard = std::make_shared<ParentDirectory>(
+        directory, root, ScopeGuard([this, paths, attributes, parent = std::move(parent)] {
+          if (!is_aborted_) record_status(paths, target_.set_metadata(paths.target, attributes));
+        }));
     for (const std::string& name : names) add_copy(pool, {paths.source + "/" + name, paths.target + "/" + name}, guard);
     return {};
+  }
+
+  // Whether `source`, which was read earlier, and `target` are one file. The change time distinguishes the files of two
+  // file systems that have equal inode numbers.
+  Result<bool> is_one_file(const CopyPaths& paths, const TreeEntry& source, const TreeEntry& target) {
+    if (!options_.is_same_file || !options_.is_same_file(source, target)) return false;
+    HLFS_TRY_ASSIGN(const TreeEntry later_target, target_.get_entry(paths.target, FinalSymlink::kNoFollow));
+    HLFS_TRY_ASSIGN(const TreeEntry later_source, source_.get_entry(paths.source, FinalSymlink::kFollow));
+    const Timestamp time = later_target.attributes.change_time();
+    return source.attributes.change_time() <= time && time <= later_source.attributes.change_time();
   }
 
   // Never descends through a symlink, which could lead out of the target tree.
@@ -259,7 +284,8 @@ class TreeCopier {
   }
 
   // The first name of a file is copied, and the others wait to link to that copy.
-  Status copy_or_link_file(const OpenEntry& source, const std::string& target_path) {
+  Status copy_or_link_file(const OpenEntry& source, const CopyPaths& paths) {
+    const std::string& target_path = paths.target;
     std::unique_lock map_lock(mutex_);
     FirstCopy& first_copy = first_copies_[source.get_identity()];
     map_lock.unlock();
@@ -278,10 +304,10 @@ class TreeCopier {
       lock.lock();
       if (first_copy.identity != identity) {
         lock.unlock();
-        return copy_or_link_file(source, target_path);
+        return copy_or_link_file(source, paths);
       }
     }
-    HLFS_TRY(copy_file(source, target_path));
+    HLFS_TRY(copy_file(source, paths));
     HLFS_TRY_ASSIGN(const TreeEntry copy, target_.get_entry(target_path, FinalSymlink::kNoFollow));
     first_copy.path = target_path;
     first_copy.identity = copy.get_identity();
@@ -294,16 +320,21 @@ class TreeCopier {
     return entry.map([&](const TreeEntry& value) { return value.get_identity() == identity; });
   }
 
-  Status copy_file(const OpenEntry& source, const std::string& target_path) {
+  Status copy_file(const OpenEntry& source, const CopyPaths& paths) {
+    const std::string& target_path = paths.target;
     const Attributes& attributes = source.attributes;
     Buffer content;
     const auto create = [&](const std::string& path) { return target_.create_file(path, attributes, content); };
     if (!source.file) return create_or_replace_file(target_, target_path, create);
-    // A replacement would separate the target from its other names.
+    // A replacement would separate the target from its other names, or the source from its writers.
     if (const Result<OpenEntry> existing = target_.open_entry(target_path, FinalSymlink::kNoFollow);
-        existing && existing->file && existing->attributes.link_count() > 1) {
-      HLFS_TRY_ASSIGN(const bool is_identical, is_identical_copy(source, *existing));
-      if (is_identical) return {};
+        existing && existing->file) {
+      if (existing->attributes.link_count() > 1) {
+        HLFS_TRY_ASSIGN(const bool is_identical, is_identical_copy(source, *existing));
+        if (is_identical) return {};
+      }
+      HLFS_TRY_ASSIGN(const bool is_source, is_one_file(paths, source, *existing));
+      if (is_source) return make_error(ErrorCode::kInvalidArgument, "the source and the target are the same file");
     } else if (!existing && !is_permanent(existing.error().code)) {
       return Failure(existing.error());
     }
@@ -343,9 +374,14 @@ Status copy_trees(FileTree& source, FileTree& target, const std::vector<CopyPath
 }
 
 Result<bool> resolves_to_name(FileTree& tree, const std::string& path, const std::string& file_path) {
-  Result<bool> is_same_name = compare_resolved_name(
-      tree, path, tree, file_path,
-      [](const auto& first, const auto& second) { return first.get_identity() == second.get_identity(); });
+  return resolves_to_name(tree, path, tree, file_path, [](const auto& first, const auto& second) {
+    return first.get_identity() == second.get_identity();
+  });
+}
+
+Result<bool> resolves_to_name(FileTree& tree, const std::string& path, FileTree& file_tree,
+                              const std::string& file_path, const FileComparator& is_same_file) {
+  Result<bool> is_same_name = compare_resolved_name(tree, path, file_tree, file_path, is_same_file);
   if (!is_same_name && is_permanent(is_same_name.error().code)) return false;
   return is_same_name;
 }

@@ -42,6 +42,8 @@ Status copy_trees(FileTree& source, FileTree& target, const std::vector<CopyPath
 
 // Whether `path`, after its final symlinks, is the name `file_path` of a regular file. Another hard link is not.
 Result<bool> resolves_to_name(FileTree& tree, const std::string& path, const std::string& file_path);
+Result<bool> resolves_to_name(FileTree& tree, const std::string& path, FileTree& file_tree,
+                              const std::string& file_path, const FileComparator& is_same_file);
 
 // Creates or atomically replaces the file at `path` with everything that `descriptor` delivers. A replaced regular file
 // keeps its permission bits, owner and group.

@@ -71,7 +71,10 @@ Status check_symlink_rename(FileTree& tree, const CopyPaths& paths) {
   const Result<TreeEntry> source = tree.get_entry(paths.source, FinalSymlink::kNoFollow);
   if (!source && !is_permanent(source.error().code)) return Failure(source.error());
   if (!source || !is_symlink(source->attributes)) return {};
-  HLFS_TRY_ASSIGN(const bool is_same_file, resolves_to_name(tree, paths.source, paths.target));
+  HLFS_TRY_ASSIGN(bool is_same_file, resolves_to_name(tree, paths.source, paths.target));
+  if (const std::string& link_text = source->attributes.symlink_target(); !is_same_file && link_text.starts_with('/')) {
+    HLFS_TRY_ASSIGN(is_same_file, resolves_to_name(*make_local_tree(), link_text, tree, paths.target, is_mounted_file));
+  }
   if (!is_same_file) return {};
   return make_error(ErrorCode::kInvalidArgument, "the source is a symlink to the same file");
 }

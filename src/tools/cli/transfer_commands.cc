@@ -7,7 +7,6 @@
 #include "cli/commands.h"
 #include "cli/file_command.h"
 #include "cli/output.h"
-#include "client/inode_number.h"
 #include "event_loop/file_descriptor.h"
 
 namespace hlfs {
@@ -61,11 +60,6 @@ Status put_stream(const FileDescriptor& stream, FileTree& target, const std::str
 
 bool is_descriptor_path(std::string_view path) {
   return path == "-" || path == "/dev/stdin" || path.starts_with("/dev/fd/") || path.starts_with("/proc/self/fd/");
-}
-
-// Also true for a file of another cluster or file system with the same inode number.
-bool is_mounted_file(const TreeEntry& local_file, const TreeEntry& cluster_file) {
-  return local_file.attributes.file_id() == to_inode_number(get_file_id(cluster_file.attributes));
 }
 
 Status put_files(const BlockingClient& client, const TransferArguments& arguments) {
