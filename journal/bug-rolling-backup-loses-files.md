@@ -9,6 +9,7 @@ Status: fixed
   The older shards also repeated their log indexes in an ordinary term, whose file ids have no offset. That commit's test had three servers, where one
   copy contains every shard.
 - **Fix:** `824a1cc` is undone, which reopens [the lesser bug](bug-rolling-backup-elects-no-leader.md).
+  [Snapshots of running or killed servers](bug-staggered-copies-serve-without-consent.md) still serve.
 - **Test:** `test_rolling_backup.py`.
 - **Cost:** Such copies do not serve by themselves, also on three servers.
 - **Rejected, by reasoning:** A raised term would repair the ids, but not the lost moves.

@@ -156,9 +156,9 @@ def test_restore_of_copies_from_a_rolling_restart_serves_the_newest_copy(tmp_pat
             restore_server(cluster, server_id)
         with expect_failure("rolling-backup-elects-no-leader"):
             cluster.run("status", "--wait", 45)
-        for server_id in range(3):
-            assert cluster.run("get", f"/file{server_id}", "-").stdout == str(server_id) * 100_000
-        cluster.run("fsck")
+            for server_id in range(3):
+                assert cluster.run("get", f"/file{server_id}", "-").stdout == str(server_id) * 100_000
+            cluster.run("fsck")
 
 
 def test_restored_cluster_ignores_a_removed_server_that_missed_the_restore(tmp_path):
