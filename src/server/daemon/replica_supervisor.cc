@@ -126,7 +126,18 @@ bool ReplicaSupervisor::awaits_location_record(const proto::ShardRecord& group) 
   return group.id() != kMapShard && location_ && is_mount_point_unrecorded(id_, *location_, *maps_.get_map());
 }
 
+proto::ReplicaStatus ReplicaSupervisor::get_replica_status(ShardId shard) const {
+  proto::ReplicaStatus status = *host_.get_status(shard);
+  const ClusterMapHandle map = maps_.get_map();
+  if (shard != kMapShard && std::cmp_greater_equal(status.shard(), map->shards_size())) return status;
+  const proto::ShardRecord& group =
+      shard == kMapShard ? map->map_group() : map->shards(static_cast<int>(status.shard()));
+  if (group.placement_version() > placement_map_version_) status.set_is_configuration_committed(false);
+  return status;
+}
+
 void ReplicaSupervisor::set_placements(const proto::ClusterMap& map) {
+  placement_map_version_ = map.version();
   for (const proto::ShardRecord* group : list_groups(map)) {
     if (!awaits_location_record(*group)) host_.set_placement(ShardId{group->id()}, get_placement(*group));
   }

@@ -33,6 +33,9 @@ class ReplicaSupervisor {
     return maps_.get_map()->version() < get_witnessed_version() ? get_witnessed_version() : 0;
   }
 
+  // A configuration counts as uncommitted while the replica lacks the current map's placement, as during a map's write.
+  proto::ReplicaStatus get_replica_status(ShardId shard) const;
+
  private:
   Task<> follow_map();
   bool are_own_groups_stored() const;
@@ -63,7 +66,8 @@ class ReplicaSupervisor {
   ServerId id_;
   std::optional<proto::DataLocation> location_;
   ClusterMapHandle stored_map_;
-  MapIdentity witnessed_map_;  // No replica gets a placement from an older map.
+  MapIdentity witnessed_map_;           // No replica gets a placement from an older map.
+  uint64_t placement_map_version_ = 0;  // The map of the last set_placements().
   bool has_written_creation_id_ = false;
   bool has_logged_witness_error_ = false;
   std::set<ShardId> permitted_bootstraps_;

@@ -94,7 +94,7 @@ class Server::Implementation {
       *status.mutable_slowness() = detector.get_report();
     }
     for (const ShardId shard : host_->list_replicas()) {
-      *status.add_replicas() = *host_->get_status(shard);
+      *status.add_replicas() = supervisor_->get_replica_status(shard);
       if (!includes_reports) continue;
       if (const auto service = find_shard_service(*host_, shard)) *status.add_reports() = (*service)->get_report();
     }
