@@ -40,8 +40,9 @@ def test_recursive_copy_does_not_copy_its_own_output(mounted_cluster, directorie
     (root / "run/file").write_text("content")
     source_root, target_root = (root, f"/{root.name}") if command == "put" else (f"/{root.name}", root)
     target = "run/backups" if is_nested else "backups"
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        mounted_cluster.run(command, "-r", f"{source_root}/run", f"{target_root}/{target}", check=False, timeout=5)
+    result = mounted_cluster.run(command, "-r", f"{source_root}/run", f"{target_root}/{target}", check=False,
+                                 timeout=60)
+    assert (result.returncode, (root / target / "run/file").read_text()) == (int(is_nested), "content")
     assert not (root / target / "run/backups/run/backups/run").exists()
 
 
@@ -72,3 +73,21 @@ def test_moved_symlink_chain_through_a_mount_keeps_its_file(mounted_cluster, dir
     mounted_cluster.run("mv", f"/{root.name}/relative", f"/{root.name}/file", check=False)
     with expect_failure("moved-absolute-symlink-replaces-its-target"):
         assert not (root / "file").is_symlink()
+
+
+def test_copy_onto_itself_keeps_a_fifo(mounted_cluster, directories):
+    path = directories[0] / "fifo"
+    os.mkfifo(path)
+    inode_number = path.stat().st_ino
+    mounted_cluster.run("put", "-r", path.parent, "/", check=False)
+    with expect_failure("copy-into-itself-misses-cases"):
+        assert path.stat().st_ino == inode_number
+
+
+def test_moved_symlink_may_name_a_file_of_another_cluster(mounted_cluster, start_cluster):
+    root, other_root = mounted_cluster.get_mount(0), start_cluster(1, 1, 1).get_mount(0)
+    for directory in (root, other_root):
+        (directory / "sample").write_text("content")
+    (root / "symlink").symlink_to(other_root / "sample")
+    with expect_failure("same-file-check-refuses-other-files"):
+        mounted_cluster.run("mv", "/symlink", "/sample")
