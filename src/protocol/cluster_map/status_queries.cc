@@ -33,7 +33,8 @@ bool has_committed_members(const proto::ShardRecord& group, const LeaderView& le
 }
 
 bool has_reached_placement(const proto::ShardRecord& group, const LeaderView& leader) {
-  return has_committed_members(group, leader) && leader.replica->learners().empty();
+  return has_committed_members(group, leader) && leader.replica->learners().empty() &&
+         !leader.replica->lacks_placement();
 }
 
 bool is_replica_obsolete(const proto::ShardRecord& group, const proto::ReplicaStatus& replica) {

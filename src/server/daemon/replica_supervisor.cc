@@ -132,7 +132,7 @@ proto::ReplicaStatus ReplicaSupervisor::get_replica_status(ShardId shard) const 
   if (shard != kMapShard && std::cmp_greater_equal(status.shard(), map->shards_size())) return status;
   const proto::ShardRecord& group =
       shard == kMapShard ? map->map_group() : map->shards(static_cast<int>(status.shard()));
-  if (group.placement_version() > placement_map_version_) status.set_is_configuration_committed(false);
+  status.set_lacks_placement(group.placement_version() > placement_map_version_);
   return status;
 }
 

@@ -33,7 +33,7 @@ class ReplicaSupervisor {
     return maps_.get_map()->version() < get_witnessed_version() ? get_witnessed_version() : 0;
   }
 
-  // A configuration counts as uncommitted while the replica lacks the current map's placement, as during a map's write.
+  // Returns the host's status of an existing replica, with lacks_placement.
   proto::ReplicaStatus get_replica_status(ShardId shard) const;
 
  private:
