@@ -28,7 +28,7 @@ package: installed-files
 
 # Regenerates the data directories that the tests of the disk format read.
 fixture: installed-files
-	tests/integration/format_fixture.py
+	tests/harness/format_fixture.py
 
 lint: build-all
 	scripts/lint

@@ -73,7 +73,7 @@ def start_bench(cluster: LocalCluster, *options: object) -> contextlib.AbstractC
 
 def start_posix_load(program: Path, mounts: Sequence[Path],
                      *options: object) -> contextlib.AbstractContextManager[Load]:
-    """docs/benchmarks.md lists the options that `program` must accept."""
+    """docs/internals/benchmarks.md lists the options that `program` must accept."""
     return start_load([program, "--mounts", ",".join(map(str, mounts)), "--prefix", f"load-{time.time_ns()}",
                        "--keep-runs", 1, *options])
 

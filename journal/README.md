@@ -1,7 +1,7 @@
 # Journal
 
 One file for each design decision: the problem, the options with their numbers, and the failures. An entry describes the code and
-the machines of its time. [docs/](../docs/architecture.md) describes the present. An empty last column means that the decision stands.
+the machines of its time. [docs/](../docs/internals/architecture.md) describes the present. An empty last column means that the decision stands.
 
 Each bug has a file `bug-*.md` with its status, cause, fix and test. [correctness-costs](correctness-costs.md) has their total cost.
 
@@ -78,7 +78,7 @@ Each bug has a file `bug-*.md` with its status, cause, fix and test. [correctnes
 | [fuse-semantics](fuse-semantics.md) | The first design of nodes, paths and permissions | In those parts, by the next three |
 | [fuse-nodes](fuse-nodes.md) | One kernel inode per file | |
 | [fuse-paths](fuse-paths.md) | The mount repairs the path of every directory that a process holds | |
-| [fuse-permissions](fuse-permissions.md) | The mount applies the kernel's permission rules itself | By [the kernel's checks](bug-mount-skips-permission-checks.md) |
+| [fuse-permissions](fuse-permissions.md) | The mount applies the kernel's permission rules itself | By [the kernel's checks](bugs/mount-skips-permission-checks.md) |
 | [held-inodes](held-inodes.md) | An unlinked inode lasts while a kernel holds it | Its relays, by [many-groups](many-groups.md#orphans) |
 | [page-cache](page-cache.md) | Open files see other mounts' changes, and mappings write only changed bytes | |
 | [kernel-file-size](kernel-file-size.md) | When the mount updates the kernel's size of a file | |
@@ -86,7 +86,7 @@ Each bug has a file `bug-*.md` with its status, cause, fix and test. [correctnes
 | [fuse-threads](fuse-threads.md) | One event loop reads requests, and other threads write replies | Its polling, by [light-load-cpu](light-load-cpu.md) |
 | [mount-request-cost](mount-request-cost.md) | The profile of a mount without kernel caches, and what made it cheaper | |
 | [mount-throughput](mount-throughput.md) | Tuning for peak throughput through mounts | Its entry timeouts and its polling, as above |
-| [mutation-round-trips](mutation-round-trips.md) | Fewer serial requests for a mutation through a mount | Its predictions, by [the kernel's checks](bug-mount-skips-permission-checks.md) |
+| [mutation-round-trips](mutation-round-trips.md) | Fewer serial requests for a mutation through a mount | Its predictions, by [the kernel's checks](bugs/mount-skips-permission-checks.md) |
 
 ## Network and CPU time
 

@@ -13,7 +13,7 @@ Commit `65a2d93` against release 0.1.0, in three alternating runs on an idle mac
 An earlier set of runs, at `88888a5`, is not used: its vCPUs waited 197 to 774 s for the host in four of the six runs, against at most 7 s here.
 
 The fixes were not timed one by one. The probable cause of the further loss with small files is
-[`default_permissions`](bug-mount-skips-permission-checks.md), with which a rename takes four round trips instead of two.
+[`default_permissions`](bugs/mount-skips-permission-checks.md), with which a rename takes four round trips instead of two.
 
 ## The second set of fixes
 

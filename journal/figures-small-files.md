@@ -3,7 +3,7 @@
 The figures, commands and designs here are those of `5249ced` and earlier. [docs/performance.md](../docs/performance.md) has the current ones.
 
 The pipeline mix with 4 KiB files on one machine. [figures-large-files.md](figures-large-files.md) has large files and skewed
-loads, [figures-scale.md](figures-scale.md) separate machines, and [benchmarks.md](../docs/benchmarks.md) the commands.
+loads, [figures-scale.md](figures-scale.md) separate machines, and [benchmarks.md](../docs/internals/benchmarks.md) the commands.
 
 **Hardware.** Two otherwise idle virtual machines, A and B. Each has 32 AMD EPYC vCPUs, 128 GiB and one virtio disk with ext4, shared
 by 12 servers and the load. Twelve writers get 24,000 syncs per second from A's disk, at 0.5 ms each (`fio`, 8 KiB, `O_DIRECT`).

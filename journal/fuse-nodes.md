@@ -31,7 +31,7 @@ A third party can still make the count too low: another mount links the file aft
 stores 0, and discards the reply to a lookup that overlaps its decrement. Such a lookup first has a helper thread `fstat` the
 inode, through `open_by_handle_at`, because a path would block on the lookup itself. That call needs root. A precondition on the
 link count at the servers would cover other mounts too, at the price of a field in two transactions. The race was found by reading.
-The removal itself [corrects the count](bug-link-count-zero-after-removal.md) too.
+The removal itself [corrects the count](bugs/link-count-zero-after-removal.md) too.
 
 ## `rename` between two names of one inode
 

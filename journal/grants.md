@@ -58,7 +58,7 @@ lookup's own trip to the home. With 30 mounts at 160 operations per second each,
 
 ## Narrow layouts
 
-A new directory's buckets form four partitions, each owned by one shard. [docs/architecture.md](../docs/architecture.md#layouts)
+A new directory's buckets form four partitions, each owned by one shard. [docs/internals/architecture.md](../docs/internals/architecture.md#layouts)
 has the rule. In the simulator (`simulated_growth --servers 120 --added-servers 40 --clients 10 --workers 100 --rate 5000
 --preload 1600`, one seed) messages per operation fell from 10.1 to 7.2, and from 21.5 to 12.0 during the growth, because a
 handoff contacts the holders too.

@@ -31,4 +31,4 @@ The notification needs the directory's lock, which a creating or renaming caller
 A thread is now refused at most once while entries are being dropped, and never in a call that the kernel does not repeat. Otherwise
 the notification drops the new entry too, which `/proc` then shows as deleted.
 
-That refusal still failed renames. A lookup by the mount's own thread [now drops the entry](bug-contended-directory-rename-estale.md).
+That refusal still failed renames. A lookup by the mount's own thread [now drops the entry](bugs/contended-directory-rename-estale.md).

@@ -19,7 +19,7 @@ seeds, so the check concentrates on what the simulator replaces: RocksDB, socket
 
 ## Method
 
-`tests/integration/fault_support.py` runs two library recorders, `mount_recorder.py` on two mounts, and the pipeline mix.
+`tests/harness/fault_support.py` runs two library recorders, `mount_recorder.py` on two mounts, and the pipeline mix.
 docs/guarantees.md lists the faults.
 
 - **5% in flight.** A low `rebalance limit` holds moves in their copying state while the paused load lets the movers reach

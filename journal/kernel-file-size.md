@@ -92,7 +92,7 @@ The last two causes were inferred from the offsets of the zeros, not traced, and
 [another cause](page-cache.md#a-write-beside-an-invalidation). One window remains in theory: `filemap_read` takes a page
 before it reads the size, and could be preempted between the two for a whole raise.
 
-**That window was real, and is [closed by a wait for the readers](bug-growing-file-reads-zeros.md).** The [independent check](independent-check.md) got zeros in place of an append
+**That window was real, and is [closed by a wait for the readers](bugs/growing-file-reads-zeros.md).** The [independent check](independent-check.md) got zeros in place of an append
 through the same mount in 2 of 46,083 reads on 2 cores, and `test_reader_of_a_growing_file_sees_no_zeros` failed once. The test stays
 strict. Unverified: a reader in `filemap_read_folio` keeps its page for its whole wake-up, and the store from a null pointer leaves
 pages that take this path. Bypassing the page cache for files that changed just before the open would hide the case from the test

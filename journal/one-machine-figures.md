@@ -8,7 +8,7 @@ Both miss all targets against GlusterFS. **The library's peak fell from 122% of 
 An otherwise idle virtual machine has 32 AMD EPYC vCPUs, 125 GiB, Linux 6.18 and one virtio disk with ext4. It runs 12 servers, 4 mounts and the
 load. hlfs has its default settings and a fresh cluster for each run. GlusterFS is Debian's 10.3 with 4 x 3 bricks and its metadata caches, and
 a fresh volume for each round of three sizes.
-`PROGRAM` is the external generator of the pipeline mix ([benchmarks.md](../docs/benchmarks.md#experiments)), a closed loop of 64 threads.
+`PROGRAM` is the external generator of the pipeline mix ([benchmarks.md](../docs/internals/benchmarks.md#experiments)), a closed loop of 64 threads.
 
 ```sh
 benchmarks/run_experiment.py steady --posix-load PROGRAM --seconds 8

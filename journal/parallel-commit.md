@@ -44,7 +44,7 @@ decision before revealing it.
 | A revealed abort is never committed | After a refusal, a redirect or a result, a listed intent can never count, because a prepare is sent at most once. After a timeout it might, so that abort is logged first | `reveal-unlogged-abort`, `recovery-ignores-result` |
 | The coordinator's actions can always be applied | The locks are held from the check to the decision, and a new leader restores them. They exclude moves, the replacement of the file, and other changes of the same names. A link's shared lock on its source keeps the file from losing its last name | |
 | Reads need not wait for a staged record in its own term | The linearization point is the decision in memory. Before it, the participants block reads and nobody has been told | |
-| They must wait in a later term | The earlier leader may have answered. The inode stays locked until the recovered decision is committed | `recovery-permits-reads`. An early release after the proposal changes no answer, since [every read waits for an uncommitted decision](bug-delayed-name-change-follows-stat.md) |
+| They must wait in a later term | The earlier leader may have answered. The inode stays locked until the recovered decision is committed | `recovery-permits-reads`. An early release after the proposal changes no answer, since [every read waits for an uncommitted decision](bugs/delayed-name-change-follows-stat.md) |
 | Client caches stay coherent | A lock on a name recalls the file's read leases and prevents new ones. A lease that is granted after a commit shows the state that a recovery would produce. After an abort that a recovery could overturn, the locks stay until its entry is committed | `abort-unlocks-early`, `lease-during-rename-abort` |
 | Exactly once | The recovery holds the request's slot and writes its client record | |
 | A recovery repeats the revealed link counts and change times | Both depend on the order of a file's changes. Recovery uses log order, so only the oldest undecided transaction of a file reveals an unlogged decision. Every other change of the inode is an entry on which the reply depends | `reveal-out-of-order` |

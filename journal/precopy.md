@@ -26,7 +26,7 @@ sends a ninth of what a new one receives.
 
 ## Design
 
-[docs/architecture.md](../docs/architecture.md#rebalancing) describes the result.
+[docs/internals/architecture.md](../docs/internals/architecture.md#rebalancing) describes the result.
 
 | Question | Choice | Alternative, and why not |
 |---|---|---|

@@ -13,7 +13,7 @@ raised the p99 of reads 30 times. The ETA was up to 95% too low.
 
 ### Design
 
-[docs/overload.md](../docs/overload.md#background-work) describes the result.
+[docs/internals/overload.md](../docs/internals/overload.md#background-work) describes the result.
 
 | Option | Result |
 |---|---|

@@ -8,7 +8,7 @@ peak throughput with one shard per directory, and rejected it because of a hot d
 
 ## Design
 
-[docs/architecture.md](../docs/architecture.md#layouts) has the rules. One replica set per directory, with local copies between its
+[docs/internals/architecture.md](../docs/internals/architecture.md#layouts) has the rules. One replica set per directory, with local copies between its
 shards, was not built: it changes the replica sets and the blob format.
 
 - **The anchor is stored, and is the bucket of the directory's name.** Below a wide parent, entry, inode and range then share a shard,

@@ -3,7 +3,7 @@
 ## Problem
 
 `hlfs bench` uses the client library, counts a whole file's creation as one operation, and renames no directory. The main job
-has mounts, files of megabytes, and results that are published by a directory rename. [docs/benchmarks.md](../docs/benchmarks.md)
+has mounts, files of megabytes, and results that are published by a directory rename. [docs/internals/benchmarks.md](../docs/internals/benchmarks.md)
 describes the benchmark for it. This entry has its design, the limits of the test machines, and the figures of `5249ced`.
 
 ## Design

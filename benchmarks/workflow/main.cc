@@ -1,4 +1,4 @@
-// Generates the system calls of a workflow engine on any POSIX file system. See docs/benchmarks.md.
+// Generates the system calls of a workflow engine on any POSIX file system. See docs/internals/benchmarks.md.
 
 #include <CLI/CLI.hpp>
 #include <exception>

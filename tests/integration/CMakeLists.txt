@@ -1,6 +1,6 @@
 # One ctest entry for each pytest file. Debian's Python packages are visible only to Debian's interpreter.
 set(pytest /usr/bin/python3 -B -m pytest -q -p no:cacheprovider)
-file(GLOB test_files CONFIGURE_DEPENDS test_*.py)
+file(GLOB_RECURSE test_files CONFIGURE_DEPENDS test_*.py)
 foreach(test_file IN LISTS test_files)
   cmake_path(GET test_file STEM name)
   add_test(NAME integration.${name} COMMAND ${pytest} ${test_file})
@@ -33,15 +33,15 @@ set_tests_properties(integration.test_contended_file_lock PROPERTIES RUN_SERIAL 
 
 # Programs without a sanitizer's runtime load these libraries too.
 foreach(library slow_initialization slow_thread_creation stopped_clocks wall_clock_offset)
-  add_library(${library} MODULE ${library}.cc)
+  add_library(${library} MODULE programs/${library}.cc)
   target_compile_options(${library} PRIVATE -fno-sanitize=all)
   target_link_options(${library} PRIVATE -fno-sanitize=all)
   set_target_properties(${library} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()
 
 # test_installation.py builds this program against the installed files. This target gives it a compile command for lint.
-add_library(consumer OBJECT EXCLUDE_FROM_ALL consumer/consumer.cc)
+add_library(consumer OBJECT EXCLUDE_FROM_ALL operations/consumer/consumer.cc)
 target_link_libraries(consumer PRIVATE hlfs_library)
 
-add_executable(library_process library_process.cc)
+add_executable(library_process programs/library_process.cc)
 target_link_libraries(library_process PRIVATE hlfs_library)

@@ -1,4 +1,4 @@
-// The keys that authenticate the connections of one cluster. docs/security.md describes the scheme.
+// The keys that authenticate the connections of one cluster. docs/operating/security.md describes the scheme.
 #pragma once
 
 #include <array>

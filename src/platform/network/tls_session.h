@@ -1,4 +1,4 @@
-// TLS 1.3 with pre-shared keys, without I/O. docs/security.md describes the handshake.
+// TLS 1.3 with pre-shared keys, without I/O. docs/operating/security.md describes the handshake.
 #pragma once
 
 #include <openssl/types.h>

@@ -1,4 +1,4 @@
-// Distinguishes the clusters that were created with the same keys. See docs/replication.md#cluster-identity.
+// Distinguishes the clusters that were created with the same keys. See docs/internals/replication.md#cluster-identity.
 #pragma once
 
 #include <cstdint>

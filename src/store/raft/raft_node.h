@@ -1,4 +1,4 @@
-// The Raft core: one replica as a state machine without I/O. docs/replication.md describes the protocol.
+// The Raft core: one replica as a state machine without I/O. docs/internals/replication.md describes the protocol.
 //
 // Inputs are messages, ticks, proposals and write confirmations. After any of them the owner may call take_write() and
 // take_messages(), in either order: a message that depends on a write appears only after confirm_write().

@@ -1,4 +1,4 @@
-// The blob files of one replica on one disk. docs/disk-format.md describes them.
+// The blob files of one replica on one disk. docs/internals/disk-format.md describes them.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// The log of one server, shared by its replicas. docs/disk-format.md describes the files.
+// The log of one server, shared by its replicas. docs/internals/disk-format.md describes the files.
 #pragma once
 
 #include <cstddef>

@@ -1,4 +1,4 @@
-// The JSON form of a report. docs/benchmarks.md describes the keys.
+// The JSON form of a report. docs/internals/benchmarks.md describes the keys.
 #pragma once
 
 #include <string>

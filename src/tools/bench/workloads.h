@@ -1,4 +1,4 @@
-// docs/benchmarks.md describes the workloads.
+// docs/internals/benchmarks.md describes the workloads.
 #pragma once
 
 #include <memory>

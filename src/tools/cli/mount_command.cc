@@ -9,7 +9,7 @@
 #include <tuple>
 
 #include "cli/commands.h"
-#include "fuse/mount.h"
+#include "fuse/session/mount.h"
 
 namespace hlfs {
 namespace {

@@ -1,4 +1,5 @@
-// Read-only check of the invariants I1-I6 and of promise P5, from the stored rows. docs/fsck.md lists the checks.
+// Read-only check of the invariants I1-I6 and of promise P5, from the stored rows. docs/reference/fsck.md lists the
+// checks.
 #pragma once
 
 #include <cstddef>

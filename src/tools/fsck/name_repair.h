@@ -1,4 +1,5 @@
-// Repairs the changes of names and the moves that an accepted data loss has left half applied. See docs/fsck.md.
+// Repairs the changes of names and the moves that an accepted data loss has left half applied. See
+// docs/reference/fsck.md.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-// Records a history against a running cluster, and checks recorded histories. docs/testing.md has examples.
+// Records a history against a running cluster, and checks recorded histories. docs/internals/testing.md has examples.
 #include <CLI/CLI.hpp>
 #include <fstream>
 #include <iostream>

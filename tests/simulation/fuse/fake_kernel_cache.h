@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "fuse/kernel_cache.h"
+#include "fuse/session/kernel_cache.h"
 
 namespace hlfs {
 

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "fuse/process_inspector.h"
+#include "fuse/caller/process_inspector.h"
 
 namespace hlfs {
 

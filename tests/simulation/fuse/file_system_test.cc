@@ -1,5 +1,5 @@
 // Forces the timing of races that a kernel produces too rarely. The tests play the kernel's part.
-#include "fuse/file_system.h"
+#include "fuse/session/file_system.h"
 
 #include <fcntl.h>
 #include <sys/syscall.h>

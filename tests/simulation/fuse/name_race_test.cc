@@ -6,7 +6,7 @@
 #include <cerrno>
 #include <ctime>
 
-#include "fuse/file_system.h"
+#include "fuse/session/file_system.h"
 #include "simulation/fuse/fake_kernel_cache.h"
 #include "simulation/fuse/fake_process_inspector.h"
 #include "simulation/simulated_cluster.h"

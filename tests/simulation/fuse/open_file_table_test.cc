@@ -1,10 +1,10 @@
 // Open and held files of a mount that another client uses too. The tests play the kernel's part.
-#include "fuse/open_file_table.h"
+#include "fuse/content/open_file_table.h"
 
 #include <fcntl.h>
 #include <sys/syscall.h>
 
-#include "fuse/orphan_keeper.h"
+#include "fuse/nodes/orphan_keeper.h"
 #include "simulation/client/client_fixture.h"
 #include "simulation/fuse/fake_kernel_cache.h"
 #include "simulation/fuse/fake_process_inspector.h"

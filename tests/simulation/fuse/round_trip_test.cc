@@ -4,8 +4,8 @@
 
 #include <cmath>
 
-#include "fuse/file_system.h"
-#include "fuse/path_arguments.h"
+#include "fuse/caller/path_arguments.h"
+#include "fuse/session/file_system.h"
 #include "simulation/fuse/fake_kernel_cache.h"
 #include "simulation/fuse/fake_process_inspector.h"
 #include "simulation/simulated_cluster.h"

@@ -1,7 +1,7 @@
 // A mount whose thread is blocked while it reads the kernel's size of a file.
 #include <fcntl.h>
 
-#include "fuse/open_file_table.h"
+#include "fuse/content/open_file_table.h"
 #include "simulation/client/client_fixture.h"
 #include "simulation/fuse/fake_kernel_cache.h"
 #include "simulation/fuse/fake_process_inspector.h"

@@ -2,7 +2,7 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 
-#include "fuse/file_system.h"
+#include "fuse/session/file_system.h"
 #include "simulation/fuse/fake_kernel_cache.h"
 #include "simulation/fuse/fake_process_inspector.h"
 #include "simulation/scenarios/scenario.h"

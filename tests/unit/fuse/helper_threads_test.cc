@@ -1,4 +1,4 @@
-#include "fuse/helper_threads.h"
+#include "fuse/session/helper_threads.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "fuse/inline_executor.h"
+#include "fuse/session/inline_executor.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "fuse/mount_table.h"
+#include "fuse/session/mount_table.h"
 
 #include <gtest/gtest.h>
 #include <sys/sysmacros.h>

@@ -1,4 +1,4 @@
-#include "fuse/page_bases.h"
+#include "fuse/content/page_bases.h"
 
 #include <gtest/gtest.h>
 

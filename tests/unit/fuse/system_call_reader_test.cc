@@ -1,4 +1,4 @@
-#include "fuse/system_call_reader.h"
+#include "fuse/caller/system_call_reader.h"
 
 #include <gtest/gtest.h>
 #include <sys/syscall.h>

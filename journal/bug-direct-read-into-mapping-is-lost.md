@@ -1,24 +1,0 @@
-# A direct read into a shared mapping can be lost
-Status: open
-
-- **Found by:** a developer model, as the remainder of [another bug](bug-read-into-mapping-is-lost.md).
-- **Symptom:** a read with `O_DIRECT` leaves a mapped buffer unchanged if the mapped file's pages are dropped meanwhile.
-- **Cause:** `invalidate_complete_folio2` removes a page although it is pinned.
-- **Partial fix:** each further open of the file used to drop its pages. Now the mount drops them itself before it answers the first
-  open with `O_RDWR`. Further opens keep them, unless another mount has changed the file or a write has failed.
-- **Remainder:** another mount's change must drop the pages. `fuse_notify_store` is the only other way to update them, and it would
-  overwrite stores. An unlock, `SEEK_HOLE` and a write past the cache drop them too, because no other notification writes stores back.
-  So does an open that was answered before that first one, if its thread is delayed in the kernel until the read has begun.
-- **No refusal:** a pin causes no request, and the read may be that of another file system. `fuse_file_mmap` sends none either.
-- **Failed attempt, for an unlock:** a thread of the mount opened the file (answered with `FOPEN_KEEP_CACHE` and `FOPEN_NOFLUSH`) and
-  called `sync_file_range`, which drops nothing. The unlock test passed, but these cases, which pass without it, failed (one run each):
-  - With only `SYNC_FILE_RANGE_WRITE`, another mount missed the store after 10 of 10 unlocks, while an `fsync` of another file wrote
-    16,384 scattered pages. `fuse_writepages` skips such a call on a congested connection.
-  - With the wait flags that case passed. But they clear the error that the program's `close` would report
-    (`file_check_and_advance_wb_err`), and on Linux 6.1 they wait for no reply. Neither effect was reproduced.
-  - With either set of flags, the mount's open broke the program's `F_SETLEASE` lease, and `SIGIO` killed the program.
-- **Tests:** `test_mount_delayed_readers.py::test_direct_read_into_a_shared_mapping_is_stored`,
-  `test_direct_read_into_a_shared_mapping_survives_the_first_opens` and `OpenFileTableTest.OnlyTheFirstReadWriteOpenDropsOlderPages`.
-  `test_direct_read_into_a_shared_mapping_survives_an_unlock` is an expected failure.
-- **Cost:** a further open waits for the file's buffered writes. The first open with `O_RDWR` waits for a helper thread if the file was
-  open before. Neither was measured.

@@ -1,26 +1,0 @@
-# A killed or unreadable write through a mount is stored in parts
-
-Status: open
-
-**Found by** a model that compared the documented limits with the promises of 0.1.0.
-
-**Effect.** A write within one 4 MiB block must be atomic. During a `write` of 4 MiB, `stat` showed sizes of 1, 2 or 3 MiB. No byte is lost.
-
-**Cause.** `fuse_fill_write_pages` ends a request after 1 MiB, after a partial page that is not cached, and at an absent source page.
-It does not mark the last request.
-
-**Partial fix.** For each request the mount reads the call's length from `/proc`, and stores the parts of a call of up to 4 MiB together.
-Before, it did so only for appends and [some overwrites](bug-small-overwrite-is-torn.md). The client sends the first block of a file whole.
-
-**Remainder.** `/proc` has no length for [an unreadable call](bug-unreadable-append.md), `sendfile` or `splice`. A killed call can leave a prefix,
-as on ext4: `fuse_perform_write` adds the acknowledged parts to the size and to a position that other processes can share.
-Dropping them [left zeros in the file](bug-dropped-part-advances-position.md), so only the parts of a `pwrite` that nobody can have read are dropped.
-
-**No refusal.** The kernel sends the next part only after the previous one has succeeded, and the signal comes later.
-
-**Rejected.** A flush that waits for the end of the call deadlocks with a `READ` of a page that the next part needs.
-
-**Tests.** `test_mount_large_writes.py` and `test_mount_divided_writes.py`, whose `test_terminated_writer_leaves_whole_writes_at_its_position` is an expected failure.
-
-**Cost.** One more copy of a divided write. In two pairs of runs at a load average above 250, 4,000 writes of 1,000 bytes took 0.23 and 0.30 s instead of
-0.18 and 0.21, and 40 writes of 4 MiB took 0.76 and 1.10 s instead of 0.69 and 1.22.

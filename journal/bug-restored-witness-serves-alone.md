@@ -1,19 +1,0 @@
-# A first server that is restored with its witness directory serves alone
-
-Status: open
-
-**Found by** a model.
-
-**Effect.** A cluster starts with one server and grows. That whole machine, not only its data directory, returns to an image from
-before the growth. If no other server reaches it, it answers new clients that
-[reach no other server either](bug-client-accepts-restored-first-server.md) from the old rows, and acknowledges their writes. It
-discards them at the first contact with the cluster.
-
-**Cause.** Every byte of that machine, and every message that it receives, equals those of a one-server cluster after a restart.
-
-**No fix.** In one run the machine is off from the time of its image, and the cluster never grows: it must serve. In the other, the cluster grows and the image starts at
-the same wall time. Disks, messages and clocks are equal for the server and for its new clients, and a timeout cannot tell an unreachable server from one that
-never existed. So a rule that stops this server also stops every restart of a one-server cluster. The options that were tried are in
-[raft-recovery.md](raft-recovery.md#an-old-disk-from-the-time-of-one-voter). A cluster that is created with three servers is not affected.
-
-**Test.** `test_former_members.py::test_restored_first_machine_does_not_serve_alone`, with `restores_witness`.

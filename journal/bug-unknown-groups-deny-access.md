@@ -1,10 +1,0 @@
-# A mount in a PID namespace denies a group's access during another mount's `chmod`
-Status: open
-
-- **Found by:** a tester model.
-- **Symptom:** A caller outside the mount's PID namespace has access through a supplementary group. While another mount alternated two modes that
-  both admit that group, 42 of 631 calls failed with `EACCES`. They had no effect.
-- **Cause:** If the mode has changed since the kernel's check, the mount repeats the check. The request has thread id 0, so it cannot read the caller's groups.
-- **Attempts:** [Changes of the mode and the owner](bug-unknown-groups-drop-setgid.md) now keep the kernel's verdict, unless the owner or the group has changed as well. Doing
-  so for every call would admit a caller whose access has just been revoked. Not built: answering `ESTALE`, which the kernel repeats only once.
-- **Test:** `test_mount_unknown_groups.py::test_group_member_truncates_a_file_beside_remote_chmods`, an expected failure.

@@ -1,0 +1,21 @@
+# Old disks and a reinstalled former member serve an old state
+
+Status: open
+
+**Found by** a developer model, as the remainder of [the second cluster](old-disk-forms-second-cluster.md).
+
+**Effect.** All other voters of a former configuration return as old images, witness directories included: two of three, or one
+from the time of two servers. A server without a writable witness directory needs only an old disk.
+The last one was removed, is empty, and has no witness file of its removal. Until they reach a current server, they serve old
+names and acknowledge writes that are then lost.
+
+**Cause.** Their disks and messages equal those of a restart with one lost disk, which must recover without an operator.
+
+**No fix.** Compare two runs. In the first, all servers lose power when the images are taken, one loses its disk, and they restart: they must serve.
+In the second, the cluster changes its members, and those machines return in the same states, cut off from the current ones. A server acts only on its
+disks, its messages and its clock. The first two are equal in both runs, and a longer outage in the first makes the clocks equal. So any rule that stops the
+second run also stops the first. Only state outside the machines, such as an operator's consent to each such restart, could separate them.
+A running client that has seen a later state of such a shard [is refused](client-outlives-restore.md). [Restored data directories](restored-directories-adopt-former-member.md)
+are recognized, unless all voters of another group were restored too and elect a leader, as in a deliberate restore.
+
+**Test.** `test_former_members.py::test_disk_from_the_time_of_two_servers_does_not_serve_with_the_reinstalled_other_one`.

@@ -1,0 +1,14 @@
+# `getcwd` returns the former path while a mount is late
+Status: open
+
+Found by a tester model. If a mount is paused, cut off or hidden while another one moves a working directory, `getcwd` returns the former path until the mount has repaired its tree.
+
+**Cause.** `getcwd` and `d_path` follow the entries' parents without calling the file system, so they can be neither delayed nor refused.
+The only other remedy is to withhold the rename's reply until every mount has answered, and then one dead client would block renames for good.
+The rename [waits 300 ms](../fuse-semantics.md#moved-working-directories). A call that uses the former path gets the right answer for that path.
+
+**Test.** `test_mount_kernel_limits.py::test_getcwd_follows_a_move_while_the_mount_is_paused`.
+
+**Overload.** `test_getcwd_follows_other_mounts` failed once, with the sanitizers at a load average of 170. On one processor beside 30 busy loops, 3 of 52
+renames left the former path, and each of them had taken over a second. That test expects this failure only if the change has taken at least 250 ms,
+and in at most two of its three rounds.

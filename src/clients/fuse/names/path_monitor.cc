@@ -1,0 +1,227 @@
+#include "fuse/names/path_monitor.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "common/event_counter.h"
+
+namespace hlfs {
+namespace {
+
+// A lease is renewed if it was used during its latest second.
+constexpr Duration kMaintenanceInterval = 500ms;
+// A check polls at this fraction of its age.
+constexpr int kAgePerPollInterval = 8;
+constexpr Duration kMinimumPollInterval = 200us;
+constexpr Duration kMaximumPollInterval = 1s;
+constexpr Duration kRetryInterval = 1ms;
+// The request itself may hold a lock that the repair waits for.
+constexpr Duration kAttemptTimeout = 250ms;
+constexpr Duration kParentTimeout = 1s;
+// A directory's rename through this mount may itself wait for the other mount's repair, and block this one's.
+constexpr Duration kMutualWaitTimeout = 20ms;
+// Afterwards no request waits for the repair.
+constexpr Duration kRepairTimeout = 5s;
+
+Task<> maintain_leases(Runtime& runtime, PathMonitor& monitor) {
+  while (true) {
+    co_await sleep_for(runtime, kMaintenanceInterval);
+    monitor.start_checks();
+  }
+}
+
+}  // namespace
+
+PathMonitor::PathMonitor(Client& client, NodeTable& nodes, NodeReferences& references, PathRepair& repair)
+    : client_(client), runtime_(client.get_runtime()), nodes_(nodes), references_(references), repair_(repair) {
+  references_.on_directory_referenced = [this](const Node& node) {
+    start_check(node);
+    restore_entry(node);
+  };
+  tasks_.spawn(maintain_leases(runtime_, *this));
+}
+
+ScopeGuard PathMonitor::register_change(Node* node) {
+  if (node == nullptr || !node->is_directory()) return {};
+  ++own_change_count_;
+  node->is_being_changed = true;
+  return ScopeGuard([this, node_id = node->id] {
+    --own_change_count_;
+    if (Node* changed = nodes_.find_node(node_id)) {
+      changed->is_being_changed = false;
+      start_check(*changed);
+    }
+  });
+}
+
+void PathMonitor::handle_recall(FileId directory_id) {
+  for (const Node* node : references_.list_directories(directory_id)) start_check(*node);
+}
+
+void PathMonitor::start_checks() {
+  confirmed_until_ = Instant::max();
+  for (const Node* node : references_.list_directories()) start_check(*node);
+}
+
+void PathMonitor::start_check(const Node& node) {
+  // The kernel follows this mount's own change by itself, and a check slows down other requests.
+  if (node.is_being_changed && references_.get_level(node) < ReferenceLevel::kHeld) return;
+  if (checks_.contains(node.id) || is_confirmed(node)) return;
+  const auto check = checks_[node.id] = std::make_shared<Check>();
+  resume_if_held(node, *check);
+  tasks_.spawn(run_check(node.id, check));
+}
+
+std::shared_ptr<PathMonitor::Check> PathMonitor::find_check(NodeId node_id) const {
+  const auto position = checks_.find(node_id);
+  return position == checks_.end() ? nullptr : position->second;
+}
+
+void PathMonitor::resume_if_held(const Node& node, Check& check) {
+  if (references_.get_level(node) >= ReferenceLevel::kHeld && !std::exchange(check.is_held, true) &&
+      std::exchange(check.is_deferred, false)) {
+    check.detected_at = get_time();
+  }
+}
+
+bool PathMonitor::is_confirmed(const Node& node) {
+  if (node.id == kRootNodeId || node.is_deleted) return true;
+  const std::optional<DirectoryLease> lease = client_.find_lease(node.name, get_time());
+  if (!lease || lease->attributes.file_id() != node.file_id) return false;
+  confirmed_until_ = std::min(confirmed_until_, lease->expiry);
+  return true;
+}
+
+// The home issues no lease between a recall and the decision of the change.
+Task<> PathMonitor::run_check(NodeId node_id, std::shared_ptr<Check> check) {
+  const Instant start_time = get_time();
+  while (!co_await detect_move(node_id, *check) || !co_await attempt_repair(node_id, *check)) {
+    const Node* node = nodes_.find_node(node_id);
+    if (node == nullptr || is_confirmed(*node) || references_.get_level(*node) == ReferenceLevel::kNone) break;
+    resume_if_held(*node, *check);
+    const Duration interval = std::min((get_time() - start_time) / kAgePerPollInterval,
+                                       is_repair_expected(*check) ? kRetryInterval : kMaximumPollInterval);
+    co_await wait_with_timeout(runtime_, check->poll_requested, kMinimumPollInterval + interval);
+  }
+  const Node* node = nodes_.find_node(node_id);
+  if (node != nullptr && node->is_deleted && references_.get_level(*node) >= ReferenceLevel::kHeld) {
+    co_await repair_.delete_entry(*node);
+  }
+  finish_check(node_id, *check);
+}
+
+void PathMonitor::finish_check(NodeId node_id, Check& check) {
+  checks_.erase(node_id);
+  check.is_finished = true;
+  if (Node* node = nodes_.find_node(node_id)) {
+    // The directory may have been moved again.
+    if (references_.get_level(*node) != ReferenceLevel::kNone) start_check(*node);
+    restore_entry(*node);
+  }
+  check.attempt_finished.notify_all();
+}
+
+Task<bool> PathMonitor::detect_move(NodeId node_id, Check& check) {
+  Node* node = nodes_.find_node(node_id);
+  if (node == nullptr || node->is_being_changed) co_return false;
+  const EntryName former_name = node->name;
+  const Result<EntryName> name = co_await client_.get_directory_name(node->file_id);
+  node = nodes_.find_node(node_id);
+  if (node == nullptr || node->is_being_changed || node->name != former_name) co_return false;
+  node->is_deleted |= has_error(name, ErrorCode::kFileDeleted);
+  if (!name || *name == former_name) co_return false;
+  if (!check.detected_at) check.detected_at = get_time();
+  co_return true;
+}
+
+Task<bool> PathMonitor::attempt_repair(NodeId node_id, Check& check) {
+  const RepairResult result = co_await repair_.move_entry(node_id);
+  check.is_deferred = result == RepairResult::kDeferred;
+  if (result != RepairResult::kMoved) check.attempt_finished.notify_all();
+  co_return result == RepairResult::kMoved;
+}
+
+bool PathMonitor::is_repair_expected(const Check& check) {
+  return check.detected_at && !check.is_deferred && get_time() < *check.detected_at + kRepairTimeout;
+}
+
+Task<> PathMonitor::wait_for_change(FileId directory_id) {
+  const Instant start_time = get_time();
+  std::vector<std::shared_ptr<Check>> checks;
+  for (const Node* node : references_.list_directories(directory_id)) {
+    if (auto check = find_check(node->id)) {
+      resume_if_held(*node, *check);
+      checks.push_back(std::move(check));
+    }
+  }
+  for (const std::shared_ptr<Check>& check : checks) {
+    check->poll_requested.notify_all();
+    while (!check->is_finished && (!check->detected_at || is_repair_expected(*check)) &&
+           get_time() < start_time + (own_change_count_ == 0 ? kAttemptTimeout : kMutualWaitTimeout)) {
+      co_await wait_with_timeout(runtime_, check->attempt_finished, kMutualWaitTimeout);
+    }
+  }
+}
+
+void PathMonitor::restore_entry(const Node& node) {
+  if (!node.entries.empty() || node.is_deleted || references_.get_level(node) < ReferenceLevel::kHeld) return;
+  if (nodes_.find_directory(node.parent_id, node.name.name, node.file_id) != &node || !is_confirmed(node)) return;
+  count_event<"fuse.entry_restored">();
+  tasks_.spawn(repair_.restore_entry(node.file_id));
+}
+
+// After a pause of this process, requests arrive before any timer has run.
+void PathMonitor::check_expired_leases() {
+  if (get_time() >= confirmed_until_) start_checks();
+}
+
+Task<> PathMonitor::wait_for_repairs(NodeId directory_id) {
+  check_expired_leases();
+  for (bool has_finished_repair = !checks_.empty(); std::exchange(has_finished_repair, false);) {
+    std::vector<std::pair<NodeId, std::shared_ptr<Check>>> checks;
+    for (Node* node : nodes_.get_path_to_root(directory_id)) {
+      const std::shared_ptr<Check> check = find_check(node->id);
+      if (!check) continue;
+      references_.mark_node(*node, ReferenceLevel::kHeld);
+      resume_if_held(*node, *check);
+      checks.emplace_back(node->id, check);
+    }
+    for (const auto& [node_id, check] : checks) {
+      if (!check->detected_at) co_await detect_move(node_id, *check);
+      if (check->detected_at) check->poll_requested.notify_all();
+      if (!is_repair_expected(*check)) continue;
+      if (!check->is_finished) co_await wait_with_timeout(runtime_, check->attempt_finished, kAttemptTimeout);
+      has_finished_repair |= check->is_finished;  // The directory may have been moved again.
+    }
+  }
+}
+
+Task<> PathMonitor::enter_directory(Node& directory) {
+  references_.mark_node(directory, ReferenceLevel::kWorkingDirectory);
+  return wait_for_repairs(directory.id);
+}
+
+Task<Status> PathMonitor::confirm_parent(Node& directory, const Attributes& attributes) {
+  FileId parent_id{attributes.parent_id()};
+  const Instant deadline = get_time() + kParentTimeout;
+  while (directory.id != kRootNodeId && parent_id != 0 && parent_id != directory.name.directory_id) {
+    const std::shared_ptr<Check> check = find_check(directory.id);
+    if (get_time() >= deadline || (check && check->is_held && check->detected_at && !is_repair_expected(*check))) {
+      count_event<"fuse.outdated_parent_refused">();
+      co_return make_error(ErrorCode::kUnexpectedFile);
+    }
+    if (is_confirmed(directory)) client_.expire_leases();  // The clocks have been stopped.
+    mark_held(directory);
+    start_check(directory);
+    co_await wait_for_repairs(directory.id);
+    if (parent_id == directory.name.directory_id) break;
+    const Result<EntryName> name = co_await client_.get_directory_name(directory.file_id);
+    if (has_error(name, ErrorCode::kFileDeleted)) co_return make_error(ErrorCode::kNotFound);
+    if (!name) co_return Failure(name.error());
+    parent_id = name->directory_id;
+  }
+  co_return {};
+}
+
+}  // namespace hlfs

@@ -1,0 +1,31 @@
+#include "fuse/nodes/owner_monitor.h"
+
+#include <optional>
+
+namespace hlfs {
+
+OwnerMonitor::OwnerMonitor(Client& client, NodeTable& nodes, NodeReferences& references, KernelCache& kernel_cache)
+    : client_(client), nodes_(nodes), kernel_cache_(kernel_cache) {
+  references.on_reference_found = [this](const Node& node) {
+    if (has_outdated_owner(node) && refreshing_node_ids_.insert(node.id).second) tasks_.spawn(refresh_owner(node.id));
+  };
+}
+
+bool OwnerMonitor::has_outdated_owner(const Node& node) {
+  if (node.is_directory()) {
+    const std::optional<DirectoryLease> lease = client_.find_lease(node.file_id, client_.get_runtime().get_time());
+    return lease && !node.permissions.is_stored_owner(lease->attributes.user_id());
+  }
+  const std::optional<Attributes> file = client_.find_open_attributes(node.file_id);
+  return file && !node.permissions.is_stored_owner(file->user_id());
+}
+
+Task<> OwnerMonitor::refresh_owner(NodeId node_id) {
+  const NodeAddress address{.node_id = node_id, .searches_all_processes = true};
+  const std::optional<Attributes> stored = co_await kernel_cache_.refresh_permissions(address);
+  if (Node* node = nodes_.find_node(node_id); node != nullptr && stored)
+    node->permissions.record_kernel_values(*stored);
+  refreshing_node_ids_.erase(node_id);
+}
+
+}  // namespace hlfs

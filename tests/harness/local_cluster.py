@@ -1,0 +1,143 @@
+"""Drives the hlfs program and its local clusters. $HLFS_BINARY overrides the program's path."""
+import contextlib
+import importlib
+import json
+import os
+import pathlib
+import re
+import select
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from typing import Any, Callable, Iterator
+
+HARNESS_DIRECTORY = pathlib.Path(__file__).resolve().parent
+REPOSITORY = HARNESS_DIRECTORY.parents[1]
+HLFS_BINARY = os.environ.get("HLFS_BINARY", str(REPOSITORY / "build/release/bin/hlfs"))
+HISTORY_TOOL = pathlib.Path(HLFS_BINARY).with_name("history_tool")
+
+
+def import_hlfs() -> Any:
+    """Returns the Python package of the build that has HLFS_BINARY."""
+    sys.path.insert(0, str(pathlib.Path(HLFS_BINARY).parents[1] / "python"))
+    return importlib.import_module("hlfs")
+
+
+def run_hlfs(*arguments: Any, check: bool = True, **options: Any) -> subprocess.CompletedProcess:
+    """Runs the program with captured output. `options` go to subprocess.run."""
+    options = {"timeout": 300, "encoding": "utf-8", "errors": "surrogateescape", **options}
+    command = [HLFS_BINARY, *(argument if isinstance(argument, bytes) else str(argument) for argument in arguments)]
+    result = subprocess.run(command, capture_output=True, **options)
+    assert not check or result.returncode == 0, f"{command} exited with {result.returncode}: {result.stderr}"
+    return result
+
+
+def wait_until(predicate: Callable[[], Any], timeout: float = 120) -> None:
+    deadline = time.monotonic() + timeout
+    while not predicate():
+        assert time.monotonic() < deadline, f"the predicate stayed false for {timeout} s"
+        time.sleep(0.1)
+
+
+def kill_process(pid: int, signal_number: int = signal.SIGKILL) -> None:
+    """Sends a signal that ends the process, and waits for its end."""
+    descriptor = os.pidfd_open(pid)
+    try:
+        signal.pidfd_send_signal(descriptor, signal_number)
+        assert select.select([descriptor], [], [], 60)[0], f"process {pid} has not exited"
+    finally:
+        os.close(descriptor)
+
+
+@contextlib.contextmanager
+def pause_processes(*pids: int) -> Iterator[None]:
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
+
+
+class LocalCluster:
+    def __init__(self, directory: pathlib.Path) -> None:
+        self.directory = directory
+        self.admin_config = directory / "admin.conf"
+        self.client_config = directory / "client.conf"
+        self.server_options: dict[int, list[Any]] = {}  # Further arguments for start_server(), by server id.
+
+    def run(self, *arguments: Any, **options: Any) -> subprocess.CompletedProcess:
+        """Runs a command with the administrator's configuration."""
+        return run_hlfs("--config", self.admin_config, *arguments, **options)
+
+    def run_json(self, *arguments: Any) -> Any:
+        return json.loads(self.run(*arguments, "--json").stdout)
+
+    def start(self, *arguments: Any) -> None:
+        run_hlfs("cluster", "start", self.directory, *arguments)
+
+    def add_servers(self, server_count: int) -> None:
+        run_hlfs("cluster", "add", self.directory, "--servers", server_count)
+
+    def stop(self) -> None:
+        run_hlfs("cluster", "stop", self.directory)
+
+    def wait_for_rebalance(self) -> None:
+        self.run("rebalance", "wait", "--timeout", 240)
+
+    def wait_until_healthy(self) -> None:
+        self.run("status", "--wait", 120)
+
+    def get_mount(self, index: int) -> pathlib.Path:
+        return self.directory / "mount" / str(index)
+
+    def get_data_directory(self, server_id: int) -> pathlib.Path:
+        return self.directory / "server" / str(server_id)
+
+    def get_server_pid(self, server_id: int) -> int:
+        return int((self.directory / "server" / f"{server_id}.pid").read_text())
+
+    def get_mount_pid(self, index: int) -> int:
+        return int((self.directory / "mount" / f"{index}.pid").read_text())
+
+    def get_server_address(self, server_id: int) -> str:
+        return re.findall(r"^address = (.*)$", self.admin_config.read_text(), re.MULTILINE)[server_id]
+
+    def kill_server(self, server_id: int) -> None:
+        kill_process(self.get_server_pid(server_id))
+
+    def start_server(self, server_id: int, *wrapper_command: str) -> subprocess.Popen:
+        """Starts one server as `cluster start` does, without starting the others or waiting for them."""
+        command = [*wrapper_command, HLFS_BINARY, "--config", str(self.directory / "server.conf"), "server", "run",
+                   *self.server_options.get(server_id, []), "--listen", self.get_server_address(server_id),
+                   "--data-directory", str(self.get_data_directory(server_id))]  # `cluster stop` needs this last.
+        with open(self.directory / "log" / f"server-{server_id}.log", "a") as log_file:
+            process = subprocess.Popen(command, stdout=log_file, stderr=log_file)
+        (self.directory / "server" / f"{server_id}.pid").write_text(f"{process.pid}\n")
+        return process
+
+    def get_problem_codes(self) -> list[str]:
+        result = self.run("status", "--json", check=False)
+        return [problem["code"] for problem in json.loads(result.stdout)["problems"]] if result.returncode == 0 else []
+
+
+@contextlib.contextmanager
+def create_local_cluster(server_count: int, mount_count: int = 0,
+                         shards_per_server: int | None = None) -> Iterator[LocalCluster]:
+    """Yields a running cluster under $TMPDIR, then stops and deletes it."""
+    cluster = LocalCluster(pathlib.Path(tempfile.mkdtemp(prefix="hlfs-test-")))
+    cluster.directory.chmod(0o755)
+    try:
+        shard_options = ["--shards-per-server", shards_per_server] if shards_per_server else []
+        cluster.start("--servers", server_count, "--mounts", mount_count, *shard_options)
+        yield cluster
+    finally:
+        for log_file in sorted(cluster.directory.glob("log/*")):
+            print(f"--- {log_file.name}", *log_file.read_text(errors="replace").splitlines()[-20:], sep="\n")
+        cluster.stop()
+        shutil.rmtree(cluster.directory)

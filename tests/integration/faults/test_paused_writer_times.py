@@ -1,0 +1,38 @@
+"""The mtime of a write that directly follows a pause in which the clocks of its client were stopped."""
+import subprocess
+import sys
+import time
+
+from known_issues import expect_failure
+from local_cluster import HARNESS_DIRECTORY, import_hlfs
+
+hlfs = import_hlfs()
+
+WRITER_SCRIPT = """
+import sys
+from local_cluster import import_hlfs
+with import_hlfs().Client(sys.argv[1]) as client, client.open("/later", "wb").detach() as file:
+    input("opened\\n")
+    file.write(b"x")
+"""
+
+
+def measure_write_lead(cluster, pause_machine):
+    """Returns by how many nanoseconds the mtime of the write follows that of another client's write in the pause."""
+    time.sleep(2)  # The server polls the cluster's time once per second.
+    with subprocess.Popen([sys.executable, "-Buc", WRITER_SCRIPT, cluster.client_config], bufsize=0,
+                          cwd=HARNESS_DIRECTORY, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:
+        assert writer.stdout.readline() == b"opened\n"
+        with pause_machine(writer.pid):
+            time.sleep(3)
+            cluster.run("put", "-", "/earlier", input="x")
+            writer.stdin.write(b"\n")
+        assert writer.wait(timeout=60) == 0
+    with hlfs.Client(cluster.client_config) as client:
+        return client.stat("/later").st_mtime_ns - client.stat("/earlier").st_mtime_ns
+
+
+def test_write_after_a_pause_has_a_later_mtime(pause_machine, start_cluster):
+    lead_ns = measure_write_lead(start_cluster(1), pause_machine)
+    with expect_failure("paused-writer-gets-early-mtime"):
+        assert lead_ns > 0

@@ -1,0 +1,105 @@
+"""The order of file times while the wall clocks of the servers step."""
+import os
+import pathlib
+import struct
+import subprocess
+import sys
+import time
+
+import pytest
+
+from known_issues import expect_failure
+from local_cluster import HARNESS_DIRECTORY, HLFS_BINARY, import_hlfs, wait_until
+from mount_support import requires_fuse
+from test_faults_killed_jobs import isolate_worker, private_network  # noqa: F401
+from test_faults_late_changes import AS_WORKER
+
+hlfs = import_hlfs()
+pytestmark = pytest.mark.native_only
+
+PRELOAD_LIBRARY = pathlib.Path(HLFS_BINARY).with_name("libwall_clock_offset.so")
+BUFFERED_WRITER_SCRIPT = """
+import sys
+from local_cluster import import_hlfs
+with import_hlfs().Client(sys.argv[1]) as client, client.open("/later", "wb").detach() as file:
+    input("opened\\n")
+    file.write(b"x")
+    input("written\\n")
+"""
+
+
+@pytest.fixture
+def set_clock_offset(tmp_path, monkeypatch):
+    """A function that sets the wall clock offset of the processes that the test starts."""
+    offset_path = tmp_path / "offset"
+    offset_path.write_bytes(struct.pack("q", 0))
+    monkeypatch.setenv("HLFS_WALL_CLOCK_OFFSET_FILE", str(offset_path))
+    monkeypatch.setenv("LD_PRELOAD", str(PRELOAD_LIBRARY), prepend=":")
+
+    def write_offset(offset_seconds):
+        with open(offset_path, "r+b") as file:
+            file.write(struct.pack("q", offset_seconds))
+    return write_offset
+
+
+def rewrite_file(client, path):
+    """Returns the new st_mtime_ns."""
+    client.write_bytes(path, b"x")
+    return client.stat(path).st_mtime_ns
+
+
+def test_unrelated_writes_stay_ordered_after_a_step(start_cluster, set_clock_offset):
+    cluster = start_cluster(3, shards_per_server=1)
+    with hlfs.Client(cluster.client_config) as first, hlfs.Client(cluster.client_config) as second:
+        paths = {}
+        for path in (f"/{index}" for index in range(100)):
+            first.write_bytes(path, b"x")
+            paths[cluster.run_json("info", path)["hashed_server"]] = path
+            if len(paths) == 3:
+                break
+        times = []
+        for offset_seconds in (0, 30):
+            set_clock_offset(offset_seconds)
+            for _ in range(200):  # At least 4 s. A step applies within 3 s.
+                for client, path in ((first, paths[1]), (second, paths[2])):
+                    times.append(rewrite_file(client, path))
+                    time.sleep(0.01)
+    assert times[-1] - times[0] > 30 * 10**9
+    assert min(later - earlier for earlier, later in zip(times, times[1:])) > 0
+
+
+def test_buffered_write_keeps_its_time_in_a_range_that_a_step_once_skipped(start_cluster, set_clock_offset):
+    cluster = start_cluster(1, shards_per_server=1)
+    for offset_seconds in (0, 3599, -10):
+        set_clock_offset(offset_seconds)
+        time.sleep(5)
+    time.sleep(5)
+    with hlfs.Client(cluster.client_config) as client:
+        with client.open("/input", "wb").detach() as file:
+            file.write(b"x")
+            time.sleep(0.2)
+            output_time = rewrite_file(client, "/output")
+        assert client.stat("/input").st_mtime_ns < output_time
+
+
+@requires_fuse
+@pytest.mark.usefixtures("private_network")
+def test_write_in_a_partition_stays_ordered_after_a_step(start_cluster, set_clock_offset):
+    cluster = start_cluster(1, shards_per_server=1)
+    command = [*AS_WORKER, sys.executable, "-Buc", BUFFERED_WRITER_SCRIPT, cluster.client_config]
+    with (hlfs.Client(cluster.client_config) as client,
+          subprocess.Popen(command, bufsize=0, cwd=HARNESS_DIRECTORY, env=os.environ | {"LD_PRELOAD": ""},
+                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer):
+        assert writer.stdout.readline() == b"opened\n"
+        with isolate_worker():
+            set_clock_offset(1)
+            wait_until(lambda: rewrite_file(client, "/earlier") > time.time_ns())
+            time.sleep(1.1)  # The writer's clock passes the second that the step has skipped.
+            earlier_time = rewrite_file(client, "/earlier")
+            writer.stdin.write(b"\n")
+            assert writer.stdout.readline() == b"written\n"
+        writer.stdin.write(b"\n")
+        assert writer.wait(timeout=60) == 0
+        later_time = client.stat("/later").st_mtime_ns
+    with expect_failure("missed-clock-step-reverses-mtime"):
+        assert later_time > earlier_time
