@@ -22,7 +22,7 @@ which takes more of their CPU than the server does. Their speeds differ by a fac
 
 160 server machines and 34 client machines with 2 cores each. 3,100 workers offer 20,000 operations per second in an open
 loop, 800 of them through four mounts. The archive has 51,360 files of 1-4 MiB, the shared references have that size, and
-so has one new file in twenty. Start the servers as in [operations.md](../docs/operating/operations.md), then, with the scripts of `5249ced`:
+so has one new file in twenty. Start the servers as in [deploy.md](../docs/operating/deploy.md), then, with the scripts of `5249ced`:
 
 ```sh
 # On each of 30 clients; create the start files once all are ready, and the stop files after the rebalance.

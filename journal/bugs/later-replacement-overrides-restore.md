@@ -11,5 +11,5 @@ Status: open
     and one that has the address of a server in the backup's map.
 - **Cause:** Map versions and terms do not identify a history. The same messages must repair one old disk whose former peers are removed or lost.
 - **Fix:** None; the check of the sender's address does not cover these cases. A restore would have to give the cluster a new identity, which needs a new
-  command and was not attempted. The [restore instructions](../../docs/operating/operations.md#restored-data-directories) say to empty such servers first.
+  command and was not attempted. The [restore instructions](../../docs/operating/backup-and-restore.md) say to empty such servers first.
 - **Test:** `test_restored_cluster.py::test_restored_cluster_ignores_a_later_replacement_or_group`.

@@ -96,7 +96,7 @@ def test_documentation_and_alerts_name_existing_metrics(scraped_server):
         return {re.sub("_(bucket|count|sum)$", "", name) for name in re.findall(r"\bhlfs_\w+", text)}
 
     exported_names = find_names(" ".join(sample.name for sample in samples))
-    assert find_names((REPOSITORY / "docs/operating/monitoring.md").read_text()) == exported_names
+    assert find_names((REPOSITORY / "docs/reference/metrics.md").read_text()) == exported_names
     assert find_names((REPOSITORY / "packaging/prometheus-alerts.yml").read_text()) <= exported_names
 
 
