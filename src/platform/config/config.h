@@ -1,4 +1,4 @@
-// admin.conf, client.conf and server.conf: lines of `key = value`. docs/operating/operations.md lists the keys.
+// admin.conf, client.conf and server.conf: lines of `key = value`. docs/reference/configuration.md lists the keys.
 #pragma once
 
 #include <cstdint>

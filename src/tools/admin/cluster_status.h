@@ -18,7 +18,7 @@ struct ClusterSnapshot {
 };
 
 struct Problem {
-  std::string code;  // Stable, such as "SERVER_DOWN". docs/operating/operations.md lists the codes.
+  std::string code;  // Stable, such as "SERVER_DOWN". docs/reference/status-codes.md lists the codes.
   std::string cause;
   std::string remedy;
   bool is_warning = false;  // Does not affect ClusterStatus::is_healthy.

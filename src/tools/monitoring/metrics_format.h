@@ -1,4 +1,4 @@
-// The Prometheus text format. docs/operating/monitoring.md describes every metric.
+// The Prometheus text format. docs/reference/metrics.md describes every metric.
 #pragma once
 
 #include <string>
