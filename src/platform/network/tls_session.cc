@@ -10,7 +10,7 @@ namespace hlfs {
 namespace {
 
 // The version of the frame format, as a length-prefixed ALPN protocol list.
-constexpr unsigned char kProtocolList[] = {6, 'h', 'l', 'f', 's', '/', '2'};
+constexpr unsigned char kProtocolList[] = {6, 'h', 'l', 'f', 's', '/', '3'};
 constexpr unsigned char kCipherSuiteId[] = {0x13, 0x01};
 constexpr std::string_view kProofLabel = "EXPORTER-hlfs-server-proof";
 

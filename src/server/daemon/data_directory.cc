@@ -54,7 +54,7 @@ Task<Result<std::optional<ServerId>>> read_identity(Disk& disk, const ServerOpti
   HLFS_CO_TRY_ASSIGN(auto identity, co_await read_message<proto::ServerIdentity>(disk, kIdentityPath));
   if (!identity) co_return std::nullopt;
   HLFS_CO_TRY(check_identity(*identity, options));
-  // Version 2 only adds rows and fields. An older program would misread them, so the version precedes the first one.
+  // Each version only adds rows and fields. An older program would misread them, so the version is raised first.
   if (identity->format_version() < kDiskFormatVersion) {
     spdlog::info("upgrading the data directory from format version {} to {}", identity->format_version(),
                  kDiskFormatVersion);

@@ -43,7 +43,7 @@ TEST(TlsSessionTest, CertificateDoesNotReplaceKey) {
 
 TEST(TlsSessionTest, UnknownProtocolVersionIsRefused) {
   const TlsContext context(generate_credentials());
-  for (const unsigned char version : {'1', '3'}) {
+  for (const unsigned char version : {'1', '2', '4'}) {
     SCOPED_TRACE(version);
     const TlsContext peer_context(context.credentials);
     const unsigned char protocols[] = {6, 'h', 'l', 'f', 's', '/', version};
