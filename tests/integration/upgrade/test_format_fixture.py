@@ -1,11 +1,10 @@
-import pathlib
 import subprocess
 import sys
 import tarfile
 
 import pytest
 
-from local_cluster import REPOSITORY
+from local_cluster import HARNESS_DIRECTORY, REPOSITORY
 
 
 @pytest.mark.parametrize("version", [1, 2])
@@ -13,6 +12,6 @@ def test_current_program_reads_format_version(tmp_path, version):
     with tarfile.open(REPOSITORY / f"tests/fixtures/format-{version}.tar.xz") as archive:
         archive.extractall(tmp_path)
     # A server keeps its address for life. In a new network namespace, the fixture's ports are always free.
-    script = pathlib.Path(__file__).with_name("format_fixture.py")
+    script = HARNESS_DIRECTORY / "format_fixture.py"
     subprocess.run(["unshare", "--net", "--map-root-user", "sh", "-c", '/bin/ip link set lo up && exec "$@"', "sh",
                     sys.executable, "-B", script, "--verify", tmp_path], check=True, timeout=900)
