@@ -59,6 +59,7 @@ class MemoryLeadership final : public Leadership {
   bool has_majority_with(ServerId /*follower*/) const override { return true; }
   std::optional<ServerId> select_reading_follower() override { return std::nullopt; }
   Instant get_contact_time() const override { return {}; }
+  Instant get_availability_start() const override { return {}; }
   Instant get_predecessor_contact_time() const override { return predecessor_contact_time; }
   bool is_overloaded() const override { return false; }
   bool is_full() const override { return false; }

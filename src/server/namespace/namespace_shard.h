@@ -20,7 +20,7 @@ struct NamespaceShard : Shard {
         rpc(endpoint),
         client_channels(channels),
         leases(runtime, rpc, leadership, options.directory_lease_duration, may_have_directories()),
-        handles(runtime, rpc, options.handle_timeout) {
+        handles(runtime, rpc, leadership, options.handle_timeout) {
     if (may_have_directories())
       accesses.record_inherited_leases(leadership.get_predecessor_contact_time() + options.directory_lease_duration);
   }

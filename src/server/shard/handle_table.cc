@@ -29,9 +29,15 @@ void HandleTable::schedule_pruning() {
   if (!pruning_timer_.is_running()) pruning_timer_.start(kRetentionFactor * timeout_, [this] { prune_handles(); });
 }
 
+bool HandleTable::is_in_grace_period() const {
+  const Instant now =
+      runtime_.get_time();  // Read first, so that a pause between the two calls counts as an interruption.
+  return now < leadership_.get_availability_start() + timeout_;
+}
+
 HandleTable::Handle& HandleTable::get_handle(const Key& key) {
   schedule_pruning();
-  return handles_.try_emplace(key, Handle{.expiry = start_time_ + timeout_}).first->second;
+  return handles_.try_emplace(key, Handle{.expiry = leadership_.get_availability_start() + timeout_}).first->second;
 }
 
 ScopeGuard HandleTable::suspend_timeout(FileId file_id, uint64_t client_id) {
@@ -51,12 +57,13 @@ bool HandleTable::is_alive(FileId file_id, uint64_t client_id) {
   const Instant now = runtime_.get_time();
   const auto arrival = arrival_times_.find(file_id);
   return get_handle({file_id, client_id}).expiry > now || waiting_renewals_.contains({file_id, client_id}) ||
-         (arrival != arrival_times_.end() && arrival->second + timeout_ > now);
+         (arrival != arrival_times_.end() && arrival->second + timeout_ > now) || is_in_grace_period();
 }
 
 bool HandleTable::is_open(FileId file_id) {
   const auto [first, last] = find_clients(handles_, file_id);
-  return std::any_of(first, last, [this](const auto& item) { return item.second.expiry > runtime_.get_time(); });
+  return std::any_of(first, last, [this](const auto& item) { return item.second.expiry > runtime_.get_time(); }) ||
+         is_in_grace_period();
 }
 
 void HandleTable::erase_handles(FileId file_id) {
@@ -104,6 +111,7 @@ Task<> HandleTable::wait_for_closes(FileId file_id, uint64_t client_id) {
 }
 
 void HandleTable::prune_handles() {
+  if (is_in_grace_period()) return schedule_pruning();
   const Instant limit = runtime_.get_time() - kRetentionFactor * timeout_;
   std::erase_if(handles_, [limit](const auto& item) { return item.second.expiry < limit; });
   std::erase_if(arrival_times_, [limit](const auto& item) { return item.second < limit; });

@@ -7,19 +7,24 @@
 #include <utility>
 
 #include "common/ids.h"
+#include "replication/leadership.h"
 #include "rpc/rpc.h"
 #include "runtime/synchronization.h"
 
 namespace hlfs {
 
 // When each client last renewed its handle of a file. It is not replicated: after a leader change or a move, the
-// timeout of a lock starts again.
+// timeout of a lock starts again. So does every timeout after a time in which this leader could accept no renewal.
 class HandleTable {
  public:
   // A handle survives an outage of `outage_limit`. Its timeout also covers the renewal interval before the outage, and
   // the reconnection after it.
-  HandleTable(Runtime& runtime, RpcEndpoint& rpc, Duration outage_limit)
-      : runtime_(runtime), rpc_(rpc), timeout_(outage_limit + outage_limit / 2), pruning_timer_(runtime) {}
+  HandleTable(Runtime& runtime, RpcEndpoint& rpc, const Leadership& leadership, Duration outage_limit)
+      : runtime_(runtime),
+        rpc_(rpc),
+        leadership_(leadership),
+        timeout_(outage_limit + outage_limit / 2),
+        pruning_timer_(runtime) {}
   // Notifies all subscribers, so that they subscribe at the next leader.
   ~HandleTable() { end_subscriptions(); }
 
@@ -29,7 +34,7 @@ class HandleTable {
   ScopeGuard suspend_timeout(FileId file_id, uint64_t client_id);
   // Call when a move has brought the file to this shard.
   void record_arrival(FileId file_id);
-  // The timeout of a client that has not renewed yet starts with this leader's term, or with the file's arrival.
+  // A timeout starts at the latest of the renewal, the file's arrival and Leadership::get_availability_start().
   bool is_alive(FileId file_id, uint64_t client_id);
   bool is_open(FileId file_id);
   // Also notifies the subscribers, who follow the file to its next home.
@@ -56,6 +61,8 @@ class HandleTable {
   // A handle is kept this many timeouts after its expiry, so that a client that returns still has its subscription.
   static constexpr int kRetentionFactor = 4;
 
+  // Whether running clients may not have reached this leader yet.
+  bool is_in_grace_period() const;
   Handle& get_handle(const Key& key);
   void schedule_pruning();
   void notify_subscriber(FileId file_id, const std::weak_ptr<Channel>& subscriber);
@@ -63,8 +70,8 @@ class HandleTable {
 
   Runtime& runtime_;
   RpcEndpoint& rpc_;
+  const Leadership& leadership_;
   Duration timeout_;
-  Instant start_time_ = runtime_.get_time();
   std::map<FileId, Instant> arrival_times_;
   std::multiset<Key> waiting_renewals_;
   std::map<Key, Handle> handles_;

@@ -89,6 +89,17 @@ std::optional<ServerId> LeaderTerm::select_reading_follower() {
   return index < followers.size() ? std::optional(followers[index]) : std::nullopt;
 }
 
+Instant LeaderTerm::get_availability_start() const {
+  const Instant now = context_.runtime.get_time();
+  const RaftOptions& raft = context_.options.raft;
+  return now - tick_contact_time_ > raft.lease_duration + raft.election_jitter ? now : availability_start_;
+}
+
+void LeaderTerm::update_availability() {
+  availability_start_ = get_availability_start();
+  tick_contact_time_ = get_contact_time();
+}
+
 bool LeaderTerm::is_overloaded() const {
   return node_.get_log().get_bytes_after(get_applied_index()) > context_.options.maximum_uncommitted_bytes;
 }

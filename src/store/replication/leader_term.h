@@ -29,6 +29,8 @@ class LeaderTerm final : public Leadership {
   // Resumes the coroutines whose entry is applied, or whose round is confirmed.
   void notify_waiters();
   void log_watermark_if_due(Instant now);
+  // Call at each tick.
+  void update_availability();
   uint64_t get_required_bytes() const { return required_bytes_; }
 
   ShardId get_shard() const override { return shard_; }
@@ -46,6 +48,7 @@ class LeaderTerm final : public Leadership {
   }
   Instant get_contact_time() const override { return node_.get_contact_time(); }
   Instant get_predecessor_contact_time() const override { return node_.get_predecessor_contact_time(); }
+  Instant get_availability_start() const override;
   bool is_overloaded() const override;
   bool is_full() const override { return node_.is_majority_full(); }
   void require_leader_space(uint64_t byte_count) override { required_bytes_ = byte_count; }
@@ -65,6 +68,9 @@ class LeaderTerm final : public Leadership {
   const std::function<void(Urgency)> release_entries_;
   const Callback send_messages_;
   const Term term_;
+
+  Instant availability_start_ = context_.runtime.get_time();
+  Instant tick_contact_time_ = availability_start_;  // get_contact_time() at the latest tick.
 
   LogIndex notified_index_;
   std::deque<Notifier> entry_waiters_;  // For the entries after `notified_index_`.

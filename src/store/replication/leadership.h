@@ -69,6 +69,9 @@ class Leadership {
   // duration after it also ends at most that duration after get_predecessor_contact_time() of every later leader.
   virtual Instant get_contact_time() const = 0;
   virtual Instant get_predecessor_contact_time() const = 0;
+  // Since when this leader has run and reached a majority without an interruption; the current time during one. A term
+  // outlasts a pause of any length if no other member can be elected, so a timeout of a client must not start earlier.
+  virtual Instant get_availability_start() const = 0;
 
   // Whether so many entries are uncommitted that new operations should be refused with kOverloaded.
   virtual bool is_overloaded() const = 0;

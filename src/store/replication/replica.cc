@@ -144,7 +144,10 @@ void Replica::tick(const DiskCondition& disk) {
   node_.tick(now);
   handle_node_change();
   if (!node_.is_leader() && !apply_timer_.is_running()) apply_entries();
-  if (leader_term_) leader_term_->log_watermark_if_due(now);
+  if (leader_term_) {
+    leader_term_->update_availability();
+    leader_term_->log_watermark_if_due(now);
+  }
   snapshot_source_.expire_sessions(now);
   const std::optional<ServerId> leader = node_.get_leader();
   // While the log waits for space, the leader may send no further entry, so the commit index does not show the lag.

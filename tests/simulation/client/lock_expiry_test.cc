@@ -55,5 +55,47 @@ TEST_F(LockExpiryTest, OutageBelowTheTimeoutLosesNoLock) {
   }
 }
 
+// The parameter is the server count. No other leader can be elected during the pause, so a term can outlast it.
+class PausedLeaderExpiryTest : public testing::WithParamInterface<uint32_t>, public ClientFixture {
+ protected:
+  PausedLeaderExpiryTest() : ClientFixture({.server_count = GetParam(), .server = {.cluster_id = 1}, .client = {}}) {}
+
+  // The holder's renewals arrive after the other client's requests.
+  void pause_server(uint32_t index, Duration duration) {
+    SimulatedProcess& server = cluster_.get_server(index).get_process();
+    simulator_.get_network().isolate(first_machine_.get_process());
+    server.pause();
+    simulator_.run_for(duration);
+    server.resume();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, PausedLeaderExpiryTest, testing::Values(1, 3));
+
+TEST_P(PausedLeaderExpiryTest, PauseOfTheLeaderExpiresNoLockAndNoOpenFile) {
+  if (GetParam() == 3) cluster_.get_server(2).crash();
+  std::vector<std::unique_ptr<OpenFile>> locked_files, competing_files, unlinked_files;
+  for (int index = 0; index < 12; ++index) {
+    const std::string path = fmt::format("/file-{}", index);
+    unlinked_files.push_back(run_task(first_.open_file(path, {.must_create = true})).value());
+    ASSERT_OK(run_task(first_.unlink(path)));
+    locked_files.push_back(run_task(first_.open_file(path, {.must_create = true})).value());
+    ASSERT_OK(run_task(locked_files.back()->change_lock({})));
+    competing_files.push_back(run_task(second_.open_file(path)).value());
+  }
+  for (const Duration duration : {14s, 20s, 200s}) {
+    simulator_.run_for(20s);
+    pause_server(0, duration);
+    Timer reconnection(simulator_);
+    reconnection.start(3s, [this] { simulator_.get_network().heal_all(); });
+    for (const auto& file : competing_files) EXPECT_ERROR(run_task(file->change_lock({})), ErrorCode::kWouldBlock);
+    simulator_.run_for(20s);
+    for (const auto& file : unlinked_files) EXPECT_OK(run_task(file->truncate(1)));
+  }
+  first_machine_.get_process().pause();
+  simulator_.run_for(20s);
+  EXPECT_OK(run_task(competing_files.front()->change_lock({})));
+}
+
 }  // namespace
 }  // namespace hlfs
