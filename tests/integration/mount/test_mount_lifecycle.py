@@ -31,6 +31,9 @@ def mount_point(tmp_path):
 def test_bad_arguments_are_reported(mounted_cluster, mount_point):
     for arguments, message in [([mount_point / "missing"], "No such file"),
                                ([mounted_cluster.client_config], "Not a directory"),
+                               (["-o", "max_read=131072", mount_point], "max_read"),
+                               (["-f", "-o", "max_read=131072", mount_point], "max_read"),
+                               (["-o", "subtype=archive", mount_point], "subtype"),
                                (["-o", "misspelled", mount_point], "misspelled")]:
         result = mounted_cluster.run("mount", *arguments, check=False)
         assert result.returncode == 1 and message in result.stderr

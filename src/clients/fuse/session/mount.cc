@@ -38,6 +38,8 @@ class KernelSession : public RequestContext {
 
   Status mount(EventLoop& loop, const MountOptions& options);
   fuse_session* get_session() const { return session_; }
+  // Whether the kernel has received a successful reply to INIT.
+  bool is_initialized() const { return is_initialized_; }
   // Starts the handlers of the pending requests. Returns false once the file system is unmounted.
   bool receive_requests(AbortWatchdog& watchdog);
 
@@ -71,6 +73,10 @@ Status KernelSession::mount(EventLoop& loop, const MountOptions& options) {
   std::string option_list = "-ofsname=hlfs,subtype=hlfs,noatime,default_permissions";
   if (geteuid() == 0) option_list += ",allow_other";
   if (!options.kernel_options.empty()) option_list += "," + options.kernel_options;
+  if (("," + options.kernel_options).find(",subtype=") != std::string::npos) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid mount option subtype: commands recognize a mount by its type");
+  }
   std::string program_name = "hlfs";
   char* argument_values[] = {program_name.data(), option_list.data()};
   fuse_args arguments = FUSE_ARGS_INIT(2, argument_values);
@@ -107,6 +113,7 @@ bool KernelSession::receive_requests(AbortWatchdog& watchdog) {
       has_fsetid = (reinterpret_cast<const fuse_write_in*>(header + 1)->write_flags & FUSE_WRITE_KILL_SUIDGID) == 0;
     }
     fuse_session_process_buf(session_, &buffer_);
+    if (fuse_session_exited(session_) != 0) return false;  // libfuse has refused INIT.
     is_initialized_ = true;
   }
   return true;
@@ -159,11 +166,14 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
   processes.start(get_device(options.mount_point.c_str()));
   std::unique_ptr<DescriptorWatch> watch;
   watch = loop.watch_descriptor(fuse_session_fd(session.get_session()), [&] {
-    if (session.receive_requests(watchdog)) return;
+    const bool was_initialized = session.is_initialized();
+    if (session.receive_requests(watchdog)) {
+      if (!was_initialized && session.is_initialized()) on_mounted();
+      return;
+    }
     is_stopping.set_value(true);
     watch.reset();
   });
-  on_mounted();
   co_await is_stopping.take_value();
   session.is_stopping = true;
   // The collection waits for the pages of each READ, which may wait for an unreachable cluster.
@@ -175,6 +185,10 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
   cancellation.spawn(cancel_requests_periodically(loop, session));
   co_await notifier.stop();
   co_await processes.stop();
+  if (!session.is_initialized()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "cannot mount on {}: FUSE_INIT failed with the options '{}'",
+                         options.mount_point, options.kernel_options);
+  }
   co_return {};
 } catch (const std::system_error& error) {
   co_return make_system_error(error.code().value(), "cannot start the mount's threads");

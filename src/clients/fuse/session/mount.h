@@ -18,8 +18,9 @@ struct MountOptions {
   FileSystemOptions file_system;
 };
 
-// Connects, mounts, calls `on_mounted` and serves requests until the file system is unmounted or the process receives
-// SIGTERM, SIGINT or SIGHUP, which unmount it. Returns once all buffered writes are flushed, or with their error.
+// Connects, mounts, calls `on_mounted` once the mount is usable, and serves requests until the file system is unmounted
+// or the process receives SIGTERM, SIGINT or SIGHUP, which unmount it. Returns once all buffered writes are flushed, or
+// with their error.
 Status run_mount(const MountOptions& options, const Callback& on_mounted);
 
 }  // namespace hlfs
