@@ -1,11 +1,10 @@
 #include "client/file_state.h"
 
-#include <spdlog/spdlog.h>
-
 #include <limits>
 
 #include "common/check.h"
 #include "common/event_counter.h"
+#include "common/log.h"
 
 namespace hlfs {
 namespace {
@@ -34,7 +33,7 @@ FileState::FileState(FileTable& table, const Attributes& attributes)
 
 FileState::~FileState() {
   if (returned_error_count_ < error_count_ && last_error_)
-    spdlog::error("buffered writes of file_id={} were lost: {}", file_id_, describe_error(*last_error_));
+    get_logger().error("buffered writes of file_id={} were lost: {}", file_id_, describe_error(*last_error_));
   table_.files_.erase(file_id_);
 }
 

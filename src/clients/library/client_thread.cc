@@ -1,12 +1,12 @@
 #include "library/client_thread.h"
 
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <future>
 #include <system_error>
 
+#include "common/log.h"
 #include "config/address_reloader.h"
 #include "event_loop/loop_thread.h"
 #include "library/exit_hook.h"
@@ -22,7 +22,7 @@ TlsNetworkOptions make_network_options(const ClientOptions& options) {
 }
 
 // Static objects of the application are destroyed before the logger, which their destructors may use.
-[[gnu::constructor(101)]] void initialize_logger() { spdlog::default_logger(); }
+[[gnu::constructor(101)]] void initialize_logger() { get_logger(); }
 
 Result<ClientOptions> validate_options(ClientOptions options) {
   if (options.handle_renewal_interval <= 0s) {
@@ -50,7 +50,7 @@ ScopeGuard block_signals() {
 }
 
 void log_lost_writes(const Status& status) {
-  if (!status) spdlog::error("buffered writes were lost at shutdown: {}", describe_error(status.error()));
+  if (!status) get_logger().error("buffered writes were lost at shutdown: {}", describe_error(status.error()));
 }
 
 // Created, used and destroyed on the thread of its loop.

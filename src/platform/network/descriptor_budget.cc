@@ -1,11 +1,11 @@
 #include "network/descriptor_budget.h"
 
-#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <algorithm>
 
 #include "common/event_counter.h"
+#include "common/log.h"
 
 namespace hlfs {
 namespace {
@@ -72,8 +72,8 @@ void DescriptorBudget::refresh_streams() {
 
 void DescriptorBudget::close_idlest_streams(size_t remaining_count) {
   if (!is_exhausted()) {
-    spdlog::warn("RLIMIT_NOFILE={} is too low for {} client connections; closing the idlest ones",
-                 get_descriptor_limit(), streams_.size());
+    get_logger().warn("RLIMIT_NOFILE={} is too low for {} client connections; closing the idlest ones",
+                      get_descriptor_limit(), streams_.size());
   }
   exhaustion_time_ = loop_.get_time();
   std::ranges::nth_element(streams_, streams_.begin() + remaining_count, std::greater(),

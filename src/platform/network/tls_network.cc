@@ -1,7 +1,5 @@
 #include "network/tls_network.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <cerrno>
 #include <deque>
@@ -10,6 +8,7 @@
 
 #include "common/check.h"
 #include "common/event_counter.h"
+#include "common/log.h"
 #include "event_loop/loop_thread.h"
 #include "network/bulk_connection.h"
 #include "network/descriptor_budget.h"
@@ -188,7 +187,7 @@ class TlsListener final : public Listener {
     if (error_number == EAGAIN || error_number == ECONNABORTED) return;
     // Without a free descriptor the socket stays readable, and retrying at once would take a whole core.
     count_event<"network.accept_failed">();
-    spdlog::warn("{}", make_system_error(error_number, "cannot accept on " + socket_.address).value().message);
+    get_logger().warn("{}", make_system_error(error_number, "cannot accept on " + socket_.address).value().message);
     if (error_number == EMFILE || error_number == ENFILE) transport_.get_descriptor_budget().release_descriptors();
     pause_accepting(kAcceptErrorDelay);
   }

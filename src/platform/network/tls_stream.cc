@@ -1,12 +1,12 @@
 #include "network/tls_stream.h"
 
 #include <poll.h>
-#include <spdlog/spdlog.h>
 
 #include <cerrno>
 #include <vector>
 
 #include "common/event_counter.h"
+#include "common/log.h"
 
 namespace hlfs {
 namespace {
@@ -268,7 +268,7 @@ Status TlsStream::read_messages(const MessageConsumer& consumer) {
   if (!input) return read_status_ = Failure(input.error());
   if (Status status = decode_messages(*input, consumer); !status) {
     count_event<"network.malformed_frame_received">();
-    spdlog::warn("closing the connection with {}: {}", peer_address_, status.error().message);
+    get_logger().warn("closing the connection with {}: {}", peer_address_, status.error().message);
     return read_status_ = std::move(status);
   }
   return {};

@@ -1,6 +1,5 @@
 #include "routing/known_history.h"
-
-#include <spdlog/spdlog.h>
+#include "common/log.h"
 
 namespace hlfs {
 
@@ -16,7 +15,7 @@ void KnownHistory::record_reply(const proto::ShardReply& reply) {
                          "shard {} has lost changes that this client has seen, in a restore or a recovery; restart "
                          "this mount or program",
                          reply.shard());
-    spdlog::error("{}", status_.error().message);
+    get_logger().error("{}", status_.error().message);
   }
   proto::HistoryPosition& position = positions_[ShardId{reply.shard()}];
   if (reply.position().log_index() > position.log_index()) position = reply.position();

@@ -1,4 +1,6 @@
 #include <fcntl.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -76,5 +78,6 @@ int main(int argument_count, char** arguments) {
   std::set_terminate(handle_termination);
   occupy_standard_descriptors();
   reserve_descriptors();
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("hlfs"));
   return hlfs::Command::run_program(argument_count, arguments, register_commands);
 }

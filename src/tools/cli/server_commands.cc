@@ -1,4 +1,3 @@
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -84,7 +83,6 @@ Status run_server(const std::string& config_path, const RunOptions& options) {
   if (thread_count == 0 || thread_count > kPartitionCount) {
     return make_usage_error("--protocol-threads {} is not between 1 and {}", thread_count, kPartitionCount);
   }
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("server"));
   EventLoop loop;
   if (!options.disables_busy_polling) loop.enable_busy_polling();
   Future<bool> termination_request;
