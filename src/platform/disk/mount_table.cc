@@ -6,10 +6,10 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <fstream>
 #include <memory>
-#include <sstream>
 #include <string>
+
+#include "event_loop/mount_info.h"
 
 namespace hlfs {
 namespace {
@@ -37,14 +37,10 @@ std::optional<MountDepths> find_mount(fs::path path) {
     if (errno != ENOENT) return std::nullopt;
     path = path.parent_path();
   }
-  std::ifstream mounts("/proc/self/mountinfo");
-  for (std::string line; std::getline(mounts, line);) {
-    uint64_t mount_id = 0;
-    std::string parent_id, device, root, mount_point;
-    std::istringstream(line) >> mount_id >> parent_id >> device >> root >> mount_point;
-    if (mount_id == attributes.stx_mnt_id) return MountDepths{count_names(root), count_names(mount_point)};
-  }
-  return std::nullopt;
+  const MountsById mounts = read_mount_info();
+  const auto mount = mounts.find(attributes.stx_mnt_id);
+  if (mount == mounts.end()) return std::nullopt;
+  return MountDepths{count_names(mount->second.root), count_names(mount->second.mount_point)};
 }
 
 Status check_fstab(const fs::path& path, const MountDepths& mount) {

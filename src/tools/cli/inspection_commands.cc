@@ -9,6 +9,7 @@
 #include "cli/file_command.h"
 #include "cli/name_escaping.h"
 #include "cli/output.h"
+#include "cli/path_operands.h"
 #include "client/file_time.h"
 #include "cluster_map/map_queries.h"
 #include "layout/layout_table.h"
@@ -20,7 +21,8 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 struct InspectionArguments {
-  std::string path = "/";
+  std::optional<std::string> operand;
+  std::string path;  // What `operand` means.
   bool prints_json = false;
   bool is_long = false;
   bool is_unsorted = false;
@@ -113,7 +115,7 @@ Task<Status> list_path(PathClient& paths, const InspectionArguments& arguments) 
     attributes = co_await paths.get_attributes(arguments.path, FinalSymlink::kNoFollow);
   }
   HLFS_CO_TRY(attributes);
-  print_files({{arguments.path, *attributes}}, arguments);
+  print_files({{arguments.operand.value_or(arguments.path), *attributes}}, arguments);
   co_return Status();
 }
 
@@ -195,14 +197,20 @@ Task<Status> print_layout(PathClient& paths, const InspectionArguments& argument
   co_return Status();
 }
 
-InspectionArguments& add_inspection_arguments(Command command,
+InspectionArguments& add_inspection_arguments(Command command, SymlinkRule rule,
                                               Task<Status> (*action)(PathClient&, const InspectionArguments&)) {
   auto& arguments = command.create_state<InspectionArguments>();
-  command.add_option("PATH", arguments.path, "A path inside the file system");
+  command.add_option("PATH", arguments.operand,
+                     "A path inside the file system or on a mount [default: the working directory on a mount, or /]");
   command.add_json_flag(arguments.prints_json);
-  set_client_action(command, [&arguments, action](const BlockingClient& client) {
+  set_client_action(command, [&arguments, rule, action](const BlockingClient& client) -> Status {
+    const PathOperands operands(client);
+    const std::string operand = arguments.operand ? *arguments.operand : operands.get_default_operand();
+    HLFS_TRY_ASSIGN(arguments.path, add_path(operand, operands.resolve_path(operand, rule)));
+    // `info` needs the directory's name.
+    if (arguments.path != operand && arguments.path.ends_with("/.")) arguments.path.pop_back();
     ClientThread& thread = client.get_thread();
-    return add_path(arguments.path, thread.run([&] { return action(thread.get_paths(), arguments); }));
+    return add_path(operand, thread.run([&] { return action(thread.get_paths(), arguments); }));
   });
   return arguments;
 }
@@ -211,14 +219,15 @@ InspectionArguments& add_inspection_arguments(Command command,
 
 void register_inspection_commands(Command root) {
   const Command ls = root.add_subcommand("ls", "List a snapshot of a directory", "hlfs ls -l /runs/1");
-  InspectionArguments& ls_arguments = add_inspection_arguments(ls, list_path);
+  InspectionArguments& ls_arguments = add_inspection_arguments(ls, SymlinkRule::kToDirectory, list_path);
   ls.add_flag("-l,--long", ls_arguments.is_long, "Print mode, link count, owner, size and modification time");
   ls.add_flag("-U,--unsorted", ls_arguments.is_unsorted, "Stream the names in hash order, in bounded memory");
   add_inspection_arguments(
       root.add_subcommand("info", "Print a file's identity and location", "hlfs info /runs/1/out.bam --json"),
-      print_info);
+      SymlinkRule::kWithTrailingSlash, print_info);
   add_inspection_arguments(
-      root.add_subcommand("layout", "Print a directory's hash ranges", "hlfs layout /runs/1 --json"), print_layout);
+      root.add_subcommand("layout", "Print a directory's hash ranges", "hlfs layout /runs/1 --json"),
+      SymlinkRule::kAlways, print_layout);
 }
 
 }  // namespace hlfs

@@ -1,10 +1,13 @@
 // hlfs mkdir, mv, ln and rm.
+#include <sys/stat.h>
+
 #include <charconv>
 
 #include "cli/commands.h"
 #include "cli/file_command.h"
 #include "cli/name_escaping.h"
 #include "cli/output.h"
+#include "cli/path_operands.h"
 #include "client/tree_removal.h"
 
 namespace hlfs {
@@ -12,7 +15,7 @@ namespace {
 
 struct NameArguments {
   std::vector<std::string> paths;
-  std::string mode = "755";
+  std::optional<std::string> mode;
   bool creates_parents = false;
   bool is_no_replace = false;
   bool is_symbolic = false;
@@ -42,23 +45,53 @@ Status apply_to_each(const std::vector<Operand>& operands, const Operation& oper
   return status;
 }
 
-Status create_directories(const BlockingClient& client, const NameArguments& arguments) {
-  HLFS_TRY_ASSIGN(const uint32_t mode, parse_mode(arguments.mode));
-  return apply_to_each(arguments.paths, [&](const std::string& path) -> Status {
-    if (arguments.creates_parents) {
-      HLFS_TRY(add_path(path, client.create_directories(path, mode)));
-    } else {
-      HLFS_TRY(add_path(path, client.create_directory(path, mode)));
-    }
-    return {};
-  });
+Status create_with_parents(const BlockingClient& client, const std::string& path, uint32_t mode, uint32_t parent_mode) {
+  const size_t last_slash = path.rfind('/', path.find_last_not_of('/'));
+  const Result<Attributes> created = client.create_directory(path, mode);
+  if (created) return {};
+  if (has_error(created, ErrorCode::kNotFound) && last_slash != std::string::npos && last_slash > 0) {
+    HLFS_TRY(create_with_parents(client, path.substr(0, last_slash), parent_mode, parent_mode));
+  } else if (!has_error(created, ErrorCode::kExists)) {
+    return Failure(created.error());
+  }
+  HLFS_TRY(client.create_directories(path, mode));
+  return {};
 }
 
+// As with mkdir(1), --mode is exact and applies only to the last directory.
+Status create_directories(const BlockingClient& client, const NameArguments& arguments) {
+  const mode_t mask = umask(ACCESSPERMS);
+  umask(mask);
+  uint32_t mode = ACCESSPERMS & ~mask;
+  const uint32_t parent_mode = mode | S_IWUSR | S_IXUSR;
+  if (arguments.mode) {
+    HLFS_TRY_ASSIGN(mode, parse_mode(*arguments.mode));
+  }
+  const PathOperands operands(client);
+  const auto create_directory = [&](const std::string& operand) -> Status {
+    const SymlinkRule rule = arguments.creates_parents ? SymlinkRule::kToDirectory : SymlinkRule::kNever;
+    HLFS_TRY_ASSIGN(const std::string path, operands.resolve_path(operand, rule));
+    if (arguments.creates_parents) return create_with_parents(client, path, mode, parent_mode);
+    HLFS_TRY(client.create_directory(path, mode));
+    return {};
+  };
+  return apply_to_each(arguments.paths,
+                       [&](const std::string& operand) { return add_path(operand, create_directory(operand)); });
+}
+
+// Without `source_rule`, the sources are text instead of paths.
 Status apply_to_pairs(const BlockingClient& client, const NameArguments& arguments,
+                      std::optional<SymlinkRule> source_rule,
                       const std::function<Result<Attributes>(const CopyPaths&)>& operation) {
-  HLFS_TRY_ASSIGN(const std::vector<CopyPaths> pairs, pair_with_target(arguments.paths, *make_cluster_tree(client)));
+  const PathOperands operands(client);
+  std::vector<std::string> paths = arguments.paths;
+  if (source_rule) std::ranges::transform(paths, paths.begin(), separate_cluster_prefix);
+  HLFS_TRY_ASSIGN(paths.back(), add_path(paths.back(), operands.resolve_path(paths.back(), SymlinkRule::kToDirectory)));
+  HLFS_TRY_ASSIGN(const std::vector<CopyPaths> pairs, pair_with_target(std::move(paths), *make_cluster_tree(client)));
   return apply_to_each(pairs, [&](const CopyPaths& pair) {
-    return operation(pair).map_error([&](const Error& error) { return add_paths_to_error(pair, error); });
+    return (source_rule ? operands.resolve_path(pair.source, *source_rule) : pair.source)
+        .and_then([&](const std::string& source) { return operation({source, pair.target}); })
+        .map_error([&](const Error& error) { return add_paths_to_error(pair, error); });
   });
 }
 
@@ -81,14 +114,15 @@ Status check_symlink_rename(FileTree& tree, const CopyPaths& paths) {
 
 Status rename_files(const BlockingClient& client, const NameArguments& arguments) {
   const RenameMode mode = arguments.is_no_replace ? RenameMode::kNoReplace : RenameMode::kReplace;
-  return apply_to_pairs(client, arguments, [&](const CopyPaths& pair) -> Result<Attributes> {
+  return apply_to_pairs(client, arguments, SymlinkRule::kNever, [&](const CopyPaths& pair) -> Result<Attributes> {
     if (!arguments.is_no_replace) HLFS_TRY(check_symlink_rename(*make_cluster_tree(client), pair));
     return client.rename(pair.source, pair.target, mode);
   });
 }
 
 Status link_files(const BlockingClient& client, const NameArguments& arguments) {
-  return apply_to_pairs(client, arguments, [&](const CopyPaths& pair) {
+  const auto source_rule = arguments.is_symbolic ? std::nullopt : std::optional(SymlinkRule::kWithTrailingSlash);
+  return apply_to_pairs(client, arguments, source_rule, [&](const CopyPaths& pair) {
     return arguments.is_symbolic ? client.create_symlink(pair.source, pair.target)
                                  : client.link(pair.source, pair.target);
   });
@@ -109,13 +143,15 @@ Status remove_path(const BlockingClient& client, const std::string& path, const 
 Status remove_paths(const BlockingClient& client, const NameArguments& arguments) {
   TransferProgress progress;
   const ProgressLine line(progress);
-  return apply_to_each(arguments.paths, [&](const std::string& path) {
-    const Status status = remove_path(client, path, arguments, progress);
+  const PathOperands operands(client);
+  return apply_to_each(arguments.paths, [&](const std::string& operand) {
+    const Result<std::string> path = operands.resolve_path(operand, SymlinkRule::kNever);
+    const Status status = path ? remove_path(client, *path, arguments, progress) : Failure(path.error());
     // kNotDirectory can also concern a name inside the tree.
-    const bool is_missing =
-        has_error(status, ErrorCode::kNotFound) || (has_error(status, ErrorCode::kNotDirectory) &&
-                                                    has_error(client.get_attributes(path), ErrorCode::kNotDirectory));
-    return arguments.ignores_missing && is_missing ? Status() : add_path(path, status);
+    const bool is_missing = has_error(status, ErrorCode::kNotFound) ||
+                            (has_error(status, ErrorCode::kNotDirectory) &&
+                             (!path || has_error(client.get_attributes(*path), ErrorCode::kNotDirectory)));
+    return arguments.ignores_missing && is_missing ? Status() : add_path(operand, status);
   });
 }
 
@@ -134,7 +170,8 @@ void register_name_commands(Command root) {
   NameArguments& mkdir_arguments = add_name_arguments(mkdir, "The new directories", create_directories);
   mkdir.add_flag("-p,--parents", mkdir_arguments.creates_parents,
                  "Create missing parents, and accept an existing directory");
-  mkdir.add_option("-m,--mode", mkdir_arguments.mode, "Permission bits, in octal");
+  mkdir.add_option("-m,--mode", mkdir_arguments.mode,
+                   "Permission bits, in octal [default: 777 without those of the umask]");
 
   const Command mv = root.add_subcommand("mv", "Rename atomically", "hlfs mv /runs/1/out.bam.tmp /runs/1/out.bam");
   NameArguments& mv_arguments = add_name_arguments(mv, "Sources, then the new name or a directory", rename_files);

@@ -13,10 +13,10 @@
 #include <cerrno>
 #include <cstdlib>
 #include <filesystem>
-#include <fstream>
 #include <utility>
 
 #include "event_loop/file_descriptor.h"
+#include "event_loop/mount_info.h"
 #include "fuse/caller/path_arguments.h"
 
 namespace hlfs {
@@ -76,11 +76,9 @@ Status check_not_mounted(const std::string& path) {
   struct statx status{};
   statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT, 0, &status);
   if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) return {};
-  std::ifstream table("/proc/self/mountinfo");
-  for (std::string line; std::getline(table, line);) {
-    if (line.starts_with(fmt::format("{} ", status.stx_mnt_id)) && line.find(" - fuse.hlfs ") != std::string::npos) {
-      return make_error(ErrorCode::kExists, "hlfs is already mounted on {}", path);
-    }
+  const MountsById mounts = read_mount_info();
+  if (const auto mount = mounts.find(status.stx_mnt_id); mount != mounts.end() && mount->second.is_hlfs()) {
+    return make_error(ErrorCode::kExists, "hlfs is already mounted on {}", path);
   }
   return {};
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/file_mode.h"
+#include "client/mount_identity.h"
 #include "fuse/content/open_file_handlers.h"
 #include "fuse/session/conversions.h"
 
@@ -197,6 +198,12 @@ void add_attribute_handlers(fuse_lowlevel_ops& handlers) {
 
 void add_xattr_handlers(fuse_lowlevel_ops& handlers) {
   handlers.getxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, size_t size) {
+    if (std::string_view(name) == kMountIdentityXattr) {
+      const Result<std::string> identity = get_mount_identity(get_context(request).client);
+      identity ? make_xattr_sender(size)(request, *identity)
+               : fuse_reply_err(request, get_errno(identity.error().code));
+      return;
+    }
     start_request(request,
                   get_file_system(request).get_attribute_operations().get_xattr(get_caller(request), node, name),
                   make_xattr_sender(size));

@@ -1,0 +1,180 @@
+#include "cli/path_operands.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+
+#include <array>
+#include <cerrno>
+#include <filesystem>
+
+#include "client/inode_number.h"
+#include "client/mount_identity.h"
+#include "event_loop/file_descriptor.h"
+
+namespace hlfs {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr auto kInvalid = ErrorCode::kInvalidArgument;
+
+// Returns zeros if the file does not exist. Uses cached attributes, because the type and the ids of a file are
+// constant.
+Result<struct statx> get_local_status(const std::string& path, int flags = 0) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), flags | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO | STATX_MNT_ID, &status) != 0 &&
+      errno != ENOENT && errno != ENOTDIR) {
+    return make_system_error(errno, "cannot resolve the path on its mount");
+  }
+  return status;
+}
+
+Result<std::string> read_local_symlink(const std::string& path) {
+  std::error_code error;
+  std::string text = fs::read_symlink(path, error);
+  if (error) return make_system_error(error.value(), "cannot read the symlink " + path);
+  return text;
+}
+
+bool is_dot_name(std::string_view name) { return name == "." || name == ".."; }
+
+// Returns an absolute path without a trailing slash, "." and "..".
+std::string normalize_path(const fs::path& path) { return ("/" / path / "").lexically_normal().parent_path(); }
+
+}  // namespace
+
+std::string separate_cluster_prefix(std::string operand) {
+  const size_t size = kClusterPrefix.size();
+  if (operand.starts_with(kClusterPrefix) && operand.size() > size && operand[size] != '/') operand.insert(size, "/");
+  return operand;
+}
+
+Result<std::string> PathOperands::resolve_path(const std::string& operand, SymlinkRule rule) const {
+  if (operand.starts_with(kClusterPrefix)) return operand.substr(kClusterPrefix.size());
+  if (operand.empty()) return operand;
+  if (const std::optional<std::string> prefix = find_mounted_prefix(operand)) {
+    HLFS_TRY(check_unambiguous(*prefix));
+    return translate_path(operand, rule);
+  }
+  if (!is_dot_name(operand.substr(0, operand.find('/')))) return operand;
+  return make_error(kInvalid, "the working directory is on no hlfs mount; start a path inside the file system with /");
+}
+
+std::optional<MountInfo> PathOperands::find_hlfs_mount(uint64_t mount_id) const {
+  if (!mounts_.contains(mount_id)) mounts_ = read_mount_info();  // An operand can trigger an automount.
+  const MountInfo& mount = mounts_[mount_id];
+  return mount.is_hlfs() ? std::optional(mount) : std::nullopt;
+}
+
+bool PathOperands::is_on_mount(const std::string& local_path) const {
+  // With an empty mask, the call also succeeds on a FUSE mount that only another user may access.
+  struct statx status{};
+  return statx(AT_FDCWD, local_path.c_str(), AT_STATX_DONT_SYNC, 0, &status) == 0 && find_hlfs_mount(status.stx_mnt_id);
+}
+
+// Returns the shortest one, which is "." for a relative operand in a working directory on a mount.
+std::optional<std::string> PathOperands::find_mounted_prefix(const std::string& operand) const {
+  fs::path prefix = operand.starts_with('/') ? "/" : ".";
+  if (is_on_mount(prefix)) return prefix;
+  for (const fs::path& name : fs::path(operand).relative_path()) {
+    prefix /= name;
+    if (is_on_mount(prefix)) return prefix;
+  }
+  return std::nullopt;
+}
+
+// With a mount at /data, "/data/x" means "/x" to the kernel, but the file system may have its own "/data".
+Status PathOperands::check_unambiguous(const std::string& mounted_prefix) const {
+  if (mounted_prefix == ".") return {};
+  const std::string literal_path = normalize_path(mounted_prefix);
+  HLFS_TRY_ASSIGN(const std::optional<FileId> directory_id, find_directory(literal_path));
+  if (!directory_id) return {};
+  HLFS_TRY_ASSIGN(const std::string mounted_path, translate_existing_path(mounted_prefix));
+  HLFS_TRY_ASSIGN(const std::optional<FileId> mounted_id, find_directory(mounted_path));
+  if (mounted_id == directory_id) return {};
+  return make_error(kInvalid, "the path is ambiguous; start it with {0}{1} for the mounted directory, or with {0}{2}",
+                    kClusterPrefix, mounted_path, literal_path);
+}
+
+// The kernel resolves the symlinks, because the client would resolve an absolute one from the file system's root.
+Result<std::string> PathOperands::translate_path(const std::string& local_path, SymlinkRule rule) const {
+  const fs::path path = local_path.substr(0, std::max<size_t>(local_path.find_last_not_of('/') + 1, 1));
+  const fs::path directory = path.has_parent_path() ? path.parent_path() : ".";
+  const std::string slash = local_path.ends_with('/') ? "/" : "";
+  if (is_dot_name(path.filename().native())) {
+    HLFS_TRY_ASSIGN(const fs::path translated, translate_existing_path(path));
+    return translated / ".";
+  }
+  HLFS_TRY_ASSIGN(const struct statx status, get_local_status(path, AT_SYMLINK_NOFOLLOW));
+  if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) {
+    if (rule == SymlinkRule::kNever) return make_error(ErrorCode::kBusy, "the path is a mount point");
+    return translate_existing_path(local_path);
+  }
+  if (S_ISLNK(status.stx_mode) && rule != SymlinkRule::kNever) {
+    const Result<struct statx> target = get_local_status(path);
+    if (rule == SymlinkRule::kAlways || !slash.empty() ||
+        (rule == SymlinkRule::kToDirectory && target && S_ISDIR(target->stx_mode))) {
+      HLFS_TRY(target);  // ELOOP bounds the recursion.
+      HLFS_TRY_ASSIGN(const std::string text, read_local_symlink(path));
+      return translate_path((directory / text).native() + slash, rule);
+    }
+  }
+  HLFS_TRY_ASSIGN(const struct statx parent, get_local_status(directory));
+  HLFS_TRY_ASSIGN(fs::path translated, parent.stx_mode != 0 ? translate_existing_path(directory)
+                                                            : translate_path(directory, SymlinkRule::kAlways));
+  translated /= path.filename().native() + slash;
+  if (S_ISLNK(status.stx_mode) && rule == SymlinkRule::kToDirectory) {
+    HLFS_TRY_ASSIGN(const std::optional<FileId> directory_id, find_directory(translated));
+    if (directory_id) return make_error(kInvalid, "the symlink leads to a directory only inside the file system");
+  }
+  return translated;
+}
+
+Result<std::string> PathOperands::translate_existing_path(const std::string& local_path) const {
+  const FileDescriptor file(open(local_path.c_str(), O_PATH | O_CLOEXEC));
+  if (!file.is_open()) return make_system_error(errno, "cannot resolve the path on its mount");
+  const std::string descriptor_path = fmt::format("/proc/self/fd/{}", file.get_value());
+  HLFS_TRY_ASSIGN(const struct statx status, get_local_status(descriptor_path));
+  HLFS_TRY_ASSIGN(const fs::path canonical_path, read_local_symlink(descriptor_path));
+  const std::optional<MountInfo> mount = find_hlfs_mount(status.stx_mnt_id);
+  if (!mount) {
+    return make_error(kInvalid, "the path leads to {}, which is on no hlfs mount", canonical_path.native());
+  }
+  HLFS_TRY(check_same_file_system(descriptor_path, *mount));
+  std::string path = normalize_path(mount->root / canonical_path.lexically_relative(mount->mount_point));
+  // The kernel keeps the old path of a working directory or a bind mount that another client has renamed.
+  std::optional<FileId> file_id;
+  if (S_ISDIR(status.stx_mode)) {
+    HLFS_TRY_ASSIGN(file_id, find_directory(path));
+  } else if (const Result<Attributes> attributes = client_.get_attributes(path)) {
+    file_id = get_file_id(*attributes);
+  }
+  if (file_id && to_inode_number(*file_id) == status.stx_ino) return path;
+  return make_error(kInvalid, "{} was renamed or removed", canonical_path.native());
+}
+
+Status PathOperands::check_same_file_system(const std::string& local_path, const MountInfo& mount) const {
+  ClientThread& thread = client_.get_thread();
+  HLFS_TRY_ASSIGN(const std::string expected_identity, thread.run([&]() -> Task<Result<std::string>> {
+    co_return get_mount_identity(thread.get_client());
+  }));
+  std::array<char, 64> identity{};
+  const ssize_t size = getxattr(local_path.c_str(), kMountIdentityXattr, identity.data(), identity.size());
+  if (size < 0) {
+    return make_error(kInvalid, "cannot identify the cluster of the mount at {}: {}", mount.mount_point,
+                      std::generic_category().message(errno));
+  }
+  if (std::string_view(identity.data(), size) == expected_identity) return {};
+  return make_error(kInvalid, "{} is a mount of another cluster than that of the configuration", mount.mount_point);
+}
+
+Result<std::optional<FileId>> PathOperands::find_directory(const std::string& path) const {
+  ClientThread& thread = client_.get_thread();
+  const Result<FileId> directory_id = thread.run([&] { return thread.get_paths().resolve_directory(path); });
+  if (directory_id) return *directory_id;
+  if (is_permanent(directory_id.error().code)) return std::nullopt;
+  return Failure(directory_id.error());
+}
+
+}  // namespace hlfs
