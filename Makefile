@@ -1,15 +1,22 @@
 BUILD_DIRECTORY := build/release
-TEST_JOB_COUNT := $$(((3 * $$(nproc) + 1) / 4))
+CTEST := ctest --output-on-failure --no-tests=error --parallel $$(nproc)
 
-.PHONY: build build-all configure demo fixture installed-files package lint test test-debian-kernel test-sanitizers format clean
+.PHONY: build build-all build-sanitized clean configure demo fixture format installed-files lint package
+.PHONY: test test-debian-kernel test-integration test-packages test-programs test-sanitized-programs
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --target hlfs
 
-build-all:
+test-packages:
 	scripts/install-packages scripts/packages.txt scripts/test-packages.txt packaging/packages.txt
+
+build-all: test-packages
 	cmake --preset release -DBUILD_TESTING=ON
 	cmake --build $(BUILD_DIRECTORY)
+
+build-sanitized: test-packages
+	cmake --preset sanitize
+	cmake --build build/sanitize
 
 configure:
 	scripts/install-packages scripts/packages.txt
@@ -33,20 +40,24 @@ fixture: installed-files
 lint: build-all
 	scripts/lint
 
-test: lint test-sanitizers
-	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $(TEST_JOB_COUNT) --exclude-regex '^debian_kernel'
+# Lint and the tests of single programs keep every processor busy, so the integration tests start after them.
+test:
+	$(MAKE) --no-print-directory --jobs 3 --output-sync lint test-programs test-sanitized-programs
+	tests/pool/run_pool.py --exclude-regex '^narrow/'
+
+# The unit tests, fuzzers and simulations.
+test-programs: build-all
+	$(CTEST) --test-dir $(BUILD_DIRECTORY) --exclude-regex '^debian_kernel'
+
+test-sanitized-programs: build-sanitized
+	scripts/run-sanitized $(CTEST) --test-dir build/sanitize \
+	  --exclude-regex '^debian_kernel|^Large|^simulation_campaign|^simulated_growth|^FaultSimulationTest'
+
+test-integration: build-all build-sanitized
+	tests/pool/run_pool.py
 
 test-debian-kernel: build-all
-	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $(TEST_JOB_COUNT) --tests-regex '^debian_kernel'
-
-test-sanitizers: build-all
-	cmake --preset sanitize
-	cmake --build build/sanitize
-	scripts/test-sanitizers --parallel $$(nproc) --label-exclude integration \
-	  --exclude-regex '^Large|^simulation_campaign|^simulated_growth|^FaultSimulationTest'
-	scripts/test-sanitizers --parallel $(TEST_JOB_COUNT) \
-	  --tests-regex '^integration.test_(mount_|file_commands|history|operator_commands)' \
-	  --exclude-regex 'pipelines|stopped_clocks|file_commands_races'
+	$(CTEST) --test-dir $(BUILD_DIRECTORY) --parallel $$(((3 * $$(nproc) + 1) / 4)) --tests-regex '^debian_kernel'
 
 format:
 	find benchmarks src tests -name '*.cc' -o -name '*.h' | xargs clang-format-19 -i

@@ -1,35 +1,16 @@
-# One ctest entry for each pytest file. Debian's Python packages are visible only to Debian's interpreter.
-set(pytest /usr/bin/python3 -B -m pytest -q -p no:cacheprovider)
-file(GLOB_RECURSE test_files CONFIGURE_DEPENDS test_*.py)
+# tests/pool/run_pool.py runs the integration tests on this machine. These entries repeat the mount's tests on Debian's
+# kernel, except the pipelines, which take too long under emulation.
+file(GLOB_RECURSE test_files CONFIGURE_DEPENDS test_mount_*.py)
+list(FILTER test_files EXCLUDE REGEX "/test_mount_pipelines.py$")
 foreach(test_file IN LISTS test_files)
   cmake_path(GET test_file STEM name)
-  add_test(NAME integration.${name} COMMAND ${pytest} ${test_file})
-  set_tests_properties(integration.${name} PROPERTIES
-    ENVIRONMENT "HLFS_BINARY=$<TARGET_FILE:hlfs>"
-    LABELS integration
-    PROCESSORS 2
-    TIMEOUT 2400
+  add_test(NAME debian_kernel.${name} COMMAND ${PROJECT_SOURCE_DIR}/scripts/run-on-debian-kernel
+    /usr/bin/python3 -B -m pytest -q -p no:cacheprovider -m "not native_only" ${test_file})
+  set_tests_properties(debian_kernel.${name} PROPERTIES
+    ENVIRONMENT "HLFS_BINARY=$<TARGET_FILE:hlfs>;HLFS_WIDE_DIRECTORIES=0"
+    TIMEOUT 7200
   )
-  # The pipelines take too long under emulation.
-  if(name MATCHES "^test_mount_" AND NOT name STREQUAL "test_mount_pipelines")
-    add_test(NAME debian_kernel.${name}
-      COMMAND ${PROJECT_SOURCE_DIR}/scripts/run-on-debian-kernel ${pytest} -m "not native_only" ${test_file})
-    set_tests_properties(debian_kernel.${name} PROPERTIES
-      ENVIRONMENT "HLFS_BINARY=$<TARGET_FILE:hlfs>;HLFS_WIDE_DIRECTORIES=0"
-      LABELS integration
-      TIMEOUT 7200
-    )
-  endif()
 endforeach()
-
-# The longest files start first.
-list(APPEND long_tests faults_disks faults_membership faults_processes faults_resources mount_coherence mount_pipelines
-     damaged_state former_members mount_concurrent_content mount_isolation mount_lifecycle mount_moved_directories
-     operator_commands restarts server_replacement workflow_benchmark)
-list(TRANSFORM long_tests PREPEND integration.test_)
-set_tests_properties(${long_tests} PROPERTIES COST 1000)
-# Its 3,000 threads would starve concurrent tests.
-set_tests_properties(integration.test_contended_file_lock PROPERTIES RUN_SERIAL ON)
 
 # Programs without a sanitizer's runtime load these libraries too.
 foreach(library slow_initialization slow_thread_creation stopped_clocks wall_clock_offset)

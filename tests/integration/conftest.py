@@ -18,7 +18,19 @@ CLONE_NEWNET = 0x40000000
 os.environ.setdefault("HLFS_WIDE_DIRECTORIES", "1")
 
 
+def pytest_addoption(parser):
+    parser.addoption("--case-indexes", help="run only these comma-separated indexes into the sorted node ids")
+
+
+def pytest_collection_modifyitems(config, items):
+    if indexes := config.getoption("--case-indexes", None):
+        node_ids = sorted(item.nodeid for item in items)
+        selected_ids = {node_ids[int(index)] for index in indexes.split(",")}
+        items[:] = [item for item in items if item.nodeid in selected_ids]
+
+
 def pytest_configure(config):
+    config.addinivalue_line("markers", "exclusive_processors: asserts a short duration, or overloads its processors")
     config.addinivalue_line("markers", "native_only: makes too many calls for emulation or sanitizers")
     # Otherwise the mount namespace of a concurrent test would copy this one's mounts and keep them after an unmount,
     # and a concurrent cluster could take the port of a stopped server.

@@ -43,6 +43,7 @@ def count_elections(cluster):
 
 
 @pytest.mark.native_only
+@pytest.mark.exclusive_processors
 def test_shared_locks_do_not_disturb_unrelated_files(start_cluster):
     cluster = start_cluster(3)
     paths = [f"/unrelated{index}" for index in range(24)]

@@ -2,12 +2,15 @@
 import concurrent.futures
 import time
 
+import pytest
+
 from known_issues import expect_failure
 from local_cluster import import_hlfs, pause_processes
 
 hlfs = import_hlfs()
 
 
+@pytest.mark.exclusive_processors
 def test_listing_with_a_slow_holder_delays_writers_briefly(start_cluster):
     def list_repeatedly():
         while time.monotonic() < deadline:

@@ -15,6 +15,7 @@ BLOCK_BYTES = 4 << 20
 
 @requires_fuse
 @pytest.mark.native_only
+@pytest.mark.exclusive_processors
 def test_paused_writer_delays_no_read_of_another_file(start_cluster):
     cluster = start_cluster(1)
     with contextlib.ExitStack() as stack:

@@ -143,6 +143,7 @@ def test_unmount_by_a_user_succeeds_during_a_remote_rename(user_cluster):  # noq
 
 
 @pytest.mark.native_only
+@pytest.mark.exclusive_processors
 def test_renames_and_mode_changes_do_not_stall(directories):
     def measure_longest_call(index):
         generator = random.Random(index)
@@ -162,6 +163,7 @@ def test_renames_and_mode_changes_do_not_stall(directories):
 
 
 @pytest.mark.native_only
+@pytest.mark.exclusive_processors
 def test_unlink_by_a_user_does_not_stall_after_a_remote_chmod(user_cluster):  # noqa: F811
     first, second = map(user_cluster.get_mount, range(2))
     durations = []

@@ -78,6 +78,7 @@ def test_mapping_of_an_unlinked_file_reaches_the_size_of_fstat(directories):
         run_processes([read_last_byte])
 
 
+@pytest.mark.exclusive_processors
 def test_seek_to_the_end_does_not_wait_for_its_own_inode_lock(directories):
     durations = []
     with open(directories[1] / "file", "wb", 0) as writer, open(directories[0] / "file", "r+b") as reader:

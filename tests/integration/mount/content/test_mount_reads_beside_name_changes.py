@@ -4,6 +4,8 @@ import os
 import random
 import time
 
+import pytest
+
 from known_issues import expect_failure
 from mount_support import AT_FDCWD, LIBC, requires_fuse
 from test_mount_concurrent_content import PAGE_SIZE, repeat_call, run_processes
@@ -53,10 +55,12 @@ def read_beside_name_changes(cluster, change_name, is_traceable):
                   *[[repeat_call, check_latency, reader]] * 2)
 
 
+@pytest.mark.exclusive_processors
 def test_rename_does_not_block_reads(user_cluster):  # noqa: F811
     run_processes([read_beside_name_changes, user_cluster, rename_file, True])
 
 
+@pytest.mark.exclusive_processors
 def test_link_does_not_block_untraceable_reads(user_cluster):  # noqa: F811
     with expect_failure("user-mount-reads-wait-for-directory-lock"):
         run_processes([read_beside_name_changes, user_cluster, link_unlinked_file, False])
@@ -83,6 +87,7 @@ def read_growing_file_beside_renames(cluster):
                   [repeat_call, check_tail_latency, reader])
 
 
+@pytest.mark.exclusive_processors
 def test_rename_does_not_block_reads_of_a_growing_file(user_cluster):  # noqa: F811
     with expect_failure("user-mount-rename-of-growing-file-stalls"):
         run_processes([read_growing_file_beside_renames, user_cluster])
@@ -109,10 +114,12 @@ def open_renamed_files(cluster, keeps_former_name):
     assert min(durations) < DEADLOCK_TIMEOUT_SECONDS
 
 
+@pytest.mark.exclusive_processors
 def test_open_with_o_creat_does_not_stall_after_a_remote_chmod_and_rename(user_cluster):  # noqa: F811
     run_processes([open_renamed_files, user_cluster, False])
 
 
+@pytest.mark.exclusive_processors
 def test_open_with_o_creat_does_not_stall_for_an_uncached_hard_link(user_cluster):  # noqa: F811
     with expect_failure("user-mount-refresh-waits-for-directory-lock"):
         run_processes([open_renamed_files, user_cluster, True])

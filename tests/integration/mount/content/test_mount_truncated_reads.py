@@ -98,6 +98,7 @@ def test_truncations_of_two_mounts_stall_no_call(directories):
         assert not has_stalled[0]
 
 
+@pytest.mark.exclusive_processors
 def test_seek_to_the_end_does_not_stall_after_a_local_truncation(directories):
     path, durations = directories[0] / "job.log", []
     for _ in range(3):

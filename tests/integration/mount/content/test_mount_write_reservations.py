@@ -55,6 +55,7 @@ def test_large_write_is_not_starved_by_smaller_writes(private_network, start_clu
     assert small_write_count < writer_count * (writes_per_writer - 3)
 
 
+@pytest.mark.exclusive_processors
 def test_blocked_synchronous_appends_do_not_delay_buffered_writes(start_cluster):
     cluster = start_cluster(1, 1)
     descriptors = open_files(cluster.get_mount(0), 16, os.O_APPEND | os.O_SYNC)

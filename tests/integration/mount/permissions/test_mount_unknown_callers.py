@@ -8,6 +8,8 @@ import subprocess
 import sys
 import time
 
+import pytest
+
 from background_calls import repeat_in_background
 from known_issues import expect_failure
 from local_cluster import pause_processes, wait_until
@@ -32,6 +34,7 @@ def test_sigkill_ends_the_wait_of_a_caller_outside_the_pid_namespace(start_clust
         assert has_ended
 
 
+@pytest.mark.exclusive_processors
 def test_seek_to_the_end_does_not_stall_outside_the_pid_namespace(start_cluster, tmp_path):
     cluster = start_cluster(1, 1)
     durations = []

@@ -1,0 +1,42 @@
+"""The durations and CPU times of the slow tests. They decide only the schedule, so they may be outdated or missing."""
+import json
+import pathlib
+import xml.etree.ElementTree
+from typing import NamedTuple
+
+COSTS_PATH = pathlib.Path(__file__).with_name("recorded_costs.tsv")
+
+
+class CostKey(NamedTuple):
+    preset: str
+    file_name: str
+    function_name: str
+
+
+class Cost(NamedTuple):
+    seconds: float
+    cpu_seconds: float
+
+
+DEFAULT_COST = Cost(2, 1)
+MINIMUM_RECORDED_SECONDS = 6
+
+
+def read_costs() -> dict[CostKey, Cost]:
+    """Returns the cost of the slowest case of each recorded function."""
+    rows = (line.split("\t") for line in COSTS_PATH.read_text().splitlines()[1:])
+    return {CostKey(*row[:3]): Cost(*map(float, row[3:])) for row in rows}
+
+
+def write_costs(costs: dict[CostKey, Cost]) -> None:
+    rows = [(*key, *(f"{value:.0f}" for value in cost))
+            for key, cost in sorted(costs.items()) if cost.seconds >= MINIMUM_RECORDED_SECONDS]
+    COSTS_PATH.write_text("".join("\t".join(row) + "\n" for row in [CostKey._fields + Cost._fields, *rows]))
+
+
+def read_measured_costs(result_directory: pathlib.Path) -> list[tuple[str, Cost]]:
+    """Returns the function name and the cost of each case of one entry. They share its CPU time by their durations."""
+    total = Cost(**json.loads((result_directory / "cost.json").read_text()))
+    cases = xml.etree.ElementTree.parse(result_directory / "junit.xml").iter("testcase")
+    durations = ((case.attrib["name"].partition("[")[0], float(case.attrib["time"])) for case in cases)
+    return [(name, Cost(seconds, seconds * total.cpu_seconds / total.seconds)) for name, seconds in durations]
