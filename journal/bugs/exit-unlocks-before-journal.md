@@ -12,8 +12,6 @@ Status: fixed
 - **Test:** `test_killed_lock_holder.py`.
 - **Cost:** That `close` also waits for the shards of those files. In an outage, a killed process holds its first lock 3 to 6 s longer and each further one
   0.3 s, and so does any process beside a stalled file with unknown writers. Speed was not measured.
-- **Limit:** If a killed process's writes stall for 3 s, its lock is released, and they [may be discarded](killed-job-late-writes.md). Unsynced files
-  can then be inconsistent with each other, as after the crash of a machine or of the mount.
 - **Failed attempts:** The first fix waited at every `close` of a file that any process of the mount had locked, and scanned all handles for each written
   file. A second tester model found that an exit with 3,000 locked files took 108 s, that a `close` without a lock and a killed job's lock outlasted
   an outage of another shard, and that mapped writes were not covered.
@@ -21,4 +19,4 @@ Status: fixed
   process's mapped write. The third fix remembered a stall for 30 s, but waited for the files in sequence: with 12 stalled files, each lock took 36 s.
   The fourth fix gave each file its own concurrent timer. A fourth tester model found that writes which were only queued then counted as stalled: at 200 Mbit/s,
   the next holder saw 22 to 30 of 60 files outdated. A stall now means that none of the files advances.
-  [A remainder](unlock-precedes-stalled-mapped-write.md) is open.
+  [A remainder](unlock-precedes-stalled-mapped-write.md) was closed by [removing the timeouts](../killed-writers.md#unlocks).

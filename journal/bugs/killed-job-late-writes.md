@@ -19,3 +19,4 @@ Status: fixed
   written file about 10 more bytes. The mount reads `/proc` once for each writer of a file. Speed was not measured.
 - **Rejected.** Waiting for the outcome makes a process unkillable in an outage. A truncation generation misses a retry that
   overwrites in place, and a condition on the data version alone starves concurrent writers.
+- **Later change.** The discard lost returned writes, and [was removed](../killed-writers.md).

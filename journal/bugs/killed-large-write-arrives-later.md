@@ -10,6 +10,6 @@ Status: fixed
 - **Fix.** Large requests expire too. While the router waits for one, it extends the expiry with a `Ping` on the control lane every
   500 ms (`RequestRenewals`), so a slow transfer is not repeated.
 - **Test.** `test_faults_late_changes.py::test_large_write_of_a_killed_job_does_not_arrive_after_its_end`;
-  `RequestExpiryTest.DiscardedLargeWriteExpiresWithoutAForeignChange`; `SlowLinkTest` for the renewals.
+  `RequestExpiryTest.TimedOutLargeWriteExpiresWithoutAForeignChange`; `SlowLinkTest` for the renewals.
 - **Cost.** A large write is sent again if it is the first to reach a new leader, or if its renewals take over 1.5 s. `Ping` has one
   more field. Speed was not measured.

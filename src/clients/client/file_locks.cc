@@ -177,6 +177,28 @@ Task<> FileState::send_unlock(std::shared_ptr<FileState> /*self*/, FileLock lock
   first_result.set_value({});
 }
 
+void FileState::order_unlocks_after(FileState& file) {
+  unlock_barriers_.push_back({file.weak_from_this(), file.writes_.get_last_sequence()});
+  file.send_all_writes();
+}
+
+Task<> FileState::wait_for_unlock_barriers() {
+  const auto has_finished = [](const UnlockBarrier& barrier) {
+    const std::shared_ptr<FileState> file = barrier.file.lock();
+    return !file || !file->writes_.has_write_up_to(barrier.write_sequence);
+  };
+  const std::vector<UnlockBarrier> barriers = unlock_barriers_;
+  for (const UnlockBarrier& barrier : barriers) {
+    const std::shared_ptr<FileState> file = barrier.file.lock();
+    while (!has_finished(barrier)) co_await file->write_advanced_.wait();
+  }
+  std::erase_if(unlock_barriers_, has_finished);
+}
+
+Task<> FileState::wait_for_unlocks() {
+  while (pending_unlock_count_ != 0) co_await unlock_finished_.wait();
+}
+
 Task<Status> FileState::release_handle_locks(uint64_t handle_id) {
   std::vector<Future<Status>> results;
   for (const FileLock& unlock : locks_.list_unlocks(handle_id)) results.push_back(start_unlock(unlock, handle_id));

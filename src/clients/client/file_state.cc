@@ -251,20 +251,9 @@ Task<ShardResult> FileState::write_in_order(const PendingWrite& write) {
   co_return co_await call_write(write, /*has_predecessor=*/false);
 }
 
-Task<ShardResult> FileState::write_unless_discarded(const PendingWrite& write) {
-  std::optional<ShardResult> reply;
-  Notifier& finished = write_waits_[write.sequence];
-  TaskScope scope;
-  scope.spawn(store_result(write_in_order(write), reply, &finished));
-  if (!reply) co_await finished.wait();
-  write_waits_.erase(write.sequence);
-  if (reply) co_return std::move(*reply);
-  co_return Failure(last_error_.value());
-}
-
 Task<> FileState::send_write(std::shared_ptr<FileState> /*self*/, const PendingWrite& write) {
   ++sent_write_count_;
-  const ShardResult reply = co_await write_unless_discarded(write);
+  const ShardResult reply = co_await write_in_order(write);
   --sent_write_count_;
   if (reply) {
     table_.written_versions_.insert(file_id_, attributes_.data_version());
@@ -278,7 +267,6 @@ Task<> FileState::send_write(std::shared_ptr<FileState> /*self*/, const PendingW
   }
   table_.buffered_bytes_ -= write.get_size();
   writes_.remove_write(write.sequence);
-  ++finished_write_count_;
   write_advanced_.notify_all();
   table_.write_finished_.notify_all();
   send_sealed_writes();
@@ -296,25 +284,11 @@ Task<> FileState::wait_for_writes() {
   while (writes_.has_write_up_to(sequence)) co_await write_advanced_.wait();
 }
 
-Task<bool> FileState::wait_while_writes_advance(uint64_t sequence, Duration timeout) {
-  send_all_writes();
-  while (writes_.has_write_up_to(sequence)) {
-    if (!co_await wait_with_timeout(session_.get_runtime(), write_advanced_, timeout)) co_return false;
-  }
-  co_return true;
-}
-
-Task<> FileState::discard_writes() {
-  last_error_ = Error{ErrorCode::kOutcomeUnknown, "the buffered writes were discarded"};
-  fail_buffered_writes();
-  for (auto& [sequence, finished] : write_waits_) finished.notify_all();
-  co_await wait_for_writes();
-}
-
 Task<> FileState::wait_for_changes() {
   const uint64_t sequence = changes_.get_last_sequence();
   co_await wait_for_writes();
   while (changes_.has_change_up_to(sequence)) co_await change_finished_.wait();
+  co_await wait_for_unlock_barriers();
 }
 
 Task<Result<Attributes>> FileState::flush_with_changes(proto::SetAttributes changes) {

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "client/change_tracker.h"
 #include "client/file_table.h"
@@ -45,13 +45,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Task<ShardResult> send_change(ShardCall& call);
   // Sends the writes that are buffered now, and waits until each has succeeded or failed.
   Task<> wait_for_writes();
-  // The same for the writes up to `sequence`, but returns false once no write has finished for `timeout`.
-  Task<bool> wait_while_writes_advance(uint64_t sequence, Duration timeout);
-  uint64_t get_last_write_sequence() const { return writes_.get_last_sequence(); }
-  // Fails the buffered writes, and abandons the requests of those that were sent.
-  Task<> discard_writes();
   bool has_writes() const { return writes_.get_write_count() > 0; }
-  uint64_t get_finished_write_count() const { return finished_write_count_; }
   Instant get_last_write_time() const { return last_write_time_; }
   bool has_single_unsent_write() const { return writes_.get_write_count() == 1 && sent_write_count_ == 0; }
   // Sends that write and `changes`, which must leave the size alone, in one request.
@@ -70,6 +64,10 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Task<Status> wait_for_lock(FileLock lock, uint64_t handle_id, std::function<bool()> is_canceled);
   Task<Status> release_lock(FileLock lock);
   Task<Status> release_handle_locks(uint64_t handle_id);
+  // No lock of this file is released or converted before the writes that `file` has buffered now have finished.
+  void order_unlocks_after(FileState& file);
+  // Waits for the unlocks that have started.
+  Task<> wait_for_unlocks();
   // With `may_wait`, the home waits for up to a second before it reports a conflict.
   Task<Result<std::optional<FileLock>>> find_conflicting_lock(FileLock lock, bool may_wait);
 
@@ -80,19 +78,24 @@ class FileState : public std::enable_shared_from_this<FileState> {
     Future<Result<Attributes>> result;
   };
 
+  struct UnlockBarrier {
+    std::weak_ptr<FileState> file;
+    uint64_t write_sequence = 0;
+  };
+
   Task<Result<BufferList>> read_uncached(uint64_t offset, size_t length);
   Task<> wait_for_buffer_space();
   void send_all_writes();
   void send_sealed_writes();
   Task<ShardResult> call_write(const PendingWrite& write, bool has_predecessor);
   Task<ShardResult> write_in_order(const PendingWrite& write);
-  Task<ShardResult> write_unless_discarded(const PendingWrite& write);
   Task<> send_write(std::shared_ptr<FileState> self, const PendingWrite& write);
   Task<> close_handle(std::shared_ptr<FileState> self, uint64_t handle_id);
   void report_foreign_changes();
   void schedule_renewal();
   Task<> renew_handle(std::shared_ptr<FileState> self);
   Task<> wait_for_changes();
+  Task<> wait_for_unlock_barriers();
   void fail_buffered_writes();
   Task<Status> confirm_grant(Instant request_time);
   Task<Status> repeat_lock_request(const FileLock& lock, uint64_t handle_id);
@@ -115,8 +118,6 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Instant last_write_time_;
   std::optional<LaterChanges> later_changes_;
   size_t sent_write_count_ = 0;
-  uint64_t finished_write_count_ = 0;
-  std::map<uint64_t, Notifier> write_waits_;  // By sequence. Notified when a sent write has finished or is discarded.
   std::set<uint64_t>
       streamed_sequences_;        // Of the writes in flight on the bulk lane, which start in order at the home.
   Notifier write_advanced_;       // A write has finished, or was added to streamed_sequences_.
@@ -131,6 +132,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Notifier lock_request_finished_;
   size_t pending_unlock_count_ = 0;
   Notifier unlock_finished_;
+  std::vector<UnlockBarrier> unlock_barriers_;
   bool is_shared_memory_ = false;
   bool is_subscribed_ = false;  // The home will announce the next foreign change.
   Instant renewal_time_;        // When the latest renewal was sent, or the file was opened.

@@ -29,6 +29,7 @@ Task<> FileTable::finish_closes(FileId file_id, IncomingCall call) {
     observer_->finish_closes(file_id, [is_finished] { is_finished.set_value(true); });
     co_await is_finished.take_value();
   }
+  if (const std::shared_ptr<FileState> file = find_file(file_id)) co_await file->wait_for_unlocks();
   call.send_reply(proto::FileNotification());
 }
 

@@ -107,16 +107,6 @@ Task<Status> OpenFile::flush_and_keep_error() {
 
 bool OpenFile::has_writes() const { return file_->has_writes(); }
 
-uint64_t OpenFile::get_finished_write_count() const { return file_->get_finished_write_count(); }
-
-Task<bool> OpenFile::wait_while_writes_advance(uint64_t sequence, Duration timeout) {
-  return file_->wait_while_writes_advance(sequence, timeout);
-}
-
-uint64_t OpenFile::get_last_write_sequence() const { return file_->get_last_write_sequence(); }
-
-Task<> OpenFile::discard_writes() { return file_->discard_writes(); }
-
 Task<Status> OpenFile::close() {
   const Status flush_status = co_await flush_and_keep_error();
   if (has_written_) std::ignore = file_->take_unreported_error();
@@ -185,6 +175,8 @@ Task<Result<std::optional<FileLock>>> OpenFile::find_conflicting_lock(FileLock l
   HLFS_CO_TRY(validate_lock(lock));
   co_return co_await file_->find_conflicting_lock(lock, /*may_wait=*/false);
 }
+
+void OpenFile::order_unlocks_after(const OpenFile& file) { file_->order_unlocks_after(*file.file_); }
 
 Task<Status> OpenFile::release_locks(uint64_t owner, bool is_flock) {
   return change_lock({.mode = proto::LOCK_MODE_UNLOCKED, .owner = owner, .is_flock = is_flock});

@@ -74,14 +74,6 @@ class OpenFile {
   // For a caller that may ignore the result. Reports no error from before the handle was opened.
   Task<Status> flush_and_keep_error();
   bool has_writes() const;
-  // Increases whenever a buffered write of the file succeeds or fails.
-  uint64_t get_finished_write_count() const;
-  // Sends the buffered writes of all handles of the file. Returns false once none has finished for `timeout`.
-  Task<bool> wait_while_writes_advance(uint64_t sequence, Duration timeout);
-  // The `sequence` that covers all writes that are buffered now.
-  uint64_t get_last_write_sequence() const;
-  // Fails those writes with kOutcomeUnknown. See RequestExpiry for the ones that were sent.
-  Task<> discard_writes();
   // Flushes, and releases the locks that were last taken through this handle.
   Task<Status> close();
 
@@ -101,6 +93,8 @@ class OpenFile {
   Task<Result<std::optional<FileLock>>> find_conflicting_lock(FileLock lock);
   // Releases all locks of one kind of `owner`. Costs no round trip if it has none.
   Task<Status> release_locks(uint64_t owner, bool is_flock);
+  // No lock of this file is released or converted before the writes that `file` has buffered now have finished.
+  void order_unlocks_after(const OpenFile& file);
 
  private:
   Status take_write_error();

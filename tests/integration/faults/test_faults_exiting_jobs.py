@@ -1,20 +1,31 @@
-"""Only the writes of killed processes may be discarded, and no process ends while its writes are buffered."""
+"""No process ends while its writes are buffered, whether it exits or is killed."""
+import concurrent.futures
 import contextlib
 import signal
 import time
 
 from known_issues import expect_failure
 from mount_support import requires_fuse
-from test_faults_killed_jobs import RETRY_CONTENT, isolate_worker, mounts, private_network, start_job  # noqa: F401
+from test_faults_killed_jobs import OUTAGE_SECONDS, RETRY_CONTENT, isolate_worker, retry_after_exit, start_job
+from test_faults_killed_jobs import mounts, private_network  # noqa: F401
 
 pytestmark = requires_fuse
 
-DISCARD_SECONDS = 8  # A killed process with stalled writes ends after about 6 s.
 WRITE = "os.write(descriptor, b'result')\n"
 START_THREADS = """
 import threading, time
 for _ in range(4): threading.Thread(target=time.sleep, args=[100], daemon=True).start()
 """
+FATAL_ENDINGS = {"process": "os.kill(os.getpid(), signal.SIGTERM)",
+                 "thread": "signal.raise_signal(signal.SIGKILL)",
+                 "abort": "os.abort()",
+                 "abort_during_close": "threading.Timer(0.5, os.abort).start(); os.close(descriptor)"}
+
+
+def list_fatal_statements(first_statement):
+    prefix = (f"{START_THREADS}{first_statement}print('called')\n"
+              "import resource; resource.setrlimit(resource.RLIMIT_CORE, (0, 0))\n")
+    return {name: prefix + ending for name, ending in FATAL_ENDINGS.items()}
 
 
 def start_jobs(stack, directory, statements):
@@ -47,14 +58,14 @@ def test_successful_job_ends_after_its_writes_are_stored(mounts):  # noqa: F811
         jobs = start_jobs(stack, mounts[0], statements)
         with isolate_worker():
             run_statements(jobs)
-            time.sleep(DISCARD_SECONDS)
+            time.sleep(OUTAGE_SECONDS)
             assert list_ended_jobs(jobs) == []
         for name, job in jobs.items():
             assert job.wait(timeout=60) == 0
             assert (mounts[1] / name).read_bytes() == b"result", name
 
 
-def test_killed_job_waits_for_writes_that_it_cannot_discard(mounts):  # noqa: F811
+def test_killed_job_waits_for_its_writes_in_a_shared_file(mounts):  # noqa: F811
     statements = {"shared": "print('called'); input(); os.pwrite(descriptor, b'ult', 3)",
                   "mapped": "import mmap; mapping = mmap.mmap(os.open(name, os.O_RDWR), 6); mapping[3:] = b'ult'\n"
                             "print('called'); input(); print('called'); mapping.flush()"}
@@ -68,7 +79,7 @@ def test_killed_job_waits_for_writes_that_it_cannot_discard(mounts):  # noqa: F8
             time.sleep(0.5)
             for job in jobs.values():
                 job.kill()
-            time.sleep(DISCARD_SECONDS)
+            time.sleep(OUTAGE_SECONDS)
             ended_names = list_ended_jobs(jobs)
         assert writers["mapped"].stdout.readline() == b"called\n"
         assert (mounts[1] / "mapped").read_bytes() == b"forult"
@@ -77,22 +88,28 @@ def test_killed_job_waits_for_writes_that_it_cannot_discard(mounts):  # noqa: F8
         assert (mounts[1] / "shared").read_bytes() == b"result"
 
 
-def test_every_kind_of_fatal_signal_ends_a_job_with_buffered_writes(mounts):  # noqa: F811
-    prefix = (f"{START_THREADS}{WRITE}print('called')\n"
-              "import resource; resource.setrlimit(resource.RLIMIT_CORE, (0, 0))\n")
-    endings = {"process": "os.kill(os.getpid(), signal.SIGTERM)",
-               "thread": "signal.raise_signal(signal.SIGKILL)",
-               "abort": "os.abort()",
-               "abort_during_close": "threading.Timer(0.5, os.abort).start(); os.close(descriptor)"}
+def test_returned_write_survives_every_kind_of_fatal_signal_and_precedes_the_retry(mounts):  # noqa: F811
     with contextlib.ExitStack() as stack:
-        jobs = start_jobs(stack, mounts[0], {name: prefix + ending for name, ending in endings.items()})
+        jobs = start_jobs(stack, mounts[0], list_fatal_statements(WRITE))
+        executor = stack.enter_context(concurrent.futures.ThreadPoolExecutor(len(jobs)))
         with isolate_worker():
             run_statements(jobs)
-            for name, job in jobs.items():
-                assert job.wait(timeout=60) < 0
-                (mounts[1] / name).write_bytes(RETRY_CONTENT)
-    for name in endings:
+            retries = {name: executor.submit(retry_after_exit, job, mounts[1] / name) for name, job in jobs.items()}
+            time.sleep(OUTAGE_SECONDS)
+        assert {name: retry.result() for name, retry in retries.items()} == dict.fromkeys(FATAL_ENDINGS, b"result")
+    for name in FATAL_ENDINGS:
         assert (mounts[0] / name).read_bytes() == RETRY_CONTENT, name
+
+
+def test_every_kind_of_fatal_signal_ends_a_job_beside_the_writes_of_another(mounts):  # noqa: F811
+    with contextlib.ExitStack() as stack:
+        writers = start_jobs(stack, mounts[0], dict.fromkeys(FATAL_ENDINGS, WRITE))
+        jobs = start_jobs(stack, mounts[0], list_fatal_statements(""))
+        with isolate_worker():
+            run_statements(writers)
+            run_statements(jobs)
+            for job in jobs.values():
+                assert job.wait(timeout=60) < 0
 
 
 def test_sigkill_ends_the_flush_of_a_normal_exit(mounts):  # noqa: F811
@@ -102,7 +119,7 @@ def test_sigkill_ends_the_flush_of_a_normal_exit(mounts):  # noqa: F811
             run_statements(jobs)
             time.sleep(1)
             jobs["output"].send_signal(signal.SIGKILL)
-            time.sleep(DISCARD_SECONDS)
+            time.sleep(OUTAGE_SECONDS)
             ended_names = list_ended_jobs(jobs)
     with expect_failure("sigkill-during-exit-is-ignored"):
         assert ended_names == ["output"]
@@ -115,7 +132,7 @@ def test_killed_writer_of_a_shared_file_ends_in_an_outage(mounts):  # noqa: F811
             run_statements(writers)
             run_statements(jobs)
             jobs["output"].kill()
-            time.sleep(DISCARD_SECONDS)
+            time.sleep(OUTAGE_SECONDS)
             ended_names = list_ended_jobs(jobs)
     with expect_failure("killed-writer-waits-for-outage"):
         assert ended_names == ["output"]

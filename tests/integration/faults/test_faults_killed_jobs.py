@@ -1,4 +1,5 @@
 """A job is killed and reaped, and its retry runs on another mount. No call of the job may take effect afterwards."""
+import concurrent.futures
 import contextlib
 import os
 import subprocess
@@ -14,6 +15,7 @@ from test_faults_network import drop_packets, private_network  # noqa: F401
 pytestmark = requires_fuse
 
 WORKER_USER_ID = 61200  # Lets a rule select the packets of the worker's mount.
+OUTAGE_SECONDS = 8  # Longer than a killed process without buffered writes needs to end.
 RETRY_CONTENT = b"complete result of the retry\n"
 JOB_SCRIPT = """
 import os, signal, sys
@@ -56,6 +58,14 @@ def isolate_worker():
     return drop_packets(["uidrange", f"{WORKER_USER_ID}-{WORKER_USER_ID}"])
 
 
+def retry_after_exit(job, path):
+    """Rewrites `path` as soon as a signal has ended `job`. Returns the content that `job` has left."""
+    assert job.wait(timeout=60) < 0
+    content = path.read_bytes()
+    path.write_bytes(RETRY_CONTENT)
+    return content
+
+
 def test_buffered_writes_of_a_killed_job_precede_its_retry(mounts):
     for name in map(str, range(5)):
         (mounts[1] / name).touch()
@@ -73,15 +83,19 @@ def test_calls_of_a_job_that_is_killed_in_a_partition_do_not_follow_its_retry(mo
         for name in statements:
             (mounts[0] / name).write_bytes(bytes(100_000))  # Also opens the connection for large writes.
         jobs = [stack.enter_context(start_job(mounts[0], *item)) for item in statements.items()]
+        executor = stack.enter_context(concurrent.futures.ThreadPoolExecutor(len(jobs)))
         with isolate_worker():
             for job in jobs:
                 job.stdin.write(b"\n")
             time.sleep(0.3)
             for job in jobs:
                 job.kill()
-            for name, job in zip(statements, jobs):
-                job.wait(timeout=60)
-                (mounts[1] / name).write_bytes(RETRY_CONTENT)
+            retries = {name: executor.submit(retry_after_exit, job, mounts[1] / name)
+                       for name, job in zip(statements, jobs)}
+            retries["truncate"].result()
+            time.sleep(OUTAGE_SECONDS)
+        assert retries["write"].result() == b"partial".ljust(100_000, b"\0")
+        retries["blocks"].result()
     for name in statements:
         assert (mounts[0] / name).read_bytes()[:100] == RETRY_CONTENT, name
 

@@ -30,16 +30,21 @@ file.truncate(1)
 
 
 def test_large_write_of_a_killed_job_does_not_arrive_after_its_end(mounts):  # noqa: F811
+    def read_after_exit(job):
+        job.wait(timeout=60)
+        return (mounts[1] / "output").read_bytes()[:1]
+
     (mounts[0] / "output").write_bytes(bytes(100_000))  # Also opens the connection for large writes.
-    with start_job(mounts[0], "output", "os.write(descriptor, b'x' * 20_000)") as job, isolate_worker():
+    with start_job(mounts[0], "output", "os.write(descriptor, b'x' * 20_000)") as job, \
+            concurrent.futures.ThreadPoolExecutor() as executor, isolate_worker():
         job.stdin.write(b"\n")
         assert job.stdout.readline() == b"called\n"
         job.kill()
-        job.wait(timeout=60)
-        first_byte = (mounts[1] / "output").read_bytes()[:1]
+        first_byte = executor.submit(read_after_exit, job)
+        time.sleep(8)
     time.sleep(8)  # Until TCP retransmits.
     later_byte = (mounts[1] / "output").read_bytes()[:1]
-    assert later_byte == first_byte
+    assert later_byte == first_byte.result() == b"x"
 
 
 @contextlib.contextmanager

@@ -6,8 +6,8 @@ import time
 
 from known_issues import expect_failure
 from mount_support import requires_fuse
-from test_faults_exiting_jobs import DISCARD_SECONDS, list_ended_jobs, run_statements, start_jobs
-from test_faults_killed_jobs import isolate_worker, mounts, private_network  # noqa: F401
+from test_faults_exiting_jobs import list_ended_jobs, run_statements, start_jobs
+from test_faults_killed_jobs import OUTAGE_SECONDS, isolate_worker, mounts, private_network  # noqa: F401
 
 pytestmark = requires_fuse
 
@@ -34,7 +34,7 @@ def test_job_without_a_descriptor_ends_after_its_mapped_writes_are_stored(mounts
         with isolate_worker():
             jobs["kill"].kill()
             jobs["exit"].stdin.write(b"\n")
-            time.sleep(DISCARD_SECONDS)
+            time.sleep(OUTAGE_SECONDS)
             ended_names = list_ended_jobs(jobs)
         with contextlib.nullcontext() if EXIT_AWAITS_WRITEBACK else expect_failure("mapped-writes-visible-late"):
             assert ended_names == []

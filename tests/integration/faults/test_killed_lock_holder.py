@@ -14,7 +14,6 @@ import time
 import pytest
 
 from fault_support import skip_unless_command_succeeds
-from known_issues import expect_failure
 from local_cluster import pause_processes, wait_until
 from mount_support import LIBC, MIB, requires_fuse
 from test_faults_network import private_network  # noqa: F401
@@ -143,43 +142,33 @@ def pause_two_servers(cluster):
     return pause_processes(cluster.get_server_pid(3), cluster.get_server_pid(4))
 
 
-def lock_files(paths, has_locks, may_end, log_path):
-    """Ends after `may_end`. With `log_path`, it writes to that file and is killed."""
+def lock_files(paths, has_locks, may_end):
     for path in paths:
         fcntl.lockf(os.open(path, os.O_RDONLY), fcntl.LOCK_SH)
-    log = log_path and os.open(log_path, os.O_WRONLY)
     has_locks.set()
     may_end.wait()
-    if log:
-        os.write(log, b"line")
-        os.kill(os.getpid(), signal.SIGKILL)
     os._exit(0)
 
 
-@pytest.mark.parametrize("is_own_write", [False, True])
-def test_stalled_write_delays_the_release_of_many_locks_only_once(start_cluster, is_own_write):
+def test_stalled_store_of_another_process_does_not_delay_the_exit_of_a_lock_holder(start_cluster):
     cluster = start_cluster(5, 1, shards_per_server=1)
     available_names, stalled_names = create_files(cluster)
-    log_path = cluster.get_mount(0) / stalled_names[0]
     locked_paths = [cluster.get_mount(0) / name for name in available_names[:20]]
     assert len(locked_paths) == 20
     has_locks, may_end = CONTEXT.Event(), CONTEXT.Event()
-    job = CONTEXT.Process(target=lock_files, args=(locked_paths, has_locks, may_end, is_own_write and log_path))
+    job = CONTEXT.Process(target=lock_files, args=(locked_paths, has_locks, may_end))
     job.start()
     assert has_locks.wait(60)
-    with contextlib.ExitStack() as stack:
-        if not is_own_write:
-            log = stack.enter_context(open(log_path, "r+b"))
-            mapping = stack.enter_context(mmap.mmap(log.fileno(), 0))
-            mapping[:4] = b"LINE"
-            mapping.flush()
-        stack.enter_context(pause_two_servers(cluster))
-        if not is_own_write:
+    with open(cluster.get_mount(0) / stalled_names[0], "r+b") as log, mmap.mmap(log.fileno(), 0) as mapping:
+        mapping[:4] = b"LINE"
+        mapping.flush()
+        with pause_two_servers(cluster):
             mapping[:4] = b"line"
             assert LIBC.sync_file_range(log.fileno(), ctypes.c_long(0), ctypes.c_long(0), SYNC_FILE_RANGE_WRITE) == 0
-        may_end.set()
-        job.join(timeout=45)
-        assert job.exitcode == (-signal.SIGKILL if is_own_write else 0)
+            may_end.set()
+            job.join(timeout=45)
+            assert job.exitcode == 0
+    assert all(acquire_lock(os.open(path, os.O_RDWR), timeout=60) for path in locked_paths)
 
 
 def start_locked_writer(lock_path, paths, write_data, is_killed):
@@ -231,18 +220,31 @@ def pause_and_acquire_lock(start_cluster, file_count, write_data, is_killed, tim
     with pause_two_servers(cluster):
         may_write.set()
         is_released = acquire_lock(lock, timeout)
+    assert acquire_lock(os.open(cluster.get_mount(1) / available_names[0], os.O_RDWR), timeout=120)
+    assert {(cluster.get_mount(1) / name).read_bytes().count(b"new") for name in stalled_names[:file_count]} == {1}
     wait_until(lambda: not writer.is_alive(), timeout=120)
     return is_released
 
 
-def test_killed_holder_waits_for_its_stalled_files_concurrently(start_cluster):
-    assert pause_and_acquire_lock(start_cluster, 12, os.write, is_killed=True, timeout=30)
+def test_lock_outlasts_the_stalled_writes_of_a_killed_holder(start_cluster):
+    assert not pause_and_acquire_lock(start_cluster, 12, os.write, is_killed=True, timeout=30)
 
 
 def test_lock_outlasts_a_stalled_mapped_store(start_cluster):
-    is_released = pause_and_acquire_lock(start_cluster, 1, store_through_mapping, is_killed=False, timeout=10)
-    with expect_failure("unlock-precedes-stalled-mapped-write"):
-        assert not is_released
+    assert not pause_and_acquire_lock(start_cluster, 1, store_through_mapping, is_killed=False, timeout=10)
+
+
+@pytest.mark.parametrize("change_lock", [fcntl.flock, fcntl.lockf])
+@pytest.mark.parametrize("closes_file", [False, True])
+def test_every_kind_of_unlock_follows_the_writes_of_other_files(directories, change_lock, closes_file):
+    local, remote = directories
+    with open(local / "lock", "w") as lock, open(remote / "lock", "w") as next_lock, \
+            open(local / "data", "wb", buffering=0) as data:
+        change_lock(lock, fcntl.LOCK_EX)
+        data.write(b"record")
+        lock.close() if closes_file else change_lock(lock, fcntl.LOCK_UN)
+        change_lock(next_lock, fcntl.LOCK_EX)
+        assert (remote / "data").stat().st_size == 6
 
 
 @contextlib.contextmanager
@@ -291,5 +293,4 @@ def test_killed_holder_waits_for_writes_behind_other_processes(private_network, 
         assert acquire_lock(os.open(remote / "lock", os.O_RDWR), timeout=240)
         size = (remote / "state").stat().st_size
     wait_until(lambda: not writer.is_alive(), timeout=120)
-    with expect_failure("queued-write-counts-as-stalled"):
-        assert size == 3 * MIB
+    assert size == 3 * MIB

@@ -53,7 +53,7 @@ def start_waiting_call(cluster, directories, statement):
     ("os.mkdir('new')", [signal.SIGUSR1, signal.SIGTERM]),
     ("os.mkdir('new')", [signal.SIGUSR1, signal.SIGRTMIN]),
     ("os.pread(reader, 1, 8 << 20)", [signal.SIGXCPU]),
-    ("os.write(writer, b'x'); signal.pause()", [signal.SIGSEGV]),
+    ("os.ftruncate(writer, 1)", [signal.SIGSEGV]),
 ])
 def test_fatal_signal_ends_the_wait(mounted_cluster, directories, statement, signal_numbers):
     with start_waiting_call(mounted_cluster, directories, statement) as process:
@@ -61,6 +61,15 @@ def test_fatal_signal_ends_the_wait(mounted_cluster, directories, statement, sig
             wait_until(lambda: is_blocked(process))
             process.send_signal(signal_number)
         assert process.wait(timeout=60) == -signal_numbers[-1]
+
+
+def test_killed_process_ends_after_its_returned_write(mounted_cluster, directories):
+    statement = "os.write(writer, b'x'); print('called'); signal.pause()"
+    with start_waiting_call(mounted_cluster, directories, statement) as process:
+        assert process.stdout.readline() == b"called\n"
+        process.send_signal(signal.SIGSEGV)
+        time.sleep(8)
+    assert (process.returncode, (directories[1] / "output").stat().st_size) == (-signal.SIGSEGV, 1)
 
 
 def test_other_signals_do_not_interrupt_a_change(mounted_cluster, directories):

@@ -20,7 +20,7 @@ class RequestExpiryTest : public ClientFixture {
     Client& client = first_.get_client();
     cluster_.get_network().isolate(first_machine_.get_process());
     ASSERT_FALSE(run_task(run_with_timeout(client.get_runtime(), 100ms, std::move(change))));
-    run_task(file_->discard_writes());
+    std::ignore = run_task(file_->flush_and_keep_error());  // Buffered writes end with the operation timeout.
     run_task(client.get_router().get_request_expiry().wait_for_expiry());
     ASSERT_OK(run_task(second_.write_file("/file", Buffer("retry"))));
     cluster_.heal_faults();
@@ -62,7 +62,7 @@ TEST_F(RequestExpiryTest, AbandonedRenameExpiresWhileTheServerWaitsForALease) {
   }
 }
 
-TEST_F(RequestExpiryTest, DiscardedWritesExpire) {
+TEST_F(RequestExpiryTest, TimedOutWritesExpire) {
   for (const Buffer& content : {Buffer("late"), large_content_}) {
     ASSERT_OK(run_task(file_->write(0, content)));
     expect_no_late_effect(file_->flush());
@@ -71,12 +71,11 @@ TEST_F(RequestExpiryTest, DiscardedWritesExpire) {
   }
 }
 
-TEST_F(RequestExpiryTest, DiscardedLargeWriteExpiresWithoutAForeignChange) {
+TEST_F(RequestExpiryTest, TimedOutLargeWriteExpiresWithoutAForeignChange) {
   Client& client = first_.get_client();
   cluster_.get_network().isolate(first_machine_.get_process());
   ASSERT_OK(run_task(file_->append(large_content_)));
-  ASSERT_FALSE(run_task(file_->wait_while_writes_advance(file_->get_last_write_sequence(), 3s)));
-  run_task(file_->discard_writes());
+  ASSERT_FALSE(run_task(file_->flush()));
   run_task(client.get_router().get_request_expiry().wait_for_expiry());
   cluster_.heal_faults();
   simulator_.run_for(30s);

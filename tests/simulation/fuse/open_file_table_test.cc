@@ -93,7 +93,9 @@ TEST_F(OpenFileTableTest, OpenDropsThePagesOfAFailedWrite) {
   Node& node = create_file("file");
   FileHandle& handle = open_file(node);
   ASSERT_OK(run_task(open_files_.write({}, handle, 0, Buffer("w"), O_RDWR, TransferMode::kPageCache)));
-  run_task(handle.file->discard_writes());
+  cluster_.get_network().isolate(first_machine_.get_process());
+  ASSERT_FALSE(run_task(handle.file->flush_and_keep_error()));
+  cluster_.heal_faults();
   EXPECT_FALSE(open_file(node).keeps_page_cache);
 }
 

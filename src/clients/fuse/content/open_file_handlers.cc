@@ -1,8 +1,8 @@
 #include "fuse/content/open_file_handlers.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 
-#include <algorithm>
 #include <vector>
 
 #include "fuse/session/conversions.h"
@@ -11,9 +11,6 @@
 
 namespace hlfs {
 namespace {
-
-// Replaces kStallTimeout for a file that has just stalled, so that it does not add up for many locks.
-constexpr Duration kRepeatedStallTimeout = 300ms;
 
 OpenFileTable& get_open_files(fuse_req_t request) { return get_file_system(request).get_open_files(); }
 
@@ -30,76 +27,55 @@ void send_content(fuse_req_t request, BufferList& content) {
   context.reply_content.clear();
 }
 
+// The next holder of a lock must see what `process_id` has written to other files, such as the rollback journal of a
+// database. Returns false if the unlock may wait for a file that only other processes have written.
+bool order_unlocks_after_writes(RequestContext& context, const FileHandle& handle, uint32_t process_id) {
+  bool are_writers_known = true;
+  for (const auto [file_id, is_writer_known] : context.writers.list_written_files(process_id)) {
+    const std::shared_ptr<OpenFile> file = context.file_system.get_open_files().find_open_file(file_id);
+    if (!file || !file->has_writes() || file_id == handle.file->get_file_id()) continue;
+    handle.file->order_unlocks_after(*file);
+    are_writers_known &= is_writer_known;
+  }
+  return are_writers_known;
+}
+
 void start_lock_change(fuse_req_t request, const fuse_file_info* info, const FileLock& lock, bool may_wait) {
+  FileHandle& handle = get_handle(info);
+  handle.locker_process_id = read_process_id(fuse_req_ctx(request)->pid);
+  if (lock.mode != proto::LOCK_MODE_EXCLUSIVE &&
+      (lock.is_flock ? handle.file->has_own_locks() : handle.file->holds_record_lock(lock.owner))) {
+    order_unlocks_after_writes(get_context(request), handle, handle.locker_process_id);
+  }
   std::function<bool()> is_canceled;
   if (may_wait) is_canceled = [request] { return fuse_req_interrupted(request) != 0; };
-  start_request(request, get_open_files(request).change_lock(get_handle(info), lock, std::move(is_canceled)),
-                send_success);
-}
-
-struct UnsettledFile {
-  std::shared_ptr<OpenFile> file;
-  uint64_t last_sequence = 0;  // Later writes do not prolong the wait.
-  bool ends_at_stall = false;
-  bool is_settled = false;
-};
-
-// Returns whether a write has finished during the wait.
-Task<bool> wait_for_file_writes(RequestContext& context, UnsettledFile& entry) {
-  OpenFile& file = *entry.file;
-  const uint64_t finished_count = file.get_finished_write_count();
-  const bool is_repeated =
-      entry.ends_at_stall && context.writers.has_stalled(file.get_file_id(), context.client.get_runtime().get_time());
-  entry.is_settled =
-      co_await file.wait_while_writes_advance(entry.last_sequence, is_repeated ? kRepeatedStallTimeout : kStallTimeout);
-  context.writers.prune_writers(file);
-  co_return file.get_finished_write_count() != finished_count;
-}
-
-// An exit closes the files in the order of their descriptors. The next holder of a lock that this releases must see the
-// process's writes of the other files, such as the rollback journal of a database.
-// Stalled writes end the wait if the process is killed or they may be another's, because its lock blocks others.
-Task<> settle_other_files(RequestContext& context, const FileHandle& handle, uint64_t lock_owner, uint32_t thread_id,
-                          bool is_killed) {
-  if (!handle.file->holds_record_lock(lock_owner)) co_return;
-  std::vector<UnsettledFile> files;
-  for (const auto [file_id, is_writer_known] : context.writers.list_written_files(thread_id)) {
-    std::shared_ptr<OpenFile> file = context.file_system.get_open_files().find_open_file(file_id);
-    if (!file || file_id == handle.file->get_file_id()) continue;
-    const uint64_t last_sequence = file->get_last_write_sequence();
-    files.push_back({std::move(file), last_sequence, is_killed || !is_writer_known});
-  }
-  while (!files.empty()) {
-    std::vector<Task<bool>> waits;
-    waits.reserve(files.size());
-    for (UnsettledFile& entry : files) waits.push_back(wait_for_file_writes(context, entry));
-    const bool has_advanced = std::ranges::count(co_await wait_for_all(std::move(waits)), true) != 0;
-    std::erase_if(files, [](const UnsettledFile& entry) { return entry.is_settled; });
-    // On a slow link, the remaining writes may only have been queued behind those that have finished.
-    if (has_advanced) continue;
-    for (const UnsettledFile& entry : files) {
-      context.writers.record_stall(entry.file->get_file_id(), context.client.get_runtime().get_time());
-    }
-    std::erase_if(files, [](const UnsettledFile& entry) { return entry.ends_at_stall; });
-  }
+  start_request(request, get_open_files(request).change_lock(handle, lock, std::move(is_canceled)), send_success);
 }
 
 Task<Status> close_descriptor(RequestContext& context, FileHandle& handle, uint64_t lock_owner, uint32_t thread_id) {
-  co_await settle_other_files(context, handle, lock_owner, thread_id, /*is_killed=*/false);
-  co_return co_await context.file_system.get_open_files().flush(handle, lock_owner);
+  // No signal ends the wait of an exit, so it must not depend on the files of other processes.
+  const bool awaits_unlock = !handle.file->holds_record_lock(lock_owner) ||
+                             order_unlocks_after_writes(context, handle, read_process_id(thread_id)) ||
+                             !is_thread_exiting(thread_id);
+  co_return co_await context.file_system.get_open_files().flush(handle, lock_owner, awaits_unlock);
 }
 
+// Replaces close_descriptor(), and waits only for the writes that may be those of the killed process.
 Task<> close_after_kill(RequestContext& context, FileHandle& handle, uint64_t lock_owner, uint32_t thread_id) {
   if (handle.is_writable() && handle.open_node.divided_append) {
     Task<Status> task = context.file_system.get_open_files().discard_killed_append(handle);
     std::ignore = co_await context.writers.track_write(*handle.file, thread_id, std::move(task));
   }
   handle.get_page_cache().record_close(handle.access_mode);
-  co_await settle_other_files(context, handle, lock_owner, thread_id, /*is_killed=*/true);
   // The flush may have been canceled before it started the unlock, which continues in the background.
   std::ignore = co_await run_with_timeout(context.client.get_runtime(), 0s,
                                           handle.file->release_locks(lock_owner, /*is_flock=*/false));
-  if (handle.is_writable()) co_await context.writers.settle_writes(*handle.file, thread_id);
+  if (handle.is_writable() && context.writers.may_have_writes(handle.file->get_file_id(), read_process_id(thread_id))) {
+    const Status status = co_await handle.file->flush_and_keep_error();
+    if (status) co_return;
+    spdlog::error("buffered writes of the killed thread_id={} to file_id={} were lost: {}", thread_id,
+                  handle.file->get_file_id(), describe_error(status.error()));
+  }
 }
 
 void add_close_handlers(fuse_lowlevel_ops& handlers) {
@@ -110,8 +86,11 @@ void add_close_handlers(fuse_lowlevel_ops& handlers) {
                   SignalDetection::kPolling, close_after_kill(context, get_handle(info), info->lock_owner, thread_id));
   };
   handlers.release = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
-    get_context(request).writers.prune_writers(*get_handle(info).file);
-    start_request(request, get_open_files(request).release_file(get_handle(info)), send_success);
+    FileHandle& handle = get_handle(info);
+    get_context(request).writers.prune_writers(*handle.file);
+    if (handle.file->has_own_locks())
+      order_unlocks_after_writes(get_context(request), handle, handle.locker_process_id);
+    start_request(request, get_open_files(request).release_file(handle), send_success);
   };
 }
 

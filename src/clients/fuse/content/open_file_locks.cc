@@ -45,13 +45,19 @@ Task<Status> OpenFileTable::change_lock(FileHandle& handle, FileLock lock, std::
   co_return {};
 }
 
-Task<Status> OpenFileTable::flush(FileHandle& handle, uint64_t lock_owner) {
+Task<Status> OpenFileTable::flush(FileHandle& handle, uint64_t lock_owner, bool awaits_unlock) {
   co_await handle.open_node.wait_for_divided_append();
   handle.get_page_cache().record_close(handle.access_mode);
   // The kernel has written back the modified pages.
   if (handle.file->holds_lock()) co_await flush_databases(handle);
   // The unlock waits for the writes, and continues if the caller is killed meanwhile.
-  const Status released = co_await handle.file->release_locks(lock_owner, /*is_flock=*/false);
+  Task<Status> unlock = handle.file->release_locks(lock_owner, /*is_flock=*/false);
+  Status released;
+  if (awaits_unlock) {
+    released = co_await unlock;
+  } else {
+    std::ignore = co_await run_with_timeout(client_.get_runtime(), 0s, std::move(unlock));
+  }
   // Nobody reads the result of the implicit close of an inherited descriptor.
   if (handle.is_writable()) HLFS_CO_TRY(co_await handle.file->flush_and_keep_error());
   HLFS_CO_TRY(handle.append_status);

@@ -65,8 +65,8 @@ class OpenFileTable : private FileObserver {
   std::shared_ptr<OpenFile> find_open_file(FileId file_id) const;
   // Waits out conflicts if `is_canceled` is set.
   Task<Status> change_lock(FileHandle& handle, FileLock lock, std::function<bool()> is_canceled);
-  // For every close(2).
-  Task<Status> flush(FileHandle& handle, uint64_t lock_owner);
+  // For every close(2). Without `awaits_unlock`, the locks of `lock_owner` are released in the background.
+  Task<Status> flush(FileHandle& handle, uint64_t lock_owner, bool awaits_unlock = true);
   // For the last close(2); destroys `handle`.
   Task<Status> release_file(FileHandle& handle);
 

@@ -3,7 +3,6 @@
 #include <sys/syscall.h>
 
 #include "fuse/content/open_file_table.h"
-#include "fuse/content/writer_tracker.h"
 
 namespace hlfs {
 namespace {
@@ -240,10 +239,8 @@ Task<Status> OpenFileTable::discard_killed_append(FileHandle& handle) {
   if (!is_being_killed(thread_id) && page_context_.processes.read_scheduling_state(thread_id)) co_return {};
   // The parts have advanced a position at which other processes can continue.
   if (!append->is_append && !append->call.has_explicit_offset()) {
-    Task<bool> is_stored = append->is_stored.get_value();
-    if (co_await run_with_timeout(client_.get_runtime(), kStallTimeout, std::move(is_stored))) co_return {};
-    if (handle.open_node.divided_append != append) co_return {};
-    append->status = make_error(ErrorCode::kOutcomeUnknown, "the write of a killed process was discarded");
+    co_await append->is_stored.get_value();
+    co_return append->status;
   }
   handle.open_node.append_tasks.cancel_all();
   co_return append->status;

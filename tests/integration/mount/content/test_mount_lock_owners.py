@@ -1,16 +1,16 @@
 """Which descriptors and processes a lock belongs to."""
-import errno
 import fcntl
 import os
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 
 from known_issues import expect_failure
 from local_cluster import pause_processes, wait_until
-from mount_support import MIB, expect_errno
+from mount_support import MIB
 from test_mount_locks import try_lock
 
 WORKER_SCRIPT = """
@@ -61,9 +61,11 @@ def test_record_lock_ends_with_a_worker_that_is_killed_during_an_outage(mounted_
                 worker.send_signal(signal.SIGUSR1)
                 assert worker.stdout.readline() == b"\n"
                 worker.kill()
-                worker.wait(timeout=60)
+                time.sleep(8)
+            worker.wait(timeout=60)
         wait_until(lambda: try_lock(fcntl.lockf, contender))
-        expect_errno(errno.EIO, os.fsync, file)  # The worker's write was discarded.
+        assert os.fstat(contender.fileno()).st_size > 0
+        os.fsync(file)
 
 
 def test_flock_of_a_directory_excludes_other_mounts(directories):
