@@ -1,4 +1,5 @@
 """Changes that are in a socket buffer when their killed caller is reaped."""
+import concurrent.futures
 import contextlib
 import ctypes
 import os
