@@ -5,6 +5,7 @@
 #include <set>
 
 #include "config/address_list.h"
+#include "config/directory_setting.h"
 #include "config/text_file.h"
 
 namespace hlfs {
@@ -13,7 +14,8 @@ namespace {
 constexpr auto kInvalid = ErrorCode::kInvalidArgument;
 constexpr size_t kMaximumKeyLength = 24;  // A longer key may be a part of the credentials, so no message repeats it.
 
-Status parse_setting(const std::string& key, const std::string& value, Config& config) {
+Status parse_setting(const std::string& key, const std::string& text, Config& config) {
+  const std::string value = boost::trim_copy(std::string(remove_quotes(text)));
   if (key == "credentials") {
     HLFS_TRY_ASSIGN(config.credentials, decode_credentials(value));
   } else if (key == "address") {
@@ -27,10 +29,9 @@ Status parse_setting(const std::string& key, const std::string& value, Config& c
   } else if (key == "metrics") {
     HLFS_TRY_ASSIGN(config.metrics_address, parse_http_address(value));
   } else if (key == "data_directory") {
-    config.data_directory = value;
+    HLFS_TRY_ASSIGN(config.data_directory, parse_directory_setting(key, text));
   } else if (key == "blob_directory") {
-    if (value.empty()) return make_error(kInvalid, "blob_directory is empty");
-    config.blob_directories.push_back(value);
+    HLFS_TRY_ASSIGN(config.blob_directories.emplace_back(), parse_directory_setting(key, text));
   } else {
     return make_error(
         kInvalid,
@@ -48,7 +49,7 @@ Status parse_line(const std::string& text, std::set<std::string>& seen_keys, Con
   }
   if (!seen_keys.insert(key).second && key != "address" && key != "blob_directory")
     return make_error(kInvalid, "key '{}' is set twice", key);
-  return parse_setting(key, boost::trim_copy_if(text.substr(separator + 1), boost::is_any_of(" \t\"")), config);
+  return parse_setting(key, boost::trim_copy(text.substr(separator + 1)), config);
 }
 
 }  // namespace

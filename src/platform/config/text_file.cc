@@ -17,9 +17,14 @@ constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 using File = std::unique_ptr<FILE, decltype(&fclose)>;
 
+bool is_quote(char character) { return character == '"' || character == '\''; }
+
 std::string_view remove_comment(std::string_view line) {
   for (size_t index = 0; index < line.size(); ++index) {
-    if (line[index] == '#' && (index == 0 || line[index - 1] == ' ' || line[index - 1] == '\t')) {
+    if (is_quote(line[index]) && index > 0 &&
+        std::string_view(" \t=").find(line[index - 1]) != std::string_view::npos) {
+      if (const size_t end = line.find(line[index], index + 1); end != std::string_view::npos) index = end;
+    } else if (line[index] == '#' && (index == 0 || line[index - 1] == ' ' || line[index - 1] == '\t')) {
       return line.substr(0, index);
     }
   }
@@ -38,6 +43,11 @@ std::vector<TextLine> split_lines(std::string_view text) {
     if (!content.empty()) lines.push_back({index + 1, std::move(content)});
   }
   return lines;
+}
+
+std::string_view remove_quotes(std::string_view text) {
+  const bool is_quoted = text.size() >= 2 && is_quote(text.front()) && text.back() == text.front();
+  return is_quoted ? text.substr(1, text.size() - 2) : text;
 }
 
 std::vector<std::string> split_fields(std::string_view text) {

@@ -19,8 +19,10 @@ struct TextLine {
 };
 
 // Returns the lines that have content, without a byte order mark, comments and surrounding white space. A comment
-// starts with a `#` at the start of a line or after white space.
+// starts with a `#` at the start of a line or after white space, outside quotation marks.
 std::vector<TextLine> split_lines(std::string_view text);
+// Removes one pair of single or double quotation marks that encloses `text`.
+std::string_view remove_quotes(std::string_view text);
 // Splits at white space, commas and semicolons, and drops quotation marks and empty fields.
 std::vector<std::string> split_fields(std::string_view text);
 std::optional<uint64_t> parse_unsigned(std::string_view text);

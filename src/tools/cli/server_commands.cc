@@ -6,6 +6,7 @@
 #include "cli/output.h"
 #include "cli/witness_file.h"
 #include "config/address_list.h"
+#include "config/directory_setting.h"
 #include "daemon/server.h"
 #include "disk/mount_table.h"
 #include "disk/posix_disk_set.h"
@@ -13,6 +14,7 @@
 #include "event_loop/fork_join_pool.h"
 #include "monitoring/http_server.h"
 #include "monitoring/metrics_format.h"
+#include "storage/blob_disk.h"
 
 namespace hlfs {
 namespace {
@@ -22,6 +24,7 @@ constexpr size_t kPartitionCount = 32;
 
 struct RunOptions {
   std::string data_directory;
+  std::string default_data_directory;
   std::vector<std::string> blob_directories;
   std::string witness_directory;
   std::string listen_address;
@@ -35,6 +38,24 @@ struct RunOptions {
 
 bool is_wildcard(const Address& address) { return address.starts_with("0.0.0.0:") || address.starts_with("[::]:"); }
 
+Result<std::string> select_data_directory(const Config& config, const RunOptions& options) {
+  HLFS_TRY(check_directory_setting("--data-directory", options.data_directory));
+  if (!options.data_directory.empty()) return options.data_directory;
+  const std::filesystem::path default_directory = options.default_data_directory;
+  if (config.data_directory.empty()) {
+    if (!default_directory.empty()) return default_directory;
+    return make_error(ErrorCode::kInvalidArgument, "pass --data-directory, or set data_directory in server.conf");
+  }
+  std::error_code ignored;
+  if (!default_directory.empty() && exists(default_directory / kIdentityPath, ignored) &&
+      !equivalent(default_directory, config.data_directory, ignored)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "data_directory is {}, but {} contains a server's data; move that data or remove the setting",
+                      config.data_directory, default_directory.native());
+  }
+  return config.data_directory;
+}
+
 // Returns the configuration file's settings, overridden by the command line and completed by the defaults.
 Result<Config> read_server_config(const std::string& path, const RunOptions& options) {
   HLFS_TRY_ASSIGN(Config config, read_config(path));
@@ -42,11 +63,12 @@ Result<Config> read_server_config(const std::string& path, const RunOptions& opt
     return make_error(ErrorCode::kAccessDenied, "a server needs the key in server.conf, not the {} key",
                       get_role_name(config.credentials.role));
   }
-  if (!options.data_directory.empty()) config.data_directory = options.data_directory;
-  if (!options.blob_directories.empty()) config.blob_directories = options.blob_directories;
-  if (config.data_directory.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "pass --data-directory, or set data_directory in server.conf");
+  HLFS_TRY_ASSIGN(config.data_directory, select_data_directory(config, options));
+  HLFS_TRY(check_directory_setting("--witness-directory", options.witness_directory));
+  for (const std::string& directory : options.blob_directories) {
+    HLFS_TRY(check_directory_setting("--blob-directory", directory));
   }
+  if (!options.blob_directories.empty()) config.blob_directories = options.blob_directories;
   if (!options.listen_address.empty()) {
     HLFS_TRY_ASSIGN(config.listen_address, parse_address(options.listen_address));
   }
@@ -143,6 +165,8 @@ void register_run_command(Command server) {
   auto& options = command.create_state<RunOptions>();
   command.add_option("--data-directory", options.data_directory,
                      "All durable state of the server, except the blobs if there is a --blob-directory");
+  command.add_option("--default-data-directory", options.default_data_directory,
+                     "The data directory if the configuration file names none");
   command.add_option("--blob-directory", options.blob_directories,
                      "A directory for file content; repeat it for each disk");
   command.add_option("--witness-directory", options.witness_directory,

@@ -40,6 +40,28 @@ TEST_F(ConfigTest, AcceptsByteOrderMarkLineEndingsSpacesAndComments) {
   EXPECT_EQ(config.data_directory, "/srv/a#b c");
 }
 
+TEST_F(ConfigTest, DirectoryIsOneAbsolutePath) {
+  for (const char* key : {"data_directory", "blob_directory"}) {
+    for (const char* value : {"/a, /b",      "/a;/b", "/a /b",   "/a/ /b/", "/a:/b",        "/a\t/b",   "/disk*",
+                              "/disk{1,2}",  "[/a]",  "/a,",     "/a \\",   R"("/a" "/b")", "'/a, /b'", "\"/a",
+                              "/a ; disk 1", "~/a",   "$ROOT/a", "/srv/%i", "srv/a",        ""}) {
+      EXPECT_THAT(get_message(parse_config(fmt::format("credentials = {}\n{} = {}", key_, key, value), "f")),
+                  HasSubstr(fmt::format("f, line 2: {} is", key)))
+          << value;
+    }
+  }
+}
+
+TEST_F(ConfigTest, QuotedAndExistingDirectoriesKeepTheirNames) {
+  std::filesystem::create_directory(directory_ / "a, *");
+  const std::string path = directory_ / "a, */blobs";
+  const std::string text =
+      "credentials = " + key_ +
+      "\nblob_directory = '/a b' # disk's\nblob_directory = \"/disk #2\"\nblob_directory = " + path;
+  ASSERT_OK_AND_ASSIGN(const Config config, parse_config(text, "f"));
+  EXPECT_THAT(config.blob_directories, ElementsAre("/a b", "/disk #2", path));
+}
+
 TEST_F(ConfigTest, ErrorsNameTheLineAndNeverTheKey) {
   const std::string start = "credentials = " + key_ + "\r\n\r\n";
   EXPECT_THAT(get_message(parse_config(start + "adress = a", "f")), HasSubstr("f, line 3: unknown key 'adress'"));
