@@ -174,6 +174,9 @@ class ForwardingLogger final : public rocksdb::Logger {
 
 rocksdb::Options make_shared_options() {
   rocksdb::BlockBasedTableOptions table;
+  // Part of the disk format. A later RocksDB has other defaults, whose files an earlier build could not read.
+  table.format_version = 5;
+  table.checksum = rocksdb::kXXH3;
   table.block_cache = rocksdb::NewLRUCache(kBlockCacheBytes, 4);
   // Filters and indexes stay in memory, outside the cache, so that a miss never reads the disk.
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
@@ -276,6 +279,8 @@ class RocksDbReader : public Interface {
   RocksDbReader(std::shared_ptr<Instance> instance, std::shared_ptr<const rocksdb::Snapshot> snapshot)
       : instance_(std::move(instance)), snapshot_(std::move(snapshot)) {
     options_.snapshot = snapshot_.get();
+    // No range is ever deleted. Without this option, an iterator of RocksDB 7.8 ignores a read error at the start of a
+    // table file, and the scan ends early with an OK status (journal/bugs/rocksdb-defaults-are-not-pinned.md).
     options_.ignore_range_deletions = true;
   }
 
