@@ -361,6 +361,10 @@ void Client::set_file_observer(FileObserver* observer) { state_->files.set_obser
 
 Task<Result<SpaceUsage>> Client::get_space_usage() { return state_->space_usage.get_usage(); }
 
+Task<Status> Client::check_available_space(uint64_t byte_count) {
+  return state_->space_usage.check_available(byte_count);
+}
+
 Task<Result<FileLocation>> Client::locate_file(EntryName name) {
   std::optional<ShardId> holder;
   FileId file_id = name.directory_id;

@@ -132,6 +132,7 @@ class Client {
   // ---- Inspection ----
 
   Task<Result<SpaceUsage>> get_space_usage();
+  Task<Status> check_available_space(uint64_t byte_count);  // Fails with kNoSpace. Reserves nothing.
   // For the root, pass {kRootId, ""}.
   Task<Result<FileLocation>> locate_file(EntryName name);
   Task<Result<DirectoryLayout>> get_layout(FileId directory_id);

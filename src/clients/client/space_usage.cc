@@ -10,6 +10,9 @@ namespace {
 
 constexpr size_t kSampleServerCount = 32;
 constexpr Duration kUsageLifetime = 1s;
+// A sample with this many times the required space is trusted for longer.
+constexpr uint64_t kAmpleSpaceFactor = 64;
+constexpr Duration kAmpleSpaceLifetime = 5min;
 constexpr Duration kStatusTimeout = 1s;
 
 // Returns the members of the shards that own buckets, which leaves out drained servers.
@@ -28,6 +31,15 @@ Task<Result<SpaceUsage>> SpaceUsageCache::get_usage() {
   if (!is_fresh && refresh_task_.empty()) refresh_task_.spawn(refresh_usage());
   co_await refresh_task_.wait_until_empty();
   co_return usage_;
+}
+
+Task<Status> SpaceUsageCache::check_available(uint64_t byte_count) {
+  const bool is_recent = refresh_time_ && session_.get_runtime().get_time() < *refresh_time_ + kAmpleSpaceLifetime;
+  if (is_recent && usage_ && byte_count <= usage_->available_bytes / kAmpleSpaceFactor) co_return Status();
+  HLFS_CO_TRY_ASSIGN(const SpaceUsage usage, co_await get_usage());
+  if (byte_count <= usage.available_bytes) co_return Status();
+  co_return make_error(ErrorCode::kNoSpace, "byte_count={} exceeds available_bytes={}", byte_count,
+                       usage.available_bytes);
 }
 
 Task<> SpaceUsageCache::refresh_usage() {

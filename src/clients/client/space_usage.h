@@ -13,6 +13,8 @@ class SpaceUsageCache {
 
   // The result may be a second old. Concurrent callers share one sample.
   Task<Result<SpaceUsage>> get_usage();
+  // Fails with kNoSpace if less than `byte_count` is available. Sends no request if a recent sample has ample space.
+  Task<Status> check_available(uint64_t byte_count);
 
  private:
   Task<> refresh_usage();

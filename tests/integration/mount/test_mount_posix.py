@@ -87,6 +87,17 @@ def test_holes_are_found_and_take_no_space(directories):
         assert os.pread(file.fileno(), 4, 64 * MIB - 2) == b"\0\0xx"
 
 
+@pytest.mark.parametrize("options", [[], ["--keep-size"], ["--zero-range"]])
+def test_fallocate_beyond_the_free_space_changes_nothing(directories, options):
+    path = directories[0] / "file"
+    path.write_bytes(b"content")
+    usage = os.statvfs(path)
+    command = ["fallocate", "--length", str(2 * usage.f_blocks * usage.f_frsize), path]
+    assert "No space left" in subprocess.run([*command, *options], capture_output=True, text=True).stderr
+    assert path.stat().st_size == 7 and path.read_bytes() == b"content"
+    subprocess.run([*command, "--punch-hole"], check=True)
+
+
 def test_fallocate_extends_punches_and_zeroes(directories):
     path = directories[0] / "file"
     path.write_bytes(b"x" * 100)

@@ -217,6 +217,11 @@ Task<Status> OpenFileTable::allocate(Caller caller, FileHandle& handle, int mode
   if (operation != 0 && operation != FALLOC_FL_PUNCH_HOLE && operation != FALLOC_FL_ZERO_RANGE) {
     co_return make_error(ErrorCode::kNotSupported);
   }
+  // At most the file's allocated bytes are within the range.
+  if (const uint64_t allocated_bytes = handle.file->get_cached_attributes().allocated_bytes();
+      operation != FALLOC_FL_PUNCH_HOLE && length > allocated_bytes) {
+    HLFS_CO_TRY(co_await client_.check_available_space(length - allocated_bytes));
+  }
   const proto::PrivilegeRemoval removal = set_writer(caller, *handle.file);
   if (operation != 0) {
     HLFS_CO_TRY(co_await handle.get_page_cache().change_directly({offset, offset + length},
