@@ -13,6 +13,7 @@ namespace {
 constexpr uint32_t kSetGroupId = 02000;
 constexpr size_t kLookupConcurrency = 512;
 constexpr int kListingAttemptCount = 100;
+constexpr int kOperandLookupCount = 100;
 
 Task<Result<Attributes>> resolve_attributes(Client& client, std::string_view path, FinalSymlink symlink,
                                             LookupOptions options = {}) {
@@ -75,6 +76,33 @@ Task<Result<Attributes>> rename_leaf(Client& client, PathWalker& walker, const P
         co_await client.rename(source.entry, target.entry, mode, preconditions, walker.get_lease_use());
     if (!has_error(renamed, ErrorCode::kUnexpectedFile)) co_return renamed;
   }
+}
+
+// For a link that cannot succeed. Linux checks the source, the target and the source's type in this order. Both names
+// have existed at one time if the file of one is unchanged across a lookup of the other: a rename changes change_time.
+Task<Status> find_link_error(Client& client, PathWalker& walker, const std::string& source,
+                             const Result<PathLeaf>& target) {
+  std::optional<Attributes> previous_source;
+  std::optional<Attributes> previous_target;
+  const auto is_unchanged = [](const std::optional<Attributes>& previous, const Attributes& current) {
+    return previous && previous->file_id() == current.file_id() && previous->change_time() == current.change_time();
+  };
+  for (int lookup_count = 0; lookup_count < kOperandLookupCount; ++lookup_count) {
+    HLFS_CO_TRY_ASSIGN(ResolvedPath resolved, co_await walker.resolve_existing(source, FinalSymlink::kNoFollow, {}));
+    HLFS_CO_TRY(target);
+    if (!target->has_ordinary_name() || is_unchanged(previous_source, *resolved.attributes)) {
+      co_return make_error(ErrorCode::kExists);
+    }
+    Result<Attributes> existing = co_await client.lookup(target->entry);
+    if (has_error(existing, ErrorCode::kNotFound) && !target->has_trailing_slash)
+      co_return make_error(ErrorCode::kNotPermitted);
+    HLFS_CO_TRY(existing);
+    if (is_unchanged(previous_target, *existing)) co_return make_error(ErrorCode::kExists);
+    previous_source = std::move(resolved.attributes);
+    previous_target = std::move(*existing);
+  }
+  co_return make_error(ErrorCode::kBusy, "the source and the target changed during each of {} lookups",
+                       kOperandLookupCount);
 }
 
 struct CreatedOrFound {
@@ -289,18 +317,8 @@ Task<Result<Attributes>> PathClient::link(std::string source, std::string target
           co_await client_.link(source_leaf.entry, target_leaf->entry, {}, walker.get_lease_use());
       if (!has_error(linked, ErrorCode::kNotPermitted)) co_return linked;
     }
-    // The call fails. Linux checks the source, the target and the source's type in this order.
     if (!target_leaf && !is_permanent(target_leaf.error().code)) co_return Failure(target_leaf.error());
-    HLFS_CO_TRY(co_await walker.resolve_existing(source, FinalSymlink::kNoFollow, {}));
-    HLFS_CO_TRY(target_leaf);
-    if (!target_leaf->has_ordinary_name()) co_return make_error(ErrorCode::kExists);
-    const Result<Attributes> existing = co_await client_.lookup(target_leaf->entry);
-    if (has_error(existing, ErrorCode::kNotFound) && !target_leaf->has_trailing_slash)
-      co_return make_error(ErrorCode::kNotPermitted);
-    HLFS_CO_TRY(existing);
-    // The source may have been renamed to the target between the lookups.
-    HLFS_CO_TRY(co_await walker.resolve_existing(source, FinalSymlink::kNoFollow, {}));
-    co_return make_error(ErrorCode::kExists);
+    co_return Failure((co_await find_link_error(client_, walker, source, target_leaf)).error());
   });
 }
 

@@ -142,6 +142,28 @@ TEST_P(PathOperandScenario, InvalidLinkNeverSeesBothNamesOfARename) {
   }
 }
 
+TEST_P(PathOperandScenario, InvalidLinkNeverSeesBothNamesOfARenameAndItsReversal) {
+  for (int request_count = 0; request_count < kMaximumRequestCount; ++request_count) {
+    for (const bool links_directory : {false, true}) {
+      const EntryName source{kRootId, fmt::format("source-{}-{}", request_count, links_directory)};
+      const EntryName target{kRootId, source.name + "-target"};
+      expect_success(links_directory ? make_create_directory(source) : make_create(source));
+      std::optional<Result<Attributes>> result;
+      TaskScope tasks;
+      tasks.spawn(
+          store_result(paths_.link("/" + source.name, "/" + target.name + (links_directory ? "" : "/")), result));
+      simulator_.run_for(request_count * kSendDelay + kSendDelay / 4);
+      expect_success(make_rename(source, target));
+      simulator_.run_for(kSendDelay);
+      expect_success(make_rename(target, source));  // NOLINT(readability-suspicious-call-argument)
+      cluster_.run_task(tasks.wait_until_empty());
+      EXPECT_TRUE(has_error(*result, ErrorCode::kNotFound) ||
+                  (links_directory && has_error(*result, ErrorCode::kNotPermitted)))
+          << source.name;
+    }
+  }
+}
+
 TEST_P(PathOperandScenario, RenameWithTrailingSlashNeverMovesARegularFile) {
   for (int request_count = 0; request_count < 2; ++request_count) {
     const EntryName source{kRootId, fmt::format("source-{}", request_count)};
