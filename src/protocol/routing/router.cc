@@ -256,7 +256,10 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
       expiry = Instant::min();
       if (history_ != nullptr) history_->record_reply(reply);
       if (reply.lacks_known_position()) continue;
-      if (reply.wall_time() != 0) clock_.observe_wall_time({reply.wall_time(), decode_pending_step(reply)}, send_time);
+      if (reply.wall_time() != 0) {
+        clock_.observe_wall_time({reply.wall_time(), decode_clock_slew(reply)}, send_time,
+                                 HybridClock::kClientReadingLifetime);
+      }
       record_reply_hints(reply);
       // One passed check covers the later attempts, also at other shards. kRecordsExpired precedes the check.
       if (const auto code = static_cast<ErrorCode>(reply.error().code());

@@ -41,9 +41,8 @@ struct ShardCall {
 
 using ShardResult = Result<proto::ShardReply>;
 
-inline std::optional<ClockStep> decode_pending_step(const proto::ShardReply& reply) {
-  if (reply.clock_step_ns() == 0) return std::nullopt;
-  return ClockStep{reply.clock_step_time(), Duration(reply.clock_step_ns())};
+inline ClockSlew decode_clock_slew(const proto::ShardReply& reply) {
+  return {Duration(reply.clock_slew_ns()), reply.clock_slew_rate()};
 }
 
 // Every call retries refusals until call.deadline. It then fails with kUnreachable if the request certainly had no

@@ -15,10 +15,9 @@ Duration compute_poll_interval(MapCache& maps) {
   return std::max(kMinimumInterval, kIntervalPerShard * maps.get_map()->shards_size());
 }
 
-void encode_pending_step(const WallClockReading& reading, proto::ShardReply& reply) {
-  const ClockStep step = reading.pending_step.value_or(ClockStep());
-  reply.set_clock_step_time(step.time);
-  reply.set_clock_step_ns(step.amount.count());
+void encode_clock_slew(const ClockSlew& slew, proto::ShardReply& reply) {
+  reply.set_clock_slew_ns(slew.remaining.count());
+  reply.set_clock_slew_rate(slew.rate);
 }
 
 }  // namespace
@@ -26,14 +25,13 @@ void encode_pending_step(const WallClockReading& reading, proto::ShardReply& rep
 void report_wall_time(Router& router, proto::ShardReply& reply) {
   const WallClockReading reading = router.get_clock().read_wall_clock();
   reply.set_wall_time(reading.time);
-  encode_pending_step(reading, reply);
+  encode_clock_slew(reading.slew, reply);
 }
 
 void report_reference_clock(Router& router, proto::ShardReply& reply) {
-  const WallClockReading reading =
-      router.get_clock().publish_wall_clock(compute_poll_interval(router.get_maps()) + kMinimumInterval);
+  const WallClockReading reading = router.get_clock().publish_wall_clock();
   reply.set_wall_clock(reading.time);
-  encode_pending_step(reading, reply);
+  encode_clock_slew(reading.slew, reply);
 }
 
 Task<> synchronize_clock(Router& router) {
@@ -48,7 +46,7 @@ Task<> synchronize_clock(Router& router) {
     if (const ShardResult reply = co_await router.call_shard(kReferenceShard, call)) {
       const Timestamp time = reply->wall_clock();
       if (is_within_maximum_lead(time, runtime.get_wall_time()) || is_within_maximum_lead(time, clock.get_wall_time()))
-        clock.observe_wall_time({time, decode_pending_step(*reply)}, send_time);
+        clock.observe_wall_time({time, decode_clock_slew(*reply)}, send_time);
     }
     co_await sleep_for(runtime, runtime.add_jitter(compute_poll_interval(maps)));
   }

@@ -52,14 +52,6 @@ Error make_definite_error(Error error) {
   return error;
 }
 
-// A client stamps its buffered writes itself. If it is idle, its next regular renewal could follow the step.
-Task<> announce_clock_steps(NamespaceShard& shard) {
-  while (true) {
-    co_await shard.router.get_clock().wait_for_pending_step();
-    shard.handles.end_subscriptions();
-  }
-}
-
 // What a reply still needs as proof that no later leader existed when its request was sent.
 enum class TermProof : uint8_t { kNone, kAttestation, kHeartbeatRound };
 
@@ -86,7 +78,6 @@ class ShardService::Implementation {
         rebalancer_(shard_, coordinator_, bandwidth_users) {
     create_root(shard_);
     requests_.spawn(shard_.store.shrink_idle_cache(shard_.runtime));
-    requests_.spawn(announce_clock_steps(shard_));
   }
 
   void handle_request(proto::ShardRequest message, IncomingCall call) {

@@ -8,8 +8,7 @@ import time
 
 import pytest
 
-from known_issues import expect_failure
-from local_cluster import HARNESS_DIRECTORY, HLFS_BINARY, import_hlfs, wait_until
+from local_cluster import HARNESS_DIRECTORY, HLFS_BINARY, import_hlfs
 from mount_support import requires_fuse
 from test_faults_killed_jobs import isolate_worker, private_network  # noqa: F401
 from test_faults_late_changes import AS_WORKER
@@ -60,11 +59,11 @@ def test_unrelated_writes_stay_ordered_after_a_step(start_cluster, set_clock_off
         times = []
         for offset_seconds in (0, 30):
             set_clock_offset(offset_seconds)
-            for _ in range(200):  # At least 4 s. A step applies within 3 s.
+            for _ in range(200):  # At least 4 s, in which every server polls the time.
                 for client, path in ((first, paths[1]), (second, paths[2])):
                     times.append(rewrite_file(client, path))
                     time.sleep(0.01)
-    assert times[-1] - times[0] > 30 * 10**9
+    assert times[-1] < time.time_ns() + 10**9, "the time has stepped"
     assert min(later - earlier for earlier, later in zip(times, times[1:])) > 0
 
 
@@ -82,6 +81,17 @@ def test_buffered_write_keeps_its_time_in_a_range_that_a_step_once_skipped(start
         assert client.stat("/input").st_mtime_ns < output_time
 
 
+def test_time_starts_at_the_wall_clock_after_a_full_stop(start_cluster, set_clock_offset):
+    cluster = start_cluster(3, shards_per_server=1)
+    with hlfs.Client(cluster.client_config) as client:
+        rewrite_file(client, "/file")
+        cluster.stop()
+        set_clock_offset(600)
+        cluster.start()
+        start_time = time.time_ns()
+        assert start_time - 10**9 < rewrite_file(client, "/file") - 600 * 10**9 < time.time_ns() + 10**9
+
+
 @requires_fuse
 @pytest.mark.usefixtures("private_network")
 def test_write_in_a_partition_stays_ordered_after_a_step(start_cluster, set_clock_offset):
@@ -93,13 +103,12 @@ def test_write_in_a_partition_stays_ordered_after_a_step(start_cluster, set_cloc
         assert writer.stdout.readline() == b"opened\n"
         with isolate_worker():
             set_clock_offset(1)
-            wait_until(lambda: rewrite_file(client, "/earlier") > time.time_ns())
-            time.sleep(1.1)  # The writer's clock passes the second that the step has skipped.
+            time.sleep(5)  # The server has noticed the step.
             earlier_time = rewrite_file(client, "/earlier")
+            time.sleep(0.1)  # The slew has added less than 2 ms.
             writer.stdin.write(b"\n")
             assert writer.stdout.readline() == b"written\n"
         writer.stdin.write(b"\n")
         assert writer.wait(timeout=60) == 0
         later_time = client.stat("/later").st_mtime_ns
-    with expect_failure("missed-clock-step-reverses-mtime"):
-        assert later_time > earlier_time
+    assert later_time > earlier_time

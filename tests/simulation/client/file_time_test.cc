@@ -126,17 +126,43 @@ TEST_P(FileTimeTest, IdleWriterFollowsAStep) {
   for (int index = 0; index < 40; ++index) {
     simulator_.run_for(3s + index * 50ms);
     cluster_.get_server(0).get_process().step_wall_clock(30s);
-    const Duration initial_time = rewrite_file(second_, 0);
-    Duration earlier_time = initial_time;
-    while (earlier_time < initial_time + 30s) {
-      simulator_.run_for(20ms);
-      earlier_time = rewrite_file(second_, 0);
-    }
+    simulator_.run_for(index * 100ms);
+    const Duration earlier_time = rewrite_file(second_, 0);
     simulator_.run_for(100ms);  // More than the clocks drift between two renewals.
     ASSERT_OK(run_task(file->write(0, Buffer("y"))));
     ASSERT_OK(run_task(file->flush()));
     EXPECT_GT(run_task(second_.get_attributes(path)).value().modify_time(), earlier_time.count()) << index;
   }
+}
+
+TEST_P(FileTimeTest, IsolatedWriterStaysOrderedAfterAStep) {
+  rewrite_file(first_, 1);
+  ASSERT_OK_AND_ASSIGN(const auto file, run_task(first_.open_file(find_shard_path(1))));
+  simulator_.get_network().isolate(first_machine_.get_process());
+  get_wrong_server().step_wall_clock(30s);
+  simulator_.run_for(5s);
+  const Duration earlier_time = rewrite_file(second_, 0);
+  simulator_.run_for(200ms);  // More than the isolated clock has drifted.
+  Timer reconnection(simulator_);
+  reconnection.start(1s, [this] { simulator_.get_network().heal_all(); });
+  ASSERT_OK(run_task(file->write(0, Buffer("y"))));
+  ASSERT_OK(run_task(file->flush()));
+  EXPECT_GT(run_task(second_.get_attributes(find_shard_path(1))).value().modify_time(), earlier_time.count());
+}
+
+TEST_P(FileTimeTest, CorrectionSurvivesAFailoverAndAnIdleClient) {
+  rewrite_file(first_, 0);
+  for (uint32_t index = 0; index < cluster_.get_server_count(); ++index)
+    cluster_.get_server(index).get_process().step_wall_clock(-30s);
+  Duration previous_time{};
+  for (uint32_t index = 0; index < 120; ++index) {
+    if (index == 40) get_wrong_server().crash();
+    simulator_.run_for(10s);
+    const Duration time = rewrite_file(second_, index);
+    if (index > 0) EXPECT_NEAR(to_seconds(time - previous_time), 10, 1) << index;
+    previous_time = time;
+  }
+  EXPECT_NEAR(to_seconds(rewrite_file(first_, 0) - Duration(simulator_.get_wall_time())), -30, 0.5);
 }
 
 TEST_P(FileTimeTest, ExplicitTimeIsOrderedWithABufferedWriteDespiteSkew) {
