@@ -11,7 +11,9 @@
 #include "bench/report_json.h"
 #include "bench/workloads.h"
 #include "cli/commands.h"
+#include "cli/file_command.h"
 #include "cli/output.h"
+#include "cli/path_operands.h"
 #include "config/config.h"
 #include "network/tls_network.h"
 
@@ -100,7 +102,12 @@ Result<BenchReport> generate_load(const std::string& config_path, const BenchArg
       arguments.clients_per_thread > 256) {
     return make_usage_error("--threads and --clients-per-thread must be between 1 and 256");
   }
-  HLFS_TRY_ASSIGN(const bench::BenchOptions options, build_options(arguments).map_error(mark_usage_error));
+  HLFS_TRY_ASSIGN(bench::BenchOptions options, build_options(arguments).map_error(mark_usage_error));
+  if (!arguments.options.prefix.empty()) {
+    HLFS_TRY_ASSIGN(const BlockingClient client, BlockingClient::connect(config_path));
+    HLFS_TRY_ASSIGN(options.prefix,
+                    add_path(options.prefix, PathOperands(client).resolve_path(options.prefix, SymlinkRule::kNever)));
+  }
   const size_t thread_count = std::min(arguments.thread_count, options.worker_count);
   HLFS_TRY_ASSIGN(const std::unique_ptr<bench::Bench> run,
                   bench::Bench::create(options, thread_count).map_error(mark_usage_error));

@@ -67,6 +67,11 @@ def test_default_operand_is_the_mounted_working_directory(mounted_cluster, home)
     assert json.loads(mounted_cluster.run("info", "--json", cwd=home).stdout)["path"] == f"/{home.parent.name}/home/"
 
 
+def test_bench_prefix_may_be_on_a_mount(mounted_cluster, home):
+    mounted_cluster.run("bench", "--workers", 1, "--seconds", 0.1, "--file-size", 1, "--prefix", "bench", cwd=home)
+    assert (home / "bench").is_dir()
+
+
 def test_symlinks_mean_what_they_mean_to_the_kernel(mounted_cluster, home, tmp_path):
     (home / "inside").symlink_to(home / home.parent.name)
     (home / "outside").symlink_to(tmp_path)
