@@ -65,6 +65,25 @@ TEST(TableDamageTest, FlippedBitsOfAManifestWithSeveralBlocksAreCorruption) {
   EXPECT_ERROR(database->verify_manifest(), ErrorCode::kCorruption);
 }
 
+TEST(TableDamageTest, ScanDoesNotEndSilentlyAtTheDamagedFirstBlockOfAFile) {
+  const PosixMachine machine;
+  const std::filesystem::path directory = machine.directory / "database";
+  std::filesystem::create_directory(directory);
+  ASSERT_OK_AND_ASSIGN(auto database, open_rocksdb_database(directory, /*may_create=*/true));
+  // The files do not overlap, so the first compaction moves them into one level unchanged.
+  for (char letter = 'a'; letter <= 'z'; ++letter) {
+    const std::string key(1, letter);
+    ASSERT_OK(database->write(std::array{RowChange{key, "value"}}));
+    ASSERT_OK(database->flush());
+  }
+  std::vector<std::string> names = database->list_table_files();
+  std::ranges::sort(names);
+  database.reset();
+  flip_bit(directory / names.at(1), 5, 0);
+  ASSERT_OK_AND_ASSIGN(database, open_rocksdb_database(directory, /*may_create=*/false));
+  EXPECT_DEATH(database->scan("a", "z", [](std::string_view, std::string_view) { return true; }), "");
+}
+
 TEST(TableDamageTest, EmptyFileIsCorruption) {
   const PosixMachine machine;
   const std::filesystem::path directory = machine.directory / "database";
