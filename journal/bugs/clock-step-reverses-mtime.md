@@ -8,6 +8,7 @@ Status: fixed
 - **Fix.** That leader continues the previous time for a poll interval and one more second, and announces when and by how much it will step. Servers pass that on to
   clients, and all apply the step at that time. A new leader announces the difference of its own clock in the same way. A leader that only catches up
   with the others after a pause announces nothing.
+- **Replaced** by [a slew](../cluster-time.md).
 - **Remaining.** Writes less than a round trip apart can be reversed, as with any skew. [Missed and unannounced steps](missed-clock-step-reverses-mtime.md) are an open bug.
 - **Test.** `test_wall_clock_step.py::test_unrelated_writes_stay_ordered_after_a_step`; `HybridClockTest`.
 - **Cost.** File times follow a step after 2 to 3 s instead of at most 1 s, and later above 200 shards. Replies are 20 bytes longer while a step is pending. Speed was not measured.

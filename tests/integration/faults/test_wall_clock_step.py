@@ -1,4 +1,5 @@
 """The order of file times while the wall clocks of the servers step."""
+import contextlib
 import os
 import pathlib
 import struct
@@ -8,6 +9,7 @@ import time
 
 import pytest
 
+from known_issues import expect_failure
 from local_cluster import HARNESS_DIRECTORY, HLFS_BINARY, import_hlfs
 from mount_support import requires_fuse
 from test_faults_killed_jobs import isolate_worker, private_network  # noqa: F401
@@ -94,7 +96,8 @@ def test_time_starts_at_the_wall_clock_after_a_full_stop(start_cluster, set_cloc
 
 @requires_fuse
 @pytest.mark.usefixtures("private_network")
-def test_write_in_a_partition_stays_ordered_after_a_step(start_cluster, set_clock_offset):
+@pytest.mark.parametrize("step_seconds", [1, 600, 7200])
+def test_write_in_a_partition_stays_ordered_after_a_step(start_cluster, set_clock_offset, step_seconds):
     cluster = start_cluster(1, shards_per_server=1)
     command = [*AS_WORKER, sys.executable, "-Buc", BUFFERED_WRITER_SCRIPT, cluster.client_config]
     with (hlfs.Client(cluster.client_config) as client,
@@ -102,7 +105,7 @@ def test_write_in_a_partition_stays_ordered_after_a_step(start_cluster, set_cloc
                            stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer):
         assert writer.stdout.readline() == b"opened\n"
         with isolate_worker():
-            set_clock_offset(1)
+            set_clock_offset(step_seconds)
             time.sleep(5)  # The server has noticed the step.
             earlier_time = rewrite_file(client, "/earlier")
             time.sleep(0.1)  # The slew has added less than 2 ms.
@@ -111,4 +114,5 @@ def test_write_in_a_partition_stays_ordered_after_a_step(start_cluster, set_cloc
         writer.stdin.write(b"\n")
         assert writer.wait(timeout=60) == 0
         later_time = client.stat("/later").st_mtime_ns
-    assert later_time > earlier_time
+    with expect_failure("missed-clock-step-reverses-mtime") if step_seconds >= 3600 else contextlib.nullcontext():
+        assert later_time > earlier_time
