@@ -126,8 +126,11 @@ TEST_P(FileTimeTest, IdleWriterFollowsAStep) {
   for (int index = 0; index < 40; ++index) {
     simulator_.run_for(3s + index * 50ms);
     cluster_.get_server(0).get_process().step_wall_clock(30s);
-    simulator_.run_for(index * 100ms);
-    const Duration earlier_time = rewrite_file(second_, 0);
+    Duration earlier_time{};
+    for (int write_count = 0; write_count < 150; ++write_count) {
+      simulator_.run_for(20ms);
+      earlier_time = rewrite_file(second_, 0);
+    }
     simulator_.run_for(100ms);  // More than the clocks drift between two renewals.
     ASSERT_OK(run_task(file->write(0, Buffer("y"))));
     ASSERT_OK(run_task(file->flush()));
