@@ -143,23 +143,20 @@ TEST_P(PathOperandScenario, InvalidLinkNeverSeesBothNamesOfARename) {
 }
 
 TEST_P(PathOperandScenario, InvalidLinkNeverSeesBothNamesOfARenameAndItsReversal) {
-  for (int request_count = 0; request_count < kMaximumRequestCount; ++request_count) {
-    for (const bool links_directory : {false, true}) {
-      const EntryName source{kRootId, fmt::format("source-{}-{}", request_count, links_directory)};
-      const EntryName target{kRootId, source.name + "-target"};
-      expect_success(links_directory ? make_create_directory(source) : make_create(source));
+  for (int request_count = 0; request_count < 4; ++request_count) {
+    for (Duration reversal_delay = 0s; reversal_delay < 4 * kSendDelay; reversal_delay += kSendDelay / 2) {
+      const EntryName first_name{kRootId, fmt::format("file-{}-{}", request_count, reversal_delay / 1ms)};
+      const EntryName second_name{kRootId, first_name.name + "-renamed"};
+      expect_success(make_create(first_name));
       std::optional<Result<Attributes>> result;
       TaskScope tasks;
-      tasks.spawn(
-          store_result(paths_.link("/" + source.name, "/" + target.name + (links_directory ? "" : "/")), result));
+      tasks.spawn(store_result(paths_.link("/" + first_name.name, "/" + second_name.name + "/"), result));
       simulator_.run_for(request_count * kSendDelay + kSendDelay / 4);
-      expect_success(make_rename(source, target));
-      simulator_.run_for(kSendDelay);
-      expect_success(make_rename(target, source));  // NOLINT(readability-suspicious-call-argument)
+      expect_success(make_rename(first_name, second_name));
+      simulator_.run_for(reversal_delay);
+      expect_success(make_rename(second_name, first_name));
       cluster_.run_task(tasks.wait_until_empty());
-      EXPECT_TRUE(has_error(*result, ErrorCode::kNotFound) ||
-                  (links_directory && has_error(*result, ErrorCode::kNotPermitted)))
-          << source.name;
+      EXPECT_ERROR(result.value(), ErrorCode::kNotFound);
     }
   }
 }
