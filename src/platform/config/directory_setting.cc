@@ -10,7 +10,6 @@ namespace {
 namespace fs = std::filesystem;
 
 bool looks_like_syntax(std::string_view name) {
-  constexpr std::string_view kNoBreakSpace = "\xc2\xa0";
   return name.find_first_of(",;|*?[]{}<>$%\"'`\\\t\n") != std::string_view::npos || name.starts_with('~') ||
          name.ends_with(' ') || name.ends_with(':') || name.ends_with(kNoBreakSpace);
 }

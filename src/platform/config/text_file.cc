@@ -65,7 +65,8 @@ std::optional<uint64_t> parse_unsigned(std::string_view text) {
 }
 
 Failure make_line_error(std::string_view source_name, const TextLine& line, const Error& error) {
-  return make_error(error.code, "{}, line {}: {}", source_name, line.number, describe_error(error));
+  const char* hint = line.text.find(kNoBreakSpace) == std::string::npos ? "" : " (the line has a no-break space)";
+  return make_error(error.code, "{}, line {}: {}{}", source_name, line.number, describe_error(error), hint);
 }
 
 Result<std::string> read_text_file(const std::filesystem::path& path) {

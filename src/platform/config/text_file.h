@@ -13,6 +13,8 @@
 
 namespace hlfs {
 
+inline constexpr std::string_view kNoBreakSpace = "\xc2\xa0";
+
 struct TextLine {
   size_t number = 0;
   std::string text;

@@ -43,7 +43,7 @@ Result<std::string> select_data_directory(const Config& config, const RunOptions
   if (!options.data_directory.empty()) return options.data_directory;
   const std::filesystem::path default_directory = options.default_data_directory;
   if (config.data_directory.empty()) {
-    if (!default_directory.empty()) return default_directory;
+    if (!default_directory.empty()) return options.default_data_directory;
     return make_error(ErrorCode::kInvalidArgument, "pass --data-directory, or set data_directory in server.conf");
   }
   std::error_code ignored;

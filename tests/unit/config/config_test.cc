@@ -67,6 +67,7 @@ TEST_F(ConfigTest, ErrorsNameTheLineAndNeverTheKey) {
   EXPECT_THAT(get_message(parse_config(start + "adress = a", "f")), HasSubstr("f, line 3: unknown key 'adress'"));
   EXPECT_THAT(get_message(parse_config(start + "address = a:0", "f")), HasSubstr("f, line 3: the port"));
   EXPECT_THAT(get_message(parse_config(start + start, "f")), HasSubstr("line 3: key 'credentials' is set twice"));
+  EXPECT_THAT(get_message(parse_config(start + "address =\u00a0host", "f")), HasSubstr("no-break space"));
   EXPECT_THAT(get_message(parse_config("address = a", "f")), HasSubstr("has no key 'credentials'"));
   for (const std::string& text : {key_, key_ + "=", "credentials = " + key_ + "x"}) {
     EXPECT_THAT(get_message(parse_config(text, "f")), AllOf(HasSubstr("line 1"), Not(HasSubstr(key_.substr(30)))));
