@@ -220,7 +220,7 @@ Task<Status> OpenFileTable::allocate(Caller caller, FileHandle& handle, int mode
   // At most the file's allocated bytes are within the range.
   if (const uint64_t allocated_bytes = handle.file->get_cached_attributes().allocated_bytes();
       operation != FALLOC_FL_PUNCH_HOLE && length > allocated_bytes) {
-    HLFS_CO_TRY(co_await client_.check_available_space(length - allocated_bytes));
+    HLFS_CO_TRY((co_await client_.check_available_space(length - allocated_bytes)).map_error(mark_partial_effect));
   }
   const proto::PrivilegeRemoval removal = set_writer(caller, *handle.file);
   if (operation != 0) {
