@@ -64,6 +64,8 @@ def run_ctest(entries: list[Entry], ctest_arguments: list[str]) -> None:
 def record_costs(entries: list[Entry]) -> None:
     costs: dict[CostKey, Cost] = {}
     for entry in entries:
+        if not get_result_directory(entry).exists():
+            continue
         for function_name, cost in read_measured_costs(get_result_directory(entry)):
             key = CostKey(entry.variant.preset, entry.cases[0].file_name, function_name)
             costs[key] = max(cost, costs.get(key, cost))
@@ -73,7 +75,7 @@ def record_costs(entries: list[Entry]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--record-costs", action="store_true",
-                        help="run no test, but write the costs of the last complete run to recorded_costs.tsv")
+                        help="run no test, but write the costs of the last run to recorded_costs.tsv")
     arguments, ctest_arguments = parser.parse_known_args()
     with concurrent.futures.ProcessPoolExecutor(1) as executor:
         cases = executor.submit(collect_cases).result()

@@ -88,6 +88,7 @@ def has_exited(pid: int) -> bool:
     return not os.path.exists(f"/proc/{pid}/exe")
 
 
+@pytest.mark.exclusive_processors
 def test_unmount_succeeds_while_entries_are_dropped(start_cluster):
     cluster = start_cluster(1, 2)
     pid = cluster.get_mount_pid(0)
@@ -95,6 +96,7 @@ def test_unmount_succeeds_while_entries_are_dropped(start_cluster):
     wait_until(lambda: has_exited(pid))
 
 
+@pytest.mark.exclusive_processors
 def test_unmount_during_a_drop_ends_the_process_in_an_outage(start_cluster):
     def unmount_in_outage(path):
         outage.enter_context(pause_processes(cluster.get_server_pid(0)))
@@ -107,6 +109,7 @@ def test_unmount_during_a_drop_ends_the_process_in_an_outage(start_cluster):
         wait_until(lambda: has_exited(cluster.get_mount_pid(0)), timeout=60)
 
 
+@pytest.mark.exclusive_processors
 def test_unmount_by_a_user_succeeds_while_entries_are_dropped(user_cluster):  # noqa: F811
     pid = user_cluster.get_mount_pid(0)
     assert unmount_during_drop(user_cluster, AS_NOBODY) == 0
@@ -114,6 +117,7 @@ def test_unmount_by_a_user_succeeds_while_entries_are_dropped(user_cluster):  # 
 
 
 @pytest.mark.native_only
+@pytest.mark.exclusive_processors
 def test_unmount_without_user_namespaces_succeeds_while_entries_are_dropped(user_directory):  # noqa: F811
     command = [*AS_NOBODY, shutil.copy(HLFS_BINARY, user_directory), "cluster"]
     cluster = LocalCluster(user_directory / "cluster")
@@ -128,6 +132,7 @@ def test_unmount_without_user_namespaces_succeeds_while_entries_are_dropped(user
 
 
 @pytest.mark.native_only
+@pytest.mark.exclusive_processors
 def test_unmount_succeeds_during_a_remote_rename(start_cluster):
     cluster = start_cluster(1, 2)
     pid = cluster.get_mount_pid(0)
@@ -136,6 +141,7 @@ def test_unmount_succeeds_during_a_remote_rename(start_cluster):
 
 
 @pytest.mark.native_only
+@pytest.mark.exclusive_processors
 def test_unmount_by_a_user_succeeds_during_a_remote_rename(user_cluster):  # noqa: F811
     result = unmount_during_repair(user_cluster, AS_NOBODY)
     with expect_failure("umount-busy-during-remote-rename"):
