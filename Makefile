@@ -23,7 +23,7 @@ configure:
 	test -f $(BUILD_DIRECTORY)/build.ninja || cmake --preset release -DBUILD_TESTING=OFF
 
 demo: build
-	benchmarks/demo.py
+	benchmarks/run.py demo
 
 # What `cmake --install build/release` installs.
 installed-files: configure

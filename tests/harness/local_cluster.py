@@ -1,4 +1,4 @@
-"""Drives the hlfs program and its local clusters. $HLFS_BINARY overrides the program's path."""
+"""Drives the hlfs program and its clusters, for tests and benchmarks. $HLFS_BINARY overrides the program's path."""
 import contextlib
 import importlib
 import json
@@ -18,6 +18,11 @@ HARNESS_DIRECTORY = pathlib.Path(__file__).resolve().parent
 REPOSITORY = HARNESS_DIRECTORY.parents[1]
 HLFS_BINARY = os.environ.get("HLFS_BINARY", str(REPOSITORY / "build/release/bin/hlfs"))
 HISTORY_TOOL = pathlib.Path(HLFS_BINARY).with_name("history_tool")
+COMMAND_TIMEOUT_SECONDS = 300
+
+
+class ClusterError(AssertionError):
+    """A command has failed, or a wait has timed out."""
 
 
 def import_hlfs() -> Any:
@@ -26,20 +31,24 @@ def import_hlfs() -> Any:
     return importlib.import_module("hlfs")
 
 
-def run_hlfs(*arguments: Any, check: bool = True, **options: Any) -> subprocess.CompletedProcess:
+def run_hlfs(*arguments: Any, check: bool = True, program: str | pathlib.Path = HLFS_BINARY,
+             **options: Any) -> subprocess.CompletedProcess:
     """Runs the program with captured output. `options` go to subprocess.run."""
-    options = {"timeout": 300, "encoding": "utf-8", "errors": "surrogateescape", **options}
-    command = [HLFS_BINARY, *(argument if isinstance(argument, bytes) else str(argument) for argument in arguments)]
+    options = {"timeout": COMMAND_TIMEOUT_SECONDS, "encoding": "utf-8", "errors": "surrogateescape", **options}
+    command: list[Any] = [word if isinstance(word, bytes) else str(word) for word in (program, *arguments)]
     result = subprocess.run(command, capture_output=True, **options)
-    assert not check or result.returncode == 0, f"{command} exited with {result.returncode}: {result.stderr}"
+    if check and result.returncode != 0:
+        raise ClusterError(f"{command} exited with {result.returncode}: {result.stderr}\n{result.stdout[:4000]}")
     return result
 
 
-def wait_until(predicate: Callable[[], Any], timeout: float = 120) -> None:
+def wait_until(predicate: Callable[[], Any], timeout: float = 120, description: str = "the predicate",
+               poll_seconds: float = 0.1) -> None:
     deadline = time.monotonic() + timeout
     while not predicate():
-        assert time.monotonic() < deadline, f"the predicate stayed false for {timeout} s"
-        time.sleep(0.1)
+        if time.monotonic() >= deadline:
+            raise ClusterError(f"timeout after {timeout} s of waiting for {description}")
+        time.sleep(poll_seconds)
 
 
 def kill_process(pid: int, signal_number: int = signal.SIGKILL) -> None:
@@ -64,28 +73,49 @@ def pause_processes(*pids: int) -> Iterator[None]:
                 os.kill(pid, signal.SIGCONT)
 
 
-class LocalCluster:
-    def __init__(self, directory: pathlib.Path) -> None:
-        self.directory = directory
-        self.admin_config = directory / "admin.conf"
-        self.client_config = directory / "client.conf"
-        self.server_options: dict[int, list[Any]] = {}  # Further arguments for start_server(), by server id.
+class Cluster:
+    """A cluster on any machines."""
+    command_timeout_seconds: float | None = COMMAND_TIMEOUT_SECONDS
+
+    def __init__(self, admin_config: pathlib.Path, program: str | pathlib.Path = HLFS_BINARY) -> None:
+        self.admin_config = admin_config
+        self.program = program
+
+    def get_command_prefix(self) -> list[str]:
+        return [str(self.program), "--config", str(self.admin_config)]
 
     def run(self, *arguments: Any, **options: Any) -> subprocess.CompletedProcess:
         """Runs a command with the administrator's configuration."""
-        return run_hlfs("--config", self.admin_config, *arguments, **options)
+        options.setdefault("timeout", self.command_timeout_seconds)
+        return run_hlfs("--config", self.admin_config, *arguments, program=self.program, **options)
 
     def run_json(self, *arguments: Any) -> Any:
         return json.loads(self.run(*arguments, "--json").stdout)
 
+    def query_rebalance(self) -> dict[str, Any]:
+        return self.run_json("rebalance", "status")
+
+    def check_file_system(self, *options: str) -> dict[str, Any]:
+        """Waits for the rebalance, and raises unless fsck is clean."""
+        self.run("rebalance", "wait", "--timeout", 1800)
+        return self.run_json("fsck", "--timeout", 60, *options)
+
+
+class LocalCluster(Cluster):
+    def __init__(self, directory: pathlib.Path, program: str | pathlib.Path = HLFS_BINARY) -> None:
+        Cluster.__init__(self, directory / "admin.conf", program)
+        self.directory = directory
+        self.client_config = directory / "client.conf"
+        self.server_options: dict[int, list[Any]] = {}  # Further arguments for start_server(), by server id.
+
     def start(self, *arguments: Any) -> None:
-        run_hlfs("cluster", "start", self.directory, *arguments)
+        run_hlfs("cluster", "start", self.directory, *arguments, program=self.program)
 
     def add_servers(self, server_count: int) -> None:
-        run_hlfs("cluster", "add", self.directory, "--servers", server_count)
+        run_hlfs("cluster", "add", self.directory, "--servers", server_count, program=self.program)
 
     def stop(self) -> None:
-        run_hlfs("cluster", "stop", self.directory)
+        run_hlfs("cluster", "stop", self.directory, program=self.program)
 
     def wait_for_rebalance(self) -> None:
         self.run("rebalance", "wait", "--timeout", 240)
@@ -105,6 +135,12 @@ class LocalCluster:
     def get_mount_pid(self, index: int) -> int:
         return int((self.directory / "mount" / f"{index}.pid").read_text())
 
+    def list_mounts(self) -> list[pathlib.Path]:
+        return sorted(path.with_suffix("") for path in self.directory.glob("mount/*.pid"))
+
+    def list_process_ids(self) -> list[int]:
+        return [int(path.read_text()) for path in self.directory.glob("*/*.pid")]
+
     def get_server_address(self, server_id: int) -> str:
         return re.findall(r"^address = (.*)$", self.admin_config.read_text(), re.MULTILINE)[server_id]
 
@@ -113,7 +149,7 @@ class LocalCluster:
 
     def start_server(self, server_id: int, *wrapper_command: str) -> subprocess.Popen:
         """Starts one server as `cluster start` does, without starting the others or waiting for them."""
-        command = [*wrapper_command, HLFS_BINARY, "--config", str(self.directory / "server.conf"), "server", "run",
+        command = [*wrapper_command, self.program, "--config", str(self.directory / "server.conf"), "server", "run",
                    *self.server_options.get(server_id, []), "--listen", self.get_server_address(server_id),
                    "--data-directory", str(self.get_data_directory(server_id))]  # `cluster stop` needs this last.
         with open(self.directory / "log" / f"server-{server_id}.log", "a") as log_file:

@@ -67,8 +67,8 @@ def test_refuses_invalid_options(shared_cluster, options, expected_message):
 
 
 def start_demo(directory):
-    return subprocess.Popen([REPOSITORY / "benchmarks/demo.py", "--program", HLFS_BINARY, "--directory", directory,
-                             "--files", "128", "--rate", "200"], stdout=subprocess.PIPE, text=True)
+    return subprocess.Popen([REPOSITORY / "benchmarks/run.py", "demo", "--program", HLFS_BINARY, "--directory",
+                             directory, "--files", "128", "--rate", "200"], stdout=subprocess.PIPE, text=True)
 
 
 def test_demo_succeeds_and_cleans_up(tmp_path):
@@ -91,7 +91,8 @@ def test_interrupted_demo_cleans_up(tmp_path):
 
 def test_interrupt_during_the_start_of_a_load_ends_its_process():
     source = """if True:
-        import load, signal, subprocess, sys
+        import run, signal, subprocess, sys
+        from harness import load
         def start_and_interrupt(*arguments, start_process=subprocess.Popen, **options):
             global process
             process = start_process(*arguments, **options)

@@ -37,15 +37,15 @@ def run_loads(directory, process_count, *options):
             process.wait(120)
 
 
-def run_script(name, *arguments):
+def run_benchmark(name, *arguments):
     """Returns the exit status and the JSON output, or the error message if there is no output."""
-    result = subprocess.run(["/usr/bin/python3", "-B", REPOSITORY / "benchmarks" / name, "--json",
-                             *map(str, arguments)], capture_output=True, text=True)
+    result = subprocess.run([REPOSITORY / "benchmarks/run.py", name, "--json", *map(str, arguments)],
+                            capture_output=True, text=True)
     return result.returncode, json.loads(result.stdout) if result.stdout else result.stderr
 
 
 def run_report(directory, *options):
-    return run_script("workflow_report.py", *directory.glob("*.jsonl"), *options)
+    return run_benchmark("workflow-report", *directory.glob("*.jsonl"), *options)
 
 
 def test_report_merges_all_processes(directory):
@@ -126,8 +126,8 @@ def test_figures_of_a_known_run(directory):
 
 @pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/fuse"), reason="needs root and /dev/fuse")
 def test_growth_on_limited_links(directory):
-    status, report = run_script(
-        "workflow_growth.py", "--program", HLFS_BINARY, "--tool-directory", TOOL_DIRECTORY, "--directory", directory,
+    status, report = run_benchmark(
+        "workflow-growth", "--program", HLFS_BINARY, "--tool-directory", TOOL_DIRECTORY, "--directory", directory,
         "--servers", 3, "--new-servers", 1, "--clients", 1, "--mounts-per-client", 2, "--workers", 4, "--rate", 200,
         "--preload-mb", 30, "--warmup-seconds", 0, "--steady-seconds", 2, "--move-seconds", 240, "--timeout", 240)
     assert status == 0, report

@@ -1,0 +1,1 @@
+"""Measurements of one component, or of the hardware."""

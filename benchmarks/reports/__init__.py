@@ -1,0 +1,1 @@
+"""Figures and plots from the output of the experiments."""

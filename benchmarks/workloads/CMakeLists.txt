@@ -1,0 +1,2 @@
+add_subdirectory(pipeline)
+add_subdirectory(workflow)

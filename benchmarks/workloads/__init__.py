@@ -1,0 +1,1 @@
+"""Load for a file system that is already running."""

@@ -1,0 +1,1 @@
+add_executable(pipeline_load main.cc worker.cc)
