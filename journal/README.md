@@ -3,7 +3,7 @@
 One file for each design decision: the problem, the options with their numbers, and the failures. An entry describes the code and
 the machines of its time. [docs/](../docs/internals/architecture.md) describes the present. An empty last column means that the decision stands.
 
-Each bug has a file `bug-*.md` with its status, cause, fix and test. [correctness-costs](correctness-costs.md) has their total cost.
+Each bug has a file in `bugs/` with its status, cause, fix and test. [correctness-costs](correctness-costs.md) has their total cost.
 
 ## Namespace and transactions
 
@@ -20,6 +20,8 @@ Each bug has a file `bug-*.md` with its status, cause, fix and test. [correctnes
 | [small-directories](small-directories.md) | A small directory stays on one shard at any cluster size | |
 | [name-hint](name-hint.md) | The temporary name, not the request, hints at the final name | |
 | [directory-times](directory-times.md) | A `stat` collects a directory's times from its holders | |
+| [cluster-time](cluster-time.md) | The cluster's time slews instead of announcing steps | |
+| [killed-writers](killed-writers.md) | A killed process ends after its writes | |
 | [timestamped-listings](timestamped-listings.md) | Rejected: listings at a timestamp | |
 | [large-operations](large-operations.md) | Buckets are limited, and long truncations finish in the background | |
 
