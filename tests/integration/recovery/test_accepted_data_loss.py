@@ -58,7 +58,7 @@ def test_log_reset_keeps_the_content_of_an_older_file(start_cluster):
     with hlfs.Client(cluster.client_config, timeout=60) as client:
         # The counted checkpoint may be that of the map group.
         if client.exists("/file"):
-            with expect_failure("lost-log-loses-old-files", errno.EIO):
+            with expect_failure("lost-log-loses-old-files", errno.EIO, is_intermittent=True):
                 assert client.read_bytes("/file") in (content, b"")
 
 

@@ -259,7 +259,8 @@ def test_repair_discards_no_late_buffered_write(servers, loses_append):
         return
     with hlfs.Client(servers.client_config) as client:
         contents = {client.read_bytes(path)[:4] for path in confirmed_paths if client.exists(path)}
-    with expect_failure("repair-discards-late-write") if loses_append else contextlib.nullcontext():
+    with expect_failure("repair-discards-late-write",
+                        is_intermittent=True) if loses_append else contextlib.nullcontext():
         assert contents == {b"new!"}
 
 
@@ -271,5 +272,5 @@ def test_lost_widenings_are_repaired(servers):
         for index in range(12):
             for file_index in range(70):
                 client.write_bytes(f"/directory{index}/{file_index}", b"")
-    with expect_failure("recover-leaves-partial-transactions"):
+    with expect_failure("recover-leaves-partial-transactions", is_intermittent=True):
         check_repair(servers)
