@@ -16,6 +16,8 @@ constexpr size_t kRetainedLogsPerServer = 8;
 // A follower applies fewer committed entries at its next tick, which saves a wakeup.
 constexpr LogIndex kMinimumApplyCount = 8;
 constexpr Duration kMinimumCheckpointInterval = 250ms;
+// A few flushes cause a compaction of all rows. So early ones are a second apart for each this many bytes of rows.
+constexpr uint64_t kRowBytesPerEarlyFlushSecond = 128 << 20;
 constexpr Duration kUploadFailureLifetime = 2s;
 // A disk or a store that makes no progress for this many lease durations has stalled.
 constexpr int kLeasesPerStall = 5;
@@ -310,6 +312,10 @@ bool Replica::is_backlogged() const {
 bool Replica::is_checkpoint_due(Instant now, const DiskCondition& disk) const {
   const Duration age = now - last_checkpoint_time_;
   if (age < kMinimumCheckpointInterval) return false;
+  if (blobs_.needs_early_flush() && !checkpoint_error_ &&
+      age >= 1s * (state_.get_store().estimate_size() / kRowBytesPerEarlyFlushSecond)) {
+    return true;
+  }
   // The replicas of a group apply the same entries. Different thresholds keep them from flushing at the same time.
   const size_t threshold_bytes =
       context_.options.flush_threshold_bytes / 64 * (64 - (29 * context_.self + 11 * shard_) % 32);
