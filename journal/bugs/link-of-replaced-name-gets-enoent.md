@@ -9,6 +9,11 @@ Status: open
   `vfs_link` then fails at the link count of 0 without a request: in a build that changed the mount's own ENOENT to another error, all 54 remained.
   That build also showed [a bug of the mount](link-of-symlink-gets-enoent.md), which is fixed.
 - **Second case:** [the cost of another fix](followed-link-links-symlink.md). It has no test of its own.
-- **Why it is open:** The mount is not asked, so it cannot refuse the call. Keeping the count of a deleted file above 0 would suppress
-  `IN_DELETE_SELF` ([options](../fuse-nodes.md)). The same workload fails on ext4, in 3 of 3 runs.
-- **Test:** `test_mount_link_limits.py::test_link_of_a_replaced_name_gets_no_enoent`, an expected failure.
+- **Wrong guess:** That the mount cannot act because it is not asked. It answers both the link's lookup and the removal.
+- **Fix:** If a thread that has resolved the file is still in its link, the mount raises the kernel's count before the removal's reply. The `LINK` then arrives, and is refused and repeated as
+  after any other replacement. The second case gets `ESTALE` instead of the false `ENOENT`.
+- **Cost:** inotify reports no `IN_DELETE_SELF` for the file of such a race; its directory still gets `IN_DELETE`. The same workload fails on ext4, in 3 of 3 runs.
+- **Remainder:** Callers outside the mount's PID namespace. Using their shared list of unfinished lookups failed in 2 of 2 runs, because any caller's request consumes an entry.
+- **Proof:** `vfs_link` sends no request between the checks of the directory and that of the count, and the lookup of its source equals that of an `open` with `O_PATH`, or a repeated lookup of
+  the removal itself. Without a thread id the mount would have to keep every such count above 0, and so lose `IN_DELETE_SELF` for each replaced file, on which file watchers rely.
+- **Tests:** `test_mount_link_limits.py`, whose case outside the PID namespace is an expected failure.

@@ -24,3 +24,9 @@ Dropping them [left zeros in the file](dropped-part-advances-position.md), so on
 
 **Cost.** One more copy of a divided write. In two pairs of runs at a load average above 250, 4,000 writes of 1,000 bytes took 0.23 and 0.30 s instead of
 0.18 and 0.21, and 40 writes of 4 MiB took 0.76 and 1.10 s instead of 0.69 and 1.22.
+
+**Proof for a killed call** (Linux 6.1 and 6.12). `fuse_perform_write` adds each acknowledged part to the position, and stops at the first error without another request. The mount must answer
+the first part before the signal exists. It could copy the remaining bytes from the caller's memory, but the shared position would still end after the prefix, and the next write would replace them.
+
+**No proof for an unreadable call.** Its parts could be held until the inode's lock is free, as [those of an append](unreadable-append.md) are. That was not built: each large write outside the mount's
+PID namespace would be copied once more and return before the client has it.

@@ -10,3 +10,7 @@ Status: open
   request, nothing can be refused.
 - **Test:** `test_mount_delayed_readers.py::test_preempted_splice_of_an_inherited_descriptor_sees_no_zeros`, which needs `preempt=full` to
   fail.
+- **Proof** (Linux 6.1 and 6.12): `filemap_read` and `filemap_splice_read` keep the page from `filemap_get_pages`, read the size afterwards, and send no request in between.
+  So the padding must be replaced before the size rises, or the reader must have passed. `fuse_notify_store` raises the size before it copies, and no other notification changes a page.
+  No notification waits for a page's references, and a request with thread id 0 names no thread to wait for. That leaves `direct_io`, which refuses `MAP_SHARED` on 6.1
+  (`fuse_file_mmap`) and [gives io_uring wrong bytes](append-read-at-assumed-offset.md) on 7.3.

@@ -38,7 +38,8 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Task<Result<BufferList>> read(uint64_t offset, size_t length, uint64_t readahead_bytes);
   // An absent `offset` appends. For `byte_mask`, see WriteProperties.
   Task<Status> buffer_write(std::optional<uint64_t> offset, Buffer data, std::string byte_mask = {},
-                            proto::PrivilegeRemoval privilege_removal = proto::PRIVILEGE_REMOVAL_NONE);
+                            proto::PrivilegeRemoval privilege_removal = proto::PRIVILEGE_REMOVAL_NONE,
+                            bool requires_hole = false);
   // Makes the waiting calls of buffer_write() check the buffer space again.
   void notify_writers() { write_advanced_.notify_all(); }
   // Sends a Write, a PunchHole or a change of the size. A later unlock waits for it.

@@ -72,7 +72,9 @@ Task<Status> OpenFile::buffer_write(std::optional<uint64_t> offset, Buffer data,
   HLFS_CO_TRY(take_write_error());
   has_written_ = true;
   const proto::PrivilegeRemoval removal = byte_mask.empty() ? privilege_removal_ : proto::PRIVILEGE_REMOVAL_NONE;
-  const Status status = co_await file_->buffer_write(offset, std::move(data), std::move(byte_mask), removal);
+  const bool requires_hole = requires_hole_ && byte_mask.empty();
+  const Status status =
+      co_await file_->buffer_write(offset, std::move(data), std::move(byte_mask), removal, requires_hole);
   if (!status) HLFS_CO_TRY(take_write_error());
   co_return status;
 }

@@ -54,6 +54,9 @@ class OpenFile {
   bool is_shared_memory() const;
   // Applies to the following changes of the content through this handle, except write_masked.
   void set_privilege_removal(proto::PrivilegeRemoval removal) { privilege_removal_ = removal; }
+  // While it is set, the home refuses each write() through this handle that would overwrite data. A later write or
+  // flush reports that as kIoError.
+  void set_requires_hole(bool requires_hole) { requires_hole_ = requires_hole; }
 
   // Short only at the end of the file. Sees this client's writes, and all writes that were flushed before the file
   // was opened or last locked, or over a second ago. A read at the known end asks the home whether the file has grown.
@@ -106,6 +109,7 @@ class OpenFile {
   uint64_t reported_error_count_;  // The file's error count when a change or a flush last checked it.
   uint64_t flushed_error_count_;   // The same for a flush alone.
   bool has_written_ = false;
+  bool requires_hole_ = false;
   proto::PrivilegeRemoval privilege_removal_ = proto::PRIVILEGE_REMOVAL_NONE;
   uint64_t next_read_offset_ = 0;
   uint64_t sequential_bytes_ = 0;

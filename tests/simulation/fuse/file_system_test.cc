@@ -73,6 +73,7 @@ TEST_F(FileSystemTest, BlockedDropOfAnEntryRefusesNoLookup) {
 }
 
 TEST_F(FileSystemTest, DropOfAnEntryKeepsTheNextEntryOfItsName) {
+  processes_.call = {SYS_faccessat};
   std::map<std::string, Result<NodeEntry>> replies;
   kernel_cache_.revalidate_name = [&](NodeId parent_id, std::string name) -> Task<> {
     NameLookup& lookups = file_system_.get_name_lookup();

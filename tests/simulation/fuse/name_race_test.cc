@@ -404,8 +404,17 @@ TEST_F(HardLinkRaceTest, RenameCorrectsTheCountOfTheReplacedFileIfAnotherClientA
 TEST_F(HardLinkRaceTest, RenameGetsTwoNodesIfItsSourceWasRenamedToItsTarget) {
   const ExpectedEvents events{"fuse.source_renamed_to_target", "fuse.private_open_refused"};
   for (const uint32_t thread_id : {kThreadId, 0U}) {
+    processes_.call = thread_id == 0 ? SystemCall() : SystemCall{SYS_renameat2};
     const NodeId public_id = resolve_name("source", thread_id);
     rename_remotely("source", "target");
+    if (thread_id == 0) {
+      // The call may have RENAME_NOREPLACE. Its repetition meets the same race.
+      EXPECT_ERROR(cluster_.run_task(file_system_.get_name_lookup().lookup(make_caller(0), kRootNodeId, "target")),
+                   ErrorCode::kUnexpectedFile);
+      rename_remotely("target", "source");
+      resolve_name("source", thread_id);
+      rename_remotely("source", "target");
+    }
     const NodeId private_id = resolve_name("target", thread_id);
     ASSERT_NE(private_id, public_id);
     EXPECT_EQ(get_error_number(cluster_.run_task(
@@ -419,6 +428,7 @@ TEST_F(HardLinkRaceTest, RenameGetsTwoNodesIfItsSourceWasRenamedToItsTarget) {
 }
 
 TEST_F(HardLinkRaceTest, ThreadWithASimilarIdDoesNotHideTheSourceOfARename) {
+  processes_.call = {SYS_renameat2};
   const NodeId public_id = resolve_name("source");
   lookup_names({"other"}, kThreadId + (1 << 14));
   rename_remotely("source", "target");
@@ -469,6 +479,27 @@ TEST_F(RenameTargetTest, TargetThatAppearsAfterItsRevalidationIsLeftToTheServers
   EXPECT_EQ(lookup_target(), ENOENT);
   rename_remotely("source", "target");
   EXPECT_EQ(lookup_target(), ENOENT);
+}
+
+TEST_F(RenameTargetTest, UnreadableCallIsARenameOnlyWithoutAPermissionCheckBetweenItsLookups) {
+  for (const int expected_error : {ENOENT, 0}) {
+    ASSERT_EQ(get_attributes(kRootNodeId), 0);
+    create_remotely("source");
+    resolve_name("source");
+    rename_remotely("source", "target");
+    if (expected_error == 0) ASSERT_EQ(get_attributes(kRootNodeId), 0);
+    EXPECT_EQ(lookup_target(), expected_error);
+  }
+}
+
+TEST_F(RenameTargetTest, PossibleTargetOfAnUnreadableLinkIsRefusedOnce) {
+  create_remotely("source", proto::FILE_TYPE_REGULAR);
+  resolve_name("source");
+  rename_remotely("source", "target");
+  for (const int expected_error : {ESTALE, 0}) {
+    ASSERT_EQ(get_attributes(kRootNodeId), 0);
+    EXPECT_EQ(lookup_target(), expected_error);
+  }
 }
 
 TEST_F(RenameTargetTest, TargetBesideAnUnchangedSourceIsFound) {

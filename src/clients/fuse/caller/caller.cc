@@ -95,6 +95,12 @@ Caller Caller::without_kernel_checks() const {
   return caller;
 }
 
+Caller Caller::with_groups(std::vector<uint32_t> group_ids) const {
+  Caller caller = *this;
+  caller.credentials.emplace(get_credentials()).group_ids = std::move(group_ids);
+  return caller;
+}
+
 bool Caller::is_superuser() const {
   return user_id == 0 && (get_credentials().capabilities & kSuperuserCapabilities) == kSuperuserCapabilities &&
          !get_credentials().user_namespace;

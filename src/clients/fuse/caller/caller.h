@@ -56,6 +56,8 @@ struct Caller {
   bool is_superuser() const;
   // For a file whose mode and owner the kernel may not have seen.
   Caller without_kernel_checks() const;
+  // Shows whether a result depends on the supplementary groups of thread id 0, which only the kernel knows.
+  Caller with_groups(std::vector<uint32_t> group_ids) const;
 
   uint32_t user_id = 0;
   uint32_t group_id = 0;

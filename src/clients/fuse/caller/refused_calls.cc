@@ -54,6 +54,16 @@ void RefusedCalls::remove_refusals(uint32_t thread_id) {
   if (thread_id != 0) refusals_.erase(thread_id);
 }
 
+void RefusedCalls::record_lookup(uint32_t thread_id, const EntryName& name, bool is_found, bool was_directory) {
+  const auto thread = refusals_.find(thread_id);
+  if (thread == refusals_.end()) return;
+  std::erase_if(thread->second, [&](const Refusal& refusal) {
+    if (refusal.kind != Refusal::Kind::kLink || refusal.paths) return false;
+    return name == refusal.name ? is_found : !is_found && (was_directory || name.name == refusal.source_name.name);
+  });
+  if (thread->second.empty()) refusals_.erase(thread);
+}
+
 bool RefusedCalls::requires_private_node(uint32_t thread_id, const EntryName& name, const Node* node) const {
   const auto thread = refusals_.find(thread_id);
   if (thread == refusals_.end()) return false;

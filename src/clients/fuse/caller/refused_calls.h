@@ -40,6 +40,9 @@ class RefusedCalls {
   Refusal* find_readable_link(uint32_t thread_id);
   // For a request that cannot belong to a repetition.
   void remove_refusals(uint32_t thread_id);
+  // For each lookup. Removes the refusals of unreadable links whose repetition may end with its result, because a later
+  // link of a descriptor could not be told from it. `was_directory` describes the kernel's entry.
+  void record_lookup(uint32_t thread_id, const EntryName& name, bool is_found, bool was_directory);
   // Whether the repetition must resolve `name` to a private node. `node` is the name's current one, or null.
   bool requires_private_node(uint32_t thread_id, const EntryName& name, const Node* node) const;
 

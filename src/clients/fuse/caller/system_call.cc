@@ -115,6 +115,13 @@ int SystemCall::apply_write_flags(int flags) const {
   return (arguments[5] & kNoAppendFlag) != 0 ? flags & ~O_APPEND : flags;
 }
 
+bool SystemCall::may_hide_write_flags() const {
+#ifdef __x86_64__
+  if (number == 379) return true;  // pwritev2 of i386.
+#endif
+  return is_unknown();
+}
+
 bool SystemCall::has_explicit_offset() const {
   return is_one_of(number, {SYS_pwrite64, SYS_pwritev, SYS_pwritev2}) && static_cast<int64_t>(arguments[3]) != -1;
 }
@@ -176,6 +183,13 @@ bool SystemCall::may_rename() const {
 
 bool SystemCall::is_exclusive_rename() const {
   return number == SYS_renameat2 && (arguments[4] & RENAME_NOREPLACE) != 0;
+}
+
+bool SystemCall::is_link() const {
+#ifdef SYS_link
+  if (number == SYS_link) return true;
+#endif
+  return number == SYS_linkat;
 }
 
 bool SystemCall::may_follow_link_source() const {

@@ -11,6 +11,7 @@ constexpr Duration kAnonymousLookupTimeout = 1s;
 constexpr size_t kMaximumAnonymousLookupCount = 256;
 // A link's source, the MAXSYMLINKS symbolic links in the path of its target, and the target.
 constexpr size_t kMaximumSymlinkCount = 42;
+constexpr size_t kMaximumLinkSourceCount = 256;
 constexpr size_t kMaximumStateCount = 1 << 13;
 
 }  // namespace
@@ -75,9 +76,31 @@ ThreadState ThreadHistory::take_state(uint32_t thread_id, FileId file_id) {
   return std::exchange(get_state(thread_id), {});
 }
 
-void ThreadHistory::record_anonymous_lookup(FileId file_id, EntryName name, Instant now) {
+void ThreadHistory::record_link_source(uint32_t thread_id, LinkSource source) {
+  std::erase_if(link_sources_, [thread_id](const auto& element) { return element.second == thread_id; });
+  if (link_sources_.size() == kMaximumLinkSourceCount) link_sources_.pop_back();
+  link_sources_.emplace_front(source.file_id, thread_id);
+  get_state(thread_id).link_source = std::move(source);
+}
+
+std::vector<std::pair<uint32_t, SystemCall>> ThreadHistory::list_linking_threads(FileId file_id) {
+  std::vector<std::pair<uint32_t, SystemCall>> threads;
+  for (const auto& [source_id, thread_id] : link_sources_) {
+    if (source_id != file_id) continue;
+    if (const std::optional<LinkSource>& source = get_state(thread_id).link_source)
+      threads.emplace_back(thread_id, source->call);
+  }
+  return threads;
+}
+
+void ThreadHistory::record_directory_lock(NodeId parent_id) {
+  std::erase_if(anonymous_lookups_,
+                [parent_id](const AnonymousLookup& lookup) { return lookup.parent_id == parent_id; });
+}
+
+void ThreadHistory::record_anonymous_lookup(FileId file_id, NodeId parent_id, EntryName name, Instant now) {
   if (anonymous_lookups_.size() == kMaximumAnonymousLookupCount) anonymous_lookups_.pop_back();
-  anonymous_lookups_.push_front({file_id, std::move(name), now + kAnonymousLookupTimeout});
+  anonymous_lookups_.push_front({file_id, parent_id, std::move(name), now + kAnonymousLookupTimeout});
 }
 
 std::optional<EntryName> ThreadHistory::find_anonymous_lookup(FileId file_id, const EntryName& excluded_name,

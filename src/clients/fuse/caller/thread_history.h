@@ -44,12 +44,20 @@ struct ResolvedFile {
 // The lookups of the operands of a rename. A failed revalidation makes the kernel repeat either one.
 struct RenameLookups {
   SystemCall call;
-  std::vector<std::string> paths;  // The arguments of the call.
+  std::vector<std::string> paths;  // The arguments of the call, if they are readable.
   EntryName source;
   FileId source_id;
   Timestamp source_change_time = 0;
   bool is_source_directory = false;
   std::optional<EntryName> target;
+};
+
+// The file that a link, or an unknown call, has resolved.
+struct LinkSource {
+  SystemCall call;
+  EntryName name;
+  FileId file_id;
+  bool has_refused_target = false;  // The next GETATTR then resets it.
 };
 
 struct ThreadState {
@@ -58,6 +66,7 @@ struct ThreadState {
   std::vector<EntryName> find_resolved_names(NodeId node_id, const EntryName& excluded_name) const;
 
   std::optional<RenameLookups> rename_lookups;  // Any other lookup or a GETATTR resets it.
+  std::optional<LinkSource> link_source;        // It outlasts a call that ends in the kernel.
   RecentLookups recent_lookups;
   ResolvedFile resolved_file;  // Of the latest lookup that found neither a directory nor a symbolic link.
   ResolvedFile previous_file;  // Of the one before it.
@@ -74,14 +83,22 @@ class ThreadHistory {
   // For a request that ends the path resolution of a system call, at `file_id` if that is known.
   ThreadState take_state(uint32_t thread_id, FileId file_id = {});
 
+  void record_link_source(uint32_t thread_id, LinkSource source);
+  // Returns the threads whose link_source is this file, with their calls.
+  std::vector<std::pair<uint32_t, SystemCall>> list_linking_threads(FileId file_id);
+
   // The lookups of files by callers with thread id 0 whose system calls may still be resolving paths.
-  void record_anonymous_lookup(FileId file_id, EntryName name, Instant now);
+  void record_anonymous_lookup(FileId file_id, NodeId parent_id, EntryName name, Instant now);
   std::optional<EntryName> find_anonymous_lookup(FileId file_id, const EntryName& excluded_name, Instant now) const;
   void remove_anonymous_lookups(FileId file_id);
+  // For a request that holds the lock of the directory `parent_id`. A rename holds it from the lookup of its source on,
+  // so no earlier lookup in that directory belongs to a running one.
+  void record_directory_lock(NodeId parent_id);
 
  private:
   struct AnonymousLookup {
     FileId file_id;
+    NodeId parent_id = 0;
     EntryName name;
     Instant expiry;
   };
@@ -89,6 +106,7 @@ class ThreadHistory {
   // By thread id. A full states_ replaces older_states_.
   std::unordered_map<uint32_t, ThreadState> states_;
   std::unordered_map<uint32_t, ThreadState> older_states_;
+  std::deque<std::pair<FileId, uint32_t>> link_sources_;  // With their thread ids. The latest comes first.
   RecentLookups shared_lookups_;
   std::deque<AnonymousLookup> anonymous_lookups_;  // The latest comes first.
 };

@@ -48,7 +48,8 @@ struct DividedAppend {
   uint64_t offset = 0;  // The one that the kernel assumes.
   uint64_t length = 0;  // At which `data` is complete.
   bool is_append = false;
-  bool is_overwrite = false;  // The call ends within the kernel's size.
+  bool is_overwrite = false;        // The call ends within the kernel's size.
+  bool has_unknown_length = false;  // `length` is then only a limit, and the call may have returned.
   bool was_read = false;
   std::string data;
   Status status;

@@ -152,6 +152,9 @@ Task<Result<BufferList>> OpenFileTable::read(FileHandle& handle, uint64_t offset
       page_cache.record_read({offset, offset + length}, data);
       co_return data;
     }
+    if (count_bytes(data) < length && co_await size_updater.has_unreachable_size(offset + count_bytes(data))) {
+      co_return make_error(ErrorCode::kUnexpectedFile);
+    }
     // The kernel repeats a failed readahead, and a program repeats a read after EINTR.
     if (size_updater.get_failed_lowering_count() >= failure_limit) co_return make_error(ErrorCode::kCanceled);
     // The call that blocks the check of the kernel's size may wait for these pages.

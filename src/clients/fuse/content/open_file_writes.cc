@@ -12,31 +12,54 @@ constexpr Duration kLockWaitDelay = 1ms;
 // That of Linux 6.12, which passes a write of io_uring to fuse_direct_IO only with O_DIRECT.
 constexpr uint32_t kSynchronousDirectWriteVersion = 41;
 constexpr size_t kMaximumIoUringOffsetCount = 1 << 16;
+constexpr size_t kRequestPageCount = 256;
 
 // A write holds the inode's lock until its last part. It ends early after a fatal signal or at an invalid address.
-Task<> detect_end_of_call(PageCache::Context& context, NodeId node_id, Future<bool> has_ended) {
+Task<> detect_end_of_call(PageCache::Context& context, NodeId node_id, const DividedAppend& append) {
   co_await sleep_for(context.runtime, kLockWaitDelay);
-  co_await context.kernel_cache.wait_for_lock(node_id);
-  has_ended.set_value(true);
+  size_t size = 0;
+  do {  // Without a length, a part that has arrived meanwhile may belong to the next call.
+    size = append.data.size();
+    co_await context.kernel_cache.wait_for_lock(node_id);
+  } while (append.has_unknown_length && append.data.size() != size);
+  append.has_ended.set_value(true);
 }
 
-// Every user can read the name of a thread. With O_NONBLOCK, io_uring writes on the thread that submits.
-bool may_use_io_uring(uint32_t thread_id, const SystemCall& call, int flags) {
-  if (!call.is_unreadable()) return call.is_unknown();
-  const ProcessStatus status(thread_id);
-  return (flags & O_NONBLOCK) != 0 || status.get_value("Name").empty() || status.get_value("Name").starts_with("iou-");
+// The kernel ends a request after kRequestPageCount pages, and after a partial page that is not up to date.
+bool may_precede_another_part(uint64_t offset, size_t length, TransferMode mode) {
+  return length > (kRequestPageCount - 1) * get_page_size() ||
+         (mode == TransferMode::kPageCache && length < get_page_size() && (offset + length) % get_page_size() == 0);
 }
 
 // Without the page cache, fuse_direct_IO does not advance the position for io_uring. An append does not use it.
 Status check_position(FileHandle& handle, uint32_t thread_id, const SystemCall& call, uint64_t offset, int flags) {
   if (!handle.bypasses_page_cache || (flags & O_APPEND) != 0 || call.has_explicit_offset()) return {};
-  if (handle.io_uring_write_offsets.contains(offset)) {
-    return make_error(ErrorCode::kNotSupported, "io_uring has left the position at offset={}", offset);
+  // Every user can read the name of a thread.
+  const std::string thread_name(call.is_unreadable() ? ProcessStatus(thread_id).get_value("Name") : "");
+  if (call.is_io_uring() || thread_name.starts_with("iou-") || handle.io_uring_write_offsets.contains(offset)) {
+    return make_error(ErrorCode::kNotSupported, "io_uring leaves the position at offset={}", offset);
   }
-  if (!may_use_io_uring(thread_id, call, flags)) return {};
+  // With O_NONBLOCK, io_uring writes on the thread that submits.
+  if (!call.is_unreadable() || (!thread_name.empty() && (flags & O_NONBLOCK) == 0)) return {};
   if (handle.io_uring_write_offsets.size() == kMaximumIoUringOffsetCount) handle.io_uring_write_offsets.clear();
   handle.io_uring_write_offsets.insert(offset);
   return {};
+}
+
+// An unreadable write at the kernel's size may have RWF_APPEND, so it must overwrite nothing. Returns whether the home
+// must check that. Fails with EINTR for data that the client already knows: a repetition has the current size.
+Task<Result<bool>> check_possible_append(FileHandle& handle, ByteRange range) {
+  SizeUpdater& size_updater = handle.open_node.size_updater;
+  if (!size_updater.may_be_append_offset(range.begin)) co_return false;
+  if (range.begin >= handle.file->get_cached_attributes().size()) co_return true;
+  const ChangeTracker& changes = handle.file->get_changes();
+  if (changes.get_foreign_count() == 0 && !changes.has_unclassified_version()) co_return false;
+  const Result<uint64_t> data_offset = co_await handle.file->seek(range.begin, SeekTarget::kData);
+  if (data_offset ? *data_offset >= range.end : has_error(data_offset, ErrorCode::kPastEndOfFile)) co_return true;
+  co_await handle.get_page_cache().drop_pages_unless_locked(range);
+  size_updater.start_update();
+  if (!data_offset) co_return Failure(data_offset.error());
+  co_return make_error(ErrorCode::kCanceled, "a possible append would overwrite the data at offset={}", *data_offset);
 }
 
 // A killed caller never receives the short count, so its parts need not be stored, unless they have advanced a position
@@ -84,10 +107,21 @@ Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint6
   }
   const UnfinishedWrite remainder{caller.thread_id, call, offset + data.size()};
   std::shared_ptr<DividedAppend> append = open_node.divided_append;
-  if (!append || !append->is_continued_by(caller.thread_id, call, offset)) {
+  const bool is_buffered_append = (flags & O_APPEND) != 0 && !handle.needs_commit(flags);
+  const bool may_continue = may_precede_another_part(offset, data.size(), mode);
+  if (!append || !append->is_continued_by(caller.thread_id, call, offset) ||
+      (append->has_unknown_length &&
+       (starts_call || !is_buffered_append || append->data.size() + data.size() > append->length))) {
     co_await open_node.finish_divided_append();
     HLFS_CO_TRY(std::exchange(handle.next_write_status, {}));
-    const uint64_t length = co_await page_context_.processes.read_write_length(caller.thread_id, call, offset);
+    bool requires_hole = false;
+    if (call.may_hide_write_flags() && (flags & O_APPEND) == 0) {
+      HLFS_CO_TRY_ASSIGN(requires_hole, co_await check_possible_append(handle, {offset, offset + data.size()}));
+    }
+    handle.file->set_requires_hole(requires_hole);
+    uint64_t length = co_await page_context_.processes.read_write_length(caller.thread_id, call, offset);
+    const bool has_unknown_length = length == 0;
+    if (has_unknown_length && is_buffered_append && may_continue) length = kTransferBlockBytes;
     if (length <= data.size() || length > kTransferBlockBytes) {
       HLFS_CO_TRY(co_await write(caller, handle, offset, std::move(data), flags, mode));
       if (length == 0) handle.unfinished_write = remainder;
@@ -109,12 +143,13 @@ Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint6
     const bool is_append = (flags & O_APPEND) != 0;
     const bool is_overwrite =
         !is_append && offset + length <= open_node.node.content.size_bounds.get_possible_range().minimum;
-    append = open_node.divided_append =
-        std::make_shared<DividedAppend>(caller.thread_id, call, offset, length, is_append, is_overwrite);
+    append = open_node.divided_append = std::make_shared<DividedAppend>(caller.thread_id, call, offset, length,
+                                                                        is_append, is_overwrite, has_unknown_length);
     append->data.reserve(length);
     open_node.append_tasks.spawn(store_divided_append(caller, handle, flags, mode, std::move(reservation)));
   }
   append->data += data.get_view();
+  if (append->has_unknown_length && !may_continue) append->length = append->data.size();
   if (append->data.size() >= append->length) {
     // The position will not include this part.
     const ScopeGuard on_cancel([&] {
@@ -218,7 +253,7 @@ Task<> OpenFileTable::store_divided_append(Caller caller, FileHandle& handle, in
   const uint32_t process_id = read_process_id(append->thread_id);
   std::optional<Status> status;
   TaskScope scope;
-  scope.spawn(detect_end_of_call(page_context_, open_node.node.id, append->has_ended));
+  scope.spawn(detect_end_of_call(page_context_, open_node.node.id, *append));
   co_await append->has_ended.get_value();
   scope.cancel_all();
   while (!status) {
@@ -237,8 +272,8 @@ Task<Status> OpenFileTable::discard_killed_append(FileHandle& handle) {
   if (!append) co_return {};
   const uint32_t thread_id = append->thread_id;
   if (!is_being_killed(thread_id) && page_context_.processes.read_scheduling_state(thread_id)) co_return {};
-  // The parts have advanced a position at which other processes can continue.
-  if (!append->is_append && !append->call.has_explicit_offset()) {
+  // The parts have advanced a position at which other processes can continue, or their call may have returned.
+  if (append->has_unknown_length || (!append->is_append && !append->call.has_explicit_offset())) {
     co_await append->is_stored.get_value();
     co_return append->status;
   }

@@ -24,7 +24,7 @@ Task<Result<FileHandle*>> OpenOperations::open_file(Caller caller, NodeId node_i
   } else {
     HLFS_CO_TRY_ASSIGN(file, co_await mount_.client.open_file(node.file_id, expects_read));
   }
-  caller = node.permissions.select_checks(caller, file->get_cached_attributes());
+  caller = node.permissions.select_access_checks(caller, file->get_cached_attributes());
   HLFS_CO_TRY(co_await open_files_.prepare_existing_file(caller, *file, flags));
   co_return co_await open_files_.open_handle(node, std::move(file), flags, caller.thread_id);
 }

@@ -19,6 +19,7 @@ constexpr Duration kSufficientSystemTime = 200ms;
 }  // namespace
 
 void PageReaders::add_thread(uint32_t thread_id, const FileHandle& handle) {
+  has_anonymous_reader_ |= thread_id == 0;
   if (thread_id == 0) return;  // It is outside the mount's PID namespace.
   readers_[thread_id] = {&handle, ++sequence_};
   if (readers_.size() < cleanup_threshold_) return;
@@ -33,6 +34,7 @@ void PageReaders::remove_handle(const FileHandle& handle) {
 std::vector<uint32_t> PageReaders::list_thread_ids() const {
   std::vector<uint32_t> thread_ids;
   for (const auto& [thread_id, reader] : readers_) thread_ids.push_back(thread_id);
+  if (has_anonymous_reader_) thread_ids.push_back(0);
   return thread_ids;
 }
 

@@ -21,6 +21,7 @@ class PageReaders {
   // For a request that can precede such a read, and during which the thread holds no dropped page.
   void add_thread(uint32_t thread_id, const FileHandle& handle);
   void remove_handle(const FileHandle& handle);
+  // Includes 0 if a reader is outside the mount's PID namespace.
   std::vector<uint32_t> list_thread_ids() const;
   // Returns once no thread, apart from the caller of the current request, can combine a page that was dropped before
   // this call with a later size.
@@ -44,6 +45,7 @@ class PageReaders {
   ProcessInspector& processes_;
   boost::unordered_flat_map<uint32_t, Reader> readers_;
   uint64_t sequence_ = 0;
+  bool has_anonymous_reader_ = false;
   std::optional<uint32_t> awaited_thread_id_;  // Of wait_for_end_of_call().
   size_t cleanup_threshold_ = 64;              // Exited threads are removed when `readers_` has this size.
 };

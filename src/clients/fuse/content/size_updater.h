@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "client/open_file.h"
 #include "fuse/content/divided_append.h"
@@ -26,6 +27,8 @@ class SizeUpdater {
   bool has_divided_append() const { return divided_append_ != nullptr; }
   bool may_have_mapped_stores() const { return page_cache_.has_read_write_handle(); }
   bool is_size_current() const { return bounds_.get_exact_size() == get_file_size(); }
+  // Whether generic_write_checks may have taken `offset` from the size, for the write that now holds the inode's lock.
+  bool may_be_append_offset(uint64_t offset) const;
   // Returns once the kernel has a size that is at least as recent as the client's at the time of the call.
   Task<> update_size();
   void start_update() { updates_.spawn(run_update({}, {})); }
@@ -49,6 +52,9 @@ class SizeUpdater {
   void start_dropping_pages(ByteRange range) { updates_.spawn(page_cache_.drop_pages(range)); }
   // For a READ that fills the pages of `range`, with zeros from `end_offset`. Returns false if it must read again.
   Task<bool> prepare_read(ByteRange range, uint64_t end_offset);
+  // Whether the kernel may keep a size above `end_offset` that the mount has failed to lower. It would then return the
+  // padding of a short READ as content.
+  Task<bool> has_unreachable_size(uint64_t end_offset);
   // Whether a GETATTR of the mount's own thread must return the expected minimum.
   bool is_lowering() const { return lowering_count_ != 0; }
   uint64_t get_failed_lowering_count() const { return failed_lowering_count_; }
@@ -69,6 +75,7 @@ class SizeUpdater {
   Task<std::optional<uint64_t>> read_kernel_size();
   Task<bool> check_kernel_size(uint64_t end_offset);
   Task<> change_size();
+  Task<> keep_former_sizes(ScopeGuard registration, Future<bool> has_ended);
   void record_assignment(uint32_t thread_id, uint64_t size);
   Task<> wait_for_assignment();
   Task<> raise_size();
@@ -76,6 +83,7 @@ class SizeUpdater {
   Task<> lower_size();
   Task<bool> refresh_until_lowered();
   void record_lower_size(uint64_t size);
+  void record_unreachable_size();
 
   Runtime& runtime_;
   KernelCache& kernel_cache_;
@@ -94,12 +102,15 @@ class SizeUpdater {
   uint32_t lowering_count_ = 0;              // Of the running calls of lower_size().
   uint64_t lowered_size_ = 0;                // Their latest target.
   std::optional<uint64_t> excluded_offset_;  // No READ may fill this page until the raise is applied.
+  std::multiset<uint64_t> former_sizes_;     // A running write may have read them before an update.
+  uint64_t unreachable_size_ = 0;  // The kernel's highest possible size when lower_size() could not open the node.
   Notifier page_excluded_;
   Notifier lowering_finished_;
   Notifier raise_finished_;
   InodeLock inode_lock_{runtime_, kernel_cache_};
   Semaphore update_mutex_{1};
   TaskScope tail_drops_;
+  TaskScope former_size_waits_;
   TaskScope updates_;  // They outlive a canceled request.
 };
 

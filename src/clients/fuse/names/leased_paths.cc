@@ -119,6 +119,11 @@ SystemCall LeasedPaths::get_call(uint32_t thread_id) {
   return walk == nullptr ? SystemCall() : walk->call;
 }
 
+bool LeasedPaths::has_found_link_target(uint32_t thread_id) {
+  const Walk* walk = find_walk(thread_id);
+  return walk != nullptr && walk->has_found_link_target;
+}
+
 Task<std::vector<std::string>> LeasedPaths::read_call_paths(uint32_t thread_id) {
   const std::shared_ptr<Walk> walk = get_walk(thread_id);
   co_await read_paths(thread_id, *walk);
@@ -199,6 +204,7 @@ Task<Result<Attributes>> LeasedPaths::lookup(uint32_t thread_id, const Node& par
   };
   if (std::exchange(walk->refused_name, {}) == name) co_return make_refusal();
   walk->refuses_creation = false;
+  walk->has_found_link_target = walk->call.is_link() && co_await is_new_name(thread_id, *walk, name.name);
 
   co_await prefetcher_.wait_for_lease(name);
   if (prefetcher_.should_prefetch(parent, name.name)) {
@@ -295,6 +301,12 @@ Task<Result<Attributes>> LeasedPaths::get_directory_attributes(const Caller& cal
     // A removed directory has no names, also after its inode has been reclaimed.
     if (is_search && has_error(current, ErrorCode::kFileDeleted)) co_return make_error(ErrorCode::kNotFound);
     HLFS_CO_TRY_ASSIGN(attributes, std::move(current));
+    // may_create reports a removed directory before a missing write permission, but the kernel may not know of it yet.
+    if (is_search && attributes.link_count() == 0 && (walk->call.changes_name() || walk->call.may_create_file()) &&
+        check_access(caller.without_kernel_checks(), attributes, X_OK) &&
+        !check_access(caller.without_kernel_checks(), attributes, W_OK)) {
+      co_return make_error(ErrorCode::kNotFound);
+    }
   }
   // A path that enters the mount in an unknown way may have ".." in a symbolic link of another file system.
   if (directory.id != kRootNodeId && attributes.parent_id() != directory.name.directory_id &&

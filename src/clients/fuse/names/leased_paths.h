@@ -38,6 +38,8 @@ class LeasedPaths {
   // Both describe the system call of the thread's latest lookup. The paths are empty if they are unreadable.
   SystemCall get_call(uint32_t thread_id);
   Task<std::vector<std::string>> read_call_paths(uint32_t thread_id);
+  // Whether the thread's latest lookup is certain to be that of the target of a link.
+  bool has_found_link_target(uint32_t thread_id);
   // Returns the mode and owner with which the kernel has checked the thread's current request, if they are known.
   std::optional<Attributes> find_confirmed_directory(uint32_t thread_id, FileId directory_id);
   // Returns the result of the lookup with which the thread's current stat or open has found this file, if any.
@@ -78,6 +80,7 @@ class LeasedPaths {
     std::vector<std::string> leased_names;  // Of the consecutive lookups that have led there.
     std::vector<Attributes> confirmed_directories;
     std::optional<Attributes> resolved_file;
+    bool has_found_link_target = false;
     bool may_have_crossed_mount = false;
     bool is_outdated = false;
     bool has_refused_search = false;  // Since is_outdated was set.

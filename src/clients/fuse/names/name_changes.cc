@@ -10,9 +10,15 @@
 namespace hlfs {
 namespace {
 
+constexpr Duration kSampleTimeout = 100ms;
+
 std::optional<FileId> get_expected_id(const Node* node) {
   if (node == nullptr) return std::nullopt;
   return node->file_id;
+}
+
+bool is_missing(const Result<Attributes>& file) {
+  return has_error(file, ErrorCode::kNotFound) || has_error(file, ErrorCode::kFileDeleted);
 }
 
 // Resets `expected_id` and returns true if the kernel's update of that file does no harm, as for a deleted one.
@@ -32,12 +38,33 @@ Task<Result<bool>> reset_if_harmless(MountState& mount, const Caller& caller, st
   co_return true;
 }
 
+// Whether another thread has resolved the source of a link to this file, and has not sent its request yet.
+Task<bool> has_pending_link(MountState& mount, FileId file_id) {
+  for (const auto& [thread_id, call] : mount.threads.list_linking_threads(file_id)) {
+    const auto sample =
+        co_await run_with_timeout(mount.client.get_runtime(), kSampleTimeout, mount.processes.sample_call(thread_id));
+    if (sample && sample->value_or(call) == call && mount.processes.read_scheduling_state(thread_id)) co_return true;
+  }
+  co_return false;
+}
+
+// Before the reply to the removal of a name of `file`, after which the kernel decrements its count.
+Task<> correct_removed_count(MountState& mount, NodeId node_id, const Attributes& file) {
+  const Node* node = mount.nodes.find_node(node_id);
+  if (node != nullptr && file.link_count() == 0 && co_await has_pending_link(mount, node->file_id)) {
+    mount.link_counts.record_pending_link(node_id);
+  }
+  co_await mount.link_counts.correct_count(node_id, file);
+}
+
 // Another mount may have added a name since the lookup, and the reply to a rename does not describe the replaced file.
 Task<> correct_replaced_count(MountState& mount, NodeId node_id) {
   const Node* node = mount.nodes.find_node(node_id);
   if (node == nullptr || node->is_directory() || !LinkCounts::may_reach_zero(*node)) co_return;
   const Result<Attributes> file = co_await mount.client.get_attributes(node->file_id);
-  if (file) co_await mount.link_counts.correct_count(node_id, *file);
+  if (file || has_error(file, ErrorCode::kFileDeleted)) {
+    co_await correct_removed_count(mount, node_id, file.value_or(Attributes()));
+  }
 }
 
 Task<std::optional<std::vector<std::string>>> read_call_paths(MountState& mount, const Caller& caller,
@@ -107,7 +134,15 @@ Task<Result<NodeEntry>> NameChanges::link(Caller caller, NodeId node_id, NodeId 
     }
     return mount_.client.link(source_name, target, source.file_id);
   };
-  Result<Attributes> file = co_await start_link();
+  Result<Attributes> file = make_error(ErrorCode::kFileDeleted);
+  if (thread.link_source && thread.link_source->name == target && resolved_names.empty()) {
+    // The link of a name to itself has found the name, and then missed it.
+    file = make_error(ErrorCode::kUnexpectedFile);
+  } else if (may_be_name && refusal && !refusal->paths) {
+    // An unreadable call may be the link of a descriptor, which follows a repetition that the kernel has denied.
+    file = co_await mount_.client.link(source.file_id, target);
+  }
+  if (is_missing(file)) file = co_await start_link();
   if (file && file->type() != source.type) {
     // create_new_entry turns a reply of another type into EIO. The next lookup of `name` corrects the kernel's entry.
     if (auto replaced = co_await mount_.client.get_attributes(source.file_id)) file = std::move(replaced);
@@ -122,8 +157,7 @@ Task<Result<NodeEntry>> NameChanges::link(Caller caller, NodeId node_id, NodeId 
     mount_.nodes.get_node(entry.node_id).may_have_lower_link_count = false;  // The kernel never discards this reply.
     co_return entry;
   }
-  const bool has_name_changed = has_error(file, ErrorCode::kUnexpectedFile) || has_error(file, ErrorCode::kNotFound) ||
-                                has_error(file, ErrorCode::kFileDeleted);
+  const bool has_name_changed = has_error(file, ErrorCode::kUnexpectedFile) || is_missing(file);
   if (refusal || !has_name_changed) co_return Failure(std::move(file.error()));
   count_event<"fuse.link_source_changed">();
   const SystemCall call = co_await mount_.processes.read_call(caller.thread_id);
@@ -136,7 +170,8 @@ Task<Status> NameChanges::authorize_link(const Caller& caller, const Node& sourc
   if (!source.permissions.has_changed() || mount_.processes.read_protection_level("hardlinks") == 0) co_return {};
   const Result<Attributes> file = co_await mount_.client.get_attributes(source.file_id);
   if (!file) co_return Failure(file.error());
-  if (source.permissions.select_checks(caller, *file).is_checked_by_kernel || may_link(caller, *file)) co_return {};
+  if (source.permissions.select_access_checks(caller, *file).is_checked_by_kernel || may_link(caller, *file))
+    co_return {};
   co_return make_error(ErrorCode::kNotPermitted);
 }
 
@@ -149,7 +184,11 @@ Task<Result<Attributes>> NameChanges::link_current_file(const Caller& caller, Fi
   if (!is_restricted && !excludes_symlink) co_return co_await mount_.client.link(source, target);
   while (true) {
     HLFS_CO_TRY_ASSIGN(const Attributes file, co_await mount_.client.lookup(source));
-    if (excludes_symlink && is_symlink(file)) co_return co_await mount_.client.link(resolved_id, target);
+    if (excludes_symlink && is_symlink(file)) {
+      Result<Attributes> linked = co_await mount_.client.link(resolved_id, target);
+      if (is_missing(linked)) co_return make_error(ErrorCode::kUnexpectedFile);  // `source` exists.
+      co_return linked;
+    }
     if (is_restricted && !may_link(caller.without_kernel_checks(), file))
       co_return make_error(ErrorCode::kNotPermitted);
     Result<Attributes> linked = co_await mount_.client.link(source, target, get_file_id(file));
@@ -169,6 +208,7 @@ Task<Status> NameChanges::remove_entry(Caller caller, NodeId parent_id, std::str
   Node& parent = mount_.nodes.get_node(parent_id);
   HLFS_CO_TRY(mount_.leased_paths.admit_change(caller.thread_id));
   mount_.observe_request(caller, parent);
+  mount_.threads.record_directory_lock(parent_id);
   const EntryName entry{parent.file_id, name};
   const Operand removed = find_operand(mount_.threads.take_state(caller.thread_id), parent_id, name);
   std::optional<FileId> expected_id;
@@ -187,7 +227,7 @@ Task<Status> NameChanges::remove_entry(Caller caller, NodeId parent_id, std::str
       const Result<Attributes> file = co_await mount_.client.remove_entry(entry, is_directory, authorized_id, nullptr);
       if (!file) status = Failure(file.error());
       // Another mount may have added a name since the lookup.
-      if (file && expected_id && !is_directory) co_await mount_.link_counts.correct_count(removed_id, *file);
+      if (file && expected_id && !is_directory) co_await correct_removed_count(mount_, removed_id, *file);
     }
     if (Node* node = mount_.nodes.find_node(removed_id); node != nullptr && status && is_directory && expected_id) {
       node->is_deleted = true;
@@ -207,6 +247,7 @@ Task<Status> NameChanges::rename(Caller caller, NodeId parent_id, std::string na
   Node& new_parent = mount_.nodes.get_node(new_parent_id);
   HLFS_CO_TRY(mount_.leased_paths.admit_change(caller.thread_id));
   for (Node* node : {&parent, &new_parent}) mount_.observe_request(caller, *node);
+  for (const NodeId node_id : {parent_id, new_parent_id}) mount_.threads.record_directory_lock(node_id);
   const EntryName target{new_parent.file_id, new_name};
   const ThreadState thread = mount_.threads.take_state(caller.thread_id);
   Node* source = find_operand(thread, parent_id, name).node;

@@ -4,12 +4,14 @@
 #include <utility>
 
 #include "common/event_counter.h"
+#include "fuse/names/link_target_check.h"
 #include "fuse/names/rename_target_check.h"
 
 namespace hlfs {
 namespace {
 
 constexpr int kPrefetchingLookupsPerRead = 16;
+constexpr Duration kTargetRefusalInterval = 1s;
 
 }  // namespace
 
@@ -66,6 +68,7 @@ Task<Result<NodeEntry>> NameLookup::resolve_name(const Caller& caller, Node& par
   if (co_await should_hide_rename_target(mount_, caller.thread_id, parent, name, file)) {
     file = make_error(ErrorCode::kNotFound);
   }
+  HLFS_CO_TRY(co_await check_link_target(mount_, caller.thread_id, parent, name, file));
   if (file) {
     Node* node = is_directory(*file) ? mount_.nodes.find_directory(parent.id, name, get_file_id(*file))
                                      : mount_.nodes.find_file(get_file_id(*file));
@@ -81,9 +84,12 @@ Task<Result<NodeEntry>> NameLookup::resolve_name(const Caller& caller, Node& par
     ++node->lookup_count;
     co_return NodeEntry{node->id, std::move(*file)};
   }
+  const bool may_link = mount_.threads.get_state(caller.thread_id).link_source.has_value();
   if (const Node* node = mount_.nodes.find_file(get_file_id(*file));
-      node != nullptr && mount_.link_counts.needs_refresh(*node, parent.id, name)) {
+      node != nullptr &&
+      (may_link ? node->kernel_link_count == 0 : mount_.link_counts.needs_refresh(*node, parent.id, name))) {
     count_event<"fuse.link_count_refreshed">();
+    if (may_link) mount_.link_counts.record_pending_link(node->id);
     co_await mount_.kernel_cache.refresh_attributes({node->id});
   }
   if (is_directory(*file) && visibility == NodeVisibility::kPublic &&
@@ -133,13 +139,18 @@ Task<Result<Attributes>> NameLookup::find_file(const Caller& caller, const Node&
 void NameLookup::record_result(const Caller& caller, const Node& parent, const std::string& name,
                                const NodeEntry* entry) {
   mount_.threads.get_recent_lookups(caller.thread_id).record_lookup(parent.id, name, entry ? entry->node_id : 0);
+  if (mount_.refused_calls.has_refusal(caller.thread_id)) {
+    const Node* node = mount_.nodes.find_entry(parent.id, name);
+    mount_.refused_calls.record_lookup(caller.thread_id, {parent.file_id, name}, entry != nullptr,
+                                       node != nullptr && node->is_directory());
+  }
   if (entry == nullptr || is_directory(entry->attributes)) return;
   const Attributes& file = entry->attributes;
   if (Refusal* link = mount_.refused_calls.find_readable_link(caller.thread_id))
     link->node_ids.push_back(entry->node_id);
   if (prefetching_lookup_count_ > 0) --prefetching_lookup_count_;
   if (caller.thread_id == 0) {
-    mount_.threads.record_anonymous_lookup(get_file_id(file), {parent.file_id, name}, mount_.get_time());
+    mount_.threads.record_anonymous_lookup(get_file_id(file), parent.id, {parent.file_id, name}, mount_.get_time());
   }
   mount_.threads.get_state(caller.thread_id).record_file({entry->node_id, {parent.file_id, name}}, is_symlink(file));
 }
@@ -163,6 +174,7 @@ Task<Result<NodeVisibility>> NameLookup::select_visibility(const Caller& caller,
     lookup.directory_id = get_file_id(*file);
   } else if (co_await is_renamed_source(lookup, *file)) {
     count_event<"fuse.source_renamed_to_target">();
+    if (caller.thread_id == 0) HLFS_CO_TRY(refuse_anonymous_target(lookup, get_file_id(*file)));
     co_return NodeVisibility::kPrivate;
   }
   if (mount_.refused_calls.find_readable_link(caller.thread_id) != nullptr)
@@ -186,6 +198,19 @@ Task<Result<NodeVisibility>> NameLookup::select_visibility(const Caller& caller,
   co_return co_await ancestor_check_.check_lookup(std::move(lookup));
 }
 
+// A link or a RENAME_NOREPLACE would fail with EEXIST, although the two names never existed together. The kernel
+// repeats a call only once, so the repetition is not refused.
+Status NameLookup::refuse_anonymous_target(const TargetLookup& lookup, FileId file_id) {
+  std::erase_if(refused_targets_, [&](const auto& element) { return element.second <= lookup.start_time; });
+  if (mount_.nodes.find_entry(lookup.parent_id, lookup.name.name) != nullptr ||
+      !refused_targets_.try_emplace({lookup.parent_id, lookup.name.name}, mount_.get_time() + kTargetRefusalInterval)
+           .second) {
+    return {};
+  }
+  mount_.threads.remove_anonymous_lookups(file_id);
+  return make_error(ErrorCode::kUnexpectedFile);
+}
+
 // vfs_rename succeeds without a request if both names have resolved to one inode. That is wrong if the file never had
 // both, because another mount has renamed the source to the target between the two lookups.
 Task<bool> NameLookup::is_renamed_source(const TargetLookup& lookup, const Attributes& file) {
@@ -206,6 +231,10 @@ Task<bool> NameLookup::is_renamed_source(const TargetLookup& lookup, const Attri
   if (!call.may_rename() || (call.is_unknown() && is_revalidation)) co_return false;
   if (file.link_count() == 1) co_return true;
   const Result<Attributes> current = co_await mount_.client.lookup(*source);
+  if (lookup.thread_id == 0 &&
+      !mount_.threads.find_anonymous_lookup(get_file_id(file), lookup.name, lookup.start_time)) {
+    co_return false;
+  }
   if (!current || current->file_id() != file.file_id()) co_return true;
   co_return !call.is_unknown() && current->change_time() != file.change_time();
 }

@@ -22,6 +22,14 @@ bool is_empty(const AttributeChanges& changes) {
   return !changes.mode && !changes.user_id && !changes.group_id && !changes_size_or_times(changes);
 }
 
+bool depends_on_groups(const Caller& caller, const Attributes& file, AttributeChanges changes) {
+  const Caller member = caller.with_groups({file.group_id(), changes.group_id.value_or(file.group_id())});
+  AttributeChanges member_changes = changes;
+  if (!authorize_changes(member, file, /*is_open_for_writing=*/false, member_changes)) return false;
+  return !authorize_changes(caller, file, /*is_open_for_writing=*/false, changes) ||
+         changes.mode != member_changes.mode;
+}
+
 }  // namespace
 
 Task<Result<Attributes>> AttributeOperations::get_attributes(Caller caller, NodeId node_id) {
@@ -33,7 +41,11 @@ Task<Result<Attributes>> AttributeOperations::get_attributes(Caller caller, Node
   // The state of another thread stays, because a permission check sends this request in the middle of a system call.
   if (caller.thread_id == 0 && !node.is_directory()) mount_.threads.take_state(caller.thread_id, node.file_id);
   // Each path resolution begins with this request, and none is sent between the lookups of a rename's operands.
-  mount_.threads.get_state(caller.thread_id).rename_lookups.reset();
+  ThreadState& thread = mount_.threads.get_state(caller.thread_id);
+  thread.rename_lookups.reset();
+  // A link requests the attributes of its source only after it has missed its target.
+  const bool is_other_call = !node.is_directory() && thread.recent_lookups.get_latest_lookup().node_id == node_id;
+  if (thread.link_source && (thread.link_source->has_refused_target || is_other_call)) thread.link_source.reset();
   co_await mount_.sizes.prepare_stat(caller.thread_id, node);
   HLFS_CO_TRY_ASSIGN(Attributes attributes, co_await read_attributes(caller, node));
   co_await mount_.store_permissions(caller, node, attributes);
@@ -88,9 +100,15 @@ Task<Result<Attributes>> AttributeOperations::change_attributes(const Caller& ca
     if (caller.may_act_as_owner(file)) changes.privilege_removal = removal.value();
   } else if (changes.user_id || changes.group_id || !caller.is_superuser()) {
     HLFS_CO_TRY_ASSIGN(const Attributes file, co_await get_permission_attributes(node));
-    // Only the kernel knows the groups of thread id 0, and its checks of chmod and chown do not depend on the mode.
+    // setattr_prepare uses the stored owner and group, and the other checks are those of inode_permission.
     const bool keeps_kernel_checks =
-        caller.thread_id == 0 && !changes_size_or_times(changes) && node.permissions.has_reported_ownership(file);
+        caller.thread_id == 0 && (changes.size || node.permissions.has_reported_ownership(file));
+    if (caller.thread_id == 0 && !keeps_kernel_checks &&
+        depends_on_groups(caller.without_kernel_checks(), file, changes)) {
+      // The kernel decides when it, or the program, repeats the call.
+      co_await mount_.store_permissions(caller, node, file);
+      co_return make_error(ErrorCode::kUnexpectedFile);
+    }
     HLFS_CO_TRY(authorize_changes(keeps_kernel_checks ? caller : node.permissions.select_checks(caller, file), file,
                                   is_open_for_writing, changes));
   }
@@ -155,7 +173,7 @@ Task<Status> AttributeOperations::authorize_xattr(const Caller& caller, NodeId n
   HLFS_CO_TRY(check_xattr_namespace(name));
   if (!node.permissions.has_changed() || caller.is_superuser()) co_return {};
   HLFS_CO_TRY_ASSIGN(const Attributes file, co_await get_permission_attributes(node));
-  if (node.permissions.select_checks(caller, file).is_checked_by_kernel) co_return {};
+  if (node.permissions.select_access_checks(caller, file).is_checked_by_kernel) co_return {};
   if (access_mask == W_OK && is_directory(file) && is_restricted_by_sticky_bit(caller, file) &&
       !caller.may_act_as_owner(file)) {
     co_return make_error(ErrorCode::kNotPermitted);

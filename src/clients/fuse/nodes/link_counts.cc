@@ -39,9 +39,18 @@ ScopeGuard LinkCounts::register_removal(uint32_t thread_id, Node* node, NodeId p
   });
 }
 
+void LinkCounts::record_pending_link(NodeId node_id) {
+  if (const auto removal = removals_.find(node_id); removal != removals_.end()) removal->second.has_pending_link = true;
+}
+
+bool LinkCounts::has_pending_link(NodeId node_id) const {
+  const auto removal = removals_.find(node_id);
+  return removal != removals_.end() && removal->second.has_pending_link;
+}
+
 Task<> LinkCounts::correct_count(NodeId node_id, const Attributes& file) {
   Node* node = nodes_.find_node(node_id);
-  if (node == nullptr || !may_reach_zero(*node) || file.link_count() == 0) co_return;
+  if (node == nullptr || !may_reach_zero(*node) || (file.link_count() == 0 && !has_pending_link(node_id))) co_return;
   count_event<"fuse.link_count_corrected">();
   node->kernel_link_count = file.link_count();
   node->may_have_lower_link_count = false;
@@ -121,7 +130,8 @@ void LinkCounts::prepare_stat_reply(uint32_t thread_id, Node& node, Attributes& 
 }
 
 uint32_t LinkCounts::get_hidden_count(NodeId node_id, const Attributes& file) const {
-  return std::max<uint32_t>(1, file.link_count() + (removals_.contains(node_id) ? 1 : 0));
+  return std::max<uint32_t>(has_pending_link(node_id) ? 2 : 1,
+                            file.link_count() + (removals_.contains(node_id) ? 1 : 0));
 }
 
 void LinkCounts::forget_removal(NodeId node_id, uint64_t removal_id) {

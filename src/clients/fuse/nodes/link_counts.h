@@ -26,6 +26,8 @@ class LinkCounts {
   static bool may_reach_zero(const Node& node) { return node.kernel_link_count == 0 || node.may_have_lower_link_count; }
   // During a removal after which the node's file is `file`. If it has names, keeps the kernel's count above 0.
   Task<> correct_count(NodeId node_id, const Attributes& file);
+  // Makes the count stay above 0 after the running removal, even of the last name, so that vfs_link sends its request.
+  void record_pending_link(NodeId node_id);
   // For a lookup by a thread of the mount. Returns the node that correct_count opens through the entry that is being
   // removed, or null.
   const Node* find_corrected_node(NodeId parent_id, const std::string& name) const;
@@ -52,12 +54,14 @@ class LinkCounts {
     NodeId parent_id = 0;
     std::string name;
     bool is_answered = false;
+    bool has_pending_link = false;
     bool is_correcting = false;
   };
 
   bool is_being_removed(const Node& node, NodeId parent_id, const std::string& name) const;
   const Node* find_node_in_removal(NodeId parent_id, const std::string& name) const;  // Null after the answer.
   // A request of the removing thread proves that its removal is over.
+  bool has_pending_link(NodeId node_id) const;
   bool has_pending_removal(uint32_t thread_id, const Node& node);
   void forget_removal(NodeId node_id, uint64_t removal_id);
   Task<> confirm_removals();

@@ -37,6 +37,11 @@ class ReportedPermissions {
     const bool is_outdated = latest_ != to_values(file) || (has_changed_ && caller.thread_id != 0);
     return is_outdated ? caller.without_kernel_checks() : caller;
   }
+  // The same for a check of inode_permission, which has requested the values during this call. Its verdict stands for
+  // thread id 0, as if the call had preceded the change.
+  Caller select_access_checks(const Caller& caller, const Attributes& file) const {
+    return caller.thread_id == 0 ? caller : select_checks(caller, file);
+  }
 
  private:
   using Values = std::array<uint32_t, 3>;

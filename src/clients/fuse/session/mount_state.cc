@@ -26,7 +26,7 @@ Task<Result<Attributes>> MountState::get_parent_attributes(const Caller& caller,
 
 Task<Result<Attributes>> MountState::authorize_directory(const Caller& caller, const Node& directory, int access_mask) {
   HLFS_CO_TRY_ASSIGN(Attributes attributes, co_await get_parent_attributes(caller, directory.file_id));
-  HLFS_CO_TRY(check_access(directory.permissions.select_checks(caller, attributes), attributes, access_mask));
+  HLFS_CO_TRY(check_access(directory.permissions.select_access_checks(caller, attributes), attributes, access_mask));
   co_return attributes;
 }
 
@@ -41,8 +41,8 @@ Task<> MountState::store_permissions(const Caller& caller, Node& node, const Att
   const EntryName name = node.name;
   const SystemCall call = co_await processes.read_call(caller.thread_id);
   if (call.changes_name() && !is_directory(attributes)) address.path.clear();
-  if (attributes.link_count() == 0 && !is_directory(attributes) && !call.changes_name() && caller.thread_id != 0) {
-    // No path leads to an unlinked file, but the caller's descriptor does.
+  if (attributes.link_count() == 0 && !is_directory(attributes) && !call.changes_name()) {
+    // No path leads to an unlinked file, but the caller's descriptor or an alias does.
     address = {.node_id = address.node_id, .reader_thread_ids = {caller.thread_id}};
   }
   if (call.may_create_file() && !is_directory(attributes) && !address.path.empty()) {
@@ -75,9 +75,16 @@ NodeEntry MountState::add_entry(const Caller& caller, const Node& parent, const 
 
 Task<Result<NodeEntry>> MountState::add_alias_entry(NodeId node_id) {
   Node* node = nodes.find_node(node_id);
-  if (node == nullptr || node->content.size_updater == nullptr) co_return make_error(ErrorCode::kNotFound);
-  Attributes attributes = node->content.size_updater->get_file()->get_cached_attributes();
-  attributes.set_size(node->content.size_bounds.get_expected_range().minimum);
+  if (node == nullptr || node->is_directory()) co_return make_error(ErrorCode::kNotFound);
+  Attributes attributes;
+  if (node->content.size_updater != nullptr) {
+    attributes = node->content.size_updater->get_file()->get_cached_attributes();
+  } else {
+    HLFS_CO_TRY_ASSIGN(attributes, co_await client.get_attributes(node->file_id));
+    node = nodes.find_node(node_id);
+    if (node == nullptr) co_return make_error(ErrorCode::kNotFound);
+  }
+  if (is_regular_file(attributes)) attributes.set_size(node->content.size_bounds.get_expected_range().minimum);
   attributes.set_link_count(link_counts.get_hidden_count(node_id, attributes));
   kernel_cache.invalidate_attributes(node_id);
   ++node->lookup_count;

@@ -50,7 +50,7 @@ struct MountState {
   // For a reply, about to be sent, that gives the kernel this name.
   NodeEntry add_entry(const Caller& caller, const Node& parent, const std::string& name, Attributes attributes,
                       NodeVisibility visibility = NodeVisibility::kPublic);
-  // For the lookup of one of the NodeAliases. Fails unless the node is an open file.
+  // For the lookup of one of the NodeAliases. Fails for a directory, whose entry the kernel would move.
   Task<Result<NodeEntry>> add_alias_entry(NodeId node_id);
 
   Instant get_time() const { return client.get_runtime().get_time(); }

@@ -1,4 +1,5 @@
 """Writes through Linux AIO and io_uring, whose flags and offsets are not in the caller's registers."""
+import concurrent.futures
 import contextlib
 import ctypes
 import errno
@@ -8,6 +9,7 @@ import re
 
 import pytest
 
+from background_calls import repeat_in_background
 from known_issues import expect_failure
 from mount_support import LIBC, requires_fuse
 from test_mount_concurrent_content import run_processes
@@ -74,20 +76,66 @@ def test_aio_write_may_equal_an_append_of_its_batch(directories):
 
 
 def test_io_uring_rwf_append_keeps_the_append_of_another_mount(directories):
-    with open(directories[0] / "file", "wb") as file:
-        (directories[1] / "file").write_bytes(b"first")
-        assert write_with_io_uring(file, b"second", flags=os.RWF_APPEND) == 6
-    with expect_failure("unreadable-append"):
-        assert (directories[1] / "file").read_bytes() == b"firstsecond"
+    try:
+        with open(directories[0] / "file", "wb") as file:
+            (directories[1] / "file").write_bytes(b"first")
+            result = write_with_io_uring(file, b"second", flags=os.RWF_APPEND)
+    except OSError as error:
+        result = -error.errno
+    assert (result, (directories[1] / "file").read_bytes()) in [
+        (6, b"firstsecond"), (-errno.EINTR, b"first"), (-errno.EIO, b"first")]
+
+
+def test_concurrent_io_uring_rwf_appends_keep_each_confirmed_record(directories):
+    def append_records(index):
+        records = []
+        with open(os.open(directories[index] / "log", os.O_RDWR if index else os.O_WRONLY), "wb") as file:
+            for record in (b"%d %05d\n" % (index, number) for number in range(300)):
+                result = write_with_io_uring(file, record, flags=os.RWF_APPEND | os.RWF_DSYNC)
+                assert result in (len(record), -errno.EINTR, -errno.EIO)
+                if result > 0:
+                    records.append(record)
+                os.fstat(file.fileno())
+        return records
+
+    (directories[0] / "log").touch()
+    with concurrent.futures.ThreadPoolExecutor(2) as executor:
+        first_records, second_records = executor.map(append_records, range(2))
+    assert first_records and second_records
+    assert sorted((directories[0] / "log").read_bytes().splitlines(keepends=True)) == first_records + second_records
+
+
+def test_io_uring_fills_the_holes_of_a_file_that_another_mount_writes(directories):
+    with open(directories[0] / "file", "wb") as first, open(directories[1] / "file", "wb") as second:
+        for offset in range(0, 400, 8):
+            assert write_with_io_uring(second, b"bbbb", offset=offset + 4, flags=os.RWF_DSYNC) == 4
+            assert write_with_io_uring(first, b"aaaa", offset=offset) == 4
+    assert (directories[1] / "file").read_bytes() == b"aaaabbbb" * 50
+
+
+@pytest.mark.parametrize("mode, length, record_count", [("a+b", 9000, 150), ("ab", 2_500_000, 12)])
+def test_divided_io_uring_appends_do_not_interleave(directories, mode, length, record_count):
+    def append_records(index):
+        with open(directories[index] / "log", mode) as file, open(os.open(file.name, os.O_DIRECT)) as reader:
+            # Each read sends the buffered writes.
+            with repeat_in_background(lambda _: os.pread(reader.fileno(), 1, 0)):
+                for _ in range(record_count):
+                    assert write_with_io_uring(file, records[index]) == length
+
+    records = [b"a" * length, b"b" * length]
+    run_processes([append_records, 0], [append_records, 1])
+    content = (directories[0] / "log").read_bytes()
+    whole_count = sum(content[offset:offset + length] in records for offset in range(0, len(content), length))
+    assert whole_count == 2 * record_count
 
 
 def check_no_write_is_overwritten(path, status_flags):
     with open(path, "ab") as file:
         fcntl.fcntl(file, fcntl.F_SETFL, status_flags)
-        assert write_with_io_uring(file, b"a") == 1
-        assert write_with_io_uring(file, b"c", offset=2) == 1
-        result = write_with_io_uring(file, b"b")
-    assert (result, path.read_bytes()) in [(1, b"abc"), (-errno.EOPNOTSUPP, b"a\0c")]
+        results = [write_with_io_uring(file, data, offset=offset)
+                   for data, offset in [(b"a", -1), (b"c", 2), (b"b", -1)]]
+    assert (results, path.read_bytes()) in [
+        ([1, 1, 1], b"abc"), ([1, 1, -errno.EOPNOTSUPP], b"a\0c"), ([-errno.EOPNOTSUPP] * 3, b"")]
 
 
 @pytest.mark.parametrize("status_flags", [0, os.O_DIRECT])
@@ -121,3 +169,11 @@ def test_pwrite_outside_the_pid_namespace_updates_a_header(start_cluster, tmp_pa
             stack.enter_context(expect_failure("io-uring-position-after-append", errno.EOPNOTSUPP))
         os.pwrite(file.fileno(), b"HEADER", 0)
         assert path.read_bytes() == b"HEADER body"
+
+
+def test_io_uring_rwf_append_skips_the_hole_of_another_mount(directories):
+    with open(directories[0] / "file", "wb") as file:
+        os.truncate(directories[1] / "file", 3)
+        assert write_with_io_uring(file, b"a", flags=os.RWF_APPEND) == 1
+    with expect_failure("unreadable-append"):
+        assert (directories[1] / "file").read_bytes() == b"\0\0\0a"

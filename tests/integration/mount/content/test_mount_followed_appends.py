@@ -5,6 +5,7 @@ import os
 import time
 
 from known_issues import expect_failure
+from test_mount_isolation import mount_in_pid_namespace
 from test_mount_write_completion import IORING_OP_READ, transfer_with_io_uring
 
 
@@ -56,5 +57,13 @@ def test_reader_beside_cached_appends_gets_a_prefix(directories):
 
 def test_io_uring_reader_beside_cached_appends_gets_a_prefix(directories):
     wrong_count = count_wrong_readers(directories, read_with_io_uring)
+    with expect_failure("append-read-at-assumed-offset"):
+        assert wrong_count == 0
+
+
+def test_reader_outside_the_pid_namespace_gets_a_prefix(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    with mount_in_pid_namespace(cluster, tmp_path):
+        wrong_count = count_wrong_readers([tmp_path, cluster.get_mount(0)], os.read)
     with expect_failure("append-read-at-assumed-offset"):
         assert wrong_count == 0

@@ -1,5 +1,6 @@
 """Reads of a file that another mount truncates."""
 import ctypes
+import errno
 import mmap
 import os
 import random
@@ -29,7 +30,10 @@ def read_unlinked_file_on_user_mount(cluster, is_traceable, is_detached=False):
     """Such a mount can open the file neither by its handle nor by its path."""
     def read_records(descriptor):
         for _ in iterate_until_deadline():
-            assert 0 not in os.pread(descriptor, 30_000, random.randrange(300_000))
+            try:
+                assert 0 not in os.pread(descriptor, 30_000, random.randrange(300_000))
+            except OSError as error:
+                assert is_detached and error.errno == errno.ESTALE
 
     def run_as_owner():
         os.setgid(NOBODY)
@@ -55,8 +59,7 @@ def test_untraceable_reader_of_an_unlinked_file_sees_no_zeros(user_cluster):  # 
 
 
 def test_untraceable_reader_on_a_detached_mount_sees_no_zeros(user_cluster):  # noqa: F811
-    with expect_failure("untraceable-reader-gets-zeros"):
-        read_unlinked_file_on_user_mount(user_cluster, is_traceable=False, is_detached=True)
+    read_unlinked_file_on_user_mount(user_cluster, is_traceable=False, is_detached=True)
 
 
 def test_read_beside_an_extending_write_and_a_remote_truncation_succeeds(directories):

@@ -6,8 +6,9 @@ import time
 
 import pytest
 
-from known_issues import expect_failure
+from background_calls import repeat_in_background
 from mount_support import requires_fuse
+from test_mount_isolation import mount_in_pid_namespace
 
 pytestmark = [requires_fuse, pytest.mark.native_only]
 
@@ -21,20 +22,47 @@ def link_file(source, target, **descriptors) -> int:
     return 0
 
 
-def test_link_never_sees_both_names(directories):
-    local, remote = directories
+def run_racing_links(local, remote, source_format, target_format) -> set[int]:
+    """Returns the results of links whose source another mount meanwhile renames to their target."""
+    for name in ("queued", "running"):
+        (remote / name).mkdir()
     error_numbers = set()
     with concurrent.futures.ThreadPoolExecutor(1) as executor:
         for index in range(400):
-            source, target = f"source-{index}", f"target-{index}"
+            source, target = source_format.format(index), target_format.format(index)
             os.mknod(local / source)
             rename = executor.submit(os.rename, remote / source, remote / target)
             time.sleep(index % 31 / 50000)
             error_numbers.add(link_file(local / source, local / target))
             rename.result()
-    assert error_numbers <= {0, errno.ENOENT, errno.EEXIST}
-    with expect_failure("mount-link-sees-both-names"):
-        assert errno.EEXIST not in error_numbers
+    return error_numbers
+
+
+def test_link_never_sees_both_names(directories):
+    assert run_racing_links(*directories, "source-{}", "target-{}") <= {0, errno.ENOENT}
+
+
+def test_link_with_equal_last_components_never_sees_both_names(directories):
+    assert run_racing_links(*directories, "queued/{}", "running/{}") <= {0, errno.ENOENT, errno.ESTALE}
+
+
+def test_link_outside_the_pid_namespace_never_sees_both_names(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    with mount_in_pid_namespace(cluster, tmp_path):
+        error_numbers = run_racing_links(tmp_path, cluster.get_mount(0), "source-{}", "target-{}")
+    assert error_numbers <= {0, errno.ENOENT, errno.ESTALE}
+
+
+def test_link_of_a_name_to_itself_never_succeeds(directories):
+    def recreate_name(_):
+        link_file(remote / "other", remote / "name")
+        os.unlink(remote / "name")
+
+    local, remote = directories
+    os.mknod(remote / "other")
+    with repeat_in_background(recreate_name):
+        error_numbers = {link_file(local / "name", local / "name") for _ in range(3000)}
+    assert error_numbers <= {errno.ENOENT, errno.EEXIST, errno.ESTALE}
 
 
 def test_link_finds_the_target_of_a_failed_call_with_the_same_arguments(directories):

@@ -8,6 +8,7 @@ import pytest
 
 from background_calls import repeat_in_background
 from known_issues import expect_failure
+from test_mount_isolation import mount_in_pid_namespace
 
 pytestmark = pytest.mark.native_only
 
@@ -32,8 +33,7 @@ def test_link_of_a_replaced_symlink_with_two_names_gets_no_enoent(directories):
     assert len(os.listdir(remote / "chain0")) == 100
 
 
-def test_link_of_a_replaced_name_gets_no_enoent(directories):
-    local, remote = directories
+def link_replaced_name(local, remote):
     (local / "links").mkdir()
     (local / "source").touch()
     deadline = time.monotonic() + 8
@@ -58,5 +58,15 @@ def test_link_of_a_replaced_name_gets_no_enoent(directories):
     operations = [replace_source] * 3 + [link_and_unlink] * 4
     with concurrent.futures.ThreadPoolExecutor(len(operations)) as executor:
         list(executor.map(repeat_operation, operations))
-    with expect_failure("link-of-replaced-name-gets-enoent"):
-        assert not link_errors
+    assert not link_errors
+
+
+@pytest.mark.parametrize("replacing_index", [0, 1])
+def test_link_of_a_replaced_name_gets_no_enoent(directories, replacing_index):
+    link_replaced_name(directories[0], directories[replacing_index])
+
+
+def test_link_of_a_replaced_name_gets_no_enoent_outside_the_pid_namespace(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    with mount_in_pid_namespace(cluster, tmp_path), expect_failure("link-of-replaced-name-gets-enoent"):
+        link_replaced_name(tmp_path, cluster.get_mount(0))

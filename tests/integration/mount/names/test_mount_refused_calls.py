@@ -11,7 +11,6 @@ import time
 import pytest
 
 from background_calls import repeat_in_background
-from known_issues import expect_failure
 from mount_support import AT_FDCWD, LIBC, requires_fuse
 from test_mount_isolation import mount_in_pid_namespace
 
@@ -113,8 +112,7 @@ def test_caller_outside_the_pid_namespace_links_the_file_of_its_descriptor(start
             local.mkdir()
         assert count_wrong_links(*directories["other"], "other", os.O_RDONLY) == 0
         wrong_link_count = count_wrong_links(*directories["source"], "source", os.O_RDONLY)
-    with expect_failure("unreadable-link-follows-refusal"):
-        assert wrong_link_count == 0
+    assert wrong_link_count == 0
 
 
 def unlink_beside_remote_replacement(local, remote, name):

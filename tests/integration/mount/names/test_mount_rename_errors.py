@@ -1,5 +1,6 @@
 """A rename fails with the error of a state that existed, although the kernel looks up its operands one by one."""
 import concurrent.futures
+import contextlib
 import ctypes
 import errno
 import json
@@ -10,7 +11,7 @@ import pytest
 
 from known_issues import expect_failure
 from mount_support import LIBC, requires_fuse
-from test_mount_isolation import AS_NOBODY, run_command
+from test_mount_isolation import AS_NOBODY, mount_in_pid_namespace, run_command
 from test_mount_isolation import has_fusectl, require_namespaces, user_cluster, user_directory  # noqa: F401
 
 pytestmark = [requires_fuse, pytest.mark.native_only]
@@ -39,6 +40,10 @@ results = set()
 with concurrent.futures.ThreadPoolExecutor(1) as executor:
     for index in range(400):
         source, target = f"queued/{index}", f"running/{index}" if index % 2 else f"queued/new-{index}"
+        if scenario == "repeated_name":
+            source, target = f"queued/{index}/{index}", f"running/{index}/{index}"
+            for path in (source, target):
+                os.mkdir(f"{first}/{os.path.dirname(path)}")
         (os.mkdir if scenario == "directory" else os.mknod)(f"{first}/{source}")
         change = executor.submit(change_remotely, f"{second}/{source}", f"{second}/{target}")
         time.sleep(index % 31 / 50000)
@@ -52,7 +57,7 @@ def run_racing_renames(command_prefix: list[str], directories, scenario: str) ->
     return set(json.loads(run_command(*command_prefix, sys.executable, "-c", RACING_RENAMES, *directories, scenario)))
 
 
-@pytest.mark.parametrize("scenario", ["file", "directory", "round_trip"])
+@pytest.mark.parametrize("scenario", ["file", "directory", "round_trip", "repeated_name"])
 def test_rename_never_sees_both_names(directories, scenario):
     assert run_racing_renames([], directories, scenario) <= {"success", "ENOENT"}
 
@@ -111,6 +116,14 @@ def test_rename_of_a_name_to_itself_ignores_the_type_of_an_earlier_call(director
 
 def test_unreadable_rename_never_sees_both_names(user_cluster):  # noqa: F811
     results = run_racing_renames(AS_NOBODY, map(user_cluster.get_mount, range(2)), "unreadable")
+    assert results <= {"success", "ENOENT"}
+
+
+@pytest.mark.parametrize("scenario", ["file", "directory"])
+def test_rename_outside_the_pid_namespace_never_sees_both_names(start_cluster, tmp_path, scenario):
+    cluster = start_cluster(1, 1)
+    with mount_in_pid_namespace(cluster, tmp_path):
+        results = run_racing_renames([], [tmp_path, cluster.get_mount(0)], scenario)
     assert results <= {"success", "ENOENT", "EEXIST"}
-    with expect_failure("unreadable-rename-sees-both-names"):
+    with expect_failure("unreadable-rename-sees-both-names") if scenario == "directory" else contextlib.nullcontext():
         assert "EEXIST" not in results

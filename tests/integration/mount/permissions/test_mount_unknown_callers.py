@@ -1,6 +1,5 @@
 """Signals to, and calls of, a caller that the mount cannot identify."""
 import contextlib
-import errno
 import functools
 import os
 import pathlib
@@ -73,6 +72,5 @@ def test_open_of_a_relinked_name_gets_no_estale_outside_the_pid_namespace(start_
         for index, function in enumerate((replace_file, replace_file, link_file)):
             stack.enter_context(repeat_in_background(functools.partial(function, f"temporary{index}")))
         deadline = time.monotonic() + 8
-        with expect_failure("anonymous-open-gets-estale", errno.ESTALE):
-            while time.monotonic() < deadline:
-                pathlib.Path("file").read_bytes()
+        while time.monotonic() < deadline:
+            pathlib.Path("file").read_bytes()

@@ -7,8 +7,7 @@ import time
 
 import pytest
 
-from known_issues import expect_failure
-from mount_support import requires_fuse
+from mount_support import expect_errno, requires_fuse
 from test_mount_isolation import mount_in_pid_namespace
 from test_mount_permissions import OWNER, PROJECT_GROUP, create_file, switch_user
 
@@ -42,8 +41,22 @@ def test_group_member_truncates_a_file_beside_remote_chmods(remote_directory):
     with subprocess.Popen(["sh", "-c", command, remote_directory / "file"]) as changer:
         try:
             deadline = time.monotonic() + 3
-            with switch_user(OWNER, [PROJECT_GROUP]), expect_failure("unknown-groups-deny-access", errno.EACCES):
+            with switch_user(OWNER, [PROJECT_GROUP]):
                 while time.monotonic() < deadline:
                     os.truncate("file", 1)
+                    os.close(os.open("file", os.O_RDWR))
         finally:
             changer.kill()
+
+
+@pytest.mark.parametrize("groups, expected_mode", [([PROJECT_GROUP], 0o2750), ([], 0o750)])
+def test_setgid_bit_depends_on_the_groups_after_a_remote_chgrp(remote_directory, groups, expected_mode):
+    create_file("file", 0o640, group_id=OWNER)
+    with open("file") as file:
+        os.chown(remote_directory / "file", -1, PROJECT_GROUP)
+        with switch_user(OWNER, groups):
+            expect_errno(errno.ESTALE, os.fchmod, file.fileno(), 0o2750)
+        assert stat.S_IMODE(os.stat(remote_directory / "file").st_mode) == 0o640
+        with switch_user(OWNER, groups):
+            os.fchmod(file.fileno(), 0o2750)
+    assert stat.S_IMODE(os.stat("file").st_mode) == expected_mode

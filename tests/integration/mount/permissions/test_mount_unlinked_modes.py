@@ -3,7 +3,6 @@ import sys
 
 import pytest
 
-from known_issues import expect_failure
 from mount_support import requires_fuse
 from test_mount_isolation import AS_NOBODY, run_command
 from test_mount_isolation import has_fusectl, require_namespaces, user_cluster, user_directory  # noqa: F401
@@ -39,5 +38,4 @@ def test_user_mount_checks_the_mode_of_an_unlinked_file(user_cluster, old_mode, 
 def test_other_process_gets_the_mode_of_an_unlinked_path_descriptor(user_cluster):  # noqa: F811
     mounts = map(user_cluster.get_mount, range(2))
     output = run_command(*AS_NOBODY, sys.executable, "-c", CHECK_ACCESS_IN_CHILD, *mounts)
-    with expect_failure("unlinked-path-descriptor-keeps-mode"):
-        assert int(output) == 1
+    assert int(output) == 1
