@@ -113,7 +113,9 @@ def test_io_uring_fills_the_holes_of_a_file_that_another_mount_writes(directorie
     assert (directories[1] / "file").read_bytes() == b"aaaabbbb" * 50
 
 
-@pytest.mark.parametrize("mode, length, record_count", [("a+b", 9000, 150), ("ab", 2_500_000, 12)])
+@pytest.mark.parametrize("mode, length, record_count", [
+    ("a+b", 9000, 150), ("ab", 1_100_000, 1),
+    pytest.param("ab", 2_500_000, 12, marks=pytest.mark.native_only)])  # An emulated machine sends about 3 MB/s.
 def test_divided_io_uring_appends_do_not_interleave(directories, mode, length, record_count):
     def append_records(index):
         with open(directories[index] / "log", mode) as file, open(os.open(file.name, os.O_DIRECT)) as reader:
