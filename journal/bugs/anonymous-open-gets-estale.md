@@ -1,6 +1,6 @@
 # Outside the mount's PID namespace, `open` of a name that always exists gets ESTALE
 
-Status: fixed
+Status: open
 
 - **Found by:** a tester model.
 - **Symptom:** Another mount keeps replacing a name with hard links of two files. On a mount in a PID namespace, one outside process links that name
@@ -10,4 +10,5 @@ Status: fixed
 - **Fix:** The supposed source was the name that a local `unlink` had looked up. A rename holds its directories' locks from the lookup of its source on, so an `UNLINK`, `RMDIR`
   or `RENAME` proves that no earlier lookup in its directory belongs to one, and the mount forgets those.
 - **Limit:** `ESTALE` still reaches an `open`, without an effect, if during both of its attempts another mount renames onto the name a file that such a caller has just looked up.
+- **Remainder, without a proof:** A link still got `ESTALE` once, in `test_mount_link_limits.py`, whose case outside the PID namespace is an expected failure.
 - **Test:** `test_mount_unknown_callers.py::test_open_of_a_relinked_name_gets_no_estale_outside_the_pid_namespace`.

@@ -16,4 +16,5 @@ Status: open
 - **Remainder:** Callers outside the mount's PID namespace. Using their shared list of unfinished lookups failed in 2 of 2 runs, because any caller's request consumes an entry.
 - **Proof:** `vfs_link` sends no request between the checks of the directory and that of the count, and the lookup of its source equals that of an `open` with `O_PATH`, or a repeated lookup of
   the removal itself. Without a thread id the mount would have to keep every such count above 0, and so lose `IN_DELETE_SELF` for each replaced file, on which file watchers rely.
-- **Tests:** `test_mount_link_limits.py`, whose case outside the PID namespace is an expected failure.
+- **Second remainder, without a proof:** Readable calls still fail rarely: 1 of 295 links on Linux 7.3 (101 of 357 before), and the test's only run on an emulated 6.1. The cause is unknown.
+- **Tests:** `test_mount_link_limits.py`, expected failures.

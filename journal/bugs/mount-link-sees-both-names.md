@@ -8,8 +8,8 @@ Status: fixed
   of a rename, which separates two calls. A link resolves the target's directory between its two lookups, so its state had to survive that request. It then also
   survived a call that failed in the kernel, and hid the source of the next call with the same arguments. The race disappeared, but a valid link got `ENOENT`.
 - **Also seen,** twice in 772,000 recorded calls and without a test: `link(a, a)` succeeded, presumably because `a` was removed between the two lookups.
-- **Fix:** `check_link_target` keeps the source across requests, and makes a wrong guess harmless. If the paths prove that the lookup is the target's, it reports a missing name, and the servers decide.
-  Otherwise it answers `ESTALE`: the kernel repeats the lookup of a later call's source, and a real target fails the link without an effect. That also covers unreadable calls with a thread id;
-  [the others](unreadable-rename-sees-both-names.md) have a narrower refusal. A `LINK` whose source was found under its target's name is refused and repeated.
+- **Fix:** `should_hide_link_target` keeps the source across requests. If the paths prove that the lookup is the target's, it reports a missing name, and the servers decide.
+  The proof uses the consecutive lookups of directories, leased or not. The other calls are [a separate bug](unreadable-rename-sees-both-names.md).
+  A `LINK` whose source was found under its target's name is refused and repeated.
 - **Cost:** A link whose target exists can need one more lookup.
-- **Tests:** `test_mount_link_errors.py` and `PossibleTargetOfAnUnreadableLinkIsRefusedOnce`.
+- **Tests:** `test_mount_link_errors.py`.

@@ -12,7 +12,7 @@ Status: open
 - **Failed refusal:** before each unreadable write at the kernel's size, asking the home whether that range has data. It refused the test's
   append, but equally a valid io_uring write at offset 0. A write that another mount still buffers escapes the check. On a mount in a PID
   namespace, 2,000 sequential writes of 4 KiB took 2.7 to 3.3 s instead of 0.11 to 0.14 (three runs each, under load).
-- **Refusal, which ends the loss:** an unreadable write at an offset that may be the kernel's size carries `required_hole_offset`, and the home refuses it
+- **Refusal, which ends the loss for io_uring:** its write at an offset that may be the kernel's size carries `required_hole_offset`, and the home refuses it
   if the range has data. That adds no request, and `fsync`, `close` or the next write reports `EIO`. If the client already knows of that data, the write itself fails with
   `EINTR` and can be repeated. The sizes from before an update count until the inode's lock has been free, because a write may have read them. Programs that fill disjoint ranges of
   one file are not affected. A valid write is refused only if it starts at this kernel's end of the file and overwrites another mount's bytes beyond it.
@@ -24,4 +24,6 @@ Status: open
   To move or refuse it would break `test_io_uring_fills_the_holes_of_a_file_that_another_mount_writes`, and every such program outside the mount's PID namespace.
 - **No proof for (2):** holding every part until the lock is free would cover all but the synchronous case, in which a reply must follow the commit of a part that may be the last.
   It would add a helper thread's wait to each append outside the PID namespace, and was not built.
+- **Remainder, with a loss:** `RWF_APPEND` still overwrites if the caller is outside the PID namespace, or is untraceable (no proof for its io_uring). Its request equals
+  that of a plain `write`, and refusing those [broke `cp` and redirections](append-refusal-fails-valid-writes.md). `test_mount_container_writes.py` has the expected failure.
 - **Tests:** `test_mount_asynchronous_writes.py`, whose `test_io_uring_rwf_append_skips_the_hole_of_another_mount` is an expected failure, and `PossibleAppendTest`.

@@ -8,9 +8,9 @@ Status: open
 - **Wrong guesses:** That the requests equal those of an `open` with `O_PATH` and a `stat`. Under `default_permissions`, `may_lookup` sends a `GETATTR` before each component, so only
   a rename looks up two names in a row. The same request had already fixed `old/N/N`: that case passed before any change.
 - **Fix:** The mount recognizes the two lookups by their sequence, for any caller with a thread id, and no longer matches them with the paths.
-- **Refusal:** For thread id 0, the lookup of a file's new name gets `ESTALE` if such a caller has found it under a name that it has lost since. A rename, `stat` or `open` is
-  repeated by the kernel, and a link fails without an effect. A name is refused once per second, so that a repetition passes.
-- **Remainder:** Outside the PID namespace, `EEXIST` without an effect for a directory, for a target that another lookup has already cached or had refused, or for one that is not the source's file.
+- **Withdrawn refusal:** `ESTALE` for a lookup that may be the target's. `filename_create` does not repeat it, so workers that claim jobs with `link` got that error in 4 of 262 calls
+  outside the PID namespace, and in 46 of 581 inside it. Such programs handle `EEXIST`, which is true of the target and which ext4 returns too.
+- **Remainder:** `EEXIST` without an effect, for a rename outside the PID namespace, and for a link that is unreadable or whose paths do not identify the target's lookup.
 - **Proof:** Those callers' requests interleave without an id, so the lookups of one rename equal those of two `stat` calls or of a `stat` and a `mkdir`. `ENOENT` would be wrong for the
   `stat`. `ESTALE` would reach `mkdir -p`, because `filename_create` does not repeat a lookup, and a second one would reach any call. For a cached entry it would detach the mounts below it.
-- **Tests:** `test_mount_rename_errors.py`, whose `test_rename_outside_the_pid_namespace_never_sees_both_names[directory]` is an expected failure, and `RenameTargetTest`.
+- **Tests:** `test_mount_rename_errors.py`, whose `test_rename_outside_the_pid_namespace_never_sees_both_names` is an expected failure, and `RenameTargetTest`.

@@ -407,14 +407,6 @@ TEST_F(HardLinkRaceTest, RenameGetsTwoNodesIfItsSourceWasRenamedToItsTarget) {
     processes_.call = thread_id == 0 ? SystemCall() : SystemCall{SYS_renameat2};
     const NodeId public_id = resolve_name("source", thread_id);
     rename_remotely("source", "target");
-    if (thread_id == 0) {
-      // The call may have RENAME_NOREPLACE. Its repetition meets the same race.
-      EXPECT_ERROR(cluster_.run_task(file_system_.get_name_lookup().lookup(make_caller(0), kRootNodeId, "target")),
-                   ErrorCode::kUnexpectedFile);
-      rename_remotely("target", "source");
-      resolve_name("source", thread_id);
-      rename_remotely("source", "target");
-    }
     const NodeId private_id = resolve_name("target", thread_id);
     ASSERT_NE(private_id, public_id);
     EXPECT_EQ(get_error_number(cluster_.run_task(
@@ -488,16 +480,6 @@ TEST_F(RenameTargetTest, UnreadableCallIsARenameOnlyWithoutAPermissionCheckBetwe
     resolve_name("source");
     rename_remotely("source", "target");
     if (expected_error == 0) ASSERT_EQ(get_attributes(kRootNodeId), 0);
-    EXPECT_EQ(lookup_target(), expected_error);
-  }
-}
-
-TEST_F(RenameTargetTest, PossibleTargetOfAnUnreadableLinkIsRefusedOnce) {
-  create_remotely("source", proto::FILE_TYPE_REGULAR);
-  resolve_name("source");
-  rename_remotely("source", "target");
-  for (const int expected_error : {ESTALE, 0}) {
-    ASSERT_EQ(get_attributes(kRootNodeId), 0);
     EXPECT_EQ(lookup_target(), expected_error);
   }
 }

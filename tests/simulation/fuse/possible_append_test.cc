@@ -1,4 +1,4 @@
-// An unreadable write at the kernel's size may have RWF_APPEND.
+// A write of io_uring at the kernel's size may have RWF_APPEND.
 #include <fcntl.h>
 #include <sys/syscall.h>
 
@@ -13,6 +13,11 @@ namespace {
 // `first_` is the client of the mount, whose kernel has a size of 4.
 class PossibleAppendTest : public ClientFixture {
  protected:
+  void SetUp() override {
+    ClientFixture::SetUp();
+    processes_.call = {SYS_io_uring_enter};
+  }
+
   FileHandle& open_file() {
     const Attributes attributes = run_task(second_.get_client().create({kRootId, "file"}, {}, Buffer("...."))).value();
     Node& node = nodes_.add_lookup(nodes_.get_node(kRootNodeId), "file", attributes);
@@ -46,6 +51,14 @@ TEST_F(PossibleAppendTest, HomeRefusesABufferedWriteThatAForeignOneHasOvertaken)
   write_remotely(4, "cc");
   EXPECT_ERROR(run_task(open_files_.sync_file(handle_)), ErrorCode::kIoError);
   EXPECT_EQ(read_remotely(), "....cc");
+}
+
+TEST_F(PossibleAppendTest, WriteFromOutsideThePidNamespaceOverwrites) {
+  processes_.call = {};
+  ASSERT_OK(write_locally(4, "bb"));
+  write_remotely(5, "bc");
+  EXPECT_OK(run_task(open_files_.sync_file(handle_)));
+  EXPECT_EQ(read_remotely(), "....bbc");
 }
 
 TEST_F(PossibleAppendTest, WritesMayOverwriteKnownDataAndFillHoles) {

@@ -115,11 +115,11 @@ int SystemCall::apply_write_flags(int flags) const {
   return (arguments[5] & kNoAppendFlag) != 0 ? flags & ~O_APPEND : flags;
 }
 
-bool SystemCall::may_hide_write_flags() const {
+bool SystemCall::has_hidden_write_flags() const {
 #ifdef __x86_64__
   if (number == 379) return true;  // pwritev2 of i386.
 #endif
-  return is_unknown();
+  return is_io_uring();
 }
 
 bool SystemCall::has_explicit_offset() const {

@@ -23,8 +23,8 @@ struct SystemCall {
   bool opens_file() const;
   // Returns the descriptor's `flags` with the O_APPEND of this call. fuse_write_flags ignores the flags of pwritev2.
   int apply_write_flags(int flags) const;
-  // Whether it may have flags that apply_write_flags does not find.
-  bool may_hide_write_flags() const;
+  // Whether it is known to have flags that apply_write_flags does not find.
+  bool has_hidden_write_flags() const;
   // Whether this is a write that leaves the descriptor's position unchanged.
   bool has_explicit_offset() const;
   // Whether it reads the content of a file.

@@ -46,8 +46,9 @@ Status check_position(FileHandle& handle, uint32_t thread_id, const SystemCall& 
   return {};
 }
 
-// An unreadable write at the kernel's size may have RWF_APPEND, so it must overwrite nothing. Returns whether the home
+// A write of io_uring at the kernel's size may have RWF_APPEND, so it must overwrite nothing. Returns whether the home
 // must check that. Fails with EINTR for data that the client already knows: a repetition has the current size.
+// Unreadable calls are exempt, because they include every plain write of a container's programs.
 Task<Result<bool>> check_possible_append(FileHandle& handle, ByteRange range) {
   SizeUpdater& size_updater = handle.open_node.size_updater;
   if (!size_updater.may_be_append_offset(range.begin)) co_return false;
@@ -115,7 +116,7 @@ Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint6
     co_await open_node.finish_divided_append();
     HLFS_CO_TRY(std::exchange(handle.next_write_status, {}));
     bool requires_hole = false;
-    if (call.may_hide_write_flags() && (flags & O_APPEND) == 0) {
+    if (call.has_hidden_write_flags() && (flags & O_APPEND) == 0) {
       HLFS_CO_TRY_ASSIGN(requires_hole, co_await check_possible_append(handle, {offset, offset + data.size()}));
     }
     handle.file->set_requires_hole(requires_hole);

@@ -99,7 +99,7 @@ Task<> LeasedPaths::identify_call(uint32_t thread_id, Walk& walk) {
   if (call != walk.call) walk = {.call = call, .request_time = walk.request_time};
   // This may be another call with the same registers.
   walk.paths.reset();
-  walk.leased_names.clear();
+  walk.walked_names.clear();
 }
 
 Task<> LeasedPaths::read_paths(uint32_t thread_id, Walk& walk) {
@@ -134,7 +134,7 @@ Task<bool> LeasedPaths::is_new_name(uint32_t thread_id, Walk& walk, const std::s
   if (!walk.call.creates_name()) co_return false;
   co_await read_paths(thread_id, walk);
   // Consecutive lookups can begin in the target of a symbolic link, and end in another path.
-  std::vector<std::string> names = walk.symlink_targets.empty() ? walk.leased_names : std::vector<std::string>();
+  std::vector<std::string> names = walk.symlink_targets.empty() ? walk.walked_names : std::vector<std::string>();
   names.push_back(name);
   std::vector<std::string_view> components;
   for (const auto* paths : {&walk.symlink_targets, &walk.paths.value()}) {
@@ -234,6 +234,7 @@ Task<Result<Attributes>> LeasedPaths::lookup(uint32_t thread_id, const Node& par
   if (!file) co_return file;
   if (is_directory(*file)) {
     walk->found_directory_id = get_file_id(*file);
+    walk->walked_names.push_back(name.name);
     if (co_await is_intermediate_name(thread_id, *walk, name.name)) walk->searched_directory_id = get_file_id(*file);
     co_return file;
   }
@@ -261,7 +262,6 @@ Task<Result<Attributes>> LeasedPaths::lookup_with_leases(uint32_t thread_id, Wal
     if (const DirectoryLease* lease = client_.use_lease(name, walk.use)) {
       count_event<"fuse.lookup_from_lease">();
       walk.steps.emplace_back(lease->name, lease->attributes);
-      walk.leased_names.push_back(name.name);
       co_return lease->attributes;
     }
   }
@@ -269,7 +269,6 @@ Task<Result<Attributes>> LeasedPaths::lookup_with_leases(uint32_t thread_id, Wal
   if (has_error(file, ErrorCode::kLeaseUnconfirmed)) co_return file;
   HLFS_CO_TRY(co_await client_.confirm_leases(walk.use));
   walk.steps.clear();
-  walk.leased_names.clear();
   co_return file;
 }
 

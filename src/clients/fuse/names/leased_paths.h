@@ -77,7 +77,7 @@ class LeasedPaths {
     std::vector<Step> steps;                // Not confirmed yet.
     FileId found_directory_id;              // If the latest request was a lookup of a directory.
     FileId searched_directory_id;           // If the call's next lookup, if any, is in this directory.
-    std::vector<std::string> leased_names;  // Of the consecutive lookups that have led there.
+    std::vector<std::string> walked_names;  // Of the consecutive lookups that have led there.
     std::vector<Attributes> confirmed_directories;
     std::optional<Attributes> resolved_file;
     bool has_found_link_target = false;

@@ -9,7 +9,6 @@ namespace {
 Task<bool> has_source_changed(MountState& mount, const LinkSource& source, const Attributes& file,
                               bool is_revalidation) {
   const bool is_same_file = get_file_id(file) == source.file_id;
-  if (!source.call.is_link() && (!is_same_file || is_revalidation)) co_return false;
   if (is_same_file && file.link_count() == 1) co_return true;
   // A failed revalidation would detach the mounts on the entry.
   if (is_revalidation && !is_same_file) co_return false;
@@ -19,24 +18,26 @@ Task<bool> has_source_changed(MountState& mount, const LinkSource& source, const
 
 }  // namespace
 
-Task<Status> check_link_target(MountState& mount, uint32_t thread_id, const Node& parent, const std::string& name,
-                               const Result<Attributes>& file) {
+Task<bool> should_hide_link_target(MountState& mount, uint32_t thread_id, const Node& parent, const std::string& name,
+                                   const Result<Attributes>& file) {
   const SystemCall call = mount.leased_paths.get_call(thread_id);
   ThreadState& thread = mount.threads.get_state(thread_id);
   // should_hide_rename_target has decided about the target of a rename.
   const bool is_rename = thread.rename_lookups && thread.rename_lookups->target;
   if (thread.link_source && (thread.link_source->call != call || is_rename)) thread.link_source.reset();
-  if (!file || is_rename || thread_id == 0 || (!call.is_link() && !call.is_unknown())) co_return {};
+  if (!file || is_rename || thread_id == 0 || (!call.is_link() && !call.is_unknown())) co_return false;
 
   const EntryName entry{parent.file_id, name};
-  const bool is_target = mount.leased_paths.has_found_link_target(thread_id);
+  // The kernel repeats a failed revalidation as a plain lookup.
+  const bool is_target = mount.leased_paths.has_found_link_target(thread_id) ||
+                         (thread.link_source && thread.link_source->has_refused_target);
   if (thread.link_source && thread.link_source->name == entry) thread.link_source.reset();
-  if (std::optional<LinkSource> source = thread.link_source; source && (is_target || !is_directory(*file))) {
+  if (std::optional<LinkSource> source = thread.link_source; source && is_target) {
     const Node* node = mount.nodes.find_entry(parent.id, name);
     if (co_await has_source_changed(mount, *source, *file, node != nullptr && node->file_id == file->file_id())) {
       source->has_refused_target = true;
       mount.threads.get_state(thread_id).link_source = std::move(source);
-      co_return make_error(is_target ? ErrorCode::kNotFound : ErrorCode::kUnexpectedFile);
+      co_return true;
     }
   }
   if (is_target) {
@@ -44,7 +45,7 @@ Task<Status> check_link_target(MountState& mount, uint32_t thread_id, const Node
   } else if (!is_directory(*file) && !(is_symlink(*file) && mount.threads.get_state(thread_id).link_source)) {
     mount.threads.record_link_source(thread_id, {call, entry, get_file_id(*file)});
   }
-  co_return {};
+  co_return false;
 }
 
 }  // namespace hlfs

@@ -9,10 +9,9 @@
 
 namespace hlfs {
 
-// For each lookup, whose result is `file`. Records the source of a link. If this may be the target and the source has
-// lost its name, returns the error for the reply: kNotFound, after which the servers decide, or kUnexpectedFile if the
-// lookup may belong to a later call, which the kernel then repeats.
-Task<Status> check_link_target(MountState& mount, uint32_t thread_id, const Node& parent, const std::string& name,
-                               const Result<Attributes>& file);
+// For each lookup, whose result is `file`. Records the source of a link. Returns true if this is certain to be the
+// target and the source has lost its name. The reply must then report a missing name, after which the servers decide.
+Task<bool> should_hide_link_target(MountState& mount, uint32_t thread_id, const Node& parent, const std::string& name,
+                                   const Result<Attributes>& file);
 
 }  // namespace hlfs

@@ -11,7 +11,6 @@ namespace hlfs {
 namespace {
 
 constexpr int kPrefetchingLookupsPerRead = 16;
-constexpr Duration kTargetRefusalInterval = 1s;
 
 }  // namespace
 
@@ -68,7 +67,9 @@ Task<Result<NodeEntry>> NameLookup::resolve_name(const Caller& caller, Node& par
   if (co_await should_hide_rename_target(mount_, caller.thread_id, parent, name, file)) {
     file = make_error(ErrorCode::kNotFound);
   }
-  HLFS_CO_TRY(co_await check_link_target(mount_, caller.thread_id, parent, name, file));
+  if (co_await should_hide_link_target(mount_, caller.thread_id, parent, name, file)) {
+    co_return make_error(ErrorCode::kNotFound);
+  }
   if (file) {
     Node* node = is_directory(*file) ? mount_.nodes.find_directory(parent.id, name, get_file_id(*file))
                                      : mount_.nodes.find_file(get_file_id(*file));
@@ -174,7 +175,6 @@ Task<Result<NodeVisibility>> NameLookup::select_visibility(const Caller& caller,
     lookup.directory_id = get_file_id(*file);
   } else if (co_await is_renamed_source(lookup, *file)) {
     count_event<"fuse.source_renamed_to_target">();
-    if (caller.thread_id == 0) HLFS_CO_TRY(refuse_anonymous_target(lookup, get_file_id(*file)));
     co_return NodeVisibility::kPrivate;
   }
   if (mount_.refused_calls.find_readable_link(caller.thread_id) != nullptr)
@@ -196,19 +196,6 @@ Task<Result<NodeVisibility>> NameLookup::select_visibility(const Caller& caller,
     co_return NodeVisibility::kPublic;
   }
   co_return co_await ancestor_check_.check_lookup(std::move(lookup));
-}
-
-// A link or a RENAME_NOREPLACE would fail with EEXIST, although the two names never existed together. The kernel
-// repeats a call only once, so the repetition is not refused.
-Status NameLookup::refuse_anonymous_target(const TargetLookup& lookup, FileId file_id) {
-  std::erase_if(refused_targets_, [&](const auto& element) { return element.second <= lookup.start_time; });
-  if (mount_.nodes.find_entry(lookup.parent_id, lookup.name.name) != nullptr ||
-      !refused_targets_.try_emplace({lookup.parent_id, lookup.name.name}, mount_.get_time() + kTargetRefusalInterval)
-           .second) {
-    return {};
-  }
-  mount_.threads.remove_anonymous_lookups(file_id);
-  return make_error(ErrorCode::kUnexpectedFile);
 }
 
 // vfs_rename succeeds without a request if both names have resolved to one inode. That is wrong if the file never had

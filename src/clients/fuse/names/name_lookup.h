@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <string>
 
@@ -27,7 +26,6 @@ class NameLookup {
   Task<> remove_ended_link(uint32_t thread_id);
   Task<Result<NodeVisibility>> select_visibility(const Caller& caller, TargetLookup lookup,
                                                  const Result<Attributes>& file);
-  Status refuse_anonymous_target(const TargetLookup& lookup, FileId file_id);
   Task<bool> is_renamed_source(const TargetLookup& lookup, const Attributes& file);
   Task<> follow_rename(const Caller& caller, const Node& parent, const std::string& name, FileId directory_id);
   Node* find_own_private_node(const Caller& caller, const Node& parent, const std::string& name);
@@ -36,8 +34,6 @@ class NameLookup {
 
   MountState& mount_;
   AncestorCheck ancestor_check_{mount_.client, mount_.nodes, mount_.kernel_cache, mount_.refused_calls};
-  // By parent and name: the time from which each may be refused again.
-  std::map<std::pair<NodeId, std::string>, Instant> refused_targets_;
   int prefetching_lookup_count_ = 0;
 };
 

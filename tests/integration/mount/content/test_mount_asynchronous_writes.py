@@ -75,7 +75,7 @@ def test_aio_write_may_equal_an_append_of_its_batch(directories):
         assert (results, (directories[1] / "file").read_bytes()) == ([1, 1], b"airsta")
 
 
-def test_io_uring_rwf_append_keeps_the_append_of_another_mount(directories):
+def check_io_uring_rwf_append(directories):
     try:
         with open(directories[0] / "file", "wb") as file:
             (directories[1] / "file").write_bytes(b"first")
@@ -84,6 +84,30 @@ def test_io_uring_rwf_append_keeps_the_append_of_another_mount(directories):
         result = -error.errno
     assert (result, (directories[1] / "file").read_bytes()) in [
         (6, b"firstsecond"), (-errno.EINTR, b"first"), (-errno.EIO, b"first")]
+
+
+def test_io_uring_rwf_append_keeps_the_append_of_another_mount(directories):
+    check_io_uring_rwf_append(directories)
+
+
+def test_untraceable_io_uring_rwf_append_keeps_the_append_of_another_mount(user_cluster):  # noqa: F811
+    def run_as_owner():
+        os.setgid(NOBODY)
+        os.setuid(NOBODY)
+        LIBC.prctl(PR_SET_DUMPABLE, ctypes.c_long(0))
+        check_io_uring_rwf_append([user_cluster.get_mount(index) for index in range(2)])
+
+    with expect_failure("unreadable-append"):
+        run_processes([run_as_owner])
+
+
+def test_io_uring_overwrites_the_new_bytes_of_another_mount(directories):
+    with expect_failure("append-refusal-fails-valid-writes", errno.EIO), open(directories[0] / "file", "wb") as file:
+        (directories[1] / "file").write_bytes(b"first")
+        result = write_with_io_uring(file, b"second", offset=0)
+    with expect_failure("append-refusal-fails-valid-writes"):
+        assert result != -errno.EINTR
+    assert (directories[1] / "file").read_bytes() == b"second"
 
 
 def test_concurrent_io_uring_rwf_appends_keep_each_confirmed_record(directories):

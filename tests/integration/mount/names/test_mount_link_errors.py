@@ -2,11 +2,13 @@
 import concurrent.futures
 import errno
 import os
+import random
 import time
 
 import pytest
 
 from background_calls import repeat_in_background
+from known_issues import expect_failure
 from mount_support import requires_fuse
 from test_mount_isolation import mount_in_pid_namespace
 
@@ -43,14 +45,41 @@ def test_link_never_sees_both_names(directories):
 
 
 def test_link_with_equal_last_components_never_sees_both_names(directories):
-    assert run_racing_links(*directories, "queued/{}", "running/{}") <= {0, errno.ENOENT, errno.ESTALE}
+    assert run_racing_links(*directories, "queued/{}", "running/{}") <= {0, errno.ENOENT}
 
 
 def test_link_outside_the_pid_namespace_never_sees_both_names(start_cluster, tmp_path):
     cluster = start_cluster(1, 1)
     with mount_in_pid_namespace(cluster, tmp_path):
         error_numbers = run_racing_links(tmp_path, cluster.get_mount(0), "source-{}", "target-{}")
-    assert error_numbers <= {0, errno.ENOENT, errno.ESTALE}
+    assert error_numbers <= {0, errno.ENOENT, errno.EEXIST}
+    with expect_failure("unreadable-rename-sees-both-names"):
+        assert errno.EEXIST not in error_numbers
+
+
+def claim_jobs(directory, job_count) -> list[int]:
+    error_numbers = []
+    for name in map(str, range(job_count)):
+        error_numbers.append(link_file(directory / "queued" / name, directory / "running" / name))
+        if error_numbers[-1] == 0:
+            os.unlink(directory / "queued" / name)
+        time.sleep(random.random() / 200)
+    return error_numbers
+
+
+def test_workers_claim_jobs_by_links_without_estale(mounted_cluster, directories, tmp_path):
+    job_count = 300
+    for name in ("queued", "running"):
+        (directories[0] / name).mkdir()
+    for index in range(job_count):
+        os.mknod(directories[0] / f"queued/{index}")
+    worker_directories = [*directories, tmp_path / directories[0].name] * 3
+    with mount_in_pid_namespace(mounted_cluster, tmp_path):
+        with concurrent.futures.ProcessPoolExecutor(len(worker_directories)) as executor:
+            workers = [executor.submit(claim_jobs, directory, job_count) for directory in worker_directories]
+    error_numbers = [error_number for worker in workers for error_number in worker.result()]
+    assert set(error_numbers) <= {0, errno.ENOENT, errno.EEXIST}
+    assert error_numbers.count(0) == job_count
 
 
 def test_link_of_a_name_to_itself_never_succeeds(directories):

@@ -1,5 +1,6 @@
 """Links of a name that another mount replaces."""
 import concurrent.futures
+import errno
 import os
 import time
 import uuid
@@ -63,10 +64,12 @@ def link_replaced_name(local, remote):
 
 @pytest.mark.parametrize("replacing_index", [0, 1])
 def test_link_of_a_replaced_name_gets_no_enoent(directories, replacing_index):
-    link_replaced_name(directories[0], directories[replacing_index])
+    with expect_failure("link-of-replaced-name-gets-enoent"):
+        link_replaced_name(directories[0], directories[replacing_index])
 
 
 def test_link_of_a_replaced_name_gets_no_enoent_outside_the_pid_namespace(start_cluster, tmp_path):
     cluster = start_cluster(1, 1)
     with mount_in_pid_namespace(cluster, tmp_path), expect_failure("link-of-replaced-name-gets-enoent"):
-        link_replaced_name(tmp_path, cluster.get_mount(0))
+        with expect_failure("anonymous-open-gets-estale", errno.ESTALE):
+            link_replaced_name(tmp_path, cluster.get_mount(0))

@@ -1,0 +1,45 @@
+"""Writes to one file through two mounts whose callers are outside their PID namespaces."""
+import fcntl
+import os
+
+import pytest
+
+from known_issues import expect_failure
+from mount_support import requires_fuse
+from test_mount_isolation import mount_in_pid_namespace
+
+pytestmark = requires_fuse
+
+
+@pytest.fixture
+def paths(mounted_cluster, directories, tmp_path):
+    """The paths of one missing file on both mounts."""
+    first, second = tmp_path / "first", tmp_path / "second"
+    with mount_in_pid_namespace(mounted_cluster, first), mount_in_pid_namespace(mounted_cluster, second):
+        yield [mount_point / directories[0].name / "file" for mount_point in (first, second)]
+
+
+def test_last_of_two_truncating_writers_sets_the_content(paths):
+    with open(paths[0], "wb") as file:
+        paths[1].write_bytes(b"first")
+        file.write(b"second")
+    assert paths[1].read_bytes() == b"second"
+
+
+def test_writers_overwrite_new_records_under_a_lock_file(paths):
+    with open(paths[0], "wb") as first, open(paths[1], "wb") as second:
+        for offset in range(0, 80, 4):
+            for file, record in [(first, b"aaaa"), (second, b"bbbb")]:
+                with open(f"{file.name}.lock", "w") as lock:
+                    fcntl.flock(lock, fcntl.LOCK_EX)
+                    os.pwrite(file.fileno(), record, offset)
+                    os.fsync(file)
+    assert paths[0].read_bytes() == b"bbbb" * 20
+
+
+def test_rwf_append_keeps_the_append_of_another_mount(paths):
+    with open(paths[0], "wb") as file:
+        paths[1].write_bytes(b"first")
+        os.pwritev(file.fileno(), [b"second"], 0, os.RWF_APPEND)
+    with expect_failure("unreadable-append"):
+        assert paths[1].read_bytes() == b"firstsecond"
