@@ -1,7 +1,7 @@
 BUILD_DIRECTORY := build/release
 CTEST := ctest --output-on-failure --no-tests=error --parallel $$(nproc)
 
-.PHONY: build build-all build-sanitized clean configure demo fixture format installed-files lint package
+.PHONY: build build-all build-sanitized clean configure current-fsspec demo fixture format installed-files lint package
 .PHONY: test test-debian-kernel test-integration test-packages test-programs test-sanitized-programs
 
 build: configure
@@ -9,6 +9,9 @@ build: configure
 
 test-packages:
 	scripts/install-packages scripts/packages.txt scripts/test-packages.txt packaging/packages.txt
+
+current-fsspec:
+	scripts/install-fsspec
 
 build-all: test-packages
 	cmake --preset release -DBUILD_TESTING=ON
@@ -41,7 +44,7 @@ lint: build-all
 	scripts/lint
 
 # Lint and the tests of single programs keep every processor busy, so the integration tests start after them.
-test:
+test: current-fsspec
 	$(MAKE) --no-print-directory --jobs 3 --output-sync lint test-programs test-sanitized-programs
 	tests/pool/run_pool.py --exclude-regex '^narrow/'
 
@@ -53,7 +56,7 @@ test-sanitized-programs: build-sanitized
 	scripts/run-sanitized $(CTEST) --test-dir build/sanitize \
 	  --exclude-regex '^debian_kernel|^Large|^simulation_campaign|^simulated_growth|^FaultSimulationTest'
 
-test-integration: build-all build-sanitized
+test-integration: build-all build-sanitized current-fsspec
 	tests/pool/run_pool.py
 
 test-debian-kernel: build-all

@@ -1,6 +1,6 @@
 # fsspec's recursive `copy` can miss an entry that is renamed within its source
 
-Status: open
+Status: fixed
 
 - **Found by:** a tester model (cases 1 to 3), and a developer model in a review of the [earlier fix](fsspec-copy-skips-renamed-directory.md).
 - **Symptom:** The copy succeeds, and has the entry under neither name (116 of 120 files in the tester's runs), if meanwhile:
@@ -21,3 +21,4 @@ Status: open
   looks like a new link (`test_fsspec_copy_reports_a_new_name_without_a_target`, an expected failure).
 - **Tests:** `test_copy_known_issues.py::test_fsspec_copy_has_each_renamed_entry_or_raises`, whose case `during_listing` is an expected failure, and
   `test_fsspec_copy_skips_a_file_that_left_its_source`.
+- **Later fix:** [One implementation](../one-copy-implementation.md) lists changed directories again, for the commands too. `test_fsspec_copy_has_each_renamed_entry` covers the three directions.

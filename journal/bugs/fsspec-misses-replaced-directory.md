@@ -1,6 +1,6 @@
 # fsspec can still mix two versions of a replaced directory
 
-Status: open
+Status: fixed
 
 - **Found by:** a developer model, in a review of the [earlier fix](fsspec-get-mixes-directory-versions.md).
 - **Symptom:** The call succeeds with files of both versions if:
@@ -19,3 +19,4 @@ Status: open
 - **Tests:** `test_copy_known_issues.py::test_fsspec_copy_of_a_restored_directory_has_one_version` and `test_fsspec_put_of_a_recreated_directory_has_one_version`,
   expected failures. Case 3 has `test_fsspec_cat_of_a_pattern_has_one_version`, `test_fsspec_cat_reports_only_its_replaced_directory` and
   `test_key_of_cat_names_the_current_file`.
+- **Later fix:** [One implementation](../one-copy-implementation.md) reads through directory handles, and so does `cat`. The tests pass; that of a replaced directory's `EBUSY` became a case of `test_fsspec_cat_of_a_pattern_has_one_version`.

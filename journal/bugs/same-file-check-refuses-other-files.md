@@ -11,3 +11,4 @@ Status: open
 - **Test:** `test_commands_through_mount.py::test_moved_symlink_may_name_a_file_of_another_cluster`, an expected failure. It shows only the refusal of `mv`.
 - **Cost:** None.
 - **Attempts:** None was built. A mount would have to reveal its cluster's id.
+- **Later fix:** [No symlink replaces a regular file](../one-copy-implementation.md#symlinks-that-replace-files) without `--force`, and nothing is resolved. With that option, the test of `mv` passes. The errors on overlayfs remain: `test_copy_known_issues.py::test_put_from_an_overlay_to_its_lower_directory`, an expected failure.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import errno
 import os
 import stat
@@ -33,6 +34,10 @@ def _convert_name(name: bytes, path: AnyStr | os.PathLike[AnyStr]) -> AnyStr:
     """Returns `name` with the string type of `path`."""
     converted: Any = name if isinstance(os.fspath(path), bytes) else os.fsdecode(name)
     return converted
+
+
+def _select_file_mode(permissions: int | None) -> int:
+    return 0o666 & ~_native.read_umask() if permissions is None else permissions
 
 
 class Client:
@@ -81,20 +86,20 @@ class Client:
         errors: str | None = None,
         newline: str | None = None,
         *,
-        permissions: int = 0o644,
+        permissions: int | None = None,
     ) -> IO[Any]:
         """Like the built-in open(). The innermost layer, which `buffering=0` returns, is an hlfs.File."""
         text_options = {"encoding": encoding, "errors": errors, "newline": newline}
-        return open_file(self._get_connection(), path, mode, buffering, permissions, text_options)
+        return open_file(self._get_connection(), path, mode, buffering, _select_file_mode(permissions), text_options)
 
     def read_bytes(self, path: StrOrBytesPath) -> bytes:
         return self._get_connection().read_file(path)
 
     def write_bytes(
-        self, path: StrOrBytesPath, data: ReadableBuffer, *, exclusive: bool = False, permissions: int = 0o644
+        self, path: StrOrBytesPath, data: ReadableBuffer, *, exclusive: bool = False, permissions: int | None = None
     ) -> None:
         """Durable on return. A new file of up to 4 MiB appears atomically with its content."""
-        self._get_connection().write_file(path, data, permissions, exclusive)
+        self._get_connection().write_file(path, data, _select_file_mode(permissions), exclusive)
 
     def stat(self, path: StrOrBytesPath, *, follow_symlinks: bool = True) -> os.stat_result:
         return self._get_connection().stat(path, follow_symlinks)
@@ -129,16 +134,19 @@ class Client:
         files = self._get_connection().list_with_attributes(path)
         return {_convert_name(name, path): status for name, status in files}
 
-    def mkdir(self, path: StrOrBytesPath, mode: int = 0o755) -> None:
-        self._get_connection().create_directory(path, mode)
+    def mkdir(self, path: StrOrBytesPath, mode: int = 0o777) -> None:
+        self._get_connection().create_directory(path, mode & ~_native.read_umask())
 
-    def makedirs(self, path: StrOrBytesPath, mode: int = 0o755, exist_ok: bool = False) -> None:
+    def makedirs(self, path: StrOrBytesPath, mode: int = 0o777, exist_ok: bool = False) -> None:
         try:
             try:
                 self.mkdir(path, mode)
             except FileNotFoundError:
                 parent, name = os.path.split(os.fsencode(path).rstrip(b"/"))
-                self._get_connection().create_directories(os.fsdecode(parent), 0o755)
+                if not parent.strip(b"/"):
+                    raise
+                with contextlib.suppress(FileExistsError):
+                    self.makedirs(os.fsdecode(parent))
                 if name != b".":
                     self.mkdir(path, mode)
         except FileExistsError:

@@ -23,7 +23,7 @@ class Mapper(fsspec.FSMap):
 
     def getitems(self, keys: Any, on_error: str = "raise") -> dict[str, Any]:
         paths = {key: self._key_to_str(key) for key in keys}
-        contents = self.fs._read_files(list(paths.values()), on_error="return")
+        contents = self.fs._read_files(dict.fromkeys(paths.values()), on_error="return")
         values = {}
         for key, path in paths.items():
             value = KeyError(key) if isinstance(contents[path], self.missing_exceptions) else contents[path]
@@ -57,5 +57,11 @@ class Mapper(fsspec.FSMap):
         except (FileNotFoundError, IsADirectoryError, NotADirectoryError) as error:
             raise KeyError(key) from error
 
-    def __reduce__(self) -> tuple[Any, ...]:
-        return Mapper, super().__reduce__()[1]
+
+def register_mapper(filesystem_type: type) -> None:
+    """fsspec.get_mapper(url) and pickle construct FSMap itself. Other file systems still get an instance of FSMap."""
+
+    def allocate_mapper(cls: type, root: Any = None, fs: Any = None, *arguments: Any, **options: Any) -> Any:
+        return object.__new__(Mapper if cls is fsspec.FSMap and isinstance(fs, filesystem_type) else cls)
+
+    fsspec.FSMap.__new__ = staticmethod(allocate_mapper)

@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 import contextlib
+import dataclasses
 import errno
 import os
 import posixpath
 import stat
-from typing import Any, NoReturn
+from typing import Any, Iterator, NoReturn
 
 import fsspec.transaction
 
@@ -44,16 +45,50 @@ def trace_path(client: Client, path: str, *, follow_symlinks: bool = True) -> li
     return entries
 
 
-def _raise_uncommitted(path: str) -> NoReturn:
+def raise_uncommitted(path: str) -> NoReturn:
     raise ValueError(f"{path!r} is part of a transaction that has not been committed")
 
 
-def check_committed(files: dict[str, Any]) -> dict[str, Any]:
-    """Returns `files`, which come from Transaction.apply_final_names, unless one exists only after the commit."""
-    for path, details in files.items():
-        if details.get("is_uncommitted"):
-            _raise_uncommitted(path)
-    return files
+def _copy_xattrs(client: Client, source: str, target: str) -> None:
+    """A concurrent removal of `source` or of one attribute is no error."""
+    with _suppress_removal():
+        for name in client.listxattr(source):
+            with _suppress_removal():
+                client.setxattr(target, name, client.getxattr(source, name))
+
+
+@contextlib.contextmanager
+def _suppress_removal() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ENODATA, errno.ESTALE):
+            raise
+
+
+@dataclasses.dataclass(eq=False)
+class UncommittedCopy:
+    """A complete copy at the temporary `path`."""
+
+    client: Client
+    path: str
+    target_entries: list[str]
+    source_entries: list[str]
+    may_replace: bool
+
+    @property
+    def resolved_path(self) -> str:
+        return self.target_entries[-1]
+
+    def finish_writes(self) -> None:
+        """The copy has closed the file."""
+
+    def commit(self) -> None:
+        self.client.rename(self.path, self.resolved_path, replace=self.may_replace)
+
+    def discard(self) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            self.client.unlink(self.path)
 
 
 class UncommittedFile(FileSystemFile):
@@ -71,8 +106,9 @@ class UncommittedFile(FileSystemFile):
         super().__init__(filesystem, make_temporary_path(self.resolved_path), mode.replace("w", "x"), **open_options)
         if replaced:
             filesystem.client.chown(self.path, replaced.st_uid, replaced.st_gid)
+            _copy_xattrs(filesystem.client, self.resolved_path, self.path)
         self.final_path = path
-        self.source_entries: list[str] = []  # For a copy.
+        self.source_entries: list[str] = []
         # The text or compression layer through which the application writes.
         self.outer_layer: Any = self
 
@@ -103,12 +139,12 @@ class UncommittedFile(FileSystemFile):
 class Transaction(fsspec.transaction.Transaction):
     """Also ends after an error. Otherwise the file system would never commit a later write."""
 
-    files: list[UncommittedFile]
+    files: list[UncommittedFile | UncommittedCopy]
 
     def __init__(self, filesystem: Any) -> None:
         super().__init__(filesystem)
         # The files at the start of each open `with` block, or None for the block that ends the transaction.
-        self._savepoints: list[set[UncommittedFile] | None] = []
+        self._savepoints: list[set[UncommittedFile | UncommittedCopy] | None] = []
 
     def __enter__(self) -> Transaction:
         return self.enter_block(owns_transaction=not self.fs._intrans)
@@ -130,7 +166,7 @@ class Transaction(fsspec.transaction.Transaction):
     def start(self) -> None:
         if self.fs._intrans and (self.files or self._savepoints):
             raise ValueError(f"a transaction with {len(self.files)} uncommitted files is in progress")
-        super().start()
+        self.files, self.fs._intrans = [], True
 
     def check_independence(self, path: str, *, removes_content: bool = False) -> None:
         """Refuses an immediate operation on the entry `path` that would precede an earlier, uncommitted one."""
@@ -139,7 +175,7 @@ class Transaction(fsspec.transaction.Transaction):
         entry = trace_path(self.fs.client, path, follow_symlinks=False)[-1]
         for file in self.files:
             if entry in (file.path, *file.target_entries) or (removes_content and entry in file.source_entries):
-                _raise_uncommitted(path)
+                raise_uncommitted(path)
 
     def has_uncommitted_write(self, path: str) -> bool:
         """Whether the commit will create or replace the file that `path` resolves to."""
@@ -149,20 +185,11 @@ class Transaction(fsspec.transaction.Transaction):
     def check_content_independence(self, path: str) -> None:
         """Like check_independence, for an operation on the file that `path` resolves to."""
         if self.has_uncommitted_write(path):
-            _raise_uncommitted(path)
+            raise_uncommitted(path)
 
-    def apply_final_names(self, files: dict[str, Any]) -> dict[str, Any]:
-        """Removes the temporary files from a result of find(), and adds the final names that do not exist yet."""
-        # Temporary names are random, so they identify a file under every path of its directory.
-        final_names = {posixpath.basename(file.path): posixpath.basename(file.resolved_path) for file in self.files}
-        result = {}
-        for path, details in files.items():
-            directory, name = posixpath.split(path)
-            if name not in final_names:
-                result[path] = details
-            elif (final_path := posixpath.join(directory, final_names[name])) not in files:
-                result[final_path] = details | {"is_uncommitted": True}
-        return result
+    def get_final_names(self) -> dict[str, str]:
+        """By temporary name. That is random, so it identifies a file under every path of its directory."""
+        return {posixpath.basename(file.path): posixpath.basename(file.resolved_path) for file in self.files}
 
     def complete(self, commit: bool = True) -> None:
         pending_files, self.files = list(reversed(self.files)), []

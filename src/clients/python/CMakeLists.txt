@@ -4,8 +4,8 @@ find_package(Python REQUIRED COMPONENTS Interpreter Development.Module)
 find_package(pybind11 CONFIG REQUIRED)
 
 set(package_root ${PROJECT_BINARY_DIR}/python)
-Python_add_library(hlfs_python MODULE WITH_SOABI native_module.cc positioned_file.cc)
-target_link_libraries(hlfs_python PRIVATE hlfs_library pybind11::headers -Wl,--exclude-libs,ALL -Wl,--as-needed)
+Python_add_library(hlfs_python MODULE WITH_SOABI copy_binding.cc native_module.cc positioned_file.cc)
+target_link_libraries(hlfs_python PRIVATE hlfs_transfer pybind11::headers -Wl,--exclude-libs,ALL -Wl,--as-needed)
 set_target_properties(hlfs_python PROPERTIES
   OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package_root}/hlfs CXX_VISIBILITY_PRESET hidden)
 

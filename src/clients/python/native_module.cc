@@ -1,71 +1,23 @@
 // hlfs._native: the blocking client for python/hlfs. Every call releases the GIL; python/hlfs/_native.pyi has the
 // types.
 #include <pthread.h>
-#include <pybind11/pybind11.h>
-#include <pybind11/stl.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <future>
 
+#include "binding_support.h"
 #include "client/file_mode.h"
-#include "client/inode_number.h"
 #include "client/tree_removal.h"
 #include "common/thread_start.h"
-#include "library/blocking_client.h"
+#include "copy_binding.h"
 #include "library/temporary_path.h"
 #include "network/openssl_guard.h"
 #include "positioned_file.h"
+#include "transfer/copy_metadata.h"
 
 namespace hlfs {
 namespace {
-
-namespace py = pybind11;
-
-// Accepts str, bytes and os.PathLike, as the os module does.
-std::string encode_path(py::handle path) {
-  PyObject* encoded = nullptr;
-  if (PyUnicode_FSConverter(path.ptr(), static_cast<void*>(&encoded)) == 0) throw py::error_already_set();
-  return py::reinterpret_steal<py::bytes>(encoded);
-}
-
-// OSError's constructor selects the subclass from the errno.
-[[noreturn]] void raise_error(const Error& error, py::handle path, py::handle second_path) {
-  const py::object message = py::bytes(describe_error(error)).attr("decode")("utf-8", "backslashreplace");
-  const py::object exception = py::handle(PyExc_OSError)(get_errno(error.code), message, path, py::none(), second_path);
-  PyErr_SetObject(exception.get_type().ptr(), exception.ptr());
-  throw py::error_already_set();
-}
-
-// Like py::gil_scoped_release. While the interpreter exits, a daemon thread that requests the GIL gets pthread_exit,
-// whose unwinding would abort the process in a destructor. Here the thread sleeps instead, as in Python 3.14.
-class GilRelease {
- public:
-  GilRelease() = default;
-  GilRelease(const GilRelease&) = delete;
-  GilRelease& operator=(const GilRelease&) = delete;
-  ~GilRelease() {
-    try {
-      PyEval_RestoreThread(thread_state_);
-    } catch (...) {
-      while (true) pause();
-    }
-  }
-
- private:
-  PyThreadState* thread_state_ = PyEval_SaveThread();
-};
-
-// Runs `function` without the GIL, and returns the value of its Result.
-template <class Function>
-auto call_without_gil(Function function, py::handle path = py::none(), py::handle second_path = py::none()) {
-  auto result = [&] {
-    const GilRelease release;
-    return function();
-  }();
-  if (!result) raise_error(result.error(), path, second_path);
-  if constexpr (!std::is_same_v<decltype(result), Status>) return std::move(*result);
-}
 
 // The contiguous bytes of a Python object, which cannot be resized meanwhile.
 class ByteView {
@@ -84,36 +36,6 @@ class ByteView {
  private:
   Py_buffer buffer_{};
 };
-
-// Higher in a child than in each of its ancestors. Its process id can be one of theirs, as in another PID namespace.
-uint64_t fork_generation = 0;
-
-// Owns an object that needs the client's thread. A forked child has no such thread, so it neither uses nor destroys it.
-template <class T>
-class ProcessLocal {
- public:
-  explicit ProcessLocal(T value) : value_(std::make_unique<T>(std::move(value))) {}
-  ProcessLocal(ProcessLocal&&) noexcept = default;
-  ~ProcessLocal() {
-    if (is_inherited()) std::ignore = value_.release();
-    if (!value_) return;
-    const GilRelease release;
-    value_.reset();
-  }
-
-  bool is_inherited() const { return fork_generation_ != fork_generation; }
-  T& get_value() const {
-    if (is_inherited())
-      raise_error({ErrorCode::kBadHandle, "opened by the parent of this forked process"}, py::none(), py::none());
-    return *value_;
-  }
-
- private:
-  std::unique_ptr<T> value_;
-  uint64_t fork_generation_ = fork_generation;
-};
-
-using ClientConnection = ProcessLocal<BlockingClient>;
 
 struct Handle : ProcessLocal<PositionedFile> {
   Handle(PositionedFile file, py::handle path)
@@ -135,7 +57,7 @@ void call_two_paths(const ClientConnection& connection, Method method, py::handl
   const BlockingClient& client = connection.get_value();
   const std::string source_path = encode_path(source);
   const std::string target_path = encode_path(target);
-  call_without_gil([&] { return (client.*method)(source_path, target_path, arguments...); }, source, target);
+  call_without_gil([&] { return std::invoke(method, client, source_path, target_path, arguments...); }, source, target);
 }
 
 template <class Method, class... Arguments>
@@ -190,6 +112,17 @@ Status remove_recursively(const BlockingClient& client, const std::string& path)
   std::atomic<uint64_t> removed_count = 0;
   ClientThread& thread = client.get_thread();
   return thread.run([&] { return remove_tree(thread.get_paths(), path, removed_count); });
+}
+
+// Uses only the last name of `path`.
+Result<BufferList> read_listed_file(const BlockingClient& client, const std::string& path, FileId directory_id,
+                                    int64_t start, int64_t end) {
+  return read_child(client, {directory_id, path.substr(path.rfind('/') + 1)}, start, end);
+}
+
+Result<FileId> resolve_directory(const BlockingClient& client, const std::string& path) {
+  ClientThread& thread = client.get_thread();
+  return thread.run([&] { return thread.get_paths().resolve_directory(path); });
 }
 
 void change_flock(const Handle& handle, int mode, bool may_wait) {
@@ -257,6 +190,11 @@ void define_content_methods(py::class_<ClientConnection>& type) {
   type.def("read_file", [](const ClientConnection& self, py::handle path) {
     return to_bytes(call_path(self, &BlockingClient::read_file_buffers, path));
   });
+  type.def("read_child", [](const ClientConnection& self, uint64_t directory_id, py::handle path,
+                            std::optional<int64_t> start, std::optional<int64_t> end) {
+    return to_bytes(
+        call_path(self, read_listed_file, path, FileId(directory_id), start.value_or(0), end.value_or(INT64_MAX)));
+  });
   type.def("write_file",
            [](const ClientConnection& self, py::handle path, py::handle data, uint32_t mode, bool is_exclusive) {
              const ByteView view(data);
@@ -310,6 +248,14 @@ void define_name_methods(py::class_<ClientConnection>& type) {
       names.append(py::bytes(entry.name));
     return names;
   });
+  type.def("resolve_directory", [](const ClientConnection& self, py::handle path) -> uint64_t {
+    return call_path(self, resolve_directory, path);
+  });
+  type.def("list_entries", [](const ClientConnection& self, uint64_t directory_id, py::handle path) {
+    ClientThread& thread = self.get_value().get_thread();
+    const auto list_directory = [&] { return thread.get_client().list_directory(FileId(directory_id)); };
+    return convert_entries(call_without_gil([&] { return thread.run(list_directory); }, path));
+  });
   type.def("list_with_attributes", [](const ClientConnection& self, py::handle path) {
     py::list files;
     for (const NamedAttributes& file : call_path(self, &BlockingClient::list_with_attributes, path)) {
@@ -319,9 +265,6 @@ void define_name_methods(py::class_<ClientConnection>& type) {
   });
   type.def("create_directory", [](const ClientConnection& self, py::handle path, uint32_t mode) {
     call_path(self, &BlockingClient::create_directory, path, mode);
-  });
-  type.def("create_directories", [](const ClientConnection& self, py::handle path, uint32_t mode) {
-    call_path(self, &BlockingClient::create_directories, path, mode);
   });
   type.def("remove_directory", [](const ClientConnection& self, py::handle path) {
     call_path(self, &BlockingClient::remove_directory, path);
@@ -343,13 +286,16 @@ void define_name_methods(py::class_<ClientConnection>& type) {
     call_two_paths(self, &BlockingClient::rename, source, target,
                    may_replace ? RenameMode::kReplace : RenameMode::kNoReplace);
   });
+  type.def("rename_keeping_content", [](const ClientConnection& self, py::handle source, py::handle target) {
+    call_two_paths(self, rename_keeping_content, source, target);
+  });
 }
 
 }  // namespace
 
 PYBIND11_MODULE(_native, module) {
   module.def("make_temporary_path", [](py::handle path) { return py::bytes(make_temporary_path(encode_path(path))); });
-  module.def("to_inode_number", [](uint64_t file_id) { return to_inode_number(FileId(file_id)); });
+  module.def("read_umask", read_umask);
   stat_result_type = py::object(py::module_::import("os").attr("stat_result")).release();
   std::atexit(block_openssl_calls);
   pthread_atfork(nullptr, nullptr, [] { ++fork_generation; });
@@ -361,6 +307,7 @@ PYBIND11_MODULE(_native, module) {
   define_content_methods(connection);
   define_attribute_methods(connection);
   define_name_methods(connection);
+  define_copy_functions(module);
 }
 
 }  // namespace hlfs

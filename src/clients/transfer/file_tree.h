@@ -1,7 +1,9 @@
 // The operations that a copy needs, so that one algorithm serves both directions. Blocking and thread-safe.
 #pragma once
 
+#include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -11,7 +13,19 @@
 
 namespace hlfs {
 
+inline constexpr int kMaximumFinalSymlinkCount = 40;
+
 using FileIdentity = std::tuple<uint64_t, uint64_t, Timestamp>;
+using Xattrs = std::map<std::string, std::string>;
+
+// An empty member keeps the value that a new file gets.
+struct FileMetadata {
+  uint32_t mode = 0;
+  std::optional<uint32_t> user_id;  // Requires `group_id`.
+  std::optional<uint32_t> group_id;
+  std::optional<FileTimes> times;
+  Xattrs xattrs;
+};
 
 struct TreeEntry {
   Attributes attributes;
@@ -31,9 +45,11 @@ class TreeFile {
   // Fails with kPastEndOfFile if no data follows `offset`.
   virtual Result<uint64_t> seek(uint64_t offset, SeekTarget target) = 0;
   virtual Status truncate(uint64_t size) = 0;
-  virtual Status close() = 0;
+  // If `final_path` exists, also makes the content durable, so that a crash after the rename leaves one version.
+  virtual Status close(const std::string& final_path) = 0;
 };
 
+// The mode lacks the permissions that an ACL denies.
 struct OpenEntry : TreeEntry {
   std::unique_ptr<TreeFile> file;  // Null unless the file is regular.
   // Only for a local directory, and only within the tree's share of RLIMIT_NOFILE.
@@ -43,7 +59,7 @@ struct OpenEntry : TreeEntry {
 struct TreeDirectory {
   std::string path;
   FileIdentity identity;
-  std::shared_ptr<const FileDescriptor> descriptor;  // From OpenEntry. Allows one call of list_names.
+  std::shared_ptr<const FileDescriptor> descriptor;  // From OpenEntry. Allows one call of list_entries at a time.
 };
 
 // Every method that creates a name fails with kExists if it exists, and follows no symlink there.
@@ -54,27 +70,56 @@ class FileTree {
   virtual Result<TreeEntry> get_entry(const std::string& path, FinalSymlink symlink) = 0;
   // The attributes and the content are those of one file, also if `path` is replaced meanwhile.
   virtual Result<OpenEntry> open_entry(const std::string& path, FinalSymlink symlink) = 0;
-  // These two never use another directory that has taken `directory.path`. They may fail with kBusy then.
-  virtual Result<std::vector<std::string>> list_names(const TreeDirectory& directory) = 0;
-  virtual Result<OpenEntry> open_child(const TreeDirectory& directory, const std::string& name) = 0;
+  // These three never use another directory that has taken `directory.path`. They may fail with kBusy then.
+  virtual Result<TreeEntry> get_directory_entry(const TreeDirectory& directory) = 0;
+  virtual Result<std::vector<DirectoryEntry>> list_entries(const TreeDirectory& directory) = 0;  // One snapshot.
+  virtual Result<OpenEntry> open_child(const TreeDirectory& directory, const std::string& name,
+                                       FinalSymlink symlink) = 0;
+  // Opens a pipe or a device for reading. The descriptor is not open if they have no content in this tree.
+  virtual Result<FileDescriptor> open_stream(const std::string& path) = 0;
+  // The st_ino that `entry` has on this machine, or would have on a mount.
+  virtual uint64_t get_inode_number(const TreeEntry& entry) const = 0;
+  // Omits the namespace "security", whose values depend on the content or on the system's policy.
+  virtual Result<Xattrs> read_xattrs(const std::string& path) = 0;
+  virtual Status check_write_access(const std::string& path) = 0;
 
   virtual Result<std::unique_ptr<TreeFile>> create_open_file(const std::string& path, uint32_t mode) = 0;
-  virtual Status create_directory(const std::string& path, uint32_t mode) = 0;
-  // Creates any other type of file, with the type, mode, times, device and symlink target of `attributes`.
-  virtual Status create_file(const std::string& path, const Attributes& attributes, Buffer content) = 0;
-  // Whether create_file() makes the name and the content appear together.
+  virtual Result<TreeEntry> create_directory(const std::string& path, uint32_t mode) = 0;
+  // Creates any other type of file, with the type, device and symlink target of `source`. `metadata` has no xattrs.
+  virtual Status create_file(const std::string& path, const Attributes& source, const FileMetadata& metadata,
+                             Buffer content) = 0;
+  // Whether create_file() accepts a regular file. Its name and its content then appear together.
   virtual bool has_atomic_create() const = 0;
-  // Sets the mode and the times, without following a symlink.
-  virtual Status set_metadata(const std::string& path, const Attributes& attributes) = 0;
-  // Sets the user and the group, without following a symlink.
-  virtual Status set_owner(const std::string& path, const Attributes& attributes) = 0;
+  // `path` is no symlink. If the group cannot be set, the mode is restricted for the file's actual group.
+  virtual Status set_metadata(const std::string& path, const FileMetadata& metadata) = 0;
   virtual Status link(const std::string& source, const std::string& target) = 0;
   virtual Status rename(const std::string& source, const std::string& target) = 0;
+  // Like rename, but fails with make_symlink_replacement_error() if `target` is a regular file.
+  virtual Status rename_symlink(const std::string& source, const std::string& target) = 0;
   virtual Status unlink(const std::string& path) = 0;
 };
 
 std::unique_ptr<FileTree> make_local_tree();
 std::unique_ptr<FileTree> make_cluster_tree(BlockingClient client);
+
+// Renames any file of the cluster, but atomically refuses to replace a regular file with a symlink. No client can
+// decide whether that symlink leads to the replaced file, because it may pass through any machine's mounts.
+Result<Attributes> rename_keeping_content(const BlockingClient& client, const std::string& source,
+                                          const std::string& target);
+
+// Reads [start, end) of a file of the cluster, and follows a symlink. A negative offset counts from the file's end.
+Result<BufferList> read_child(const BlockingClient& client, const EntryName& name, int64_t start, int64_t end);
+
+inline Failure make_symlink_replacement_error() {
+  return make_error(ErrorCode::kExists,
+                    "the target is a regular file, and the source is a symlink that may lead to the same file; "
+                    "--force or force=True replaces it");
+}
+
+// Whether a later change could get the same timestamp. Some file systems store only even seconds.
+inline bool is_recent_change(Timestamp change_time) {
+  return std::chrono::system_clock::now().time_since_epoch() - 3s < Duration(change_time);
+}
 
 // Reads `length` bytes at the descriptor's position, or fewer at the end of the input.
 Result<Buffer> read_descriptor(int descriptor, size_t length);

@@ -2,27 +2,31 @@
 
 #include <system_error>
 
+#include "common/thread_start.h"
+
 namespace hlfs {
 
 JobPool::~JobPool() {
-  std::unique_lock lock(mutex_);
-  if (threads_.empty()) {
-    is_stopping_ = true;
-    lock.unlock();
-    run_jobs();
-    lock.lock();
-  }
-  all_finished_.wait(lock, [this] { return unfinished_count_ == 0; });
+  finish_jobs();
+  const std::lock_guard lock(mutex_);
   is_stopping_ = true;
   job_added_.notify_all();
+}
+
+void JobPool::finish_jobs() {
+  std::unique_lock lock(mutex_);
+  while (threads_.empty() && !jobs_.empty()) run_newest_job(lock);
+  all_finished_.wait(lock, [this] { return unfinished_count_ == 0; });
 }
 
 void JobPool::add_job(std::function<void()> job) {
   const std::lock_guard lock(mutex_);
   jobs_.push_back(std::move(job));
   try {
-    if (threads_.size() < std::min(++unfinished_count_, thread_limit_)) threads_.emplace_back([this] { run_jobs(); });
-  } catch (const std::system_error&) {  // RLIMIT_NPROC or pids.max. Without any thread, the destructor runs the jobs.
+    if (threads_.size() < std::min(++unfinished_count_, thread_limit_)) {
+      threads_.push_back(start_thread([this] { run_jobs(); }));
+    }
+  } catch (const std::system_error&) {  // RLIMIT_NPROC or pids.max. Without any thread, finish_jobs runs the jobs.
     thread_limit_ = threads_.size();
   }
   job_added_.notify_one();
@@ -33,14 +37,18 @@ void JobPool::run_jobs() {
   while (true) {
     job_added_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });
     if (jobs_.empty()) return;
-    std::function<void()> job = std::move(jobs_.back());
-    jobs_.pop_back();
-    lock.unlock();
-    job();
-    job = nullptr;  // The destructors of its captures may block.
-    lock.lock();
-    if (--unfinished_count_ == 0) all_finished_.notify_all();
+    run_newest_job(lock);
   }
+}
+
+void JobPool::run_newest_job(std::unique_lock<std::mutex>& lock) {
+  std::function<void()> job = std::move(jobs_.back());
+  jobs_.pop_back();
+  lock.unlock();
+  job();
+  job = nullptr;  // The destructors of its captures may block.
+  lock.lock();
+  if (--unfinished_count_ == 0) all_finished_.notify_all();
 }
 
 }  // namespace hlfs

@@ -13,13 +13,15 @@ namespace hlfs {
 class JobPool {
  public:
   explicit JobPool(size_t thread_limit) : thread_limit_(thread_limit) {}
-  // Waits until every job has finished.
   ~JobPool();
 
   void add_job(std::function<void()> job);
+  // Waits until every job has finished. The destructor does that too.
+  void finish_jobs();
 
  private:
   void run_jobs();
+  void run_newest_job(std::unique_lock<std::mutex>& lock);
 
   size_t thread_limit_;
   std::mutex mutex_;

@@ -3,14 +3,17 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <sys/xattr.h>
 
 #include <atomic>
 #include <cerrno>
 #include <climits>
+#include <ranges>
 
 #include "client/file_mode.h"
 #include "client/file_time.h"
 #include "event_loop/file_descriptor.h"
+#include "transfer/copy_metadata.h"
 #include "transfer/file_tree.h"
 
 namespace hlfs {
@@ -39,8 +42,13 @@ class LocalFile final : public TreeFile {
     return result;
   }
   Status truncate(uint64_t size) override { return check_call(ftruncate(descriptor_.get_value(), size), "ftruncate"); }
-  // Network file systems report write errors on the close of any duplicate.
-  Status close() override { return check_call(::close(dup(descriptor_.get_value())), "close"); }
+  Status close(const std::string& final_path) override {
+    if (struct stat status{}; lstat(final_path.c_str(), &status) == 0 || errno != ENOENT) {
+      HLFS_TRY(check_call(fsync(descriptor_.get_value()), "fsync"));
+    }
+    // Network file systems report write errors on the close of any duplicate.
+    return check_call(::close(dup(descriptor_.get_value())), "close");
+  }
 
  private:
   FileDescriptor descriptor_;
@@ -81,6 +89,27 @@ Result<TreeEntry> get_entry_at(int directory_descriptor, const std::string& path
   return entry;
 }
 
+// `read` is getxattr or listxattr, with a buffer and its size. Returns an empty string for a missing attribute.
+Result<std::string> read_xattr_bytes(const std::function<ssize_t(char*, size_t)>& read) {
+  char buffer[XATTR_SIZE_MAX];
+  const ssize_t size = read(buffer, sizeof(buffer));
+  if (size < 0 && (errno == ENODATA || errno == EOPNOTSUPP)) return std::string();
+  HLFS_TRY(check_call(size, "getxattr"));
+  return std::string(buffer, size);
+}
+
+// With an ACL, the group's bits of st_mode are its mask. Uses `descriptor` unless that is negative, and otherwise
+// `path`.
+Status apply_acl(TreeEntry& entry, int descriptor, const std::string& path = {}) {
+  constexpr const char* kName = "system.posix_acl_access";
+  HLFS_TRY_ASSIGN(const std::string acl, read_xattr_bytes([&](char* buffer, size_t size) {
+                    return descriptor < 0 ? getxattr(path.c_str(), kName, buffer, size)
+                                          : fgetxattr(descriptor, kName, buffer, size);
+                  }));
+  entry.attributes.set_mode(restrict_mode_to_acl(entry.attributes.mode(), acl));
+  return {};
+}
+
 // Returns null if the open fails, or if connections and files might need the descriptor. Directories get a quarter of
 // the RLIMIT_NOFILE above kReservedDescriptorCount, and no more once the process uses half of the limit.
 std::shared_ptr<const FileDescriptor> open_retained_directory(int parent_descriptor, const std::string& path,
@@ -105,15 +134,24 @@ Result<OpenEntry> open_entry_at(int directory_descriptor, const std::string& pat
   if (is_directory(entry.attributes)) {
     if (auto descriptor = open_retained_directory(directory_descriptor, path, flags)) {
       HLFS_TRY_ASSIGN(entry, read_entry(descriptor->get_value(), "", AT_EMPTY_PATH));
+      HLFS_TRY(apply_acl(entry, descriptor->get_value()));
       return OpenEntry{std::move(entry), nullptr, std::move(descriptor)};
     }
   }
-  if (!is_regular_file(entry.attributes)) return OpenEntry{std::move(entry)};
+  if (!is_regular_file(entry.attributes)) {
+    const std::string prefix =
+        directory_descriptor == AT_FDCWD ? "" : fmt::format("/proc/thread-self/fd/{}/", directory_descriptor);
+    if (!is_symlink(entry.attributes) && !apply_acl(entry, -1, prefix + path)) {
+      entry.attributes.set_mode(entry.attributes.mode() & ~(S_IRWXG | S_IRWXO));
+    }
+    return OpenEntry{std::move(entry)};
+  }
   FileDescriptor descriptor(openat(directory_descriptor, path.c_str(), flags));
   HLFS_TRY(check_call(descriptor.get_value(), "open"));
   HLFS_TRY_ASSIGN(entry, read_entry(descriptor.get_value(), "", AT_EMPTY_PATH));
   if (!is_regular_file(entry.attributes))
     return make_error(ErrorCode::kBusy, "the file changed its type during the copy");
+  HLFS_TRY(apply_acl(entry, descriptor.get_value()));
   return OpenEntry{std::move(entry), std::make_unique<LocalFile>(std::move(descriptor))};
 }
 
@@ -128,35 +166,107 @@ Result<std::shared_ptr<const FileDescriptor>> open_directory(const TreeDirectory
   return std::make_shared<const FileDescriptor>(std::move(descriptor));
 }
 
+struct LocalListing {
+  std::vector<DirectoryEntry> entries;
+  size_t byte_count = 0;
+  int call_count = 0;  // Of getdents64, without the last one.
+};
+
+Result<LocalListing> read_directory(int descriptor, size_t buffer_size) {
+  HLFS_TRY(check_call(lseek(descriptor, 0, SEEK_SET), "lseek"));
+  LocalListing listing;
+  const auto records = std::make_unique_for_overwrite<char[]>(buffer_size);
+  while (true) {
+    const ssize_t size = getdents64(descriptor, records.get(), buffer_size);
+    HLFS_TRY(check_call(size, "readdir"));
+    if (size == 0) return listing;
+    listing.byte_count += size;
+    ++listing.call_count;
+    for (ssize_t offset = 0; offset < size;) {
+      const auto* record = reinterpret_cast<const dirent64*>(records.get() + offset);
+      offset += record->d_reclen;
+      DirectoryEntry entry{record->d_name, FileId(record->d_ino)};
+      if (entry.name == "." || entry.name == "..") continue;
+      if (record->d_type != DT_UNKNOWN) {
+        entry.type = get_file_type(DTTOIF(record->d_type));
+      } else if (const Result<TreeEntry> file = read_entry(descriptor, entry.name, AT_SYMLINK_NOFOLLOW)) {
+        entry.type = file->attributes.type();
+      }
+      listing.entries.push_back(std::move(entry));
+    }
+  }
+}
+
+// One call of getdents64 excludes renames. Between two calls, an entry can move to the part that has been read.
+Result<std::vector<DirectoryEntry>> read_directory_snapshot(int descriptor) {
+  constexpr int kAttemptCount = 10;
+  size_t buffer_size = 32 << 10;
+  for (int attempt_index = 0; attempt_index < kAttemptCount; ++attempt_index) {
+    HLFS_TRY_ASSIGN(const TreeEntry before, read_entry(descriptor, "", AT_EMPTY_PATH));
+    const Timestamp change_time = before.attributes.change_time();
+    const bool trusts_change_time = attempt_index > 0 || !is_recent_change(change_time);
+    HLFS_TRY_ASSIGN(LocalListing listing, read_directory(descriptor, buffer_size));
+    if (listing.call_count <= 1) return std::move(listing.entries);
+    HLFS_TRY_ASSIGN(const TreeEntry after, read_entry(descriptor, "", AT_EMPTY_PATH));
+    if (trusts_change_time && after.attributes.change_time() == change_time) return std::move(listing.entries);
+    buffer_size = std::max(buffer_size, 2 * listing.byte_count);
+  }
+  return make_error(ErrorCode::kBusy, "the directory changed during each of {} listings", kAttemptCount);
+}
+
+Status set_times(const std::string& path, const std::optional<FileTimes>& times) {
+  if (!times) return {};
+  const timespec values[] = {to_timespec(times->access_time), to_timespec(times->modify_time)};
+  return check_call(utimensat(AT_FDCWD, path.c_str(), values, AT_SYMLINK_NOFOLLOW), "utimensat");
+}
+
 class LocalTree final : public FileTree {
  public:
   Result<TreeEntry> get_entry(const std::string& path, FinalSymlink symlink) override {
     return get_entry_at(AT_FDCWD, path, symlink);
   }
 
-  Result<std::vector<std::string>> list_names(const TreeDirectory& directory) override {
+  Result<TreeEntry> get_directory_entry(const TreeDirectory& directory) override {
+    HLFS_TRY_ASSIGN(const auto descriptor, open_directory(directory, O_PATH));
+    return read_entry(descriptor->get_value(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC);
+  }
+
+  Result<std::vector<DirectoryEntry>> list_entries(const TreeDirectory& directory) override {
     HLFS_TRY_ASSIGN(const auto descriptor, open_directory(directory, O_RDONLY));
-    std::vector<std::string> names;
-    alignas(dirent64) char records[32 << 10];
-    while (true) {
-      const ssize_t size = getdents64(descriptor->get_value(), records, sizeof(records));
-      HLFS_TRY(check_call(size, "readdir"));
-      if (size == 0) return names;
-      for (ssize_t offset = 0; offset < size;) {
-        const auto* record = reinterpret_cast<const dirent64*>(records + offset);
-        if (const std::string_view name = record->d_name; name != "." && name != "..") names.emplace_back(name);
-        offset += record->d_reclen;
-      }
-    }
+    return read_directory_snapshot(descriptor->get_value());
   }
 
   Result<OpenEntry> open_entry(const std::string& path, FinalSymlink symlink) override {
     return open_entry_at(AT_FDCWD, path, symlink);
   }
 
-  Result<OpenEntry> open_child(const TreeDirectory& directory, const std::string& name) override {
+  Result<OpenEntry> open_child(const TreeDirectory& directory, const std::string& name, FinalSymlink symlink) override {
     HLFS_TRY_ASSIGN(const auto descriptor, open_directory(directory, O_PATH));
-    return open_entry_at(descriptor->get_value(), name, FinalSymlink::kNoFollow);
+    return open_entry_at(descriptor->get_value(), name, symlink);
+  }
+
+  Result<FileDescriptor> open_stream(const std::string& path) override {
+    FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    HLFS_TRY(check_call(descriptor.get_value(), "open"));
+    return descriptor;
+  }
+
+  uint64_t get_inode_number(const TreeEntry& entry) const override { return entry.attributes.file_id(); }
+
+  Result<Xattrs> read_xattrs(const std::string& path) override {
+    HLFS_TRY_ASSIGN(const std::string names, read_xattr_bytes(std::bind_front(listxattr, path.c_str())));
+    Xattrs xattrs;
+    for (size_t offset = 0; offset < names.size();) {
+      const std::string name = names.c_str() + offset;
+      offset += name.size() + 1;
+      if (name.starts_with("security.")) continue;
+      HLFS_TRY_ASSIGN(xattrs[name], read_xattr_bytes(std::bind_front(getxattr, path.c_str(), name.c_str())));
+    }
+    return xattrs;
+  }
+
+  Status check_write_access(const std::string& path) override {
+    return check_call(faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS), "access");
   }
 
   Result<std::unique_ptr<TreeFile>> create_open_file(const std::string& path, uint32_t mode) override {
@@ -167,32 +277,33 @@ class LocalTree final : public FileTree {
 
   bool has_atomic_create() const override { return false; }
 
-  Status create_directory(const std::string& path, uint32_t mode) override {
-    return check_call(mkdir(path.c_str(), mode), "mkdir");
+  Result<TreeEntry> create_directory(const std::string& path, uint32_t mode) override {
+    HLFS_TRY(check_call(mkdir(path.c_str(), mode), "mkdir"));
+    return get_entry(path, FinalSymlink::kNoFollow);
   }
 
-  Status create_file(const std::string& path, const Attributes& attributes, Buffer content) override {
-    if (is_symlink(attributes)) {
-      HLFS_TRY(check_call(symlink(attributes.symlink_target().c_str(), path.c_str()), "symlink"));
-    } else if (!is_regular_file(attributes)) {
-      HLFS_TRY(check_call(mknod(path.c_str(), get_full_mode(attributes), attributes.device()), "mknod"));
-    } else {
-      HLFS_TRY_ASSIGN(const std::unique_ptr<TreeFile> file, create_open_file(path, attributes.mode()));
-      const Status status = file->write(0, std::move(content)).and_then([&] { return file->close(); });
-      if (!status) std::ignore = unlink(path);
-      HLFS_TRY(status);
+  Status create_file(const std::string& path, const Attributes& source, const FileMetadata& metadata,
+                     Buffer /*content*/) override {
+    if (is_symlink(source)) {
+      HLFS_TRY(check_call(symlink(source.symlink_target().c_str(), path.c_str()), "symlink"));
+      return set_times(path, metadata.times);
     }
-    return set_metadata(path, attributes);
+    HLFS_TRY(check_call(mknod(path.c_str(), get_full_mode(source) & S_IFMT, source.device()), "mknod"));
+    return set_metadata(path, metadata);
   }
 
-  Status set_metadata(const std::string& path, const Attributes& attributes) override {
-    if (!is_symlink(attributes)) HLFS_TRY(check_call(chmod(path.c_str(), attributes.mode()), "chmod"));
-    const timespec times[] = {to_timespec(attributes.access_time()), to_timespec(attributes.modify_time())};
-    return check_call(utimensat(AT_FDCWD, path.c_str(), times, AT_SYMLINK_NOFOLLOW), "utimensat");
-  }
-
-  Status set_owner(const std::string& path, const Attributes& attributes) override {
-    return check_call(lchown(path.c_str(), attributes.user_id(), attributes.group_id()), "lchown");
+  Status set_metadata(const std::string& path, const FileMetadata& metadata) override {
+    uint32_t mode = metadata.mode;
+    if (metadata.group_id && lchown(path.c_str(), metadata.user_id.value_or(-1), *metadata.group_id) != 0 &&
+        lchown(path.c_str(), -1, *metadata.group_id) != 0) {
+      mode = restrict_mode_for_any_group(mode);
+    }
+    // "user" precedes "system", whose ACL can remove the permission to write.
+    for (const auto& [name, value] : metadata.xattrs | std::views::reverse) {
+      HLFS_TRY(check_call(setxattr(path.c_str(), name.c_str(), value.data(), value.size(), 0), "setxattr"));
+    }
+    HLFS_TRY(check_call(chmod(path.c_str(), mode), "chmod"));
+    return set_times(path, metadata.times);
   }
 
   Status link(const std::string& source, const std::string& target) override {
@@ -200,6 +311,13 @@ class LocalTree final : public FileTree {
   }
   Status rename(const std::string& source, const std::string& target) override {
     return check_call(::rename(source.c_str(), target.c_str()), "rename");
+  }
+  // Linux has no conditional rename, so this check is not atomic.
+  Status rename_symlink(const std::string& source, const std::string& target) override {
+    const Result<TreeEntry> replaced = get_entry(target, FinalSymlink::kNoFollow);
+    if (!has_error(replaced, ErrorCode::kNotFound)) HLFS_TRY(replaced);
+    if (replaced && is_regular_file(replaced->attributes)) return make_symlink_replacement_error();
+    return rename(source, target);
   }
   Status unlink(const std::string& path) override { return check_call(::unlink(path.c_str()), "unlink"); }
 };

@@ -8,7 +8,6 @@
 
 #include "cli/name_escaping.h"
 #include "cli/output.h"
-#include "client/inode_number.h"
 
 namespace hlfs {
 namespace {
@@ -83,10 +82,6 @@ ProgressLine::ProgressLine(const TransferProgress& progress) {
   } catch (const std::system_error&) {
     return;  // At its limit of threads, the command runs without the line.
   }
-}
-
-bool is_mounted_file(const TreeEntry& local_file, const TreeEntry& cluster_file) {
-  return local_file.attributes.file_id() == to_inode_number(get_file_id(cluster_file.attributes));
 }
 
 }  // namespace hlfs

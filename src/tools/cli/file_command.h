@@ -38,7 +38,4 @@ class ProgressLine {
   std::jthread thread_;
 };
 
-// Also true for a file of another cluster or file system with the same inode number.
-bool is_mounted_file(const TreeEntry& local_file, const TreeEntry& cluster_file);
-
 }  // namespace hlfs

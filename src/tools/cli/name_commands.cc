@@ -18,6 +18,7 @@ struct NameArguments {
   std::optional<std::string> mode;
   bool creates_parents = false;
   bool is_no_replace = false;
+  bool may_replace_file_with_symlink = false;
   bool is_symbolic = false;
   bool is_recursive = false;
   bool removes_empty_directory = false;
@@ -95,28 +96,13 @@ Status apply_to_pairs(const BlockingClient& client, const NameArguments& argumen
   });
 }
 
-// Like GNU mv, refuses a rename that would replace a file with a symlink to that file.
-Status check_symlink_rename(FileTree& tree, const CopyPaths& paths) {
-  // The target is first, because the attributes of a source directory need each of its holders.
-  const Result<TreeEntry> replaced = tree.get_entry(paths.target, FinalSymlink::kNoFollow);
-  if (!replaced && !is_permanent(replaced.error().code)) return Failure(replaced.error());
-  if (!replaced || !is_regular_file(replaced->attributes)) return {};
-  const Result<TreeEntry> source = tree.get_entry(paths.source, FinalSymlink::kNoFollow);
-  if (!source && !is_permanent(source.error().code)) return Failure(source.error());
-  if (!source || !is_symlink(source->attributes)) return {};
-  HLFS_TRY_ASSIGN(bool is_same_file, resolves_to_name(tree, paths.source, paths.target));
-  if (const std::string& link_text = source->attributes.symlink_target(); !is_same_file && link_text.starts_with('/')) {
-    HLFS_TRY_ASSIGN(is_same_file, resolves_to_name(*make_local_tree(), link_text, tree, paths.target, is_mounted_file));
-  }
-  if (!is_same_file) return {};
-  return make_error(ErrorCode::kInvalidArgument, "the source is a symlink to the same file");
-}
-
 Status rename_files(const BlockingClient& client, const NameArguments& arguments) {
   const RenameMode mode = arguments.is_no_replace ? RenameMode::kNoReplace : RenameMode::kReplace;
   return apply_to_pairs(client, arguments, SymlinkRule::kNever, [&](const CopyPaths& pair) -> Result<Attributes> {
-    if (!arguments.is_no_replace) HLFS_TRY(check_symlink_rename(*make_cluster_tree(client), pair));
-    return client.rename(pair.source, pair.target, mode);
+    if (arguments.is_no_replace || arguments.may_replace_file_with_symlink) {
+      return client.rename(pair.source, pair.target, mode);
+    }
+    return rename_keeping_content(client, pair.source, pair.target);
   });
 }
 
@@ -176,6 +162,7 @@ void register_name_commands(Command root) {
   const Command mv = root.add_subcommand("mv", "Rename atomically", "hlfs mv /runs/1/out.bam.tmp /runs/1/out.bam");
   NameArguments& mv_arguments = add_name_arguments(mv, "Sources, then the new name or a directory", rename_files);
   mv.add_flag("-n,--no-replace", mv_arguments.is_no_replace, "Fail if the new name exists");
+  mv.add_flag("--force", mv_arguments.may_replace_file_with_symlink, "Let a symlink replace a regular file");
 
   const Command ln = root.add_subcommand("ln", "Create hard links or symlinks", "hlfs ln /references/hg38.fa /runs/1");
   NameArguments& ln_arguments = add_name_arguments(ln, "Sources, then the new name or a directory", link_files);

@@ -1,132 +1,110 @@
 // hlfs put and hlfs get.
 #include <fcntl.h>
 
-#include <cerrno>
-#include <filesystem>
-
 #include "cli/commands.h"
 #include "cli/file_command.h"
 #include "cli/output.h"
-#include "event_loop/file_descriptor.h"
+#include "cli/path_operands.h"
+#include "transfer/file_copy.h"
+#include "transfer/local_stream.h"
 
 namespace hlfs {
 namespace {
 
 constexpr uint32_t kMaximumJobCount = 1024;
-constexpr int kMaximumSymlinkCount = 40;
 
 struct TransferArguments {
   std::vector<std::string> paths;
   bool is_recursive = false;
+  bool may_replace_file_with_symlink = false;
   uint32_t job_count = CopyOptions().thread_count;
 };
 
-Status copy_paths(FileTree& source, FileTree& target, const TransferArguments& arguments, CopyOptions options,
-                  TransferProgress& progress) {
+using PathResolver = std::function<Result<std::string>(const std::string& operand)>;
+
+// `paths` has the sources and then the target.
+Status copy_paths(FileTree& source, FileTree& target, const std::vector<std::string>& paths,
+                  const TransferArguments& arguments, const PathResolver& resolve_source, TransferProgress& progress) {
   if (arguments.job_count == 0 || arguments.job_count > kMaximumJobCount) {
     return make_usage_error("--jobs is {}, expected 1 to {}", arguments.job_count, kMaximumJobCount);
   }
-  HLFS_TRY_ASSIGN(const std::vector<CopyPaths> pairs, pair_with_target(arguments.paths, target));
+  HLFS_TRY_ASSIGN(const std::vector<CopyPaths> pairs, pair_with_target(paths, target));
   std::atomic<uint64_t> error_count = 0;
+  CopyOptions options;
   options.is_recursive = arguments.is_recursive;
+  options.may_replace_file_with_symlink = arguments.may_replace_file_with_symlink;
   options.thread_count = arguments.job_count;
-  options.on_error = [&](const CopyPaths& paths, const Error& error) {
+  options.on_error = [&](const CopyPaths& failed_paths, const Error& error) {
     ++error_count;
-    print_text(stderr, "hlfs: {}\n", add_paths_to_error(paths, error).message);
+    print_text(stderr, "hlfs: {}\n", add_paths_to_error(failed_paths, error).message);
   };
-  const Status status = copy_trees(source, target, pairs, options, progress);
+  Status status;
+  std::vector<CopyPaths> operands;
+  for (const CopyPaths& pair : pairs) {
+    if (const Result<std::string> path = resolve_source(pair.source)) {
+      operands.push_back({*path, pair.target});
+    } else {
+      options.on_error(pair, path.error());
+      status = Failure(path.error());
+      if (!is_permanent(path.error().code)) return status;
+    }
+  }
+  if (Status copy_status = copy_trees(source, target, operands, options, progress); !copy_status) status = copy_status;
   if (status) return {};
   return make_error(status.error().code, "the copy is incomplete: {} failed, {} copied", error_count.load(),
                     progress.name_count.load());
-}
-
-// Opens "-", a pipe or a device, whose content is streamed. The descriptor is not open for any other `path`.
-Result<FileDescriptor> open_stream(FileTree& local_tree, const std::string& path, int flags, int standard_descriptor) {
-  if (path == "-") return FileDescriptor(dup(standard_descriptor));
-  const Result<TreeEntry> entry = local_tree.get_entry(path, FinalSymlink::kFollow);
-  if (!entry || is_regular_file(entry->attributes) || is_directory(entry->attributes)) return FileDescriptor();
-  FileDescriptor descriptor(open(path.c_str(), flags | O_CLOEXEC));
-  if (!descriptor.is_open()) return make_system_error(errno, "open");
-  return descriptor;
-}
-
-// Checks the target first, because a stream cannot be read again after a failed rename.
-Status put_stream(const FileDescriptor& stream, FileTree& target, const std::string& path, TransferProgress& progress) {
-  if (const auto entry = target.get_entry(path, FinalSymlink::kNoFollow); entry && is_directory(entry->attributes)) {
-    return make_error(ErrorCode::kIsDirectory, "the target is a directory, but a stream needs a file name");
-  }
-  return copy_from_stream(stream.get_value(), target, path, progress);
 }
 
 bool is_descriptor_path(std::string_view path) {
   return path == "-" || path == "/dev/stdin" || path.starts_with("/dev/fd/") || path.starts_with("/proc/self/fd/");
 }
 
+// A symlink that is the target of one file's content is followed.
+SymlinkRule select_target_rule(FileTree& source, const TransferArguments& arguments) {
+  if (!arguments.is_recursive || is_descriptor_path(arguments.paths.front())) return SymlinkRule::kAlways;
+  const Result<TreeEntry> entry = source.get_entry(arguments.paths.front(), FinalSymlink::kNoFollow);
+  return entry && is_regular_file(entry->attributes) ? SymlinkRule::kAlways : SymlinkRule::kToDirectory;
+}
+
 Status put_files(const BlockingClient& client, const TransferArguments& arguments) {
   const std::unique_ptr<FileTree> source = make_local_tree();
   const std::unique_ptr<FileTree> target = make_cluster_tree(client);
+  std::vector<std::string> paths = arguments.paths;
+  const SymlinkRule rule = select_target_rule(*source, arguments);
+  HLFS_TRY_ASSIGN(paths.back(), add_path(paths.back(), PathOperands(client).resolve_path(paths.back(), rule)));
   TransferProgress progress;
   const ProgressLine line(progress);
-  if (const auto& paths = arguments.paths;
-      paths.size() == 2 && (!arguments.is_recursive || is_descriptor_path(paths[0]))) {
+  if (paths.size() == 2 && (!arguments.is_recursive || is_descriptor_path(paths[0]))) {
     HLFS_TRY_ASSIGN(const auto stream, add_path(paths[0], open_stream(*source, paths[0], O_RDONLY, STDIN_FILENO)));
-    if (stream.is_open()) return add_path(paths[1], put_stream(stream, *target, paths[1], progress));
+    if (stream.is_open()) {
+      const CopyOptions options;
+      FileCopier copier(*source, *target, options, progress);
+      return add_path(paths[1], copier.copy_stream(stream.get_value(), {paths[0], paths[1]}));
+    }
   }
-  CopyOptions options;
-  options.is_same_file = is_mounted_file;
-  options.copy_stream = [&](const CopyPaths& paths) -> Status {
-    const FileDescriptor stream(open(paths.source.c_str(), O_RDONLY | O_CLOEXEC));
-    if (!stream.is_open()) return make_system_error(errno, "open");
-    return put_stream(stream, *target, paths.target, progress);
-  };
-  return copy_paths(*source, *target, arguments, std::move(options), progress);
-}
-
-// Returns the canonical /proc/PID/fd/N that is among the final symlinks of `path`, or an empty path.
-std::filesystem::path find_descriptor_link(std::filesystem::path path) {
-  std::error_code error;
-  for (int count = 0; count < kMaximumSymlinkCount && std::filesystem::is_symlink(path, error); ++count) {
-    const auto directory = std::filesystem::canonical(("." / path).parent_path(), error);
-    if (directory.native().starts_with("/proc/") && directory.filename() == "fd") return directory / path.filename();
-    path = directory / std::filesystem::read_symlink(path, error);
-  }
-  return {};
-}
-
-// Also streams to a regular file behind a descriptor. A copy would replace it, and later output would be lost.
-Result<FileDescriptor> open_output_stream(FileTree& local_tree, const std::string& path) {
-  HLFS_TRY_ASSIGN(auto stream, open_stream(local_tree, path == "/dev/stdout" ? "-" : path, O_WRONLY, STDOUT_FILENO));
-  std::error_code error;
-  if (stream.is_open() || !std::filesystem::is_regular_file(path, error)) return stream;
-  const std::filesystem::path link = find_descriptor_link(path);
-  if (link.empty()) return stream;
-  for (const char* own_directory : {"/proc/self/fd", "/proc/thread-self/fd"}) {
-    if (link.parent_path() != std::filesystem::canonical(own_directory, error)) continue;
-    stream = FileDescriptor(dup(std::stoi(link.filename())));
-    if (!stream.is_open()) return make_system_error(errno, "dup");
-    return stream;
-  }
-  return make_error(ErrorCode::kInvalidArgument, "the target is another process's descriptor; use - and a redirection");
+  return copy_paths(*source, *target, paths, arguments, [](const std::string& operand) { return operand; }, progress);
 }
 
 Status get_files(const BlockingClient& client, const TransferArguments& arguments) {
   const std::unique_ptr<FileTree> source = make_cluster_tree(client);
   const std::unique_ptr<FileTree> target = make_local_tree();
+  const PathOperands operands(client);
   TransferProgress progress;
-  const std::vector<std::string>& paths = arguments.paths;
+  std::vector<std::string> paths = arguments.paths;
+  std::transform(paths.begin(), paths.end() - 1, paths.begin(), separate_cluster_prefix);
   if (paths.size() >= 2) {
     HLFS_TRY_ASSIGN(const auto stream, add_path(paths.back(), open_output_stream(*target, paths.back())));
     for (size_t index = 0; stream.is_open() && index + 1 < paths.size(); ++index) {
-      HLFS_TRY(add_path(paths[index], copy_to_stream(*source, paths[index], stream.get_value(), progress)));
+      HLFS_TRY_ASSIGN(const auto path,
+                      add_path(paths[index], operands.resolve_path(paths[index], SymlinkRule::kAlways)));
+      HLFS_TRY(add_path(paths[index], copy_to_stream(*source, path, stream.get_value(), progress)));
     }
     if (stream.is_open()) return {};
   }
   const ProgressLine line(progress);
-  CopyOptions options;
-  options.is_same_file = [](const TreeEntry& cluster_file, const TreeEntry& local_file) {
-    return is_mounted_file(local_file, cluster_file);
-  };
-  return copy_paths(*source, *target, arguments, std::move(options), progress);
+  const SymlinkRule rule = arguments.is_recursive ? SymlinkRule::kWithTrailingSlash : SymlinkRule::kAlways;
+  const auto resolve_source = [&](const std::string& operand) { return operands.resolve_path(operand, rule); };
+  return copy_paths(*source, *target, paths, arguments, resolve_source, progress);
 }
 
 void add_transfer_arguments(Command command, const std::string& paths_description,
@@ -134,6 +112,7 @@ void add_transfer_arguments(Command command, const std::string& paths_descriptio
   auto& arguments = command.create_state<TransferArguments>();
   command.add_required("PATHS", arguments.paths, paths_description);
   command.add_flag("-r,--recursive", arguments.is_recursive, "Copy directories, with hard links, symlinks and holes");
+  command.add_flag("--force", arguments.may_replace_file_with_symlink, "Let a symlink replace a regular file");
   command.add_option("-j,--jobs", arguments.job_count, "Files to copy at a time");
   set_client_action(command,
                     [&arguments, transfer](const BlockingClient& client) { return transfer(client, arguments); });

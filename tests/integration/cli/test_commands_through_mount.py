@@ -6,7 +6,6 @@ import subprocess
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import import_hlfs
 
 
@@ -71,8 +70,7 @@ def test_moved_symlink_chain_through_a_mount_keeps_its_file(mounted_cluster, dir
     (root / "absolute").symlink_to(root / "file")
     (root / "relative").symlink_to("absolute")
     mounted_cluster.run("mv", f"/{root.name}/relative", f"/{root.name}/file", check=False)
-    with expect_failure("moved-absolute-symlink-replaces-its-target"):
-        assert not (root / "file").is_symlink()
+    assert not (root / "file").is_symlink()
 
 
 def test_copy_onto_itself_keeps_a_fifo(mounted_cluster, directories):
@@ -80,8 +78,7 @@ def test_copy_onto_itself_keeps_a_fifo(mounted_cluster, directories):
     os.mkfifo(path)
     inode_number = path.stat().st_ino
     mounted_cluster.run("put", "-r", path.parent, "/", check=False)
-    with expect_failure("copy-into-itself-misses-cases"):
-        assert path.stat().st_ino == inode_number
+    assert path.stat().st_ino == inode_number
 
 
 def test_moved_symlink_may_name_a_file_of_another_cluster(mounted_cluster, start_cluster):
@@ -89,5 +86,13 @@ def test_moved_symlink_may_name_a_file_of_another_cluster(mounted_cluster, start
     for directory in (root, other_root):
         (directory / "sample").write_text("content")
     (root / "symlink").symlink_to(other_root / "sample")
-    with expect_failure("same-file-check-refuses-other-files"):
-        mounted_cluster.run("mv", "/symlink", "/sample")
+    mounted_cluster.run("mv", "--force", "/symlink", "/sample")
+    assert (root / "sample").readlink() == other_root / "sample"
+
+
+def test_overlapping_sources_do_not_copy_their_output(mounted_cluster, directories):
+    root = directories[0]
+    (root / "run/out/backups").mkdir(parents=True)
+    (root / "run/out/file").write_text("content")
+    mounted_cluster.run("put", "-r", root / "run", root / "run/out", f"/{root.name}/run/out/backups", check=False)
+    assert len(list(root.rglob("file"))) == 3

@@ -1,6 +1,7 @@
 """Open and fixed bugs of fsspec's copies and of `put -r`. Each source changes at a fixed step of the copy."""
 import contextlib
 import errno
+import functools
 import io
 import os
 import shutil
@@ -14,24 +15,16 @@ from test_copy_limits import FILE_COUNT, copy_with_change, create_versions, over
 from test_python_copies import filesystem, select_file_systems  # noqa: F401
 
 
-def call_around(monkeypatch, owner, method_name, path_suffix, before=None, after=None):
-    """Calls `before` and `after` around the first call of the method whose path ends in `path_suffix`."""
-    method = getattr(owner, method_name)
-    matched_paths = []
+def change_after_listings(monkeypatch, changes):
+    """Removes each (path suffix, function) from `changes` in turn, and calls it after a copy has listed that path."""
+    from hlfs.filesystem_copy import CopyRequest
 
-    def call_method(path, *arguments, **options):
-        if matched_paths or not str(path).endswith(path_suffix):
-            return method(path, *arguments, **options)
-        matched_paths.append(path)
-        if before:
-            before()
-        try:
-            return method(path, *arguments, **options)
-        finally:
-            if after:
-                after()
+    def change_and_select(request, operand_index, path, entries, select_entries=CopyRequest.select_entries):
+        if changes and path.endswith(changes[0][0]):
+            changes.pop(0)[1]()
+        return select_entries(request, operand_index, path, entries)
 
-    monkeypatch.setattr(owner, method_name, call_method)
+    monkeypatch.setattr(CopyRequest, "select_entries", change_and_select)
 
 
 @contextlib.contextmanager
@@ -46,40 +39,37 @@ def collect_errors(*error_numbers):
         errors.append(error)
 
 
-@pytest.mark.parametrize("case", ["match", "between_matches", "restored", "file", "during_listing"])
-def test_fsspec_copy_has_each_renamed_entry_or_raises(filesystem, monkeypatch, tmp_path, case):  # noqa: F811
-    root = f"{tmp_path}/runs"
+# The directory after whose listing each rename happens, and its two names.
+RENAMES = {
+    "directory": [("/runs", "c", "c.done")],
+    "listed_subdirectory": [("/b", "b/reads", "a/moved")],
+    "restored": [("/runs", "b", "b.busy"), ("/c", "b.busy", "b")],
+    "file": [("/b/reads", "b/reads/b", "b/reads/b.done")],
+    "unlisted_subdirectory": [("/a/reads", "b/reads", "a/moved")],
+    "unlisted_file": [("/a/reads", "c/reads/c", "a/reads/c")],
+    "in_two_passes": [("/b/reads", "c/reads/c", "b/reads/c"), ("/b/reads", "b/reads/c", "a/c")],
+}
+
+
+@pytest.mark.parametrize("pattern", ["", "/*"])
+@pytest.mark.parametrize("case", RENAMES)
+@pytest.mark.parametrize("method", ["copy", "get", "put"])
+def test_fsspec_copy_has_each_renamed_entry(filesystem, monkeypatch, tmp_path, method, case, pattern):  # noqa: F811
+    source, target = select_file_systems(filesystem, method)
+    root, rename = f"{tmp_path}/runs", getattr(source, "client", os).rename
     for name in "abc":
-        filesystem.makedirs(f"{root}/{name}/reads")
-        filesystem.pipe_file(f"{root}/{name}/reads/{name}", name.encode())
-    pattern, method_name, path_suffix, old_name, new_name = {
-        "match": ("/*", "isdir", "/c", "c", "c.done"),  # After the match of the pattern, before its own listing.
-        "between_matches": ("/*", "cp_file", "/b/reads", "b/reads", "a/moved"),
-        "restored": ("", "cp_file", "/b/reads/b", "b", "b.busy"),
-        "file": ("", "cp_file", "/b/reads/b", "b/reads/b", "b/reads/b.done"),
-        "during_listing": ("", "ls", "/b", "b/reads", "a/moved"),
-    }[case]
-    paths = [f"{root}/{old_name}", f"{root}/{new_name}"]
-    renames = []
-
-    def rename_entry():
-        filesystem.client.rename(*paths)
-        renames.append(tuple(paths))
-        paths.reverse()
-
-    call_around(monkeypatch, filesystem, method_name, path_suffix, rename_entry,
-                rename_entry if case == "restored" else None)
-    with collect_errors(errno.EBUSY, errno.ENOENT) as errors:
-        filesystem.copy(root + pattern, f"{tmp_path}/copy", recursive=True)
-    contents = sorted(read_copies(filesystem, tmp_path))
-    assert renames
-    with expect_failure("fsspec-copy-misses-renamed-entry") if case == "during_listing" else contextlib.nullcontext():
-        assert errors or contents == [b"a", b"b", b"c"]
+        source.makedirs(f"{root}/{name}/reads")
+        source.pipe_file(f"{root}/{name}/reads/{name}", name.encode())
+    changes = [(suffix, functools.partial(rename, f"{root}/{old_name}", f"{root}/{new_name}"))
+               for suffix, old_name, new_name in RENAMES[case]]
+    change_after_listings(monkeypatch, changes)
+    getattr(filesystem, method)(root + pattern, f"{tmp_path}/copy", recursive=True, batch_size=1)
+    assert (changes, sorted(read_copies(target, tmp_path))) == ([], [b"a", b"b", b"c"])
 
 
 @pytest.mark.parametrize("pattern", ["", "/?"])
 @pytest.mark.parametrize("change", ["removed", "moved_out", "hard_link", "symlink"])
-def test_fsspec_copy_skips_a_file_that_left_its_source(filesystem, monkeypatch, tmp_path,  # noqa: F811
+def test_fsspec_copy_skips_a_file_that_left_its_source(filesystem, tmp_path,  # noqa: F811
                                                        change, pattern):
     def change_source():
         if change == "moved_out":
@@ -93,8 +83,8 @@ def test_fsspec_copy_skips_a_file_that_left_its_source(filesystem, monkeypatch, 
     if change.endswith("link"):
         filesystem.rm(f"{directory}/1")
         (filesystem.symlink if change == "symlink" else filesystem.link)(f"{directory}/2", f"{directory}/1")
-    copy_with_change(filesystem, monkeypatch, "copy", directory + pattern, f"{tmp_path}/copy", change_source)
-    assert read_copies(filesystem, tmp_path) == [b"old"] * 2
+    copy_with_change(filesystem, "copy", directory + pattern, f"{tmp_path}/copy", change_source)
+    assert read_copies(filesystem, tmp_path) == [b"old", b"old", b"new"]
 
 
 def test_fsspec_copy_of_a_restored_directory_has_one_version(filesystem, monkeypatch, tmp_path):  # noqa: F811
@@ -103,16 +93,13 @@ def test_fsspec_copy_of_a_restored_directory_has_one_version(filesystem, monkeyp
             filesystem.client.rename(*(f"{tmp_path}/{name}" for name in names))
 
     create_versions(filesystem, tmp_path)
-    call_around(monkeypatch, filesystem, "_open", "/old/tree/nested/1", exchange_versions, exchange_versions)
-    with collect_errors(errno.EBUSY) as errors:
-        filesystem.copy(f"{tmp_path}/old", f"{tmp_path}/copy", recursive=True)
-    contents = read_copies(filesystem, tmp_path)
-    with expect_failure("fsspec-misses-replaced-directory"):
-        assert errors or contents == [b"old"] * 3
+    changes = [("/tree", exchange_versions), ("/nested", exchange_versions)]
+    change_after_listings(monkeypatch, changes)
+    copy_with_change(filesystem, "copy", f"{tmp_path}/old", f"{tmp_path}/copy", exchange_versions)
+    assert (changes, read_copies(filesystem, tmp_path)) == ([], [b"old"] * 3)
 
 
-def test_fsspec_put_of_a_recreated_directory_has_one_version(filesystem, monkeypatch, tmp_path):  # noqa: F811
-    """Passes if the local file system does not reuse the inode number."""
+def test_fsspec_put_of_a_recreated_directory_has_one_version(filesystem, tmp_path):  # noqa: F811
     def recreate_directory():
         shutil.rmtree(directory)
         shutil.copytree(tmp_path / "new/tree/nested", directory)
@@ -120,34 +107,27 @@ def test_fsspec_put_of_a_recreated_directory_has_one_version(filesystem, monkeyp
     directory = tmp_path / "old/tree/nested"
     create_versions(select_file_systems(filesystem, "put")[0], tmp_path)
     with collect_errors(errno.EBUSY) as errors:
-        copy_with_change(filesystem, monkeypatch, "put", str(directory), f"{tmp_path}/copy", recreate_directory)
-    contents = read_copies(filesystem, tmp_path)
-    with expect_failure("fsspec-misses-replaced-directory"):
-        assert errors or contents == [b"old"] * 3
+        copy_with_change(filesystem, "put", str(directory), f"{tmp_path}/copy", recreate_directory)
+    assert errors and read_copies(filesystem, tmp_path) == [b"old"]
 
 
-def test_fsspec_cat_of_a_pattern_has_one_version(filesystem, monkeypatch, tmp_path):  # noqa: F811
+@pytest.mark.parametrize("renames", [[("next", "current")], [("old", "archived"), ("new", "old")]])
+def test_fsspec_cat_of_a_pattern_has_one_version(filesystem, monkeypatch, tmp_path, renames):  # noqa: F811
+    import hlfs.filesystem
+
+    def read_and_rename(function, paths, call_concurrently=hlfs.filesystem._call_concurrently):
+        first_path, *other_paths = paths
+        futures = call_concurrently(function, [first_path])
+        for names in renames:
+            filesystem.client.rename(*(tmp_path / name for name in names))
+        return futures + call_concurrently(function, other_paths)
+
     create_versions(filesystem, tmp_path)
     filesystem.symlink("old", f"{tmp_path}/current")
     filesystem.symlink("new", f"{tmp_path}/next")
-    monkeypatch.setattr("hlfs.filesystem._THREAD_COUNT", 1)
-    call_around(monkeypatch, filesystem, "cat_file", "/1",
-                lambda: filesystem.client.rename(f"{tmp_path}/next", f"{tmp_path}/current"))
-    versions = set(filesystem.cat(f"{tmp_path}/current/tree/nested/*").values())
-    assert len(versions) == 1
-
-
-@pytest.mark.parametrize("version", ["old", "new"])
-def test_fsspec_cat_reports_only_its_replaced_directory(filesystem, monkeypatch, tmp_path, version):  # noqa: F811
-    def replace_directory():
-        filesystem.client.rename(f"{tmp_path}/{version}", f"{tmp_path}/archived")
-        filesystem.copy(f"{tmp_path}/archived", f"{tmp_path}/{version}", recursive=True)
-
-    create_versions(filesystem, tmp_path)
-    call_around(monkeypatch, filesystem, "cat_file", "/1", replace_directory)
-    with collect_errors(errno.EBUSY) as errors:
-        filesystem.cat(f"{tmp_path}/old/tree/nested/*")
-    assert bool(errors) == (version == "old")
+    monkeypatch.setattr(hlfs.filesystem, "_call_concurrently", read_and_rename)
+    assert list(filesystem.cat(f"{tmp_path}/current/tree/nested/*").values()) == [b"old"] * 3
+    assert filesystem.cat_file(f"{tmp_path}/current/tree/nested/0") == b"new"
 
 
 def test_key_of_cat_names_the_current_file(filesystem, tmp_path):  # noqa: F811
@@ -192,35 +172,8 @@ def test_repeated_target_that_loses_no_file_is_accepted(filesystem, tmp_path):  
     assert (buffer.getvalue(), read_copies(filesystem, tmp_path)) == (b"oldnew", [b"old"])
 
 
-def test_fsspec_put_of_a_pattern_keeps_the_siblings_of_a_removed_file(filesystem, monkeypatch, tmp_path):  # noqa: F811
-    def scan_and_remove_file(path, scan_directory=os.scandir):
-        entries = list(scan_directory(path))
-        if str(path).endswith("/old/tree/nested"):
-            (tmp_path / "source/old/tree/nested/1").unlink(missing_ok=True)
-        return contextlib.nullcontext(entries)
-
-    create_versions(select_file_systems(filesystem, "put")[0], tmp_path / "source")
-    with monkeypatch.context() as patch:
-        patch.setattr(os, "scandir", scan_and_remove_file)
-        filesystem.put(f"{tmp_path}/source/*/tree/nested/*", f"{tmp_path}/copy", recursive=True)
-    contents = sorted(read_copies(filesystem, tmp_path))
-    assert contents == [b"new"] * 3 + [b"old"] * 2
-
-
-def test_fsspec_put_of_a_pattern_skips_an_unreadable_directory(filesystem, monkeypatch, tmp_path):  # noqa: F811
-    def scan_directory(path, scan_readable_directory=os.scandir):  # No mode stops root.
-        if str(path).endswith("/new"):
-            raise PermissionError(errno.EACCES, "injected", path)
-        return scan_readable_directory(path)
-
-    create_versions(select_file_systems(filesystem, "put")[0], tmp_path)
-    monkeypatch.setattr(os, "scandir", scan_directory)
-    filesystem.put(f"{tmp_path}/o*/tree/nested/*", f"{tmp_path}/copy")
-    assert read_copies(filesystem, tmp_path) == [b"old"] * 3
-
-
 @pytest.mark.parametrize("pattern, log_directory", [("", "project"), ("/*", "project/results")])
-def test_fsspec_put_survives_an_inode_eviction(filesystem, monkeypatch, tmp_path,  # noqa: F811
+def test_fsspec_put_survives_an_inode_eviction(filesystem, tmp_path,  # noqa: F811
                                                pattern, log_directory):
     """With layers on two file systems and without xino, a directory gets a new inode number after its eviction."""
     def mount(file_system_type, name, options):
@@ -243,10 +196,9 @@ def test_fsspec_put_survives_an_inode_eviction(filesystem, monkeypatch, tmp_path
             (tmp_path / f"lower/project/results/{index}").write_text("content")
         mount("overlay", "merged", "lowerdir=lower,upperdir=upper,workdir=work,xino=off")
         with collect_errors(errno.EBUSY) as errors:
-            copy_with_change(filesystem, monkeypatch, "put", f"{tmp_path}/merged/project/results{pattern}",
+            copy_with_change(filesystem, "put", f"{tmp_path}/merged/project/results{pattern}",
                              f"{tmp_path}/copy", create_log_and_evict_inodes, recursive=not pattern)
-    with expect_failure("fsspec-put-fails-after-inode-eviction"):
-        assert not errors
+    assert not errors
     assert read_copies(filesystem, tmp_path) == [b"content"] * 3
 
 
@@ -271,8 +223,7 @@ def test_fsspec_copy_has_a_file_under_its_new_name(filesystem, monkeypatch, tmp_
         if change.endswith("link"):
             filesystem.mkdir(f"{root}/c")
             getattr(filesystem, change)(f"{tmp_path}/reference", f"{root}/c/out")
-            # A matched directory is a source of its own, whose removal raises EBUSY.
-            filesystem.rm(f"{root}/b/out.tmp" if pattern == "/*" else f"{root}/b", recursive=True)
+            filesystem.rm(f"{root}/b", recursive=True)
         else:
             filesystem.mv(f"{root}/b/out.tmp", f"{root}/b/out")
 
@@ -281,11 +232,13 @@ def test_fsspec_copy_has_a_file_under_its_new_name(filesystem, monkeypatch, tmp_
         filesystem.makedirs(f"{root}/{name}")
     filesystem.pipe({f"{root}/a/0": b"first", f"{tmp_path}/reference": b"second"})
     getattr(filesystem, change if change.endswith("link") else "mv")(f"{tmp_path}/reference", f"{root}/b/out.tmp")
+    changes = [("/b", change_source)]
     if change == "rename_twice":
-        call_around(monkeypatch, filesystem, "cp_file", "/out", lambda: filesystem.mv(f"{root}/b/out", f"{root}/a"))
+        changes.append(("/b", lambda: filesystem.mv(f"{root}/b/out", f"{root}/a")))
     elif change == "rename_and_remove":
-        call_around(monkeypatch, filesystem, "cp_file", "/out", lambda: filesystem.rm(f"{root}/b/out"))
-    copy_with_change(filesystem, monkeypatch, "copy", root + pattern, f"hlfs://{tmp_path}/copy", change_source)
+        changes.append(("/b", lambda: filesystem.rm(f"{root}/b/out")))
+    change_after_listings(monkeypatch, changes)
+    filesystem.copy(root + pattern, f"hlfs://{tmp_path}/copy", recursive=True, batch_size=1)
     expected = {f"{tmp_path}/copy/a/0": b"first"}
     if change != "rename_and_remove":
         parent_name = {"rename": "b", "rename_twice": "a"}.get(change, "c")
@@ -294,20 +247,19 @@ def test_fsspec_copy_has_a_file_under_its_new_name(filesystem, monkeypatch, tmp_
 
 
 def test_fsspec_copy_reports_a_file_that_is_renamed_in_each_pass(filesystem, monkeypatch, tmp_path):  # noqa: F811
-    def rename_and_copy(path, *arguments, copy_file=filesystem.cp_file, **options):
-        if "/nested/1" in path:
-            filesystem.client.rename(path, path + "x")  # ENAMETOOLONG ends an unbounded loop.
-        copy_file(path, *arguments, **options)
+    def rename_file():
+        path, = filesystem.glob(f"{tmp_path}/old/tree/nested/1*")
+        filesystem.client.rename(path, path + "x")
 
     create_versions(filesystem, tmp_path)
-    monkeypatch.setattr(filesystem, "cp_file", rename_and_copy)
+    change_after_listings(monkeypatch, [("/nested", rename_file)] * 100)
     with collect_errors(errno.EBUSY) as errors:
         filesystem.copy(f"{tmp_path}/old", f"{tmp_path}/copy", recursive=True)
     assert errors
 
 
 @pytest.mark.parametrize("has_hard_link", [False, True])
-def test_fsspec_copy_reports_a_new_name_without_a_target(filesystem, monkeypatch, tmp_path,  # noqa: F811
+def test_fsspec_copy_reports_a_new_name_without_a_target(filesystem, tmp_path,  # noqa: F811
                                                          has_hard_link):
     create_versions(filesystem, tmp_path)
     root = f"{tmp_path}/old/tree"
@@ -315,8 +267,23 @@ def test_fsspec_copy_reports_a_new_name_without_a_target(filesystem, monkeypatch
     if has_hard_link:
         filesystem.link(f"{root}/nested/1", f"{tmp_path}/link")
     with collect_errors(errno.EBUSY) as errors:
-        copy_with_change(filesystem, monkeypatch, "copy", f"{root}/*/*", f"{tmp_path}/copy",
+        copy_with_change(filesystem, "copy", f"{root}/*/*", f"{tmp_path}/copy",
                          lambda: filesystem.mv(f"{root}/nested/1", f"{root}/empty"))
     assert not filesystem.exists(f"{tmp_path}/empty")
-    with expect_failure("fsspec-copy-misses-renamed-entry") if has_hard_link else contextlib.nullcontext():
-        assert errors
+    assert errors
+
+
+def test_put_from_an_overlay_to_its_lower_directory(mounted_cluster, directories, tmp_path):
+    root = directories[0]
+    (root / "file").write_text("content")
+    for name in ("upper", "work", "merged"):
+        (tmp_path / name).mkdir()
+    options = f"-olowerdir={root},upperdir=upper,workdir=work,xino=off"
+    subprocess.run(["mount", "-t", "overlay", "overlay", options, "merged"], cwd=tmp_path, check=True)
+    try:
+        result = mounted_cluster.run("put", "-r", f"{tmp_path}/merged/.", f"/{root.name}", check=False)
+    finally:
+        subprocess.run(["umount", tmp_path / "merged"], check=True)
+    assert (root / "file").read_text() == "content"
+    with expect_failure("same-file-check-refuses-other-files"):
+        assert result.returncode == 0

@@ -1,12 +1,12 @@
 """Recursive copies whose source changes."""
-import contextlib
 import errno
 import os
 import subprocess
-import time
 
+import fsspec
 import pytest
 
+from fsspec_support import act_as_user, unprivileged_directory  # noqa: F401
 from local_cluster import HLFS_BINARY
 from test_python_copies import filesystem, select_file_systems  # noqa: F401
 
@@ -20,19 +20,17 @@ def create_versions(source, root):
         source.pipe({f"{root}/{version}/tree/nested/{index}": version.encode() for index in range(3)})
 
 
-def copy_with_change(filesystem, monkeypatch, method, source_path, target_path, change_source,  # noqa: F811
-                     recursive=True):
-    """Calls `change_source` after the copy of the file named 0."""
-    method_name = {"copy": "cp_file", "get": "get_file", "put": "put_file"}[method]
-    copy_file = getattr(filesystem, method_name)
+def copy_with_change(filesystem, method, source_path, target_path, change_source, recursive=True):  # noqa: F811
+    """Copies one file at a time, in the order of their paths. Calls `change_source` after the first one named 0."""
+    pending_changes = [change_source]
 
-    def copy_and_change(path, *arguments, **options):
-        copy_file(path, *arguments, **options)
-        if path.endswith("/0"):
-            change_source()
+    class ChangingCallback(fsspec.Callback):
+        def branch(self, path_1, path_2, kwargs):
+            if path_1.endswith("/0") and pending_changes:
+                pending_changes.pop()()
 
-    monkeypatch.setattr(filesystem, method_name, copy_and_change)
-    getattr(filesystem, method)(source_path, target_path, recursive=recursive)
+    getattr(filesystem, method)(source_path, target_path, recursive, callback=ChangingCallback(), batch_size=1)
+    assert not pending_changes
 
 
 def read_copies(target, root):
@@ -42,7 +40,7 @@ def read_copies(target, root):
 @pytest.mark.parametrize("suffix, recursive", [("", True), ("/tree", True), ("/*", True), ("/tree/nested/*", True),
                                                ("/*/*/*", True), ("/tree/nested/*", False)])
 @pytest.mark.parametrize("method", ["copy", "get", "put"])
-def test_fsspec_copy_of_a_replaced_symlink_has_one_version(filesystem, monkeypatch, tmp_path,  # noqa: F811
+def test_fsspec_copy_of_a_replaced_symlink_has_one_version(filesystem, tmp_path,  # noqa: F811
                                                            method, suffix, recursive):
     source, target = select_file_systems(filesystem, method)
     module = getattr(source, "client", os)
@@ -51,7 +49,7 @@ def test_fsspec_copy_of_a_replaced_symlink_has_one_version(filesystem, monkeypat
         target.makedirs(f"{tmp_path}/copy")
     module.symlink("old", f"{tmp_path}/current")
     module.symlink("new", f"{tmp_path}/next")
-    copy_with_change(filesystem, monkeypatch, method, f"{tmp_path}/current{suffix}", f"{tmp_path}/copy",
+    copy_with_change(filesystem, method, f"{tmp_path}/current{suffix}", f"{tmp_path}/copy",
                      lambda: module.rename(f"{tmp_path}/next", f"{tmp_path}/current"), recursive)
     assert not source.exists(f"{tmp_path}/next")
     assert read_copies(target, tmp_path) == [b"old"] * 3
@@ -60,7 +58,7 @@ def test_fsspec_copy_of_a_replaced_symlink_has_one_version(filesystem, monkeypat
 @pytest.mark.parametrize("suffix, is_replaced", [("", True), ("/tree", True), ("/tree/nested", True), ("", False)])
 @pytest.mark.parametrize("pattern", ["", "/*/*"])
 @pytest.mark.parametrize("method", ["copy", "get", "put"])
-def test_fsspec_copy_of_a_renamed_directory_fails(filesystem, monkeypatch, tmp_path,  # noqa: F811
+def test_fsspec_copy_finishes_a_renamed_directory(filesystem, tmp_path,  # noqa: F811
                                                   method, pattern, suffix, is_replaced):
     source, target = select_file_systems(filesystem, method)
     module = getattr(source, "client", os)
@@ -71,29 +69,23 @@ def test_fsspec_copy_of_a_renamed_directory_fails(filesystem, monkeypatch, tmp_p
         if is_replaced:
             module.rename(f"{tmp_path}/new{suffix}", f"{tmp_path}/old{suffix}")
 
+    copy_with_change(filesystem, method, f"{tmp_path}/old/tree{pattern}", f"{tmp_path}/copy", rename_directory)
+    assert read_copies(target, tmp_path) == [b"old"] * 3
+
+
+@pytest.mark.parametrize("suffix", ["", "/tree/nested"])
+@pytest.mark.parametrize("method", ["copy", "get", "put"])
+def test_fsspec_copy_of_a_removed_version_fails(filesystem, tmp_path, method, suffix):  # noqa: F811
+    source, target = select_file_systems(filesystem, method)
+    create_versions(source, tmp_path)
+
+    def replace_directory():
+        source.rm(f"{tmp_path}/old{suffix}", recursive=True)
+        getattr(source, "client", os).rename(f"{tmp_path}/new{suffix}", f"{tmp_path}/old{suffix}")
+
     with pytest.raises(OSError) as error:
-        copy_with_change(filesystem, monkeypatch, method, f"{tmp_path}/old/tree{pattern}", f"{tmp_path}/copy",
-                         rename_directory)
+        copy_with_change(filesystem, method, f"{tmp_path}/old/tree", f"{tmp_path}/copy", replace_directory)
     assert (error.value.errno, read_copies(target, tmp_path)) == (errno.EBUSY, [b"old"])
-
-
-def test_fsspec_put_distinguishes_directories_with_one_change_time(filesystem, monkeypatch, tmp_path):  # noqa: F811
-    create_versions(select_file_systems(filesystem, "put")[0], tmp_path)
-    directories = [path for path in tmp_path.rglob("*") if path.is_dir()]
-    for _ in range(1000):
-        for directory in directories * 2:  # The first change after a stat can get a fine-grained timestamp.
-            directory.chmod(0o775)
-        if len({directory.stat().st_ctime for directory in directories}) == 1:
-            break
-    time.sleep(0.1)  # A more recent change time never identifies a directory.
-
-    def replace_parent():
-        os.rename(tmp_path / "old", tmp_path / "archived")
-        os.rename(tmp_path / "new", tmp_path / "old")
-
-    with pytest.raises(OSError) as error:
-        copy_with_change(filesystem, monkeypatch, "put", f"{tmp_path}/old/tree", f"{tmp_path}/copy", replace_parent)
-    assert (error.value.errno, read_copies(filesystem, tmp_path)) == (errno.EBUSY, [b"old"])
 
 
 @pytest.mark.parametrize("replaces_symlink", [True, False])
@@ -113,54 +105,52 @@ def test_result_of_expand_path_names_the_current_file(filesystem, tmp_path, repl
 
 
 @pytest.mark.parametrize("method", ["copy", "get", "put"])
-def test_fsspec_copy_survives_a_replaced_file(filesystem, monkeypatch, tmp_path, method):  # noqa: F811
+def test_fsspec_copy_survives_a_replaced_file(filesystem, tmp_path, method):  # noqa: F811
     source, target = select_file_systems(filesystem, method)
     create_versions(source, tmp_path)
     paths = [f"{tmp_path}/{version}/tree/nested/1" for version in ("new", "old")]
-    copy_with_change(filesystem, monkeypatch, method, f"{tmp_path}/old", f"{tmp_path}/copy",
+    copy_with_change(filesystem, method, f"{tmp_path}/old", f"{tmp_path}/copy",
                      lambda: getattr(source, "client", os).rename(*paths))
     assert read_copies(target, tmp_path) == [b"old", b"new", b"old"]
 
 
-def test_fsspec_copy_skips_a_removed_subdirectory(filesystem, monkeypatch, tmp_path):  # noqa: F811
+def test_fsspec_copy_skips_a_removed_subdirectory(filesystem, tmp_path):  # noqa: F811
     create_versions(filesystem, tmp_path)
-    copy_with_change(filesystem, monkeypatch, "copy", f"{tmp_path}/old", f"{tmp_path}/copy",
+    copy_with_change(filesystem, "copy", f"{tmp_path}/old", f"{tmp_path}/copy",
                      lambda: filesystem.rm(f"{tmp_path}/old/tree", recursive=True))
     assert read_copies(filesystem, tmp_path) == [b"old"]
 
 
 @pytest.mark.parametrize("new_path", ["old/tree/renamed", "old/moved"])
-def test_fsspec_copy_reports_a_renamed_subdirectory(filesystem, monkeypatch, tmp_path, new_path):  # noqa: F811
+def test_fsspec_copy_has_a_renamed_subdirectory_once(filesystem, tmp_path, new_path):  # noqa: F811
     create_versions(filesystem, tmp_path)
-    with pytest.raises(OSError) as error:
-        copy_with_change(filesystem, monkeypatch, "copy", f"{tmp_path}/old", f"{tmp_path}/copy",
-                         lambda: filesystem.mv(f"{tmp_path}/old/tree/nested", f"{tmp_path}/{new_path}"))
-    assert error.value.errno == errno.EBUSY
+    copy_with_change(filesystem, "copy", f"{tmp_path}/old", f"{tmp_path}/copy",
+                     lambda: filesystem.mv(f"{tmp_path}/old/tree/nested", f"{tmp_path}/{new_path}"))
+    assert read_copies(filesystem, tmp_path) == [b"old"] * 3
 
 
 @pytest.mark.parametrize("suffix", ["", "/*", "/tree/nested"])
-def test_fsspec_put_reports_an_unreadable_directory(filesystem, monkeypatch, tmp_path, suffix):  # noqa: F811
-    def scan_directory(path, scan_readable_directory=os.scandir):  # No mode stops root.
-        if str(path).endswith("/nested"):
-            raise PermissionError(errno.EACCES, "injected", path)
-        return scan_readable_directory(path)
+def test_fsspec_put_reports_an_unreadable_directory(filesystem, unprivileged_directory, tmp_path, suffix):  # noqa: F811
+    create_versions(select_file_systems(filesystem, "put")[0], unprivileged_directory)
+    (unprivileged_directory / "old/tree/nested").chmod(0)
+    with pytest.raises(PermissionError), act_as_user(2000):
+        filesystem.put(f"{unprivileged_directory}/old{suffix}", f"{tmp_path}/copy", recursive=True)
 
+
+def test_fsspec_put_of_a_pattern_skips_an_unreadable_directory(filesystem, unprivileged_directory,  # noqa: F811
+                                                               tmp_path):
+    create_versions(select_file_systems(filesystem, "put")[0], unprivileged_directory)
+    (unprivileged_directory / "new").chmod(0)
+    with act_as_user(2000):
+        filesystem.put(f"{unprivileged_directory}/*/tree/nested/*", f"{tmp_path}/copy")
+    assert read_copies(filesystem, tmp_path) == [b"old"] * 3
+
+
+@pytest.mark.parametrize("pattern", ["", "/*/nested/*"])
+def test_fsspec_put_keeps_the_siblings_of_a_removed_file(filesystem, tmp_path, pattern):  # noqa: F811
     create_versions(select_file_systems(filesystem, "put")[0], tmp_path)
-    monkeypatch.setattr(os, "scandir", scan_directory)
-    with pytest.raises(PermissionError):
-        filesystem.put(f"{tmp_path}/old{suffix}", f"{tmp_path}/copy", recursive=True)
-
-
-def test_fsspec_put_keeps_the_siblings_of_a_removed_file(filesystem, monkeypatch, tmp_path):  # noqa: F811
-    def scan_and_remove_file(path, scan_directory=os.scandir):
-        entries = list(scan_directory(path))
-        if str(path).endswith("/nested"):
-            os.unlink(f"{path}/1")
-        return contextlib.nullcontext(entries)
-
-    create_versions(select_file_systems(filesystem, "put")[0], tmp_path)
-    monkeypatch.setattr(os, "scandir", scan_and_remove_file)
-    filesystem.put(f"{tmp_path}/old", f"{tmp_path}/copy", recursive=True)
+    copy_with_change(filesystem, "put", f"{tmp_path}/old{pattern}", f"{tmp_path}/copy",
+                     (tmp_path / "old/tree/nested/1").unlink)
     assert read_copies(filesystem, tmp_path) == [b"old"] * 2
 
 
@@ -188,16 +178,16 @@ def test_put_survives_an_overlayfs_copy_up(shared_cluster, filesystem, overlay_d
     assert (process.returncode, len(filesystem.ls(target))) == (0, FILE_COUNT)
 
 
-def test_fsspec_put_survives_an_overlayfs_copy_up(filesystem, monkeypatch, overlay_directory, tmp_path):  # noqa: F811
-    copy_with_change(filesystem, monkeypatch, "put", str(overlay_directory), f"{tmp_path}/target",
+def test_fsspec_put_survives_an_overlayfs_copy_up(filesystem, overlay_directory, tmp_path):  # noqa: F811
+    copy_with_change(filesystem, "put", str(overlay_directory), f"{tmp_path}/target",
                      (overlay_directory / "job.log").touch)
     assert len(filesystem.ls(f"{tmp_path}/target")) == FILE_COUNT
 
 
-def test_fsspec_put_survives_an_automount(filesystem, monkeypatch, overlay_directory, tmp_path):  # noqa: F811
+def test_fsspec_put_survives_an_automount(filesystem, overlay_directory, tmp_path):  # noqa: F811
     (overlay_directory / "mount").mkdir()  # The lazy unmount of overlay_directory includes it.
     command = ["mount", "-t", "tmpfs", "tmpfs", overlay_directory / "mount"]
-    copy_with_change(filesystem, monkeypatch, "put", str(overlay_directory), f"{tmp_path}/target",
+    copy_with_change(filesystem, "put", str(overlay_directory), f"{tmp_path}/target",
                      lambda: subprocess.run(command, check=True))
     assert filesystem.isdir(f"{tmp_path}/target/mount")
 

@@ -57,6 +57,9 @@ def test_commands_act_on_the_path_of_the_shell(mounted_cluster, home, tmp_path, 
         assert run_command("ls", path).split() == ["a", "file", "symlink"]
         assert json.loads(run_command("info", "--json", f"{path}/file"))["link_count"] == 2
         assert json.loads(run_command("layout", "--json", path))["path"].endswith(f"/home/{directory.name}")
+        run_command("get", f"{path}/file", tmp_path / "copy")
+        run_command("put", tmp_path / "copy", f"{path}/a")
+        assert (directory / "a/copy").read_text() == run_command("get", f"{path}/file", "-") == "scratch"
         run_command("rm", "-f", f"{path}/missing/name", f"{path}/file/name")
         run_command("rm", "-rf", path)
     assert os.listdir(home) == []

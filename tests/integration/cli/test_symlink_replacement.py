@@ -1,4 +1,4 @@
-"""`hlfs mv`, `put -r` and `get -r` of a symlink onto the file that it names."""
+"""`hlfs mv`, `put -r` and `get -r` of a symlink onto a regular file, which it may name."""
 import concurrent.futures
 import itertools
 import os
@@ -6,7 +6,6 @@ import subprocess
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import pause_processes
 
 # The text of the symlink work/file, and whether GNU mv refuses to move it to data/file.
@@ -33,28 +32,39 @@ def test_symlink_does_not_replace_its_target(mounted_cluster, directories, comma
     target = f"{root}/data" if command == "get" else f"/{root.name}/data"
     if command == "coreutils":
         result = subprocess.run(["mv", "work/file", "data"], cwd=root, capture_output=True, text=True, timeout=120)
-    else:
-        result = mounted_cluster.run(command, *([] if command == "mv" else ["-r"]), source, target, check=False)
-        is_refused |= command != "mv" and link_text == "file"  # The copy of this symlink would name its own path.
-        assert ("same file" in result.stderr) == is_refused
-    assert (result.returncode, (directories[1] / "data/file").is_symlink()) == (int(is_refused), not is_refused)
+        assert (result.returncode, (directories[1] / "data/file").is_symlink()) == (int(is_refused), not is_refused)
+        return
+    arguments = [command, *([] if command == "mv" else ["-r"]), source, target]
+    result = mounted_cluster.run(*arguments, check=False)
+    assert (result.returncode, "--force" in result.stderr) == (1, True)
+    assert {path.name: path.is_symlink() for path in (directories[1] / "data").iterdir()} == {
+        "file": False, "other": False}
+    mounted_cluster.run(*arguments, "--force")
+    assert os.readlink(directories[1] / "data/file") == link_text
 
 
-@pytest.mark.parametrize("link_text, exit_status", [("../data/file", 1), ("../data/link", 0), ("../file", 0)])
-def test_moved_symlink_may_replace_another_hard_link(mounted_cluster, directories, link_text, exit_status):
+@pytest.mark.parametrize("link_text", ["../data/file", "../data/link", "../file"])
+def test_moved_symlink_replaces_no_hard_link(mounted_cluster, directories, link_text):
     root = directories[0]
     create_symlink_tree(root, link_text)
     for name in ("data/link", "file"):
         os.link(root / "data/file", root / name)
     result = mounted_cluster.run("mv", f"/{root.name}/work/file", f"/{root.name}/data", check=False)
-    assert (result.returncode, (directories[1] / "data/file").read_text()) == (exit_status, "content")
+    assert (result.returncode, (directories[1] / "data/file").lstat().st_nlink) == (1, 3)
+
+
+def test_moved_symlink_replaces_a_symlink(mounted_cluster, directories):
+    root = directories[0]
+    create_symlink_tree(root, "missing")
+    mounted_cluster.run("mv", f"/{root.name}/work/file", f"/{root.name}/work/chain")
+    assert os.readlink(root / "work/chain") == "missing"
 
 
 def test_put_of_an_absolute_symlink_replaces_only_a_copy_of_its_target(mounted_cluster, directories):
     root = directories[0]
     create_symlink_tree(root, root / "data/file")
     mounted_cluster.run("put", root / "work/file", f"/{root.name}/copy")
-    mounted_cluster.run("put", "-r", root / "work/file", f"/{root.name}/copy")
+    mounted_cluster.run("put", "-r", "--force", root / "work/file", f"/{root.name}/copy")
     assert mounted_cluster.run("put", "-r", f"{root}/work/.", f"/{root.name}/data", check=False).returncode == 1
     assert (directories[1] / "copy").is_symlink() and (directories[1] / "copy").read_text() == "content"
 
@@ -75,7 +85,7 @@ def test_put_exchanges_the_names_of_a_file_and_its_symlink(mounted_cluster, dire
         for directory, file_suffix, link_suffix in [(root, "old", "new"), (tmp_path, "new", "old")]:
             (directory / f"{index}.{file_suffix}").write_text(file_suffix)
             (directory / f"{index}.{link_suffix}").symlink_to(f"{index}.{file_suffix}")
-    mounted_cluster.run("put", "-r", f"{tmp_path}/.", f"/{root.name}")
+    mounted_cluster.run("put", "-r", "--force", f"{tmp_path}/.", f"/{root.name}")
     assert [path.read_text() for path in directories[1].iterdir()] == ["new"] * 40
 
 
@@ -128,7 +138,7 @@ def test_put_replaces_a_hard_link_with_a_symlink_to_another_name(mounted_cluster
     (root / "reference").write_text("content")
     os.link(root / "reference", root / "input")
     (tmp_path / "input").symlink_to(root / "reference")
-    mounted_cluster.run("put", "-r", tmp_path / "input", f"/{root.name}")
+    mounted_cluster.run("put", "-r", "--force", tmp_path / "input", f"/{root.name}")
     assert (root / "input").is_symlink() and (root / "input").read_text() == "content"
 
 
@@ -140,8 +150,7 @@ def test_put_keeps_the_file_behind_a_symlink_that_it_redirects(mounted_cluster, 
     (root / "v1/file").write_text("content")
     (tmp_path / "v1/file").symlink_to(root / "current/file")
     mounted_cluster.run("put", "-r", "--jobs", 1, tmp_path / "v1", tmp_path / "current", f"/{root.name}", check=False)
-    with expect_failure("redirected-symlink-replaces-its-target"):
-        assert not (root / "v1/file").is_symlink()
+    assert not (root / "v1/file").is_symlink()
 
 
 def test_put_exchanges_the_names_of_a_file_and_its_absolute_symlink(mounted_cluster, directories, tmp_path):
@@ -150,10 +159,8 @@ def test_put_exchanges_the_names_of_a_file_and_its_absolute_symlink(mounted_clus
         for directory, file_suffix, link_suffix in [(root, "old", "new"), (tmp_path, "new", "old")]:
             (directory / f"{index}.{file_suffix}").write_text(file_suffix)
             (directory / f"{index}.{link_suffix}").symlink_to(root / f"{index}.{file_suffix}")
-    results = [mounted_cluster.run("put", "-r", f"{tmp_path}/.", f"/{root.name}", check=False) for _ in range(2)]
-    assert (results[1].returncode, [path.read_text() for path in root.iterdir()]) == (0, ["new"] * 40)
-    with expect_failure("valid-symlink-copy-is-refused"):
-        assert results[0].returncode == 0
+    mounted_cluster.run("put", "-r", "--force", f"{tmp_path}/.", f"/{root.name}")
+    assert [path.read_text() for path in root.iterdir()] == ["new"] * 40
 
 
 def test_mv_of_a_symlink_is_refused_beside_replacements_of_its_target(mounted_cluster, directories):

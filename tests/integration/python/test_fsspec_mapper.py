@@ -1,11 +1,9 @@
 """The removal of keys through fsspec's key-value interface."""
-import contextlib
 import pickle
 
 import fsspec
 import pytest
 
-from known_issues import expect_failure
 from test_python_copies import filesystem  # noqa: F401
 
 
@@ -57,10 +55,10 @@ def test_removal_raises_its_error(filesystem, tmp_path, method, arguments):  # n
 
 def test_mapper_of_a_url_raises_the_error_of_clear(shared_cluster, filesystem, tmp_path):  # noqa: F811
     mapper = fsspec.get_mapper(f"hlfs://{tmp_path}", config=str(shared_cluster.client_config))
-    with contextlib.suppress(ValueError):
-        with mapper.fs.transaction:
-            mapper["key"] = b"1"
-            mapper.clear()
-        keys = list(mapper)
-        with expect_failure("fsspec-url-mapper-hides-errors"):
-            assert keys == []
+    with mapper.fs.transaction, pytest.raises(ValueError):
+        mapper["sample1"] = b"1"
+        mapper.clear()
+    with pytest.raises(KeyError):
+        del mapper["sample[1]"]
+    assert list(mapper) == ["sample1"]
+    assert type(pickle.loads(pickle.dumps(fsspec.get_mapper("memory://store")))) is fsspec.FSMap

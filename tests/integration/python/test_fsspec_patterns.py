@@ -1,7 +1,6 @@
 """fsspec calls whose patterns or transactions meet symlinks, missing names and other transactions."""
 import contextlib
 import importlib
-import inspect
 import os
 
 import fsspec
@@ -32,7 +31,7 @@ def test_copy_of_a_pattern_stays_inside_the_target(filesystem, tmp_path, method,
     source.pipe_file(f"{tmp_path}/a/run/counts", b"1")
     (os.symlink if method == "put" else filesystem.symlink)("../reference", f"{tmp_path}/a/run/reference")
     copy_paths = getattr(filesystem, method)
-    target_path = f"{tmp_path}/b" if method == "put" else f"{tmp_path}/b/run"
+    target_path = f"{tmp_path}/b/run"
     if has_first_copy:
         copy_paths(f"{tmp_path}/a/run", target_path, recursive=True)
     else:
@@ -115,11 +114,9 @@ def test_name_with_a_trailing_slash_does_not_remove_a_file(filesystem, tmp_path,
 def test_copy_does_not_ignore_maxdepth(filesystem, tmp_path, method):
     filesystem.makedirs(f"{tmp_path}/source/nested")
     filesystem.pipe({f"{tmp_path}/source/{name}": b"" for name in ("a", "b", "nested/c")})
-    has_maxdepth = "maxdepth" in inspect.signature(fsspec.AbstractFileSystem.get).parameters
-    with contextlib.nullcontext() if has_maxdepth else pytest.raises(ValueError, match="maxdepth=1"):
-        getattr(filesystem, method)(f"{tmp_path}/source", f"{tmp_path}/target", recursive=True, maxdepth=1)
+    getattr(filesystem, method)(f"{tmp_path}/source", f"{tmp_path}/target", recursive=True, maxdepth=1)
     copies = (filesystem if method == "copy" else fsspec.filesystem("file")).find(f"{tmp_path}/target")
-    assert copies == [f"{tmp_path}/target/{name}" for name in "ab" if has_maxdepth]
+    assert copies == [f"{tmp_path}/target/{name}" for name in "ab"]
 
 
 @pytest.mark.parametrize("has_detail", [False, True])

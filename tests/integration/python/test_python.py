@@ -245,7 +245,7 @@ FSSPEC_OPERATIONS = {
     "lexists": lambda filesystem, root: [filesystem.lexists(f"{root}/{name}") for name in ("dangling", "file/none")],
     "created": lambda filesystem, root: type(filesystem.created(f"{root}/file")),
     "chmod": lambda filesystem, root: filesystem.chmod(f"{root}/file", 0) or filesystem.info(f"{root}/file")["mode"],
-    "mv": lambda filesystem, root: filesystem.mv([f"{root}/file"], [f"{root}/new"]) or filesystem.cat(f"{root}/new"),
+    "mv": lambda filesystem, root: filesystem.mv(f"{root}/file", f"{root}/new") or filesystem.cat(f"{root}/new"),
 }
 
 
@@ -366,6 +366,8 @@ def test_fsspec_pairs_lists_of_paths_in_their_order(filesystem, directory, tmp_p
     assert filesystem.cat(f"{directory}/a.copy") == b"a"
     filesystem.get([f"{directory}/{name}" for name in "ba"], [f"{tmp_path}/{name}.copy" for name in "ba"])
     assert (tmp_path / "a.copy").read_text() == "a"
+    filesystem.mv([f"{directory}/{name}" for name in "ba"], [f"{directory}/{name}.moved" for name in "ba"])
+    assert filesystem.cat(f"{directory}/a.moved") == b"a"
 
 
 def test_fsspec_find_is_complete_beside_a_changing_symlink(filesystem, client, directory):

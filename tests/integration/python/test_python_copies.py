@@ -1,7 +1,5 @@
 """The completeness of fsspec's copies and transactions."""
-import contextlib
 import importlib
-import inspect
 import os
 import stat
 
@@ -86,7 +84,7 @@ def test_existing_parent_is_no_pattern(filesystem, tmp_path, method):
     for directory, name in (("run[1]", "own.bam"), ("run1", "other.bam")):
         source.mkdir(f"{tmp_path}/{directory}")
         source.pipe_file(f"{tmp_path}/{directory}/{name}", name.encode())
-    getattr(filesystem, method)(f"{tmp_path}/run[1]/*.bam", f"{tmp_path}/target/own.bam", recursive=True)
+    getattr(filesystem, method)(f"{tmp_path}/run[1]/*.bam", f"{tmp_path}/target", recursive=True)
     assert filesystem.cat(f"{tmp_path}/target/own.bam") == b"own.bam"
     with pytest.raises(FileNotFoundError):
         getattr(filesystem, method)(f"{tmp_path}/run[1]/other.bam", f"{tmp_path}/target/other.bam")
@@ -157,7 +155,6 @@ def test_file_leaves_the_transaction_when_it_ends(filesystem, tmp_path, method):
 
 
 def test_get_creates_the_parents_of_a_file(filesystem, tmp_path):
-    """Later releases of fsspec than 2022.11 omit the directories from a `get` with `maxdepth`."""
     filesystem.pipe_file(f"{tmp_path}/file", b"content")
     filesystem.get_file(f"{tmp_path}/file", f"{tmp_path}/target/nested/file")
     assert (tmp_path / "target/nested/file").read_bytes() == b"content"
@@ -193,7 +190,6 @@ def test_list_with_equal_base_names_loses_no_file(filesystem, tmp_path, method):
         source.makedirs(f"{tmp_path}/{name}")
         source.pipe_file(f"{tmp_path}/{name}/counts", name.encode())
         target.makedirs(f"{tmp_path}/archive/{name}")
-    is_flattened = "flatten" in inspect.signature(fsspec.utils.other_paths).parameters
-    with pytest.raises(FileExistsError, match="2 sources") if is_flattened else contextlib.nullcontext():
+    with pytest.raises(FileExistsError, match="2 sources"):
         getattr(filesystem, method)([f"{tmp_path}/{name}/counts" for name in "ab"], f"{tmp_path}/archive/")
-    assert len(target.find(f"{tmp_path}/archive")) == (0 if is_flattened else 2)
+    assert target.find(f"{tmp_path}/archive") == []

@@ -1,0 +1,94 @@
+#include "transfer/copy_metadata.h"
+
+#include <endian.h>
+#include <fcntl.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <cstring>
+
+namespace hlfs {
+namespace {
+
+constexpr int kGroupShift = 3;
+
+bool has_group_permissions(const Attributes& file) { return restrict_mode_for_any_group(file.mode()) != file.mode(); }
+
+}  // namespace
+
+uint32_t read_umask() {
+  constexpr std::string_view kLabel = "\nUmask:\t";
+  const FileDescriptor descriptor(open("/proc/thread-self/status", O_RDONLY | O_CLOEXEC));
+  const Buffer status = read_descriptor(descriptor.get_value(), 256).value_or(Buffer());
+  const std::string_view text = status.get_view();
+  uint32_t mask = S_IRWXG | S_IRWXO;
+  if (const size_t offset = text.find(kLabel); offset != std::string_view::npos) {
+    std::from_chars(text.data() + offset + kLabel.size(), text.data() + text.size(), mask, 8);
+  }
+  return mask;
+}
+
+uint32_t restrict_mode_for_any_group(uint32_t mode) {
+  const uint32_t common_bits = mode & mode >> kGroupShift & S_IRWXO;
+  return (mode & ~(S_IRWXG | S_IRWXO)) | common_bits << kGroupShift | common_bits;
+}
+
+uint32_t restrict_mode_to_acl(uint32_t mode, std::string_view acl) {
+  const uint32_t mask = mode >> kGroupShift & S_IRWXO;
+  uint32_t group_bits = mask;
+  uint32_t other_bits = mode & S_IRWXO;
+  posix_acl_xattr_entry entry{};
+  for (size_t offset = sizeof(posix_acl_xattr_header); offset + sizeof(entry) <= acl.size(); offset += sizeof(entry)) {
+    std::memcpy(&entry, acl.data() + offset, sizeof(entry));
+    const uint16_t tag = le16toh(entry.e_tag);
+    const uint32_t bits = le16toh(entry.e_perm) & mask;
+    if (tag == ACL_USER || tag == ACL_GROUP_OBJ) group_bits &= bits;
+    if (tag == ACL_USER || tag == ACL_GROUP) other_bits &= bits;
+  }
+  return (mode & ~(S_IRWXG | S_IRWXO)) | group_bits << kGroupShift | other_bits;
+}
+
+bool depends_on_group(const Attributes& source) {
+  return (source.mode() & S_ISGID) != 0 || (source.group_id() != getegid() && has_group_permissions(source));
+}
+
+std::optional<uint32_t> get_inherited_group(const Attributes& directory) {
+  return (directory.mode() & S_ISGID) != 0 ? std::optional(directory.group_id()) : std::nullopt;
+}
+
+FileMetadata make_copy_metadata(const Attributes& source, std::optional<uint32_t> inherited_group_id, MetadataRule rule,
+                                uint32_t umask) {
+  FileMetadata metadata{.mode = source.mode()};
+  if (rule == MetadataRule::kPreserve) {
+    metadata.times = FileTimes{source.access_time(), source.modify_time()};
+  } else if (!is_symlink(source)) {
+    metadata.mode = (source.mode() | (is_directory(source) ? S_IRWXU : S_IRUSR | S_IWUSR)) & 01777 & ~umask;
+  }
+  if (!inherited_group_id && source.group_id() != getegid() && has_group_permissions(source)) {
+    if (geteuid() == 0 || group_member(source.group_id()) != 0) {
+      metadata.group_id = source.group_id();
+    } else {
+      metadata.mode = restrict_mode_for_any_group(metadata.mode);
+    }
+  }
+  if (is_directory(source)) {
+    if (inherited_group_id) metadata.mode |= S_ISGID;
+    return metadata;
+  }
+  // The copy belongs to this process's user, who must not become the target of another user's setuid program.
+  if (source.user_id() != geteuid()) metadata.mode &= ~S_ISUID;
+  if (source.group_id() != getegid() || inherited_group_id.value_or(getegid()) != getegid()) metadata.mode &= ~S_ISGID;
+  return metadata;
+}
+
+FileMetadata make_replacement_metadata(uint32_t source_mode, const Attributes& replaced, Xattrs xattrs) {
+  uint32_t mode = replaced.mode() & ACCESSPERMS;
+  if ((source_mode & S_IRGRP) == 0) mode &= ~S_IRWXG;
+  if ((source_mode & S_IROTH) == 0) mode &= ~S_IRWXO;
+  return {.mode = mode, .user_id = replaced.user_id(), .group_id = replaced.group_id(), .xattrs = std::move(xattrs)};
+}
+
+}  // namespace hlfs

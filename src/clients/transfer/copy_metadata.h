@@ -1,0 +1,33 @@
+// Selects the permissions and times of a copy. No user whom the source's permissions deny may read the copy, except
+// through the group of a setgid directory or of a replaced file, which the target's owner has chosen.
+#pragma once
+
+#include "transfer/file_tree.h"
+
+namespace hlfs {
+
+// Unlike umask(2), does not change the mask for other threads. Returns 077 without /proc.
+uint32_t read_umask();
+
+// Gives the group and others only the permissions that both have, so that any group may own the file.
+uint32_t restrict_mode_for_any_group(uint32_t mode);
+
+// Returns `mode` without the permissions that the value `acl` of system.posix_acl_access denies to any user of a class.
+uint32_t restrict_mode_to_acl(uint32_t mode, std::string_view acl);
+
+enum class MetadataRule : uint8_t {
+  kPreserve,  // The source's mode, times and hard links, as with cp -a.
+  kWrite,     // As with cp: the umask applies, the times are new, and an existing target keeps its metadata.
+};
+
+// If false, the `inherited_group_id` of make_copy_metadata has no effect.
+bool depends_on_group(const Attributes& source);
+std::optional<uint32_t> get_inherited_group(const Attributes& directory);
+
+FileMetadata make_copy_metadata(const Attributes& source, std::optional<uint32_t> inherited_group_id, MetadataRule rule,
+                                uint32_t umask);
+
+// For new content of the regular file `replaced`. A class that cannot read `source_mode` loses its permissions.
+FileMetadata make_replacement_metadata(uint32_t source_mode, const Attributes& replaced, Xattrs xattrs);
+
+}  // namespace hlfs

@@ -1,0 +1,310 @@
+#include "transfer/file_copy.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "library/temporary_path.h"
+
+namespace hlfs {
+namespace {
+
+constexpr std::string_view kSameFileMessage = "the source and the target are the same file";
+
+// Returns `path` up to and including its last slash.
+std::string get_parent_prefix(const std::string& path) { return path.substr(0, path.rfind('/') + 1); }
+
+// Returns the path of the file that the final symlink of `path` names, or `path` if it is no symlink.
+Result<std::string> resolve_final_symlink(FileTree& tree, std::string path) {
+  for (int symlink_count = 0; symlink_count <= kMaximumFinalSymlinkCount; ++symlink_count) {
+    const Result<TreeEntry> entry = tree.get_entry(path, FinalSymlink::kNoFollow);
+    if (has_error(entry, ErrorCode::kNotFound)) {
+      if (symlink_count == 0) return path;
+      return make_error(ErrorCode::kNotFound, "the target is a dangling symlink");
+    }
+    HLFS_TRY(entry);
+    if (!is_symlink(entry->attributes)) {
+      if (symlink_count == 0 || is_regular_file(entry->attributes)) return path;
+      return make_error(ErrorCode::kInvalidArgument, "the target is a symlink to a directory or a special file");
+    }
+    // The kernel applies fs.protected_symlinks only if it follows the symlink itself.
+    if (const auto file = tree.get_entry(path, FinalSymlink::kFollow); !has_error(file, ErrorCode::kNotFound))
+      HLFS_TRY(file);
+    const std::string& link_target = entry->attributes.symlink_target();
+    path.replace(link_target.starts_with('/') ? 0 : path.rfind('/') + 1, std::string::npos, link_target);
+  }
+  return make_error(ErrorCode::kSymlinkLoop);
+}
+
+// Whether two regular files have the same mode, modification time and content.
+Result<bool> is_identical_copy(const OpenEntry& source, const OpenEntry& target) {
+  const auto get_metadata = [](const Attributes& file) {
+    return std::tuple(file.mode(), file.size(), file.modify_time());
+  };
+  if (get_metadata(source.attributes) != get_metadata(target.attributes)) return false;
+  for (uint64_t offset = 0; offset < source.attributes.size(); offset += kTransferBlockBytes) {
+    HLFS_TRY_ASSIGN(const Buffer source_data, source.file->read(offset, kTransferBlockBytes));
+    HLFS_TRY_ASSIGN(const Buffer target_data, target.file->read(offset, kTransferBlockBytes));
+    if (source_data.get_view() != target_data.get_view()) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+Status FileCopier::copy_operand(const OpenEntry& source, const CopyPaths& paths) {
+  if (source.file) {
+    HLFS_TRY_ASSIGN(std::string target_path, resolve_final_symlink(target_, paths.target));
+    return run_job({source, paths, std::move(target_path)});
+  }
+  if (!options_.is_recursive) {
+    HLFS_TRY_ASSIGN(const FileDescriptor stream, source_.open_stream(paths.source));
+    if (stream.is_open()) return copy_stream(stream.get_value(), paths);
+  }
+  return copy_entry(source, paths, nullptr);
+}
+
+Status FileCopier::copy_entry(const OpenEntry& source, const CopyPaths& paths, const Attributes* target_directory) {
+  return run_job({source, paths, paths.target, target_directory});
+}
+
+Status FileCopier::copy_stream(int descriptor, const CopyPaths& paths) {
+  OpenEntry source;
+  source.attributes.set_type(proto::FILE_TYPE_REGULAR);
+  source.attributes.set_mode(DEFFILEMODE);
+  source.attributes.set_group_id(getegid());
+  HLFS_TRY_ASSIGN(std::string target_path, resolve_final_symlink(target_, paths.target));
+  const Job job{source, paths, std::move(target_path)};
+  HLFS_TRY_ASSIGN(const std::optional<TreeEntry> existing, find_target(job.target_path));
+  // The stream cannot be read again after a failed rename.
+  if (existing && is_directory(existing->attributes)) {
+    return make_error(ErrorCode::kIsDirectory, "the target is a directory, but a stream needs a file name");
+  }
+  HLFS_TRY_ASSIGN(const FileMetadata metadata, select_metadata(job, existing, MetadataRule::kWrite));
+  uint64_t offset = 0;
+  HLFS_TRY(write_file(job, metadata, [&](TreeFile& file) -> Status {
+    while (true) {
+      HLFS_TRY_ASSIGN(const Buffer data, read_descriptor(descriptor, kTransferBlockBytes));
+      HLFS_TRY(file.write(offset, data));
+      offset += data.size();
+      HLFS_TRY(record_progress(job, offset, data.size()));
+      if (data.size() < kTransferBlockBytes) return {};
+    }
+  }));
+  if (options_.on_progress) options_.on_progress(paths, offset, offset, true);
+  return {};
+}
+
+// The change time distinguishes the files of two file systems that have equal inode numbers.
+Result<bool> FileCopier::is_same_file(const CopyPaths& paths, const TreeEntry& source, const TreeEntry& target) {
+  if (source_.get_inode_number(source) != target_.get_inode_number(target)) return false;
+  const FinalSymlink symlink = is_symlink(source.attributes) ? FinalSymlink::kNoFollow : FinalSymlink::kFollow;
+  HLFS_TRY_ASSIGN(const TreeEntry later_target, target_.get_entry(paths.target, FinalSymlink::kNoFollow));
+  HLFS_TRY_ASSIGN(const TreeEntry later_source, source_.get_entry(paths.source, symlink));
+  const Timestamp time = later_target.attributes.change_time();
+  return source.attributes.change_time() <= time && time <= later_source.attributes.change_time();
+}
+
+Status FileCopier::check_replaced_symlink(const Attributes& source, const Attributes& target) const {
+  if (options_.may_replace_symlink || !is_symlink(target) || target.symlink_target() == source.symlink_target())
+    return {};
+  return make_error(ErrorCode::kExists, "the target is a symlink, and a recursive copy does not write through it");
+}
+
+Status FileCopier::run_job(const Job& job) {
+  const Attributes& attributes = job.source.attributes;
+  const bool keeps_links = options_.metadata_rule == MetadataRule::kPreserve && attributes.link_count() > 1;
+  HLFS_TRY(keeps_links ? copy_or_link_file(job) : copy_file(job));
+  if (options_.on_progress) options_.on_progress(job.paths, attributes.size(), attributes.size(), true);
+  return {};
+}
+
+// The first name of a file is copied, and the others wait to link to that copy.
+Status FileCopier::copy_or_link_file(const Job& job) {
+  std::unique_lock map_lock(mutex_);
+  FirstCopy& first_copy = first_copies_[job.source.get_identity()];
+  map_lock.unlock();
+  std::unique_lock lock(first_copy.mutex);
+  const std::string first_path = first_copy.path;
+  if (const std::optional<FileIdentity> identity = first_copy.identity) {
+    lock.unlock();
+    HLFS_TRY_ASSIGN(const bool is_linked, has_identity(job.target_path, *identity));
+    if (is_linked) return {};
+    // Another source may have replaced the first copy.
+    HLFS_TRY_ASSIGN(const bool is_first_copy_intact, has_identity(first_path, *identity));
+    if (is_first_copy_intact) {
+      return create_or_replace_file(job, [&](const std::string& path) { return target_.link(first_path, path); });
+    }
+    lock.lock();
+    if (first_copy.identity != identity) {
+      lock.unlock();
+      return copy_or_link_file(job);
+    }
+  }
+  HLFS_TRY(copy_file(job));
+  HLFS_TRY_ASSIGN(const TreeEntry copy, target_.get_entry(job.target_path, FinalSymlink::kNoFollow));
+  first_copy.path = job.target_path;
+  first_copy.identity = copy.get_identity();
+  return {};
+}
+
+Status FileCopier::copy_file(const Job& job) {
+  const OpenEntry& source = job.source;
+  HLFS_TRY_ASSIGN(const std::optional<TreeEntry> existing, find_target(job.target_path));
+  // A replacement would separate the target from its other names, or the source from its writers.
+  if (existing && existing->attributes.link_count() > 1 && source.file &&
+      options_.metadata_rule == MetadataRule::kPreserve) {
+    const Result<OpenEntry> linked = target_.open_entry(job.target_path, FinalSymlink::kNoFollow);
+    if (!linked && !is_permanent(linked.error().code)) return Failure(linked.error());
+    if (linked && linked->file) {
+      HLFS_TRY_ASSIGN(const bool is_identical, is_identical_copy(source, *linked));
+      if (is_identical) return {};
+    }
+  }
+  if (existing && !defers_rename(job)) {
+    HLFS_TRY_ASSIGN(const bool is_source, is_same_file({job.paths.source, job.target_path}, source, *existing));
+    if (is_source) return make_error(ErrorCode::kInvalidArgument, "{}", kSameFileMessage);
+  }
+  if (existing) HLFS_TRY(check_replaced_symlink(source.attributes, existing->attributes));
+  HLFS_TRY_ASSIGN(const FileMetadata metadata, select_metadata(job, existing, options_.metadata_rule));
+  if (source.file) return copy_content(job, metadata);
+  return create_or_replace_file(
+      job, [&](const std::string& path) { return target_.create_file(path, source.attributes, metadata, {}); });
+}
+
+Status FileCopier::copy_content(const Job& job, const FileMetadata& metadata) {
+  const Attributes& attributes = job.source.attributes;
+  const bool is_sparse = attributes.allocated_bytes() < attributes.size();
+  if (is_sparse || attributes.size() > kTransferBlockBytes) {
+    return write_file(job, metadata, [&](TreeFile& file) { return copy_data_ranges(job, file); });
+  }
+  HLFS_TRY_ASSIGN(const Buffer content, job.source.file->read(0, kTransferBlockBytes + 1));
+  if (content.size() > kTransferBlockBytes) return make_error(ErrorCode::kBusy, "the file grew during the copy");
+  progress_.byte_count += content.size();
+  if (!target_.has_atomic_create() || !metadata.xattrs.empty()) {
+    return write_file(job, metadata, [&](TreeFile& file) { return file.write(0, content); });
+  }
+  return create_or_replace_file(
+      job, [&](const std::string& path) { return target_.create_file(path, attributes, metadata, content); });
+}
+
+Status FileCopier::copy_data_ranges(const Job& job, TreeFile& target) {
+  TreeFile& source = *job.source.file;
+  const uint64_t size = job.source.attributes.size();
+  uint64_t offset = 0;
+  while (offset < size) {
+    const Result<uint64_t> data_offset = source.seek(offset, SeekTarget::kData);
+    if (has_error(data_offset, ErrorCode::kPastEndOfFile) || (data_offset && *data_offset >= size)) break;
+    HLFS_TRY(data_offset);
+    HLFS_TRY_ASSIGN(const uint64_t hole_offset, source.seek(*data_offset, SeekTarget::kHole));
+    HLFS_TRY_ASSIGN(offset, copy_range(job, target, *data_offset, std::min(hole_offset, size)));
+    if (offset == *data_offset) return make_error(ErrorCode::kBusy, "the file shrank during the copy");
+  }
+  if (offset < size) {
+    HLFS_TRY_ASSIGN(const Buffer last_byte, source.read(size - 1, 1));
+    if (last_byte.empty()) return make_error(ErrorCode::kBusy, "the file shrank during the copy");
+    HLFS_TRY(target.truncate(size));
+  }
+  return {};
+}
+
+// Copies [offset, end), or up to the end of the source, and returns the offset that it reached.
+Result<uint64_t> FileCopier::copy_range(const Job& job, TreeFile& target, uint64_t offset, uint64_t end) {
+  while (offset < end) {
+    const size_t length = std::min(end - offset, kTransferBlockBytes - offset % kTransferBlockBytes);
+    HLFS_TRY_ASSIGN(const Buffer data, job.source.file->read(offset, length));
+    if (data.empty()) break;
+    HLFS_TRY(target.write(offset, data));
+    offset += data.size();
+    HLFS_TRY(record_progress(job, offset, data.size()));
+  }
+  return offset;
+}
+
+Status FileCopier::record_progress(const Job& job, uint64_t offset, uint64_t byte_count) {
+  if (progress_.is_canceled) return make_error(ErrorCode::kCanceled);
+  progress_.byte_count += byte_count;
+  if (options_.on_progress) options_.on_progress(job.paths, offset, job.source.attributes.size(), false);
+  return {};
+}
+
+Result<FileMetadata> FileCopier::select_metadata(const Job& job, const std::optional<TreeEntry>& existing,
+                                                 MetadataRule rule) {
+  const Attributes& source = job.source.attributes;
+  if (rule == MetadataRule::kWrite && existing && is_regular_file(existing->attributes) && is_regular_file(source)) {
+    HLFS_TRY(target_.check_write_access(job.target_path));
+    HLFS_TRY_ASSIGN(Xattrs xattrs, target_.read_xattrs(job.target_path));
+    return make_replacement_metadata(source.mode(), existing->attributes, std::move(xattrs));
+  }
+  std::optional<uint32_t> inherited_group_id;
+  if (job.target_directory != nullptr) {
+    inherited_group_id = get_inherited_group(*job.target_directory);
+  } else if (depends_on_group(source)) {
+    HLFS_TRY_ASSIGN(const TreeEntry directory,
+                    target_.get_entry(get_parent_prefix(job.target_path) + ".", FinalSymlink::kFollow));
+    inherited_group_id = get_inherited_group(directory.attributes);
+  }
+  return make_copy_metadata(source, inherited_group_id, rule, umask_);
+}
+
+Result<std::optional<TreeEntry>> FileCopier::find_target(const std::string& path) {
+  Result<TreeEntry> entry = target_.get_entry(path, FinalSymlink::kNoFollow);
+  if (has_error(entry, ErrorCode::kNotFound)) return std::optional<TreeEntry>();
+  HLFS_TRY(entry);
+  return std::optional(std::move(*entry));
+}
+
+Result<bool> FileCopier::has_identity(const std::string& target_path, const FileIdentity& identity) {
+  HLFS_TRY_ASSIGN(const std::optional<TreeEntry> entry, find_target(target_path));
+  return entry && entry->get_identity() == identity;
+}
+
+Status FileCopier::write_file(const Job& job, const FileMetadata& metadata,
+                              const std::function<Status(TreeFile&)>& write) {
+  return replace_file(job, [&](const std::string& path) -> Status {
+    HLFS_TRY_ASSIGN(const std::unique_ptr<TreeFile> file, target_.create_open_file(path, S_IRUSR | S_IWUSR));
+    HLFS_TRY(write(*file));
+    HLFS_TRY(file->close(job.target_path));
+    return target_.set_metadata(path, metadata);
+  });
+}
+
+Status FileCopier::replace_file(const Job& job, const CreateFunction& create) {
+  const std::string temporary_path = make_temporary_path(job.target_path);
+  Status status = create(temporary_path);
+  if (has_error(status, ErrorCode::kExists)) return status;
+  if (status && defers_rename(job)) {
+    options_.defer_rename(job.paths, temporary_path);
+  } else if (status) {
+    const bool protects_file = is_symlink(job.source.attributes) && !options_.may_replace_file_with_symlink;
+    status = protects_file ? target_.rename_symlink(temporary_path, job.target_path)
+                           : target_.rename(temporary_path, job.target_path);
+  }
+  if (!status && is_permanent(status.error().code)) std::ignore = target_.unlink(temporary_path);
+  return status;
+}
+
+Status FileCopier::create_or_replace_file(const Job& job, const CreateFunction& create) {
+  if (defers_rename(job)) return replace_file(job, create);
+  Status status = create(job.target_path);
+  return has_error(status, ErrorCode::kExists) ? replace_file(job, create) : status;
+}
+
+bool FileCopier::defers_rename(const Job& job) const {
+  return options_.defer_rename && is_regular_file(job.source.attributes);
+}
+
+bool is_same_file_error(const Error& error) { return error.message == kSameFileMessage; }
+
+Status copy_to_stream(FileTree& source, const std::string& path, int descriptor, TransferProgress& progress) {
+  HLFS_TRY_ASSIGN(const OpenEntry entry, source.open_entry(path, FinalSymlink::kFollow));
+  if (is_directory(entry.attributes)) return make_error(ErrorCode::kIsDirectory);
+  if (!entry.file) return make_error(ErrorCode::kInvalidArgument, "not a regular file");
+  for (uint64_t offset = 0;; offset += kTransferBlockBytes) {
+    HLFS_TRY_ASSIGN(const Buffer data, entry.file->read(offset, kTransferBlockBytes));
+    HLFS_TRY(write_descriptor(descriptor, data.get_view()));
+    progress.byte_count += data.size();
+    if (data.size() < kTransferBlockBytes) return {};
+  }
+}
+
+}  // namespace hlfs

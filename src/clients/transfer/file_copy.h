@@ -1,0 +1,78 @@
+// Copies of single files other than directories.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "transfer/copy_options.h"
+
+namespace hlfs {
+
+// Thread-safe. An existing file is replaced atomically, and only by a complete and durable copy.
+class FileCopier {
+ public:
+  FileCopier(FileTree& source, FileTree& target, const CopyOptions& options, TransferProgress& progress)
+      : source_(source), target_(target), options_(options), progress_(progress) {}
+
+  // For a source that the caller has named. Follows a symlink that is the target of a regular file. Unless the copy is
+  // recursive, reads the content of a local pipe, socket or device.
+  Status copy_operand(const OpenEntry& source, const CopyPaths& paths);
+  // `target_directory` is the parent of the target, or null if the caller does not have it.
+  Status copy_entry(const OpenEntry& source, const CopyPaths& paths, const Attributes* target_directory);
+  // Writes everything that `descriptor` delivers to the target, by MetadataRule::kWrite.
+  Status copy_stream(int descriptor, const CopyPaths& paths);
+
+  // Whether `source`, which was read earlier, and `target` are one file. A mount makes that possible for two trees.
+  Result<bool> is_same_file(const CopyPaths& paths, const TreeEntry& source, const TreeEntry& target);
+  Status check_replaced_symlink(const Attributes& source, const Attributes& target) const;
+  uint32_t get_umask() const { return umask_; }
+
+ private:
+  struct Job {
+    const OpenEntry& source;
+    const CopyPaths& paths;
+    std::string target_path;  // `paths.target`, or the file behind that symlink.
+    const Attributes* target_directory = nullptr;
+  };
+
+  // The copy to which the other names of a source file are linked.
+  struct FirstCopy {
+    std::mutex mutex;
+    std::string path;
+    std::optional<FileIdentity> identity;
+  };
+
+  using CreateFunction = std::function<Status(const std::string& path)>;
+
+  Status run_job(const Job& job);
+  Status copy_or_link_file(const Job& job);
+  Status copy_file(const Job& job);
+  Status copy_content(const Job& job, const FileMetadata& metadata);
+  Status copy_data_ranges(const Job& job, TreeFile& target);
+  Result<uint64_t> copy_range(const Job& job, TreeFile& target, uint64_t offset, uint64_t end);
+  Status record_progress(const Job& job, uint64_t offset, uint64_t byte_count);
+  Result<FileMetadata> select_metadata(const Job& job, const std::optional<TreeEntry>& existing, MetadataRule rule);
+  Result<std::optional<TreeEntry>> find_target(const std::string& path);
+  Result<bool> has_identity(const std::string& target_path, const FileIdentity& identity);
+  Status write_file(const Job& job, const FileMetadata& metadata, const std::function<Status(TreeFile&)>& write);
+  // Runs `create` on a temporary path, and renames that to the target.
+  Status replace_file(const Job& job, const CreateFunction& create);
+  // For a `create` whose file is complete at once.
+  Status create_or_replace_file(const Job& job, const CreateFunction& create);
+  bool defers_rename(const Job& job) const;
+
+  FileTree& source_;
+  FileTree& target_;
+  const CopyOptions& options_;
+  TransferProgress& progress_;
+  const uint32_t umask_ = read_umask();
+  std::mutex mutex_;
+  std::map<FileIdentity, FirstCopy> first_copies_;
+};
+
+// Whether a copy failed because its source is its target.
+bool is_same_file_error(const Error& error);
+
+Status copy_to_stream(FileTree& source, const std::string& path, int descriptor, TransferProgress& progress);
+
+}  // namespace hlfs
