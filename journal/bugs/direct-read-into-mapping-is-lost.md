@@ -6,8 +6,10 @@ Status: open
 - **Cause:** `invalidate_complete_folio2` removes a page although it is pinned.
 - **Partial fix:** each further open of the file used to drop its pages. Now the mount drops them itself before it answers the first
   open with `O_RDWR`. Further opens keep them, unless another mount has changed the file or a write has failed.
+- **Second partial fix:** an unlock, `SEEK_HOLE` and another mount's open [drop only the pages with stores](../write-delegations.md#collecting-stores). A read
+  into a page that has stores already can still be lost, and so can a read from another file system at an unlock.
 - **Remainder:** another mount's change must drop the pages. `fuse_notify_store` is the only other way to update them, and it would
-  overwrite stores. An unlock, `SEEK_HOLE` and a write past the cache drop them too, because no other notification writes stores back.
+  overwrite stores. A write past the cache drops them too.
   So does an open that was answered before that first one, if its thread is delayed in the kernel until the read has begun.
 - **No refusal:** a pin causes no request, and the read may be that of another file system. `fuse_file_mmap` sends none either.
 - **Failed attempt, for an unlock:** a thread of the mount opened the file (answered with `FOPEN_KEEP_CACHE` and `FOPEN_NOFLUSH`) and
@@ -19,6 +21,6 @@ Status: open
   - With either set of flags, the mount's open broke the program's `F_SETLEASE` lease, and `SIGIO` killed the program.
 - **Tests:** `test_mount_delayed_readers.py::test_direct_read_into_a_shared_mapping_is_stored`,
   `test_direct_read_into_a_shared_mapping_survives_the_first_opens` and `OpenFileTableTest.OnlyTheFirstReadWriteOpenDropsOlderPages`.
-  `test_direct_read_into_a_shared_mapping_survives_an_unlock` is an expected failure.
+  Also `test_direct_read_into_a_shared_mapping_survives_an_unlock`.
 - **Cost:** a further open waits for the file's buffered writes. The first open with `O_RDWR` waits for a helper thread if the file was
   open before. Neither was measured.

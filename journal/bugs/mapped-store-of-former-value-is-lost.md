@@ -1,12 +1,14 @@
 # A mapped store is lost if it equals the byte of an outdated page
-Status: open
+Status: fixed
 
 - **Found by:** a model, in a comparison of the documents with the known issues.
 - **Symptom:** one mount changes a byte from `A` to `B` and closes the file. Another one then stores `A` through a mapping, and `msync`
   succeeds. The file kept `B` in 4 of 5 consecutive rounds, without any fault. A file lock around both changes avoids it.
 - **Cause:** the kernel reports a dirty page, not its stores. The mount [writes the bytes that differ from its copy](../page-cache.md#writing-only-the-stores),
   and it drops outdated pages at most every 500 ms. Until then such a store changes no byte of the page.
-- **Test:** `test_mount_foreign_changes.py::test_store_of_a_former_value_follows_a_synced_write_of_another_mount`, an expected failure.
+- **Fix:** the other mount's `close` or `fsync` [waits until the page is dropped](../write-delegations.md). If the mapping's mount does not answer, its `msync` fails with `EIO`.
+  A `truncate` by path has no such call, so the pages of that file can still be outdated for 500 ms.
+- **Test:** `test_mount_foreign_changes.py::test_store_of_a_former_value_follows_a_synced_write_of_another_mount`.
 
 ## Attempts
 
@@ -29,7 +31,7 @@ delay a store, and `fuse_writepage_locked` sends the whole page. Let the page ho
 A program that stores `AX`, and one that stores only `X` to the second byte, cause the same requests. The first needs `AX` or an error.
 The second needs `BX` and success, because mounts may change different bytes of one page.
 
-**Not built:** the writer's `close` and `fsync` could wait until all other mounts have dropped their pages. A FUSE server never learns of `mmap`, so the
+**The design that was later built:** the writer's `close` and `fsync` could wait until all other mounts have dropped their pages. A FUSE server never learns of `mmap`, so the
 home would have to register each `O_RDWR` open before its first read, and keep that across failovers and moves. Each commit of a shared database
 would wait for all its other mounts, and for 15 s if one is paused. That mount could still store to its outdated page, so it would also need
-to refuse write-backs after its registration has expired. This is the remaining design; it changes the protocol and every client's flush.
+to refuse write-backs after its registration has expired.

@@ -1,6 +1,9 @@
 # Stores after the last `close` reach other mounts only after the exit
 Status: open
 
+Another mount's open now [recalls these stores](../write-delegations.md). They are still late if their mount is unreachable for 15 s after the exit: the home
+cannot tell it from a dead one, and the exit waits for no request. Call `msync` before the exit. The rest of this entry predates the recall.
+
 - **Found by:** a tester model.
 - **Symptom:** after `mmap`, `close`, stores and an exit without `msync`, the next job read zeros on another mount.
 - **Cause:** no `FLUSH` follows those stores, and `fuse_file_release` does not wait for `RELEASE`.
@@ -21,5 +24,5 @@ Status: open
   below passed on Linux 7.3, but invalidating 16 MiB took 3.7 to 5.2 s instead of 0.6 to 0.7 (three runs each, under load). At that rate, a mapping of
   1 GiB would delay the mount's opens of that file for over four minutes. It would not help on Linux 6.1 either.
 - **Tests:** `test_mount_mapped_writes.py::test_stores_after_close_are_visible_after_exit` and
-  `test_stores_that_an_invalidation_has_written_back_are_visible_after_exit`, an expected failure that pauses the mount during the exit.
+  `test_stores_that_an_invalidation_has_written_back_are_visible_after_exit`, which pauses the mount during the exit.
 - **Cost:** not measured.

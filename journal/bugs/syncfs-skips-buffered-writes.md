@@ -9,6 +9,8 @@ Status: open
 - **Not built:** protocol 7.47 adds `FUSE_HAS_SYNCFS` for root's mounts. Neither Debian 12's kernels nor its libfuse have it.
 - **Failed attempt:** keeping a mapped page dirty, so that `syncfs` causes a writeback at which the mount commits the file. With a test
   program holding that page on Linux 7.3, `syncfs` returned before the writes were visible in 20 of 20 rounds.
-- **Test:** `test_mount_write_completion.py::test_syncfs_flushes_open_files`.
+- **Partial fix:** another client's open [recalls the writes](../write-delegations.md). They are not durable when `syncfs` returns; `fsync` makes them so.
+- **Test:** `test_mount_write_completion.py::test_syncfs_commits_the_writes_of_open_files`, an expected failure, and
+  `test_open_after_syncfs_sees_the_writes_of_open_files`.
 - **Proof:** in Linux 6.12, `grep -n sync_fs fs/fuse/*.c` shows that only `virtio_fs.c` sets the flag. The tested 7.3 offers protocol 7.46. `syncfs` therefore sends nothing to wait for or to refuse, and
   only a commit before each `write` returns could make it right. That fix exists, and costs a round trip and a log write for each call, which `O_DSYNC` selects.

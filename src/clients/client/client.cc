@@ -159,6 +159,10 @@ Task<Result<Attributes>> Client::create(EntryName name, NewFile file, Buffer con
   *request.mutable_name() = state_->session.make_reference(name);
   request.set_requests_lease(file.type == proto::FILE_TYPE_DIRECTORY && state_->leases.requests_lease());
   request.set_expects_entries(state_->directory_sizes.predict_entries(file.type));
+  DelegationTable& delegations = state_->files.get_delegations();
+  if (file.delegation_mode != proto::DELEGATION_MODE_NONE)
+    delegations.add_acquisition(call.request, file.delegation_mode);
+  const ScopeGuard deactivation([&] { delegations.deactivate_sequence(call.request.delegation_change().sequence()); });
   encode_new_file(std::move(file), request);
   const Instant request_time = get_runtime().get_time();
   HLFS_CO_TRY_ASSIGN(proto::ShardReply reply, co_await state_->session.call_holder(request.name(), call, lease_use));
@@ -279,6 +283,9 @@ Task<Result<Attributes>> Client::set_attributes(FileId file_id, AttributeChanges
   proto::SetAttributes request;
   encode_changes(changes, request);
   const bool changes_size = changes.size || changes.minimum_size;
+  // The later writeback of an earlier store would replace the time.
+  if (!changes_size && (changes.modify_time || changes.sets_modify_time_to_now))
+    co_await state_->files.collect_stores(file_id);
   const std::shared_ptr<FileState> file = state_->files.find_file(file_id);
   if (file && !changes_size && file->has_single_unsent_write()) {
     co_return co_await file->flush_with_changes(std::move(request));
@@ -340,6 +347,14 @@ Task<Status> Client::remove_xattr(FileId file_id, std::string name) {
 Task<Result<std::unique_ptr<OpenFile>>> Client::open_file(FileId file_id, bool expects_read) {
   const proto::ReadOptions options = state_->names.make_read_options({.expects_read = expects_read});
   HLFS_CO_TRY_ASSIGN(const Attributes attributes, co_await state_->names.get_attributes(file_id, options));
+  co_return co_await recall_and_open_file(attributes);
+}
+
+Task<Result<std::unique_ptr<OpenFile>>> Client::recall_and_open_file(Attributes attributes) {
+  if (has_foreign_delegation(state_->session, attributes, proto::DELEGATION_MODE_BUFFERING)) {
+    HLFS_CO_TRY_ASSIGN(attributes,
+                       co_await send_recall(state_->session, get_file_id(attributes), proto::RECALL_KIND_ALL_WRITES));
+  }
   co_return open_file(attributes);
 }
 

@@ -119,6 +119,8 @@ class Client {
   // Opens without a round trip. `attributes` must come from a request that was sent after the application's open
   // began: reads may return content as old as they are.
   Result<std::unique_ptr<OpenFile>> open_file(const Attributes& attributes);
+  // Opens like that, after the mounts that have the file open for writing have committed their writes and stores.
+  Task<Result<std::unique_ptr<OpenFile>>> recall_and_open_file(Attributes attributes);
   // Waits for the file's buffered writes. Its handles still report their errors.
   Task<Status> flush_file(FileId file_id);
   // The same for every file.

@@ -2,6 +2,7 @@
 
 #include "common/ids.h"
 #include "runtime/runtime.h"
+#include "runtime/task.h"
 
 namespace hlfs {
 
@@ -14,6 +15,14 @@ class FileObserver {
   virtual void handle_foreign_change(FileId file_id) = 0;
   // Calls `on_finished` once the descriptors of the file that the application has closed have released their locks.
   virtual void finish_closes(FileId file_id, Callback on_finished) = 0;
+  // Passes the writes to the client that have returned, but are held for a possible further part.
+  virtual Task<> collect_held_writes(FileId file_id) = 0;
+  // Passes the stores through mappings of the file to the client.
+  virtual Task<> collect_stores(FileId file_id) = 0;
+  // Returns once no mapping lacks a change that the client has observed.
+  virtual Task<> drop_outdated_pages(FileId file_id) = 0;
+  // Another client has changed the file without waiting for drop_outdated_pages().
+  virtual void handle_missed_recall(FileId file_id) = 0;
 };
 
 }  // namespace hlfs

@@ -50,10 +50,12 @@ void FileState::observe_attributes(const Attributes& attributes) {
   }
   changes_.observe_version(attributes.data_version());
   report_foreign_changes();
+  report_missed_recall();
 }
 
 void FileState::report_foreign_changes() {
   if (std::exchange(reported_foreign_count_, changes_.get_foreign_count()) == changes_.get_foreign_count()) return;
+  last_foreign_version_ = changes_.get_classified_version();
   if (table_.observer_ != nullptr) table_.observer_->handle_foreign_change(file_id_);
 }
 
@@ -65,7 +67,9 @@ void FileState::remove_handle(uint64_t handle_id) {
 
 Task<> FileState::close_handle(std::shared_ptr<FileState> /*self*/, uint64_t handle_id) {
   send_all_writes();
+  delegation_.modes_by_handle.erase(handle_id);
   std::ignore = co_await release_handle_locks(handle_id);
+  co_await release_unused_delegation();
 }
 
 void FileState::handle_announcement() {
@@ -89,7 +93,7 @@ Task<> FileState::renew_handle(std::shared_ptr<FileState> /*self*/) {
   // An announcement can overtake the reply.
   is_subscribed_ = true;
   renewal_time_ = session_.get_runtime().get_time();
-  const ShardResult reply = co_await session_.get_router().call_home(file_id_, call);
+  const ShardResult reply = co_await call_with_delegation(call, session_.get_router().call_home(file_id_, call));
   is_subscribed_ = is_subscribed_ && reply;
   if (!session_.get_router().check_history()) {
     if (table_.observer_ != nullptr) table_.observer_->handle_foreign_change(file_id_);
@@ -99,6 +103,8 @@ Task<> FileState::renew_handle(std::shared_ptr<FileState> /*self*/) {
   if (reply && held_lock && !reply->renew_handle().holds_lock() && unlock_count == locks_.get_unlock_count())
     mark_locks_lost();
   if (!has_error(reply, ErrorCode::kFileDeleted)) schedule_renewal();
+  if (reply && delegation_.has_unregistered_pages && !delegation_.is_requested)
+    std::ignore = co_await acquire_delegation();
 }
 
 Task<Result<BufferList>> FileState::read(uint64_t offset, size_t length, uint64_t readahead_bytes) {
@@ -197,7 +203,9 @@ Task<ShardResult> FileState::send_change(ShardCall& call) {
     change_finished_.notify_all();
   });
   call.request.set_known_data_version(attributes_.data_version());
-  ShardResult reply = co_await table_.fence_.call_home(file_id_, call);
+  ShardResult reply = co_await call_with_delegation(call, table_.fence_.call_home(file_id_, call));
+  if (reply && has_foreign_delegation(session_, reply->attributes(), proto::DELEGATION_MODE_MAPPING))
+    shared_change_version_ = std::max(shared_change_version_, reply->attributes().data_version());
   if (reply) data_versions.assign(reply->produced_data_versions().begin(), reply->produced_data_versions().end());
   end_change.reset();
   if (reply) observe_attributes(reply->attributes());
@@ -217,6 +225,8 @@ Task<ShardResult> FileState::call_write(const PendingWrite& write, bool has_pred
   request.set_privilege_removal(write.properties.privilege_removal);
   request.set_write_age((session_.get_runtime().get_time() - last_write_time_).count());
   request.set_byte_mask(write.properties.byte_mask);
+  if (const uint64_t sequence = std::exchange(delegation_.released_sequence, 0))
+    call.request.mutable_delegation_change()->set_sequence(sequence);
   const std::optional<LaterChanges> later = std::exchange(later_changes_, {});
   if (later) *request.mutable_later_changes() = later->changes;
   request.set_has_predecessor(has_predecessor);

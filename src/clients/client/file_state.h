@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -12,7 +13,8 @@
 
 namespace hlfs {
 
-// What the handles of one file in one client share. Handles and background tasks own it. file_locks.cc has the locks.
+// What the handles of one file in one client share. Handles and background tasks own it. file_locks.cc has the locks,
+// and file_delegation.cc the write delegation.
 class FileState : public std::enable_shared_from_this<FileState> {
  public:
   FileState(FileTable& table, const Attributes& attributes);
@@ -57,6 +59,15 @@ class FileState : public std::enable_shared_from_this<FileState> {
   // Returns the latest write error, unless an earlier call has returned it.
   Status take_unreported_error() { return take_error_since(reported_error_count_); }
 
+  // OpenFile has the contracts.
+  void require_delegation(uint64_t handle_id, proto::DelegationMode mode);
+  void adopt_delegation(const Attributes& created);
+  Task<Status> acquire_delegation();
+  Task<Status> confirm_delegation();
+  bool holds_delegation() const { return delegation_.held_mode != proto::DELEGATION_MODE_NONE; }
+  void send_last_write();
+  Task<Status> recall_outdated_pages();
+
   const HeldLocks& get_locks() const { return locks_; }
   bool is_shared_memory() const { return is_shared_memory_; }
   // With `may_wait`, a conflict adds the request to the home's queue, until a grant or cancel_wait().
@@ -79,6 +90,22 @@ class FileState : public std::enable_shared_from_this<FileState> {
     Future<Result<Attributes>> result;
   };
 
+  // Unless it has expired, the home has a delegation of at least `held_mode`, with `sequence` or an earlier one. All of
+  // those are active in the DelegationTable.
+  struct Delegation {
+    std::map<uint64_t, proto::DelegationMode> modes_by_handle;
+    proto::DelegationMode held_mode = proto::DELEGATION_MODE_NONE;
+    uint64_t sequence = 0;  // Of the latest acquisition, or 0 after a release.
+    std::vector<uint64_t> earlier_sequences;
+    bool is_requested = false;
+    Notifier answered;
+    uint64_t released_sequence = 0;  // For the next write request.
+    bool was_released_early = false;
+    bool has_unregistered_pages = false;  // DELEGATION_MODE_MAPPING is required, but has expired or was refused.
+    uint64_t unregistered_version = 0;    // The latest data_version that may stem from such a time.
+    uint64_t checked_version = 0;         // Each missed recall up to this data_version has been reported.
+  };
+
   struct UnlockBarrier {
     std::weak_ptr<FileState> file;
     uint64_t write_sequence = 0;
@@ -98,6 +125,12 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Task<> wait_for_changes();
   Task<> wait_for_unlock_barriers();
   void fail_buffered_writes();
+  proto::DelegationMode get_required_mode() const;
+  Task<ShardResult> call_with_delegation(ShardCall& call, Task<ShardResult> send);
+  void report_missed_recall();
+  void deactivate_earlier_sequences();
+  uint64_t end_delegation();
+  Task<> release_unused_delegation();
   Task<Status> confirm_grant(Instant request_time);
   Task<Status> repeat_lock_request(const FileLock& lock, uint64_t handle_id);
   Task<> cancel_wait(FileLock lock);
@@ -114,6 +147,10 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Attributes attributes_;
   ChangeTracker changes_;
   uint64_t reported_foreign_count_ = 0;
+  uint64_t last_foreign_version_ = 0;  // At least the data_version of the latest foreign change.
+  Delegation delegation_;
+  uint64_t shared_change_version_ = 0;  // Of the latest own change while another client could map the file.
+  uint64_t recalled_version_ = 0;       // No such client has older pages.
   Notifier change_finished_;
   WriteQueue writes_;
   Instant last_write_time_;

@@ -4,6 +4,12 @@
 #include "routing/methods.h"
 
 namespace hlfs {
+namespace {
+
+// Longer than the delay between two attempts of the request that waits for a recall.
+constexpr Duration kRecallRetention = 5s;
+
+}  // namespace
 
 FileTable::FileTable(Session& session) : session_(session), contents_(session), fence_(session.get_router()) {
   RpcEndpoint& rpc = session.get_rpc();
@@ -13,14 +19,53 @@ FileTable::FileTable(Session& session) : session_(session), contents_(session), 
   rpc.register_handler(kFinishClosesMethod, [this](const proto::FileNotification& request, IncomingCall call) {
     background_tasks_.spawn(finish_closes(FileId{request.file_id()}, std::move(call)));
   });
+  rpc.register_handler(kRecallHolderMethod, [this](const proto::HolderRecallRequest& request, IncomingCall call) {
+    background_tasks_.spawn(answer_recall(request, std::move(call)));
+  });
   rpc.register_handler(kGetWriteAgeMethod, [this](const proto::GetWriteAgeRequest& request, IncomingCall call) {
     proto::GetWriteAgeReply reply;
+    reply.set_write_time(session_.get_router().correct_write_time(request.write_time(), request.wall_time()));
     const std::shared_ptr<FileState> file = find_file(FileId{request.file_id()});
     if (file && file->has_writes()) {
       reply.set_write_age((session_.get_runtime().get_time() - file->get_last_write_time()).count());
     }
     call.send_reply(reply);
   });
+}
+
+void FileTable::set_observer(FileObserver* observer) {
+  recall_tasks_.cancel_all();
+  observer_ = observer;
+}
+
+Task<> FileTable::collect_stores(FileId file_id) {
+  if (observer_ != nullptr) co_await observer_->collect_stores(file_id);
+}
+
+Task<> FileTable::answer_recall(proto::HolderRecallRequest request, IncomingCall call) {
+  const RecallId recall_id{request.waiter_id(), request.waiter_priority(), get_file_id(request.attributes())};
+  const auto [recall, is_new] = recalls_.try_emplace(recall_id);
+  const Future<bool> is_finished = recall->second;
+  if (is_new) recall_tasks_.spawn(run_recall(request, recall_id));
+  if (!co_await is_finished.get_value()) co_return call.send_error({ErrorCode::kConflict, "the mount is stopping"});
+  proto::HolderRecallReply reply;
+  reply.set_is_released(!delegations_.is_active(request.sequence()));
+  call.send_reply(reply);
+}
+
+Task<> FileTable::run_recall(proto::HolderRecallRequest request, RecallId recall_id) {
+  const ScopeGuard on_end([&] { recalls_.extract(recall_id).mapped().set_value(false); });
+  const FileId file_id = get_file_id(request.attributes());
+  if (request.kind() == proto::RECALL_KIND_OUTDATED_PAGES) {
+    observe_attributes(request.attributes());
+    if (observer_ != nullptr) co_await observer_->drop_outdated_pages(file_id);
+  } else {
+    if (observer_ != nullptr) co_await observer_->collect_held_writes(file_id);
+    if (request.kind() == proto::RECALL_KIND_ALL_WRITES) co_await collect_stores(file_id);
+    std::ignore = co_await flush_file(file_id);  // The handles of the file report its errors.
+  }
+  recalls_.at(recall_id).set_value(true);
+  co_await sleep_for(session_.get_runtime(), kRecallRetention);
 }
 
 Task<> FileTable::finish_closes(FileId file_id, IncomingCall call) {
@@ -92,6 +137,7 @@ ScopeGuard FileTable::suspend_write_limit() {
 Task<Status> FileTable::flush_all() {
   const Status status = co_await flush_files();
   co_await write_tasks_.wait_until_empty();
+  co_await delegations_.finish_releases();
   co_return status;
 }
 

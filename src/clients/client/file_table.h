@@ -1,9 +1,12 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <memory>
+#include <tuple>
 
 #include "client/content_cache.h"
+#include "client/delegation_table.h"
 #include "client/file_observer.h"
 #include "client/request_fence.h"
 #include "client/session.h"
@@ -38,17 +41,25 @@ class FileTable {
   ScopeGuard suspend_write_limit();
 
   ContentCache& get_contents() { return contents_; }
-  void set_observer(FileObserver* observer) { observer_ = observer; }
+  DelegationTable& get_delegations() { return delegations_; }
+  void set_observer(FileObserver* observer);
+  Task<> collect_stores(FileId file_id);
 
  private:
   friend class FileState;
 
+  using RecallId = std::tuple<uint64_t, Timestamp, FileId>;  // See HolderRecallRequest.waiter_id.
+
   std::vector<std::shared_ptr<FileState>> list_files() const;
   Task<> finish_closes(FileId file_id, IncomingCall call);
+  Task<> answer_recall(proto::HolderRecallRequest request, IncomingCall call);
+  Task<> run_recall(proto::HolderRecallRequest request, RecallId recall_id);
 
   Session& session_;
   ContentCache contents_;
   RequestFence fence_;
+  DelegationTable delegations_{session_};
+  std::map<RecallId, Future<bool>> recalls_;  // True once finished, and false if canceled.
   FileObserver* observer_ = nullptr;
   boost::unordered_flat_map<FileId, FileState*> files_;
   HintCache<FileId, uint64_t> written_versions_{1 << 14};  // Outlasts a file, for lookups that overlap its close.
@@ -60,6 +71,7 @@ class FileTable {
   // Each task owns a reference to its file.
   TaskScope background_tasks_;  // Unlike write_tasks_, these do not delay a shutdown.
   TaskScope write_tasks_;
+  TaskScope recall_tasks_;  // These use the observer.
 };
 
 }  // namespace hlfs

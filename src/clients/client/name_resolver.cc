@@ -183,6 +183,7 @@ Task<ShardResult> NameResolver::call_named_file(const EntryName& source, proto::
     }
     if (!call.request.has_remove()) HLFS_CO_TRY(co_await files_.flush_file(file_id));
     set_file_id(call.request, file_id);
+    files_.get_delegations().add_scheduled_release(file_id, call.request);
     call.request.clear_lease_release_time();
     if (leases_.has_lease(file_id)) call.request.set_lease_release_time(co_await leases_.drop_lease(file_id));
     ShardResult reply = co_await session_.call_home(file_id, call, lease_use);

@@ -42,6 +42,21 @@ bool OpenFile::has_own_locks() const { return !file_->get_locks().list_unlocks(h
 
 bool OpenFile::is_shared_memory() const { return file_->is_shared_memory(); }
 
+void OpenFile::require_delegation(proto::DelegationMode mode) {
+  requires_delegation_ = mode != proto::DELEGATION_MODE_NONE;
+  file_->require_delegation(handle_id_, mode);
+}
+
+void OpenFile::adopt_delegation(const Attributes& created) { file_->adopt_delegation(created); }
+
+Task<Status> OpenFile::acquire_delegation() { return file_->acquire_delegation(); }
+
+Task<Status> OpenFile::confirm_delegation() { return file_->confirm_delegation(); }
+
+void OpenFile::send_last_write() { file_->send_last_write(); }
+
+Task<Status> OpenFile::recall_outdated_pages() { return file_->recall_outdated_pages(); }
+
 Status OpenFile::take_write_error() { return file_->take_error_since(reported_error_count_); }
 
 // Returns the readahead window for this read. It grows with the bytes that were read in sequence, and collapses when
@@ -72,10 +87,13 @@ Task<Status> OpenFile::buffer_write(std::optional<uint64_t> offset, Buffer data,
   HLFS_CO_TRY(take_write_error());
   has_written_ = true;
   const proto::PrivilegeRemoval removal = byte_mask.empty() ? privilege_removal_ : proto::PRIVILEGE_REMOVAL_NONE;
+  const bool must_be_recallable = requires_delegation_ && byte_mask.empty();
   const bool requires_hole = requires_hole_ && byte_mask.empty();
   const Status status =
       co_await file_->buffer_write(offset, std::move(data), std::move(byte_mask), removal, requires_hole);
-  if (!status) HLFS_CO_TRY(take_write_error());
+  const bool needs_commit = status && must_be_recallable && !file_->holds_delegation();
+  if (needs_commit) co_await file_->wait_for_writes();
+  if (!status || needs_commit) HLFS_CO_TRY(take_write_error());
   co_return status;
 }
 
@@ -97,7 +115,9 @@ Task<Status> OpenFile::flush() {
   const Status status = co_await flush_and_keep_error();
   reported_error_count_ = flushed_error_count_ = file_->get_error_count();
   const Status inherited_status = file_->take_unreported_error();
-  co_return status ? inherited_status : status;
+  HLFS_CO_TRY(status);
+  HLFS_CO_TRY(inherited_status);
+  co_return co_await recall_outdated_pages();
 }
 
 Task<Status> OpenFile::flush_and_keep_error() {
@@ -110,8 +130,9 @@ Task<Status> OpenFile::flush_and_keep_error() {
 bool OpenFile::has_writes() const { return file_->has_writes(); }
 
 Task<Status> OpenFile::close() {
-  const Status flush_status = co_await flush_and_keep_error();
+  Status flush_status = co_await flush_and_keep_error();
   if (has_written_) std::ignore = file_->take_unreported_error();
+  if (flush_status && has_written_) flush_status = co_await recall_outdated_pages();
   const Status unlock_status = co_await file_->release_handle_locks(handle_id_);
   co_return flush_status ? unlock_status : flush_status;
 }

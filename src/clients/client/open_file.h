@@ -58,6 +58,25 @@ class OpenFile {
   // flush reports that as kIoError.
   void set_requires_hole(bool requires_hole) { requires_hole_ = requires_hole; }
 
+  // ---- Write delegations, with which other clients' opens see the buffered writes. A mount uses them. ----
+
+  // From now on, a write through this handle returns only if it is committed or the home can recall it. Each change
+  // of the content also requests the delegation if that is missing.
+  void require_delegation(proto::DelegationMode mode);
+  // Takes the delegation of NewFile::delegation_mode. No suspension may lie between Client::create and this call.
+  void adopt_delegation(const Attributes& created);
+  // Requests the required delegation unless it is held. Also succeeds if the file has too many.
+  Task<Status> acquire_delegation();
+  // Takes a round trip, after which the FileObserver knows of each missed recall.
+  Task<Status> confirm_delegation();
+  // For a close after which no write is expected. If one request can carry the buffered writes and the release of the
+  // delegation, sends it.
+  void send_last_write();
+  // Returns once no other mount's mapping lacks a committed change of this client. flush() and close() include it.
+  Task<Status> recall_outdated_pages();
+
+  // ---- Content and locks ----
+
   // Short only at the end of the file. Sees this client's writes, and all writes that were flushed before the file
   // was opened or last locked, or over a second ago. A read at the known end asks the home whether the file has grown.
   Task<Result<Buffer>> read(uint64_t offset, size_t length);
@@ -110,6 +129,7 @@ class OpenFile {
   uint64_t flushed_error_count_;   // The same for a flush alone.
   bool has_written_ = false;
   bool requires_hole_ = false;
+  bool requires_delegation_ = false;
   proto::PrivilegeRemoval privilege_removal_ = proto::PRIVILEGE_REMOVAL_NONE;
   uint64_t next_read_offset_ = 0;
   uint64_t sequential_bytes_ = 0;

@@ -133,7 +133,7 @@ Task<Result<CreatedOrFound>> create_or_find_file(PathClient& paths, std::string_
 Task<Result<Attributes>> complete_content(Client& client, CreatedOrFound file, Buffer content) {
   const size_t offset = file.is_created ? kTransferBlockBytes : 0;
   if (file.is_created && content.size() <= offset) co_return std::move(file.attributes);
-  HLFS_CO_TRY_ASSIGN(const std::unique_ptr<OpenFile> handle, client.open_file(file.attributes));
+  HLFS_CO_TRY_ASSIGN(const std::unique_ptr<OpenFile> handle, co_await client.recall_and_open_file(file.attributes));
   if (!file.is_created) HLFS_CO_TRY(co_await handle->truncate(0));
   HLFS_CO_TRY(co_await handle->write(offset, content.get_slice(offset)));
   HLFS_CO_TRY(co_await handle->close());
@@ -224,8 +224,8 @@ Task<Result<Buffer>> PathClient::read_file(std::string path) {
 Task<Result<BufferList>> PathClient::read_file_buffers(std::string path) {
   HLFS_CO_TRY_ASSIGN(const Attributes attributes,
                      co_await resolve_attributes(client_, path, FinalSymlink::kFollow, {.expects_read = true}));
-  HLFS_CO_TRY_ASSIGN(const std::unique_ptr<OpenFile> file, client_.open_file(attributes));
-  if (attributes.size() == 0) co_return BufferList();
+  HLFS_CO_TRY_ASSIGN(const std::unique_ptr<OpenFile> file, co_await client_.recall_and_open_file(attributes));
+  if (file->get_cached_attributes().size() == 0) co_return BufferList();
   co_return co_await file->read_buffers(0, std::numeric_limits<int64_t>::max());
 }
 
@@ -240,7 +240,7 @@ Task<Result<std::unique_ptr<OpenFile>>> PathClient::open_file(std::string path, 
     HLFS_CO_TRY_ASSIGN(file.attributes,
                        co_await resolve_attributes(client_, path, FinalSymlink::kFollow, lookup_options));
   }
-  HLFS_CO_TRY_ASSIGN(std::unique_ptr<OpenFile> handle, client_.open_file(file.attributes));
+  HLFS_CO_TRY_ASSIGN(std::unique_ptr<OpenFile> handle, co_await client_.recall_and_open_file(file.attributes));
   if (options.truncates && !file.is_created) HLFS_CO_TRY(co_await handle->truncate(0));
   co_return handle;
 }

@@ -71,7 +71,8 @@ struct NewFile {
   uint32_t group_id = 0;
   uint64_t device = 0;
   std::string symlink_target;
-  std::optional<FileTimes> times;  // By default, the time of the creation.
+  std::optional<FileTimes> times;                                       // By default, the time of the creation.
+  proto::DelegationMode delegation_mode = proto::DELEGATION_MODE_NONE;  // For OpenFile::adopt_delegation.
 };
 
 struct AttributeChanges {

@@ -167,7 +167,7 @@ Result<BlockingFile> BlockingClient::open_file(const std::string& path, OpenOpti
 
 Result<BlockingFile> BlockingClient::open_resolved_file(const Attributes& attributes) const {
   const auto open_handle = [&]() -> Task<Result<std::unique_ptr<OpenFile>>> {
-    co_return thread_->get_paths().get_client().open_file(attributes);
+    return thread_->get_paths().get_client().recall_and_open_file(attributes);
   };
   HLFS_TRY_ASSIGN(std::unique_ptr<OpenFile> file, thread_->run(open_handle));
   return BlockingFile(thread_, std::move(file));

@@ -22,6 +22,7 @@ inline constexpr Method<proto::FileNotification, proto::FileNotification> kAnnou
 inline constexpr Method<proto::FileNotification, proto::FileNotification> kFinishClosesMethod{33, Role::kServer};
 inline constexpr Method<proto::SenderProbe, proto::SenderProbe> kProbeSenderMethod{38, Role::kServer};
 inline constexpr Method<proto::GetWriteAgeRequest, proto::GetWriteAgeReply> kGetWriteAgeMethod{46, Role::kServer};
+inline constexpr Method<proto::HolderRecallRequest, proto::HolderRecallReply> kRecallHolderMethod{47, Role::kServer};
 
 // Whether the operation needs a server's key. A new one does until it is listed here.
 inline bool is_from_server(const proto::ShardRequest& request) {
@@ -42,6 +43,8 @@ inline bool is_from_server(const proto::ShardRequest& request) {
     case proto::ShardRequest::kSetXattr:
     case proto::ShardRequest::kChangeLock:
     case proto::ShardRequest::kRenewHandle:
+    case proto::ShardRequest::kChangeDelegation:
+    case proto::ShardRequest::kRecall:
     case proto::ShardRequest::kPollOrphans:
     case proto::ShardRequest::kGetLayout:
     case proto::ShardRequest::kReleaseLease:

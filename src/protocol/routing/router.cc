@@ -185,6 +185,11 @@ void Router::record_reply_hints(const proto::ShardReply& reply) {
   cache_layout(reply.attributes());
 }
 
+Timestamp Router::correct_write_time(Timestamp write_time, Timestamp wall_time) {
+  if (!write_times_.check_clock(clock_.generate_timestamp(), wall_time)) clock_.observe_timestamp(wall_time);
+  return write_times_.correct_time(write_time);
+}
+
 ScopeGuard Router::acquire_slot(proto::RequestId& request_id) {
   if (free_slots_.empty()) free_slots_.push_back(slot_count_++);
   const uint32_t slot = free_slots_.back();
@@ -229,6 +234,8 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
     if (history_ != nullptr) history_->set_known_position(call.request);
     call.request.set_time(clock_.generate_request_time());
     if (clock_.is_synchronized()) call.request.set_hybrid_time(clock_.generate_timestamp());
+    if (call.request.write().has_write_time())
+      call.request.mutable_write()->set_write_time(write_times_.correct_time(call.request.write().write_time()));
     call.request.set_map_version(maps_.get_map()->version());
     const Instant send_time = copy_count == 1 ? start_time : runtime_.get_time();
     if (call.delivery == Delivery::kExactlyOnce) {
@@ -256,6 +263,8 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
       expiry = Instant::min();
       if (history_ != nullptr) history_->record_reply(reply);
       if (reply.lacks_known_position()) continue;
+      if (reply.wall_time() != 0 && call.request.hybrid_time() != 0)
+        write_times_.record_reply(call.request.hybrid_time(), clock_.generate_timestamp(), reply.wall_time());
       if (reply.wall_time() != 0) {
         clock_.observe_wall_time({reply.wall_time(), decode_clock_slew(reply)}, send_time,
                                  HybridClock::kClientReadingLifetime);

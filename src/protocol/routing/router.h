@@ -15,6 +15,7 @@
 #include "routing/leader_tracker.h"
 #include "routing/map_cache.h"
 #include "routing/request_expiry.h"
+#include "routing/write_time_corrector.h"
 
 namespace hlfs {
 
@@ -77,8 +78,11 @@ class Router {
   // Every call then fails once `history` does. It must outlive the router.
   void set_known_history(KnownHistory& history) { history_ = &history; }
   Status check_history() const { return history_ != nullptr ? history_->get_status() : Status(); }
+  uint64_t get_client_id() const { return client_id_; }
   RequestExpiry& get_request_expiry() { return request_expiry_; }
   HybridClock& get_clock() { return clock_; }
+  // Returns the corrected stamp of a buffered write, given the `wall_time` that a server has just sent.
+  Timestamp correct_write_time(Timestamp write_time, Timestamp wall_time);
   MapCache& get_maps() { return maps_; }
   Runtime& get_runtime() { return runtime_; }
 
@@ -110,6 +114,7 @@ class Router {
   Runtime& runtime_;
   MapCache& maps_;
   HybridClock clock_;
+  WriteTimeCorrector write_times_;
   RequestExpiry request_expiry_{runtime_};
   KnownHistory* history_ = nullptr;
   LeaderTracker leaders_;

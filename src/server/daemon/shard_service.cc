@@ -15,6 +15,7 @@
 #include "namespace/name_reconciliation.h"
 #include "namespace/orphan_relay.h"
 #include "namespace/sender_confirmation.h"
+#include "namespace/write_delegations.h"
 #include "namespace/writes.h"
 #include "namespace/xattrs.h"
 #include "rebalance/handoff.h"
@@ -263,6 +264,10 @@ class ShardService::Implementation {
         return file_locks_.handle_change_lock(request);
       case Operation::kRenewHandle:
         return file_locks_.handle_renew_handle(request);
+      case Operation::kChangeDelegation:
+        return handle_change_delegation(shard_, request);
+      case Operation::kRecall:
+        return handle_recall(shard_, request);
       case Operation::kPollOrphans:
         return make_ready_task<Status>(orphan_relay_.handle_poll_orphans(request));
       case Operation::kListOrphans:

@@ -6,6 +6,7 @@
 #include "namespace/inode.h"
 #include "namespace/sender_confirmation.h"
 #include "namespace/widening_triggers.h"
+#include "namespace/write_delegations.h"
 
 namespace hlfs {
 namespace {
@@ -28,6 +29,7 @@ LockSet make_name_locks(const proto::Action::ChangeNames& change) {
 void apply_change_names(NamespaceShard& shard, const proto::Action::ChangeNames& change, Timestamp time, Batch& rows) {
   Inode inode = Inode::find(rows, FileId{change.file_id()}).value();
   inode.record_change(time);
+  apply_delegation_change(change.delegation_change(), inode);
   if (change.has_target()) add_name(rows, inode, change.target());
   if (change.has_target() && change.removes_source()) {
     count_renamed_bytes(rows, change.source(), change.target(), inode.get_attributes().allocated_bytes());

@@ -9,6 +9,7 @@
 #include "namespace/lookup.h"
 #include "namespace/sender_confirmation.h"
 #include "namespace/widening_triggers.h"
+#include "namespace/write_delegations.h"
 
 namespace hlfs {
 namespace {
@@ -90,6 +91,7 @@ Task<Status> handle_create(NamespaceShard& shard, Request& request) {
     inode.get_attributes().set_access_time(message.attributes().access_time());
     inode.get_attributes().set_modify_time(message.attributes().modify_time());
   }
+  apply_delegation_change(get_delegation_change(request), inode);
   add_name(request.rows, inode, message.name());
   if (inode.is_directory()) initialize_layout(shard, request.rows, address, message.expects_entries(), inode);
   count_created_bytes(shard, request.rows, address.directory_id, content.size());

@@ -6,6 +6,7 @@
 #include "namespace/inode.h"
 #include "namespace/sender_confirmation.h"
 #include "namespace/widening_triggers.h"
+#include "namespace/write_delegations.h"
 #include "transaction/transaction.h"
 
 namespace hlfs {
@@ -83,6 +84,7 @@ class NameChange {
     if (source != nullptr) *change.mutable_source() = *source;
     change.set_removes_source(removes_source);
     if (target != nullptr) *change.mutable_target() = *target;
+    if (request.message.has_delegation_change()) *change.mutable_delegation_change() = get_delegation_change(request);
   }
 
   // For an operation that may fail although no action of prepare_entries() fails or has a result.

@@ -11,13 +11,17 @@ Lock make_reservation_lock(const AccessSubject& subject) { return {LockDomain::k
 
 }  // namespace
 
+ChannelHandle find_client_channel(NamespaceShard& shard, uint64_t client_id) {
+  const SharedStateLock lock;
+  const std::weak_ptr<Channel>* known = shard.client_channels.find(client_id);
+  ChannelHandle channel = known != nullptr ? known->lock() : nullptr;
+  return channel && !is_channel_closed(channel) ? channel : nullptr;
+}
+
 // On the connection of a large write, the answer would queue behind the sender's other payloads.
 ChannelHandle select_channel(NamespaceShard& shard, const Request& request) {
   if (is_renewable(request.call.get_payload().size())) {
-    const SharedStateLock lock;
-    const std::weak_ptr<Channel>* known = shard.client_channels.find(request.message.client_id());
-    ChannelHandle channel = known != nullptr ? known->lock() : nullptr;
-    if (channel && !is_channel_closed(channel)) return channel;
+    if (ChannelHandle channel = find_client_channel(shard, request.message.client_id())) return channel;
   }
   return request.call.get_channel();
 }

@@ -7,6 +7,8 @@
 
 namespace hlfs {
 
+// Returns an open connection on which the client has sent a small request to this server, or null.
+ChannelHandle find_client_channel(NamespaceShard& shard, uint64_t client_id);
 // Returns the connection for a call to the sender of `request`.
 ChannelHandle select_channel(NamespaceShard& shard, const Request& request);
 

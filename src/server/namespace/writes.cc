@@ -8,6 +8,7 @@
 #include "namespace/masked_write.h"
 #include "namespace/sender_confirmation.h"
 #include "namespace/widening_triggers.h"
+#include "namespace/write_delegations.h"
 #include "routing/methods.h"
 
 namespace hlfs {
@@ -95,8 +96,26 @@ Task<bool> query_write_order(NamespaceShard& shard, const Request& request, cons
   co_return false;
 }
 
+// A request that seems old was either delayed, or sent with a clock that had stopped. Only its sender can tell.
+Task<> correct_write_time(NamespaceShard& shard, Request& request) {
+  proto::Write& message = *request.message.mutable_write();
+  proto::GetWriteAgeRequest query;
+  query.set_write_time(message.write_time());
+  query.set_wall_time(shard.router.get_clock().get_wall_time());
+  const auto reply = co_await shard.rpc.call(select_channel(shard, request), kGetWriteAgeMethod, query,
+                                             {.timeout = kRequestLifetime / 4});
+  if (reply) message.set_write_time(reply->write_time());
+}
+
+bool may_have_early_time(NamespaceShard& shard, const proto::ShardRequest& message) {
+  // The predecessor's check also covers this write, because modify_time does not decrease.
+  if (!message.write().has_write_time() || message.write().has_predecessor()) return false;
+  return Duration(shard.router.get_clock().get_wall_time() - message.hybrid_time()) > kClockLagTolerance;
+}
+
 void commit_inode(NamespaceShard& shard, Request& request, Inode& inode) {
   if (shard.active_moves.contains(inode.get_id())) count_event<"race.write_during_move">();
+  apply_delegation_change(get_delegation_change(request), inode);
   inode.save(request.rows);
   shard.router.get_clock().observe_timestamp(inode.get_attributes().change_time());
   request.reply.set_time(std::max(request.get_time(), inode.get_attributes().change_time()));
@@ -139,6 +158,17 @@ void apply_attributes(const proto::SetAttributes& message, Inode& inode) {
   }
 }
 
+// The writes that other mounts have answered must precede `changes` if those replace their data or their time.
+Task<Status> recall_earlier_writes(NamespaceShard& shard, Request& request, FileId file_id,
+                                   const proto::SetAttributes& changes) {
+  // A truncation blocks its kernel's writeback, so two of them would wait for each other's stores.
+  if (changes.has_size())
+    co_return co_await recall_holders(shard, request, file_id, proto::RECALL_KIND_BUFFERED_WRITES);
+  if (changes.has_modify_time() || changes.sets_modify_time_to_now())
+    co_return co_await recall_holders(shard, request, file_id, proto::RECALL_KIND_ALL_WRITES);
+  co_return Status{};
+}
+
 // Returns the first block of [offset, offset + length) that needs compaction.
 std::optional<uint64_t> find_fragmented_block(Compactor& compactor, Batch& rows, Inode& inode, uint64_t offset,
                                               size_t length) {
@@ -165,6 +195,9 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
   if (!message.is_append() && !data.empty()) {
     registration = shard.running_writes.add_write(FileId{message.file_id()}, message.offset() + data.size());
   }
+  if (may_have_early_time(shard, request.message)) co_await correct_write_time(shard, request);
+  if (message.has_later_changes())
+    HLFS_CO_TRY(co_await recall_earlier_writes(shard, request, FileId{message.file_id()}, message.later_changes()));
   // Each suspension restarts the loop, because the size, and with it the offset of an append, may have changed.
   while (true) {
     HLFS_CO_TRY_ASSIGN(Inode inode,
@@ -257,6 +290,7 @@ Task<Status> handle_punch_hole(NamespaceShard& shard, Compactor& compactor, Requ
   const proto::PunchHole& message = request.message.punch_hole();
   const uint64_t begin = std::min(message.offset(), kMaximumFileBytes);
   uint64_t end = begin + std::min(message.length(), kMaximumFileBytes);
+  HLFS_CO_TRY(co_await recall_holders(shard, request, FileId{message.file_id()}, proto::RECALL_KIND_BUFFERED_WRITES));
   Status compaction_status;
   while (true) {
     HLFS_CO_TRY_ASSIGN(Inode inode,
@@ -296,6 +330,7 @@ Task<Status> handle_set_attributes(NamespaceShard& shard, Request& request) {
   const FileId file_id{message.file_id()};
   HLFS_CO_TRY(validate_write(std::max(message.size(), message.minimum_size()), 0));
   const bool changes_access = message.has_mode() || message.has_user_id() || message.has_group_id();
+  HLFS_CO_TRY(co_await recall_earlier_writes(shard, request, file_id, message));
   // The reply has the link count, as that of a stat does.
   HLFS_CO_TRY(co_await shard.locks.wait_for_current_writers(make_shared_names_lock(file_id)));
   std::optional<ScopeGuard> lease_revocation;

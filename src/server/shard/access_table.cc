@@ -31,7 +31,7 @@ uint64_t get_changed_file_id(const proto::ShardRequest& request) {
 uint64_t get_read_file_id(const proto::ShardRequest& request) {
   return request.get_attributes().file_id() | request.read().file_id() | request.seek().file_id() |
          request.get_xattr().file_id() | request.change_lock().file_id() | request.renew_handle().file_id() |
-         request.get_layout().directory_id();
+         request.get_layout().directory_id() | request.recall().file_id() | request.change_delegation().file_id();
 }
 
 // Returns 0 unless `request` drops this shard's range of a directory. The home of an rmdir may have one.

@@ -37,6 +37,10 @@ class HandleTable {
   // A timeout starts at the latest of the renewal, the file's arrival and Leadership::get_availability_start().
   bool is_alive(FileId file_id, uint64_t client_id);
   bool is_open(FileId file_id);
+  // Returns the connection of the client's latest renewal, or null.
+  ChannelHandle find_channel(FileId file_id, uint64_t client_id) {
+    return get_handle({file_id, client_id}).channel.lock();
+  }
   // Also notifies the subscribers, who follow the file to its next home.
   void erase_handles(FileId file_id);
 

@@ -3,7 +3,8 @@ import subprocess
 import sys
 import time
 
-from known_issues import expect_failure
+import pytest
+
 from local_cluster import HARNESS_DIRECTORY, import_hlfs
 
 hlfs = import_hlfs()
@@ -17,14 +18,14 @@ with import_hlfs().Client(sys.argv[1]) as client, client.open("/later", "wb").de
 """
 
 
-def measure_write_lead(cluster, pause_machine):
+def measure_write_lead(cluster, pause_machine, pause_seconds):
     """Returns by how many nanoseconds the mtime of the write follows that of another client's write in the pause."""
     time.sleep(2)  # The server polls the cluster's time once per second.
     with subprocess.Popen([sys.executable, "-Buc", WRITER_SCRIPT, cluster.client_config], bufsize=0,
                           cwd=HARNESS_DIRECTORY, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:
         assert writer.stdout.readline() == b"opened\n"
         with pause_machine(writer.pid):
-            time.sleep(3)
+            time.sleep(pause_seconds)
             cluster.run("put", "-", "/earlier", input="x")
             writer.stdin.write(b"\n")
         assert writer.wait(timeout=60) == 0
@@ -32,7 +33,6 @@ def measure_write_lead(cluster, pause_machine):
         return client.stat("/later").st_mtime_ns - client.stat("/earlier").st_mtime_ns
 
 
-def test_write_after_a_pause_has_a_later_mtime(pause_machine, start_cluster):
-    lead_ns = measure_write_lead(start_cluster(1), pause_machine)
-    with expect_failure("paused-writer-gets-early-mtime"):
-        assert lead_ns > 0
+@pytest.mark.parametrize("pause_seconds", [0.7, 3])  # Only the longer pause makes the first request expire.
+def test_write_after_a_pause_has_a_later_mtime(pause_machine, start_cluster, pause_seconds):
+    assert measure_write_lead(start_cluster(1), pause_machine, pause_seconds) > 0

@@ -1,6 +1,7 @@
 #include "simulation/campaign/locked_counter.h"
 
 #include "common/event_counter.h"
+#include "simulation/campaign/moving_file.h"
 
 namespace hlfs {
 namespace {
@@ -38,7 +39,7 @@ Task<> LockedCounter::run_worker(Client& client) {
       file = std::move(*opened);
     }
     const bool has_incremented = (co_await increment_counter(runtime, *file)).has_value();
-    if (runtime.generate_random() % 2 == 0) std::ignore = co_await rename_file(client);
+    if (runtime.generate_random() % 2 == 0) std::ignore = co_await rename_only_file(client, directory_id_);
     if (!co_await file->release_locks(0, false) || !has_incremented) file.reset();
   }
 }
@@ -54,14 +55,6 @@ Task<Status> LockedCounter::increment_counter(Runtime& runtime, OpenFile& file) 
   co_return Status();
 }
 
-Task<Status> LockedCounter::rename_file(Client& client) {
-  HLFS_CO_TRY_ASSIGN(const std::vector<DirectoryEntry> entries, co_await client.list_directory(directory_id_));
-  HLFS_CHECK(entries.size() == 1, "the counter has {} names", entries.size());
-  const std::string name = std::to_string(client.get_runtime().generate_random() % 4);
-  HLFS_CO_TRY(co_await client.rename({directory_id_, entries[0].name}, {directory_id_, name}));
-  co_return Status();
-}
-
 Task<Status> LockedCounter::check_and_remove(Client& client) {
   if (const auto repeated = std::ranges::adjacent_find(acknowledged_values_); repeated != acknowledged_values_.end()) {
     co_return make_error(ErrorCode::kCorruption, "two holders of the exclusive lock wrote the value {}", *repeated);
@@ -72,12 +65,7 @@ Task<Status> LockedCounter::check_and_remove(Client& client) {
     co_return make_error(ErrorCode::kCorruption, "the counter is {}, expected at least {}", value,
                          *acknowledged_values_.rbegin());
   }
-  // A rename whose client gave up may still take effect.
-  while (true) {
-    HLFS_CO_TRY_ASSIGN(const std::vector<DirectoryEntry> entries, co_await client.list_directory(directory_id_));
-    const Status status = co_await client.unlink({directory_id_, entries.at(0).name});
-    if (!has_error(status, ErrorCode::kNotFound)) co_return status;
-  }
+  co_return co_await remove_only_file(client, directory_id_);
 }
 
 }  // namespace hlfs

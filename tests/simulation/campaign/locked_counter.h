@@ -22,7 +22,6 @@ class LockedCounter {
  private:
   Task<> run_worker(Client& client);
   Task<Status> increment_counter(Runtime& runtime, OpenFile& file);
-  Task<Status> rename_file(Client& client);
 
   FileId directory_id_;
   FileId file_id_;

@@ -91,6 +91,7 @@ RunConfiguration generate_configuration(uint64_t seed) {
   configuration.step_delay_probability = generator.select_value({0.0, 0.1, 0.5});
   configuration.maximum_step_delay = generator.select_value<Duration>({5ms, 50ms, 500ms});
   configuration.has_locked_counter = generator.generate_one_in(5);
+  configuration.has_delegated_file = seed % 7 == 3;  // A draw would change the other values of every seed.
   cluster.server.shard.grant_all_shard_count = generator.select_value<size_t>({0, 0, 4, 32});
   ReplicationOptions& replication = cluster.server.replication;
   if (generator.generate_one_in(10)) replication.maximum_uncommitted_bytes = 1 << 10;

@@ -51,6 +51,7 @@ struct RunConfiguration {
   size_t added_server_count = 0;
   Duration duration{};
   bool has_locked_counter = false;
+  bool has_delegated_file = false;
 
   std::vector<Fault> faults;  // Each injection draws one of these.
   Duration maximum_fault_gap{};

@@ -4,6 +4,7 @@
 
 #include "common/event_counter.h"
 #include "history/workload/operations.h"
+#include "simulation/campaign/delegated_file.h"
 #include "simulation/campaign/fault_injector.h"
 #include "simulation/campaign/locked_counter.h"
 
@@ -39,26 +40,33 @@ class SeedRun {
     BackgroundLoad load(cluster_, kRootId, configuration_.workers_per_client);
     load.populate_tree(client, configuration_.initial_action_count);
     for (size_t index = 0; index < configuration_.client_count; ++index) load.start_client();
-    if (configuration_.has_locked_counter) HLFS_TRY(start_counter(load));
+    if (configuration_.has_locked_counter) HLFS_TRY(start_workload(counter_, "locks", load));
+    if (configuration_.has_delegated_file) HLFS_TRY(start_workload(delegated_file_, "delegations", load));
 
     FaultInjector injector(cluster_, load, configuration_);
     cluster_.set_step_hook([&](ProtocolStep step) { return handle_step(step, load, injector); });
     simulator_.run_for(configuration_.duration);
     load.request_stop();
     counter_.request_stop();
+    delegated_file_.request_stop();
     const Status heal_status = injector.heal_faults();
     has_injected_disk_faults_ = injector.has_injected_disk_faults();
     HLFS_TRY(heal_status ? load.stop() : heal_status);
-    if (!configuration_.has_locked_counter) return {};
-    HLFS_TRY(cluster_.run_task(cluster_.get_admin().wait_until_serving(5min)));
-    return cluster_.run_task(counter_.check_and_remove(cluster_.add_client({}).get_client()));
+    if (configuration_.has_locked_counter) HLFS_TRY(check_workload(counter_));
+    return configuration_.has_delegated_file ? check_workload(delegated_file_) : Status();
   }
 
-  Status start_counter(BackgroundLoad& load) {
+  Status check_workload(auto& workload) {
+    HLFS_TRY(cluster_.run_task(cluster_.get_admin().wait_until_serving(5min)));
+    return cluster_.run_task(workload.check_and_remove(cluster_.add_client({}).get_client()));
+  }
+
+  Status start_workload(auto& workload, const char* directory_name, BackgroundLoad& load) {
     SimulatedClient& client = cluster_.add_client();
-    HLFS_TRY_ASSIGN(const auto directory, cluster_.execute(client, history::make_create_directory({kRootId, "locks"})));
-    HLFS_TRY(cluster_.run_task(counter_.create_file(client.get_client(), history::get_file_id(directory))));
-    for (SimulatedClient* worker : load.get_clients()) counter_.start_worker(*worker);
+    HLFS_TRY_ASSIGN(const auto directory,
+                    cluster_.execute(client, history::make_create_directory({kRootId, directory_name})));
+    HLFS_TRY(cluster_.run_task(workload.create_file(client.get_client(), history::get_file_id(directory))));
+    for (SimulatedClient* worker : load.get_clients()) workload.start_worker(*worker);
     return {};
   }
 
@@ -114,6 +122,7 @@ class SeedRun {
   size_t held_move_count_ = 0;
   bool has_injected_disk_faults_ = false;
   LockedCounter counter_;
+  DelegatedFile delegated_file_;
   SimulatedCluster cluster_;
   Simulator& simulator_;
 };

@@ -18,6 +18,7 @@ class FakeKernelCache final : public KernelCache {
     co_return;
   }
   bool has_runnable_invalidation() const override { return false; }
+  Task<std::optional<std::string>> retrieve_pages(NodeId, uint64_t, size_t) override { co_return std::nullopt; }
   Task<> raise_size(NodeId, uint64_t size) override {
     raised_sizes.push_back(size);
     co_return;

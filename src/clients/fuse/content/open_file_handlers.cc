@@ -53,6 +53,8 @@ void start_lock_change(fuse_req_t request, const fuse_file_info* info, const Fil
 }
 
 Task<Status> close_descriptor(RequestContext& context, FileHandle& handle, uint64_t lock_owner, uint32_t thread_id) {
+  // Another thread's close is usually that of an inherited descriptor.
+  if (handle.writer_thread_id == thread_id) handle.file->send_last_write();
   // No signal ends the wait of an exit, so it must not depend on the files of other processes.
   const bool awaits_unlock = !handle.file->holds_record_lock(lock_owner) ||
                              order_unlocks_after_writes(context, handle, read_process_id(thread_id)) ||
@@ -116,12 +118,18 @@ void add_content_handlers(fuse_lowlevel_ops& handlers) {
     }
     const Buffer data(std::string(bytes, size));
     const uint32_t thread_id = info->writepage ? WriterTracker::kUnknownId : fuse_req_ctx(request)->pid;
+    if (!info->writepage) handle.writer_thread_id = thread_id;
     Task<Status> write = info->writepage
                              ? handle.get_page_cache().write_back(*handle.file, offset, data)
                              : get_open_files(request).serve_write(get_caller(request), handle, offset, data,
                                                                    info->flags, get_transfer_mode(info));
     start_request(request, get_context(request).writers.track_write(*handle.file, thread_id, std::move(write)),
                   [size](fuse_req_t request) { fuse_reply_write(request, size); });
+  };
+  handlers.retrieve_reply = [](fuse_req_t request, void* cookie, fuse_ino_t, off_t, fuse_bufvec* pages) {
+    const std::unique_ptr<Future<std::string>> content(static_cast<Future<std::string>*>(cookie));
+    content->set_value(std::string(static_cast<const char*>(pages->buf[0].mem), pages->buf[0].size));
+    fuse_reply_none(request);
   };
   handlers.fsync = [](fuse_req_t request, fuse_ino_t, int, fuse_file_info* info) {
     start_request(request, get_open_files(request).sync_file(get_handle(info)), send_success);

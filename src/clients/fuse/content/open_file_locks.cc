@@ -35,8 +35,7 @@ Task<Status> OpenFileTable::change_lock(FileHandle& handle, FileLock lock, std::
   if (lock.mode == proto::LOCK_MODE_UNLOCKED) co_return {};
 
   const uint64_t foreign_count = file.get_changes().get_foreign_count();
-  if (file.get_changes().has_unclassified_version()) co_await handle.get_page_cache().drop_pages({});
-  co_await handle.get_page_cache().drop_outdated_pages();
+  co_await drop_outdated_pages(file.get_file_id());
   co_await open_node.size_updater.update_size();
   if (file.is_shared_memory() && open_node.synchronized_foreign_count != foreign_count) {
     HLFS_CO_TRY(co_await visit_databases([this](FileId file_id) { return revalidate_file(file_id); }));
@@ -59,7 +58,11 @@ Task<Status> OpenFileTable::flush(FileHandle& handle, uint64_t lock_owner, bool 
     std::ignore = co_await run_with_timeout(client_.get_runtime(), 0s, std::move(unlock));
   }
   // Nobody reads the result of the implicit close of an inherited descriptor.
-  if (handle.is_writable()) HLFS_CO_TRY(co_await handle.file->flush_and_keep_error());
+  if (handle.is_writable()) {
+    HLFS_CO_TRY(co_await handle.file->flush_and_keep_error());
+    HLFS_CO_TRY(co_await handle.file->recall_outdated_pages());
+    HLFS_CO_TRY(co_await handle.get_page_cache().check_stores(*handle.file, /*clears_error=*/false));
+  }
   HLFS_CO_TRY(handle.append_status);
   co_return released;
 }
@@ -77,7 +80,7 @@ Task<Status> OpenFileTable::release_file(FileHandle& handle) {
 }
 
 Task<> OpenFileTable::publish_mapped_writes(FileHandle& handle) {
-  co_await handle.get_page_cache().collect_stores({});
+  co_await handle.get_page_cache().collect_stores_cheaply({});
   co_await flush_databases(handle);
 }
 

@@ -43,6 +43,11 @@ int get_access_mask(int flags) {
   return is_for_writing(flags) || (flags & O_TRUNC) != 0 ? read_mask | W_OK : read_mask;
 }
 
+proto::DelegationMode get_delegation_mode(int flags) {
+  if (!is_for_writing(flags)) return proto::DELEGATION_MODE_NONE;
+  return (flags & O_ACCMODE) == O_RDWR ? proto::DELEGATION_MODE_MAPPING : proto::DELEGATION_MODE_BUFFERING;
+}
+
 OpenFileTable::OpenFileTable(Client& client, KernelCache& kernel_cache, ProcessInspector& processes, NodeTable& nodes,
                              size_t page_base_bytes)
     : client_(client),
@@ -62,6 +67,22 @@ void OpenFileTable::handle_foreign_change(FileId file_id) {
   open_node->node.content.cached_version.reset();
   open_node->page_cache->handle_foreign_change();
   open_node->size_updater.start_update();
+}
+
+Task<> OpenFileTable::collect_stores(FileId file_id) {
+  if (const OpenNode* open_node = find_open_node(file_id)) co_await open_node->page_cache->collect_changed_pages({});
+}
+
+Task<> OpenFileTable::drop_outdated_pages(FileId file_id) {
+  const OpenNode* open_node = find_open_node(file_id);
+  if (open_node == nullptr) co_return;
+  const std::shared_ptr<PageCache> page_cache = open_node->page_cache;
+  if (open_node->size_updater.get_file()->get_changes().has_unclassified_version()) co_await page_cache->drop_pages({});
+  co_await page_cache->drop_outdated_pages();
+}
+
+void OpenFileTable::handle_missed_recall(FileId file_id) {
+  if (const OpenNode* open_node = find_open_node(file_id)) open_node->page_cache->handle_missed_recall();
 }
 
 // A direct read into a mapping pins its pages, and its data is lost if the kernel drops them meanwhile.
@@ -130,6 +151,7 @@ Task<Result<BufferList>> OpenFileTable::read(FileHandle& handle, uint64_t offset
   ++handle.open_node.started_read_count;
   const ScopeGuard on_end([&handle] { ++handle.open_node.finished_read_count; });
   if (mode == TransferMode::kDirect) {
+    page_context_.direct_read_time = get_time();
     // A write that ends at an invalid address returns before it is stored.
     const std::shared_ptr<DividedAppend> append = handle.open_node.divided_append;
     if (append) co_await run_with_timeout(client_.get_runtime(), kDeadlockTimeout, append->has_ended.get_value());
@@ -201,7 +223,7 @@ Task<Status> OpenFileTable::store_data(Caller caller, FileHandle& handle, uint64
 
 Task<Result<uint64_t>> OpenFileTable::seek(FileHandle& handle, uint64_t offset, SeekTarget target) {
   co_await handle.open_node.finish_divided_append();
-  co_await handle.get_page_cache().collect_stores({offset});
+  co_await handle.get_page_cache().collect_stores_cheaply({offset});
   co_return co_await handle.file->seek(offset, target);
 }
 
@@ -238,9 +260,13 @@ Task<Status> OpenFileTable::allocate(Caller caller, FileHandle& handle, int mode
 
 Task<Status> OpenFileTable::prepare_existing_file(const Caller& caller, OpenFile& file, int flags) {
   HLFS_CO_TRY(hlfs::check_access(caller, file.get_cached_attributes(), get_access_mask(flags)));
-  if ((flags & O_TRUNC) == 0) co_return {};
-  set_writer(caller, file);
-  co_return co_await file.truncate(0);
+  file.require_delegation(get_delegation_mode(flags));
+  if ((flags & O_TRUNC) != 0) {
+    set_writer(caller, file);
+    HLFS_CO_TRY(co_await file.truncate(0));
+  }
+  if (is_for_writing(flags)) HLFS_CO_TRY(co_await file.acquire_delegation());
+  co_return {};
 }
 
 FileHandle* OpenFileTable::add_handle(Node& node, std::unique_ptr<OpenFile> file, int flags) {
@@ -250,6 +276,7 @@ FileHandle* OpenFileTable::add_handle(Node& node, std::unique_ptr<OpenFile> file
   HLFS_CHECK(&open_node->node == &node, "file_id={} is open through two nodes", node.file_id);
   auto handle = std::make_unique<FileHandle>(*open_node, std::move(file), get_time(), flags & O_ACCMODE);
   handle->bypasses_page_cache = should_bypass_page_cache(flags);
+  if ((flags & O_DIRECT) != 0) page_context_.direct_read_time = get_time();
   if (!handle->bypasses_page_cache) {
     PageCache& page_cache = handle->get_page_cache();
     // The kernel would drop the pages at an unknown time, so each further open would have to drop them too.

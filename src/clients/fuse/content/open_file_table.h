@@ -14,6 +14,8 @@ namespace hlfs {
 
 // Returns the permissions, as for access(2), that open(2) needs with `flags`.
 int get_access_mask(int flags);
+// Returns the write delegation that a descriptor with `flags` requires.
+proto::DelegationMode get_delegation_mode(int flags);
 
 // Where the data of a READ or WRITE request is in the kernel.
 enum class TransferMode : uint8_t { kPageCache, kDirect };
@@ -29,7 +31,7 @@ class OpenFileTable : private FileObserver {
   // The minor version of the kernel's FUSE protocol.
   void set_protocol_version(uint32_t version) { protocol_version_ = version; }
 
-  // Checks the caller's permission and applies O_TRUNC.
+  // Checks the caller's permission, applies O_TRUNC, and acquires the write delegation.
   Task<Status> prepare_existing_file(const Caller& caller, OpenFile& file, int flags);
   // Returns once the kernel has the size of `file`.
   Task<FileHandle*> open_handle(Node& node, std::unique_ptr<OpenFile> file, int flags, uint32_t thread_id = 0);
@@ -76,6 +78,10 @@ class OpenFileTable : private FileObserver {
 
   void handle_foreign_change(FileId file_id) override;
   void finish_closes(FileId file_id, Callback on_finished) override;
+  Task<> collect_held_writes(FileId file_id) override;
+  Task<> collect_stores(FileId file_id) override;
+  Task<> drop_outdated_pages(FileId file_id) override;
+  void handle_missed_recall(FileId file_id) override;
   Task<> wait_for_closes(FileId file_id, Callback on_finished);
   // Before an unlock: flushes what this mount's mappings have stored in the file.
   Task<> publish_mapped_writes(FileHandle& handle);

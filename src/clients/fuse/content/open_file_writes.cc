@@ -282,6 +282,15 @@ Task<Status> OpenFileTable::discard_killed_append(FileHandle& handle) {
   co_return append->status;
 }
 
+Task<> OpenFileTable::collect_held_writes(FileId file_id) {
+  const OpenNode* open_node = find_open_node(file_id);
+  const std::shared_ptr<DividedAppend> append = open_node != nullptr ? open_node->divided_append : nullptr;
+  if (!append || !append->has_unknown_length) co_return;
+  // The holder of the inode's lock may itself wait for a recall.
+  co_await run_with_timeout(client_.get_runtime(), kDeadlockTimeout, append->has_ended.get_value());
+  co_await append->finish_call();
+}
+
 Task<bool> OpenFileTable::wait_for_divided_appends() {
   is_stopping_ = true;
   const ScopeGuard suspension = client_.suspend_write_limit();
@@ -297,6 +306,7 @@ Task<Status> OpenFileTable::sync_file(FileHandle& handle) {
   co_await handle.open_node.finish_divided_append();
   handle.next_write_status = {};
   HLFS_CO_TRY(co_await handle.file->flush());
+  HLFS_CO_TRY(co_await handle.get_page_cache().check_stores(*handle.file, /*clears_error=*/true));
   co_return std::exchange(handle.append_status, {});
 }
 

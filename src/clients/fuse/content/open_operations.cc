@@ -20,7 +20,7 @@ Task<Result<FileHandle*>> OpenOperations::open_file(Caller caller, NodeId node_i
   std::unique_ptr<OpenFile> file;
   if (const auto attributes =
           co_await mount_.leased_paths.take_resolved_file(caller.thread_id, node.file_id, /*is_last_request=*/true)) {
-    HLFS_CO_TRY_ASSIGN(file, mount_.client.open_file(*attributes));
+    HLFS_CO_TRY_ASSIGN(file, co_await mount_.client.recall_and_open_file(*attributes));
   } else {
     HLFS_CO_TRY_ASSIGN(file, co_await mount_.client.open_file(node.file_id, expects_read));
   }
@@ -33,10 +33,13 @@ Task<Result<CreatedFile>> OpenOperations::create_file(Caller caller, NodeId pare
                                                       NewFile new_file, int flags) {
   Node& parent = mount_.nodes.get_node(parent_id);
   std::unique_ptr<OpenFile> file;
+  new_file.delegation_mode = get_delegation_mode(flags);
   while (!file) {
     const Result<Attributes> created = co_await name_changes_.create_entry(caller, parent, name, new_file);
     if (created) {
       HLFS_CO_TRY_ASSIGN(file, mount_.client.open_file(*created));
+      file->require_delegation(new_file.delegation_mode);
+      file->adopt_delegation(*created);
       break;
     }
     if (!has_error(created, ErrorCode::kExists) || (flags & O_EXCL) != 0) co_return Failure(created.error());
@@ -68,7 +71,7 @@ Task<Result<std::unique_ptr<OpenFile>>> OpenOperations::open_unchecked_file(cons
       is_protected_by_directory(directory, file.user_id(), mount_.processes.read_protection_level("regular"))) {
     co_return make_error(ErrorCode::kAccessDenied);
   }
-  HLFS_CO_TRY_ASSIGN(std::unique_ptr<OpenFile> opened, mount_.client.open_file(file));
+  HLFS_CO_TRY_ASSIGN(std::unique_ptr<OpenFile> opened, co_await mount_.client.recall_and_open_file(file));
   HLFS_CO_TRY(co_await open_files_.prepare_existing_file(unchecked_caller, *opened, flags));
   co_return opened;
 }

@@ -145,6 +145,17 @@ std::optional<ByteRange> PageBases::find_cached_pages(ByteRange range) {
   return result;
 }
 
+std::vector<ByteRange> PageBases::list_cached_runs(ByteRange range) {
+  std::vector<ByteRange> runs;
+  visit_pages(range, [&](const Chunk& chunk, uint64_t index) {
+    if (!chunk.may_be_cached[index % kChunkPageCount]) return;
+    const uint64_t offset = index * get_page_size();
+    if (runs.empty() || runs.back().end != offset || index % kChunkPageCount == 0) runs.push_back({offset, offset});
+    runs.back().end += get_page_size();
+  });
+  return runs;
+}
+
 std::optional<ByteRange> PageBases::find_evicted_chunks(ByteRange range) const {
   const uint64_t chunk_bytes = kChunkPageCount * get_page_size();
   for (const uint64_t index : list_page_indexes(range)) {
@@ -164,6 +175,14 @@ void PageBases::restore_pages(ByteRange range, const Buffer& data, uint32_t fore
     const uint32_t tag = chunk->has_checksum[index % kChunkPageCount] ? compute_page_checksum(page) : foreign_count;
     if (tag == chunk->tags[index % kChunkPageCount]) set_base(index, page);
   }
+}
+
+bool PageBases::equals_base(uint64_t offset, const Buffer& page) const {
+  const Chunk* chunk = find_chunk_with_base(offset / get_page_size());
+  const size_t index = offset / get_page_size() % kChunkPageCount;
+  if (chunk == nullptr || chunk->is_evicted[index]) return false;
+  const std::string_view base = (*chunk->pages)[index].get_view().substr(0, page.size());
+  return page.get_view().starts_with(base) && page.get_view().find_first_not_of('\0', base.size()) == std::string::npos;
 }
 
 std::optional<std::string> PageBases::find_stores(uint64_t offset, const Buffer& data) const {

@@ -10,6 +10,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "common/buffer.h"
 
@@ -67,10 +68,14 @@ class PageBases {
 
   // Returns the smallest range with all pages that overlap `range` and may be cached.
   std::optional<ByteRange> find_cached_pages(ByteRange range);
+  // Returns the runs of those pages. None crosses a chunk, so one retrieval can return each.
+  std::vector<ByteRange> list_cached_runs(ByteRange range);
   // Returns the range to pass to restore_pages() if a page that overlaps `range` is evicted.
   std::optional<ByteRange> find_evicted_chunks(ByteRange range) const;
   // Restores the evicted bases that equal `data`, the content of `range` after `foreign_count` changes of other mounts.
   void restore_pages(ByteRange range, const Buffer& data, uint32_t foreign_count = 0);
+  // Whether `page`, which starts at `offset`, is known to have no stores.
+  bool equals_base(uint64_t offset, const Buffer& page) const;
   // Returns the byte mask of the stores in `data`, which starts at a page, or nothing if a base is evicted.
   std::optional<std::string> find_stores(uint64_t offset, const Buffer& data) const;
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/session.h"
 #include "common/byte_mask.h"
 #include "common/event_counter.h"
 #include "fuse/nodes/inode_lock.h"
@@ -21,6 +22,7 @@ constexpr int kMaximumQueuePollCount = 64;
 // An invalidation writes back one page at a time. A commit for each would take minutes for a large mapping.
 constexpr uint32_t kMaximumSerialCommitCount = 16;
 constexpr Duration kSerialPageInterval = 100ms;
+constexpr Duration kDirectReadRetention = 10min;
 
 }  // namespace
 
@@ -109,6 +111,7 @@ Task<Status> PageCache::write_back(OpenFile& file, uint64_t offset, Buffer data)
 
 Task<Status> PageCache::write_stores(OpenFile& file, uint64_t offset, Buffer data) {
   has_mapped_writes_ = true;
+  ++total_write_back_count_;
   const bool is_serial = ++write_back_count_ == 1 && data.size() <= get_page_size() &&
                          context_.runtime.get_time() < write_back_end_time_ + kSerialPageInterval;
   serial_page_count_ = is_serial ? serial_page_count_ + 1 : 0;
@@ -208,9 +211,64 @@ Task<Status> PageCache::change_directly(ByteRange range, Task<Status> change) {
 Task<> PageCache::collect_stores(ByteRange range) {
   if (read_write_count_ == 0) co_return;
   co_await drop_pages(range);
-  // The kernel drops a page without waiting for a background write of its copy.
+  co_await wait_for_write_backs();
+}
+
+// The kernel drops a page without waiting for a background write of its copy.
+Task<> PageCache::wait_for_write_backs() {
   co_await wait_for_queued_requests(context_.runtime, context_.kernel_cache);
   if (write_back_count_ != 0) co_await write_back_finished_.wait();
+}
+
+Task<> PageCache::collect_changed_pages(ByteRange range) {
+  if (read_write_count_ == 0) co_return;
+  const std::shared_ptr<PageCache> self = shared_from_this();
+  const std::vector<ByteRange> runs = bases_.list_cached_runs(range);
+  for (const ByteRange run : runs) co_await drop_changed_pages(run);
+  co_await wait_for_write_backs();
+}
+
+// The retrieved bytes are never written: only the kernel's writeback proves that a page is up to date and dirty.
+Task<> PageCache::drop_changed_pages(ByteRange run) {
+  while (run.begin < run.end) {
+    std::optional<std::string> content =
+        co_await context_.kernel_cache.retrieve_pages(node_id_, run.begin, run.end - run.begin);
+    if (!content) co_return co_await drop_pages(run);
+    const Buffer pages(std::move(*content));
+    std::vector<ByteRange> changed_ranges;
+    for (size_t position = 0; position < pages.size(); position += get_page_size(), run.begin += get_page_size()) {
+      if (bases_.equals_base(run.begin, pages.get_slice(position, get_page_size()))) continue;
+      if (changed_ranges.empty() || changed_ranges.back().end != run.begin) changed_ranges.push_back({run.begin});
+      changed_ranges.back().end = run.begin + get_page_size();
+    }
+    if (pages.empty()) run.begin += get_page_size();
+    for (const ByteRange range : changed_ranges) co_await drop_pages(range);
+  }
+}
+
+Task<> PageCache::collect_stores_cheaply(ByteRange range) {
+  const bool has_direct_reads = context_.direct_read_time + kDirectReadRetention > context_.runtime.get_time();
+  return has_direct_reads ? collect_changed_pages(range) : collect_stores(range);
+}
+
+void PageCache::handle_missed_recall() { context_.invalidations.spawn(detect_uncertain_stores()); }
+
+Task<> PageCache::detect_uncertain_stores() {
+  const std::shared_ptr<PageCache> self = shared_from_this();
+  const ScopeGuard guard = co_await detection_mutex_.acquire();
+  co_await collect_stores({});
+  has_uncertain_stores_ |= total_write_back_count_ != checked_write_back_count_;
+}
+
+Task<Status> PageCache::check_stores(OpenFile& file, bool clears_error) {
+  if (const uint64_t count = total_write_back_count_; count != checked_write_back_count_) {
+    HLFS_CO_TRY((co_await file.confirm_delegation()).map_error(mark_partial_effect));
+    const ScopeGuard guard = co_await detection_mutex_.acquire();
+    checked_write_back_count_ = std::max(checked_write_back_count_, count);
+  }
+  if (!has_uncertain_stores_) co_return {};
+  has_uncertain_stores_ = !clears_error;
+  co_return make_error(ErrorCode::kIoError, "a mapping was modified while it lacked a change of another mount");
 }
 
 void PageCache::handle_foreign_change() {

@@ -27,6 +27,7 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
     NodeTable& nodes;
     PageBases::Budget budget;
     TaskScope invalidations;
+    Instant direct_read_time = Instant::min();  // Of the latest open or READ with O_DIRECT.
   };
 
   PageCache(Context& context, NodeId node_id) : context_(context), node_id_(node_id) {}
@@ -71,8 +72,16 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
 
   // ---- Other mounts ----
 
-  // Passes the stores through mappings to write_back().
+  // Passes the stores through mappings to write_back(), by dropping all pages of `range`.
   Task<> collect_stores(ByteRange range);
+  // The same, but drops only the pages that differ from their bases, because a direct read may have pinned the others.
+  Task<> collect_changed_pages(ByteRange range);
+  // The same for frequent calls. Each comparison reads all cached pages, so it runs only while direct reads are in use.
+  Task<> collect_stores_cheaply(ByteRange range);
+  // Pages were outdated after another mount's flush had returned, so a store of a former value may have been missed.
+  void handle_missed_recall();
+  // For an fsync or a close. Fails if that may apply to a store that was written back since the last fsync.
+  Task<Status> check_stores(OpenFile& file, bool clears_error);
   bool has_mapped_writes() const { return has_mapped_writes_; }
   // Starts drop_outdated_pages().
   void handle_foreign_change();
@@ -100,6 +109,9 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
 
   Task<bool> wait_for_end_of_call(Extension& extension);
   Task<Status> write_stores(OpenFile& file, uint64_t offset, Buffer data);
+  Task<> wait_for_write_backs();
+  Task<> drop_changed_pages(ByteRange run);
+  Task<> detect_uncertain_stores();
 
   Context& context_;
   NodeId node_id_;
@@ -110,6 +122,10 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   uint64_t dropped_epoch_ = 0;
   bool has_mapped_writes_ = false;
   bool has_failed_write_back_ = false;
+  uint64_t total_write_back_count_ = 0;
+  uint64_t checked_write_back_count_ = 0;  // By check_stores().
+  bool has_uncertain_stores_ = false;
+  Semaphore detection_mutex_{1};
   bool has_closed_descriptor_ = false;
   uint32_t serial_page_count_ = 0;  // Of the latest calls of write_back(), if they had one page and ran one at a time.
   Instant write_back_end_time_;

@@ -31,6 +31,9 @@ class KernelCache {
   virtual Task<> invalidate_pages(NodeId node_id, uint64_t offset, uint64_t length) = 0;
   // Whether one of those calls may be slow only for lack of a processor or a thread.
   virtual bool has_runnable_invalidation() const = 0;
+  // Returns the bytes of a node's pages from `offset` up to an absent page, or nothing after a failure. Drops no page.
+  // A page that is still being read may be included, with arbitrary bytes.
+  virtual Task<std::optional<std::string>> retrieve_pages(NodeId node_id, uint64_t offset, size_t length) = 0;
   // Raises the size of a node to at least `size`, which must be positive, without a change of its pages.
   virtual Task<> raise_size(NodeId node_id, uint64_t size) = 0;
   // Whether the kernel has requests that the mount has not received yet.

@@ -21,6 +21,8 @@ namespace {
 
 constexpr Duration kUnmountPollInterval = 500ms;
 constexpr Duration kRepairMountLifetime = 100ms;
+// No reply follows a notification that the kernel has refused.
+constexpr Duration kRetrievalTimeout = 10s;
 
 // Lets a helper thread take the reference from all copies of its function, so that the loop never closes the mount.
 auto share_reference(std::shared_ptr<FileDescriptor> mount) {
@@ -58,6 +60,17 @@ Task<> KernelNotifier::invalidate_pages(NodeId node_id, uint64_t offset, uint64_
   return run_on_thread(page_threads_, [=](fuse_session* session) {
     fuse_lowlevel_notify_inval_inode(session, node_id, offset, length);
   });
+}
+
+Task<std::optional<std::string>> KernelNotifier::retrieve_pages(NodeId node_id, uint64_t offset, size_t length) {
+  if (session_ == nullptr) co_return std::nullopt;
+  const Future<std::string> content;
+  auto* cookie = new Future<std::string>(content);  // The handler of retrieve_reply deletes it.
+  if (fuse_lowlevel_notify_retrieve(session_, node_id, length, offset, cookie) != 0) {
+    delete cookie;
+    co_return std::nullopt;
+  }
+  co_return co_await run_with_timeout(loop_, kRetrievalTimeout, content.take_value());
 }
 
 // fuse_notify_store raises the size before it copies the data, and the copy from a null pointer fails with EFAULT. A

@@ -27,6 +27,7 @@ class KernelNotifier final : public KernelCache {
   bool has_runnable_invalidation() const override {
     return page_threads_.lacks_threads() || page_threads_.has_runnable_thread();
   }
+  Task<std::optional<std::string>> retrieve_pages(NodeId node_id, uint64_t offset, size_t length) override;
   Task<> raise_size(NodeId node_id, uint64_t size) override;
   bool has_queued_requests() const override;
   void invalidate_attributes(NodeId node_id) override;

@@ -122,8 +122,7 @@ def test_direct_read_into_a_shared_mapping_survives_the_first_opens(directories)
 @pytest.mark.native_only
 def test_direct_read_into_a_shared_mapping_survives_an_unlock(directories):
     lost_count = count_bytes_lost_in_mapping(directories, 16384, os.O_DIRECT, lock_and_unlock)
-    with expect_failure("direct-read-into-mapping-is-lost"):
-        assert lost_count == 0
+    assert lost_count == 0
 
 
 def test_read_within_one_block_returns_the_bytes_of_one_write(directories):

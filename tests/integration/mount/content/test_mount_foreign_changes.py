@@ -49,8 +49,7 @@ def test_flush_of_a_distant_mount_keeps_a_later_mtime_of_another_mount(start_clu
             os.fsync(file.fileno())
         finally:
             tracer.terminate()
-    with expect_failure("distant-flush-replaces-explicit-mtime"):
-        assert os.stat(paths[1]).st_mtime == 1000
+    assert os.stat(paths[1]).st_mtime == 1000
 
 
 @pytest.mark.native_only
@@ -67,7 +66,7 @@ def test_store_and_foreign_write_share_a_page_whose_base_was_evicted(directories
 
 
 def test_store_of_a_former_value_follows_a_synced_write_of_another_mount(directories):
-    """A mount drops its pages at most twice a second, so most stores find the former value in the page."""
+    """Such a store changes no byte of an outdated page."""
     (directories[0] / "file").write_bytes(b"A")
     stored_values = []
     with open(directories[0] / "file", "r+b", buffering=0) as file, mmap.mmap(file.fileno(), 1) as mapping:
@@ -77,5 +76,40 @@ def test_store_of_a_former_value_follows_a_synced_write_of_another_mount(directo
             mapping[:1] = b"A"
             mapping.flush()
             stored_values.append((directories[1] / "file").read_bytes())
-    with expect_failure("mapped-store-of-former-value-is-lost"):
-        assert stored_values == [b"A"] * 5
+    assert stored_values == [b"A"] * 5
+
+
+@pytest.mark.parametrize("mount_index", [0, 1])
+def test_writeback_of_a_store_keeps_a_later_mtime(directories, mount_index):
+    (directories[0] / "file").write_bytes(b"A")
+    with open(directories[0] / "file", "r+b") as file, mmap.mmap(file.fileno(), 1) as mapping:
+        mapping[:1] = b"B"
+        os.utime(directories[mount_index] / "file", (1000, 1000))
+    assert (directories[1] / "file").read_bytes() == b"B"
+    assert (directories[1] / "file").stat().st_mtime == 1000
+
+
+def test_open_sees_the_stores_of_a_mapping_that_still_exists(directories, mapped_file):  # noqa: F811
+    _, mapping = mapped_file
+    for value in b"ABC":
+        mapping[0] = mapping[-1] = value
+        content = (directories[1] / "file").read_bytes()
+        assert (content[0], content[-1]) == (value, value)
+
+
+def test_store_fails_if_a_paused_mount_has_missed_a_foreign_write(start_cluster):
+    cluster = start_cluster(1, 2)
+    local, remote = (cluster.get_mount(index) / "file" for index in range(2))
+    local.write_bytes(b"A")
+    with open(local, "r+b", buffering=0) as file, mmap.mmap(file.fileno(), 1) as mapping:
+        mapping[:1] = b"A"
+        with pause_processes(cluster.get_mount_pid(0)):
+            with open(remote, "r+b", buffering=0) as other_file:  # Waits until the delegation has expired.
+                other_file.write(b"B")
+            mapping[:1] = b"A"
+        with pytest.raises(OSError) as error:
+            mapping.flush()
+        assert error.value.errno == errno.EIO
+        mapping[:1] = b"A"
+        mapping.flush()
+    assert remote.read_bytes() == b"A"

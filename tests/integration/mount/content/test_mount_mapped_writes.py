@@ -4,13 +4,13 @@ import io
 import mmap
 import multiprocessing
 import os
-import re
 import subprocess
 import tarfile
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import pause_processes, wait_until
 from mount_support import LIBC, MIB, requires_fuse
 from test_mount_concurrent_content import open_and_close, run_processes
@@ -107,9 +107,6 @@ def count_visible_stores_after_exit(directories, before_exit):
 @pytest.mark.parametrize("before_exit", [os.stat, open_and_close])
 def test_stores_after_close_are_visible_after_exit(directories, before_exit):
     visible_count = count_visible_stores_after_exit(directories, before_exit)
-    if [int(number) for number in re.findall(r"\d+", os.uname().release)] < [6, 16]:
-        with expect_failure("mapped-writes-visible-late"):
-            assert visible_count == 3 * MIB
     assert visible_count == 3 * MIB
 
 
@@ -133,15 +130,14 @@ def test_stores_that_an_invalidation_has_written_back_are_visible_after_exit(mou
         file.write(b"\1")
     assert has_no_pages.wait(120)
     # The pause delays the RELEASE, for which the exit does not wait.
-    with pause_processes(mounted_cluster.get_mount_pid(0)):
+    with ThreadPoolExecutor() as executor, pause_processes(mounted_cluster.get_mount_pid(0)):
         may_exit.set()
         process.join(2)
-        visible_count = None if process.is_alive() else count_visible_stores()
+        visible_count = executor.submit(count_visible_stores)
+        time.sleep(2)
     process.join(120)
     assert process.exitcode == 0
-    wait_until(lambda: count_visible_stores() == 3 * MIB)
-    with expect_failure("mapped-writes-visible-late"):
-        assert visible_count in (None, 3 * MIB)
+    assert visible_count.result() == 3 * MIB
 
 
 def test_sparse_tar_archives_unsynced_stores(directories):

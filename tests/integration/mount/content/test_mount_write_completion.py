@@ -84,12 +84,20 @@ def test_sigterm_flushes_shared_mappings(start_cluster):
     assert (cluster.get_mount(1) / "file").read_bytes() == b"new"
 
 
-def test_syncfs_flushes_open_files(directories):
+def test_syncfs_commits_the_writes_of_open_files(directories):
+    """A stat recalls nothing, so it shows what would survive the loss of the writer's machine."""
     with open(directories[0] / "file", "wb", buffering=0) as file:
         file.write(b"data")
         assert LIBC.syncfs(file.fileno()) == 0
         with expect_failure("syncfs-skips-buffered-writes"):
-            assert (directories[1] / "file").read_bytes() == b"data"
+            assert (directories[1] / "file").stat().st_size == 4
+
+
+def test_open_after_syncfs_sees_the_writes_of_open_files(directories):
+    with open(directories[0] / "file", "wb", buffering=0) as file:
+        file.write(b"data")
+        assert LIBC.syncfs(file.fileno()) == 0
+        assert (directories[1] / "file").read_bytes() == b"data"
 
 
 def test_flush_keeps_a_later_mtime_of_another_mount(directories):

@@ -1,0 +1,134 @@
+// The write delegation of FileState. See journal/write-delegations.md.
+#include <ranges>
+
+#include "client/file_state.h"
+
+namespace hlfs {
+
+proto::DelegationMode FileState::get_required_mode() const {
+  if (delegation_.modes_by_handle.empty()) return proto::DELEGATION_MODE_NONE;
+  return std::ranges::max(delegation_.modes_by_handle | std::views::values);
+}
+
+void FileState::require_delegation(uint64_t handle_id, proto::DelegationMode mode) {
+  if (mode != proto::DELEGATION_MODE_NONE) delegation_.modes_by_handle[handle_id] = mode;
+}
+
+void FileState::adopt_delegation(const Attributes& created) {
+  const proto::WriteDelegation* granted = find_own_delegation(session_, created);
+  if (granted == nullptr || delegation_.sequence != 0) return;
+  table_.delegations_.activate_sequence(granted->sequence());
+  delegation_.sequence = granted->sequence();
+  delegation_.held_mode = granted->mode();
+}
+
+Task<Status> FileState::acquire_delegation() {
+  while (delegation_.is_requested && delegation_.held_mode < get_required_mode()) co_await delegation_.answered.wait();
+  if (delegation_.held_mode >= get_required_mode()) co_return Status();
+  ShardCall call = session_.make_call();
+  call.request.mutable_change_delegation()->set_file_id(file_id_);
+  HLFS_CO_TRY_ASSIGN(const proto::ShardReply reply,
+                     co_await call_with_delegation(call, session_.get_router().call_home(file_id_, call)));
+  observe_attributes(reply.attributes());
+  co_return Status();
+}
+
+// Runs `send`, which sends `call`. That also acquires a missing delegation, or shows whether the held one has expired.
+Task<ShardResult> FileState::call_with_delegation(ShardCall& call, Task<ShardResult> send) {
+  const bool acquires = !call.request.has_renew_handle() && !call.request.has_delegation_change() &&
+                        !delegation_.is_requested && delegation_.held_mode < get_required_mode();
+  if (acquires) {
+    // The home keeps the earlier sequence until this request arrives.
+    if (delegation_.sequence != 0) delegation_.earlier_sequences.push_back(delegation_.sequence);
+    delegation_.sequence = table_.delegations_.add_acquisition(call.request, get_required_mode());
+  }
+  // Beside an acquisition, a reply may predate its effect.
+  const uint64_t sequence = delegation_.is_requested ? 0 : delegation_.sequence;
+  delegation_.is_requested |= acquires;
+  const ScopeGuard end_request([this, acquires] {
+    if (!acquires) return;
+    delegation_.is_requested = false;
+    delegation_.answered.notify_all();
+  });
+  ShardResult reply = co_await send;
+  if (!reply || sequence == 0 || sequence != delegation_.sequence) co_return reply;
+
+  if (acquires) deactivate_earlier_sequences();
+  const proto::WriteDelegation* listed = find_own_delegation(session_, reply->attributes());
+  if (acquires && listed != nullptr && listed->sequence() != sequence) listed = nullptr;
+  const proto::DelegationMode mode = listed != nullptr ? listed->mode() : proto::DELEGATION_MODE_NONE;
+  const bool had_mapping = delegation_.held_mode == proto::DELEGATION_MODE_MAPPING;
+  delegation_.held_mode = acquires ? mode : std::min(mode, delegation_.held_mode);
+  const bool lacks_mapping = get_required_mode() == proto::DELEGATION_MODE_MAPPING && listed == nullptr &&
+                             (had_mapping || acquires || delegation_.has_unregistered_pages);
+  if (lacks_mapping || delegation_.has_unregistered_pages) {
+    delegation_.unregistered_version = std::max(delegation_.unregistered_version, reply->attributes().data_version());
+  } else if (delegation_.unregistered_version <= delegation_.checked_version) {
+    delegation_.checked_version = std::max(delegation_.checked_version, reply->attributes().data_version());
+  }
+  delegation_.has_unregistered_pages = lacks_mapping || (delegation_.has_unregistered_pages && !acquires);
+  co_return reply;
+}
+
+// Another client's flush does not wait for the pages of a client without a delegation.
+void FileState::report_missed_recall() {
+  if (delegation_.unregistered_version <= delegation_.checked_version) return;
+  const bool has_foreign_change =
+      last_foreign_version_ > delegation_.checked_version || changes_.has_unclassified_version();
+  delegation_.checked_version = delegation_.unregistered_version;
+  if (has_foreign_change && table_.observer_ != nullptr) table_.observer_->handle_missed_recall(file_id_);
+}
+
+void FileState::deactivate_earlier_sequences() {
+  for (const uint64_t sequence : std::exchange(delegation_.earlier_sequences, {}))
+    table_.delegations_.deactivate_sequence(sequence);
+}
+
+// Returns the sequence to release.
+uint64_t FileState::end_delegation() {
+  deactivate_earlier_sequences();
+  table_.delegations_.deactivate_sequence(delegation_.sequence);
+  delegation_.held_mode = proto::DELEGATION_MODE_NONE;
+  delegation_.has_unregistered_pages = false;
+  return std::exchange(delegation_.sequence, 0);
+}
+
+void FileState::send_last_write() {
+  if (delegation_.modes_by_handle.size() != 1 || delegation_.held_mode != proto::DELEGATION_MODE_BUFFERING ||
+      delegation_.is_requested || !has_single_unsent_write() || std::exchange(delegation_.was_released_early, true)) {
+    return;
+  }
+  delegation_.released_sequence = end_delegation();
+  send_all_writes();
+}
+
+Task<> FileState::release_unused_delegation() {
+  while (delegation_.modes_by_handle.empty() && delegation_.sequence != 0) {
+    if (has_writes()) {
+      co_await wait_for_writes();
+    } else {
+      table_.delegations_.schedule_release(file_id_, end_delegation());
+    }
+  }
+}
+
+Task<Status> FileState::confirm_delegation() {
+  while (delegation_.is_requested) co_await delegation_.answered.wait();
+  ShardCall call = session_.make_call();
+  call.request.mutable_renew_handle()->set_file_id(file_id_);
+  HLFS_CO_TRY_ASSIGN(const proto::ShardReply reply,
+                     co_await call_with_delegation(call, session_.get_router().call_home(file_id_, call)));
+  observe_attributes(reply.attributes());
+  co_return Status();
+}
+
+Task<Status> FileState::recall_outdated_pages() {
+  const uint64_t data_version = shared_change_version_;
+  if (data_version <= recalled_version_) co_return Status();
+  const Result<Attributes> attributes = co_await send_recall(session_, file_id_, proto::RECALL_KIND_OUTDATED_PAGES);
+  if (!has_error(attributes, ErrorCode::kFileDeleted)) HLFS_CO_TRY(attributes.map_error(mark_partial_effect));
+  recalled_version_ = std::max(recalled_version_, data_version);
+  co_return Status();
+}
+
+}  // namespace hlfs

@@ -1,0 +1,123 @@
+#include "namespace/write_delegations.h"
+
+#include "common/event_counter.h"
+#include "namespace/content.h"
+#include "namespace/sender_confirmation.h"
+#include "routing/methods.h"
+
+namespace hlfs {
+namespace {
+
+// A longer wait would keep the request's admission from other files.
+constexpr Duration kRecallTimeout = 1s;
+
+bool is_holder_alive(NamespaceShard& shard, FileId file_id, const proto::WriteDelegation& delegation) {
+  const Duration age(shard.router.get_clock().generate_timestamp() - delegation.grant_time());
+  return shard.handles.is_alive(file_id, delegation.client_id()) || std::chrono::abs(age) < shard.handles.get_timeout();
+}
+
+// Returns whether `delegation` has ended.
+Task<Result<bool>> recall_holder(NamespaceShard& shard, proto::HolderRecallRequest recall,
+                                 const proto::WriteDelegation& delegation) {
+  const FileId file_id{recall.attributes().file_id()};
+  recall.set_sequence(delegation.sequence());
+  ChannelHandle channel = shard.handles.find_channel(file_id, delegation.client_id());
+  if (!channel) channel = find_client_channel(shard, delegation.client_id());
+  if (channel) {
+    const auto reply = co_await shard.rpc.call(channel, kRecallHolderMethod, recall, {.timeout = kRecallTimeout});
+    if (reply) {
+      count_event<"delegation.recalled">();
+      co_return reply->is_released();
+    }
+  }
+  if (is_holder_alive(shard, file_id, delegation)) {
+    co_return make_error(ErrorCode::kConflict, "a mount that has file_id={} open for writing has not answered a recall",
+                         file_id);
+  }
+  count_event<"delegation.expired">();
+  co_return true;
+}
+
+Task<Status> recall_or_remove(NamespaceShard& shard, const proto::HolderRecallRequest& recall,
+                              proto::WriteDelegation delegation) {
+  HLFS_CO_TRY_ASSIGN(const bool has_ended, co_await recall_holder(shard, recall, delegation));
+  if (!has_ended) co_return Status{};
+  Batch rows(shard.store);
+  HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_writable_inode(shard, rows, FileId{recall.attributes().file_id()}));
+  delegation.set_mode(proto::DELEGATION_MODE_NONE);
+  if (!apply_delegation_change(delegation, inode)) co_return Status{};
+  inode.save(rows);
+  rows.propose_writes();
+  co_return Status{};
+}
+
+}  // namespace
+
+proto::WriteDelegation get_delegation_change(const Request& request) {
+  proto::WriteDelegation change = request.message.delegation_change();
+  change.set_client_id(request.message.client_id());
+  if (change.mode() != proto::DELEGATION_MODE_NONE) change.set_grant_time(request.get_time());
+  return change;
+}
+
+bool apply_delegation_change(const proto::WriteDelegation& change, Inode& inode) {
+  if (change.sequence() == 0 || inode.get_attributes().type() != proto::FILE_TYPE_REGULAR) return false;
+  auto& delegations = *inode.get_attributes().mutable_write_delegations();
+  const auto stored = std::ranges::find(delegations, change.client_id(), &proto::WriteDelegation::client_id);
+  const bool is_release = change.mode() == proto::DELEGATION_MODE_NONE;
+  if (stored == delegations.end()) {
+    if (is_release || delegations.size() >= kMaximumDelegationCount) return false;
+    *delegations.Add() = change;
+  } else if (change.sequence() < stored->sequence()) {
+    return false;
+  } else if (is_release) {
+    delegations.erase(stored);
+  } else {
+    *stored = change;
+  }
+  return true;
+}
+
+Task<Status> recall_holders(NamespaceShard& shard, Request& request, FileId file_id, proto::RecallKind kind) {
+  HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_readable_inode(shard, request.rows, file_id));
+  proto::HolderRecallRequest recall;
+  std::vector<Task<Status>> recalls;
+  for (const proto::WriteDelegation& delegation : inode.get_attributes().write_delegations()) {
+    if (delegation.client_id() == request.message.client_id()) continue;
+    if (kind == proto::RECALL_KIND_OUTDATED_PAGES && delegation.mode() != proto::DELEGATION_MODE_MAPPING) continue;
+    recalls.push_back(recall_or_remove(shard, recall, delegation));
+  }
+  if (recalls.empty()) co_return Status{};
+  recall.mutable_attributes()->Swap(&inode.get_attributes());
+  recall.set_kind(kind);
+  recall.set_waiter_id(request.message.client_id());
+  recall.set_waiter_priority(request.message.priority());
+  co_await request.rows.wait_until_committed();  // The holders observe the attributes.
+  const std::vector<Status> statuses = co_await wait_for_all(std::move(recalls));
+  for (const Status& status : statuses) HLFS_CO_TRY(status);
+  co_return Status{};
+}
+
+Task<Status> handle_change_delegation(NamespaceShard& shard, Request& request) {
+  const FileId file_id{request.message.change_delegation().file_id()};
+  HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_writable_inode(shard, request.rows, file_id));
+  HLFS_CO_TRY(check_regular_file(inode));
+  if (request.message.delegation_change().mode() == proto::DELEGATION_MODE_NONE) request.urgency = Urgency::kDeferred;
+  if (apply_delegation_change(get_delegation_change(request), inode)) {
+    inode.save(request.rows);
+    request.rows.propose_writes(request.urgency);
+  }
+  request.reply.mutable_attributes()->Swap(&inode.get_attributes());
+  co_return Status{};
+}
+
+Task<Status> handle_recall(NamespaceShard& shard, Request& request) {
+  const FileId file_id{request.message.recall().file_id()};
+  HLFS_CO_TRY(co_await recall_holders(shard, request, file_id, request.message.recall().kind()));
+  HLFS_CO_TRY(co_await shard.locks.wait_for_current_writers(make_shared_names_lock(file_id)));
+  HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_readable_inode(shard, request.rows, file_id));
+  request.reply.mutable_attributes()->Swap(&inode.get_attributes());
+  co_return Status{};
+}
+
+}  // namespace hlfs

@@ -1,0 +1,25 @@
+// A delegation is part of the inode, so it survives a leader change and moves with the file. It expires with the
+// client's handle. See journal/write-delegations.md.
+#pragma once
+
+#include "namespace/inode.h"
+#include "namespace/namespace_shard.h"
+#include "shard/request.h"
+
+namespace hlfs {
+
+// Bounds the inode row and the calls of one recall. A further client commits each write before it answers it.
+inline constexpr int kMaximumDelegationCount = 64;
+
+// Returns the delegation_change of `request`, with its client_id and grant_time.
+proto::WriteDelegation get_delegation_change(const Request& request);
+// Ignores a `change` that a later one has overtaken. Returns whether `inode` has changed.
+bool apply_delegation_change(const proto::WriteDelegation& change, Inode& inode);
+
+// Returns once each other holder has answered or expired. Fails with kConflict if that takes over a second.
+Task<Status> recall_holders(NamespaceShard& shard, Request& request, FileId file_id, proto::RecallKind kind);
+
+Task<Status> handle_change_delegation(NamespaceShard& shard, Request& request);
+Task<Status> handle_recall(NamespaceShard& shard, Request& request);
+
+}  // namespace hlfs
