@@ -26,6 +26,8 @@ As part of the inode it survives failovers and moves with no code of its own, an
 A recall leaves the delegation in place, so a reader that polls a log never makes its writer wait. The home waits one second and then refuses the call for a
 retry. The holder recognizes the retry and answers for the writes of the first attempt; otherwise a streaming writer on a slow link would starve the open.
 
+Recalls wait for writes, so [a write never waits for a recall](bugs/mutual-recalls-deadlock.md).
+
 | Step | Carried by | Otherwise |
 |---|---|---|
 | Acquisition | The create, or the truncation of `O_TRUNC` | One commit in the open of an existing file |

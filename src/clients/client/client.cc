@@ -283,12 +283,15 @@ Task<Result<Attributes>> Client::set_attributes(FileId file_id, AttributeChanges
   proto::SetAttributes request;
   encode_changes(changes, request);
   const bool changes_size = changes.size || changes.minimum_size;
+  const bool sets_modify_time = changes.modify_time || changes.sets_modify_time_to_now;
   // The later writeback of an earlier store would replace the time.
-  if (!changes_size && (changes.modify_time || changes.sets_modify_time_to_now))
-    co_await state_->files.collect_stores(file_id);
+  if (!changes_size && sets_modify_time) co_await state_->files.collect_stores(file_id);
   const std::shared_ptr<FileState> file = state_->files.find_file(file_id);
   if (file && !changes_size && file->has_single_unsent_write()) {
-    co_return co_await file->flush_with_changes(std::move(request));
+    HLFS_CO_TRY_ASSIGN(Attributes attributes, co_await file->flush_with_changes(request));
+    // A write omits changes that need a recall.
+    if (!sets_modify_time || !has_foreign_delegation(state_->session, attributes, proto::DELEGATION_MODE_BUFFERING))
+      co_return attributes;
   }
   HLFS_CO_TRY(co_await state_->files.flush_file(file_id));
   request.set_file_id(file_id);

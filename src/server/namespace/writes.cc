@@ -169,6 +169,16 @@ Task<Status> recall_earlier_writes(NamespaceShard& shard, Request& request, File
   co_return Status{};
 }
 
+// Recalls wait for writes, so a write must never wait for a recall. If this returns true, the write omits its
+// later_changes. The client infers that from the delegations in the reply, and sends a SetAttributes.
+bool needs_recall_for_later_changes(const proto::ShardRequest& message, Inode& inode) {
+  const proto::SetAttributes& changes = message.write().later_changes();
+  if (!changes.has_modify_time() && !changes.sets_modify_time_to_now()) return false;
+  return std::ranges::any_of(inode.get_attributes().write_delegations(), [&](const proto::WriteDelegation& delegation) {
+    return delegation.client_id() != message.client_id();
+  });
+}
+
 // Returns the first block of [offset, offset + length) that needs compaction.
 std::optional<uint64_t> find_fragmented_block(Compactor& compactor, Batch& rows, Inode& inode, uint64_t offset,
                                               size_t length) {
@@ -196,8 +206,6 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
     registration = shard.running_writes.add_write(FileId{message.file_id()}, message.offset() + data.size());
   }
   if (may_have_early_time(shard, request.message)) co_await correct_write_time(shard, request);
-  if (message.has_later_changes())
-    HLFS_CO_TRY(co_await recall_earlier_writes(shard, request, FileId{message.file_id()}, message.later_changes()));
   // Each suspension restarts the loop, because the size, and with it the offset of an append, may have changed.
   while (true) {
     HLFS_CO_TRY_ASSIGN(Inode inode,
@@ -279,7 +287,7 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
     if (keeps_modify_time) inode.get_attributes().set_modify_time(modify_time);
     if (message.has_later_changes()) inode.record_change(shard.router.get_clock().generate_timestamp());
     remove_privileges(message.privilege_removal(), inode);
-    apply_attributes(message.later_changes(), inode);
+    if (!needs_recall_for_later_changes(request.message, inode)) apply_attributes(message.later_changes(), inode);
     count_written_bytes(shard, request.rows, inode.get_id(), old_bytes, inode.get_attributes().allocated_bytes());
     commit_inode(shard, request, inode);
     co_return Status{};

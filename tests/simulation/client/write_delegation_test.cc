@@ -63,6 +63,21 @@ TEST_F(WriteDelegationTest, EachOpenRecallsTheBufferedWrites) {
   EXPECT_EQ(count_new_events("delegation.recalled"), 2);
 }
 
+TEST_F(WriteDelegationTest, TwoHoldersWithBufferedWritesSetTheModifyTimeConcurrently) {
+  create_file(kBuffering);
+  ASSERT_OK_AND_ASSIGN(const std::unique_ptr<OpenFile> other_file, run_task(second_.get_client().open_file(file_id_)));
+  other_file->require_delegation(kBuffering);
+  ASSERT_OK(run_task(other_file->acquire_delegation()));
+  buffer_write("one");
+  ASSERT_OK(run_task(other_file->write(3, Buffer("two"))));
+  std::vector<Task<Result<Attributes>>> changes;
+  changes.push_back(first_.get_client().set_attributes(file_id_, {.modify_time = 1000}));
+  changes.push_back(second_.get_client().set_attributes(file_id_, {.modify_time = 1000}));
+  for (const Result<Attributes>& result : run_task(wait_for_all(std::move(changes)))) EXPECT_OK(result);
+  EXPECT_EQ(read_file(), "onetwo");
+  EXPECT_EQ(get_attributes().modify_time(), 1000);
+}
+
 TEST_F(WriteDelegationTest, LastWriteCarriesTheRelease) {
   create_file(kBuffering);
   buffer_write("one");
