@@ -72,6 +72,6 @@ connection therefore skips the delay. By itself that reduces the window after `k
 - Between the removal and the next entry the member is in no configuration, so the log was free to be compacted past it, and every
   restart would have needed a snapshot. Nothing is compacted for that reason while a removal is unconfirmed (found by reasoning).
 - Every applied configuration forced a checkpoint. With exclusions, a lagging member then needed a snapshot after its peers had restarted,
-  which `LaggingFollowerPassesBlobThatWasDeletedBeforeRestart` noticed. Only a change to or from a sole voter forces one now.
+  which `RemovedBlobTest` noticed. Only a change to or from a sole voter forces one now.
 - A move no longer finishes while a member of the new placement is down. It used to remove a live voter and leave two live copies.
 - A new shard counts as created with an excluded member, or a join with one dead server would wait forever.

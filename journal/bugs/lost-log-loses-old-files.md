@@ -1,5 +1,5 @@
 # The accepted loss of the last minute's log destroys older files
-Status: open
+Status: fixed
 
 - **Found by:** a tester model.
 - **Symptom:** 100 flushed files were renamed into another directory, and 38 s after their moves all logs were lost. After `log/reset` or
@@ -12,5 +12,5 @@ Status: open
   `fsck --repair-names` refused [a half-applied widening](recover-leaves-partial-transactions.md) in 4 of 4 runs, instead of none.
 - **Second attempt:** Deletions in large shards waited for the regular flush. The flushes of moves remained, and about 40 renames per second still left 19 GiB in
   60 s. A disk that fills in plain use is worse than this bug, which needs the loss of every copy of a log.
-- **Not built:** A move's source could keep its rows and blobs until the destination's regular flush. That needs a new state of a move.
-- **Test:** `test_accepted_data_loss.py::test_log_reset_keeps_the_content_of_an_older_file`, an expected failure.
+- **Fix:** Blob files and a move's source [wait for the regular flush](../retention-until-flush.md).
+- **Test:** `test_accepted_data_loss.py::test_log_reset_keeps_the_content_of_an_older_file`, `test_lost_moves_keep_older_files` and `RandomLossTest`.

@@ -5,6 +5,7 @@
 #include "cluster_map/map_queries.h"
 #include "cluster_map/status_queries.h"
 #include "fsck/fsck.h"
+#include "fsck/rebuild.h"
 #include "history/checker.h"
 #include "runtime/parallel_phase.h"
 #include "simulation/simulation_log.h"
@@ -42,6 +43,7 @@ ServerOptions make_simulation_server_options() {
                     .handle_timeout = 3s,
                     .listing_timeout = 20s,
                     .move_delay = 200ms,
+                    .retention_interval = 1s,
                     .inline_write_bytes = 64,
                     .listing_page_size = 16,
                     .batch_row_count = 16,
@@ -173,6 +175,10 @@ Result<FsckReport> SimulatedCluster::run_fsck(bool verify_content) {
   return run_task(check_file_system(admin_process_, admin_->get_rpc(), *map, options));
 }
 
+Task<Result<uint64_t>> SimulatedCluster::rebuild_rows() {
+  return rebuild_derived_rows(*admin_, {}, [](const std::string& line) { spdlog::info("fsck: {}", line); });
+}
+
 // Once the wait for the rebalance has ended, only cleanup may remain: orphans that expire, blobs that the scrub
 // repairs, and followers that catch up. An abandoned operation, or a change of the map, may still add work.
 Result<std::string> SimulatedCluster::describe_remaining_work() {
@@ -200,7 +206,9 @@ Result<std::string> SimulatedCluster::describe_remaining_work() {
   if (!violation_counts.empty() || (report.misplaced_count > 0 && !has_abandoned_operation)) {
     return make_error(ErrorCode::kCorruption, "fsck: {}", describe_report(report));
   }
-  if (report.is_clean() && report.get_pending_count() == 0 && report.uncompared_replica_count == 0) return "";
+  if (report.is_clean() && report.get_pending_count() + report.retained_count == 0 &&
+      report.uncompared_replica_count == 0)
+    return "";
   return describe_report(report);
 }
 

@@ -94,6 +94,8 @@ class SimulatedCluster {
   // Returns the newest map that any server has.
   Result<ClusterMapHandle> fetch_map();
   Result<FsckReport> run_fsck(bool verify_content = true);
+  // Runs rebuild_derived_rows(), and returns the number of its changes.
+  Task<Result<uint64_t>> rebuild_rows();
   // Heals, and requires that the rebalance and all cleanup finish, that fsck finds nothing, that every name can be
   // read, and that the history is linearizable. No client may be active or hold a file open.
   Status check_final_state();

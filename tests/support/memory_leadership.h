@@ -56,6 +56,7 @@ class MemoryLeadership final : public Leadership {
   bool has_lease() const override { return true; }
   Task<> confirm_term() override { co_return; }
   bool is_rebuilding_on(ServerId /*member*/) const override { return false; }
+  bool are_members_caught_up() const override { return true; }
   bool has_majority_with(ServerId /*follower*/) const override { return true; }
   std::optional<ServerId> select_reading_follower() override { return std::nullopt; }
   Instant get_contact_time() const override { return {}; }
@@ -63,6 +64,9 @@ class MemoryLeadership final : public Leadership {
   Instant get_predecessor_contact_time() const override { return predecessor_contact_time; }
   bool is_overloaded() const override { return false; }
   bool is_full() const override { return false; }
+  bool is_short_of_space() const override { return false; }
+  LogIndex get_flushed_index() const override { return applied_index_; }
+  void request_flush() override {}
   void require_leader_space(uint64_t /*byte_count*/) override {}
   Task<Result<Upload>> upload_blob(Buffer /*content*/, bool /*is_move*/) override {
     co_return make_error(ErrorCode::kNotSupported);

@@ -237,6 +237,13 @@ Status change_maintenance(proto::ClusterMap& map, const proto::MaintenanceChange
   return {};
 }
 
+Status set_awaits_rebuild(proto::ClusterMap& map, uint32_t shard, bool awaits_rebuild) {
+  if (shard >= static_cast<uint32_t>(map.shards_size()))
+    return make_error(ErrorCode::kNotFound, "there is no shard {}", shard);
+  map.mutable_shards(static_cast<int>(shard))->set_awaits_rebuild(awaits_rebuild);
+  return {};
+}
+
 }  // namespace
 
 void publish_planned_table(proto::ClusterMap& map) {
@@ -365,6 +372,8 @@ Status apply_change(proto::ClusterMap& map, const proto::ChangeClusterRequest& r
     HLFS_TRY(check_descriptor_limits(map, statuses));
   }
   for (const uint32_t id : request.lost_servers()) HLFS_TRY(mark_server_lost(map, id));
+  for (const uint32_t id : request.shards_to_rebuild()) HLFS_TRY(set_awaits_rebuild(map, id, true));
+  for (const uint32_t id : request.rebuilt_shards()) HLFS_TRY(set_awaits_rebuild(map, id, false));
   if (request.has_server_change()) HLFS_TRY(change_server(map, request.server_change(), statuses));
   HLFS_TRY(change_maintenance(map, request.maintenance_change()));
   if (request.has_is_paused()) map.mutable_rebalance()->set_is_paused(request.is_paused());

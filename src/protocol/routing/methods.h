@@ -55,7 +55,8 @@ inline bool is_from_server(const proto::ShardRequest& request) {
     case proto::ShardRequest::kGetEntryChange:
     case proto::ShardRequest::kPing:
     case proto::ShardRequest::kGetReport:
-    case proto::ShardRequest::kReconcileName:
+    case proto::ShardRequest::kReadView:
+    case proto::ShardRequest::kRewriteViews:
       return false;
     default:
       return true;

@@ -391,7 +391,8 @@ Task<ShardResult> Router::follow_redirects(ShardId shard, FileId file_id, ErrorC
       cache_home(file_id, shard);
     } else {
       count_event<"routing.stale_layout_followed">();
-      co_await update_layout_hint(file_id, *error.redirect, call.deadline);
+      // The home may refuse all requests but those of fsck.
+      if (!call.request.is_from_fsck()) co_await update_layout_hint(file_id, *error.redirect, call.deadline);
     }
     if (hop_count > kUndelayedRetryCount) co_await backoff.wait();
   }

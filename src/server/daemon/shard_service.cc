@@ -7,13 +7,14 @@
 #include "namespace/create.h"
 #include "namespace/directory_times.h"
 #include "namespace/file_locks.h"
+#include "namespace/file_views.h"
 #include "namespace/grants.h"
 #include "namespace/listing.h"
 #include "namespace/listing_coordinator.h"
 #include "namespace/lookup.h"
 #include "namespace/name_changes.h"
-#include "namespace/name_reconciliation.h"
 #include "namespace/orphan_relay.h"
+#include "namespace/retained_copies.h"
 #include "namespace/sender_confirmation.h"
 #include "namespace/write_delegations.h"
 #include "namespace/writes.h"
@@ -37,6 +38,32 @@ using Operation = proto::ShardRequest::OperationCase;
 bool is_foreground_request(const Request& request) {
   return request.call.get_role() < Role::kServer && !request.message.has_get_report() && !request.message.has_ping() &&
          !request.message.has_poll_orphans();
+}
+
+// Whether a shard with ShardRecord.awaits_rebuild executes the request: it reveals and changes no file, finishes an
+// earlier transaction, or is one that fsck's own requests cause.
+bool is_allowed_before_rebuild(const proto::ShardRequest& message, Role role) {
+  switch (message.operation_case()) {
+    case Operation::kPing:
+    case Operation::kGetReport:
+    case Operation::kReleaseLease:
+    case Operation::kPollOrphans:
+    case Operation::kListOrphans:
+    case Operation::kResolve:
+    case Operation::kQueryOutcome:
+    case Operation::kQueryIntent:
+    case Operation::kDropForward:
+    case Operation::kRepairEntry:
+    case Operation::kAcquireRange:
+    case Operation::kWidenLayout:
+      return true;
+    case Operation::kPrepare: {
+      const proto::Action& action = message.prepare().intent().action();
+      return action.has_rewrite_view() || action.release_buckets().keeps_entries();
+    }
+    default:
+      return message.is_from_fsck() && role >= Role::kAdministrator;
+  }
 }
 
 // Returns 0 for every other request.
@@ -87,6 +114,11 @@ class ShardService::Implementation {
     }
     if (!history_.contains_position(message.known_position()))
       return requests_.spawn(report_missing_position(std::move(call)));
+    if (shard_.awaits_rebuild() && !is_allowed_before_rebuild(message, call.get_role())) {
+      count_event<"shard.refused_before_rebuild">();
+      return call.send_error(
+          {ErrorCode::kOverloaded, fmt::format("shard {} waits for `hlfs fsck --repair-names`", shard_.id)});
+    }
     if (message.has_request_id() && shard_.leadership.is_overloaded()) {
       count_event<"shard.refused_when_overloaded">();
       statistics_.record_error(ErrorCode::kOverloaded);
@@ -293,8 +325,12 @@ class ShardService::Implementation {
         return make_ready_task<Status>({});
       case Operation::kGetReport:
         return make_ready_task<Status>(handle_get_report(request));
-      case Operation::kReconcileName:
-        return handle_reconcile_name(shard_, coordinator_, request);
+      case Operation::kReadView:
+        return make_ready_task<Status>(handle_read_view(shard_, request));
+      case Operation::kRewriteViews:
+        return handle_rewrite_views(coordinator_, request);
+      case Operation::kQueryArrival:
+        return handle_query_arrival(shard_, request);
       case Operation::kAcquireRange:
         return handle_acquire_range(shard_, request);
       case Operation::kWidenLayout:
@@ -334,6 +370,7 @@ class ShardService::Implementation {
   ClientRecords records_{shard_};
   RetrySchedule retries_;
   Reclaimer reclaimer_{shard_};
+  RetentionWorker retention_worker_{shard_};
   ShardActions actions_{shard_, reclaimer_};
   Participant participant_{shard_, actions_, shard_.entry_watchers};
   Coordinator coordinator_{shard_, actions_, records_};

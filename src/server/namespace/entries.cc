@@ -106,6 +106,26 @@ void record_changed_entries(NamespaceShard& shard, Batch& rows, FileId directory
   shard.entry_watchers.report_change(directory_id);
 }
 
+void scan_buckets(Batch& rows, FileId directory_id, const BucketSet& buckets, const RowVisitor& visitor) {
+  if (rows.get_or_default<proto::Range>(make_range_key(directory_id)).entry_count() == 0) return;
+  bool is_running = true;
+  for (const BucketRun& run : buckets.get_runs()) {
+    rows.scan(make_bucket_key(directory_id, run.begin), make_bucket_key(directory_id, run.end),
+              [&](std::string_view key, std::string_view value) { return is_running = visitor(key, value); });
+    if (!is_running) return;
+  }
+}
+
+BucketSet select_bucket_batch(Batch& rows, FileId directory_id, const BucketSet& buckets, size_t& entry_limit) {
+  if (entry_limit == 0) return {};
+  Bucket end = kBucketCount;
+  scan_buckets(rows, directory_id, buckets, [&](std::string_view key, std::string_view /*value*/) {
+    if (--entry_limit == 0) end = get_bucket(parse_entry_hash(key)) + 1;
+    return entry_limit > 0;
+  });
+  return buckets & BucketSet(0, end);
+}
+
 proto::NamedEntry parse_entry_row(std::string_view key, std::string_view value) {
   proto::NamedEntry entry;
   entry.set_name(std::string(parse_entry_name(key)));

@@ -44,6 +44,12 @@ Status check_bucket_capacity(const Shard& shard, Batch& rows, const EntryAddress
 void change_entry(NamespaceShard& shard, Batch& rows, const EntryAddress& address, const proto::Entry* new_entry,
                   Timestamp time);
 
+// Visits this shard's entries in `buckets`.
+void scan_buckets(Batch& rows, FileId directory_id, const BucketSet& buckets, const RowVisitor& visitor);
+// Returns the first buckets of `buckets`, up to the one in which the entry count reaches `entry_limit`. Subtracts
+// that count from `entry_limit`.
+BucketSet select_bucket_batch(Batch& rows, FileId directory_id, const BucketSet& buckets, size_t& entry_limit);
+
 proto::NamedEntry parse_entry_row(std::string_view key, std::string_view value);
 
 // Gives `range` a new entries_version, and tells the listings in progress.

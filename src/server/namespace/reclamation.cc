@@ -31,11 +31,15 @@ bool erase_file_rows(Shard& shard, Batch& rows, FileId file_id, std::string* cur
   return row_count <= shard.options.batch_row_count;
 }
 
-void erase_file(NamespaceShard& shard, Batch& rows, Inode& inode) {
+void erase_inode(NamespaceShard& shard, Batch& rows, Inode& inode) {
   inode.erase(rows);
-  if (!erase_file_rows(shard, rows, inode.get_id())) put_residue(rows, inode.get_id(), 0);
   if (inode.row.arrival_index() != 0) rows.dequeue(Queue::kRepair, {inode.row.arrival_index(), inode.get_id()});
   shard.handles.erase_handles(inode.get_id());
+}
+
+void erase_file(NamespaceShard& shard, Batch& rows, Inode& inode) {
+  erase_inode(shard, rows, inode);
+  if (!erase_file_rows(shard, rows, inode.get_id())) put_residue(rows, inode.get_id(), 0);
 }
 
 void put_residue(Batch& rows, FileId file_id, uint64_t move_id) {

@@ -14,6 +14,8 @@ namespace hlfs {
 // Erases a bounded number of the file's rows other than its inode, with their blobs. Returns true if none is left.
 // With `cursor`, begins at that key and advances it, so that repeated calls do not scan the erased rows again.
 bool erase_file_rows(Shard& shard, Batch& rows, FileId file_id, std::string* cursor = nullptr);
+// Erases only the inode. The caller accounts for the file's other rows.
+void erase_inode(NamespaceShard& shard, Batch& rows, Inode& inode);
 // Erases the inode, and leaves the rows that do not fit into this log entry as a residue.
 void erase_file(NamespaceShard& shard, Batch& rows, Inode& inode);
 

@@ -8,28 +8,6 @@
 namespace hlfs {
 namespace {
 
-void scan_buckets(Batch& rows, FileId directory_id, const BucketSet& buckets, const RowVisitor& visitor) {
-  if (rows.get_or_default<proto::Range>(make_range_key(directory_id)).entry_count() == 0) return;
-  bool is_running = true;
-  for (const BucketRun& run : buckets.get_runs()) {
-    rows.scan(make_bucket_key(directory_id, run.begin), make_bucket_key(directory_id, run.end),
-              [&](std::string_view key, std::string_view value) { return is_running = visitor(key, value); });
-    if (!is_running) return;
-  }
-}
-
-// Returns the first buckets of `buckets`, up to the one in which the entry count reaches `entry_limit`. Subtracts
-// that count from `entry_limit`.
-BucketSet select_batch(Batch& rows, FileId directory_id, const BucketSet& buckets, size_t& entry_limit) {
-  if (entry_limit == 0) return {};
-  Bucket end = kBucketCount;
-  scan_buckets(rows, directory_id, buckets, [&](std::string_view key, std::string_view /*value*/) {
-    if (--entry_limit == 0) end = get_bucket(parse_entry_hash(key)) + 1;
-    return entry_limit > 0;
-  });
-  return buckets & BucketSet(0, end);
-}
-
 void record_released_name(const Shard& shard, Batch& rows, FileId file_id, FileId directory_id, Bucket bucket) {
   const auto inode = rows.peek<proto::Inode>(make_file_key(file_id, FileRow::kInode));
   if (!inode || inode->attributes().link_count() <= 1) return;
@@ -103,7 +81,7 @@ void RebalanceActions::limit_release(proto::Action::ReleaseBuckets& release, Bat
     count_event<"handoff.locked_buckets_skipped">();
     return release.clear_buckets();
   }
-  *release.mutable_buckets() = select_batch(rows, directory_id, buckets, entry_limit).to_proto();
+  *release.mutable_buckets() = select_bucket_batch(rows, directory_id, buckets, entry_limit).to_proto();
 }
 
 Status RebalanceActions::check_action(const proto::Action& action, Batch& rows, proto::ActionResult& result) {
@@ -171,8 +149,8 @@ void RebalanceActions::apply_action(const proto::Action& action, Batch& rows) {
     HLFS_CHECK(get_birth_shard(file_id) == shard_.id && forward.home() != shard_.id,
                "shard {} cannot forward file_id={} to shard {}", shard_.id, file_id, forward.home());
     const auto old_forward = rows.peek<proto::Forward>(make_forward_key(file_id));
-    HLFS_CHECK(!old_forward || old_forward->generation() < forward.generation(),
-               "file_id={}: generation={} is outdated", file_id, forward.generation());
+    // A duplicate inode has moved, which only a data loss can leave. fsck finds it without the forward row.
+    if (old_forward && old_forward->generation() >= forward.generation()) return;
     rows.put(make_forward_key(file_id), forward);
   }
 }
@@ -204,19 +182,24 @@ void RebalanceActions::apply_adopt(const proto::Action::AdoptBuckets& action, Ba
   const FileId directory_id{action.directory_id()};
   auto range = rows.get_or_default<proto::Range>(make_range_key(directory_id));
   *range.mutable_buckets() = (BucketSet(range.buckets()) | BucketSet(action.buckets())).to_proto();
-  range.set_entry_count(range.entry_count() + action.entries_size());
+  const bool may_have_entries = range.entry_count() > 0;
   range.set_directory_home(action.directory_home());
   range.set_is_narrow(action.is_narrow());
   shard_.accesses.record_takeover(make_subject(SubjectKind::kListing, directory_id));
   shard_.ranges.record_adoption(rows.get_next_index());
-  record_changed_entries(shard_, rows, directory_id, range);
-  save_range(rows, directory_id, range);
   for (const proto::NamedEntry& entry : action.entries()) {
     HLFS_CHECK(contains_bucket(action.buckets(), get_bucket(hash_name(directory_id, entry.name()))),
                "directory_id={}: an entry is outside the adopted buckets", directory_id);
-    rows.put(make_entry_key(directory_id, entry.name()), entry.entry());
+    std::string key = make_entry_key(directory_id, entry.name());
+    // It exists only if a data loss has made the home repeat a handoff.
+    const auto old_entry = may_have_entries ? rows.get<proto::Entry>(key) : std::nullopt;
+    rows.put(std::move(key), entry.entry());
     update_placement(shard_, rows, FileId{entry.entry().file_id()}, 1);
+    if (old_entry) update_placement(shard_, rows, FileId{old_entry->file_id()}, -1);
+    range.set_entry_count(range.entry_count() + (old_entry ? 0 : 1));
   }
+  record_changed_entries(shard_, rows, directory_id, range);
+  save_range(rows, directory_id, range);
 }
 
 void RebalanceActions::apply_install(const proto::Action::InstallInode& action, Batch& rows) {

@@ -3,7 +3,7 @@
 #include "common/event_counter.h"
 #include "layout/layout_table.h"
 #include "namespace/extents.h"
-#include "namespace/reclamation.h"
+#include "namespace/retained_copies.h"
 #include "rebalance/action_group.h"
 
 namespace hlfs {
@@ -281,7 +281,6 @@ void Move::add_actions(std::vector<AddressedAction>& actions) {
   install.mutable_inode()->set_generation(inode.row.generation() + 1);
   install.mutable_inode()->set_departure_shard(shard_.id);
   install.mutable_inode()->set_departure_change_time(inode.row.attributes().change_time());
-  install.mutable_inode()->set_departure_data_version(inode.row.attributes().data_version());
   install.set_move_id(move_id_);
   install.set_is_layout_move(is_layout_move());
   if (const ShardId birth_shard = get_birth_shard(file_id_); birth_shard != destination_) {
@@ -301,7 +300,8 @@ void Move::erase_source_rows(Batch& rows) {
       state.set_moved_bytes(state.moved_bytes() + static_cast<int64_t>(inode.get_attributes().allocated_bytes()));
     });
   }
-  erase_file(shard_, rows, inode);
+  retain_copy(shard_, rows, inode);
+  shard_.router.cache_home(file_id_, destination_);
   update_placement(shard_, rows, file_id_, 0);
   count_event<"move.committed">();
 }

@@ -24,7 +24,9 @@ struct RebalanceLimits {
   RebalanceLimits(Shard& limited_shard, BandwidthUsers& bandwidth_users)
       : shard(limited_shard), bandwidth(limited_shard, bandwidth_users) {}
 
-  bool is_paused() const { return shard.router.get_maps().get_map()->rebalance().is_paused(); }
+  bool is_paused() const {
+    return shard.router.get_maps().get_map()->rebalance().is_paused() || shard.awaits_rebuild();
+  }
 
   // Records the latency of a client's mutation without a data transfer.
   void record_mutation(Duration latency) {

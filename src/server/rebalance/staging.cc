@@ -3,7 +3,9 @@
 #include "common/event_counter.h"
 #include "namespace/content.h"
 #include "namespace/extents.h"
+#include "namespace/retained_copies.h"
 #include "rebalance/precopied_blobs.h"
+#include "transaction/transaction.h"
 
 namespace hlfs {
 namespace {
@@ -157,9 +159,21 @@ Status adopt_copies(Request& request, const std::vector<BlobCopy>& copies) {
 
 // Deletes what an earlier move of the file left here, then starts the staging of `move_id`.
 Task<Status> begin_staging(Shard& shard, Batch& rows, FileId file_id, uint64_t move_id) {
+  const Instant deadline = shard.runtime.get_time() + kPeerTimeout / 2;
   while (true) {
     HLFS_CO_TRY(co_await shard.locks.wait_until_writable(make_inode_lock(file_id)));
     if (Inode::find(rows, file_id)) co_return make_error(ErrorCode::kConflict, "file_id={} is already here", file_id);
+    if (find_retained_copy(rows, file_id)) {
+      count_event<"move.returned_to_retained_copy">();
+      // A member that is down must not stop the rebalance.
+      HLFS_CO_TRY(co_await retry_conflicts(
+          shard,
+          [&](Timestamp /*priority*/) {
+            return release_retained_copy(shard, file_id, {.requires_all_members = false, .is_urgent = true});
+          },
+          [&] { return shard.runtime.get_time() < deadline; }));
+      continue;
+    }
     const bool has_residue = rows.contains(make_residue_key(file_id));
     const bool is_empty = !has_residue || erase_file_rows(shard, rows, file_id);
     put_residue(rows, file_id, is_empty ? move_id : 0);

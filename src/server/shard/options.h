@@ -20,6 +20,8 @@ struct ShardOptions {
   Duration listing_timeout = 5min;
   // A file that a rename or an unlink misplaced waits this long, so that short-lived files never move.
   Duration move_delay = 10s;
+  // The interval at which the source of a move asks whether it must still retain its copy.
+  Duration retention_interval = 30s;
   size_t inline_write_bytes = 16 << 10;  // A larger write goes to a blob.
   // New directories spread their names over all shards at once. Then even a few large files that are written together
   // use every server. It is off because most renames then copy their file again; see journal/small-directories.md.

@@ -7,6 +7,7 @@ namespace {
 constexpr size_t kPageSize = 16;
 constexpr int kSamplesPerDelay = 64;
 constexpr Duration kBlockedPassInterval = 200ms;
+constexpr Duration kUrgentPassInterval = 200ms;
 constexpr Duration kBlockedReasonLifetime = 10s;
 
 bool is_in_log_order(Queue queue) {
@@ -29,6 +30,7 @@ std::string QueueWorker::get_blocked_reason() {
 
 uint64_t QueueWorker::update_delay_limit() {
   if (settings_.item_delay == 0s) return std::numeric_limits<uint64_t>::max();
+  if (settings_.is_urgent && settings_.is_urgent()) expedite_items();
   const Instant now = shard_.runtime.get_time();
   index_samples_.emplace_back(now, shard_.leadership.get_next_index());
   for (; now - index_samples_.front().first >= settings_.item_delay; index_samples_.pop_front()) {
@@ -42,7 +44,11 @@ Task<> QueueWorker::run_passes() {
   while (true) {
     const bool is_blocked =
         !blocked_reason_.empty() && shard_.runtime.get_time() - blocked_time_ < kBlockedPassInterval;
-    const Duration delay = is_blocked ? std::max(interval, kBlockedPassInterval) : interval;
+    Duration delay = is_blocked ? std::max(interval, kBlockedPassInterval) : interval;
+    while (settings_.is_urgent && delay > kUrgentPassInterval) {
+      co_await sleep_for(shard_.runtime, shard_.runtime.align_delay(kUrgentPassInterval));
+      delay = settings_.is_urgent() ? 0s : delay - kUrgentPassInterval;
+    }
     co_await sleep_for(shard_.runtime, shard_.runtime.align_delay(delay));
     if (co_await run_pass()) continue;
     blocked_reason_.clear();

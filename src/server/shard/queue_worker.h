@@ -23,6 +23,8 @@ class QueueWorker {
     Duration pass_interval = 5ms;
     // Only items with a lower order are due.
     std::function<uint64_t()> get_order_limit = [] { return std::numeric_limits<uint64_t>::max(); };
+    // While this returns true, no item waits for `item_delay`, and passes are 200 ms apart.
+    std::function<bool()> is_urgent;
   };
 
   QueueWorker(Shard& shard, Settings settings);

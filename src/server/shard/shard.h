@@ -21,6 +21,13 @@ struct Shard {
 
   proto::ShardState read_state() { return Batch(store).get_or_default<proto::ShardState>(kShardStateKey); }
 
+  // Returns an empty record while this server's map predates the shard.
+  const proto::ShardRecord& get_record() const {
+    const auto& records = router.get_maps().get_map()->shards();
+    return id < static_cast<uint32_t>(records.size()) ? records[id] : proto::ShardRecord::default_instance();
+  }
+  bool awaits_rebuild() const { return get_record().awaits_rebuild(); }
+
   // Awaits ShardOptions::step_hook.
   Task<> reach_step(std::string_view step, FileId file_id) const {
     if (options.step_hook) co_await options.step_hook(step, id, file_id);

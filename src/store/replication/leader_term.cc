@@ -55,6 +55,11 @@ bool LeaderTerm::is_rebuilding_on(ServerId member) const {
   return follower == status.followers().end() || (!follower->is_full() && !follower->declines_leadership());
 }
 
+bool LeaderTerm::are_members_caught_up() const {
+  const Instant now = context_.runtime.get_time();
+  return std::ranges::all_of(node_.list_peers(), [&](ServerId peer) { return node_.is_caught_up(peer, now); });
+}
+
 Task<> LeaderTerm::confirm_term() {
   if (is_current() && has_majority_with(context_.self)) co_return;
   send_messages_();

@@ -37,12 +37,15 @@ class LeaderTerm final : public Leadership {
   Term get_term() const override { return term_; }
   const KeyValueReader& get_rows() const override { return state_.get_store(); }
   LogIndex get_applied_index() const override { return state_.get_applied().index; }
+  LogIndex get_flushed_index() const override { return state_.get_store().get_durable_index(); }
+  void request_flush() override { blobs_.request_flush(); }
   LogIndex get_next_index() const override { return node_.get_log().get_last_index() + 1; }
   LogIndex propose(const proto::Command& command, Urgency urgency) override;
   Task<> wait_until_applied(LogIndex index, Urgency urgency) override;
   bool has_lease() const override { return is_current() && node_.has_lease(context_.runtime.get_time()); }
   Task<> confirm_term() override;
   bool is_rebuilding_on(ServerId member) const override;
+  bool are_members_caught_up() const override;
   bool has_majority_with(ServerId follower) const override {
     return node_.has_majority([&](ServerId voter) { return voter == context_.self || voter == follower; });
   }
@@ -51,6 +54,7 @@ class LeaderTerm final : public Leadership {
   Instant get_availability_start() const override;
   bool is_overloaded() const override;
   bool is_full() const override { return node_.is_majority_full(); }
+  bool is_short_of_space() const override { return blobs_.is_short_of_space() || is_full(); }
   void require_leader_space(uint64_t byte_count) override { required_bytes_ = byte_count; }
   Task<Result<Upload>> upload_blob(Buffer content, bool is_move) override {
     return uploader_.upload_blob(std::move(content), is_move);

@@ -45,10 +45,16 @@ class Leadership {
   virtual Term get_term() const = 0;
   // Whether another member is excluded, and `member` of the placement is not, can catch up, and does not vote yet.
   virtual bool is_rebuilding_on(ServerId member) const = 0;
+  // Whether every member stores the entries that were committed two heartbeat intervals ago.
+  virtual bool are_members_caught_up() const = 0;
 
   // The rows as of get_applied_index().
   virtual const KeyValueReader& get_rows() const = 0;
   virtual LogIndex get_applied_index() const = 0;
+  // This replica has the entries up to this index even if it loses its log.
+  virtual LogIndex get_flushed_index() const = 0;
+  // Makes this replica flush the applied entries early.
+  virtual void request_flush() = 0;
 
   // The index that propose() assigns if it is called before the next return to the event loop. Always above 1.
   virtual LogIndex get_next_index() const = 0;
@@ -77,6 +83,8 @@ class Leadership {
   virtual bool is_overloaded() const = 0;
   // Whether a majority of the replicas has only its reserved space left. Commands that free space still commit.
   virtual bool is_full() const = 0;
+  // Whether this server should not wait for a regular flush to free space. See SpaceTrend.
+  virtual bool is_short_of_space() const = 0;
   // Lets another member lead, if one can, until this server has `byte_count` available for blobs.
   virtual void require_leader_space(uint64_t byte_count) = 0;
 

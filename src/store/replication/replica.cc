@@ -47,6 +47,18 @@ Task<> deliver_content(Task<Result<Buffer>> task, Future<Result<Buffer>> future)
   future.set_value(co_await task);
 }
 
+// Flushes delay the syncs of the log, and a few of them cause a compaction of all rows. So early ones are rarer with
+// more free space and with more rows.
+Duration compute_early_flush_interval(const BlobSpace& space, uint64_t row_bytes, Duration maximum_for_space) {
+  constexpr uint64_t kFreeBytesPerMillisecond = 256 << 10;
+  constexpr uint64_t kFreeInodesPerMillisecond = 4;
+  constexpr uint64_t kRowBytesPerMillisecond = 128 << 10;
+  uint64_t space_ms = space.available_bytes / kFreeBytesPerMillisecond;
+  if (space.inode_count != 0) space_ms = std::min(space_ms, space.available_inode_count / kFreeInodesPerMillisecond);
+  return std::max<Duration>(std::min<Duration>(1ms * space_ms, maximum_for_space),
+                            1ms * (row_bytes / kRowBytesPerMillisecond));
+}
+
 }  // namespace
 
 Replica::Replica(const ReplicaContext& context, SharedLog& log, ShardId shard, StateMachine state)
@@ -310,6 +322,12 @@ bool Replica::is_backlogged() const {
 bool Replica::is_checkpoint_due(Instant now, const DiskCondition& disk) const {
   const Duration age = now - last_checkpoint_time_;
   if (age < kMinimumCheckpointInterval) return false;
+  if (blobs_.needs_early_flush() && !checkpoint_error_) {
+    // This server does not know how little space another one has left.
+    const Duration limit = context_.options.flush_interval / (blobs_.is_short_of_space() ? 6 : 30);
+    if (age >= compute_early_flush_interval(context_.disks.get_blob_space(), state_.get_store().estimate_size(), limit))
+      return true;
+  }
   // The replicas of a group apply the same entries. Different thresholds keep them from flushing at the same time.
   const size_t threshold_bytes =
       context_.options.flush_threshold_bytes / 64 * (64 - (29 * context_.self + 11 * shard_) % 32);

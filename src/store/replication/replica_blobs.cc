@@ -81,12 +81,21 @@ void ReplicaBlobs::reclaim_released_files() {
 }
 
 bool ReplicaBlobs::remove_released_files() {
-  while (!released_files_.empty() && released_files_.front().applied_index <= node_.get_durable_commit_index()) {
+  space_trend_.add_sample(context_.disks.get_blob_space(), context_.runtime.get_time());
+  const LogIndex commit_index = node_.get_durable_commit_index();
+  const LogIndex removable_index = std::min(commit_index, state_.get_store().get_durable_index());
+  while (!released_files_.empty() && released_files_.front().applied_index <= removable_index) {
     remover_.add_file(released_files_.front().id);
     released_files_.pop_front();
   }
   remover_.start_removals();
-  return !released_files_.empty();
+  return !released_files_.empty() && released_files_.back().applied_index > commit_index;
+}
+
+bool ReplicaBlobs::needs_early_flush() const {
+  const LogIndex flushed_index = state_.get_store().get_durable_index();
+  const bool has_waiting_files = !released_files_.empty() && released_files_.back().applied_index > flushed_index;
+  return requested_flush_index_ > flushed_index || (has_waiting_files && is_short_of_space());
 }
 
 void ReplicaBlobs::handle_applied(const proto::Command& command) {

@@ -15,6 +15,7 @@
 #include "raft/raft_node.h"
 #include "replication/blob_remover.h"
 #include "replication/replica_context.h"
+#include "replication/space_trend.h"
 #include "replication/state_machine.h"
 #include "storage/blob_store.h"
 
@@ -56,8 +57,14 @@ class ReplicaBlobs {
   void reclaim_released_files();
   // Passes the files that applied entries have released to the BlobRemover, as far as the log durably records their
   // commitment. A peer that lags needs either the file or that record. Returns whether other files still wait for it.
+  // A file also waits for the flush of its release: after the loss of the log, the flushed rows reference it again.
   // Call it on every tick.
   bool remove_released_files();
+  bool is_short_of_space() const { return space_trend_.is_short_of_space(); }
+  // See Leadership::request_flush().
+  void request_flush() { requested_flush_index_ = state_.get_applied().index; }
+  // Whether a flush would free space that this or another server needs.
+  bool needs_early_flush() const;
   // Call after each applied command, and with an empty one after a snapshot.
   void handle_applied(const proto::Command& command);
   // Returns, once, the partitions of the blobs that were added without being known to be durable here.
@@ -118,6 +125,8 @@ class ReplicaBlobs {
   BlobStore store_;
   std::map<BlobKey, PendingFile> pending_;
   std::deque<ReleasedFile> released_files_;
+  SpaceTrend space_trend_{context_.options.flush_interval};
+  LogIndex requested_flush_index_ = 0;
   BlobPartitionSet unconfirmed_partitions_;
   std::map<ServerId, Instant> fetch_failure_times_;
   LogIndex deferred_index_ = 0;

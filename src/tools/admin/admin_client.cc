@@ -108,6 +108,20 @@ void add_intact_replicas(proto::ForceRecoveryRequest& request, const ClusterSnap
   }
 }
 
+// Whether `request` accepts the loss of a log of `shard`, and no majority of the members is up with its logs.
+bool accepts_lost_majority(const proto::ForceRecoveryRequest& request, const ClusterSnapshot& snapshot,
+                           const proto::ShardRecord& shard) {
+  const auto is_up = [&](uint32_t id) { return snapshot.servers[id].has_value(); };
+  const auto has_lost_log = [&](uint32_t id) {
+    const auto is_intact = [&](const auto& replica) { return replica.server() == id && replica.shard() == shard.id(); };
+    return is_up(id) && contains_id(request.lost_servers(), id) &&
+           std::ranges::none_of(request.intact_replicas(), is_intact);
+  };
+  const std::vector<ServerId> hosts = list_hosts(shard);
+  const auto lost_count = std::ranges::count_if(hosts, has_lost_log);
+  return lost_count > 0 && 2 * (lost_count + std::ranges::count_if(hosts, std::not_fn(is_up))) >= shard.members_size();
+}
+
 Status check_lost_servers(const ClusterSnapshot& snapshot, const std::vector<ServerId>& ids) {
   for (const ServerId id : ids) {
     if (id >= snapshot.servers.size()) return make_error(ErrorCode::kNotFound, "there is no server {}", id);
@@ -411,9 +425,34 @@ Task<Status> AdminClient::change_cluster(proto::ChangeClusterRequest request, Du
   }
 }
 
+Task<> AdminClient::mark_shards_for_rebuild(const ClusterSnapshot& snapshot, proto::ForceRecoveryRequest& request) {
+  const auto is_down = [&](uint32_t id) { return !snapshot.servers[id]; };
+  const auto& map_members = snapshot.map->map_group().members();
+  // No recovery revives such a map group, and the files must not depend on it.
+  if (2 * std::ranges::count_if(map_members, is_down) >= map_members.size()) co_return;
+  const auto has_map = [&](uint32_t id) {
+    return is_down(id) || snapshot.servers[id]->map_version() >= snapshot.map->version();
+  };
+  const StatusIndex statuses = index_statuses(snapshot);
+  proto::ChangeClusterRequest change;
+  for (const proto::ShardRecord& shard : snapshot.map->shards()) {
+    if (find_leader(shard, statuses).replica != nullptr || !accepts_lost_majority(request, snapshot, shard)) continue;
+    if (shard.awaits_rebuild() && std::ranges::all_of(list_hosts(shard), has_map)) continue;
+    if (!shard.awaits_rebuild()) change.add_shards_to_rebuild(shard.id());
+    for (const uint32_t id : request.lost_servers()) {
+      proto::ForceRecoveryRequest::Replica& exempt_replica = *request.add_intact_replicas();
+      exempt_replica.set_server(id);
+      exempt_replica.set_shard(shard.id());
+    }
+  }
+  // This fails until the map group has recovered. The caller repeats it.
+  if (!change.shards_to_rebuild().empty()) std::ignore = co_await send_change(change, kQueryTimeout);
+}
+
 Task<Status> AdminClient::force_recovery(const ClusterSnapshot& snapshot, proto::ForceRecoveryRequest request,
                                          std::set<ShardId>& unblocked_groups) {
   add_intact_replicas(request, snapshot);
+  co_await mark_shards_for_rebuild(snapshot, request);
   std::vector<Task<Result<proto::ForceRecoveryReply>>> calls;
   for (const proto::ServerRecord& server : snapshot.map->servers()) {
     if (snapshot.servers[server.id()]) calls.push_back(rpc_.call(server.address(), kForceRecoveryMethod, request));

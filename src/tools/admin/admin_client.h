@@ -34,7 +34,8 @@ class AdminClient {
   Task<Status> change_cluster(proto::ChangeClusterRequest request, Duration timeout = 30s);
   // Ends the wait of every replica for `lost_servers`, which must be down or an empty majority, and has those that are
   // down replaced. Acknowledged writes are lost if only those servers have them. Works while the map group is blocked.
-  // Returns the unblocked groups.
+  // Returns the unblocked groups. A shard that has lost the logs of a majority gets ShardRecord.awaits_rebuild first,
+  // so rebuild_derived_rows() must follow.
   Task<Result<std::vector<ShardId>>> recover_without(std::vector<ServerId> lost_servers, Duration timeout = 1min);
 
   // Asks every server, and fails only if none answers.
@@ -76,6 +77,8 @@ class AdminClient {
   Task<Result<proto::ChangeClusterReply>> send_change(const proto::ChangeClusterRequest& request, Duration timeout);
   // Fails if one of `ids` is up and has its logs. Waits while one is starting, or has a replica without a log.
   Task<Result<ClusterSnapshot>> confirm_lost_servers(std::vector<ServerId> ids, Instant deadline);
+  // Sets awaits_rebuild where it is due, and exempts those shards from `request` until their servers have that map.
+  Task<> mark_shards_for_rebuild(const ClusterSnapshot& snapshot, proto::ForceRecoveryRequest& request);
   Task<Status> force_recovery(const ClusterSnapshot& snapshot, proto::ForceRecoveryRequest request,
                               std::set<ShardId>& unblocked_groups);
   // Waits until `describe_work` returns an empty string.

@@ -34,6 +34,8 @@ constexpr ProblemType kProblemTypes[] = {
     {"SHARD_LOGS_LOST",
      "Start the cluster's other servers. If no current log returns, name the servers that have no log: hlfs cluster "
      "recover ID... --accept-data-loss"},
+    {"SHARD_AWAITS_REBUILD",
+     "Wait for the command that has accepted the loss. If it was interrupted: hlfs fsck --repair-names"},
     {"SHARD_NO_LEADER", "Start the members that are down. With two of three up, an election takes about a second."},
     {"MAP_UNAVAILABLE", "Start the members of the map group. Files are served, but the cluster cannot change."},
     {"SHARD_NOT_CREATED", "Start its members, or remove one that is lost: hlfs server remove ID"},
@@ -282,6 +284,10 @@ class HealthCheck {
     }
     if (domains.size() >= kReplicaCount) {
       for (const proto::ShardRecord* group : list_groups(map_)) check_failure_domains(*group);
+    }
+    for (const proto::ShardRecord& shard : map_.shards()) {
+      if (shard.awaits_rebuild())
+        add_group_cause("SHARD_AWAITS_REBUILD", shard, "clients wait until fsck has repaired the lost transactions");
     }
     if (map_.rebalance().is_paused()) add_cause("REBALANCE_PAUSED", "an administrator has paused all moves");
   }

@@ -2,6 +2,7 @@
 
 #include "cli/admin_session.h"
 #include "cli/commands.h"
+#include "cli/fsck_commands.h"
 #include "cli/local_cluster.h"
 #include "cli/output.h"
 #include "cluster_map/map_queries.h"
@@ -174,7 +175,7 @@ void register_recover_command(Command cluster) {
     const std::vector<ServerId> ids(options.ids.begin(), options.ids.end());
     HLFS_TRY_ASSIGN(const std::vector<ShardId> groups, session.loop.run_task(session.admin.recover_without(ids)));
     print_text("{} groups are unblocked, and the lost replicas are being rebuilt.\n", groups.size());
-    return {};
+    return rebuild_and_print(session);
   });
 }
 

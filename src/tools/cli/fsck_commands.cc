@@ -1,3 +1,5 @@
+#include "cli/fsck_commands.h"
+
 #include <nlohmann/json.hpp>
 
 #include "cli/admin_session.h"
@@ -5,7 +7,7 @@
 #include "cli/output.h"
 #include "config/config.h"
 #include "fsck/fsck.h"
-#include "fsck/name_repair.h"
+#include "fsck/rebuild.h"
 
 namespace hlfs {
 namespace {
@@ -26,6 +28,7 @@ std::string encode_report(const FsckReport& report) {
                                        {"data_bytes", report.data_bytes},
                                        {"blob_count", report.blob_count},
                                        {"row_count", report.row_count},
+                                       {"retained_count", report.retained_count},
                                        {"uncompared_replica_count", report.uncompared_replica_count},
                                        {"unanswered_replica_count", report.unanswered_replica_count},
                                        {"misplaced_count", report.misplaced_count},
@@ -53,14 +56,8 @@ Status run_fsck_command(const std::string& config_path, FsckArguments arguments)
   arguments.options.sort_memory_bytes = size_t{arguments.sort_memory_mib} << 20;
   HLFS_TRY_ASSIGN(const Config config, read_client_config(config_path));
   AdminSession session(config);
-  HLFS_TRY_ASSIGN(FsckReport report, check_and_print_report(session, arguments));
-  for (bool is_first_pass = true; arguments.repairs_names && report.get_violation_count() > 0; is_first_pass = false) {
-    const auto print_line = [](const std::string& line) { print_text("{}\n", line); };
-    HLFS_TRY_ASSIGN(const uint64_t change_count,
-                    session.loop.run_task(repair_names(session.admin.get_router(), report, is_first_pass, print_line)));
-    if (change_count == 0) break;
-    HLFS_TRY_ASSIGN(report, check_and_print_report(session, arguments));
-  }
+  if (arguments.repairs_names) HLFS_TRY(rebuild_and_print(session, arguments.options));
+  HLFS_TRY_ASSIGN(const FsckReport report, check_and_print_report(session, arguments));
   if (report.get_violation_count() > 0) {
     return make_error(ErrorCode::kCorruption, "{} violations", report.get_violation_count());
   }
@@ -76,6 +73,14 @@ Status run_fsck_command(const std::string& config_path, FsckArguments arguments)
 }
 
 }  // namespace
+
+Status rebuild_and_print(AdminSession& session, const FsckOptions& options) {
+  const auto print_line = [](const std::string& line) { print_text("{}\n", line); };
+  HLFS_TRY_ASSIGN(const uint64_t change_count,
+                  session.loop.run_task(rebuild_derived_rows(session.admin, options, print_line)));
+  if (change_count > 0) print_text("The repair made {} changes. Check /lost+found, if it exists.\n", change_count);
+  return {};
+}
 
 void register_fsck_commands(Command root) {
   const Command command = root.add_subcommand("fsck", "Check the stored rows of a quiet cluster",

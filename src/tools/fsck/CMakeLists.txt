@@ -1,1 +1,1 @@
-hlfs_add_library(fsck hlfs_cluster_map hlfs_event_loop hlfs_replication hlfs_routing xxhash)
+hlfs_add_library(fsck hlfs_admin hlfs_cluster_map hlfs_event_loop hlfs_replication hlfs_routing)

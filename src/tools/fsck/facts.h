@@ -11,10 +11,10 @@ namespace hlfs::fsck {
 
 // A fact's key is file_id:8 kind:1 detail shard:4. The comments give the detail and the value.
 enum class FactKind : uint8_t {
-  kInode,         // No detail; a digest of the name-set and xattr rows:8, and Inode.
+  kInode,         // No detail; Inode.
   kForward,       // No detail; Forward.
   kPlacement,     // No detail; Placement.
-  kResidue,       // No detail; no value.
+  kResidue,       // No detail; Residue.
   kRowsNoInode,   // No detail; no value. The shard has 'F' rows of the file, but no inode.
   kQueueItem,     // queue:1 order:8; no value.
   kGrant,         // The inode's shard:4, and the key's shard is the holder; BucketRuns.
@@ -37,6 +37,7 @@ enum QueueNumber : uint8_t {
   kTombstoneQueue,
   kUnpublishedTimeQueue,
   kTruncatedQueue,
+  kRetainedQueue,
 };
 
 // The key of a blob fact is shard:4 term:8 sequence:8 BlobSource:1 file_id:8, and its value is size:4 checksum:4.

@@ -1,7 +1,6 @@
 #include "fsck/file_checker.h"
 
 #include <algorithm>
-#include <tuple>
 
 #include "common/ids.h"
 #include "layout/narrow_layout.h"
@@ -34,14 +33,6 @@ std::string describe_name(std::string_view name_detail) {
   return fmt::format("directory={:#x} name={}", decode_integer(name_detail, 0, 8), quote_bytes(name_detail.substr(8)));
 }
 
-ReportedName decode_name(std::string_view name_detail, std::optional<uint32_t> holder) {
-  return {decode_integer(name_detail, 0, 8), std::string(name_detail.substr(8)), holder};
-}
-
-InodeCopy make_inode_copy(uint32_t shard, const proto::Inode& inode) {
-  return {shard, inode.generation(), inode.attributes().change_time()};
-}
-
 // The first pass has parsed every value once.
 template <class Message>
 Message decode_message(std::string_view value) {
@@ -62,17 +53,16 @@ void FileChecker::add_fact(std::string_view key, std::string_view value) {
   ShardFacts& facts = shards_[shard];
   switch (static_cast<FactKind>(key[8])) {
     case FactKind::kInode:
-      facts.digest = decode_integer(value, 0, 8);
-      return add_inode(shard, decode_message<proto::Inode>(value.substr(8)));
+      facts.has_inode = true;
+      return add_inode(shard, decode_message<proto::Inode>(value));
     case FactKind::kForward:
       facts.forward = decode_message<proto::Forward>(value);
-      maximum_generation_ = std::max(maximum_generation_, facts.forward->generation());
       return;
     case FactKind::kPlacement:
       facts.placement = decode_message<proto::Placement>(value);
       return;
     case FactKind::kResidue:
-      facts.has_residue = true;
+      facts.residue = decode_message<proto::Residue>(value);
       return;
     case FactKind::kRowsNoInode:
       facts.has_rows_without_inode = true;
@@ -95,118 +85,63 @@ void FileChecker::add_fact(std::string_view key, std::string_view value) {
 }
 
 void FileChecker::add_inode(uint32_t shard, proto::Inode inode) {
-  maximum_generation_ = std::max(maximum_generation_, inode.generation());
-  if (inode_) {
-    add_violation("duplicate_inode", "on shards {} and {}", home_, shard);
-    if (inode.generation() <= inode_->generation()) {
-      duplicates_.emplace(shard, std::move(inode));
-      return;
-    }
-    duplicates_.emplace(home_, std::move(*inode_));
-  }
+  if (++inode_count_ > 1) add_violation("duplicate_inode", "on shards {} and {}", home_, shard);
+  if (inode_ && inode.generation() <= inode_->generation()) return;
   inode_ = std::move(inode);
   home_ = shard;
 }
 
 void FileChecker::add_name(std::string_view detail, uint32_t shard, std::string_view value) {
-  const std::string_view name_detail = detail.substr(0, detail.size() - 2);
-  if (static_cast<NameSource>(detail.back()) == NameSource::kNameSet) {
-    if (!duplicates_.empty()) return;
+  if (const std::string_view name_detail = detail.substr(0, detail.size() - 2); name_detail != name_.detail) {
     finish_name();
-    unmatched_name_ = name_detail;
+    name_ = {.detail = std::string(name_detail)};
+  }
+  if (static_cast<NameSource>(detail.back()) == NameSource::kNameSet) {
+    ++name_.name_row_count;
     return;
   }
-  const auto entry = decode_message<proto::Entry>(value);
-  maximum_generation_ = std::max(maximum_generation_, entry.generation());
-  if (!duplicates_.empty()) {
-    shards_[entry.home()].is_entry_home = true;
-    return;
-  }
+  ++name_.entry_count;
+  if (inode_count_ > 1) return;
   ++shards_[shard].entry_count;
-  const bool is_in_name_set = name_detail == unmatched_name_;
-  if (is_in_name_set) {
-    unmatched_name_.clear();
-    if (!name_mismatch_.consistent_name) name_mismatch_.consistent_name = decode_name(name_detail, shard);
-  } else {
+  if (name_.entry_count > name_.name_row_count) {
     add_violation(inode_ ? "entry_without_name_row" : "entry_without_inode", "shard={} {}", shard,
-                  describe_name(name_detail));
-    name_mismatch_.surplus_entries.push_back(decode_name(name_detail, shard));
+                  describe_name(name_.detail));
   }
-  if (inode_) check_entry(name_detail, shard, entry, is_in_name_set);
+  if (inode_) check_entry(shard, decode_message<proto::Entry>(value));
 }
 
 void FileChecker::finish_name() {
-  if (unmatched_name_.empty()) return;
-  add_violation("name_row_without_entry", "{}", describe_name(unmatched_name_));
-  name_mismatch_.missing_entries.push_back(decode_name(unmatched_name_, std::nullopt));
+  if (name_.detail.empty()) return;
+  if (inode_count_ == 1 && name_.entry_count == 0)
+    add_violation("name_row_without_entry", "{}", describe_name(name_.detail));
+  if (inode_count_ > 1 || name_.entry_count != name_.name_row_count || name_.has_wrong_entry)
+    suspect_.names.insert({decode_integer(name_.detail, 0, 8), name_.detail.substr(8)});
 }
 
-void FileChecker::record_name_mismatch() {
-  if (name_mismatch_.missing_entries.empty() && name_mismatch_.surplus_entries.empty()) return;
-  if (report_.name_mismatches.size() >= FsckReport::kMaximumMismatchedFileCount && !is_directory()) return;
-  name_mismatch_.is_directory = is_directory();
-  name_mismatch_.has_name = has_name();
-  name_mismatch_.has_children =
-      std::ranges::any_of(shards_, [](const auto& item) { return item.second.entry_summary.entry_count() > 0; });
-  report_.name_mismatches.emplace(file_id_, std::move(name_mismatch_));
-}
-
-// Users can change both inodes after the loss, so the order of their change times proves nothing.
-bool FileChecker::may_discard_duplicate(uint32_t shard, const proto::Inode& duplicate) const {
-  const proto::Attributes& kept = inode_->attributes();
-  const proto::Attributes& discarded = duplicate.attributes();
-  if (kept.link_count() == 0 || discarded.link_count() == 0) return false;
-  // inode_ has left `shard` with every change that `duplicate` has. A buffered write can have an old change_time.
-  const bool is_ancestor = inode_->generation() == duplicate.generation() + 1 && inode_->departure_shard() == shard &&
-                           discarded.change_time() <= inode_->departure_change_time() &&
-                           discarded.data_version() <= inode_->departure_data_version();
-  const auto get_properties = [](const proto::Attributes& attributes) {
-    return std::tuple(attributes.mode(), attributes.user_id(), attributes.group_id(), attributes.access_time());
-  };
-  const bool has_same_metadata =
-      shards_.at(shard).digest == shards_.at(home_).digest && get_properties(discarded) == get_properties(kept);
-  const bool has_same_time = discarded.modify_time() == kept.modify_time();
-  if (is_directory()) {
-    // A stat can advance modify_time of a directory, but only to times_set_at.
-    const bool has_automatic_time = discarded.modify_time() == duplicate.times_set_at();
-    return duplicate.grant_version() <= inode_->grant_version() &&
-           (is_ancestor || (has_same_metadata && (has_same_time || has_automatic_time)));
+void FileChecker::record_suspect() {
+  for (const auto& [shard, facts] : shards_) {
+    if (facts.has_inode || facts.has_retained_copy() || facts.is_queued(kTombstoneQueue))
+      suspect_.copy_shards.insert(shard);
+    if (facts.range) suspect_.range_shards.insert(shard);
   }
-  // Users have removed every name through which they could change it. Name rows without entries keep both inodes.
-  if (std::ranges::none_of(shards_, [](const auto& item) { return item.second.is_entry_home; })) return true;
-  const bool has_same_content =
-      discarded.data_version() == kept.data_version() && discarded.size() == kept.size() && has_same_time;
-  if (is_ancestor) return has_same_content || !shards_.at(shard).is_entry_home;
-  return has_same_metadata && has_same_content && duplicate.modify_time_set_at() == inode_->modify_time_set_at();
+  if (report_.suspects.size() < FsckReport::kMaximumSuspectCount || is_directory() || !suspect_.range_shards.empty())
+    report_.suspects.emplace(file_id_, std::move(suspect_));
 }
 
-void FileChecker::record_home_mismatch() {
-  const bool has_only_wrong_entries = duplicates_.empty() && !has_wrong_forward_;
-  const bool has_diverged = std::ranges::any_of(
-      duplicates_, [this](const auto& item) { return !may_discard_duplicate(item.first, item.second); });
-  if (has_diverged) ++(is_directory() ? report_.diverged_directory_count : report_.diverged_file_count);
-  // Leaves capacity for the other mismatches, which must be repaired before any name.
-  if (report_.home_mismatches.size() >= FsckReport::kMaximumMismatchedFileCount / (has_only_wrong_entries ? 2 : 1))
-    return;
-  HomeMismatch& mismatch = report_.home_mismatches[file_id_];
-  mismatch.has_only_wrong_entries = has_only_wrong_entries;
-  mismatch.maximum_generation = maximum_generation_;
-  if (inode_) mismatch.home = make_inode_copy(home_, *inode_);
-  mismatch.has_diverged = has_diverged;
-  for (const auto& [shard, duplicate] : duplicates_) mismatch.duplicates.push_back(make_inode_copy(shard, duplicate));
-}
-
-void FileChecker::check_entry(std::string_view name_detail, uint32_t shard, const proto::Entry& entry,
-                              bool is_in_name_set) {
+void FileChecker::check_entry(uint32_t shard, const proto::Entry& entry) {
+  const std::string_view name_detail = name_.detail;
   const proto::Attributes& attributes = inode_->attributes();
-  if (entry.type() != attributes.type()) add_violation("entry_type", "shard={} {}", shard, describe_name(name_detail));
+  if (entry.type() != attributes.type()) {
+    add_violation("entry_type", "shard={} {}", shard, describe_name(name_detail));
+    name_.has_wrong_entry = true;
+  }
   if (entry.home() != home_ || entry.generation() != inode_->generation()) {
     if (entry.generation() < inode_->generation() && shards_[home_].is_queued(kRepairQueue)) {
       is_misplaced_ = true;
     } else {
       add_violation("pointer", "shard={} {} has home={} generation={}, expected home={} generation={}", shard,
                     describe_name(name_detail), entry.home(), entry.generation(), home_, inode_->generation());
-      has_wrong_pointer_ |= is_in_name_set;
+      name_.has_wrong_entry = true;
     }
   }
   if (!is_directory()) {
@@ -224,23 +159,33 @@ void FileChecker::check_entry(std::string_view name_detail, uint32_t shard, cons
 
 void FileChecker::finish() {
   if (file_id_ == kRootId && is_directory()) reachability_.add_root();
-  if (!duplicates_.empty()) {
-    // These violations prevent the repair, so it has to know them before it discards an inode.
-    for (const auto& [shard, facts] : shards_) check_range(shard, facts);
-    check_grants();
-    // The other checks need one name set and one home.
-    return record_home_mismatch();
-  }
   finish_name();
+  check_retained_copies();
+  for (const auto& [shard, facts] : shards_) check_range(shard, facts);
+  check_grants();
+  // Those checks need one name set and one home.
+  if (inode_count_ <= 1) check_file();
+  if (has_violation_) record_suspect();
+}
+
+void FileChecker::check_retained_copies() {
+  for (const auto& [shard, facts] : shards_) {
+    if (!facts.has_retained_copy()) continue;
+    ++report_.retained_count;
+    const uint32_t generation = facts.residue->retained_inode().generation();
+    if (inode_ && generation >= inode_->generation()) {
+      add_violation("outdated_inode", "shard={} retains generation={}, but home={} has generation={}", shard,
+                    generation, home_, inode_->generation());
+    }
+  }
+}
+
+void FileChecker::check_file() {
   check_forward_rows();
-  record_name_mismatch();
-  if (has_wrong_forward_ || has_wrong_pointer_) record_home_mismatch();
   for (const auto& [shard, facts] : shards_) {
     check_placement(shard, facts);
     check_queues(shard, facts);
-    check_range(shard, facts);
   }
-  check_grants();
   if (file_id_ == kRootId && is_directory()) {
     const uint64_t parent_id = inode_->attributes().parent_id();
     if (parent_id != kRootId) add_violation("directory_parent", "the root has parent_id={:#x}", parent_id);
@@ -255,17 +200,14 @@ void FileChecker::check_forward_rows() {
   const bool is_away = inode_ && home_ != birth_shard;
   if (is_away && !shards_[birth_shard].forward) {
     add_violation("missing_forward", "home={}", home_);
-    has_wrong_forward_ = true;
   }
   for (const auto& [shard, facts] : shards_) {
     if (!facts.forward) continue;
     if (shard != birth_shard || (inode_ ? !is_away : !has_tombstone)) {
       add_violation("unexpected_forward", "shard={}", shard);
-      has_wrong_forward_ |= shard == birth_shard;
     } else if (inode_ && (facts.forward->home() != home_ || facts.forward->generation() != inode_->generation())) {
       add_violation("outdated_forward", "home={} generation={}, expected home={} generation={}", facts.forward->home(),
                     facts.forward->generation(), home_, inode_->generation());
-      has_wrong_forward_ = true;
     }
   }
 }
@@ -303,7 +245,8 @@ void FileChecker::check_queues(uint32_t shard, const ShardFacts& facts) {
     if (count != (is_expected ? 1 : 0)) add_violation(kind, "shard={} item_count={}", shard, count);
   };
   check_membership("orphan_queue", kOrphanQueue, is_home(shard) && !has_name());
-  check_membership("residue_queue", kResidueQueue, facts.has_residue);
+  check_membership("residue_queue", kResidueQueue, facts.residue && !facts.has_retained_copy());
+  check_membership("retention_queue", kRetainedQueue, facts.has_retained_copy());
   check_membership("time_queue", kUnpublishedTimeQueue, facts.range && facts.range->is_time_unpublished());
   check_membership("truncation_queue", kTruncatedQueue, is_home(shard) && inode_->has_truncated_blocks());
   check_membership("directory_queue", kDirectoryQueue, is_home(shard) && is_directory() && has_name());
@@ -317,8 +260,8 @@ void FileChecker::check_queues(uint32_t shard, const ShardFacts& facts) {
     if (item.queue == kTruncatedQueue) ++report_.pending_counts["truncation"];
     if (item.queue == kTombstoneQueue) ++report_.pending_counts["tombstone"];
   }
-  if (facts.has_rows_without_inode && !facts.has_residue) add_violation("rows_without_inode", "shard={}", shard);
-  if (facts.has_residue && is_home(shard)) add_violation("residue_of_live_inode", "shard={}", shard);
+  if (facts.has_rows_without_inode && !facts.residue) add_violation("rows_without_inode", "shard={}", shard);
+  if (facts.residue && is_home(shard)) add_violation("residue_of_live_inode", "shard={}", shard);
   if (inode_ && facts.is_queued(kTombstoneQueue)) add_violation("tombstone_of_live_inode", "shard={}", shard);
 }
 
@@ -326,8 +269,6 @@ void FileChecker::check_range(uint32_t shard, const ShardFacts& facts) {
   const proto::Range& range = facts.range ? *facts.range : proto::Range::default_instance();
   if (facts.range && !(is_directory() && has_name())) {
     add_violation("range_without_directory", "shard={}", shard);
-    if (report_.abandoned_ranges.size() < FsckReport::kMaximumMismatchedFileCount)
-      report_.abandoned_ranges.push_back({file_id_, shard, facts.entry_summary.entry_count() > 0});
   } else if (facts.range && !is_subset(range.buckets(), facts.grant.value_or(proto::BucketRuns{}))) {
     add_violation("range_outside_grant", "shard={}", shard);
   } else if (facts.range && range.is_narrow() != is_narrow(inode_->attributes())) {

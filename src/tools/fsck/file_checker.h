@@ -36,26 +36,33 @@ class FileChecker {
   struct ShardFacts {
     std::optional<proto::Forward> forward;
     proto::Placement placement;
-    bool has_residue = false;
+    std::optional<proto::Residue> residue;
     bool has_rows_without_inode = false;
     std::vector<QueueItem> queue_items;
     std::optional<proto::BucketRuns> grant;
     std::optional<proto::Range> range;
     proto::Range entry_summary;
-    uint64_t entry_count = 0;    // Entries that refer to the file.
-    bool is_entry_home = false;  // An entry names this shard as the home.
-    uint64_t digest = 0;         // Of the name-set and xattr rows of this shard's inode.
+    uint64_t entry_count = 0;  // Entries that refer to the file.
+    bool has_inode = false;
 
+    bool has_retained_copy() const { return residue && residue->has_retained_inode(); }
     bool is_queued(uint8_t queue) const;
+  };
+  // The facts of one name.
+  struct NameFacts {
+    std::string detail;  // directory_id:8 name
+    size_t name_row_count = 0;
+    size_t entry_count = 0;
+    bool has_wrong_entry = false;
   };
 
   void add_inode(uint32_t shard, proto::Inode inode);
   void add_name(std::string_view detail, uint32_t shard, std::string_view value);
-  void check_entry(std::string_view name_detail, uint32_t shard, const proto::Entry& entry, bool is_in_name_set);
+  void check_entry(uint32_t shard, const proto::Entry& entry);
   void finish_name();
-  void record_name_mismatch();
-  void record_home_mismatch();
-  bool may_discard_duplicate(uint32_t shard, const proto::Inode& duplicate) const;
+  void check_file();
+  void record_suspect();
+  void check_retained_copies();
   void check_forward_rows();
   void check_placement(uint32_t shard, const ShardFacts& facts);
   void check_queues(uint32_t shard, const ShardFacts& facts);
@@ -67,6 +74,7 @@ class FileChecker {
 
   template <class... Arguments>
   void add_violation(const char* kind, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    has_violation_ = true;
     report_.add_violation(kind, "file={:#x} {}", file_id_, fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
@@ -76,13 +84,11 @@ class FileChecker {
   ReachabilityChecker& reachability_;
   std::optional<proto::Inode> inode_;
   uint32_t home_ = 0;
-  std::map<uint32_t, proto::Inode> duplicates_;  // By shard: the inodes whose generation is not above that of inode_.
-  uint32_t maximum_generation_ = 0;
-  bool has_wrong_forward_ = false;
-  bool has_wrong_pointer_ = false;  // In the entry of a name in the name set.
-  NameMismatch name_mismatch_;
+  size_t inode_count_ = 0;  // inode_ has the highest generation among them.
   std::map<uint32_t, ShardFacts> shards_;
-  std::string unmatched_name_;  // directory_id:8 name of the name-set row whose entry must come next.
+  NameFacts name_;
+  SuspectFile suspect_;
+  bool has_violation_ = false;
   bool is_misplaced_ = false;
 };
 

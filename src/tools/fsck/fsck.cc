@@ -80,7 +80,7 @@ class ClusterCheck {
     }
     const auto busy_shard =
         std::ranges::find_if(shards_, [](const Shard& shard) { return shard.leader->snapshot->has_intents(); });
-    if (busy_shard != shards_.end() && !(is_last_attempt && quiet_status)) {
+    if (busy_shard != shards_.end() && !(is_last_attempt && (quiet_status || options_.finds_suspects))) {
       co_return make_error(ErrorCode::kBusy, "the cluster is not quiet: shard {} has transactions in progress",
                            busy_shard->id);
     }
@@ -94,7 +94,7 @@ class ClusterCheck {
     HLFS_CO_TRY(co_await run_on_all_shards(&ClusterCheck::scan_shard));
     renewal.cancel_all();
     HLFS_CO_TRY(row_checker_.finish());
-    if (report_.get_violation_count() > 0) HLFS_CO_TRY(quiet_status);
+    if (report_.get_violation_count() > 0 && !options_.finds_suspects) HLFS_CO_TRY(quiet_status);
     co_return report_;
   }
 
@@ -222,6 +222,7 @@ class ClusterCheck {
     HLFS_CO_TRY(co_await scan_interval(shard, followers, kBlobRowsBegin, kBlobRowsEnd, checker));
     HLFS_CO_TRY(co_await scan_interval(shard, followers, "\x20", "\xff", checker));
     checker.finish();
+    if (options_.finds_suspects) co_return Status{};
     std::vector<Task<Status>> tasks;
     for (const Replica& replica : shard.replicas) {
       if (replica.snapshot) tasks.push_back(count_unreferenced_blobs(shard, replica));
@@ -245,7 +246,8 @@ class ClusterCheck {
         checker.add_row(page.keys(index), page.values(index));
       }
       for (const Replica* follower : followers) HLFS_CO_TRY(co_await compare_page(*follower, request, page));
-      for (int index = 0; begin == kBlobRowsBegin && index < page.values_size(); index += blobs_per_request_) {
+      const bool checks_blobs = begin == kBlobRowsBegin && !options_.finds_suspects;
+      for (int index = 0; checks_blobs && index < page.values_size(); index += blobs_per_request_) {
         HLFS_CO_TRY(co_await check_blob_copies(shard, page, index));
       }
       request.set_begin(page.next_key());

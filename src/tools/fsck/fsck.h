@@ -19,6 +19,8 @@ struct FsckOptions {
   bool verify_content = false;
   // Compares the rows of each follower with those of its leader.
   bool compare_replicas = false;
+  // For a rebuild: checks no blob file, and reports the violations of a cluster that is not quiet, which may be false.
+  bool finds_suspects = false;
   // How long to repeat the check while a shard has no leader or transactions are in progress.
   Duration quiet_timeout = 10s;
   // Each of at most three sorts spills to a file in `temporary_directory` above this size.

@@ -25,6 +25,7 @@ std::string describe_report(const FsckReport& report) {
       "files        {} ({} bytes, {} blobs)\ndirectories  {}\nnames        {} ({} pointer entries)\nmisplaced    {}\n",
       report.file_count, report.data_bytes, report.blob_count, report.directory_count, report.name_count,
       report.pointer_count, report.misplaced_count);
+  if (report.retained_count > 0) text += fmt::format("retained     {} copies\n", report.retained_count);
   if (report.uncompared_replica_count > 0) {
     text += fmt::format("uncompared   {} replicas\n", report.uncompared_replica_count);
   }

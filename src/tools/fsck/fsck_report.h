@@ -4,7 +4,7 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -15,44 +15,20 @@ namespace hlfs {
 struct ReportedName {
   uint64_t directory_id = 0;
   std::string name;
-  std::optional<uint32_t> holder;  // The shard with its entry. No redirect leads to the holder of a removed directory.
+
+  auto operator<=>(const ReportedName&) const = default;
 };
 
-// A file or directory whose entries differ from its name set.
-struct NameMismatch {
-  std::vector<ReportedName> missing_entries;
-  std::vector<ReportedName> surplus_entries;
-  std::optional<ReportedName> consistent_name;  // The first name that has both an entry and a name-set row.
-  bool is_directory = false;
-  bool has_name = false;      // It has an inode whose name set is not empty.
-  bool has_children = false;  // Some shard stores entries of this directory.
-};
-
-struct InodeCopy {
-  uint32_t shard = 0;
-  uint32_t generation = 0;
-  int64_t change_time = 0;
-};
-
-// A file with several inodes, or whose forward row or entries name the wrong home.
-struct HomeMismatch {
-  std::optional<InodeCopy> home;  // The inode with the highest generation.
-  std::vector<InodeCopy> duplicates;
-  bool has_only_wrong_entries = false;  // Requests reach the home through the birth shard.
-  bool has_diverged = false;            // A duplicate has a state that must not be discarded.
-  uint32_t maximum_generation = 0;      // Of its inodes, entries and forward row.
-};
-
-// The range of a directory that has no inode or no name.
-struct AbandonedRange {
-  uint64_t directory_id = 0;
-  uint32_t shard = 0;
-  bool has_entries = false;
+// A file or directory about which the shards disagree, with the rows that a rebuild has to read.
+struct SuspectFile {
+  std::set<uint32_t> copy_shards;  // They have an inode, a retained copy or a tombstone.
+  std::set<uint32_t> range_shards;
+  std::set<ReportedName> names;  // Those whose name-set rows and entries do not match.
 };
 
 struct FsckReport {
   static constexpr uint64_t kExamplesPerKind = 5;
-  static constexpr size_t kMaximumMismatchedFileCount = 100'000;
+  static constexpr size_t kMaximumSuspectCount = 1'000'000;
 
   uint64_t file_count = 0;       // Inodes with a name, other than directories.
   uint64_t directory_count = 0;  // The root included.
@@ -61,6 +37,7 @@ struct FsckReport {
   uint64_t data_bytes = 0;
   uint64_t blob_count = 0;
   uint64_t row_count = 0;
+  uint64_t retained_count = 0;  // Copies that the sources of moves retain.
   // Followers that compare_replicas skipped because they were unreachable or at another log index.
   uint64_t uncompared_replica_count = 0;
   uint64_t unanswered_replica_count = 0;  // Their blobs were not checked.
@@ -73,14 +50,8 @@ struct FsckReport {
   std::map<std::string, uint64_t> violation_counts;
   // "KIND: description", for the first kExamplesPerKind violations of each kind. ASCII only.
   std::vector<std::string> violation_examples;
-  // For the repair. Each has up to kMaximumMismatchedFileCount elements, but name_mismatches has all directories.
-  std::map<uint64_t, NameMismatch> name_mismatches;  // By file id.
-  std::map<uint64_t, HomeMismatch> home_mismatches;  // By file id.
-  std::vector<AbandonedRange> abandoned_ranges;
-  std::vector<uint64_t> unreachable_directory_ids;
-  // Inodes with HomeMismatch::has_diverged, including those for which home_mismatches has no capacity.
-  uint64_t diverged_file_count = 0;
-  uint64_t diverged_directory_count = 0;
+  // By file id. Beyond kMaximumSuspectCount only directories are added, on which the names of the others depend.
+  std::map<uint64_t, SuspectFile> suspects;
 
   uint64_t get_pending_count() const;
   uint64_t get_violation_count() const;

@@ -50,8 +50,7 @@ Status ReachabilityChecker::finish(FsckReport& report) {
     if (key.back() != kAncestor) return;
     const uint64_t directory_id = decode_integer(key, 0, 8);
     report.add_violation("unreachable_directory", "file={:#x}", directory_id);
-    if (report.unreachable_directory_ids.size() < FsckReport::kMaximumMismatchedFileCount)
-      report.unreachable_directory_ids.push_back(directory_id);
+    report.suspects.try_emplace(directory_id);
   });
 }
 

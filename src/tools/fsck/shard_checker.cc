@@ -1,7 +1,5 @@
 #include "fsck/shard_checker.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <functional>
 #include <set>
@@ -21,10 +19,6 @@ std::string make_name_detail(std::string_view directory_id, std::string_view nam
 bool has_content_for_length(const proto::Extent& extent) {
   if (extent.has_blob()) return uint64_t{extent.blob_offset()} + extent.length() <= extent.blob().size();
   return extent.inline_data().size() == extent.length();
-}
-
-uint64_t extend_digest(uint64_t digest, std::string_view key, std::string_view value) {
-  return XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits_withSeed(key.data(), key.size(), digest));
 }
 
 }  // namespace
@@ -175,7 +169,6 @@ bool ShardChecker::add_file_row(std::string_view key, std::string_view value) {
     case 'N':
       if (suffix.size() < 9) return false;
       ++file_->name_count;
-      file_->digest = extend_digest(file_->digest, key, value);
       // The inode row precedes the name set. Names without an inode are residue, and have no entries.
       if (file_->attributes) {
         const std::string detail = make_name_detail(suffix.substr(0, 8), suffix.substr(8), NameSource::kNameSet);
@@ -184,7 +177,6 @@ bool ShardChecker::add_file_row(std::string_view key, std::string_view value) {
       return true;
     case 'X':
       ++file_->xattr_count;
-      file_->digest = extend_digest(file_->digest, key, value);
       return !suffix.empty();
     default:
       return false;
@@ -234,7 +226,7 @@ void ShardChecker::finish_file() {
   if (!file_) return;
   const FileRows file = *std::exchange(file_, std::nullopt);
   if (!file.attributes) return emit_fact(file.file_id, FactKind::kRowsNoInode, {}, shard_, {});
-  emit_fact(file.file_id, FactKind::kInode, {}, shard_, encode_integer(file.digest, 8) + file.inode_row);
+  emit_fact(file.file_id, FactKind::kInode, {}, shard_, file.inode_row);
   const proto::Attributes& attributes = *file.attributes;
   const auto check_count = [&](const char* kind, uint64_t stored, uint64_t counted) {
     if (stored == counted) return;
@@ -257,7 +249,7 @@ void ShardChecker::finish_file() {
 }
 
 bool ShardChecker::add_queue_item(std::string_view key) {
-  if (key.size() != 18 || key[1] < kLayoutMisplacedQueue || key[1] > kTruncatedQueue) return false;
+  if (key.size() != 18 || key[1] < kLayoutMisplacedQueue || key[1] > kRetainedQueue) return false;
   if (key[1] == kLayoutMisplacedQueue) {
     counted_state_.set_layout_misplaced_count(counted_state_.layout_misplaced_count() + 1);
   } else if (key[1] == kRenameMisplacedQueue) {

@@ -33,7 +33,6 @@ class ShardChecker {
     uint64_t file_id = 0;
     std::optional<proto::Attributes> attributes;
     std::string inode_row;
-    uint64_t digest = 0;  // Of the name-set and xattr rows.
     uint64_t name_count = 0;
     uint64_t xattr_count = 0;
     uint64_t allocated_bytes = 0;

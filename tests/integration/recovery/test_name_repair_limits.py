@@ -1,8 +1,7 @@
-"""Lost changes of names that `fsck --repair-names` must repair."""
+"""Lost changes of names that `cluster recover` must repair."""
 import contextlib
 import json
 import os
-import re
 import shutil
 import signal
 import subprocess
@@ -10,7 +9,6 @@ import sys
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import import_hlfs, wait_until
 from separate_servers import SeparateServers
 
@@ -66,8 +64,9 @@ def read_report(cluster):
 
 
 def check_repair(cluster):
+    """Requires that the recovery has left no violation."""
     result = cluster.run("fsck", "--repair-names", *TIMEOUT, check=False)
-    assert result.returncode == 0, result.stdout + result.stderr
+    assert result.returncode == 0 and ": done" not in result.stdout, result.stdout + result.stderr
 
 
 def test_repeated_link_keeps_the_link_count(servers):
@@ -135,54 +134,16 @@ def test_lost_moves_are_repaired(servers):
         servers.run("rebalance", "resume")
         servers.wait_for_rebalance()
     report = read_report(servers)
-    assert "duplicate_inode" in report["violations"]
     check_repair(servers)
     with hlfs.Client(servers.client_config) as client:
         names = client.listdir("/")
-        # A file is gone if only its new home has lost the move.
-        assert len(names) == report["file_count"] - report["violations"]["duplicate_inode"] > 0
+        assert len(names) == report["file_count"] > 0
         assert all(client.read_bytes(f"/{name}").decode() == name.removeprefix("final") for name in names)
     servers.wait_for_rebalance()
 
 
-def test_changed_duplicates_prevent_every_change(servers):
-    with hlfs.Client(servers.client_config) as client:
-        for index in range(40):
-            client.write_bytes(f"/old{index}", f"{index}".encode())
-    with lose_operations(servers) as client:
-        for index in range(40):
-            client.rename(f"/old{index}", f"/new{index}")
-        servers.run("rebalance", "resume")
-        servers.wait_for_rebalance()
-    violations = read_report(servers)["violations"]
-    with hlfs.Client(servers.client_config) as client:
-        names = client.listdir("/")
-        indexes = [index for index in range(40) if f"old{index}" in names and f"new{index}" in names]
-        assert len(indexes) > 3
-        client.link(f"/old{indexes[0]}", "/link")
-        client.chmod(f"/old{indexes[1]}", 0o400)
-        client.setxattr(f"/old{indexes[2]}", "user.key", b"first")
-    with hlfs.Client(servers.client_config) as client:
-        for index in indexes:
-            client.setxattr(f"/new{index}", "user.key", b"second")
-    result = servers.run("fsck", "--repair-names", *TIMEOUT, check=False)
-    assert result.returncode != 0 and result.stdout.count("keep file=") == 3, result.stdout + result.stderr
-    assert read_report(servers)["violations"] == violations
-    with hlfs.Client(servers.client_config) as client:
-        assert client.read_bytes("/link") == f"{indexes[0]}".encode()
-        assert client.stat(f"/old{indexes[1]}").st_mode & 0o777 == 0o400
-        assert client.getxattr(f"/old{indexes[2]}", "user.key") == b"first"
-        # The documented resolution.
-        for path in ["/link"] + [f"/old{index}" for index in indexes[:3]]:
-            client.unlink(path)
-    wait_until(lambda: read_report(servers)["violations"]["duplicate_inode"] == violations["duplicate_inode"] - 3)
-    check_repair(servers)
-    with hlfs.Client(servers.client_config) as client:
-        assert [int(client.read_bytes(f"/new{index}")) for index in indexes] == indexes
-
-
-def test_removal_of_all_listed_names_resolves_a_refusal(servers):
-    """Each inode has a name row without an entry, so no unlink deletes it."""
+def test_lost_repeated_moves_are_repaired(servers):
+    """Each inode of a file has a name row without an entry."""
     def move_files():
         servers.run("rebalance", "resume")
         servers.wait_for_rebalance()
@@ -193,7 +154,6 @@ def test_removal_of_all_listed_names_resolves_a_refusal(servers):
         for index in indexes:
             client.write_bytes(f"/old{index}", b"content")
             client.link(f"/old{index}", f"/runa{index}")
-        file_ids = [client.stat(f"/old{index}").st_ino for index in indexes]
     with lose_operations(servers) as client:
         for index in indexes:
             client.unlink(f"/runa{index}")
@@ -204,16 +164,13 @@ def test_removal_of_all_listed_names_resolves_a_refusal(servers):
         move_files()
         for index in indexes:
             client.link(f"/new{index}", f"/runb{index}")
-    output = servers.run("fsck", "--repair-names", *TIMEOUT, check=False).stdout
-    kept_ids = {int(text, 16) for text in re.findall(r"keep file=(\w+)", output)}
-    assert kept_ids
+    check_repair(servers)
     with hlfs.Client(servers.client_config) as client:
-        names = client.listdir("/")
-    for name in names:
-        if file_ids[int(re.search(r"\d+", name)[0])] in kept_ids:
-            with hlfs.Client(servers.client_config) as client:
-                client.unlink(f"/{name}")
-    wait_until(lambda: servers.run("fsck", "--repair-names", *TIMEOUT, check=False).returncode == 0, timeout=90)
+        paths = [f"/{name}" for name in client.listdir("/")]
+        assert {client.read_bytes(path) for path in paths} == {b"content"}
+        link_counts = {status.st_ino: status.st_nlink for status in map(client.stat, paths)}
+    assert sum(link_counts.values()) == len(paths)
+    assert len(link_counts) == read_report(servers)["file_count"]
 
 
 PAUSED_WRITER_SCRIPT = """
@@ -253,14 +210,10 @@ def test_repair_discards_no_late_buffered_write(servers, loses_append):
     writer.send_signal(signal.SIGCONT)
     confirmed_paths = writer.communicate()[0].split()
     assert confirmed_paths
-    result = servers.run("fsck", "--repair-names", *TIMEOUT, check=False)
-    if result.returncode != 0:
-        assert "keep file=" in result.stdout
-        return
+    servers.run("fsck", "--repair-names", *TIMEOUT)
     with hlfs.Client(servers.client_config) as client:
         contents = {client.read_bytes(path)[:4] for path in confirmed_paths if client.exists(path)}
-    with expect_failure("repair-discards-late-write") if loses_append else contextlib.nullcontext():
-        assert contents == {b"new!"}
+    assert contents == {b"new!"}
 
 
 def test_lost_widenings_are_repaired(servers):
@@ -271,5 +224,7 @@ def test_lost_widenings_are_repaired(servers):
         for index in range(12):
             for file_index in range(70):
                 client.write_bytes(f"/directory{index}/{file_index}", b"")
-    with expect_failure("recover-leaves-partial-transactions"):
-        check_repair(servers)
+    check_repair(servers)
+    with hlfs.Client(servers.client_config) as client:
+        name_count = sum(len(client.listdir(f"/directory{index}")) for index in range(12))
+    assert name_count == read_report(servers)["file_count"] > 0

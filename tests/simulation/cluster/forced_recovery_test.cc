@@ -65,6 +65,11 @@ TEST(ForcedRecoveryTest, ServerThatHasLostOneReplicaKeepsItsOtherLogs) {
 
   const auto groups = cluster.run_task(cluster.get_admin().recover_without({ServerId{0}, ServerId{2}}, 20s));
   EXPECT_ERROR(groups, ErrorCode::kTimeout);
+  // The damaged shard is unblocked only after the map group.
+  cluster.heal_faults();
+  cluster.get_simulator().run_for(5s);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().recover_without({ServerId{0}, ServerId{2}})));
+  EXPECT_EQ(cluster.run_task(cluster.rebuild_rows()).value(), 0);
   EXPECT_OK(cluster.check_final_state());
 }
 
@@ -76,6 +81,7 @@ void recover_without_first_two_servers(SimulatedCluster& cluster) {
   cluster.heal_faults();
   cluster.get_simulator().run_for(5s);
   ASSERT_OK(cluster.run_task(cluster.get_admin().recover_without({ServerId{0}, ServerId{1}})));
+  ASSERT_OK(cluster.run_task(cluster.rebuild_rows()));
 }
 
 TEST(ForcedRecoveryTest, MemberThatKnowsOfItsExclusionRevivesItsGroups) {

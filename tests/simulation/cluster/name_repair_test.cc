@@ -1,11 +1,9 @@
 // The repair of name changes that a forced recovery has left on only some shards.
-#include "fsck/name_repair.h"
-
 #include <gmock/gmock.h>
 
 #include "history/workload/operations.h"
 #include "layout/name_hash.h"
-#include "simulation/simulated_cluster.h"
+#include "simulation/cluster/data_loss.h"
 #include "support/assertions.h"
 
 namespace hlfs::history {
@@ -17,7 +15,7 @@ const EntryName kLostFound{kRootId, "lost+found"};
 EntryName make_name(std::string_view prefix, uint64_t index) { return {kRootId, fmt::format("{}{}", prefix, index)}; }
 
 // Creates files "aN" and "bN", and runs `make_operations(N)` while server 2 is down. Shards 0 and 1 then lose those,
-// and the work of the following `delay`.
+// and the work of the following `delay`. They serve without a rebuild, as after `log/reset`.
 void lose_operations(SimulatedCluster& cluster, const std::function<std::vector<Operation>(uint64_t)>& make_operations,
                      Duration delay = 1s) {
   SimulatedClient& client = cluster.add_client();
@@ -37,13 +35,15 @@ void lose_operations(SimulatedCluster& cluster, const std::function<std::vector<
   cluster.heal_faults();
   cluster.get_simulator().run_for(5s);
   ASSERT_OK(cluster.run_task(cluster.get_admin().recover_without({ServerId{0}, ServerId{1}})));
+  ASSERT_OK(serve_without_rebuild(cluster));
   cluster.get_simulator().run_for(30s);
 }
 
-// No file moves before the loss, and the renamed ones move before the repair.
+// No file moves before the loss, and the renamed ones move before the repair. No copy is retained until the loss.
 SimulatedClusterOptions make_options() {
   SimulatedClusterOptions options;
   options.server.shard.move_delay = 20s;
+  options.server.shard.retention_interval = 100ms;
   return options;
 }
 
@@ -53,34 +53,22 @@ SimulatedClusterOptions make_narrow_options() {
   return options;
 }
 
-// The first pass uses `report`, which may be outdated.
-Result<FsckReport> repair_until_unchanged(SimulatedCluster& cluster, FsckReport report) {
-  for (bool is_first_pass = true;; is_first_pass = false) {
-    HLFS_TRY_ASSIGN(const uint64_t change_count,
-                    cluster.run_task(repair_names(cluster.get_admin().get_router(), report, is_first_pass,
-                                                  [](const std::string&) {})));
-    if (change_count == 0) return report;
-    HLFS_TRY_ASSIGN(report, cluster.run_fsck(false));
-  }
-}
-
-Result<FsckReport> repair_until_unchanged(SimulatedCluster& cluster) {
+Result<FsckReport> repair_and_check(SimulatedCluster& cluster) {
+  HLFS_TRY(cluster.run_task(cluster.rebuild_rows()));
   HLFS_TRY_ASSIGN(FsckReport report, cluster.run_fsck(false));
-  return repair_until_unchanged(cluster, std::move(report));
+  if (report.get_violation_count() > 0) return make_error(ErrorCode::kCorruption, "{}", describe_report(report));
+  return report;
 }
 
-// Requires violations of `kinds`, and that the repair removes all violations but no inode.
-void check_repair(SimulatedCluster& cluster, std::initializer_list<const char*> kinds) {
-  const FsckReport initial_report = cluster.run_fsck(false).value();
+// Requires violations of `kinds`, and that the repair removes all violations, and no inode but the duplicates that do
+// not become one of `saved_count` new files.
+void check_repair(SimulatedCluster& cluster, std::initializer_list<const char*> kinds, uint64_t saved_count = 0) {
+  FsckReport initial_report = cluster.run_fsck(false).value();
   for (const char* kind : kinds) EXPECT_TRUE(initial_report.violation_counts.contains(kind)) << kind;
-  uint64_t duplicate_count = 0;
-  for (const auto& [file_id, mismatch] : initial_report.home_mismatches) duplicate_count += mismatch.duplicates.size();
-  const Result<FsckReport> report = repair_until_unchanged(cluster);
-  ASSERT_OK(report);
-  ASSERT_EQ(report->get_violation_count(), 0) << describe_report(*report);
+  ASSERT_OK_AND_ASSIGN(const FsckReport report, repair_and_check(cluster));
   const bool has_lost_found = cluster.execute(cluster.add_client(), make_lookup(kLostFound)).has_value();
-  EXPECT_EQ(report->file_count + report->directory_count + duplicate_count,
-            initial_report.file_count + initial_report.directory_count + (has_lost_found ? 1 : 0));
+  EXPECT_EQ(report.file_count + report.directory_count + initial_report.violation_counts["duplicate_inode"],
+            initial_report.file_count + initial_report.directory_count + saved_count + (has_lost_found ? 1 : 0));
   ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({ServerId{3}})));
   EXPECT_OK(cluster.check_convergence());
 }
@@ -102,9 +90,8 @@ TEST(NameRepairTest, LostLinksUnlinksAndRenamesAreRepaired) {
     EXPECT_TRUE(initial_report.violation_counts.contains(kind)) << kind;
   }
 
-  const Result<FsckReport> report = repair_until_unchanged(cluster);
+  const Result<FsckReport> report = repair_and_check(cluster);
   ASSERT_OK(report);
-  EXPECT_EQ(report->get_violation_count(), 0) << describe_report(*report);
   EXPECT_EQ(report->file_count, initial_report.file_count);
   SimulatedClient& client = cluster.add_client();
   for (uint64_t index = 0; index < kFileCount; ++index) {
@@ -134,14 +121,14 @@ TEST(NameRepairTest, FileKeepsItsOnlyEntryIfItsFormerNameIsTaken) {
   check_repair(cluster, {"entry_without_name_row", "name_row_without_entry"});
   SimulatedClient& client = cluster.add_client();
   size_t kept_entry_count = 0;
-  for (const auto& [file_id, mismatch] : initial_report.name_mismatches) {
-    if (mismatch.missing_entries.empty() || mismatch.surplus_entries.empty()) continue;
+  for (const auto& [file_id, suspect] : initial_report.suspects) {
+    if (suspect.names.size() != 2) continue;
     const auto has_name = [&, id = file_id](const ReportedName& name) {
       const Result<Outcome> outcome = cluster.execute(client, make_lookup({kRootId, name.name}));
       return outcome && get_file_id(*outcome) == id;
     };
-    EXPECT_NE(has_name(mismatch.missing_entries[0]), has_name(mismatch.surplus_entries[0])) << file_id;
-    kept_entry_count += has_name(mismatch.surplus_entries[0]) ? 1 : 0;
+    EXPECT_NE(has_name(*suspect.names.begin()), has_name(*suspect.names.rbegin())) << file_id;
+    kept_entry_count += has_name(*suspect.names.rbegin()) ? 1 : 0;
   }
   EXPECT_GT(kept_entry_count, 0);
 }
@@ -183,25 +170,6 @@ TEST(NameRepairTest, LostSecondMovesAreRepaired) {
   check_repair(cluster, {"duplicate_inode"});
 }
 
-TEST(NameRepairTest, DuplicateWithANewWriteIsKept) {
-  SimulatedCluster cluster(make_options());
-  lose_operations(
-      cluster, [](uint64_t index) { return std::vector{make_rename(make_name("a", index), make_name("c", index))}; },
-      30s);
-  const FsckReport initial_report = cluster.run_fsck(false).value();
-  const auto duplicated = std::ranges::find_if(initial_report.home_mismatches,
-                                               [](const auto& item) { return !item.second.duplicates.empty(); });
-  ASSERT_NE(duplicated, initial_report.home_mismatches.end());
-  // A new client sends this to the birth shard, which has the duplicate.
-  const FileId file_id{duplicated->first};
-  ASSERT_OK(cluster.execute(cluster.add_client(), make_write(file_id, 0, 100, 1)));
-  ASSERT_OK(cluster.run_task(
-      repair_names(cluster.get_admin().get_router(), initial_report, /*is_first_pass=*/true, [](const auto&) {})));
-  EXPECT_ERROR(repair_until_unchanged(cluster), ErrorCode::kCorruption);
-  EXPECT_EQ(cluster.run_fsck(false)->violation_counts["duplicate_inode"], 1);
-  EXPECT_EQ(cluster.execute(cluster.add_client(), make_read(file_id, 0, 100))->length(), 100);
-}
-
 // Loses the renames from "`prefix`N" to "cN" and their moves. Returns each N whose file has an inode under each name.
 std::vector<uint64_t> create_duplicates(SimulatedCluster& cluster, std::string_view prefix) {
   lose_operations(
@@ -225,9 +193,39 @@ void change_inode(SimulatedCluster& cluster, const EntryName& name,
   ASSERT_OK(cluster.execute(client, make_operation(get_file_id(cluster.execute(client, make_lookup(name)).value()))));
 }
 
-size_t count_diverged_files(SimulatedCluster& cluster) {
-  return std::ranges::count_if(cluster.run_fsck(false).value().home_mismatches,
-                               [](const auto& item) { return item.second.has_diverged; });
+// Returns the results of make_operation(file id) for the files in /`directory_name`, without the errors.
+std::vector<Outcome> query_saved_files(SimulatedCluster& cluster,
+                                       const std::function<Operation(FileId)>& make_operation,
+                                       const std::string& directory_name = kLostFound.name) {
+  SimulatedClient& client = cluster.add_client();
+  const FileId directory_id = get_file_id(cluster.execute(client, make_lookup({kRootId, directory_name})).value());
+  const Outcome listing = cluster.execute(client, make_list(directory_id)).value();
+  std::vector<Outcome> outcomes;
+  for (const ListedEntry& entry : listing.entries()) {
+    if (Result<Outcome> outcome = cluster.execute(client, make_operation(FileId{entry.file_id()})))
+      outcomes.push_back(std::move(*outcome));
+  }
+  return outcomes;
+}
+
+Operation make_full_read(FileId file_id) { return make_read(file_id, 0, 1000); }
+Operation make_xattr_read(FileId file_id) { return make_get_xattr(file_id, "user.key"); }
+
+TEST(NameRepairTest, DuplicateWithANewWriteIsKept) {
+  SimulatedCluster cluster(make_options());
+  const std::vector<uint64_t> indexes = create_duplicates(cluster, "a");
+  ASSERT_FALSE(indexes.empty());
+  constexpr uint64_t kOffset = uint64_t{5} << 30;
+  const auto make_sparse_read = [](FileId id) { return make_read(id, kOffset, 1000); };
+  SimulatedClient& client = cluster.add_client();
+  const FileId file_id = get_file_id(cluster.execute(client, make_lookup(make_name("a", indexes[0]))).value());
+  ASSERT_OK(cluster.execute(client, make_write(file_id, kOffset + 10, 100, 1)));
+  ASSERT_OK(cluster.execute(client, make_truncate(file_id, kOffset + 500)));
+  const Outcome expected = cluster.execute(client, make_sparse_read(file_id)).value();
+  check_repair(cluster, {"duplicate_inode"}, /*saved_count=*/1);
+  EXPECT_THAT(query_saved_files(cluster, make_sparse_read),
+              testing::ElementsAre(testing::AllOf(testing::Property(&Outcome::length, 500),
+                                                  testing::Property(&Outcome::checksum, expected.checksum()))));
 }
 
 TEST(NameRepairTest, ChangedDuplicateIsKeptIfTheOtherInodeChangesLater) {
@@ -241,8 +239,11 @@ TEST(NameRepairTest, ChangedDuplicateIsKeptIfTheOtherInodeChangesLater) {
   change_inode(cluster, get_name(3), [&](FileId) { return make_rename(get_name(3), {kRootId, "renamed"}); });
   for (const uint64_t index : indexes)
     change_inode(cluster, make_name("c", index), [](FileId id) { return make_set_xattr(id, "user.key", "second"); });
-  EXPECT_EQ(count_diverged_files(cluster), 4);
-  EXPECT_ERROR(repair_until_unchanged(cluster), ErrorCode::kCorruption);
+  check_repair(cluster, {"duplicate_inode"}, /*saved_count=*/4);
+  EXPECT_THAT(query_saved_files(cluster, make_xattr_read),
+              testing::ElementsAre(testing::Property(&Outcome::xattr_value, "first")));
+  EXPECT_THAT(query_saved_files(cluster, make_get_attributes),
+              testing::Contains(testing::Property(&Outcome::file, testing::Property(&ObservedFile::mode, 0600))));
   EXPECT_OK(cluster.execute(cluster.add_client(), make_lookup({kRootId, "link"})));
   EXPECT_OK(cluster.execute(cluster.add_client(), make_lookup({kRootId, "renamed"})));
 }
@@ -266,10 +267,11 @@ TEST(NameRepairTest, DuplicateDirectoryWithAChangedXattrIsKept) {
   }
   const std::vector<uint64_t> indexes = create_duplicates(cluster, "directory");
   ASSERT_FALSE(indexes.empty());
-  EXPECT_EQ(count_diverged_files(cluster), 0);
   change_inode(cluster, make_name("directory", indexes[0]),
                [](FileId id) { return make_set_xattr(id, "user.key", "second"); });
-  EXPECT_EQ(count_diverged_files(cluster), 1);
+  check_repair(cluster, {"duplicate_inode"}, /*saved_count=*/1);
+  EXPECT_THAT(query_saved_files(cluster, make_xattr_read),
+              testing::ElementsAre(testing::Property(&Outcome::xattr_value, "second")));
 }
 
 // Loses the moves from "aN" to "cN", and the renames to "dN". Some files are then readable only through a duplicate.
@@ -296,47 +298,67 @@ std::set<FileId> list_readable_files(SimulatedCluster& cluster) {
   return file_ids;
 }
 
-void change_first_duplicate(SimulatedCluster& cluster, const FsckReport& report) {
-  for (const auto& [file_id, mismatch] : report.home_mismatches) {
-    if (mismatch.duplicates.empty() || mismatch.duplicates[0].shard != get_birth_shard(FileId{file_id})) continue;
-    ASSERT_OK(cluster.execute(cluster.add_client(), make_write(FileId{file_id}, 0, 100, 1)));
-    return;
-  }
-  FAIL() << "no birth shard has a duplicate";
-}
-
-void check_refusal_without_change(SimulatedCluster& cluster, ErrorCode expected_code) {
-  const std::set<FileId> readable_ids = list_readable_files(cluster);
-  const auto violation_counts = cluster.run_fsck(false).value().violation_counts;
-  EXPECT_ERROR(repair_until_unchanged(cluster), expected_code);
-  EXPECT_EQ(cluster.run_fsck(false).value().violation_counts, violation_counts);
-  EXPECT_EQ(list_readable_files(cluster), readable_ids);
-}
-
-TEST(NameRepairTest, ChangedDuplicatePreventsEveryChange) {
-  SimulatedCluster cluster(make_options());
-  lose_moves_and_later_renames(cluster);
-  change_first_duplicate(cluster, cluster.run_fsck(false).value());
-  check_refusal_without_change(cluster, ErrorCode::kCorruption);
-}
-
-TEST(NameRepairTest, UnusableLostFoundPreventsTheDiscardOfDuplicates) {
-  SimulatedCluster cluster(make_options());
-  ASSERT_OK(cluster.execute(cluster.add_client(), make_create(kLostFound)));
-  lose_moves_and_later_renames(cluster);
-  check_refusal_without_change(cluster, ErrorCode::kExists);
-}
-
-TEST(NameRepairTest, DuplicateThatChangesDuringTheRepairLeavesOtherFilesReadable) {
-  SimulatedCluster cluster(make_options());
-  lose_moves_and_later_renames(cluster);
-  const std::set<FileId> readable_ids = list_readable_files(cluster);
+// Returns a file whose birth shard has a duplicate. A new client sends its requests there.
+FileId find_first_duplicate(SimulatedCluster& cluster) {
   const FsckReport report = cluster.run_fsck(false).value();
-  change_first_duplicate(cluster, report);
-  EXPECT_ERROR(repair_until_unchanged(cluster, report), ErrorCode::kCorruption);
-  EXPECT_THAT(list_readable_files(cluster), testing::IsSupersetOf(readable_ids));
+  for (const auto& [file_id, suspect] : report.suspects) {
+    if (suspect.copy_shards.size() > 1 && suspect.copy_shards.contains(get_birth_shard(FileId{file_id})))
+      return FileId{file_id};
+  }
+  return {};
+}
+
+TEST(NameRepairTest, UnusableLostFoundIsNotUsed) {
+  SimulatedCluster cluster(make_options());
+  ASSERT_OK(cluster.execute(cluster.add_client(), make_create_directory(kLostFound)));
+  lose_moves_and_later_renames(cluster);
+  ASSERT_OK(cluster.execute(cluster.add_client(), make_write(find_first_duplicate(cluster), 0, 100, 1)));
+  ASSERT_OK(repair_and_check(cluster));
+  EXPECT_THAT(query_saved_files(cluster, make_get_attributes), testing::IsEmpty());
+  EXPECT_THAT(query_saved_files(cluster, make_full_read, "lost+found.1"),
+              testing::Contains(testing::Property(&Outcome::length, 100)));
+}
+
+TEST(NameRepairTest, UnreadableDuplicateBlocksNoOtherFileAndNoShard) {
+  SimulatedCluster cluster(make_options());
+  lose_moves_and_later_renames(cluster);
+  ASSERT_OK(cluster.execute(cluster.add_client(), make_write(find_first_duplicate(cluster), 0, 100, 1)));
+  proto::ChangeClusterRequest request;
+  request.add_shards_to_rebuild(0);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().change_cluster(request)));
+  cluster.get_simulator().run_for(1s);
+  for (size_t index = 0; index < cluster.get_server_count(); ++index) {
+    SimulatedDrive& drive = cluster.get_server(index).get_drive();
+    for (const std::string& path : drive.list_paths("replicas/")) {
+      if (path.find("/blobs/") != std::string::npos) drive.corrupt_file(path, kDiskBlockBytes);
+    }
+  }
+  EXPECT_ERROR(cluster.run_task(cluster.rebuild_rows()), ErrorCode::kCorruption);
+  EXPECT_FALSE(cluster.fetch_map().value()->shards(0).awaits_rebuild());
   EXPECT_THAT(cluster.run_fsck(false).value().violation_counts,
               testing::ElementsAre(testing::Pair("duplicate_inode", 1)));
+}
+
+TEST(NameRepairTest, WriteDuringTheRepairIsKeptAndOtherFilesStayReadable) {
+  for (Duration delay = 0ms; delay < 100ms; delay += 2ms + delay / 4) {
+    SimulatedCluster cluster(make_options());
+    lose_moves_and_later_renames(cluster);
+    const std::set<FileId> readable_ids = list_readable_files(cluster);
+    const FileId file_id = find_first_duplicate(cluster);
+    SimulatedClient& client = cluster.add_client();
+    std::optional<Result<uint64_t>> change_count;
+    TaskScope repair;
+    repair.spawn(store_result(cluster.rebuild_rows(), change_count));
+    cluster.get_simulator().run_for(delay);
+    ASSERT_OK(cluster.execute(client, make_write(file_id, 0, 100, 1)));
+    ASSERT_TRUE(cluster.get_simulator().run_until([&] { return repair.empty(); }, 1min));
+    ASSERT_OK(*change_count);
+    EXPECT_EQ(cluster.run_fsck(false)->get_violation_count(), 0);
+    EXPECT_THAT(list_readable_files(cluster), testing::IsSupersetOf(readable_ids));
+    if (cluster.execute(cluster.add_client(), make_full_read(file_id))->length() == 100) continue;
+    EXPECT_THAT(query_saved_files(cluster, make_full_read),
+                testing::Contains(testing::Property(&Outcome::length, 100)));
+  }
 }
 
 TEST(NameRepairTest, TruncatedNamesInLostFoundAreDistinct) {
@@ -418,11 +440,6 @@ void check_directory_cycles(const SimulatedClusterOptions& options) {
     const FileId parent_id = create_directory(cluster, writer, make_name("parent", index));
     directory_ids.emplace_back(parent_id, create_directory(cluster, writer, make_name("temporary", index)));
     ASSERT_OK(cluster.execute(writer, make_rename(make_name("temporary", index), {parent_id, "child"})));
-    if (!options.creates_wide_directories) continue;
-    // The first entry on a shard acquires a grant, whose loss is not repaired.
-    const EntryName later_name{directory_ids.back().second, "parent"};
-    ASSERT_OK(cluster.execute(writer, make_create(later_name)));
-    ASSERT_OK(cluster.execute(writer, make_unlink(later_name)));
   }
   lose_operations(cluster, [&](uint64_t index) {
     const auto [parent_id, child_id] = directory_ids[index];
@@ -437,7 +454,7 @@ TEST(NameRepairTest, CyclesOfDirectoriesAreRepaired) {
   check_directory_cycles(make_narrow_options());
 }
 
-TEST(NameRepairTest, LostWideningPreventsTheRepair) {
+TEST(NameRepairTest, LostWideningsAreRepaired) {
   SimulatedCluster cluster(make_narrow_options());
   SimulatedClient& writer = cluster.add_client();
   std::array<FileId, 8> directory_ids;
@@ -449,53 +466,7 @@ TEST(NameRepairTest, LostWideningPreventsTheRepair) {
       operations.push_back(make_create({directory_id, fmt::format("file{}", index)}));
     return operations;
   });
-  const auto violation_counts = cluster.run_fsck(false)->violation_counts;
-  EXPECT_ERROR(repair_until_unchanged(cluster), ErrorCode::kCorruption);
-  EXPECT_EQ(cluster.run_fsck(false)->violation_counts, violation_counts);
-}
-
-Task<> expect_refused_reconciliations(Router& router, FileId file_id, std::string name, uint64_t& refusal_count) {
-  while (true) {
-    const Status status = co_await reconcile_name(router, file_id, kRootId, name);
-    EXPECT_TRUE(has_error(status, ErrorCode::kExists) || has_error(status, ErrorCode::kStaleEntry))
-        << name << ": " << (status ? "the entry was changed" : describe_error(status.error()));
-    proto::ReconcileName message;
-    message.set_file_id(file_id);
-    *message.mutable_name() = router.make_name_reference(kRootId, name);
-    *message.mutable_new_name() = router.make_name_reference(kRootId, "replacement");
-    EXPECT_FALSE(co_await send_reconciliation(router, message)) << name;
-    ++refusal_count;
-    co_await sleep_for(router.get_runtime(), 1us * (router.get_runtime().generate_random() % 5000));
-  }
-}
-
-TEST(NameRepairTest, ReconciliationChangesNothingWithoutALoss) {
-  for (uint64_t seed = 1; seed <= 5; ++seed) {
-    SimulatedCluster cluster({.seed = seed});
-    SimulatedClient& client = cluster.add_client();
-    Router& router = cluster.get_admin().get_router();
-    EXPECT_ERROR(cluster.run_task(reconcile_name(router, FileId{0}, kRootId, "a")), ErrorCode::kInvalidArgument);
-    uint64_t refusal_count = 0;
-    for (uint64_t index = 0; index < 20; ++index) {
-      const std::array names{make_name("a", index), make_name("b", index), make_name("c", index)};
-      TaskScope tasks;
-      for (const EntryName& created_name : {names[0], names[1]}) {
-        const FileId file_id{cluster.execute(client, make_create(created_name))->file().file_id()};
-        for (const EntryName& name : names)
-          tasks.spawn(expect_refused_reconciliations(router, file_id, name.name, refusal_count));
-      }
-      for (const Operation& operation : {make_link(names[0], names[2]), make_unlink(names[0]),
-                                         make_rename(names[2], names[1]), make_rename(names[1], names[0])}) {
-        ASSERT_OK(cluster.execute(client, operation));
-        cluster.get_simulator().run_for(index * 1ms);
-      }
-      if (index % 5 == 0) cluster.get_server(index / 5).crash(CrashMode::kPowerLoss);
-      cluster.get_simulator().run_for(300ms);
-      cluster.heal_faults();
-    }
-    EXPECT_GT(refusal_count, 1000);
-    EXPECT_OK(cluster.check_final_state());
-  }
+  check_repair(cluster, {"range_outside_grant"});
 }
 
 }  // namespace

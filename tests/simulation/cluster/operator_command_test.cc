@@ -32,6 +32,7 @@ TEST(OperatorCommandTest, RecoverySucceedsAtAnyTimeAfterTheStartOfTwoEmptyServer
       cluster.heal_faults();
       cluster.get_simulator().run_for(delay);
       ASSERT_OK(cluster.run_task(cluster.get_admin().recover_without(ids)));
+      ASSERT_OK(cluster.run_task(cluster.rebuild_rows()));
       ASSERT_OK(cluster.run_task(cluster.get_admin().wait_until_healthy(1min)));
     }
   }
@@ -97,6 +98,7 @@ TEST(OperatorCommandTest, StatusNamesTheRecoveryForRestoredServersBesideAnEmptyO
   EXPECT_THAT(problems[0].cause, testing::HasSubstr("has a restored data directory, and server 2 no log"));
   EXPECT_THAT(problems[0].remedy, testing::HasSubstr("hlfs cluster recover"));
   ASSERT_OK(cluster.run_task(cluster.get_admin().recover_without({ServerId{2}})));
+  ASSERT_OK(cluster.run_task(cluster.rebuild_rows()));
   EXPECT_OK(cluster.run_task(cluster.get_admin().wait_until_healthy(1min)));
 }
 

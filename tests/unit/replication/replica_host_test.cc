@@ -149,16 +149,32 @@ TEST_F(ReplicaHostTest, SnapshotFinishesUnderContinuousWrites) {
   EXPECT_EQ(cluster_->wait_for_convergence(), "");
 }
 
-TEST_F(ReplicaHostTest, LaggingFollowerPassesBlobThatWasDeletedBeforeRestart) {
-  start_cluster();
-  get_simulator().run_for(1s);  // A checkpoint after the crash would replace the entries by a snapshot.
-  cluster_->crash_server(2);
-  ASSERT_OK_AND_ASSIGN(const proto::BlobReference blob, add_blob());
-  delete_blob(blob);
-  ASSERT_TRUE(get_simulator().run_until(
-      [&] { return cluster_->count_blob_files(0) + cluster_->count_blob_files(1) == 0; }, 2s));
+class RemovedBlobTest : public ReplicaHostTest {
+ protected:
+  // Adds and deletes a blob while server 2 is down, and waits for the removal of its files.
+  void SetUp() override {
+    start_cluster();
+    get_simulator().run_for(1s);
+    cluster_->crash_server(2);
+    ASSERT_OK_AND_ASSIGN(const proto::BlobReference blob, add_blob());
+    delete_blob(blob);
+    const uint64_t flush_count = get_event_count("checkpoint_written");
+    ASSERT_TRUE(get_simulator().run_until(
+        [&] { return cluster_->count_blob_files(0) + cluster_->count_blob_files(1) == 0; }, 4s));
+    ASSERT_GE(get_event_count("checkpoint_written"), flush_count + 2);
+  }
+};
+
+TEST_F(RemovedBlobTest, LaggingFollowerCatchesUpAfterARestartOfItsPeers) {
   for (const uint32_t id : {0, 1}) cluster_->crash_server(id);
   for (const uint32_t id : {0, 1, 2}) cluster_->start_server(id);
+  const uint64_t snapshot_count = get_event_count("snapshot_installed");
+  EXPECT_EQ(cluster_->wait_for_convergence(), "");
+  EXPECT_EQ(get_event_count("snapshot_installed"), snapshot_count + 1);
+}
+
+TEST_F(RemovedBlobTest, LaggingFollowerPassesItsEntry) {
+  cluster_->start_server(2);
   const uint64_t waiver_count = get_event_count("deleted_blob_waived");
   EXPECT_EQ(cluster_->wait_for_convergence(), "");
   EXPECT_EQ(get_event_count("deleted_blob_waived"), waiver_count + 1);
@@ -211,6 +227,7 @@ class BlobRemovalTest : public ReplicaHostTest {
     ReplicaClusterOptions options;
     options.replication.removal_idle_duration = 1s;
     options.replication.maximum_removal_delay = 10s;
+    options.replication.flush_interval = 500ms;  // The delays begin with the flush of the deletion.
     start_cluster(options);
     ASSERT_OK_AND_ASSIGN(const proto::BlobReference blob, add_blob());
     delete_blob(blob);
