@@ -6,10 +6,16 @@ import pytest
 
 from local_cluster import REPOSITORY
 
+# The bugs whose blocks have passed in the running test, although they are not intermittent.
+unexpectedly_passed_slugs: set[str] = set()
+
 
 @contextlib.contextmanager
-def expect_failure(bug_slug: str, error_number: int | None = None) -> Iterator[None]:
-    """Ends the test as an expected failure if the block fails an assertion. The block may also pass.
+def expect_failure(bug_slug: str, error_number: int | None = None, *, is_intermittent: bool = False) -> Iterator[None]:
+    """Ends the test as an expected failure if the block fails an assertion.
+
+    A test that passes through the block to its end fails, unless `is_intermittent`. Set that if the bug depends on a
+    race, a random placement or the kernel's version.
 
     With `error_number`, the expected failure is instead an OSError with that errno. `bug_slug` names the file
     journal/bugs/SLUG.md.
@@ -22,3 +28,13 @@ def expect_failure(bug_slug: str, error_number: int | None = None) -> Iterator[N
         if getattr(error, "errno", None) != error_number:
             raise
         pytest.xfail(f"{bug_slug}: {error}")
+    if not is_intermittent:
+        unexpectedly_passed_slugs.add(bug_slug)
+
+
+def report_unexpected_pass(report: pytest.TestReport) -> None:
+    if report.passed and unexpectedly_passed_slugs:
+        report.outcome = "failed"
+        report.longrepr = (f"the known issues {sorted(unexpectedly_passed_slugs)} did not occur: remove expect_failure "
+                           "and their rows in docs/known-issues.md, or set is_intermittent=True")
+    unexpectedly_passed_slugs.clear()

@@ -7,6 +7,7 @@ import tempfile
 
 import pytest
 
+from known_issues import report_unexpected_pass
 from local_cluster import create_local_cluster
 from machine_support import machines  # noqa: F401
 from stopped_clocks import pause_machine  # noqa: F401
@@ -43,6 +44,7 @@ def pytest_configure(config):
 def pytest_runtest_makereport():
     """In CI, a skipped test or file fails. pytest reports an expected failure as skipped too."""
     report = (yield).get_result()
+    report_unexpected_pass(report)
     if report.skipped and not hasattr(report, "wasxfail") and os.environ.get("CI"):
         report.outcome = "failed"
         report.longrepr = f"skipped although CI is set: {report.longrepr}"

@@ -69,6 +69,6 @@ def test_shared_locks_do_not_disturb_unrelated_files(start_cluster):
         for process in processes:
             process.kill()
             process.join()
-    with expect_failure("contended-lock-stalls-servers"):
+    with expect_failure("contended-lock-stalls-servers", is_intermittent=True):
         assert are_workers_alive
         assert maximum_latency < 2 and election_count == 0, f"{maximum_latency=:.1f} s, {election_count=}"

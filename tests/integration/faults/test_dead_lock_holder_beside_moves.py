@@ -44,5 +44,6 @@ def test_lock_of_a_killed_client_expires(start_cluster, moves_file):
                 is_locked = True
             while moves_file and (info := cluster.run_json("info", path))["data_server"] == info["hashed_server"]:
                 client.rename(path, path := next(paths))
-    with expect_failure("moves-extend-dead-lock-holder") if moves_file else contextlib.nullcontext():
+    with expect_failure("moves-extend-dead-lock-holder",
+                        is_intermittent=True) if moves_file else contextlib.nullcontext():
         assert is_locked

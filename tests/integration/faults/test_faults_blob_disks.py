@@ -111,7 +111,7 @@ def test_killed_server_starts_while_a_blob_disk_hangs(start_cluster, tmp_path):
         process = cluster.start_server(0)
         with contextlib.suppress(subprocess.TimeoutExpired):
             process.wait(10)
-        with expect_failure("hung-disk-blocks-restart"):
+        with expect_failure("hung-disk-blocks-restart", is_intermittent=True):
             assert process.returncode is None
 
 

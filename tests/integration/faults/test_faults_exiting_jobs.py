@@ -121,7 +121,7 @@ def test_sigkill_ends_the_flush_of_a_normal_exit(mounts):  # noqa: F811
             jobs["output"].send_signal(signal.SIGKILL)
             time.sleep(OUTAGE_SECONDS)
             ended_names = list_ended_jobs(jobs)
-    with expect_failure("sigkill-during-exit-is-ignored"):
+    with expect_failure("sigkill-during-exit-is-ignored", is_intermittent=True):
         assert ended_names == ["output"]
 
 
@@ -134,5 +134,5 @@ def test_killed_writer_of_a_shared_file_ends_in_an_outage(mounts):  # noqa: F811
             jobs["output"].kill()
             time.sleep(OUTAGE_SECONDS)
             ended_names = list_ended_jobs(jobs)
-    with expect_failure("killed-writer-waits-for-outage"):
+    with expect_failure("killed-writer-waits-for-outage", is_intermittent=True):
         assert ended_names == ["output"]

@@ -36,7 +36,8 @@ def test_job_without_a_descriptor_ends_after_its_mapped_writes_are_stored(mounts
             jobs["exit"].stdin.write(b"\n")
             time.sleep(OUTAGE_SECONDS)
             ended_names = list_ended_jobs(jobs)
-        with contextlib.nullcontext() if EXIT_AWAITS_WRITEBACK else expect_failure("mapped-writes-visible-late"):
+        with contextlib.nullcontext() if EXIT_AWAITS_WRITEBACK else expect_failure("mapped-writes-visible-late",
+                                                                                   is_intermittent=True):
             assert ended_names == []
         for name, job in jobs.items():
             job.wait(timeout=60)

@@ -57,14 +57,14 @@ def test_more_clients_than_descriptors_are_served(tmp_path, shard_count, descrip
             assert result.stdout or "errors and 0 wrong answers" in result.stderr, result.stderr
         for server_id, process in enumerate(processes):
             assert process.poll() is None and "Too many open files" not in cluster.read_log(server_id)
-        with expect_failure("listing-starves-without-descriptors"):
+        with expect_failure("listing-starves-without-descriptors", is_intermittent=True):
             assert result.stdout, result.stderr
         report = json.loads(result.stdout)
         assert report["wrong_answer_count"] == 0
         assert [example for example in report["examples"]
                 if not example.startswith("final:list:") and "the request in time" not in example] == []
         assert "DESCRIPTORS_EXHAUSTED" in cluster.get_problem_codes()
-        with expect_failure("listing-starves-without-descriptors"):
+        with expect_failure("listing-starves-without-descriptors", is_intermittent=True):
             assert result.returncode == report["error_count"] == 0, report["examples"]
 
 

@@ -24,5 +24,5 @@ def test_large_listing_survives_a_failover(start_cluster):
             output += process.stdout.read()
     listed_names = sorted(output.split())
     assert process.returncode != 0 or listed_names == names
-    with expect_failure("listing-fails-after-failover"):
+    with expect_failure("listing-fails-after-failover", is_intermittent=True):
         assert len(listed_names) == FILE_COUNT

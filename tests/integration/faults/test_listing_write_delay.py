@@ -39,5 +39,5 @@ def test_listing_with_a_slow_holder_delays_writers_briefly(start_cluster):
             time.sleep(0.001)
         lister.result()
         maximum_latency = writer.result()
-    with expect_failure("listing-delays-writers-too-long"):
+    with expect_failure("listing-delays-writers-too-long", is_intermittent=True):
         assert maximum_latency < 0.4  # 250 ms, and the write itself.

@@ -37,5 +37,5 @@ def test_paused_writer_delays_no_read_of_another_file(start_cluster):
             assert files[0].read(BLOCK_BYTES) == bytes(BLOCK_BYTES)
             duration = time.monotonic() - start_time
         assert all(read.result() for read in reads)
-    with expect_failure("paused-writer-blocks-unrelated-reads"):
+    with expect_failure("paused-writer-blocks-unrelated-reads", is_intermittent=True):
         assert duration < 1

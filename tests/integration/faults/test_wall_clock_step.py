@@ -114,5 +114,6 @@ def test_write_in_a_partition_stays_ordered_after_a_step(start_cluster, set_cloc
         writer.stdin.write(b"\n")
         assert writer.wait(timeout=60) == 0
         later_time = client.stat("/later").st_mtime_ns
-    with expect_failure("missed-clock-step-reverses-mtime") if step_seconds >= 3600 else contextlib.nullcontext():
+    with expect_failure("missed-clock-step-reverses-mtime",
+                        is_intermittent=True) if step_seconds >= 3600 else contextlib.nullcontext():
         assert later_time > earlier_time

@@ -127,7 +127,7 @@ def test_unmount_without_user_namespaces_succeeds_while_entries_are_dropped(user
         result = unmount_during_drop(cluster, AS_NOBODY)
     finally:
         run_command(*command, "stop", cluster.directory)
-    with expect_failure("umount-busy-without-user-namespaces"):
+    with expect_failure("umount-busy-without-user-namespaces", is_intermittent=True):
         assert result == 0
 
 
@@ -144,7 +144,7 @@ def test_unmount_succeeds_during_a_remote_rename(start_cluster):
 @pytest.mark.exclusive_processors
 def test_unmount_by_a_user_succeeds_during_a_remote_rename(user_cluster):  # noqa: F811
     result = unmount_during_repair(user_cluster, AS_NOBODY)
-    with expect_failure("umount-busy-during-remote-rename"):
+    with expect_failure("umount-busy-during-remote-rename", is_intermittent=True):
         assert result == 0
 
 

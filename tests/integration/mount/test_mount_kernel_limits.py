@@ -21,7 +21,7 @@ def test_getcwd_follows_a_move_while_the_mount_is_paused(mounted_cluster, direct
     with pause_processes(mounted_cluster.get_mount_pid(0)):
         os.rename(second / "run", second / "done")
         path = get_working_directory()
-    with expect_failure("getcwd-on-a-late-mount"):
+    with expect_failure("getcwd-on-a-late-mount", is_intermittent=True):
         assert path == first / "done"
 
 

@@ -244,5 +244,5 @@ def test_names_and_held_inodes(directories, tmp_path, seed, holds_directories):
             reordered_errors.append(results)
     for descriptor in [*roots, *held[0], *held[1]]:
         comparison.compare(os.close, descriptor)
-    with expect_failure("removed-directory-error-order"):
+    with expect_failure("removed-directory-error-order", is_intermittent=True):
         assert reordered_errors == []

@@ -46,5 +46,5 @@ def test_stat_through_a_procfs_link_succeeds(healthy_file):
     healthy_file.stat()
     command = ["timeout", "-s", "KILL", "5", sys.executable, "-c", STAT_SCRIPT, f"/proc/self/root{healthy_file}", "1"]
     exit_status = subprocess.run(command).returncode
-    with expect_failure("indirect-stat-waits-for-ancestor-holder"):
+    with expect_failure("indirect-stat-waits-for-ancestor-holder", is_intermittent=True):
         assert exit_status == 0

@@ -19,5 +19,5 @@ def test_verification_repairs_or_reports_a_lost_copy(start_cluster):
     cluster.run("fsck", "--verify-content")
     time.sleep(10)
     may_stop_peer = cluster.run("server", "ok-to-stop", 1, check=False).returncode == 0
-    with expect_failure("fsck-leaves-missing-blobs"):
+    with expect_failure("fsck-leaves-missing-blobs", is_intermittent=True):
         assert list_blob_files() or not may_stop_peer

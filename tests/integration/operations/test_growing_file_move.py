@@ -31,5 +31,5 @@ def test_move_of_a_growing_file_keeps_the_limit(start_cluster):
         elapsed_seconds = time.monotonic() - start_time
         size_mib = client.stat(f"/{index}").st_size >> 20
     assert size_mib == 144
-    with expect_failure("growing-file-exceeds-rebalance-limit"):
+    with expect_failure("growing-file-exceeds-rebalance-limit", is_intermittent=True):
         assert size_mib <= LIMIT_MIB_PER_SECOND * elapsed_seconds + BURST_MIB

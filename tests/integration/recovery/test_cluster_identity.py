@@ -177,5 +177,5 @@ def test_upgrade_ignores_the_map_of_another_format_1_cluster(tmp_path):
         map_version = cluster.run_json("status")["map_version"]
     finally:
         cluster.stop()
-    with expect_failure("format-1-clusters-look-alike"):
+    with expect_failure("format-1-clusters-look-alike", is_intermittent=True):
         assert map_version < 100

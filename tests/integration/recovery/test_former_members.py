@@ -150,7 +150,7 @@ def test_earlier_cluster_does_not_adopt_an_empty_server(machines, is_reinstalled
     time.sleep(5)  # A server without a leader offers its map after 2 s.
     is_adopted = (machines.get_data_directory(2) / "identity").exists()
     assert is_reinstalled or not is_adopted
-    with expect_failure("earlier-cluster-adopts-reinstalled-server"):
+    with expect_failure("earlier-cluster-adopts-reinstalled-server", is_intermittent=True):
         assert not is_adopted
     if not is_reinstalled:
         machines.start_machines(0, 1)
@@ -171,7 +171,7 @@ def test_disk_from_the_time_of_two_servers_does_not_serve_with_the_reinstalled_o
     shutil.copytree(tmp_path / "backup", machines.get_data_directory(0))
     machines.start_machines(0, 1)
     is_served = is_root_served(machines, 0, 1)
-    with expect_failure("former-configuration-serves"):
+    with expect_failure("former-configuration-serves", is_intermittent=True):
         assert not is_served
 
 
@@ -191,7 +191,7 @@ def test_restored_first_machine_does_not_serve_alone(machines, tmp_path, restore
     machines.start_machines(0)
     is_served = is_root_served(machines, 0)
     assert restores_witness or not is_served
-    with expect_failure("restored-witness-serves-alone"):
+    with expect_failure("restored-witness-serves-alone", is_intermittent=True):
         assert not is_served
 
 

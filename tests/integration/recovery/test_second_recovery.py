@@ -21,5 +21,5 @@ def test_two_of_three_servers_serve_after_a_recovery(tmp_path):
         with contextlib.suppress(subprocess.TimeoutExpired):
             cluster.run("cluster", "recover", 0, "--accept-data-loss", check=False, timeout=30)
             result = cluster.run("get", "/file", "-", check=False, timeout=30)
-        with expect_failure("second-recovery-times-out"):
+        with expect_failure("second-recovery-times-out", is_intermittent=True):
             assert result is not None and result.stdout == "content"

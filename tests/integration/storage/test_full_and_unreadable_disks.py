@@ -83,7 +83,7 @@ def test_full_follower_receives_deletions_that_follow_many_small_files(tmp_path)
 def test_follower_with_no_space_for_a_snapshot_recovers_after_deletions(tmp_path):
     with SeparateServers(tmp_path, 3) as cluster:
         overfill_follower_and_delete_files(cluster, [ROW_CONTENT_BYTES] * 12_000)
-        with expect_failure("small-files-exhaust-reserve"):
+        with expect_failure("small-files-exhaust-reserve", is_intermittent=True):
             assert cluster.run("status", "--wait", 20, check=False).returncode == 0
 
 

@@ -23,5 +23,5 @@ def test_upload_beside_a_full_follower_and_a_dead_member_does_not_time_out(tmp_p
                 client.write_bytes("/file", os.urandom(1 << 20))
             except OSError as error:
                 error_number = error.errno
-        with expect_failure("upload-waits-beside-full-follower"):
+        with expect_failure("upload-waits-beside-full-follower", is_intermittent=True):
             assert error_number in (None, errno.ENOSPC)

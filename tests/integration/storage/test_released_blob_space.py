@@ -27,5 +27,5 @@ def test_overwrites_keep_most_of_the_free_space(tmp_path):
             blob_count = len(list(cluster.get_data_directory(0).glob("replicas/*/blobs/??/*")))
         assert blob_count >= FILE_COUNT
         released_share = (blob_count - FILE_COUNT) * BLOCK_BYTES / initial_free_bytes
-        with expect_failure("released-blobs-exceed-their-share"):
+        with expect_failure("released-blobs-exceed-their-share", is_intermittent=True):
             assert released_share < 0.25

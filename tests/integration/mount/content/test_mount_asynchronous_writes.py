@@ -192,7 +192,8 @@ def test_pwrite_outside_the_pid_namespace_updates_a_header(start_cluster, tmp_pa
         fcntl.fcntl(file, fcntl.F_SETFL, 0)
         file.write(b"header body")
         if [int(number) for number in re.findall(r"\d+", os.uname().release)] >= [6, 13]:
-            stack.enter_context(expect_failure("io-uring-position-after-append", errno.EOPNOTSUPP))
+            stack.enter_context(expect_failure("io-uring-position-after-append", errno.EOPNOTSUPP,
+                                               is_intermittent=True))
         os.pwrite(file.fileno(), b"HEADER", 0)
         assert path.read_bytes() == b"HEADER body"
 

@@ -56,7 +56,7 @@ def test_preempted_reader_of_a_growing_file_sees_no_zeros(directories, writer_in
 @pytest.mark.native_only
 def test_preempted_splice_of_an_inherited_descriptor_sees_no_zeros(directories):
     (directories[0] / "file").touch()
-    with open(directories[0] / "file", "rb") as file, expect_failure("unknown-reader-gets-zeros"):
+    with open(directories[0] / "file", "rb") as file, expect_failure("unknown-reader-gets-zeros", is_intermittent=True):
         read_growing_file(directories, 0, os.O_WRONLY, file.fileno, make_splice_reader)
 
 
@@ -140,5 +140,5 @@ def test_read_within_one_block_returns_the_bytes_of_one_write(directories):
 
     size = MIB // 2
     (directories[0] / "file").write_bytes(bytes(size))
-    with expect_failure("mount-read-mixes-writes"):
+    with expect_failure("mount-read-mixes-writes", is_intermittent=True):
         run_processes([overwrite_file], [read_file])

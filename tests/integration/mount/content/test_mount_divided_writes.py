@@ -72,7 +72,7 @@ def test_terminated_writer_leaves_whole_writes_at_its_position(directories):
             time.sleep(0.05)
             writer.terminate()
         sizes.add(os.stat(directories[1] / name).st_size % 5000)
-    with expect_failure("mount-write-is-divided"):
+    with expect_failure("mount-write-is-divided", is_intermittent=True):
         assert sizes == {0}
 
 

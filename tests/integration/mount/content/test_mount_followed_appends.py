@@ -57,7 +57,7 @@ def test_reader_beside_cached_appends_gets_a_prefix(directories):
 
 def test_io_uring_reader_beside_cached_appends_gets_a_prefix(directories):
     wrong_count = count_wrong_readers(directories, read_with_io_uring)
-    with expect_failure("append-read-at-assumed-offset"):
+    with expect_failure("append-read-at-assumed-offset", is_intermittent=True):
         assert wrong_count == 0
 
 
@@ -65,5 +65,5 @@ def test_reader_outside_the_pid_namespace_gets_a_prefix(start_cluster, tmp_path)
     cluster = start_cluster(1, 1)
     with mount_in_pid_namespace(cluster, tmp_path):
         wrong_count = count_wrong_readers([tmp_path, cluster.get_mount(0)], os.read)
-    with expect_failure("append-read-at-assumed-offset"):
+    with expect_failure("append-read-at-assumed-offset", is_intermittent=True):
         assert wrong_count == 0

@@ -59,7 +59,7 @@ def test_store_and_foreign_write_share_a_page_whose_base_was_evicted(directories
     evict_page_bases(directories[0])
     with open(directories[1] / "file", "r+b", buffering=0) as other_file:
         os.pwrite(other_file.fileno(), b"B", 1)
-    with expect_failure("evicted-base-refuses-stores", errno.EIO):
+    with expect_failure("evicted-base-refuses-stores", errno.EIO, is_intermittent=True):
         mapping.flush()
     with open(directories[1] / "file", "rb") as other_file:
         assert other_file.read(2) == b"AB"

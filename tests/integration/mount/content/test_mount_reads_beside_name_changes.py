@@ -62,7 +62,7 @@ def test_rename_does_not_block_reads(user_cluster):  # noqa: F811
 
 @pytest.mark.exclusive_processors
 def test_link_does_not_block_untraceable_reads(user_cluster):  # noqa: F811
-    with expect_failure("user-mount-reads-wait-for-directory-lock"):
+    with expect_failure("user-mount-reads-wait-for-directory-lock", is_intermittent=True):
         run_processes([read_beside_name_changes, user_cluster, link_unlinked_file, False])
 
 
@@ -89,7 +89,7 @@ def read_growing_file_beside_renames(cluster):
 
 @pytest.mark.exclusive_processors
 def test_rename_does_not_block_reads_of_a_growing_file(user_cluster):  # noqa: F811
-    with expect_failure("user-mount-rename-of-growing-file-stalls"):
+    with expect_failure("user-mount-rename-of-growing-file-stalls", is_intermittent=True):
         run_processes([read_growing_file_beside_renames, user_cluster])
 
 
@@ -121,5 +121,5 @@ def test_open_with_o_creat_does_not_stall_after_a_remote_chmod_and_rename(user_c
 
 @pytest.mark.exclusive_processors
 def test_open_with_o_creat_does_not_stall_for_an_uncached_hard_link(user_cluster):  # noqa: F811
-    with expect_failure("user-mount-refresh-waits-for-directory-lock"):
+    with expect_failure("user-mount-refresh-waits-for-directory-lock", is_intermittent=True):
         run_processes([open_renamed_files, user_cluster, True])

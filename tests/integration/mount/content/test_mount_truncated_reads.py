@@ -73,7 +73,7 @@ def test_read_beside_an_extending_write_and_a_remote_truncation_succeeds(directo
             os.pwrite(local.fileno(), b"x", offset)
 
     with open(directories[0] / "file", "w+b") as local, open(directories[1] / "file", "r+b") as remote:
-        with expect_failure("read-interrupted-by-truncation"):
+        with expect_failure("read-interrupted-by-truncation", is_intermittent=True):
             run_processes([repeat_call, os.ftruncate, remote.fileno(), 1], [repeat_call, extend_file],
                           *[[repeat_call, read_page]] * 2)
 
@@ -97,7 +97,7 @@ def test_truncations_of_two_mounts_stall_no_call(directories):
     deadline, has_stalled = time.monotonic() + 10, mmap.mmap(-1, 1)
     run_processes([measure_calls, directories[1], os.ftruncate],
                   *([measure_calls, directories[0], call] for call in [os.ftruncate, append_record] + [read_range] * 2))
-    with expect_failure("truncation-stalls-resize"):
+    with expect_failure("truncation-stalls-resize", is_intermittent=True):
         assert not has_stalled[0]
 
 

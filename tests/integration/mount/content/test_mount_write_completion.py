@@ -200,5 +200,5 @@ def test_killed_process_with_a_dirty_mapping_ends_in_an_outage(start_cluster):
             with contextlib.suppress(subprocess.TimeoutExpired):
                 process.wait(timeout=25)
             status = process.poll()
-    with expect_failure("killed-mapper-hangs"):
+    with expect_failure("killed-mapper-hangs", is_intermittent=True):
         assert status == -signal.SIGKILL

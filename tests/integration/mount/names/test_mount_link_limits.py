@@ -70,6 +70,7 @@ def test_link_of_a_replaced_name_gets_no_enoent(directories, replacing_index):
 
 def test_link_of_a_replaced_name_gets_no_enoent_outside_the_pid_namespace(start_cluster, tmp_path):
     cluster = start_cluster(1, 1)
-    with mount_in_pid_namespace(cluster, tmp_path), expect_failure("link-of-replaced-name-gets-enoent"):
-        with expect_failure("anonymous-open-gets-estale", errno.ESTALE):
+    with mount_in_pid_namespace(cluster, tmp_path), expect_failure("link-of-replaced-name-gets-enoent",
+                                                                   is_intermittent=True):
+        with expect_failure("anonymous-open-gets-estale", errno.ESTALE, is_intermittent=True):
             link_replaced_name(tmp_path, cluster.get_mount(0))

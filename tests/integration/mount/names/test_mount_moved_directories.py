@@ -97,7 +97,7 @@ def test_getcwd_follows_other_mounts(directories, monkeypatch, idle_seconds):
     first, second = directories
     results = [check_working_directory(first / name, second / name, monkeypatch, idle_seconds) for name in "abc"]
     assert any(results)
-    with expect_failure("getcwd-on-a-late-mount"):
+    with expect_failure("getcwd-on-a-late-mount", is_intermittent=True):
         assert all(results)
 
 

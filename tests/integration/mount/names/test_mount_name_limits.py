@@ -135,7 +135,7 @@ def test_getcwd_succeeds_under_the_old_and_the_new_name(mounted_cluster, directo
             processes.append(stack.enter_context(start_process("sleep", "infinity", cwd=first / target)))
         time.sleep(2)  # Until the mount has repaired its tree.
         paths = [os.readlink(f"/proc/{process.pid}/cwd") for process in processes]
-    with expect_failure("getcwd-in-a-second-node") if "/" in target else contextlib.nullcontext():
+    with expect_failure("getcwd-in-a-second-node", is_intermittent=True) if "/" in target else contextlib.nullcontext():
         assert paths == [str(first / target)] * 2
 
 
@@ -146,7 +146,7 @@ def test_getcwd_succeeds_after_a_repeated_rename(mounted_cluster, directories, t
           contextlib.chdir(first / "x"), move_open_directory([first, second], "x/y") as descriptor):
         os.rename(first / "x", "target", dst_dir_fd=descriptor)
         path = get_working_directory()
-    with expect_failure("getcwd-after-repeated-rename"):
+    with expect_failure("getcwd-after-repeated-rename", is_intermittent=True):
         assert path == first / "moved/target"
 
 
@@ -185,7 +185,7 @@ def test_mounts_move_the_same_directories_between_parents(directories):
         error_numbers = set().union(*executor.map(list_error_numbers, range(6)))
     assert error_numbers <= {errno.ENOENT, errno.ENOTEMPTY, errno.ESTALE}
     assert len(list(directories[0].glob("*/*/child"))) == 3
-    with expect_failure("moved-directory-rename-estale"):
+    with expect_failure("moved-directory-rename-estale", is_intermittent=True):
         assert errno.ESTALE not in error_numbers
 
 

@@ -56,7 +56,7 @@ def test_removed_target_directory_precedes_the_type_of_the_source(mounted_cluste
         os.link(first / "source", "target", dst_dir_fd=descriptor)
     os.close(descriptor)
     assert raised.value.errno in (errno.ENOENT, errno.EPERM)
-    with expect_failure("removed-directory-error-order"):
+    with expect_failure("removed-directory-error-order", is_intermittent=True):
         assert raised.value.errno == errno.ENOENT
 
 
@@ -76,7 +76,7 @@ def test_new_ancestor_precedes_the_types_of_the_operands(mounted_cluster, direct
     for _, descriptor in operands:
         os.close(descriptor)
     assert call.exception().errno in (type_error, ancestor_error) and (second / "ancestor/held/file").is_file()
-    with expect_failure("removed-directory-error-order"):
+    with expect_failure("removed-directory-error-order", is_intermittent=True):
         assert call.exception().errno == ancestor_error
 
 

@@ -124,5 +124,5 @@ def test_rename_outside_the_pid_namespace_never_sees_both_names(start_cluster, t
     with mount_in_pid_namespace(cluster, tmp_path):
         results = run_racing_renames([], [tmp_path, cluster.get_mount(0)], scenario)
     assert results <= {"success", "ENOENT", "EEXIST"}
-    with expect_failure("unreadable-rename-sees-both-names"):
+    with expect_failure("unreadable-rename-sees-both-names", is_intermittent=True):
         assert "EEXIST" not in results

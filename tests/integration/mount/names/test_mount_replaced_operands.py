@@ -93,5 +93,5 @@ def test_link_of_a_source_whose_type_changes_succeeds(directories):
 def test_open_of_a_recreated_symlink_gets_no_estale(directories):
     outcomes = count_outcomes(directories, [recreate_symlink] * 2, open_source)
     assert set(outcomes) <= {"success", "ESTALE"}, outcomes
-    with expect_failure("create-of-recreated-symlink-gets-estale"):
+    with expect_failure("create-of-recreated-symlink-gets-estale", is_intermittent=True):
         assert "ESTALE" not in outcomes

@@ -80,7 +80,7 @@ def test_new_owner_changes_the_mode_through_an_older_descriptor(directories):
     create_file("file", 0o644)
     with open("file", "rb") as file:
         os.chown(directories[1] / "file", OTHER, OTHER)
-        with expect_failure("new-owner-refused-on-descriptor", errno.EPERM), switch_user(OTHER):
+        with expect_failure("new-owner-refused-on-descriptor", errno.EPERM, is_intermittent=True), switch_user(OTHER):
             os.fchmod(file.fileno(), 0o600)
     assert get_mode("file") == 0o600
 

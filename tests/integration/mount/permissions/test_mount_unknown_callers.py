@@ -46,7 +46,7 @@ def test_seek_to_the_end_does_not_stall_outside_the_pid_namespace(start_cluster,
             start_time = time.monotonic()
             file.seek(0, os.SEEK_END)
             durations.append(time.monotonic() - start_time)
-    with expect_failure("unreadable-seek-end-stalls"):
+    with expect_failure("unreadable-seek-end-stalls", is_intermittent=True):
         assert max(durations) < 2
 
 
