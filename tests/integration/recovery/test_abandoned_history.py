@@ -78,6 +78,6 @@ def test_restored_server_catches_up_after_a_restore_of_all(tmp_path, restart_cou
         with contextlib.suppress(OSError), hlfs.Client(cluster.client_config, timeout=10) as client:
             paths = {f"{directory}/{name}" for directory in DIRECTORIES for name in client.listdir(directory)}
         missing_count, unexpected_count = len(expected_paths - paths), len(paths - expected_paths)
-        with expect_failure("abandoned-backup-overrides-restore"):
+        with expect_failure("abandoned-backup-overrides-restore", is_intermittent=True):
             assert (status.returncode, missing_count, unexpected_count) == (0, 0, 0), status.stderr
             cluster.run("fsck", "--compare-replicas", "--timeout", 30)

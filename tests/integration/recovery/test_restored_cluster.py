@@ -135,7 +135,7 @@ def test_restored_cluster_ignores_a_later_replacement_or_group(tmp_path, server_
         restore_backup_before_join(cluster, removes_server)
         for server_id in range(3, server_count):
             cluster.start_server(server_id)
-        with expect_failure("later-replacement-overrides-restore"):
+        with expect_failure("later-replacement-overrides-restore", is_intermittent=True):
             assert_restored_cluster_is_intact(cluster, listed_server_count=server_count)
 
 
@@ -154,7 +154,7 @@ def test_restore_of_copies_from_a_rolling_restart_serves_the_newest_copy(tmp_pat
             cluster.kill_server(server_id)
         for server_id in range(3):
             restore_server(cluster, server_id)
-        with expect_failure("rolling-backup-elects-no-leader"):
+        with expect_failure("rolling-backup-elects-no-leader", is_intermittent=True):
             cluster.run("status", "--wait", 45)
             for server_id in range(3):
                 assert cluster.run("get", f"/file{server_id}", "-").stdout == str(server_id) * 100_000

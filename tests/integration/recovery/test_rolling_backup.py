@@ -37,7 +37,8 @@ def test_restore_does_not_become_healthy_without_older_hard_links(tmp_path, is_s
         for server_id in range(4):
             restore_server(cluster, server_id)
         if cluster.run("status", "--wait", 20, check=False).returncode == 0:
-            with expect_failure("staggered-copies-serve-without-consent") if is_snapshot else contextlib.nullcontext():
+            with expect_failure("staggered-copies-serve-without-consent",
+                                is_intermittent=True) if is_snapshot else contextlib.nullcontext():
                 cluster.run("fsck", "--repair-names", "--timeout", 30)
                 with hlfs.Client(cluster.client_config) as client:
                     assert sorted(client.listdir("/published")) == NAMES

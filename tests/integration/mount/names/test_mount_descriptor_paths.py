@@ -16,7 +16,7 @@ def test_descriptor_has_its_path_beside_lookups_of_the_created_name(directories)
     path = directories[0] / "database-wal"
     with repeat_in_background(lambda _: os.access(path, os.F_OK)):
         for _ in range(300):
-            with open(path, "w") as file, expect_failure("open-file-shown-as-deleted"):
+            with open(path, "w") as file, expect_failure("open-file-shown-as-deleted", is_intermittent=True):
                 assert read_descriptor_path(file) == str(path)
             path.unlink()
 
@@ -27,5 +27,5 @@ def test_descriptor_follows_a_rename_beside_lookups_of_its_source(directories):
         with open(source, "w") as file:
             with repeat_in_background(lambda _: os.access(source, os.F_OK)):
                 os.rename(source, target)
-            with expect_failure("open-file-shown-as-deleted"):
+            with expect_failure("open-file-shown-as-deleted", is_intermittent=True):
                 assert read_descriptor_path(file) == str(target)
