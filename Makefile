@@ -44,9 +44,10 @@ lint: build-all
 	scripts/lint
 
 # Lint and the tests of single programs keep every processor busy, so the integration tests start after them.
+# They start after a failure too, so that one run shows all failures.
 test: current-fsspec
-	$(MAKE) --no-print-directory --jobs 3 --output-sync lint test-programs test-sanitized-programs
-	tests/pool/run_pool.py --exclude-regex '^narrow/'
+	$(MAKE) --no-print-directory --keep-going --jobs 3 --output-sync lint test-programs test-sanitized-programs; \
+	  status=$$?; tests/pool/run_pool.py --exclude-regex '^narrow/' && exit $$status
 
 # The unit tests, fuzzers and simulations.
 test-programs: build-all

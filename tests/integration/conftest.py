@@ -32,6 +32,7 @@ def pytest_collection_modifyitems(config, items):
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "exclusive_processors: depends on short durations, or overloads its processors")
+    config.addinivalue_line("markers", "wide_only: needs small directories that span shards")
     config.addinivalue_line("markers", "native_only: makes too many calls for emulation or sanitizers")
     # Otherwise the mount namespace of a concurrent test would copy this one's mounts and keep them after an unmount,
     # and a concurrent cluster could take the port of a stopped server.

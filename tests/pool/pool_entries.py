@@ -40,7 +40,8 @@ class Variant:
 
     def includes_case(self, case: Case) -> bool:
         is_too_slow = self.preset == "sanitize" and "native_only" in case.markers
-        return re.search(self.file_pattern, case.file_name) is not None and not is_too_slow
+        needs_other_layout = not self.has_wide_directories and "wide_only" in case.markers
+        return re.search(self.file_pattern, case.file_name) is not None and not (is_too_slow or needs_other_layout)
 
     def get_environment(self) -> dict[str, str]:
         return {"HLFS_BINARY": str(REPOSITORY / "build" / self.preset / "bin/hlfs"),

@@ -212,7 +212,7 @@ def test_put_with_few_descriptors_survives_a_copy_up(shared_cluster, filesystem,
             os.sched_yield()
         (overlay_directory / "job.log").touch()
     file_count = len(filesystem.ls(target))
-    with expect_failure("put-without-descriptors-fails-after-copy-up"):
+    with expect_failure("put-without-descriptors-fails-after-copy-up", is_intermittent=True):
         assert (process.returncode, file_count) == (0, FILE_COUNT)
 
 

@@ -129,6 +129,7 @@ def test_names_survive_in_json(shared_cluster, directory):
     assert sorted(shared_cluster.run("ls", "-U", directory).stdout.splitlines()) == sorted(escaped_names)
 
 
+@pytest.mark.wide_only
 def test_info_and_layout_agree(shared_cluster, directory):
     shared_cluster.run("put", "-", f"{directory}/file", input="data")
     for index in range(12):

@@ -3,6 +3,8 @@ import errno
 import os
 import time
 
+import pytest
+
 from known_issues import expect_failure
 from local_cluster import import_hlfs, pause_processes
 from mount_support import requires_fuse
@@ -24,6 +26,7 @@ def test_unlinked_open_file_survives_a_long_pause_of_its_mount(start_cluster):
         assert os.pread(descriptor, 100, 0) == b"cont"
 
 
+@pytest.mark.wide_only
 def test_temporary_file_of_a_long_name_is_born_on_the_final_server(start_cluster):
     cluster = start_cluster(4)
     misplaced_count = 0

@@ -1,4 +1,6 @@
 """A file that is written under a temporary name is born on the shard of its final name."""
+import pytest
+
 from known_issues import expect_failure
 from local_cluster import import_hlfs
 
@@ -26,6 +28,7 @@ def test_generated_name_shares_the_shard_of_a_name_that_looks_temporary(shared_c
     assert list_misplaced_paths(shared_cluster, "generated", hlfs.make_temporary_path) == []
 
 
+@pytest.mark.wide_only
 def test_suffixed_name_shares_the_shard_of_a_name_that_looks_temporary(shared_cluster):
     misplaced_paths = list_misplaced_paths(shared_cluster, "suffixed", lambda path: path + ".tmp")
     with expect_failure("temporary-suffix-changes-shard"):

@@ -46,6 +46,7 @@ def scraped_server():
             yield cluster, port
 
 
+@pytest.mark.wide_only
 def test_metrics_follow_requests_and_a_rebalance(start_cluster, source_directory):
     cluster = start_cluster(3)
     cluster.run("put", "-r", source_directory, "/data")

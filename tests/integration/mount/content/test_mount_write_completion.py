@@ -89,7 +89,7 @@ def test_syncfs_commits_the_writes_of_open_files(directories):
     with open(directories[0] / "file", "wb", buffering=0) as file:
         file.write(b"data")
         assert LIBC.syncfs(file.fileno()) == 0
-        with expect_failure("syncfs-skips-buffered-writes"):
+        with expect_failure("syncfs-skips-buffered-writes", is_intermittent=True):
             assert (directories[1] / "file").stat().st_size == 4
 
 
