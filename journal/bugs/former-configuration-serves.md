@@ -15,7 +15,14 @@ names and acknowledge writes that are then lost.
 In the second, the cluster changes its members, and those machines return in the same states, cut off from the current ones. A server acts only on its
 disks, its messages and its clock. The first two are equal in both runs, and a longer outage in the first makes the clocks equal. So any rule that stops the
 second run also stops the first. Only state outside the machines, such as an operator's consent to each such restart, could separate them.
-A running client that has seen a later state of such a shard [is refused](client-outlives-restore.md). [Restored data directories](restored-directories-adopt-former-member.md)
-are recognized, unless all voters of another group were restored too and elect a leader, as in a deliberate restore.
+A running client that has seen a later state of such a shard [is refused](client-outlives-restore.md).
 
-**Test.** `test_former_members.py::test_disk_from_the_time_of_two_servers_does_not_serve_with_the_reinstalled_other_one`.
+**Refused since.** An old data directory with a current, an empty or a missing witness directory [counts as having lost its log](../history-id.md),
+so the group waits for the operator. The earlier test used an empty one, and the proof above did not apply to it: a data directory can record that it had a witness file.
+
+**The refusal that remains possible** is to let no empty voter complete a restart of its group without the operator. It would end the automatic
+catch-up of one lost disk after a power loss. Images of all voters would still serve, because they equal a plain restart.
+
+**Workaround.** Exclude the witness directory from machine images, or empty it before the server starts.
+
+**Test.** `test_former_members.py::test_disk_from_the_time_of_two_servers_does_not_serve_with_the_reinstalled_other_one`, an expected failure for `restored`.

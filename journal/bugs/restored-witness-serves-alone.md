@@ -16,4 +16,9 @@ the same wall time. Disks, messages and clocks are equal for the server and for 
 never existed. So a rule that stops this server also stops every restart of a one-server cluster. The options that were tried are in
 [raft-recovery.md](../raft-recovery.md#an-old-disk-from-the-time-of-one-voter). A cluster that is created with three servers is not affected.
 
-**Test.** `test_former_members.py::test_restored_first_machine_does_not_serve_alone`, with `restores_witness`.
+**Refused since.** With an empty or missing witness directory, which the earlier test used, the server [waits for `hlfs cluster restore`](../history-id.md).
+The proof holds only if the witness files are from the same instant as the data directory. The only refusal then left is an operator's consent to every restart of one server.
+
+**Workaround.** Exclude the witness directory from machine images, or empty it before the server starts. List several servers in each client's configuration.
+
+**Test.** `test_former_members.py::test_restored_first_machine_does_not_serve_alone`, an expected failure for `restored`.

@@ -6,15 +6,14 @@
 import argparse
 import os
 import pathlib
-import signal
-import tarfile
 import time
 
-from local_cluster import REPOSITORY, LocalCluster, create_local_cluster, import_hlfs, kill_process
+from fixture_archive import kill_servers_together, write_archive
+from local_cluster import REPOSITORY, LocalCluster, create_local_cluster, import_hlfs
 
 hlfs = import_hlfs()
 
-NEWEST_ARCHIVE = REPOSITORY / "tests/fixtures/format-2.tar.xz"
+NEWEST_ARCHIVE = REPOSITORY / "tests/fixtures/format-3.tar.xz"
 SERVER_COUNT = 4
 # The rows of the first tree are in RocksDB, and those of the second only in the log.
 FLUSHED_ROOT, LOGGED_ROOT = b"/flushed", b"/logged"
@@ -69,13 +68,7 @@ def list_table_files(cluster):
     return set(cluster.directory.glob("server/*/replicas/*/rows/*/*.sst"))
 
 
-def remove_owner(member):
-    member.uid = member.gid = 0
-    member.uname = member.gname = ""
-    return member
-
-
-def generate_fixture():
+def generate_fixture(archive_path):
     # The first servers create wide directories, so that files move. The added one creates narrow ones.
     os.environ["HLFS_WIDE_DIRECTORIES"] = "1"
     with create_local_cluster(SERVER_COUNT - 1) as cluster, hlfs.Client(cluster.client_config) as client:
@@ -99,19 +92,9 @@ def generate_fixture():
         cluster.wait_for_rebalance()
         cluster.wait_until_healthy()
         client.close()
-        pids = [cluster.get_server_pid(server_id) for server_id in range(SERVER_COUNT)]
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
-        for pid in pids:
-            kill_process(pid)
+        kill_servers_together(cluster, SERVER_COUNT)
         assert list_table_files(cluster) == table_files, f"the rows of {LOGGED_ROOT} were flushed"
-        paths = [*cluster.directory.glob("*.conf"), cluster.directory / "created",
-                 *map(cluster.get_data_directory, range(SERVER_COUNT))]
-        for info_log in cluster.directory.glob("server/*/replicas/*/rows/*/LOG*"):
-            info_log.unlink()
-        with tarfile.open(NEWEST_ARCHIVE, "w:xz") as archive:
-            for path in paths:
-                archive.add(path, path.relative_to(cluster.directory), filter=remove_owner)
+        write_archive(cluster, SERVER_COUNT, archive_path)
 
 
 def double_shard_count(cluster):
@@ -148,7 +131,9 @@ def verify_fixture(directory):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--verify", metavar="DIRECTORY", type=pathlib.Path, help="verify an extracted archive")
-    if directory := parser.parse_args().verify:
-        verify_fixture(directory)
+    parser.add_argument("--output", type=pathlib.Path, default=NEWEST_ARCHIVE, help="the archive to generate")
+    arguments = parser.parse_args()
+    if arguments.verify:
+        verify_fixture(arguments.verify)
     else:
-        generate_fixture()
+        generate_fixture(arguments.output)

@@ -7,7 +7,8 @@ import shutil
 import tarfile
 import time
 
-from format_fixture import FLUSH_INTERVAL_SECONDS, remove_owner
+from fixture_archive import remove_owner
+from format_fixture import FLUSH_INTERVAL_SECONDS
 from local_cluster import REPOSITORY, create_local_cluster, import_hlfs
 
 ARCHIVE = REPOSITORY / "tests/fixtures/oversized-bucket.tar.xz"

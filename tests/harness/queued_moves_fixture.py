@@ -3,9 +3,7 @@
 
 HLFS_BINARY and the package hlfs must be those of release 0.1.0, which does not record the sizes of queued files.
 """
-import tarfile
-
-from format_fixture import remove_owner
+from fixture_archive import write_archive
 from local_cluster import REPOSITORY, create_local_cluster, wait_until
 
 ARCHIVE = REPOSITORY / "tests/fixtures/queued-moves.tar.xz"
@@ -23,13 +21,7 @@ def generate_fixture():
         cluster.run("rebalance", "pause")
         assert cluster.run_json("rebalance", "status")["remaining_file_count"] > 0
         cluster.stop()
-        for info_log in cluster.directory.glob("server/*/replicas/*/rows/*/LOG*"):
-            info_log.unlink()
-        paths = [*cluster.directory.glob("*.conf"), cluster.directory / "created",
-                 *map(cluster.get_data_directory, range(2))]
-        with tarfile.open(ARCHIVE, "w:xz") as archive:
-            for path in paths:
-                archive.add(path, path.relative_to(cluster.directory), filter=remove_owner)
+        write_archive(cluster, 2, ARCHIVE)
 
 
 if __name__ == "__main__":

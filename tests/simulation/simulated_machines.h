@@ -14,23 +14,27 @@
 namespace hlfs {
 
 // Outlives crashes, and the wiping or restoring of the drive.
-class SimulatedWitness final : public MapWitness, public MapIdentity {
+class SimulatedWitness final : public Witness, public MapIdentity {
  public:
   Result<MapIdentity> read_version(ServerId /*server*/) override {
-    return MapIdentity{version, creation_id, creation_version};
+    return MapIdentity{version, history_id, creation_version};
   }
   Status write_version(ServerId /*server*/, const MapIdentity& map) override {
     if (map.version > maximum_writable_version) return make_error(ErrorCode::kIoError, "injected witness error");
     MapIdentity::operator=(map);
     return {};
   }
-  Result<MapIdentity> read_last_map(std::string_view /*server_name*/) override { return last_map; }
-  bool start_last_map_write(std::string_view /*server_name*/, const MapIdentity& map) override {
-    last_map = map;
-    return true;
+  Result<MapIdentity> read_last_map(const Address& /*listen_address*/) override { return last_update.last_map; }
+  Result<std::optional<LogProgress>> read_progress(uint64_t creation_id, ServerId server) override {
+    if (creation_id == 0 || creation_id != last_update.creation_id || server != last_update.server) return std::nullopt;
+    return last_update.progress;
   }
+  void start_update(const WitnessUpdate& update) override { last_update = update; }
+  std::optional<bool> is_writable() const override { return true; }
+  // Lets the next start accept an old drive, as if the whole machine had returned to an image.
+  void erase_progress() { last_update.progress.log_sequence = last_update.last_map.version = 0; }
 
-  MapIdentity last_map;
+  WitnessUpdate last_update;
   uint64_t maximum_writable_version = UINT64_MAX;
 };
 

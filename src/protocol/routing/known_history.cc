@@ -21,6 +21,12 @@ void KnownHistory::record_reply(const proto::ShardReply& reply) {
   if (reply.position().log_index() > position.log_index()) position = reply.position();
 }
 
+void KnownHistory::record_restore() {
+  if (!status_) return;
+  status_ = make_error(ErrorCode::kIoError, "the cluster was restored from a backup; restart this mount or program");
+  get_logger().error("{}", status_.error().message);
+}
+
 std::optional<ShardId> KnownHistory::select_shard(Runtime& runtime) const {
   if (positions_.empty()) return std::nullopt;
   return positions_.nth(runtime.generate_random() % positions_.size())->first;

@@ -16,7 +16,8 @@ class KnownHistory {
  public:
   void set_known_position(proto::ShardRequest& request) const;
   void record_reply(const proto::ShardReply& reply);
-  // Fails permanently once a shard has reported such a loss.
+  void record_restore();
+  // Fails permanently once a shard has reported such a loss, or after record_restore().
   const Status& get_status() const { return status_; }
   // Returns a random shard that has replied.
   std::optional<ShardId> select_shard(Runtime& runtime) const;

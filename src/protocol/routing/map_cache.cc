@@ -48,20 +48,20 @@ const proto::LayoutTable* MapCache::find_table(LayoutEpoch epoch) const {
 }
 
 Status MapCache::check_cluster(const proto::ClusterMap& map) const {
-  // A server whose stored map is damaged still has its creation id.
-  const uint64_t creation_id = rpc_.get_creation_id();
+  // A server whose stored map is damaged still has its history id.
+  const uint64_t history_id = rpc_.get_history_id();
   const auto has_same_address = [&map](const proto::ServerRecord& server) {
     return std::cmp_greater_equal(server.id(), map.servers_size()) ||
            map.servers(static_cast<int>(server.id())).address() == server.address();
   };
-  if (creation_id != 0 ? map.creation_id() == creation_id
-                       : may_be_same_cluster(get_map_identity(*map_), get_map_identity(map)) &&
-                             std::ranges::all_of(map_->servers(), has_same_address)) {
+  if (history_id != 0 ? get_history_id(map) == history_id
+                      : may_be_same_history(get_map_identity(*map_), get_map_identity(map)) &&
+                            std::ranges::all_of(map_->servers(), has_same_address)) {
     return {};
   }
   return make_error(ErrorCode::kInvalidArgument,
-                    "the map belongs to another cluster: its creation id is {:016x}, not {:016x}", map.creation_id(),
-                    creation_id);
+                    "the map belongs to another cluster: its history id is {:016x}, not {:016x}", get_history_id(map),
+                    history_id);
 }
 
 void MapCache::install_map(proto::ClusterMap map) {
@@ -70,9 +70,24 @@ void MapCache::install_map(proto::ClusterMap map) {
   std::ignore = install_update(std::move(update));
 }
 
-Status MapCache::install_update(proto::MapUpdate update,
-                                const std::function<Status(const proto::ClusterMap&)>& update_filter) {
+Status MapCache::replace_map(proto::ClusterMap map) {
+  if (map_filter_) HLFS_TRY(map_filter_(map));
+  map_ = std::make_shared<proto::ClusterMap>();
+  changes_ = {};
+  successor_map_.reset();
+  rpc_.set_history_id(get_history_id(map));
+  proto::MapUpdate update;
+  *update.mutable_map() = std::move(map);
+  return install_update(std::move(update));
+}
+
+Status MapCache::install_update(proto::MapUpdate update) {
   HLFS_CHECK(parent_ == nullptr && may_access_shared_state());
+  const uint64_t history_id = rpc_.get_history_id();
+  if ((history_id != 0 || map_->version() > 0) && has_abandoned(update.map(), history_id)) {
+    if (update.base_version() == 0) successor_map_ = std::make_shared<proto::ClusterMap>(update.map());
+    return make_error(ErrorCode::kInvalidArgument, "a restore has abandoned history {:016x}", history_id);
+  }
   if (update.map().version() <= map_->version()) return {};
   MapChangeIndex changes = changes_;
   Result<proto::ClusterMap> map = changes.apply_update(*map_, std::move(update));
@@ -81,9 +96,8 @@ Status MapCache::install_update(proto::MapUpdate update,
     return Failure(map.error());
   }
   HLFS_TRY(check_cluster(*map));
-  if (update_filter) HLFS_TRY(update_filter(*map));
   if (map_filter_) HLFS_TRY(map_filter_(*map));
-  rpc_.set_creation_id(map->creation_id());
+  rpc_.set_history_id(get_history_id(*map));
   changes_ = std::move(changes);
   publish_map(std::make_shared<const proto::ClusterMap>(std::move(*map)));
   return {};
@@ -139,6 +153,7 @@ Task<> MapCache::fetch_map(Address address, uint64_t known_version, bool require
   }
   proto::GetMapRequest request;
   request.set_known_version(known_version);
+  request.set_history_id(rpc_.get_history_id());
   request.set_requires_leader(requires_leader);
   auto reply = co_await rpc_.call(address, kGetMapMethod, request, {.timeout = kFetchTimeout});
   if (!reply) {

@@ -39,14 +39,16 @@ class MapCache {
 
   // A newer map is installed only if `filter` succeeds.
   void set_map_filter(std::function<Status(const proto::ClusterMap&)> filter) { map_filter_ = std::move(filter); }
-  // Fails with kInvalidArgument if `map` belongs to another cluster than this process.
+  // Fails with kInvalidArgument if `map` belongs to another cluster or history than this process.
   Status check_cluster(const proto::ClusterMap& map) const;
-  // Ignores a map that is not newer than the current one, or that belongs to another cluster.
+  // Ignores a map that is not newer than the current one, or that belongs to another history.
   void install_map(proto::ClusterMap map);
   // The same. Fails for a newer map that is refused, and with kConflict if the sender must send its whole map.
-  // `update_filter`, if set, precedes the map filter.
-  Status install_update(proto::MapUpdate update,
-                        const std::function<Status(const proto::ClusterMap&)>& update_filter = {});
+  Status install_update(proto::MapUpdate update);
+  // Returns a map that has abandoned the current map's history, once one was offered for installation; otherwise null.
+  const ClusterMapHandle& get_successor_map() const { return successor_map_; }
+  // Leaves the current history. The caller must have dropped all state that depends on it.
+  Status replace_map(proto::ClusterMap map);
   // Returns the current map for a process that has at least `base_version`, which may be 0.
   proto::MapUpdate make_update(uint64_t base_version) const { return changes_.make_update(*map_, base_version); }
   Notifier::Awaiter wait_for_change() { return changed_.wait(); }
@@ -78,6 +80,7 @@ class MapCache {
   std::vector<Address> untried_addresses_;  // Seed addresses that a reload has added.
   size_t next_address_index_ = 0;
   ClusterMapHandle map_ = std::make_shared<proto::ClusterMap>();
+  ClusterMapHandle successor_map_;
   MapChangeIndex changes_;
   std::function<Status(const proto::ClusterMap&)> map_filter_;
   Notifier changed_;

@@ -11,7 +11,7 @@ namespace hlfs {
 // A server that does not lead the request's shard fails the call with kNotLeader.
 inline constexpr Method<proto::ShardRequest, proto::ShardReply> kShardMethod{20, Role::kClient};
 inline constexpr Method<proto::GetMapRequest, proto::GetMapReply> kGetMapMethod{21, Role::kClient,
-                                                                                /*allows_missing_creation_id=*/true};
+                                                                                /*allows_other_history=*/true};
 inline constexpr Method<proto::AttestTermsRequest, proto::AttestTermsReply> kAttestTermsMethod{25, Role::kClient};
 inline constexpr Method<proto::ReadExtentsRequest, proto::ReadExtentsReply> kReadExtentsMethod{27, Role::kClient};
 inline constexpr Method<proto::RecallLeaseRequest, proto::RecallLeaseReply> kRecallLeaseMethod{22, Role::kServer};

@@ -170,6 +170,12 @@ proto::NameReference Router::make_name_reference(FileId directory_id, std::strin
   return reference;
 }
 
+Status Router::check_history() const {
+  if (history_ == nullptr) return {};
+  if (maps_.get_successor_map()) history_->record_restore();
+  return history_->get_status();
+}
+
 void Router::record_reply_hints(const proto::ShardReply& reply) {
   clock_.observe_timestamp(reply.time());
   request_expiry_.record_reply(reply);

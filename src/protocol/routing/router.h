@@ -75,9 +75,9 @@ class Router {
 
   void set_reply_observer(LeaderTracker::ReplyObserver observer) { leaders_.set_reply_observer(std::move(observer)); }
   void set_reply_hook(std::function<Task<>()> hook) { leaders_.set_reply_hook(std::move(hook)); }
-  // Every call then fails once `history` does. It must outlive the router.
+  // Every call then fails once `history` does, or a restore abandons the map. It must outlive the router.
   void set_known_history(KnownHistory& history) { history_ = &history; }
-  Status check_history() const { return history_ != nullptr ? history_->get_status() : Status(); }
+  Status check_history() const;
   uint64_t get_client_id() const { return client_id_; }
   RequestExpiry& get_request_expiry() { return request_expiry_; }
   HybridClock& get_clock() { return clock_; }

@@ -132,7 +132,7 @@ Status Channel::start_call(PendingCall& call, uint16_t method_id, const MessageL
   const PendingCall* const predecessor = options.stream_id == 0 ? nullptr : find_last_call(options.stream_id);
   pending_calls_.push_back(call);
   RpcHeader header{RpcKind::kRequest, method_id, call.id, options.traffic_class, 0, options.reply_payload_bytes};
-  header.creation_id = context_.creation_id;
+  header.history_id = context_.history_id;
   if (is_transfer(options.traffic_class)) {
     ++transfer_call_count_;
     request_ticks();
@@ -189,8 +189,8 @@ void Channel::expire_call(PendingCall& call) {
 void Channel::send_one_way(uint16_t method_id, const MessageLite& request) {
   const size_t request_bytes = request.ByteSizeLong();
   if (!check_capacity(kRpcHeaderBytes + request_bytes)) return count_event<"rpc.one_way_message_dropped">();
-  send_request(
-      0, encode_message({.method_id = method_id, .creation_id = context_.creation_id}, request, request_bytes, {}));
+  send_request(0,
+               encode_message({.method_id = method_id, .history_id = context_.history_id}, request, request_bytes, {}));
 }
 
 void Channel::send_reply(uint64_t call_id, const MessageLite& response, Buffer payload,
@@ -278,7 +278,7 @@ void Channel::close(const Error& cause) {
   if (is_closed()) return;
   close_cause_ = cause;
   // The cluster has accepted this process's key and version, so a peer that rejects them is not one of its servers.
-  if (context_.creation_id != 0) close_cause_->code = ErrorCode::kUnreachable;
+  if (context_.history_id != 0) close_cause_->code = ErrorCode::kUnreachable;
   close_time_ = context_.runtime.get_time();
   is_refused_ = close_time_ - connect_time_ < context_.options.expected_connect_duration;
   timer_.cancel();
@@ -439,11 +439,11 @@ Status Channel::check_request(const RpcHeader& header, size_t request_bytes) con
                       "RPC method {} requires {} credentials, but the caller has {} credentials", header.method_id,
                       get_role_name(handler->minimum_role), get_role_name(peer_role_));
   }
-  const bool is_creation_id_missing = header.creation_id == 0 || context_.creation_id == 0;
-  if (header.creation_id != context_.creation_id && !(is_creation_id_missing && handler->allows_missing_creation_id)) {
-    return make_error(ErrorCode::kUnreachable, "the receiver {}: its creation id is {:016x}, not {:016x}",
-                      context_.creation_id == 0 ? "has not joined this cluster" : "belongs to another cluster",
-                      context_.creation_id, header.creation_id);
+  if (header.history_id != context_.history_id && !handler->allows_other_history) {
+    return make_error(
+        ErrorCode::kUnreachable, "the receiver {}: its history id is {:016x}, not {:016x}",
+        context_.history_id == 0 ? "has not joined this cluster" : "belongs to another cluster or history",
+        context_.history_id, header.history_id);
   }
   const RpcOptions& limits = context_.options;
   const bool is_send_queue_full = header.call_id != 0 && get_queued_bytes() >= limits.maximum_queued_bytes;

@@ -60,7 +60,7 @@ class CallTable {
 struct ChannelContext {
   struct Handler {
     Role minimum_role;
-    bool allows_missing_creation_id;
+    bool allows_other_history;
     RawHandler function;
   };
 
@@ -70,7 +70,7 @@ struct ChannelContext {
   Runtime& runtime;
   Network& network;
   RpcOptions options;
-  uint64_t creation_id = 0;
+  uint64_t history_id = 0;
   CallTable calls{runtime};
   std::map<uint16_t, Handler> handlers;
   Admission admission{runtime, options.flow};

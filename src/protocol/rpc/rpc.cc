@@ -142,9 +142,9 @@ bool RpcEndpoint::is_refusing_connections(const Address& address) const {
 
 Network& RpcEndpoint::get_network() const { return state_->context.network; }
 
-void RpcEndpoint::set_creation_id(uint64_t creation_id) { state_->context.creation_id = creation_id; }
+void RpcEndpoint::set_history_id(uint64_t history_id) { state_->context.history_id = history_id; }
 
-uint64_t RpcEndpoint::get_creation_id() const { return state_->context.creation_id; }
+uint64_t RpcEndpoint::get_history_id() const { return state_->context.history_id; }
 
 size_t RpcEndpoint::get_admission_bytes() const {
   const SharedStateLock lock;
@@ -171,10 +171,10 @@ void RpcEndpoint::set_link_role(LinkRole role) {
   state_->context.receive_scheduler.set_role(role == LinkRole::kPrecopySource ? LinkRole::kDefault : role);
 }
 
-void RpcEndpoint::register_raw_handler(uint16_t method_id, Role minimum_role, bool allows_missing_creation_id,
+void RpcEndpoint::register_raw_handler(uint16_t method_id, Role minimum_role, bool allows_other_history,
                                        RawHandler handler) {
   state_->context.handlers.insert_or_assign(
-      method_id, ChannelContext::Handler{minimum_role, allows_missing_creation_id, std::move(handler)});
+      method_id, ChannelContext::Handler{minimum_role, allows_other_history, std::move(handler)});
 }
 
 ChannelHandle RpcEndpoint::get_channel(const Address& address, Lane lane, uint64_t stream_id) {

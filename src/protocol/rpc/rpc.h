@@ -31,8 +31,8 @@ struct Method {
   using Request = RequestType;
   using Response = ResponseType;
   uint16_t id;
-  Role minimum_role;                        // A caller with a lower role gets kUnauthenticated.
-  bool allows_missing_creation_id = false;  // Of the caller or of the receiver.
+  Role minimum_role;                  // A caller with a lower role gets kUnauthenticated.
+  bool allows_other_history = false;  // The caller's history id may differ from the receiver's, and either may be 0.
 };
 
 struct CallOptions {
@@ -128,14 +128,14 @@ class RpcEndpoint {
   Result<Address> listen(const Address& address);
   Network& get_network() const;
 
-  // Each request carries the sender's `creation_id`. A receiver with another one refuses it with kUnreachable.
-  void set_creation_id(uint64_t creation_id);
-  uint64_t get_creation_id() const;
+  // Each request carries the sender's `history_id`. A receiver with another one refuses it with kUnreachable.
+  void set_history_id(uint64_t history_id);
+  uint64_t get_history_id() const;
 
   // `handler` is called as handler(Request, IncomingCall). A request that does not parse gets kInvalidArgument.
   template <class M, class Handler>
   void register_handler(const M& method, Handler handler) {
-    register_raw_handler(method.id, method.minimum_role, method.allows_missing_creation_id,
+    register_raw_handler(method.id, method.minimum_role, method.allows_other_history,
                          [handler = std::move(handler)](std::string_view body, IncomingCall call) mutable {
                            typename M::Request request;
                            if (request.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
@@ -185,7 +185,7 @@ class RpcEndpoint {
  private:
   struct State;
 
-  void register_raw_handler(uint16_t method_id, Role minimum_role, bool allows_missing_creation_id, RawHandler handler);
+  void register_raw_handler(uint16_t method_id, Role minimum_role, bool allows_other_history, RawHandler handler);
   ChannelHandle get_channel(const Address& address, Lane lane, uint64_t stream_id);
   static ChannelHandle get_channel(const ChannelHandle& channel, Lane /*lane*/, uint64_t /*stream_id*/) {
     return channel;

@@ -17,7 +17,7 @@ struct WireHeader {
   TrafficClass traffic_class;
   uint8_t flags;
   boost::endian::little_uint32_buf_t byte_count;
-  boost::endian::little_uint64_buf_t creation_id;
+  boost::endian::little_uint64_buf_t history_id;
 };
 static_assert(sizeof(WireHeader) == kRpcHeaderBytes);
 
@@ -43,7 +43,7 @@ std::string encode_rpc_header(const RpcHeader& header, size_t content_bytes) {
   wire.traffic_class = header.traffic_class;
   wire.flags = header.flags;
   wire.byte_count = header.byte_count;
-  wire.creation_id = header.creation_id;
+  wire.history_id = header.history_id;
   std::string body(sizeof(wire) + content_bytes, '\0');
   std::memcpy(body.data(), &wire, sizeof(wire));
   return body;
@@ -62,8 +62,8 @@ Result<RpcHeader> decode_rpc_header(std::string_view body) {
   if (wire.traffic_class > TrafficClass::kClientData) {
     return make_error(ErrorCode::kCorruption, "unknown traffic class {}", static_cast<int>(wire.traffic_class));
   }
-  return RpcHeader{wire.kind,  wire.method_id.value(),  wire.call_id.value(),    wire.traffic_class,
-                   wire.flags, wire.byte_count.value(), wire.creation_id.value()};
+  return RpcHeader{wire.kind,  wire.method_id.value(),  wire.call_id.value(),   wire.traffic_class,
+                   wire.flags, wire.byte_count.value(), wire.history_id.value()};
 }
 
 std::string encode_rpc_error(uint64_t call_id, const Error& error) {

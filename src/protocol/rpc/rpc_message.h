@@ -49,8 +49,8 @@ struct RpcHeader {
   uint64_t call_id = 0;  // 0 in a request that has no reply.
   TrafficClass traffic_class = TrafficClass::kControl;
   uint8_t flags = 0;
-  uint32_t byte_count = 0;   // Of a transfer: the size of its payload, or else the limit for that of its reply.
-  uint64_t creation_id = 0;  // Of a request: see RpcEndpoint::set_creation_id().
+  uint32_t byte_count = 0;  // Of a transfer: the size of its payload, or else the limit for that of its reply.
+  uint64_t history_id = 0;  // Of a request: see RpcEndpoint::set_history_id().
 
   bool has_flag(uint8_t flag) const { return (flags & flag) != 0; }
 };

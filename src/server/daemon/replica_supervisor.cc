@@ -6,7 +6,6 @@
 #include "cluster_map/map_queries.h"
 #include "cluster_map/status_queries.h"
 #include "common/event_counter.h"
-#include "daemon/data_directory.h"
 
 namespace hlfs {
 namespace {
@@ -26,28 +25,17 @@ bool was_sole_server(const proto::ClusterMap& map, ServerId id) {
 
 }  // namespace
 
-ReplicaSupervisor::ReplicaSupervisor(Runtime& runtime, Disk& disk, MapWitness& witness, LastMapRecord& last_map,
-                                     ReplicaHost& host, MapCache& maps, MapDistributor& distributor,
-                                     const ClusterOptions& options, ServerId id,
-                                     std::optional<proto::DataLocation> location, ClusterMapHandle stored_map,
-                                     MapIdentity witnessed_map)
+ReplicaSupervisor::ReplicaSupervisor(Runtime& runtime, ServerIdentity& identity, ReplicaHost& host, MapCache& maps,
+                                     MapDistributor& distributor, const ClusterOptions& options,
+                                     std::optional<proto::DataLocation> location)
     : runtime_(runtime),
-      disk_(disk),
-      witness_(witness),
-      last_map_(last_map),
+      identity_(identity),
       host_(host),
       maps_(maps),
       distributor_(distributor),
       options_(options),
-      id_(id),
-      location_(std::move(location)),
-      stored_map_(std::move(stored_map)),
-      witnessed_map_(witnessed_map) {
-  if (stored_map_->version() > 0 && last_map_.supersedes(*stored_map_)) {
-    spdlog::warn(
-        "the data directory is older than the .last-map file, so it gives no id to an empty server until a "
-        "current server answers or `hlfs cluster recover` names the empty one");
-  }
+      id_(*identity.get_server_id()),
+      location_(std::move(location)) {
   tasks_.spawn(follow_map());
   tasks_.spawn(repair_peers());
 }
@@ -108,22 +96,21 @@ Task<Status> ReplicaSupervisor::store_and_apply_map() {
   // This does not wait for the disk, because a leader that the map proves obsolete must not act on that map.
   set_placements(*map);
   Status status;
-  if (map->version() > stored_map_->version()) status = co_await write_stored_map(disk_, *map);
-  if (status) stored_map_ = map;
+  if (map->version() > stored_map_->version()) status = co_await identity_.store_map(map);
   update_witness();
   HLFS_CO_TRY(apply_stored_map());
   // This follows the map: peers without the creation id can learn it only from a map.
-  if (status && map->creation_id() != 0 && !has_written_creation_id_) {
-    status = co_await write_creation_id(disk_, map->creation_id());
-    has_written_creation_id_ = status.has_value();
-  }
+  if (status) status = co_await identity_.store_creation_id();
   co_return status;
 }
 
 // A start without a new disk is refused only once the map records that disk, so no shard uses it earlier. The record
 // may need this server's replica of the map group.
-bool ReplicaSupervisor::awaits_location_record(const proto::ShardRecord& group) const {
-  return group.id() != kMapShard && location_ && is_mount_point_unrecorded(id_, *location_, *maps_.get_map());
+bool ReplicaSupervisor::awaits_map_record(const proto::ShardRecord& group) const {
+  if (group.id() == kMapShard) return false;
+  // Until a map of disk format 1 has an id, nothing keeps another cluster's replicas out of the shards.
+  if (maps_.get_map()->creation_id() == 0) return true;
+  return location_ && is_mount_point_unrecorded(id_, *location_, *maps_.get_map());
 }
 
 proto::ReplicaStatus ReplicaSupervisor::get_replica_status(ShardId shard) const {
@@ -139,7 +126,7 @@ proto::ReplicaStatus ReplicaSupervisor::get_replica_status(ShardId shard) const 
 void ReplicaSupervisor::set_placements(const proto::ClusterMap& map) {
   placement_map_version_ = map.version();
   for (const proto::ShardRecord* group : list_groups(map)) {
-    if (!awaits_location_record(*group)) host_.set_placement(ShardId{group->id()}, get_placement(*group));
+    if (!awaits_map_record(*group)) host_.set_placement(ShardId{group->id()}, get_placement(*group));
   }
 }
 
@@ -147,7 +134,7 @@ Status ReplicaSupervisor::apply_stored_map() {
   if (stored_map_->version() < get_witnessed_version()) return {};
   Status first_failure;
   for (const proto::ShardRecord* group : list_groups(*stored_map_)) {
-    if (awaits_location_record(*group)) continue;
+    if (awaits_map_record(*group)) continue;
     if (Status status = apply_group(*group); first_failure) first_failure = std::move(status);
   }
   return first_failure;
@@ -164,6 +151,11 @@ Status ReplicaSupervisor::apply_group(const proto::ShardRecord& group) {
   if (!replica) return {};
   if (!is_replica_obsolete(group, *replica)) {
     host_.set_placement(shard, get_placement(group));
+    return {};
+  }
+  // The members' copies may predate the move, so that a restore needs this one.
+  if (identity_.is_restored() || host_.is_suspended()) {
+    has_postponed_removal_ = true;
     return {};
   }
   count_event<"server.replica_removed">();
@@ -186,7 +178,7 @@ bool ReplicaSupervisor::is_sole_voter() const {
 }
 
 Status ReplicaSupervisor::check_growth() {
-  const Status status = is_sole_voter() ? witness_.write_version(id_, witnessed_map_) : Status();
+  const Status status = is_sole_voter() ? identity_.check_witness_writable() : Status();
   if (status) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "server {} must record outside its data directory that it is no longer the only server: {}. "
@@ -201,17 +193,11 @@ void ReplicaSupervisor::update_witness() {
   const proto::ServerRecord* server = find_server(*stored_map_, id_);
   const bool was_removed = server != nullptr && is_removed(*server);
   if (!was_removed && !is_sole_voter() && (get_witnessed_version() > 0 || !was_sole_server(*stored_map_, id_))) return;
-  if (const Status status = witness_.write_version(id_, get_map_identity(*stored_map_)); status) {
-    witnessed_map_ = get_map_identity(*stored_map_);
+  if (const Status status = identity_.witness_stored_map(); status) {
     set_placements(*maps_.get_map());
   } else if (!std::exchange(has_logged_witness_error_, true)) {
     spdlog::error("cannot write the witness file: {}", describe_error(status.error()));
   }
-}
-
-bool ReplicaSupervisor::knows_leader() const {
-  const auto has_leader = [this](ShardId shard) { return host_.get_status(shard)->has_leader(); };
-  return std::ranges::any_of(host_.list_replicas(), has_leader);
 }
 
 // A peer with an empty or old disk answers no probe until it has the map, and the map group itself may be waiting for
@@ -219,8 +205,7 @@ bool ReplicaSupervisor::knows_leader() const {
 Task<> ReplicaSupervisor::repair_peers() {
   for (bool is_first_round = true;; is_first_round = false) {
     update_witness();
-    // An old disk that finds a leader either catches up, or was restored together with its peers.
-    if (!last_map_.supersedes(*stored_map_) || knows_leader()) accept_stored_map();
+    if (std::exchange(has_postponed_removal_, false)) std::ignore = apply_stored_map();
     std::set<uint32_t> peers;
     for (const ShardId shard : host_.list_replicas()) {
       const proto::ReplicaStatus replica = *host_.get_status(shard);
@@ -231,6 +216,7 @@ Task<> ReplicaSupervisor::repair_peers() {
       if (is_first_round || !replica.has_leader()) peers.insert(replica.voters().begin(), replica.voters().end());
     }
     peers.erase(id_);
+    if (!may_spread_map()) peers.clear();
     for (const uint32_t peer : peers) {
       if (peers_in_repair_.emplace(peer).second) tasks_.spawn(synchronize_peer(ServerId{peer}));
     }
@@ -239,12 +225,8 @@ Task<> ReplicaSupervisor::repair_peers() {
 }
 
 Task<> ReplicaSupervisor::synchronize_peer(ServerId peer) {
-  std::optional<Duration> adoption_delay = knows_leader() ? 0s : kUnconfirmedAdoptionDelay;
-  // The empty peer may have left the groups that this map lists, and would complete their former majorities.
-  if (last_map_.supersedes(*maps_.get_map())) adoption_delay.reset();
-  const proto::ServerRecord* own_record = find_server(*maps_.get_map(), id_);
-  const Address own_address = own_record == nullptr ? Address() : own_record->address();
-  std::ignore = co_await distributor_.synchronize_server(peer, false, adoption_delay, own_address);
+  const Duration adoption_delay = host_.knows_leader() ? 0s : kUnconfirmedAdoptionDelay;
+  std::ignore = co_await distributor_.synchronize_server(peer, false, adoption_delay);
   peers_in_repair_.erase(peer);
 }
 

@@ -11,11 +11,11 @@
 #include "cluster_map/map_queries.h"
 #include "cluster_map/methods.h"
 #include "common/event_counter.h"
-#include "daemon/data_directory.h"
 #include "daemon/inspection_service.h"
 #include "daemon/latency_monitor.h"
 #include "daemon/replica_supervisor.h"
 #include "daemon/shard_dispatcher.h"
+#include "identity/history_service.h"
 #include "map_service/map_service.h"
 #include "map_service/precopy_plan.h"
 #include "namespace/extent_reader.h"
@@ -47,12 +47,12 @@ Task<> serve_extents(ReplicaHost& host, proto::ReadExtentsRequest request, Incom
 
 class Server::Implementation {
  public:
-  Implementation(Runtime& runtime, Network& network, DiskSet& disks, MapWitness& witness, ServerOptions options)
+  Implementation(Runtime& runtime, Network& network, DiskSet& disks, Witness& witness, ServerOptions options)
       : runtime_(runtime),
         disks_(disks),
-        witness_(witness),
         options_(std::move(options)),
-        last_map_(witness, options_.listen_address),
+        identity_(disks.get_primary(), witness,
+                  {options_.cluster_id, options_.listen_address, options_.advertised_address, options_.expected_id}),
         incarnation_(runtime.generate_random()),
         rpc_(runtime, network, {.flow = options_.flow}),
         maps_(runtime, rpc_, {}),
@@ -81,15 +81,16 @@ class Server::Implementation {
     status.set_is_descriptor_limit_reached(rpc_.get_network().is_descriptor_limit_reached());
     status.set_is_full(disks_.is_full(kMaximumBlobBytes));
     status.set_map_version(maps_.get_map()->version());
-    status.set_creation_id(rpc_.get_creation_id());
+    status.set_history_id(rpc_.get_history_id());
+    *status.mutable_abandoned_history_ids() = maps_.get_map()->abandoned_history_ids();
     status.set_creation_version(maps_.get_map()->creation_version());
     if (options_.location) *status.mutable_location() = *options_.location;
     if (id_) status.set_server_id(*id_);
-    status.set_is_starting(id_ && !host_);
-    if (!id_) status.set_awaited_map_version(adoption_map_version_);
-    if (!host_) return status;
-    status.set_awaited_map_version(supervisor_->get_awaited_map_version());
-    status.set_has_restored_map(status.map_version() > 0 && last_map_.supersedes(*maps_.get_map()));
+    status.set_is_starting(id_ && !supervisor_);
+    status.set_awaited_map_version(identity_.get_awaited_version(*maps_.get_map()));
+    if (!supervisor_) return status;
+    status.set_is_restored(identity_.is_restored());
+    status.set_is_suspended(host_->is_suspended());
     if (const SlownessDetector& detector = latency_monitor_->get_detector(); detector.is_slow()) {
       *status.mutable_slowness() = detector.get_report();
     }
@@ -126,19 +127,15 @@ class Server::Implementation {
 
   Task<Status> start() {
     const ScopeGuard lock = co_await join_mutex_.acquire();
-    HLFS_CO_TRY_ASSIGN(const std::optional<ServerId> id, co_await read_identity(disks_.get_primary(), options_));
-    proto::ClusterMap stored_map;
-    if (id) {
-      HLFS_CO_TRY_ASSIGN(stored_map, co_await read_stored_map(disks_.get_primary()));
-    }
-    HLFS_CO_TRY(check_descriptor_limit(stored_map));
-    const Result<uint64_t> creation_id = co_await read_creation_id(disks_.get_primary());
+    HLFS_CO_TRY(co_await identity_.load_files());
+    const std::optional<ServerId> id = identity_.get_server_id();
+    HLFS_CO_TRY(check_descriptor_limit(*identity_.get_stored_map()));
     // Its error comes first, because it names a file of another program.
-    HLFS_CO_TRY(co_await disks_.open_blob_disks({options_.cluster_id, id, creation_id.value_or(0)}));
-    HLFS_CO_TRY(creation_id);
+    HLFS_CO_TRY(co_await disks_.open_blob_disks({options_.cluster_id, id, identity_.get_creation_id()}));
+    HLFS_CO_TRY(co_await identity_.check_replica_owner());
     // A map starts requests that fetch newer ones, so nothing may suspend until open_replicas has set its filter.
-    maps_.install_map(std::move(stored_map));
-    rpc_.set_creation_id(*creation_id);
+    maps_.install_map(*identity_.get_stored_map());
+    if (rpc_.get_history_id() == 0) rpc_.set_history_id(identity_.get_history_id());
     HLFS_CO_TRY(rpc_.listen(options_.listen_address));
     if (id) co_return co_await open_replicas(*id);
     spdlog::info("listening on {} with an empty data directory; waiting to join", options_.listen_address);
@@ -147,10 +144,7 @@ class Server::Implementation {
 
   Task<Status> open_replicas(ServerId id) {
     id_ = id;
-    last_map_.set_server_id(id, *maps_.get_map());
     maps_.set_map_filter([this, id](const proto::ClusterMap& map) { return require_mounted_disk(id, map); });
-    const ClusterMapHandle stored_map = maps_.get_map();
-    HLFS_CO_TRY_ASSIGN(const MapIdentity witnessed_map, witness_.read_version(id));
     ReplicaHostHandlers handlers;
     handlers.create_service = std::bind_front(&Implementation::create_service, this);
     handlers.resolve_address = [this](ServerId server) -> std::optional<Address> {
@@ -167,8 +161,13 @@ class Server::Implementation {
                        co_await ReplicaHost::open(partitions_, rpc_, disks_, id, options_.replication, handlers));
     latency_monitor_.emplace(runtime_, rpc_, maps_, *host_, id);
     inspection_.emplace(runtime_, rpc_, *host_);
-    supervisor_.emplace(runtime_, disks_.get_primary(), witness_, last_map_, *host_, maps_, distributor_,
-                        options_.cluster, id, options_.location, stored_map, witnessed_map);
+    const auto start_supervisor = [this] {
+      supervisor_.emplace(runtime_, identity_, *host_, maps_, distributor_, options_.cluster, options_.location);
+    };
+    history_.emplace(
+        runtime_, identity_, maps_, *host_,
+        HistoryService::Handlers{[this] { supervisor_.reset(); }, start_supervisor, handlers.on_fatal_error});
+    HLFS_CO_TRY(co_await history_->start());
     tasks_.spawn(update_link_role(id));
     tasks_.spawn(pass_creation_id_to_disks());
     if (options_.advertised_address.empty()) tasks_.spawn(verify_own_address(id));
@@ -181,8 +180,8 @@ class Server::Implementation {
   }
 
   Task<> pass_creation_id_to_disks() {
-    while (rpc_.get_creation_id() == 0) co_await maps_.wait_for_change();
-    disks_.set_creation_id(rpc_.get_creation_id());
+    while (maps_.get_map()->creation_id() == 0) co_await maps_.wait_for_change();
+    disks_.set_creation_id(maps_.get_map()->creation_id());
   }
 
   // With a wildcard, only a request tells whether the address of the data directory is that of this process.
@@ -241,6 +240,13 @@ class Server::Implementation {
     });
     rpc_.register_handler(kGetMetricsMethod,
                           [this](const auto& /*request*/, IncomingCall call) { call.send_reply(get_metrics()); });
+    rpc_.register_handler(kRestoreMethod, [this](proto::RestoreRequest request, IncomingCall call) {
+      tasks_.spawn(handle_restore(std::move(request), std::move(call)));
+    });
+    rpc_.register_handler(kAnnounceHistoryMethod, [this](proto::ClusterMap map, IncomingCall call) {
+      if (id_ && has_abandoned(map, rpc_.get_history_id())) maps_.install_map(std::move(map));
+      call.send_reply(proto::EmptyReply());
+    });
     register_coroutine(kInstallMapMethod, &Implementation::install_map);
     register_coroutine(kBootstrapShardsMethod, &Implementation::bootstrap_groups);
     register_coroutine(kBootstrapMapMethod, &Implementation::bootstrap_map_group);
@@ -285,13 +291,23 @@ class Server::Implementation {
   }
 
   void handle_get_map(const proto::GetMapRequest& request, IncomingCall call) {
-    const proto::ClusterMap& map = *maps_.get_map();
+    const proto::ClusterMap& map = maps_.get_successor_map() ? *maps_.get_successor_map() : *maps_.get_map();
     if (map.version() == 0) return call.send_error({ErrorCode::kUnreachable, "the server has not joined a cluster"});
-    const auto has_leader = [this](ShardId shard) { return host_->get_status(shard)->has_leader(); };
-    if (request.requires_leader() && (!host_ || std::ranges::none_of(host_->list_replicas(), has_leader))) {
+    proto::GetMapReply reply;
+    if ((request.history_id() != 0 || request.known_version() > 0) && has_abandoned(map, request.history_id())) {
+      *reply.mutable_update()->mutable_map() = map;
+      return call.send_reply(reply);
+    }
+    const bool has_both_ids = request.history_id() != 0 && get_history_id(map) != 0;
+    if (maps_.get_successor_map() || (has_both_ids && request.history_id() != get_history_id(map))) {
+      return call.send_error({ErrorCode::kUnreachable, "the server belongs to another cluster or history"});
+    }
+    if (request.requires_leader() && (!host_ || !host_->knows_leader())) {
       return call.send_error({ErrorCode::kUnreachable, "no replica of the server has a leader"});
     }
-    proto::GetMapReply reply;
+    if (request.known_version() > 0 && get_history_id(map) == 0 && !(supervisor_ && supervisor_->may_spread_map())) {
+      return call.send_reply(reply);
+    }
     reply.set_is_older(map.version() < request.known_version());
     if (map.version() > request.known_version()) *reply.mutable_update() = maps_.make_update(request.known_version());
     call.send_reply(reply);
@@ -315,20 +331,23 @@ class Server::Implementation {
       }
       if (host_->force_recovery(shard, lost_servers)) reply.add_shards(shard);
     }
-    if (!reply.shards().empty()) supervisor_->accept_stored_map();
     call.send_reply(reply);
+  }
+
+  Task<> handle_restore(proto::RestoreRequest request, IncomingCall call) {
+    const ScopeGuard lock = co_await join_mutex_.acquire();
+    const auto history_ids = identity_.list_known_histories(request.creation_id(), ServerId{request.recipient()});
+    Result<proto::RestoreReply> reply;
+    if (history_) reply = co_await history_->handle_restore(std::move(request));
+    if (!reply) co_return call.send_error(reply.error());
+    reply->mutable_history_ids()->Assign(history_ids.begin(), history_ids.end());
+    call.send_reply(*reply);
   }
 
   // Fails if a data directory without an id must not take `id` from `map`.
   Status check_adoption(ServerId id, const proto::ClusterMap& map) {
     HLFS_TRY(maps_.check_cluster(map));
-    HLFS_TRY(last_map_.check_adoption(id, map));
-    HLFS_TRY_ASSIGN(const MapIdentity witnessed_map, witness_.read_version(id));
-    if (map.version() < get_minimum_version(witnessed_map, map)) {
-      adoption_map_version_ = witnessed_map.version;
-      return make_error(ErrorCode::kInvalidArgument, "cluster map {} is older than version {} of the witness file",
-                        map.version(), witnessed_map.version);
-    }
+    HLFS_TRY(identity_.check_adoption(id, map));
     if (const Status status = check_descriptor_limit(map); !status) {
       report_failure(status.error());
       return status;
@@ -349,7 +368,7 @@ class Server::Implementation {
     if (own_id != id) co_return make_error(ErrorCode::kExists, "this is server {}, not server {}", own_id, id);
     if (host_) co_return Status();
     if (id_) co_return make_error(ErrorCode::kIoError, "the server has failed to open its replicas");
-    HLFS_CO_TRY(co_await write_identity(disks_.get_primary(), options_, id, rpc_.get_creation_id()));
+    HLFS_CO_TRY(co_await identity_.adopt_server_id(id));
     HLFS_CO_TRY(co_await disks_.open_blob_disks({options_.cluster_id, id, creation_id}));
     count_event<"server.identity_adopted">();
     const Status status = co_await open_replicas(id);
@@ -357,31 +376,9 @@ class Server::Implementation {
     co_return status;
   }
 
-  // A sender that the current map does not list may have joined after the backup from which all listed servers were
-  // restored. If `next_map` retains enough of them, one of them has that map unless its history was abandoned.
-  Status check_map_sender(const Address& sender_address, const proto::ClusterMap& next_map) {
-    const proto::ClusterMap& map = *maps_.get_map();
-    if (find_server_by_address(map, sender_address) != nullptr) return {};
-    std::vector<Address> retained_addresses;
-    for (const proto::ServerRecord& server : map.servers()) {
-      if (is_removed(server)) continue;
-      const proto::ServerRecord* next_record = find_server(next_map, server.id());
-      if (next_record != nullptr && is_usable(*next_record)) retained_addresses.push_back(server.address());
-    }
-    // With fewer, one old disk and one lost server could leave no other source of `next_map`.
-    if (retained_addresses.size() < kReplicaCount) return {};
-    maps_.start_refresh(retained_addresses[next_map_source_index_++ % retained_addresses.size()]);
-    Status status = make_error(
-        ErrorCode::kInvalidArgument,
-        "refusing cluster map {} from {}, which map {} does not list. If that server joined after the backup "
-        "from which the cluster was restored, stop it and empty its directories",
-        next_map.version(), sender_address, map.version());
-    if (!std::exchange(has_logged_unlisted_sender_, true)) spdlog::warn("{}", status.error().message);
-    return status;
-  }
-
   Task<Status> install_map(proto::InstallMapRequest request) {
     const uint64_t base_version = request.update().base_version();
+    if (rpc_.get_history_id() != 0) HLFS_CO_TRY(maps_.check_cluster(request.update().map()));
     // An error also tells the sender that the server is still down. Once it has an id, the map's filter checks its
     // disk.
     if (!id_ && request.update().map().version() > maps_.get_map()->version()) {
@@ -389,10 +386,7 @@ class Server::Implementation {
       HLFS_CO_TRY(check_adoption(ServerId{request.recipient()}, request.update().map()));
     }
     HLFS_CO_TRY(co_await join_as(ServerId{request.recipient()}, request.update().map().creation_id()));
-    const auto check_sender = [&](const proto::ClusterMap& map) {
-      return request.has_sender_address() ? check_map_sender(request.sender_address(), map) : Status();
-    };
-    HLFS_CO_TRY(maps_.install_update(std::move(*request.mutable_update()), check_sender));
+    HLFS_CO_TRY(maps_.install_update(std::move(*request.mutable_update())));
     distributor_.broadcast_map(
         std::vector<ServerId>(request.further_recipients().begin(), request.further_recipients().end()), base_version);
     co_return Status();
@@ -400,7 +394,8 @@ class Server::Implementation {
 
   Task<Status> bootstrap_groups(proto::BootstrapRequest request) {
     if (request.incarnation() != incarnation_) co_return make_error(ErrorCode::kConflict, "the server has restarted");
-    HLFS_CO_TRY(co_await join_as(ServerId{request.recipient()}, rpc_.get_creation_id()));
+    HLFS_CO_TRY(co_await join_as(ServerId{request.recipient()}, maps_.get_map()->creation_id()));
+    if (!supervisor_) co_return make_error(ErrorCode::kBusy, "the server is changing its history");
     const std::vector<ServerId> lost_servers(request.lost_servers().begin(), request.lost_servers().end());
     for (const uint32_t id : request.shards()) {
       const ShardId shard{id};
@@ -424,20 +419,16 @@ class Server::Implementation {
     if (maps_.get_map()->SerializeAsString() != request.map().SerializeAsString()) {
       co_return make_error(ErrorCode::kConflict, "the server has another cluster map");
     }
-    supervisor_->permit_bootstrap(kMapShard);
+    if (supervisor_) supervisor_->permit_bootstrap(kMapShard);
     co_return Status();
   }
 
   Runtime& runtime_;
   DiskSet& disks_;
-  MapWitness& witness_;
   ServerOptions options_;
-  LastMapRecord last_map_;
+  ServerIdentity identity_;
   uint64_t incarnation_;
   std::optional<ServerId> id_;
-  uint64_t adoption_map_version_ = 0;  // Of the witness file, once check_adoption has refused an older map.
-  size_t next_map_source_index_ = 0;
-  bool has_logged_unlisted_sender_ = false;
   Future<Status> start_status_;
   Semaphore join_mutex_{1};
   ClientChannels client_channels_{kClientChannelCount};
@@ -451,10 +442,11 @@ class Server::Implementation {
   std::optional<LatencyMonitor> latency_monitor_;
   std::optional<InspectionService> inspection_;
   std::optional<ReplicaSupervisor> supervisor_;
+  std::optional<HistoryService> history_;
   TaskScope tasks_;
 };
 
-Server::Server(Runtime& runtime, Network& network, DiskSet& disks, MapWitness& witness, ServerOptions options)
+Server::Server(Runtime& runtime, Network& network, DiskSet& disks, Witness& witness, ServerOptions options)
     : implementation_(std::make_unique<Implementation>(runtime, network, disks, witness, std::move(options))) {}
 
 Server::~Server() = default;

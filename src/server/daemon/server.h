@@ -6,7 +6,7 @@
 #include <memory>
 #include <optional>
 
-#include "daemon/map_witness.h"
+#include "identity/witness.h"
 #include "map_service/options.h"
 #include "proto/management.pb.h"
 #include "proto/metrics.pb.h"
@@ -43,7 +43,7 @@ struct ServerOptions {
 class Server {
  public:
   // The references must outlive the server.
-  Server(Runtime& runtime, Network& network, DiskSet& disks, MapWitness& witness, ServerOptions options);
+  Server(Runtime& runtime, Network& network, DiskSet& disks, Witness& witness, ServerOptions options);
   ~Server();
 
   // Returns once the server listens and has opened its replicas, or with the cause of its failure.

@@ -30,9 +30,8 @@ Task<> MapDistributor::send_to_subtree(std::vector<ServerId> recipients, uint64_
 
 Task<Result<proto::EmptyReply>> MapDistributor::send_map(ServerId recipient,
                                                          std::span<const ServerId> further_recipients,
-                                                         uint64_t base_version, std::optional<Address> sender_address) {
+                                                         uint64_t base_version) {
   proto::InstallMapRequest request;
-  if (sender_address) request.set_sender_address(*sender_address);
   request.set_recipient(recipient);
   *request.mutable_update() = maps_.make_update(base_version);
   request.mutable_further_recipients()->Assign(further_recipients.begin(), further_recipients.end());
@@ -40,12 +39,11 @@ Task<Result<proto::EmptyReply>> MapDistributor::send_map(ServerId recipient,
   if (server == nullptr) co_return make_error(ErrorCode::kNotFound, "the map has no server {}", recipient);
   auto reply = co_await rpc_.call(server->address(), kInstallMapMethod, request, {.timeout = options_.request_timeout});
   if (base_version == 0 || !has_error(reply, ErrorCode::kConflict)) co_return reply;
-  co_return co_await send_map(recipient, further_recipients, 0, sender_address);
+  co_return co_await send_map(recipient, further_recipients, 0);
 }
 
 Task<Result<proto::ServerStatus>> MapDistributor::synchronize_server(ServerId server, bool includes_reports,
-                                                                     std::optional<Duration> adoption_delay,
-                                                                     std::optional<Address> sender_address) {
+                                                                     std::optional<Duration> adoption_delay) {
   const proto::ServerRecord* record = find_server(*maps_.get_map(), server);
   if (record == nullptr || is_removed(*record)) co_return make_error(ErrorCode::kNotFound);
   const Address address = record->address();
@@ -62,7 +60,19 @@ Task<Result<proto::ServerStatus>> MapDistributor::synchronize_server(ServerId se
     HLFS_CO_TRY_ASSIGN(
         status, co_await rpc_.call(address, kGetServerStatusMethod, request, {.timeout = options_.request_timeout}));
   }
-  if (!may_be_same_cluster(get_map_identity(*maps_.get_map()), get_map_identity(status))) {
+  if (has_abandoned(status, rpc_.get_history_id())) {
+    HLFS_CO_TRY(co_await maps_.refresh_map(address));
+    co_return make_error(ErrorCode::kNotFound);
+  }
+  if ((status.history_id() != 0 || status.map_version() > 0) && has_abandoned(*maps_.get_map(), status.history_id())) {
+    // A server without a leader may be the only one that a second restore has left out.
+    if (adoption_delay == 0s) {
+      HLFS_CO_TRY(
+          co_await rpc_.call(address, kAnnounceHistoryMethod, *maps_.get_map(), {.timeout = options_.request_timeout}));
+    }
+    co_return make_error(ErrorCode::kNotFound);
+  }
+  if (!may_be_same_history(get_map_identity(*maps_.get_map()), get_map_identity(status))) {
     co_return make_error(ErrorCode::kNotFound);
   }
   // A machine that has joined again under another id tells a removed server of its removal.
@@ -73,7 +83,7 @@ Task<Result<proto::ServerStatus>> MapDistributor::synchronize_server(ServerId se
   if (status.has_server_id() && status.server_id() != server) co_return make_error(ErrorCode::kNotFound);
   if (status.map_version() < version) {
     count_event<"cluster.outdated_map_replaced">();
-    HLFS_CO_TRY(co_await send_map(server, {}, status.map_version(), sender_address));
+    HLFS_CO_TRY(co_await send_map(server, {}, status.map_version()));
   }
   co_return status;
 }

@@ -23,15 +23,14 @@ class MapDistributor {
 
   // Returns the status of `server`, after whichever side has the older map has received the newer one. This is also
   // how a server with an empty disk learns its id, unless it gets one within `adoption_delay`, or that is absent.
-  // Every caller but the map leader passes its `sender_address`, for which `server` may refuse the map.
+  // Across a restore, the side with the abandoned history learns of it, but `server` only if `adoption_delay` is 0.
   Task<Result<proto::ServerStatus>> synchronize_server(ServerId server, bool includes_reports,
-                                                       std::optional<Duration> adoption_delay = 0s,
-                                                       std::optional<Address> sender_address = std::nullopt);
+                                                       std::optional<Duration> adoption_delay = 0s);
 
  private:
   Task<> send_to_subtree(std::vector<ServerId> recipients, uint64_t base_version);
   Task<Result<proto::EmptyReply>> send_map(ServerId recipient, std::span<const ServerId> further_recipients,
-                                           uint64_t base_version, std::optional<Address> sender_address = std::nullopt);
+                                           uint64_t base_version);
 
   RpcEndpoint& rpc_;
   MapCache& maps_;

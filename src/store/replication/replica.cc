@@ -27,7 +27,8 @@ constexpr int kSnapshotFailureLimit = 3;
 RaftNode::DurableState recover_durable_state(SharedLog& log, ShardId shard, const StateMachine& state) {
   RaftNode::DurableState durable = log.take_replayed_state(shard);
   // A sole voter starts without its log only after the operator has accepted that loss.
-  durable.has_lost_log = (durable.has_lost_log || log.is_new()) && state.get_state().configuration().voters_size() > 1;
+  durable.has_lost_log |=
+      log.is_new() && durable.log.get_last_index() == 0 && state.get_state().configuration().voters_size() > 1;
   log.set_lost_log(shard, durable.has_lost_log);
   // A log that does not contain the applied position predates a snapshot, or belongs to a discarded store.
   durable.log.rebase(state.get_applied(), state.get_state().configuration());
@@ -102,6 +103,14 @@ bool Replica::force_recovery(const std::vector<ServerId>& lost_servers) {
   spdlog::warn("shard {}: continuing without the lost servers {}", shard_, fmt::join(lost_servers, ", "));
   schedule_output();
   return true;
+}
+
+std::optional<RaftNode::DurableState> Replica::export_log() const {
+  if (store_lock_.get_used_count() > 0) return std::nullopt;
+  RaftNode::DurableState state{.term = node_.get_term(), .log = node_.get_log(), .has_lost_log = has_lost_log_};
+  state.log.truncate_after(node_.get_written_index());
+  state.committed = state.log.get_position(std::min(node_.get_commit_index(), node_.get_written_index()));
+  return state;
 }
 
 void Replica::handle_message(proto::RaftMessage message) {

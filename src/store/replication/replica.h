@@ -65,6 +65,8 @@ class Replica {
   bool has_unconfirmed_writes() const { return !unconfirmed_writes_.empty(); }
   // The size of the entries in the log whose rows are not flushed yet.
   uint64_t count_pending_row_bytes() const;
+  // Returns what a new Replica with the same rows continues from, or nullopt while they are flushed or replaced.
+  std::optional<RaftNode::DurableState> export_log() const;
   bool has_diverged() const { return node_.has_diverged(); }
   // Whether the rows, with no known damage, include an entry of the current leader.
   bool has_current_rows() const;

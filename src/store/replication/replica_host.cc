@@ -10,6 +10,7 @@
 #include <string>
 #include <utility>
 
+#include "common/check.h"
 #include "common/event_counter.h"
 #include "replication/disk_watchdog.h"
 #include "replication/replica.h"
@@ -77,6 +78,15 @@ class LocalReplicaHost final : public ReplicaHost {
   Task<> prepare_stop() override;
   void set_slow(bool is_slow) override { is_slow_ = is_slow; }
   SyncStatistics get_sync_statistics() const override { return log_->get_file().get_sync_statistics(); }
+  uint64_t get_initial_log_sequence() const override { return log_->get_initial_sequence(); }
+  uint64_t get_durable_log_sequence() const override { return log_->get_file().get_durable_sequence(); }
+  Task<> suspend_replicas() override;
+  void resume_replicas() override;
+  bool is_suspended() const override { return is_suspended_; }
+  std::vector<proto::LogSummary> summarize_logs() const override;
+  Task<Status> apply_restore_plan(proto::RestorePlan plan) override;
+  Task<> discard_rows() override;
+  bool knows_leader() const override;
   Result<LeaderService*> find_service(ShardId shard) override;
   bool is_becoming_leader(ShardId shard) const override;
   std::optional<Term> attest_term(ShardId shard) override;
@@ -97,6 +107,7 @@ class LocalReplicaHost final : public ReplicaHost {
   struct Slot {
     std::optional<ReplicaContext> context;  // With the runtime of the shard's partition.
     std::unique_ptr<Replica> replica;
+    std::optional<StateMachine> suspended_rows;  // Instead of `replica`. SharedLog then has the log.
     std::weak_ptr<KeyValueStore> store;
     GroupPlacement placement;
     StartMode mode = StartMode::kRecover;
@@ -113,6 +124,7 @@ class LocalReplicaHost final : public ReplicaHost {
 
   Replica* find_replica(ShardId shard) const;
   void run_replica(ShardId shard, StateMachine state);
+  bool suspend_replica(ShardId shard);
   Task<Result<StateMachine>> open_state(ShardId shard);
   Task<Result<std::unique_ptr<SharedLog>>> open_expected_log();
   Task<Status> open_log();
@@ -137,6 +149,7 @@ class LocalReplicaHost final : public ReplicaHost {
   std::unique_ptr<SharedLog> log_;
   std::map<ShardId, Slot> slots_;
   bool is_stopped_ = false;
+  bool is_suspended_ = false;
   bool is_slow_ = false;
   bool may_have_quarantined_log_ = true;
   DiskWatchdog watchdog_{context_.disks.get_primary()};
@@ -245,6 +258,88 @@ void LocalReplicaHost::run_replica(ShardId shard, StateMachine state) {
   slot.context.emplace(context_, partitions_.get_runtime(shard));
   slot.replica = std::make_unique<Replica>(*slot.context, *log_, shard, std::move(state));
   if (!slot.placement.members.empty()) slot.replica->set_placement(slot.placement, slot.mode);
+  if (is_suspended_) suspend_replica(shard);
+}
+
+// Returns false if the replica must first finish a write of its rows.
+bool LocalReplicaHost::suspend_replica(ShardId shard) {
+  Slot& slot = slots_.at(shard);
+  if (!slot.replica) return true;
+  std::optional<RaftNode::DurableState> log = slot.replica->export_log();
+  if (!log) return false;
+  log_->return_state(shard, std::move(*log));
+  slot.suspended_rows = slot.replica->get_state();
+  slot.replica.reset();
+  return true;
+}
+
+Task<> LocalReplicaHost::suspend_replicas() {
+  is_suspended_ = true;
+  const auto is_still_running = [this](const auto& item) { return !suspend_replica(item.first); };
+  while (std::ranges::count_if(slots_, is_still_running) > 0) {
+    co_await sleep_for(context_.runtime, context_.options.raft.tick_interval);
+  }
+  co_await log_->get_file().wait_until_durable(log_->get_file().get_last_sequence());
+}
+
+void LocalReplicaHost::resume_replicas() {
+  if (!std::exchange(is_suspended_, false) || is_stopped_) return;
+  for (auto& [shard, slot] : slots_) {
+    slot.placement = {};
+    slot.mode = StartMode::kRecover;
+    if (auto rows = std::exchange(slot.suspended_rows, std::nullopt)) run_replica(shard, std::move(*rows));
+  }
+}
+
+std::vector<proto::LogSummary> LocalReplicaHost::summarize_logs() const {
+  HLFS_CHECK(is_suspended_);
+  std::vector<proto::LogSummary> summaries;
+  for (const auto& [shard, slot] : slots_) {
+    if (!slot.suspended_rows || slot.cleanup != Cleanup::kNone) continue;
+    const RaftNode::DurableState& state = log_->get_replayed_states().at(shard);
+    proto::LogSummary& summary = summaries.emplace_back();
+    summary.set_shard(shard);
+    summary.set_term(std::max(state.term, context_.get_recovery_term()));
+    *summary.mutable_last() = encode_position(state.log.get_last());
+    for (LogIndex index = state.log.get_last_index();
+         shard == kMapShard && index > state.log.get_base().index && summary.last_command().empty(); --index) {
+      summary.set_last_command(state.log.get_entry(index).command());
+    }
+  }
+  return summaries;
+}
+
+Task<Status> LocalReplicaHost::apply_restore_plan(proto::RestorePlan plan) {
+  HLFS_CHECK(is_suspended_);
+  // A replica with a log record must have rows, also if the plan creates its group.
+  for (const proto::RestorePlan::Group& group : plan.groups()) {
+    const ShardId shard{group.shard()};
+    slots_[shard].should_exist = true;
+    while (!slots_.at(shard).suspended_rows) {
+      if (const std::optional<Error>& error = slots_.at(shard).error) co_return Failure(*error);
+      start_reconciling(shard);
+      co_await sleep_for(context_.runtime, context_.options.raft.tick_interval);
+    }
+  }
+  log_->apply_restore_plan(plan);
+  co_await log_->get_file().wait_until_durable(log_->get_file().get_last_sequence());
+  co_return Status{};
+}
+
+Task<> LocalReplicaHost::discard_rows() {
+  HLFS_CHECK(is_suspended_);
+  for (auto& [shard, slot] : slots_) {
+    slot.cleanup = std::max(slot.cleanup, Cleanup::kRows);
+    start_reconciling(shard);
+  }
+  while (std::ranges::any_of(slots_, [](const auto& item) { return item.second.cleanup != Cleanup::kNone; })) {
+    co_await sleep_for(context_.runtime, context_.options.raft.tick_interval);
+  }
+}
+
+bool LocalReplicaHost::knows_leader() const {
+  return std::ranges::any_of(
+      slots_, [](const auto& item) { return item.second.replica && item.second.replica->get_status().has_leader(); });
 }
 
 Task<Status> LocalReplicaHost::open_replica(ShardId shard) {
@@ -296,6 +391,7 @@ Task<Status> LocalReplicaHost::remove_replica_files(ShardId shard) {
   Slot& slot = slots_.at(shard);
   const Cleanup cleanup = slot.cleanup;
   slot.replica.reset();
+  slot.suspended_rows.reset();
   while (!slot.store.expired()) co_await sleep_for(context_.runtime, kRetryDelay);
   co_await log_->get_file().wait_until_durable(log_->discard_shard(shard));
   HLFS_CO_TRY(co_await quarantine_directory(context_.disks.get_primary(), get_rows_directory(shard)));
@@ -334,12 +430,9 @@ void LocalReplicaHost::remove_replaced_files() {
 // A blob disk keeps the files of a replica that was removed while it was unavailable, or that the server has forgotten
 // with its primary disk. Such a server may be about to start that replica again, and then needs no transfer.
 Task<> LocalReplicaHost::remove_orphaned_blobs() {
-  const auto has_leader = [](const auto& item) {
-    return item.second.replica && item.second.replica->get_status().has_leader();
-  };
   while (true) {
     // A server that has been in contact with a peer for the whole delay has received the current map.
-    const bool has_contact = std::ranges::any_of(slots_, has_leader);
+    const bool has_contact = knows_leader();
     co_await sleep_for(context_.runtime, context_.options.orphan_removal_delay);
     for (size_t index = 0; has_contact && index + 1 < context_.disks.get_disk_count(); ++index) {
       if (!context_.disks.is_available(index)) continue;
@@ -362,7 +455,7 @@ Task<> LocalReplicaHost::reconcile_slot(ShardId shard) {
   co_await sleep_for(context_.runtime, 0s);
   Slot& slot = slots_.at(shard);
   Instant verification_time = context_.runtime.get_time() + kVerificationDelay;
-  while (slot.cleanup != Cleanup::kNone || (slot.should_exist && !slot.replica)) {
+  while (slot.cleanup != Cleanup::kNone || (slot.should_exist && !slot.replica && !slot.suspended_rows)) {
     Task<Status> step = slot.cleanup != Cleanup::kNone ? remove_replica_files(shard) : open_replica(shard);
     const Status status = co_await step;
     if (status) continue;
@@ -471,7 +564,7 @@ void LocalReplicaHost::tick() {
     slot.cleanup = Cleanup::kRows;
     start_reconciling(shard);
   }
-  log_->rewrite_replayed_states();
+  if (!is_suspended_) log_->rewrite_replayed_states();
   remove_replaced_files();
 }
 
@@ -587,6 +680,7 @@ std::optional<proto::ReplicaStatus> LocalReplicaHost::get_status(ShardId shard) 
   status.set_shard(shard);
   status.set_is_closed(true);
   status.set_blocked_reason(error ? "cannot open the replica: " + describe_error(*error) : "the replica is opening");
+  if (found->second.suspended_rows) status.set_blocked_reason("a restore has suspended the replica");
   return status;
 }
 

@@ -13,6 +13,7 @@
 #include "common/ids.h"
 #include "common/result.h"
 #include "proto/replica_status.pb.h"
+#include "proto/restore.pb.h"
 #include "replication/leadership.h"
 #include "replication/replication_options.h"
 #include "rpc/rpc.h"
@@ -87,6 +88,21 @@ class ReplicaHost {
   // While this is set, the server leads only the groups that have no other suitable leader.
   virtual void set_slow(bool is_slow) = 0;
   virtual SyncStatistics get_sync_statistics() const = 0;
+  // Of the write-ahead log. The initial one, of open(), is at least every earlier durable one of the same disk.
+  virtual uint64_t get_initial_log_sequence() const = 0;
+  virtual uint64_t get_durable_log_sequence() const = 0;
+
+  // Stops all replicas, also those that are started later, until resume_replicas(). Their logs are then durable.
+  virtual Task<> suspend_replicas() = 0;
+  // The replicas start as after open(), without a placement. Has no effect unless they are suspended.
+  virtual void resume_replicas() = 0;
+  virtual bool is_suspended() const = 0;
+  // The next three methods require suspended replicas.
+  virtual std::vector<proto::LogSummary> summarize_logs() const = 0;
+  // An empty plan makes every replica count as having lost its log, until it has caught up with a leader.
+  virtual Task<Status> apply_restore_plan(proto::RestorePlan plan) = 0;
+  // Quarantines all rows and voids their logs. The blobs stay.
+  virtual Task<> discard_rows() = 0;
 
   // Returns the service, or kNotLeader with the leader's server as redirect.target, if that is another known server.
   // The pointer is valid until the return to the event loop.
@@ -98,6 +114,8 @@ class ReplicaHost {
   virtual std::optional<Term> attest_term(ShardId shard) = 0;
 
   virtual std::vector<ShardId> list_replicas() const = 0;
+  // Whether any replica leads or follows a leader.
+  virtual bool knows_leader() const = 0;
   virtual std::optional<proto::ReplicaStatus> get_status(ShardId shard) const = 0;
   // Returns the applied rows of the local replica, which may be outdated, or nullptr. The pointer, and any snapshot of
   // it, is valid until the return to the event loop.

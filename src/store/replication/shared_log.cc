@@ -13,7 +13,7 @@ Task<Result<std::unique_ptr<SharedLog>>> SharedLog::open(const ReplicaContext& c
   HLFS_CO_TRY_ASSIGN(log->file_, co_await WriteAheadLog::open(context.runtime, context.disks.get_primary(), visitor,
                                                               context.options.log));
   if (log->has_malformed_record_) co_return make_error(ErrorCode::kCorruption, "the log contains a malformed record");
-  log->is_new_ = log->file_->get_last_sequence() == 0;
+  log->initial_sequence_ = log->file_->get_last_sequence();
   for (const auto& [shard, state] : log->replayed_states_) {
     if (state.has_lost_log) log->lost_log_shards_.insert(shard);
   }
@@ -75,6 +75,24 @@ LogSequence SharedLog::raise_replayed_term(ShardId shard, Term minimum_term) {
   proto::LogWrite write;
   write.set_term(term = std::max(term, minimum_term));
   return append_write(shard, std::move(write));
+}
+
+void SharedLog::apply_restore_plan(const proto::RestorePlan& plan) {
+  for (auto& [shard, state] : replayed_states_) {
+    const auto group = std::ranges::find(plan.groups(), shard.value, &proto::RestorePlan::Group::shard);
+    state.has_lost_log = group == plan.groups().end();
+    set_lost_log(shard, state.has_lost_log);
+    proto::LogWrite write;
+    write.set_term(state.term = std::max(state.term, plan.term()));
+    if (!state.has_lost_log && state.log.get_last().term < plan.term()) {
+      *write.mutable_previous() = encode_position(state.log.get_last());
+      proto::LogEntry& entry = *write.add_entries();
+      entry.set_term(plan.term());
+      *entry.mutable_configuration() = group->configuration();
+      state.log.append(entry);
+    }
+    append_write(shard, std::move(write));
+  }
 }
 
 void SharedLog::rewrite_records(ShardId shard, Term term, const RaftLog& log, LogIndex previous_index,

@@ -21,11 +21,17 @@ class SharedLog {
   WriteAheadLog& get_file() { return *file_; }
   // Returns what the replay found for `shard`, once. The log still needs RaftLog::rebase().
   RaftNode::DurableState take_replayed_state(ShardId shard);
+  // Takes the state of a suspended replica back. Its log may begin after the flushed rows, so rewrite_replayed_states()
+  // must not be called before it is taken again.
+  void return_state(ShardId shard, RaftNode::DurableState state) { replayed_states_[shard] = std::move(state); }
+  // Applies `plan` to the replayed states, and appends the changes. Idempotent.
+  void apply_restore_plan(const proto::RestorePlan& plan);
   // The states that take_replayed_state() has not returned yet.
   const std::map<ShardId, RaftNode::DurableState>& get_replayed_states() const { return replayed_states_; }
 
   // Whether no record had ever been durable when the log was opened. Rows that existed then have lost their log.
-  bool is_new() const { return is_new_; }
+  bool is_new() const { return initial_sequence_ == 0; }
+  LogSequence get_initial_sequence() const { return initial_sequence_; }
   // Appends a record if the value changes. Each later record of `shard` repeats it, so it survives checkpoints.
   void set_lost_log(ShardId shard, bool has_lost_log);
   bool has_lost_log(ShardId shard) const;
@@ -58,7 +64,7 @@ class SharedLog {
   std::map<ShardId, LogSequence> first_sequences_;  // Of the records that each shard needs.
   LogSequence rewrite_sequence_ = 0;                // Of the last record of rewrite_replayed_states().
   std::set<ShardId> lost_log_shards_;
-  bool is_new_ = false;
+  LogSequence initial_sequence_ = 0;
   bool has_malformed_record_ = false;
 };
 

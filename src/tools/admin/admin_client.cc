@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <map>
 
+#include "admin/cluster_restore.h"
 #include "admin/rebalance_completion.h"
 #include "cluster_map/data_location.h"
 #include "cluster_map/map_changes.h"
@@ -75,7 +76,10 @@ Status check_mounted_disks(const proto::ClusterMap& map, const std::vector<Serve
 }
 
 Status check_same_cluster(const proto::ClusterMap& map, const Address& address, const proto::ServerStatus& status) {
-  if (may_be_same_cluster(get_map_identity(map), get_map_identity(status))) return {};
+  if (may_be_same_history(get_map_identity(map), get_map_identity(status))) return {};
+  if (has_abandoned(map, status.history_id())) {
+    return make_error(ErrorCode::kExists, "{} has a data directory of a history that a restore has abandoned", address);
+  }
   return make_error(ErrorCode::kExists, "{} has a data directory of another cluster", address);
 }
 
@@ -204,6 +208,7 @@ Task<Result<proto::ServerStatus>> AdminClient::query_server(Address address, boo
 Task<Result<proto::ServerStatus>> AdminClient::query_member(proto::ServerRecord server, bool probes_disks) {
   if (is_removed(server)) co_return make_error(ErrorCode::kNotFound, "the server was removed");
   HLFS_CO_TRY_ASSIGN(proto::ServerStatus status, co_await query_server(server.address(), true));
+  if (has_abandoned(status, rpc_.get_history_id())) std::ignore = co_await maps_.refresh_map(server.address());
   HLFS_CO_TRY(check_same_cluster(*maps_.get_map(), server.address(), status));
   if (status.has_server_id() && status.server_id() != server.id()) {
     // The map may be that of a removed server, and this machine may have joined again since.
@@ -493,6 +498,10 @@ Task<Result<std::vector<ShardId>>> AdminClient::recover_without(std::vector<Serv
   std::set<ShardId> unblocked_groups;
   for (Backoff backoff = create_backoff(runtime_);; co_await backoff.wait()) {
     HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await confirm_lost_servers(lost_servers, deadline));
+    if (unblocked_groups.empty() && has_only_restored_logs(snapshot)) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "no server that answers has a current data directory; use `hlfs cluster restore`");
+    }
     // A server that has lost only its disk is not replaced.
     std::erase_if(lost_servers, [&](ServerId id) { return snapshot.servers[id].has_value(); });
     HLFS_CO_TRY(co_await force_recovery(snapshot, request, unblocked_groups));
@@ -517,6 +526,7 @@ Task<Result<ClusterSnapshot>> AdminClient::collect_snapshot(bool probes_disks) {
   ClusterSnapshot snapshot;
   // A newer map may name further servers, which the next iteration asks.
   while (snapshot.map != maps_.get_map()) {
+    if (snapshot.map && snapshot.map->history_id() != maps_.get_map()->history_id()) snapshot.servers.clear();
     snapshot.map = maps_.get_map();
     std::vector<Task<Result<proto::ServerStatus>>> queries;
     for (int id = static_cast<int>(snapshot.servers.size()); id < snapshot.map->servers_size(); ++id) {
@@ -527,6 +537,9 @@ Task<Result<ClusterSnapshot>> AdminClient::collect_snapshot(bool probes_disks) {
         snapshot.servers, {}, [](const auto& status) { return status ? status->map_version() + 1 : 0; });
     if (find_leader(snapshot.map->map_group(), index_statuses(snapshot)).replica == nullptr) {
       co_await fetch_map_from_other_seeds();
+    }
+    if (const ClusterMapHandle successor = maps_.get_successor_map()) {
+      HLFS_CO_TRY(maps_.replace_map(*successor));
     }
     if (snapshot.map != maps_.get_map()) continue;
     if (!*newest) {

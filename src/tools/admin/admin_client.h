@@ -54,6 +54,7 @@ class AdminClient {
   RpcEndpoint& get_rpc() { return rpc_; }
   Router& get_router() { return router_; }
   MapCache& get_maps() { return maps_; }
+  const std::vector<Address>& get_seed_addresses() const { return seed_addresses_; }
 
  private:
   using ServerStatuses = std::vector<proto::ServerStatus>;

@@ -10,6 +10,7 @@
 #include <span>
 #include <string_view>
 
+#include "admin/cluster_restore.h"
 #include "cluster_map/map_queries.h"
 
 namespace hlfs {
@@ -26,9 +27,9 @@ struct ProblemType {
 };
 
 constexpr ProblemType kProblemTypes[] = {
+    {"RESTORE_REQUIRED", "Start all servers. If no current data directory is left: hlfs cluster restore"},
     {"WITNESS_NEWER_THAN_MAP",
-     "Start the cluster's other servers. Only if all servers were restored from an earlier backup: delete the server's "
-     ".witness file and restart it."},
+     "Start the cluster's other servers. Only if all servers were restored from a backup: hlfs cluster restore"},
     {"SHARD_BLOCKED",
      "Start the awaited servers. If one will never return: hlfs cluster recover ID --accept-data-loss"},
     {"SHARD_LOGS_LOST",
@@ -121,6 +122,11 @@ class HealthCheck {
     if (status) check_disks(server, *status);
     if (status && status->is_starting()) {
       add_cause("SERVER_STARTING", "server {} ({}) is reading its data directory", server.id(), server.address());
+    }
+    if (status && status->is_suspended()) {
+      add_cause("RESTORE_REQUIRED", "an unfinished restore has suspended server {}", server.id());
+    } else if (status && status->is_restored() && has_only_restored_logs_) {
+      add_cause("RESTORE_REQUIRED", "server {} has a restored data directory", server.id());
     }
     if (status && status->awaited_map_version() != 0) {
       add_cause("WITNESS_NEWER_THAN_MAP", "server {} ({}) waits for cluster map {}, which its witness file records",
@@ -220,11 +226,6 @@ class HealthCheck {
       if (!replica->empty_voters().empty()) {
         return add_group_cause("SHARD_LOGS_LOST", group, "{}", replica->blocked_reason());
       }
-      for (const uint32_t voter : replica->unanswered_voters()) {
-        if (!statuses_[host]->has_restored_map() || is_down(voter) || statuses_[voter]->has_server_id()) continue;
-        return add_group_cause("SHARD_LOGS_LOST", group,
-                               "server {} has a restored data directory, and server {} no log", host, voter);
-      }
       std::ranges::copy_if(replica->unanswered_voters(), output, is_down);
       // A learner replaces one of two voters only by the operator's override.
       if (replica->voters_size() == 2 && has_two_survivors) std::ranges::copy_if(replica->voters(), output, is_down);
@@ -295,6 +296,7 @@ class HealthCheck {
   const ClusterSnapshot& snapshot_;
   const proto::ClusterMap& map_;
   StatusIndex statuses_;
+  const bool has_only_restored_logs_ = has_only_restored_logs(snapshot_);
   std::map<std::string_view, std::vector<std::string>> causes_;
   std::map<std::string_view, std::map<std::string, std::vector<uint32_t>>> group_causes_;
 };

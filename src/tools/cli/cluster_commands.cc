@@ -183,7 +183,7 @@ void register_recover_command(Command cluster) {
 
 void register_cluster_commands(Command root) {
   Command cluster =
-      root.add_subcommand("cluster", "Create, grow, stop or recover a cluster",
+      root.add_subcommand("cluster", "Create, grow, stop, restore or recover a cluster",
                           "hlfs cluster start demo --servers 9\nhlfs cluster join --file new-servers.txt");
   register_local_commands(cluster);
   register_init_command(cluster);
@@ -192,6 +192,7 @@ void register_cluster_commands(Command root) {
                                                 "hlfs cluster join 10.0.4.1,domain=rack4 10.0.5.1,domain=rack5"),
                          join_servers);
   register_set_command(cluster);
+  register_restore_command(cluster);
   register_recover_command(cluster);
 }
 

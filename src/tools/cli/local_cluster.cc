@@ -10,6 +10,7 @@
 #include <set>
 #include <thread>
 
+#include "admin/cluster_restore.h"
 #include "cli/admin_session.h"
 #include "cli/daemon_process.h"
 #include "cli/output.h"
@@ -127,7 +128,7 @@ class LocalCluster {
       if (geteuid() != 0) HLFS_TRY(assign_root_directory(directory_ / "client.conf"));
       HLFS_TRY(write_private_file(directory_ / "created", ""));
     }
-    HLFS_TRY(run_while_launched(session_->admin.wait_until_serving(kStartTimeout)));
+    HLFS_TRY(run_while_launched(wait_until_serving()));
     HLFS_TRY(require_shards_per_server(*session_->admin.get_maps().get_map(), shards_per_server));
     HLFS_TRY(join_servers(get_member_count()));
     const Status health = run_while_launched(session_->admin.wait_until_healthy(kCatchUpTimeout));
@@ -173,6 +174,21 @@ class LocalCluster {
   DaemonProcess::Identity get_identity(const std::string& kind, size_t index) const {
     const fs::path path = directory_ / kind / std::to_string(index);
     return {path.string() + ".pid", directory_ / "log" / fmt::format("{}-{}.log", kind, index), path};
+  }
+
+  Task<Status> wait_until_serving() {
+    const Instant start_time = session_->loop.get_time();
+    const Instant deadline = start_time + kStartTimeout;
+    for (Backoff backoff(session_->loop, 10ms, 200ms); session_->loop.get_time() < deadline; co_await backoff.wait()) {
+      const Result<ClusterSnapshot> snapshot = co_await session_->admin.collect_snapshot();
+      if (has_error(snapshot, ErrorCode::kUnauthenticated)) break;
+      if (!snapshot) continue;
+      if (summarize_cluster(*snapshot).is_serving) co_return Status();
+      // A restored map lacks the servers that joined later, which may still be starting.
+      if (get_member_count() < get_server_count() && session_->loop.get_time() < start_time + 10s) continue;
+      HLFS_CO_TRY(check_no_restore_required(*snapshot));
+    }
+    co_return co_await session_->admin.wait_until_serving(0s);  // Its error names the problems.
   }
 
   size_t get_member_count() { return session_->admin.get_maps().get_map()->servers_size(); }

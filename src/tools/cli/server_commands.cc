@@ -4,7 +4,6 @@
 #include "cli/admin_session.h"
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "cli/witness_file.h"
 #include "config/address_list.h"
 #include "config/directory_setting.h"
 #include "daemon/server.h"
@@ -12,6 +11,7 @@
 #include "disk/posix_disk_set.h"
 #include "event_loop/busy_poll_policy.h"
 #include "event_loop/fork_join_pool.h"
+#include "identity/witness_directory.h"
 #include "monitoring/http_server.h"
 #include "monitoring/metrics_format.h"
 #include "storage/blob_disk.h"
@@ -134,9 +134,9 @@ Status run_server(const std::string& config_path, const RunOptions& options) {
     status = make_error(error.code, "server in {}: {}", config.data_directory, describe_error(error));
     loop.stop();
   };
-  WitnessFile witness(options.witness_directory.empty() ? select_config_path(config_path).parent_path()
-                                                        : std::filesystem::path(options.witness_directory),
-                      config.credentials.cluster_id);
+  WitnessDirectory witness(options.witness_directory.empty() ? select_config_path(config_path).parent_path()
+                                                             : std::filesystem::path(options.witness_directory),
+                           config.credentials.cluster_id);
   std::optional<Server> server(std::in_place, loop, network, disks->get_set(), witness, std::move(server_options));
   std::unique_ptr<HttpServer> metrics_server;
   if (!config.metrics_address.empty()) {
@@ -170,7 +170,7 @@ void register_run_command(Command server) {
   command.add_option("--blob-directory", options.blob_directories,
                      "A directory for file content; repeat it for each disk");
   command.add_option("--witness-directory", options.witness_directory,
-                     "Where a sole server records that others have joined [default: the directory of --config]");
+                     "Records that reveal a restored data directory [default: the directory of --config]");
   command.add_option("--listen", options.listen_address, "HOST[:PORT] [default: 127.0.0.1:7460]");
   command.add_option("--advertise", options.advertised_address, "The address that peers use [default: --listen]");
   command.add_option("--metrics", options.metrics_address,

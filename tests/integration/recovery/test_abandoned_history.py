@@ -7,7 +7,6 @@ import time
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import import_hlfs
 from separate_servers import SeparateServers
 
@@ -31,10 +30,12 @@ def kill_servers(cluster):
         cluster.kill_server(server_id)
 
 
-def start_servers(cluster, server_ids):
+def start_servers(cluster, server_ids, declares_restore=False):
     for server_id in server_ids:
         cluster.start_server(server_id)
         time.sleep(0.5)
+    if declares_restore:
+        cluster.run("cluster", "restore")
     status = cluster.run("status", "--wait", 60, check=False)
     time.sleep(3)  # The preferred servers become the leaders.
     return status
@@ -52,7 +53,7 @@ def restore_backup(cluster, name, server_ids):
         cluster.mount_disk(server_id)
         shutil.copytree(cluster.directory / name / str(server_id), cluster.get_data_directory(server_id),
                         dirs_exist_ok=True)
-    return start_servers(cluster, server_ids)
+    return start_servers(cluster, server_ids, declares_restore=server_ids == SERVER_IDS)
 
 
 @pytest.mark.parametrize("restart_count, outage_file_count", [(0, 1500), (3, 0)], ids=["equal_terms", "higher_terms"])
@@ -78,6 +79,5 @@ def test_restored_server_catches_up_after_a_restore_of_all(tmp_path, restart_cou
         with contextlib.suppress(OSError), hlfs.Client(cluster.client_config, timeout=10) as client:
             paths = {f"{directory}/{name}" for directory in DIRECTORIES for name in client.listdir(directory)}
         missing_count, unexpected_count = len(expected_paths - paths), len(paths - expected_paths)
-        with expect_failure("abandoned-backup-overrides-restore", is_intermittent=True):
-            assert (status.returncode, missing_count, unexpected_count) == (0, 0, 0), status.stderr
-            cluster.run("fsck", "--compare-replicas", "--timeout", 30)
+        assert (status.returncode, missing_count, unexpected_count) == (0, 0, 0), status.stderr
+        cluster.run("fsck", "--compare-replicas", "--timeout", 30)

@@ -5,27 +5,35 @@ import shutil
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import import_hlfs, wait_until
 from mount_support import expect_errno, requires_fuse
 
 hlfs = import_hlfs()
 
 
-def copy_directory_and_restart(cluster, source, destination):
+def create_backup(cluster):
     cluster.kill_server(0)
-    shutil.rmtree(destination, ignore_errors=True)
-    shutil.copytree(source, destination)
+    shutil.copytree(cluster.get_data_directory(0), cluster.directory / "backup/data")
+    for path in (*cluster.directory.glob("*.progress"), *cluster.directory.glob("*.last-map")):
+        shutil.copy(path, cluster.directory / "backup")
     cluster.start_server(0)
     cluster.wait_until_healthy()
 
 
-def create_backup(cluster):
-    copy_directory_and_restart(cluster, cluster.get_data_directory(0), cluster.directory / "backup")
-
-
-def restore_backup(cluster):
-    copy_directory_and_restart(cluster, cluster.directory / "backup", cluster.get_data_directory(0))
+def restore_backup(cluster, is_declared=False):
+    """Unless `is_declared`, the witness files are restored too, as in a machine image, and the history id stays."""
+    cluster.kill_server(0)
+    shutil.rmtree(cluster.get_data_directory(0))
+    shutil.copytree(cluster.directory / "backup/data", cluster.get_data_directory(0))
+    if not is_declared:
+        for path in (*cluster.directory.glob("*.progress"), *cluster.directory.glob("*.last-map")):
+            path.unlink()
+        for path in cluster.directory.glob("backup/*.*"):
+            shutil.copy(path, cluster.directory)
+    cluster.start_server(0)
+    if is_declared:
+        cluster.run("cluster", "restore")
+    cluster.wait_until_healthy()
 
 
 def test_library_returns_no_cached_content_of_a_lost_write(start_cluster):
@@ -48,11 +56,10 @@ def test_client_with_a_lost_cluster_map_is_refused(start_cluster):
     cluster.run("rebalance", "limit", 50)
     with hlfs.Client(cluster.client_config, timeout=10) as client:
         client.mkdir("/lost")
-        restore_backup(cluster)
+        restore_backup(cluster, is_declared=True)
         with pytest.raises(OSError) as raised:
             client.listdir("/")
-    with expect_failure("client-keeps-lost-map"):
-        assert "restart this mount or program" in str(raised.value)
+    assert "restart this mount or program" in str(raised.value)
 
 
 def get_read_errno(descriptor):
@@ -64,7 +71,8 @@ def get_read_errno(descriptor):
 
 
 @requires_fuse
-def test_descriptor_of_a_lost_file_changes_no_other_file(start_cluster):
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_descriptor_of_a_lost_file_changes_no_other_file(start_cluster, is_declared):
     cluster = start_cluster(1, 1, shards_per_server=1)
     mount = cluster.get_mount(0)
     create_backup(cluster)
@@ -72,7 +80,7 @@ def test_descriptor_of_a_lost_file_changes_no_other_file(start_cluster):
         (mount / f"lost{index}").write_bytes(b"lost")
     with open(mount / "lost19", "r+b", buffering=0) as file, open(mount / "lost18", "rb") as cached_file:
         assert cached_file.read() == b"lost"
-        restore_backup(cluster)
+        restore_backup(cluster, is_declared)
         with hlfs.Client(cluster.client_config) as client:
             for index in range(200):
                 client.write_bytes(f"/result{index}", b"result")

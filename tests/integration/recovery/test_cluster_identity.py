@@ -1,4 +1,5 @@
 """A server or a data directory of another cluster changes nothing, also if both clusters have the same keys."""
+import contextlib
 import shutil
 import struct
 import tarfile
@@ -53,7 +54,9 @@ def test_blob_directory_of_an_earlier_cluster_with_the_same_keys_is_not_used(mac
 
     create_cluster("earlier")
     contents = machines.write_files("/data", 5)
-    creation_id_field = (machines.get_data_directory(0) / "identity").read_bytes().rstrip(b"\0")[-7:]
+    wait_until(lambda: list(machines.get_witness_directory(0).glob("*.progress")), 30)
+    [progress_file] = machines.get_witness_directory(0).glob("*.progress")
+    creation_id_field = int(progress_file.name.split("-")[1], 16).to_bytes(8, "little")
     wait_until(lambda: creation_id_field in (tmp_path / "earlier/identity").read_bytes(), 30)
     machines.kill_machines(0)
     machines.reinstall_machines(0)
@@ -162,20 +165,25 @@ def compute_crc32c(content):
     return checksum ^ 0xffffffff
 
 
-def test_upgrade_ignores_the_map_of_another_format_1_cluster(tmp_path):
+@pytest.mark.parametrize("foreign_id", [0, 3], ids=["in_map_group", "outside_map_group"])
+def test_upgrade_ignores_the_map_of_another_format_1_cluster(tmp_path, foreign_id):
     cluster = LocalCluster(tmp_path)
     with tarfile.open(REPOSITORY / "tests/fixtures/format-1.tar.xz") as archive:
         archive.extractall(tmp_path)
     # This is the map that an earlier cluster at the same addresses would have after more changes: version 100.
-    path = cluster.get_data_directory(1) / "cluster_map"
+    path = cluster.get_data_directory(foreign_id) / "cluster_map"
     file_version, content_size = struct.unpack_from("<II", path.read_bytes())
     content = path.read_bytes()[16:16 + content_size] + bytes([0x08, 100])
     header = struct.pack("<III", file_version, len(content), compute_crc32c(content))
     path.write_bytes(header + struct.pack("<I", compute_crc32c(header)) + content)
     try:
-        cluster.start()
+        (tmp_path / "log").mkdir()
+        for server_id in range(SERVER_COUNT):
+            cluster.start_server(server_id)
+        wait_until(lambda: len(list(tmp_path.glob("*.last-map"))) >= SERVER_COUNT - 1, 30)
+        time.sleep(2)  # The remaining servers store the first map with an id.
         map_version = cluster.run_json("status")["map_version"]
     finally:
         cluster.stop()
-    with expect_failure("format-1-clusters-look-alike", is_intermittent=True):
+    with expect_failure("format-1-clusters-look-alike") if foreign_id == 0 else contextlib.nullcontext():
         assert map_version < 100

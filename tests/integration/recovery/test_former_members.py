@@ -1,4 +1,5 @@
 """Removed servers, emptied machines and old backups form no second cluster."""
+import contextlib
 import json
 import re
 import shutil
@@ -127,9 +128,13 @@ def test_restored_data_directories_do_not_serve_with_a_reinstalled_former_member
     machines.start_machines(*range(server_count))
     assert not is_root_served(machines, *range(server_count))
     if is_recovery_forced:
-        machines.run("cluster", "recover", removed_id, "--accept-data-loss")
+        machines.run("cluster", "restore")
     else:
         machines.start_machines(3, 4)
+        if len(restored_ids) == 2:  # They are a majority, and might have been the only ones with a committed entry.
+            wait_until(lambda: machines.list_server_ids() == [0, 1, 3, 4])
+            assert "SHARD_LOGS_LOST" in machines.run("status", "--wait", 5, check=False).stderr
+            machines.run("cluster", "recover", *restored_ids, "--accept-data-loss")
     machines.wait_until_healthy()
     machines.verify_files(old_contents if is_recovery_forced else old_contents | new_contents)
 
@@ -159,53 +164,61 @@ def test_earlier_cluster_does_not_adopt_an_empty_server(machines, is_reinstalled
         machines.verify_files(contents)
 
 
-def test_disk_from_the_time_of_two_servers_does_not_serve_with_the_reinstalled_other_one(machines, tmp_path):
-    machines.create_cluster(0, 1)
+def save_first_machine(machines, backup_directory):
+    time.sleep(1)  # The data directory of a new server records its witness file with a delay.
     machines.kill_machines(0)
-    shutil.copytree(machines.get_data_directory(0), tmp_path / "backup")
+    shutil.copytree(machines.get_data_directory(0), backup_directory / "data")
+    shutil.copytree(machines.get_witness_directory(0), backup_directory / "witness")
     machines.start_machines(0)
+
+
+def restore_first_machine(machines, backup_directory, witness_state):
+    shutil.rmtree(machines.get_data_directory(0))
+    shutil.copytree(backup_directory / "data", machines.get_data_directory(0))
+    if witness_state != "current":
+        shutil.rmtree(machines.get_witness_directory(0))
+    if witness_state == "restored":
+        shutil.copytree(backup_directory / "witness", machines.get_witness_directory(0))
+
+
+@pytest.mark.parametrize("witness_state", ["empty", "restored"])
+def test_disk_from_the_time_of_two_servers_does_not_serve_with_the_reinstalled_other_one(machines, tmp_path,
+                                                                                         witness_state):
+    machines.create_cluster(0, 1)
+    save_first_machine(machines, tmp_path / "backup")
     machines.join_machines(2, 3)
     machines.remove_servers(1)
     machines.kill_machines(0, 1, 2, 3)
-    machines.reinstall_machines(0, 1)
-    shutil.copytree(tmp_path / "backup", machines.get_data_directory(0))
+    machines.reinstall_machines(1)
+    restore_first_machine(machines, tmp_path / "backup", witness_state)
     machines.start_machines(0, 1)
     is_served = is_root_served(machines, 0, 1)
-    with expect_failure("former-configuration-serves", is_intermittent=True):
+    with expect_failure("former-configuration-serves") if witness_state == "restored" else contextlib.nullcontext():
         assert not is_served
 
 
-@pytest.mark.parametrize("restores_witness", [False, True])
-def test_restored_first_machine_does_not_serve_alone(machines, tmp_path, restores_witness):
+@pytest.mark.parametrize("witness_state", ["current", "empty", "restored"])
+def test_restored_first_machine_does_not_serve_alone(machines, tmp_path, witness_state):
     machines.create_cluster(0)
-    machines.kill_machines(0)
-    shutil.copytree(machines.get_data_directory(0), tmp_path / "backup")
-    machines.start_machines(0)
+    save_first_machine(machines, tmp_path / "backup")
     machines.join_machines(1, 2)
     machines.wait_for_rebalance()
     machines.kill_machines(0, 1, 2)
-    shutil.rmtree(machines.get_data_directory(0))
-    shutil.copytree(tmp_path / "backup", machines.get_data_directory(0))
-    if restores_witness:
-        shutil.rmtree(machines.get_witness_directory(0))
+    restore_first_machine(machines, tmp_path / "backup", witness_state)
     machines.start_machines(0)
     is_served = is_root_served(machines, 0)
-    assert restores_witness or not is_served
-    with expect_failure("restored-witness-serves-alone", is_intermittent=True):
+    with expect_failure("restored-witness-serves-alone") if witness_state == "restored" else contextlib.nullcontext():
         assert not is_served
 
 
 def test_client_with_further_addresses_ignores_a_restored_first_machine(machines, tmp_path):
     machines.create_cluster(0)
-    machines.kill_machines(0)
-    shutil.copytree(machines.get_data_directory(0), tmp_path / "backup")
-    machines.start_machines(0)
+    save_first_machine(machines, tmp_path / "backup")
     machines.join_machines(1, 2, 3)
     machines.remove_servers(0)  # No server contacts it any more.
     contents = machines.write_files("/data", 1)
     machines.kill_machines(0)
-    machines.reinstall_machines(0)
-    shutil.copytree(tmp_path / "backup", machines.get_data_directory(0))
+    restore_first_machine(machines, tmp_path / "backup", "restored")
     machines.start_machines(0)
     is_root_served(machines, 0)  # Waits for its elections.
     for _ in range(20):

@@ -60,14 +60,9 @@ def test_empty_server_rejoins_its_cluster_after_a_restore_of_format_1(tmp_path):
         for server_id in restored_ids:
             shutil.copytree(backup.get_data_directory(server_id), cluster.get_data_directory(server_id))
             cluster.start_server(server_id)
-
-        def has_creation_id(server_id):
-            return len({(source.get_data_directory(server_id) / "identity").read_bytes()[4:8]  # The content's size.
-                        for source in (cluster, backup)}) == 2
-
-        wait_until(lambda: all(map(has_creation_id, restored_ids)), 30)
         cluster.get_data_directory(empty_id).mkdir()
         cluster.start_server(empty_id)
+        cluster.run("cluster", "restore")
         wait_until((cluster.get_data_directory(empty_id) / "identity").exists, 30)
         cluster.wait_until_healthy()
         with import_hlfs().Client(cluster.client_config) as client:

@@ -132,6 +132,7 @@ def test_sole_server_without_a_writable_witness_refuses_to_grow(start_cluster, t
     stop_server(cluster, 0)
     cluster.start_server(0, "sh", "-c", 'exec "$@" --witness-directory "$0"', str(tmp_path / "missing"))
     try:
+        cluster.run("cluster", "restore")  # Without its witness files, the data directory counts as restored.
         cluster.wait_until_healthy()
         result = run_hlfs("cluster", "add", cluster.directory, "--servers", 2, check=False)
         assert result.returncode == 1 and "--witness-directory" in result.stderr

@@ -7,7 +7,6 @@ import time
 import pytest
 
 from format_fixture import SERVER_COUNT
-from known_issues import expect_failure
 from local_cluster import REPOSITORY, LocalCluster, wait_until
 from monitoring_support import run_http_process, send_request
 from separate_servers import SeparateServers
@@ -36,6 +35,7 @@ def test_running_dashboard_follows_a_restore(tmp_path):
                 shutil.copytree(tmp_path / f"backup{server_id}", cluster.get_data_directory(server_id),
                                 dirs_exist_ok=True)
                 cluster.start_server(server_id)
+            cluster.run("cluster", "restore")
             cluster.wait_until_healthy()
             wait_until(lambda: "\nhlfs_cluster_healthy 1" in send_request(port, "/metrics")[1], timeout=30)
 
@@ -57,6 +57,7 @@ def test_running_dashboard_follows_a_restore_of_format_1(tmp_path):
                 shutil.copytree(backup.get_data_directory(server_id), cluster.get_data_directory(server_id))
             for server_id in range(SERVER_COUNT):
                 cluster.start_server(server_id)
+            cluster.run("cluster", "restore")
             cluster.wait_until_healthy()
             wait_until(lambda: "\nhlfs_cluster_healthy 1" in send_request(port, "/metrics")[1], timeout=30)
     finally:
@@ -95,6 +96,7 @@ def restore_backup_before_join(cluster, removes_server=False):
         cluster.kill_server(server_id)
     for server_id in range(3):
         restore_server(cluster, server_id)
+    cluster.run("cluster", "restore")
     cluster.wait_until_healthy()
     cluster.run("put", "-", "/new", input="content")
 
@@ -135,8 +137,10 @@ def test_restored_cluster_ignores_a_later_replacement_or_group(tmp_path, server_
         restore_backup_before_join(cluster, removes_server)
         for server_id in range(3, server_count):
             cluster.start_server(server_id)
-        with expect_failure("later-replacement-overrides-restore", is_intermittent=True):
-            assert_restored_cluster_is_intact(cluster, listed_server_count=server_count)
+        assert_restored_cluster_is_intact(cluster, listed_server_count=server_count)
+        for server_id in range(3, server_count):
+            assert "restored to a time before this server joined" in cluster.read_log(server_id)
+        assert "abandoned" in cluster.run("cluster", "join", cluster.addresses[3], check=False).stderr
 
 
 @pytest.mark.parametrize("server_order", [(0, 1, 2), (2, 1, 0)])
@@ -154,11 +158,11 @@ def test_restore_of_copies_from_a_rolling_restart_serves_the_newest_copy(tmp_pat
             cluster.kill_server(server_id)
         for server_id in range(3):
             restore_server(cluster, server_id)
-        with expect_failure("rolling-backup-elects-no-leader", is_intermittent=True):
-            cluster.run("status", "--wait", 45)
-            for server_id in range(3):
-                assert cluster.run("get", f"/file{server_id}", "-").stdout == str(server_id) * 100_000
-            cluster.run("fsck")
+        cluster.run("cluster", "restore")
+        cluster.run("status", "--wait", 45)
+        for server_id in range(3):
+            assert cluster.run("get", f"/file{server_id}", "-").stdout == str(server_id) * 100_000
+        cluster.run("fsck")
 
 
 def test_restored_cluster_ignores_a_removed_server_that_missed_the_restore(tmp_path):
@@ -174,10 +178,11 @@ def test_restored_cluster_ignores_a_removed_server_that_missed_the_restore(tmp_p
             cluster.kill_server(server_id)
         for server_id in range(3):
             restore_server(cluster, server_id)
-        wait_until(lambda: cluster.run("cluster", "recover", 3, "--accept-data-loss", check=False).returncode == 0)
+        assert "server 3 may have the newest copy" in cluster.run("cluster", "restore", check=False).stderr
+        cluster.run("cluster", "restore", "--accept-data-loss")
         cluster.run("server", "remove", 3)
         cluster.wait_for_rebalance()
         cluster.run("put", "-", "/new", input="content")
         cluster.start_server(3)
         time.sleep(10)
-        assert_restored_cluster_is_intact(cluster)
+        assert_restored_cluster_is_intact(cluster, listed_server_count=4)

@@ -46,7 +46,6 @@ def test_status_reports_a_removed_server_after_a_restore_of_all_servers(machines
         machines.run("rebalance", command)
     machines.remove_servers(3)
     wait_until(lambda: list(machines.get_witness_directory(3).glob("*.witness")))
-    [witness_file] = machines.get_witness_directory(3).glob("*.witness")
     assert not list_witness_causes(machines)
     machines.kill_machines(0, 1, 2, 3)
     shutil.rmtree(machines.directory / "server")
@@ -58,11 +57,7 @@ def test_status_reports_a_removed_server_after_a_restore_of_all_servers(machines
     wait_until(lambda: list_witness_causes(machines))
     assert list_witness_causes(machines)[0].startswith("server 3 ")
     assert not get_status(machines)["healthy"]
-    if not is_emptied:  # Otherwise the groups of server 3 have no leader.
-        wait_until(lambda: machines.run("server", "ok-to-stop", 3, check=False).returncode == 0)
     assert machines.run("server", "ok-to-stop", 0, check=False).returncode == 1
 
-    machines.kill_machines(3)
-    witness_file.unlink()
-    machines.start_machines(3)
+    machines.run("cluster", "restore")
     machines.wait_until_healthy()

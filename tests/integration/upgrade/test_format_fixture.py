@@ -7,7 +7,8 @@ import pytest
 from local_cluster import HARNESS_DIRECTORY, REPOSITORY
 
 
-@pytest.mark.parametrize("version", [1, 2])
+# Fixture 2 is from a development version, and fixture 2-released from release 0.2.0.
+@pytest.mark.parametrize("version", ["1", "2", "2-released"])
 def test_current_program_reads_format_version(tmp_path, version):
     with tarfile.open(REPOSITORY / f"tests/fixtures/format-{version}.tar.xz") as archive:
         archive.extractall(tmp_path)

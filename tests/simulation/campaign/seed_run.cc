@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "admin/cluster_restore.h"
 #include "common/event_counter.h"
 #include "history/workload/operations.h"
 #include "simulation/campaign/delegated_file.h"
@@ -28,6 +29,7 @@ class SeedRun {
       status = std::move(history_status);
     }
     if (status) status = check_errors();
+    if (status && configuration_.cluster.seed % 8 == 0) status = restore_during_growth();
     if (has_error(status, ErrorCode::kTimeout)) status.error().message += "\n" + cluster_.describe_state();
     return {std::move(status), simulator_.get_trace_hash(), simulator_.get_event_count(),
             simulator_.get_time() - start_time, cluster_.get_history()};
@@ -54,6 +56,27 @@ class SeedRun {
     HLFS_TRY(heal_status ? load.stop() : heal_status);
     if (configuration_.has_locked_counter) HLFS_TRY(check_workload(counter_));
     return configuration_.has_delegated_file ? check_workload(delegated_file_) : Status();
+  }
+
+  // Returns all servers to one instant of a rebalance. No client acts after it, so the history must remain whole.
+  Status restore_during_growth() {
+    for (SimulatedClient& client : cluster_.get_clients()) client.crash();
+    HLFS_TRY(cluster_.run_task(cluster_.add_servers(1)));
+    simulator_.run_for(simulator_.generate_duration(0s, 200ms));
+    std::map<SimulatedServer*, std::shared_ptr<const DriveImage>> images;
+    std::vector<SimulatedServer*> servers;
+    for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
+      if (cluster_.get_server(index).is_running()) servers.push_back(&cluster_.get_server(index));
+    }
+    for (SimulatedServer* server : servers) images[server] = server->get_drive().save_image();
+    // Blob drives are not restored, so nothing may remove a blob from them.
+    if (configuration_.cluster.blob_drives.empty()) simulator_.run_for(2s);
+    for (SimulatedServer* server : servers) server->crash();
+    for (SimulatedServer* server : servers) server->get_drive().restore_image(*images.at(server));
+    cluster_.heal_faults();
+    HLFS_TRY(cluster_.run_task(restore_cluster(simulator_, cluster_.get_admin(), {.accepts_data_loss = true})));
+    HLFS_TRY(cluster_.run_task(cluster_.rebuild_rows()));
+    return cluster_.check_final_state();
   }
 
   Status check_workload(auto& workload) {

@@ -1,4 +1,4 @@
-// Clients that keep running while all servers are restored from a backup.
+// Clients that keep running while all machines return to images, which include the witnesses, in the same history.
 #include <gmock/gmock.h>
 
 #include "simulation/client/client_fixture.h"
@@ -17,6 +17,7 @@ class RestoredClusterTest : public ClientFixture {
     for (size_t index = 0; index < kRestoredServerCount; ++index) {
       cluster_.get_server(index).crash();
       images_.push_back(cluster_.get_server(index).get_drive().save_image());
+      witnesses_.push_back(cluster_.get_server(index).get_witness());
     }
     restart_servers(/*restores=*/false);
   }
@@ -25,6 +26,7 @@ class RestoredClusterTest : public ClientFixture {
     for (size_t index = 0; index < cluster_.get_server_count(); ++index) cluster_.get_server(index).crash();
     for (size_t index = 0; index < kRestoredServerCount; ++index) {
       if (restores) cluster_.get_server(index).get_drive().restore_image(*images_[index]);
+      if (restores) cluster_.get_server(index).get_witness() = witnesses_[index];
       cluster_.get_server(index).start();
     }
     simulator_.run_for(5s);
@@ -39,6 +41,7 @@ class RestoredClusterTest : public ClientFixture {
   }
 
   std::vector<std::shared_ptr<const DriveImage>> images_;
+  std::vector<SimulatedWitness> witnesses_;
 };
 
 TEST_F(RestoredClusterTest, OnlyTheClientThatHasSeenALostChangeFails) {

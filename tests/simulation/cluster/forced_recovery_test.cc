@@ -54,6 +54,7 @@ TEST(ForcedRecoveryTest, ServerThatHasLostOneReplicaKeepsItsOtherLogs) {
   cluster.get_simulator().run_for(1s);
   for (size_t index = 0; index < 4; ++index) cluster.get_server(index).crash();
   cluster.get_server(1).get_drive().restore_image(*image);
+  cluster.get_server(1).get_witness().erase_progress();
   cluster.get_server(2).get_drive().wipe();
   SimulatedServer& server = cluster.get_server(0);
   server.get_drive().corrupt_file(fmt::format("replicas/{}/rows/current", damaged_shard->id()), 0);

@@ -43,6 +43,7 @@ TEST(IdentityTest, OldDisksAndEmptiedServersFormNoSecondCluster) {
       SimulatedServer& server = cluster.get_server(index);
       index < old_disk_count ? server.get_drive().restore_image(*images[index]) : server.get_drive().wipe();
       if (old_disk_count == 1 || index < old_disk_count) server.get_witness().version = 0;
+      server.get_witness().erase_progress();
       server.start();
     }
     expect_no_leader(cluster, {0, 1, 2});

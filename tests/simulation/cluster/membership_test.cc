@@ -220,6 +220,7 @@ TEST(RecoveryTest, DiskFromTheTimeOfOneServerGivesNoOutdatedAnswer) {
     server.crash();
     server.get_drive().restore_image(*old_image);
     server.get_witness().version = 0;  // The whole machine is restored.
+    server.get_witness().erase_progress();
     for (size_t peer = 1; is_partitioned && peer < 3; ++peer)
       cluster.get_network().partition(server.get_process(), cluster.get_server(peer).get_process());
     server.start();

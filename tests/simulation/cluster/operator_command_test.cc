@@ -1,6 +1,7 @@
 // Operator commands that start during a restart or an election.
 #include <gmock/gmock.h>
 
+#include "admin/cluster_restore.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
 
@@ -95,9 +96,10 @@ TEST(OperatorCommandTest, StatusNamesTheRecoveryForRestoredServersBesideAnEmptyO
 
   const std::vector<Problem> problems = cluster.run_task(cluster.get_admin().get_status()).value().problems;
   ASSERT_FALSE(problems.empty());
-  EXPECT_THAT(problems[0].cause, testing::HasSubstr("has a restored data directory, and server 2 no log"));
-  EXPECT_THAT(problems[0].remedy, testing::HasSubstr("hlfs cluster recover"));
-  ASSERT_OK(cluster.run_task(cluster.get_admin().recover_without({ServerId{2}})));
+  EXPECT_THAT(problems[0].cause, testing::HasSubstr("server 0 has a restored data directory"));
+  EXPECT_THAT(problems[0].remedy, testing::HasSubstr("hlfs cluster restore"));
+  EXPECT_ERROR(cluster.run_task(cluster.get_admin().recover_without({ServerId{2}})), ErrorCode::kInvalidArgument);
+  ASSERT_OK(cluster.run_task(restore_cluster(cluster.get_simulator(), cluster.get_admin())));
   ASSERT_OK(cluster.run_task(cluster.rebuild_rows()));
   EXPECT_OK(cluster.run_task(cluster.get_admin().wait_until_healthy(1min)));
 }

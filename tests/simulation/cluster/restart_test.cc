@@ -52,6 +52,7 @@ class RestartTest : public testing::Test {
     create_files();
     get_server(0).crash();
     get_server(0).get_drive().restore_image(image);
+    get_server(0).get_witness().erase_progress();  // That record can lag, so the witnessed version must suffice.
     cluster_->get_network().isolate(get_server(0).get_process());
     get_server(0).start();
     for (int count = 0; count < 60; ++count) {
@@ -216,6 +217,7 @@ TEST_F(RestartTest, ForcedRecoveryExceedsTheFencedTermOfAnEarlierOne) {
   const auto recover_from_images = [&] {
     for (const auto& [member, image] : images) {
       get_server(member).get_drive().restore_image(*image);
+      get_server(member).get_witness().erase_progress();
       get_server(member).start();
     }
     run_for(2s);

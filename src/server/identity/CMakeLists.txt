@@ -1,0 +1,1 @@
+hlfs_add_library(identity hlfs_cluster_map hlfs_config hlfs_replication hlfs_routing xxhash)

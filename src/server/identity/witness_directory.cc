@@ -1,0 +1,110 @@
+#include "identity/witness_directory.h"
+
+#include <spdlog/spdlog.h>
+#include <xxhash.h>
+
+#include <fstream>
+
+#include "common/time.h"
+#include "config/text_file.h"
+
+namespace hlfs {
+namespace {
+
+// Returns no number if the file does not exist.
+Result<std::vector<uint64_t>> read_numbers(const std::filesystem::path& path, size_t expected_count) {
+  const Result<std::string> text = read_text_file(path);
+  std::vector<uint64_t> numbers;
+  if (has_error(text, ErrorCode::kNotFound)) return numbers;
+  if (!text) return Failure(text.error());
+  const std::vector<TextLine> lines = split_lines(*text);
+  for (const TextLine& line : lines) {
+    if (const std::optional<uint64_t> number = parse_unsigned(line.text)) numbers.push_back(*number);
+  }
+  if (lines.size() == expected_count && numbers.size() == expected_count) return numbers;
+  return make_error(ErrorCode::kInvalidArgument, "{} must contain {} lines of one decimal number each", path.string(),
+                    expected_count);
+}
+
+Result<MapIdentity> read_map_identity(const std::filesystem::path& path) {
+  HLFS_TRY_ASSIGN(const std::vector<uint64_t> numbers, read_numbers(path, 3));
+  return numbers.empty() ? MapIdentity{} : MapIdentity{numbers[0], numbers[1], numbers[2]};
+}
+
+Status write_map_identity(const std::filesystem::path& path, std::string_view comment, const MapIdentity& map) {
+  return write_private_file(
+      path, fmt::format("# {}\n{}\n# Its history id, and the first map version with an id.\n{}\n{}\n", comment,
+                        map.version, map.history_id, map.creation_version));
+}
+
+}  // namespace
+
+std::filesystem::path WitnessDirectory::get_version_path(ServerId server) const {
+  return directory_ / fmt::format("{:016x}-{}.witness", cluster_id_, server);
+}
+
+std::filesystem::path WitnessDirectory::get_last_map_path(const Address& listen_address) const {
+  return directory_ / fmt::format("{:016x}-{:016x}.last-map", cluster_id_,
+                                  XXH3_64bits(listen_address.data(), listen_address.size()));
+}
+
+std::filesystem::path WitnessDirectory::get_progress_path(uint64_t creation_id, ServerId server) const {
+  return directory_ / fmt::format("{:016x}-{:016x}-{}.progress", cluster_id_, creation_id, server);
+}
+
+Result<MapIdentity> WitnessDirectory::read_version(ServerId server) {
+  return read_map_identity(get_version_path(server));
+}
+
+Status WitnessDirectory::write_version(ServerId server, const MapIdentity& map) {
+  return write_map_identity(
+      get_version_path(server),
+      fmt::format("A data directory of hlfs server {} with a lower map version is outdated.", server), map);
+}
+
+Result<MapIdentity> WitnessDirectory::read_last_map(const Address& listen_address) {
+  return read_map_identity(get_last_map_path(listen_address));
+}
+
+Result<std::optional<LogProgress>> WitnessDirectory::read_progress(uint64_t creation_id, ServerId server) {
+  HLFS_TRY_ASSIGN(const std::vector<uint64_t> numbers, read_numbers(get_progress_path(creation_id, server), 2));
+  if (numbers.empty()) return std::nullopt;
+  return LogProgress{numbers[0], numbers[1]};
+}
+
+Status WitnessDirectory::write_update(const WitnessUpdate& update, const WitnessUpdate& previous) const {
+  if (update.last_map != previous.last_map) {
+    HLFS_TRY(write_map_identity(get_last_map_path(update.listen_address),
+                                "The version of the last cluster map that an hlfs server stored.", update.last_map));
+  }
+  const std::filesystem::path path = get_progress_path(update.creation_id, update.server);
+  const std::string text = fmt::format("# The history id and the log sequence of an hlfs server.\n{:020}\n{:020}\n",
+                                       update.progress.history_id, update.progress.log_sequence);
+  // A sync could delay the log's. The text has a constant size within one sector, so a crash leaves an earlier one.
+  if (update.progress.history_id == previous.progress.history_id && update.progress.log_sequence != UINT64_MAX &&
+      update.progress.log_sequence >= previous.progress.log_sequence) {
+    if (std::fstream file(path); file << text << std::flush) return {};
+  }
+  return write_private_file(path, text);
+}
+
+void WitnessDirectory::start_update(const WitnessUpdate& update) {
+  if (running_write_.valid()) {
+    if (running_write_.wait_for(0s) != std::future_status::ready) return;
+    const Status status = running_write_.get();
+    if (!status) last_update_ = {};
+    if (std::exchange(is_writable_, status.has_value()).value_or(true) && !status) {
+      spdlog::warn("a restored data directory will not be recognized without a writable --witness-directory: {}",
+                   describe_error(status.error()));
+    }
+  }
+  if (update == last_update_) return;
+  try {
+    running_write_ = std::async(std::launch::async, &WitnessDirectory::write_update, this, update, last_update_);
+  } catch (const std::system_error&) {
+    return;  // The process is at its limit of threads. The next call tries again.
+  }
+  last_update_ = update;
+}
+
+}  // namespace hlfs

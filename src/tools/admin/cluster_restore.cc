@@ -1,0 +1,175 @@
+#include "admin/cluster_restore.h"
+
+#include "admin/restore_plan.h"
+#include "cluster_map/map_queries.h"
+#include "cluster_map/methods.h"
+#include "routing/map_identity.h"
+
+namespace hlfs {
+namespace {
+
+// For a server that was started just before the command to listen.
+constexpr Duration kAbsenceTimeout = 10s;
+constexpr Duration kRequestTimeout = 10s;
+
+class RestoreCoordinator {
+ public:
+  RestoreCoordinator(Runtime& runtime, AdminClient& admin, RestoreOptions options)
+      : runtime_(runtime), admin_(admin), options_(options), deadline_(runtime.get_time() + options.timeout) {
+    summary_.history_id = std::max<uint64_t>(runtime.generate_random(), 1);
+  }
+
+  Task<Result<RestoreSummary>> run_restore() {
+    HLFS_CO_TRY(co_await wait_for_servers());
+    HLFS_CO_TRY(co_await suspend_servers());
+    const ClusterRestorePlan plan = plan_restore(map_, replies_, summary_.history_id);
+    summary_.empty_shards = plan.empty_shards;
+    HLFS_CO_TRY(check_copies(plan.empty_shards));
+    HLFS_CO_TRY(co_await commit_plan(plan));
+    co_await distribute_map(plan.map);
+    HLFS_CO_TRY(admin_.get_maps().replace_map(plan.map));
+    if (!summary_.absent_servers.empty()) {
+      HLFS_CO_TRY(co_await admin_.recover_without(summary_.absent_servers, deadline_ - runtime_.get_time()));
+    }
+    HLFS_CO_TRY(co_await admin_.change_cluster({}, deadline_ - runtime_.get_time()));
+    HLFS_CO_TRY(co_await admin_.wait_until_serving(deadline_ - runtime_.get_time()));
+    co_return summary_;
+  }
+
+ private:
+  Status accept_absence(ServerId server, const Error& cause) {
+    summary_.absent_servers.push_back(server);
+    if (options_.accepts_data_loss) return {};
+    return make_error(ErrorCode::kUnreachable,
+                      "server {} may have the newest copy of a shard, but: {}. Start it, or add --accept-data-loss to "
+                      "discard its copies",
+                      server, describe_error(cause));
+  }
+
+  Status check_copies(const std::vector<ShardId>& empty_shards) const {
+    if (empty_shards.empty() || options_.accepts_data_loss) return {};
+    return make_error(ErrorCode::kNotFound,
+                      "no server has a copy of shards {}. The servers are suspended: restore further data directories "
+                      "and repeat the command, or add --accept-data-loss to continue without those shards' files",
+                      fmt::join(empty_shards, ", "));
+  }
+
+  // Changes nothing, so that a refusal leaves a running cluster as it was.
+  Task<Status> wait_for_servers() {
+    const Instant absence_time = std::min(deadline_, runtime_.get_time() + kAbsenceTimeout);
+    for (Backoff backoff(runtime_, 10ms, 200ms);; co_await backoff.wait()) {
+      Result<ClusterSnapshot> result = co_await admin_.collect_snapshot();
+      if (has_error(result, ErrorCode::kUnreachable) && runtime_.get_time() < absence_time) continue;
+      HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, std::move(result));
+      map_ = *snapshot.map;
+      std::vector<ServerId> absent_servers;
+      for (const proto::ServerRecord& server : map_.servers()) {
+        if (!is_removed(server) && !snapshot.servers[server.id()]) absent_servers.emplace_back(server.id());
+      }
+      if (!absent_servers.empty() && runtime_.get_time() < absence_time) continue;
+      for (const ServerId id : absent_servers) HLFS_CO_TRY(accept_absence(id, snapshot.servers[id].error()));
+      co_return Status();
+    }
+  }
+
+  Task<Result<proto::RestoreReply>> call_server(ServerId server, proto::RestoreRequest request) {
+    request.set_recipient(server);
+    request.set_history_id(summary_.history_id);
+    request.set_base_history_id(get_history_id(map_));
+    request.set_creation_id(map_.creation_id());
+    request.set_known_map_version(map_.version());
+    const Address address = find_server(map_, server)->address();
+    for (Backoff backoff(runtime_, 10ms, 200ms);; co_await backoff.wait()) {
+      auto reply = co_await admin_.get_rpc().call(address, kRestoreMethod, request, {.timeout = kRequestTimeout});
+      if (reply) co_return reply;
+      if (has_error(reply, ErrorCode::kUnauthenticated)) co_return reply;
+      if (!is_permanent(reply.error().code) && runtime_.get_time() < deadline_) continue;
+      co_return make_error(reply.error().code, "server {}: {}. The restore is unfinished; repeat the command", server,
+                           describe_error(reply.error()));
+    }
+  }
+
+  // A reply with a newer map may name further servers, which the next round suspends.
+  Task<Status> suspend_servers() {
+    for (ServerId next_id; std::cmp_less(next_id.value, map_.servers_size());) {
+      std::vector<ServerId> ids;
+      std::vector<Task<Result<proto::RestoreReply>>> calls;
+      for (; std::cmp_less(next_id.value, map_.servers_size()); ++next_id.value) {
+        if (is_removed(*find_server(map_, next_id)) || contains_id(summary_.absent_servers, next_id)) continue;
+        calls.push_back(call_server(ids.emplace_back(next_id), {}));
+      }
+      auto replies = co_await wait_for_all(std::move(calls));
+      for (size_t index = 0; index < ids.size(); ++index) {
+        HLFS_CO_TRY(replies[index]);
+        if (replies[index]->map().version() > map_.version()) map_ = replies[index]->map();
+        replies_[ids[index]] = std::move(*replies[index]);
+      }
+    }
+    if (std::ranges::any_of(replies_, [](const auto& item) { return item.second.has_server_id(); })) co_return Status();
+    co_return make_error(ErrorCode::kNotFound, "the data directories of all members are empty");
+  }
+
+  // One server commits, and only if no later restore has suspended it. So of concurrent restores, one at most commits.
+  Task<Status> commit_plan(const ClusterRestorePlan& plan) {
+    proto::RestoreRequest request;
+    std::vector<Task<Result<proto::RestoreReply>>> calls;
+    for (const auto& [server, server_plan] : plan.server_plans) {
+      *request.mutable_plan() = server_plan;
+      calls.push_back(call_server(server, request));
+    }
+    for (const Result<proto::RestoreReply>& reply : co_await wait_for_all(std::move(calls))) HLFS_CO_TRY(reply);
+    *request.mutable_map() = plan.map;
+    HLFS_CO_TRY(co_await call_server(plan.server_plans.begin()->first, request));
+    co_return Status();
+  }
+
+  // A member that misses this fetches the map. The other seed addresses may be servers that joined after the copies.
+  Task<> distribute_map(const proto::ClusterMap& map) {
+    std::set<Address> addresses(admin_.get_seed_addresses().begin(), admin_.get_seed_addresses().end());
+    for (const proto::ServerRecord& server : map.servers()) {
+      if (!is_removed(server)) addresses.insert(server.address());
+    }
+    std::vector<Task<Result<proto::EmptyReply>>> calls;
+    calls.reserve(addresses.size());
+    for (const Address& address : addresses) {
+      calls.push_back(admin_.get_rpc().call(address, kAnnounceHistoryMethod, map, {.timeout = 2s}));
+    }
+    std::ignore = co_await wait_for_all(std::move(calls));
+  }
+
+  Runtime& runtime_;
+  AdminClient& admin_;
+  const RestoreOptions options_;
+  const Instant deadline_;
+  proto::ClusterMap map_;  // The newest one of the restored history.
+  std::map<ServerId, proto::RestoreReply> replies_;
+  RestoreSummary summary_;
+};
+
+}  // namespace
+
+bool has_only_restored_logs(const ClusterSnapshot& snapshot) {
+  const auto is_restored = [](const Result<proto::ServerStatus>& status) { return status && status->is_restored(); };
+  const auto may_be_current = [](const Result<proto::ServerStatus>& status) {
+    return status && !status->is_restored() &&
+           (status->is_starting() || std::ranges::any_of(status->replicas(), &proto::ReplicaStatus::last_index));
+  };
+  return std::ranges::any_of(snapshot.servers, is_restored) && std::ranges::none_of(snapshot.servers, may_be_current);
+}
+
+Status check_no_restore_required(const ClusterSnapshot& snapshot) {
+  const auto is_down = [&snapshot](const proto::ServerRecord& server) {
+    return !is_removed(server) && !snapshot.servers[server.id()];
+  };
+  if (!has_only_restored_logs(snapshot) || std::ranges::any_of(snapshot.map->servers(), is_down)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the servers are running, but their data directories are restored copies. To continue from them: "
+                    "hlfs cluster restore");
+}
+
+Task<Result<RestoreSummary>> restore_cluster(Runtime& runtime, AdminClient& admin, RestoreOptions options) {
+  RestoreCoordinator coordinator(runtime, admin, options);
+  co_return co_await coordinator.run_restore();
+}
+
+}  // namespace hlfs

@@ -1,0 +1,187 @@
+// `hlfs cluster restore` under faults, and the servers of the histories that it abandons.
+#include <gmock/gmock.h>
+
+#include "admin/cluster_restore.h"
+#include "client/path_client.h"
+#include "history/workload/operations.h"
+#include "routing/map_identity.h"
+#include "simulation/simulated_cluster.h"
+#include "support/assertions.h"
+#include "support/expected_events.h"
+
+namespace hlfs {
+namespace {
+
+using Images = std::vector<std::shared_ptr<const DriveImage>>;
+
+class RestoreTest : public testing::Test {
+ protected:
+  void create_cluster(size_t server_count, uint64_t seed = 1) {
+    admins_.clear();
+    cluster_.emplace(SimulatedClusterOptions{.seed = seed, .server_count = server_count});
+    create_recorded_files();
+  }
+  // The final check requires these files.
+  void create_recorded_files() {
+    SimulatedClient& client = cluster_->add_client();
+    for (const uint64_t end = file_count_ + 20; file_count_ < end; ++file_count_) {
+      ASSERT_OK(
+          cluster_->execute(client, history::make_create({kRootId, std::to_string(file_count_)}, 2000, file_count_)));
+    }
+    client.crash();
+  }
+  // The final check fails if one of these files exists.
+  void create_abandoned_files() {
+    SimulatedClient& client = cluster_->add_client();
+    for (int index = 0; index < 40; ++index) {
+      ASSERT_OK(
+          cluster_->run_task(PathClient(client.get_client()).write_file(fmt::format("/x{}", index), Buffer("x"))));
+    }
+    client.crash();
+    run_for(1s);
+  }
+  SimulatedServer& get_server(size_t index) { return cluster_->get_server(index); }
+  void run_for(Duration duration) { cluster_->get_simulator().run_for(duration); }
+  Images save_images() {
+    Images images;
+    for (size_t index = 0; index < cluster_->get_server_count(); ++index) {
+      images.push_back(get_server(index).get_drive().save_image());
+    }
+    return images;
+  }
+  // The servers without an image stay down.
+  void restore_images(const Images& images) {
+    for (size_t index = 0; index < cluster_->get_server_count(); ++index) get_server(index).crash();
+    for (size_t index = 0; index < images.size(); ++index) {
+      get_server(index).get_drive().restore_image(*images[index]);
+      get_server(index).start();
+    }
+  }
+  // Each command has its own process.
+  Task<Result<RestoreSummary>> start_command(RestoreOptions options = {}) {
+    SimulatedProcess& process = cluster_->get_simulator().add_process(fmt::format("restore{}", admins_.size()));
+    AdminClient& admin =
+        admins_.emplace_back(process, process.get_network(), std::vector{get_server(0).get_process().get_address()});
+    return restore_cluster(process, admin, options);
+  }
+  // All copies in these tests are from one instant, so the rebuild changes nothing.
+  void finish_restore() {
+    ASSERT_OK(cluster_->run_task(cluster_->get_admin().wait_until_serving(1min)));
+    const Result<uint64_t> change_count = cluster_->run_task(cluster_->rebuild_rows());
+    ASSERT_OK(change_count);
+    ASSERT_EQ(*change_count, 0);
+  }
+  void expect_one_intact_history() {
+    finish_restore();
+    ASSERT_OK(cluster_->run_task(cluster_->get_admin().wait_until_healthy(1min)));
+    create_recorded_files();
+    ASSERT_OK(cluster_->check_final_state());
+  }
+
+  std::optional<SimulatedCluster> cluster_;
+  std::deque<AdminClient> admins_;
+  uint64_t file_count_ = 0;
+};
+
+TEST_F(RestoreTest, CopiesElectNoLeaderBeforeTheCommand) {
+  const ExpectedEvents events{"server.restored_directory_detected", "server.restore_plan_applied"};
+  for (const size_t server_count : {1, 2, 3, 5}) {
+    SCOPED_TRACE(server_count);
+    create_cluster(server_count);
+    const Images images = save_images();
+    create_abandoned_files();
+    restore_images(images);
+    for (int round = 0; round < 20; ++round) {
+      run_for(3s);
+      for (size_t index = 0; index < server_count; ++index) {
+        ASSERT_FALSE(get_server(index).find_server()->find_replica_host()->knows_leader());
+      }
+      get_server(round % server_count).crash(CrashMode::kPowerLoss);
+      get_server(round % server_count).start();
+    }
+    ASSERT_OK(cluster_->run_task(start_command()));
+    expect_one_intact_history();
+  }
+}
+
+TEST_F(RestoreTest, InterruptedCommandLosesNothing) {
+  const ExpectedEvents events{"server.history_change_resumed"};
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    SCOPED_TRACE(seed);
+    create_cluster(1 + seed % 5, seed);
+    Simulator& simulator = cluster_->get_simulator();
+    std::optional<Result<RestoreSummary>> result;
+    TaskScope command;
+    command.spawn(store_result(start_command(), result));
+    const auto has_reached_step = [&] {
+      Server& server = *get_server(0).find_server();
+      return seed % 2 == 0 ? server.get_maps().get_map()->history_id() != 0 : server.get_status(false).is_suspended();
+    };
+    ASSERT_TRUE(simulator.run_until(has_reached_step, 10s));
+    run_for(simulator.generate_duration(0s, seed % 3 == 0 ? 1500ms : seed % 3 == 1 ? 10ms : 1ms));
+    command.cancel_all();
+    for (size_t index = 0; index < cluster_->get_server_count(); ++index) {
+      if (simulator.generate_boolean(0.6)) get_server(index).crash(CrashMode::kPowerLoss);
+    }
+    cluster_->heal_faults();
+    run_for(simulator.generate_duration(0s, 3s));
+    ASSERT_OK(cluster_->run_task(start_command()));
+    ASSERT_NO_FATAL_FAILURE(expect_one_intact_history());
+  }
+}
+
+TEST_F(RestoreTest, ConcurrentCommandsLoseNothing) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(seed);
+    create_cluster(4, seed);
+    std::array<std::optional<Result<RestoreSummary>>, 2> results;
+    TaskScope commands;
+    for (auto& result : results) {
+      commands.spawn(store_result(start_command({.timeout = 20s}), result));
+      run_for(cluster_->get_simulator().generate_duration(0s, seed * 500us));
+    }
+    cluster_->run_task(commands.wait_until_empty());
+    if (!*results[0] && !*results[1]) ASSERT_OK(cluster_->run_task(start_command()));
+    ASSERT_NO_FATAL_FAILURE(expect_one_intact_history());
+  }
+}
+
+TEST_F(RestoreTest, DiskOfEachAbandonedHistoryCatchesUp) {
+  create_cluster(3);
+  const Images first_images = save_images();
+  std::vector<Images> abandoned_images;
+  for (int count = 0; count < 2; ++count) {
+    create_abandoned_files();
+    abandoned_images.push_back(save_images());
+    restore_images(first_images);
+    ASSERT_OK(cluster_->run_task(start_command()));
+    finish_restore();
+  }
+  for (const Images& images : abandoned_images) {
+    const ExpectedEvents events{"server.abandoned_history_discarded"};
+    expect_one_intact_history();
+    for (size_t index = 0; index < 3; ++index) get_server(index).crash();
+    get_server(1).get_drive().restore_image(*images[1]);
+    cluster_->heal_faults();
+    expect_one_intact_history();
+  }
+}
+
+TEST_F(RestoreTest, ServersThatJoinedAfterTheCopiesStopServing) {
+  const ExpectedEvents events{"server.excluded_by_restore"};
+  create_cluster(3);
+  const Images images = save_images();
+  ASSERT_OK(cluster_->run_task(cluster_->add_servers(5)));
+  ASSERT_OK(cluster_->check_convergence());
+  restore_images(images);
+  ASSERT_OK(cluster_->run_task(start_command()));
+  cluster_->heal_faults();
+  run_for(5s);
+  for (size_t index = 3; index < 8; ++index) {
+    EXPECT_TRUE(get_server(index).find_server()->get_status(false).is_suspended());
+  }
+  expect_one_intact_history();
+}
+
+}  // namespace
+}  // namespace hlfs
