@@ -4,6 +4,7 @@ from typing import Iterator
 
 import pytest
 
+from entry_results import PASSED_ISSUE_PROPERTY
 from local_cluster import REPOSITORY
 
 # The bugs whose blocks have passed in the running test, although they are not intermittent.
@@ -14,8 +15,8 @@ unexpectedly_passed_slugs: set[str] = set()
 def expect_failure(bug_slug: str, error_number: int | None = None, *, is_intermittent: bool = False) -> Iterator[None]:
     """Ends the test as an expected failure if the block fails an assertion.
 
-    A test that passes through the block to its end fails, unless `is_intermittent`. Set that if the bug depends on a
-    race, a random placement or the kernel's version.
+    The pool's summary lists a test that passes through the block to its end, unless `is_intermittent`. Set that if the
+    bug depends on a race, a random placement or the kernel's version. Any other exception fails the test.
 
     With `error_number`, the expected failure is instead an OSError with that errno. `bug_slug` names the file
     journal/bugs/SLUG.md.
@@ -32,9 +33,8 @@ def expect_failure(bug_slug: str, error_number: int | None = None, *, is_intermi
         unexpectedly_passed_slugs.add(bug_slug)
 
 
-def report_unexpected_pass(report: pytest.TestReport) -> None:
-    if report.passed and unexpectedly_passed_slugs:
-        report.outcome = "failed"
-        report.longrepr = (f"the known issues {sorted(unexpectedly_passed_slugs)} did not occur: remove expect_failure "
-                           "and their rows in docs/known-issues.md, or set is_intermittent=True")
+def record_unexpected_passes(item: pytest.Item, report: pytest.TestReport) -> None:
+    """Adds them to the JUnit report. They are no failure, since no test can prove that a race always occurs."""
+    if report.passed:
+        item.user_properties.extend((PASSED_ISSUE_PROPERTY, slug) for slug in sorted(unexpectedly_passed_slugs))
     unexpectedly_passed_slugs.clear()

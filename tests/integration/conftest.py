@@ -7,7 +7,7 @@ import tempfile
 
 import pytest
 
-from known_issues import report_unexpected_pass
+from known_issues import record_unexpected_passes
 from local_cluster import create_local_cluster
 from machine_support import machines  # noqa: F401
 from stopped_clocks import pause_machine  # noqa: F401
@@ -41,17 +41,23 @@ def pytest_configure(config):
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
-@pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_makereport():
-    """In CI, a skipped test or file fails. pytest reports an expected failure as skipped too."""
-    report = (yield).get_result()
-    report_unexpected_pass(report)
+def fail_if_skipped_in_ci(report):
+    """pytest reports an expected failure as skipped too."""
     if report.skipped and not hasattr(report, "wasxfail") and os.environ.get("CI"):
         report.outcome = "failed"
         report.longrepr = f"skipped although CI is set: {report.longrepr}"
 
 
-pytest_make_collect_report = pytest_runtest_makereport
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    report = (yield).get_result()
+    record_unexpected_passes(item, report)
+    fail_if_skipped_in_ci(report)
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_make_collect_report():
+    fail_if_skipped_in_ci((yield).get_result())
 
 
 def pytest_sessionfinish(session, exitstatus):

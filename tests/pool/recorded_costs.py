@@ -1,8 +1,9 @@
 """The durations and CPU times of the slow tests. They decide only the schedule, so they may be outdated or missing."""
 import json
 import pathlib
-import xml.etree.ElementTree
-from typing import NamedTuple
+from typing import Iterator, NamedTuple
+
+from entry_results import CaseResult, read_case_results
 
 COSTS_PATH = pathlib.Path(__file__).with_name("recorded_costs.tsv")
 
@@ -34,9 +35,8 @@ def write_costs(costs: dict[CostKey, Cost]) -> None:
     COSTS_PATH.write_text("".join("\t".join(row) + "\n" for row in [CostKey._fields + Cost._fields, *rows]))
 
 
-def read_measured_costs(result_directory: pathlib.Path) -> list[tuple[str, Cost]]:
-    """Returns the function name and the cost of each case of one entry. They share its CPU time by their durations."""
-    total = Cost(**json.loads((result_directory / "cost.json").read_text()))
-    cases = xml.etree.ElementTree.parse(result_directory / "junit.xml").iter("testcase")
-    durations = ((case.attrib["name"].partition("[")[0], float(case.attrib["time"])) for case in cases)
-    return [(name, Cost(seconds, seconds * total.cpu_seconds / total.seconds)) for name, seconds in durations]
+def read_measured_costs(results_directory: pathlib.Path) -> Iterator[tuple[CaseResult, Cost]]:
+    """The cases of an entry share its CPU time by their durations."""
+    for result in read_case_results(results_directory):
+        total = Cost(**json.loads((results_directory / result.entry_name / "cost.json").read_text()))
+        yield result, Cost(result.seconds, result.seconds * total.cpu_seconds / total.seconds)
