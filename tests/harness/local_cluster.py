@@ -12,6 +12,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import weakref
 from typing import Any, Callable, Iterator
 
 HARNESS_DIRECTORY = pathlib.Path(__file__).resolve().parent
@@ -19,6 +20,7 @@ REPOSITORY = HARNESS_DIRECTORY.parents[1]
 HLFS_BINARY = os.environ.get("HLFS_BINARY", str(REPOSITORY / "build/release/bin/hlfs"))
 HISTORY_TOOL = pathlib.Path(HLFS_BINARY).with_name("history_tool")
 COMMAND_TIMEOUT_SECONDS = 300
+REPORTED_LOG_LINE_COUNT = 60
 
 
 class ClusterError(AssertionError):
@@ -61,11 +63,24 @@ def kill_process(pid: int, signal_number: int = signal.SIGKILL) -> None:
         os.close(descriptor)
 
 
+def has_running_thread(pid: int) -> bool:
+    """A thread in an uninterruptible wait does not count: it stops before it returns to user space."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        for path in pathlib.Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                if (path / "stat").read_bytes().rpartition(b") ")[2][0] in b"RS":
+                    return True
+    return False
+
+
 @contextlib.contextmanager
 def pause_processes(*pids: int) -> Iterator[None]:
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+    """The block starts when all threads have stopped. They run until one of them has been scheduled for SIGSTOP."""
     try:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        wait_until(lambda: not any(map(has_running_thread, pids)), description=f"the stop of {pids=}",
+                   poll_seconds=0.001)
         yield
     finally:
         for pid in pids:
@@ -102,11 +117,14 @@ class Cluster:
 
 
 class LocalCluster(Cluster):
+    instances: "weakref.WeakSet[LocalCluster]" = weakref.WeakSet()  # For the report of a failed test.
+
     def __init__(self, directory: pathlib.Path, program: str | pathlib.Path = HLFS_BINARY) -> None:
         Cluster.__init__(self, directory / "admin.conf", program)
         self.directory = directory
         self.client_config = directory / "client.conf"
         self.server_options: dict[int, list[Any]] = {}  # Further arguments for start_server(), by server id.
+        self.instances.add(self)
 
     def start(self, *arguments: Any) -> None:
         run_hlfs("cluster", "start", self.directory, *arguments, program=self.program)
@@ -161,6 +179,16 @@ class LocalCluster(Cluster):
         result = self.run("status", "--json", check=False)
         return [problem["code"] for problem in json.loads(result.stdout)["problems"]] if result.returncode == 0 else []
 
+    def format_diagnostics(self) -> str:
+        """Returns the status and the end of each log."""
+        lines = []
+        with contextlib.suppress(OSError, subprocess.TimeoutExpired):
+            result = self.run("status", check=False, timeout=20)
+            lines += ["--- status", result.stdout + result.stderr]
+        for path in sorted(self.directory.glob("log/*")):
+            lines += [f"--- {path.name}", *path.read_text(errors="replace").splitlines()[-REPORTED_LOG_LINE_COUNT:]]
+        return "\n".join(lines)
+
 
 @contextlib.contextmanager
 def create_local_cluster(server_count: int, mount_count: int = 0,
@@ -172,8 +200,9 @@ def create_local_cluster(server_count: int, mount_count: int = 0,
         shard_options = ["--shards-per-server", shards_per_server] if shards_per_server else []
         cluster.start("--servers", server_count, "--mounts", mount_count, *shard_options)
         yield cluster
+    except BaseException:
+        print(cluster.format_diagnostics())
+        raise
     finally:
-        for log_file in sorted(cluster.directory.glob("log/*")):
-            print(f"--- {log_file.name}", *log_file.read_text(errors="replace").splitlines()[-20:], sep="\n")
         cluster.stop()
         shutil.rmtree(cluster.directory)

@@ -3,6 +3,8 @@ import contextlib
 import socket
 import subprocess
 
+import pytest
+
 from fault_support import skip_unless_command_succeeds
 from local_cluster import LocalCluster, run_hlfs
 
@@ -27,9 +29,9 @@ class SeparateServers(LocalCluster, contextlib.ExitStack):
             self.get_data_directory(server_id).mkdir(parents=True)
 
     def __exit__(self, exception_type, *details):
-        if exception_type is not None:
-            for path in sorted(self.directory.glob("log/*.log")):
-                print(f"--- {path.name}", *path.read_text(errors="replace").splitlines()[-20:], sep="\n")
+        if exception_type not in (None, pytest.xfail.Exception):
+            print(self.format_diagnostics())
+        self.instances.discard(self)
         return contextlib.ExitStack.__exit__(self, exception_type, *details)
 
     def mount_disk(self, server_id, options="size=256m"):

@@ -11,14 +11,6 @@ from local_cluster import HLFS_BINARY, pause_processes
 PRELOAD_LIBRARY = pathlib.Path(HLFS_BINARY).with_name("libstopped_clocks.so")
 
 
-def has_running_thread(pid):
-    for path in pathlib.Path(f"/proc/{pid}/task").iterdir():
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            if (path / "stat").read_text().rpartition(") ")[2][0] in "RS":
-                return True
-    return False
-
-
 @pytest.fixture
 def pause_machine(monkeypatch, tmp_path_factory):
     """Returns a context manager (*pids) that pauses processes of this test together, and stops their clocks.
@@ -28,8 +20,6 @@ def pause_machine(monkeypatch, tmp_path_factory):
     @contextlib.contextmanager
     def pause_with_stopped_clocks(*pids):
         with pause_processes(*pids):
-            while any(map(has_running_thread, pids)):
-                time.sleep(0.001)
             start_time_ns = time.monotonic_ns()
             yield
             duration_ns = time.monotonic_ns() - start_time_ns

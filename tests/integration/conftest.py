@@ -1,6 +1,7 @@
 """Fixtures with real processes. For another scope, use local_cluster.create_local_cluster in a fixture of your own."""
 import contextlib
 import ctypes
+import faulthandler
 import os
 import subprocess
 import tempfile
@@ -8,8 +9,9 @@ import tempfile
 import pytest
 
 from known_issues import record_unexpected_passes
-from local_cluster import create_local_cluster
+from local_cluster import LocalCluster, create_local_cluster
 from machine_support import machines  # noqa: F401
+from run_entry import STACK_DUMP_SIGNAL
 from stopped_clocks import pause_machine  # noqa: F401
 
 CLONE_NEWNS = 0x20000
@@ -34,6 +36,7 @@ def pytest_configure(config):
     config.addinivalue_line("markers", "exclusive_processors: depends on short durations, or overloads its processors")
     config.addinivalue_line("markers", "wide_only: needs small directories that span shards")
     config.addinivalue_line("markers", "native_only: makes too many calls for emulation or sanitizers")
+    faulthandler.register(STACK_DUMP_SIGNAL, os.dup(2))
     # Otherwise the mount namespace of a concurrent test would copy this one's mounts and keep them after an unmount,
     # and a concurrent cluster could take the port of a stopped server.
     if ctypes.CDLL(None).unshare(CLONE_NEWNS | CLONE_NEWNET) == 0:
@@ -52,6 +55,9 @@ def fail_if_skipped_in_ci(report):
 def pytest_runtest_makereport(item):
     report = (yield).get_result()
     record_unexpected_passes(item, report)
+    if report.failed:
+        report.sections += [(f"cluster {cluster.directory}", cluster.format_diagnostics())
+                            for cluster in LocalCluster.instances if cluster.admin_config.exists()]
     fail_if_skipped_in_ci(report)
 
 

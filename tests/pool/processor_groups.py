@@ -1,8 +1,8 @@
 """Describes the processors as ctest resources.
 
 A resource is a group of 4 processors, with a slot for each tenth of a processor. An entry reserves the slots for its
-recorded CPU usage, or all slots of a group. ctest may allocate one resource twice to an entry, so the groups have two
-resource types, and an entry that needs 8 processors requests one group of each.
+recorded CPU usage and a margin, or all slots of a group. ctest may allocate one resource twice to an entry, so the
+groups have two resource types, and an entry that needs 8 processors requests one group of each.
 """
 import math
 import os
@@ -11,8 +11,10 @@ from typing import Any
 GROUP_SIZE = 4
 SLOTS_PER_PROCESSOR = 10
 RESOURCE_TYPES = ("even", "odd")
-# The minimum bounds the memory and the disk space of the concurrent entries.
-MINIMUM_SLOT_COUNT = 5
+# In each group. It bounds the effect of a missing or outdated cost, and the memory of the concurrent entries.
+MINIMUM_SLOT_COUNT = SLOTS_PER_PROCESSOR
+# The recorded usage is a mean, and that of a run in which the entry shared its processors.
+USAGE_MARGIN = 1.5
 
 
 class ProcessorGroups:
@@ -35,9 +37,9 @@ class ProcessorGroups:
     def add_request(self, group_count: int, is_exclusive: bool, seconds: float, cpu_seconds: float) -> str:
         """Returns the RESOURCE_GROUPS property of an entry. It names the resource types with the least work so far."""
         types = sorted(self.slot_seconds_by_type, key=self.slot_seconds_by_type.__getitem__)[:group_count]
-        total_slot_count = max(SLOTS_PER_PROCESSOR * cpu_seconds / seconds, MINIMUM_SLOT_COUNT)
+        used_slot_count = math.ceil(USAGE_MARGIN * SLOTS_PER_PROCESSOR * cpu_seconds / seconds / len(types))
         # ctest starts any entry that fits, so a request for most of a group would wait until the end of the run.
-        shared_slot_count = min(math.ceil(total_slot_count / len(types)), self.slots_per_group // 2)
+        shared_slot_count = max(min(used_slot_count, self.slots_per_group // 2), MINIMUM_SLOT_COUNT)
         slot_count = self.slots_per_group if is_exclusive else shared_slot_count
         for name in types:
             self.slot_seconds_by_type[name] += slot_count * seconds

@@ -17,12 +17,12 @@ from entry_results import format_summary, read_case_results
 from pool_entries import PYTEST_OPTIONS, REPOSITORY, TEST_DIRECTORY, VARIANTS, Entry, collect_cases, plan_entries
 from processor_groups import ProcessorGroups
 from recorded_costs import Cost, CostKey, read_costs, read_measured_costs, write_costs
+from run_entry import TIMEOUT_SECONDS
 
 POOL_DIRECTORY = REPOSITORY / "build/pool"
 RESULTS_DIRECTORY = POOL_DIRECTORY / "results"
 # Only with 8 processors does a process start all of its threads (event_loop/processor_budget.h).
 EIGHT_PROCESSOR_FILE_PATTERN = "^faults/"
-TIMEOUT_SECONDS = 2400
 
 
 def get_command(entry: Entry) -> list[object]:
@@ -42,7 +42,7 @@ def format_entry(entry: Entry, groups: ProcessorGroups) -> str:
         "COST": max(entry.cost) + (group_count * TIMEOUT_SECONDS if case.is_exclusive else 0),
         "ENVIRONMENT": ";".join(f"{name}={value}" for name, value in entry.variant.get_environment().items()),
         "RESOURCE_GROUPS": groups.add_request(group_count, case.is_exclusive, *entry.cost),
-        "TIMEOUT": TIMEOUT_SECONDS,
+        "TIMEOUT": TIMEOUT_SECONDS + 60,  # run_entry.py ends the entry first.
     }
     command_text = " ".join(f"[=[{argument}]=]" for argument in get_command(entry))
     property_text = " ".join(f"{name} [=[{value}]=]" for name, value in properties.items())

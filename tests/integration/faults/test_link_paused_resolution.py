@@ -7,7 +7,6 @@ import contextlib
 import ctypes
 import errno
 import os
-import pathlib
 import subprocess
 import time
 
@@ -50,18 +49,8 @@ def call_linkat(descriptor, source, target, flags=0):
     return ctypes.get_errno() if result else 0
 
 
-@contextlib.contextmanager
 def pause_mount(cluster, index):
-    """SIGSTOP is asynchronous, so this waits until every thread has stopped."""
-    pid = cluster.get_mount_pid(index)
-
-    def has_stopped():
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A thread may have ended.
-            return all("T (stopped)" in path.read_text() for path in pathlib.Path(f"/proc/{pid}").glob("task/*/status"))
-
-    with pause_processes(pid):
-        wait_until(has_stopped)
-        yield
+    return pause_processes(cluster.get_mount_pid(index))
 
 
 def run_with_two_pauses(cluster, wait_for_request, call, first_change, second_change):

@@ -34,6 +34,8 @@ with open(first / "log", "wb", buffering=0) as log:
 
 @pytest.mark.parametrize("has_reply_thread", [False, True])
 def test_mount_serves_at_the_process_limit_of_its_user(user_cluster, has_reply_thread):  # noqa: F811
+    # `cluster start` returns once the kernel lists the mount, which may not have started its watchdog process yet.
+    run_command(*AS_NOBODY, "ls", user_cluster.get_mount(0))
     if has_reply_thread:
         run_command(*AS_NOBODY, "truncate", "--size=100000", user_cluster.get_mount(1) / "large")
         assert run_command(*AS_NOBODY, "cat", user_cluster.get_mount(0) / "large") == bytes(100_000)

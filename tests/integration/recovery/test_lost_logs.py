@@ -1,14 +1,11 @@
 """A shard does not continue from older rows by itself after a majority of its logs is lost."""
-import os
 import shutil
-import signal
 
 import pytest
 
 from fault_support import count_events
-from local_cluster import import_hlfs, wait_until
+from local_cluster import import_hlfs, pause_processes, wait_until
 from separate_servers import SeparateServers
-from stopped_clocks import has_running_thread
 
 hlfs = import_hlfs()
 SERVER_IDS = range(3)
@@ -16,11 +13,9 @@ SERVER_IDS = range(3)
 
 def restart_servers(cluster, lost_log_ids=(), lost_disk_ids=()):
     """All servers stop before the first one exits, so that none is excluded."""
-    for server_id in SERVER_IDS:
-        os.kill(cluster.get_server_pid(server_id), signal.SIGSTOP)
-    wait_until(lambda: not any(has_running_thread(cluster.get_server_pid(server_id)) for server_id in SERVER_IDS))
-    for server_id in SERVER_IDS:
-        cluster.kill_server(server_id)
+    with pause_processes(*map(cluster.get_server_pid, SERVER_IDS)):
+        for server_id in SERVER_IDS:
+            cluster.kill_server(server_id)
     for server_id in lost_log_ids:
         shutil.rmtree(cluster.get_data_directory(server_id) / "log")
     for server_id in lost_disk_ids:
