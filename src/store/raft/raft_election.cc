@@ -8,7 +8,7 @@ namespace hlfs {
 
 void RaftNode::reset_election_deadline(Instant now) {
   // The first follower of the placement usually wins, which spreads a failed server's groups over the others.
-  const bool is_preferred = std::ranges::find(placement_, self_) - placement_.begin() <= 1;
+  const bool is_preferred = std::ranges::find(placement_.members, self_) - placement_.members.begin() <= 1;
   const Duration jitter = options_.election_jitter / 3;
   election_deadline_ = now + options_.lease_duration + (is_preferred ? 0 : 2) * jitter + generate_duration(jitter);
   election_round_count_ = 0;
@@ -16,10 +16,10 @@ void RaftNode::reset_election_deadline(Instant now) {
 
 void RaftNode::tick_election(Instant now) {
   if (now >= election_deadline_ && now >= issued_lease_expiry_) {
-    if (leader_) count_event<"raft.leader_timed_out">();
+    if (has_leader()) count_event<"raft.leader_timed_out">();
     start_pre_vote(now);
-  } else if (role_ != Role::kFollower && election_round_count_ <= 2) {
-    request_votes();
+  } else if (const auto* candidate = std::get_if<CandidateRole>(&role_); candidate && election_round_count_ <= 2) {
+    request_votes(*candidate);
   }
 }
 
@@ -32,11 +32,10 @@ void RaftNode::start_pre_vote(Instant now) {
                        generate_duration(options_.election_jitter);
   // Entries that wait for their blobs were never acknowledged, and a leader must have the blobs of its log.
   if (log_.get_last_index() > 1) truncate_log_after(std::max<LogIndex>(written_index_, 1));
-  if (!contains_id(list_electors(), self_) || log_.get_last() < get_required_position() || has_obsolete_log()) return;
-  role_ = Role::kPreCandidate;
-  is_transfer_election_ = false;
-  votes_ = {self_};
-  request_votes();
+  if (!contains_id(list_electors(), self_) || log_.get_last() < recovery_.get_required_position() ||
+      recovery_.is_superseded(get_configuration()))
+    return;
+  request_votes(role_.emplace<CandidateRole>(CandidateRole{.is_pre_vote = true, .votes = {self_}}));
   count_votes(now);
 }
 
@@ -49,13 +48,9 @@ void RaftNode::start_election(bool is_transfer, Instant now) {
   } else {
     election_deadline_ = std::max(election_deadline_, now + options_.heartbeat_interval);
   }
-  role_ = Role::kCandidate;
-  is_transfer_election_ = is_transfer;
-  if (is_transfer) transfer_candidate_ = self_;
   voted_for_ = self_;
   predecessor_contact_time_ = leader_contact_time_;
-  votes_ = {self_};
-  request_votes();
+  request_votes(role_.emplace<CandidateRole>(CandidateRole{.is_transfer = is_transfer, .votes = {self_}}));
 }
 
 std::vector<ServerId> RaftNode::list_electors() const {
@@ -67,25 +62,27 @@ std::vector<ServerId> RaftNode::list_electors() const {
   return electors;
 }
 
-bool RaftNode::has_won_election() const {
+bool RaftNode::has_won_election(const CandidateRole& candidate) const {
   // Any second vote replaces the lost voter's. The other voter is in every majority, so a term still has one leader.
-  return has_majority(
-      [&](ServerId voter) { return votes_.contains(voter) || (voter == lost_voter_ && votes_.size() > 1); });
+  return has_majority([&](ServerId voter) {
+    return candidate.votes.contains(voter) || (voter == lost_voter_ && candidate.votes.size() > 1);
+  });
 }
 
-void RaftNode::request_votes() {
+void RaftNode::request_votes(const CandidateRole& candidate) {
   for (const ServerId elector : list_electors()) {
-    if (votes_.contains(elector)) continue;
+    if (candidate.votes.contains(elector)) continue;
     proto::VoteRequest& request = *add_message(elector).mutable_vote_request();
     *request.mutable_last() = encode_position(log_.get_last());
-    request.set_is_pre_vote(role_ == Role::kPreCandidate);
-    request.set_is_transfer(is_transfer_election_);
+    request.set_is_pre_vote(candidate.is_pre_vote);
+    request.set_is_transfer(candidate.is_transfer);
   }
 }
 
 void RaftNode::count_votes(Instant now) {
-  if (!has_won_election()) return;
-  if (role_ == Role::kPreCandidate) {
+  const CandidateRole& candidate = std::get<CandidateRole>(role_);
+  if (!has_won_election(candidate)) return;
+  if (candidate.is_pre_vote) {
     start_election(/*is_transfer=*/false, now);
   } else if (durable_term_ == term_) {
     become_leader(now);
@@ -101,13 +98,14 @@ void RaftNode::handle_vote_request(const proto::RaftMessage& message, Instant no
   if (!request.is_transfer() && (is_leader() || now < issued_lease_expiry_)) {
     return count_event<"raft.vote_refused_under_lease">();
   }
-  const bool is_complete = decode_position(request.last()) >= std::max(log_.get_last(), get_required_position());
+  const bool is_complete =
+      decode_position(request.last()) >= std::max(log_.get_last(), recovery_.get_required_position());
   if (request.is_pre_vote()) return send_vote_reply(candidate, /*is_pre_vote=*/true, is_complete, message.term(), now);
   if (message.term() > term_) become_follower(message.term(), now);
   if (!is_complete || voted_for_.value_or(candidate) != candidate) return;
   become_follower(term_, now);
   voted_for_ = candidate;
-  if (request.is_transfer()) transfer_candidate_ = candidate;
+  if (request.is_transfer()) std::get<FollowerRole>(role_).transfer_candidate = candidate;
   is_vote_unsent_ = true;
   reset_election_deadline(now);
 }
@@ -122,9 +120,10 @@ void RaftNode::send_vote_reply(ServerId candidate, bool is_pre_vote, bool is_gra
 
 void RaftNode::handle_vote_reply(const proto::RaftMessage& message, Instant now) {
   const proto::VoteReply& reply = message.vote_reply();
-  const Role expected_role = reply.is_pre_vote() ? Role::kPreCandidate : Role::kCandidate;
-  if (role_ != expected_role || reply.request_term() != term_ || !reply.is_granted()) return;
-  votes_.emplace(message.sender());
+  auto* candidate = std::get_if<CandidateRole>(&role_);
+  if (candidate == nullptr || candidate->is_pre_vote != reply.is_pre_vote()) return;
+  if (reply.request_term() != term_ || !reply.is_granted()) return;
+  candidate->votes.emplace(message.sender());
   // Every majority that answered an earlier leader contains a voter of this election.
   predecessor_contact_time_ = std::max(predecessor_contact_time_, now - Duration(reply.leader_contact_age_ns()));
   count_votes(now);

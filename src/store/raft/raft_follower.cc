@@ -8,8 +8,9 @@
 namespace hlfs {
 
 void RaftNode::handle_append(ServerId sender, proto::Append& append, Instant now) {
-  role_ = Role::kFollower;
-  leader_ = sender;
+  if (!std::holds_alternative<FollowerRole>(role_)) role_ = FollowerRole();
+  FollowerRole& follower = std::get<FollowerRole>(role_);
+  follower.leader = sender;
   lost_voter_.reset();
   leader_contact_time_ = now;
   issued_lease_expiry_ = now + options_.lease_duration;
@@ -20,7 +21,7 @@ void RaftNode::handle_append(ServerId sender, proto::Append& append, Instant now
   acknowledgment_.is_due |= append.is_heartbeat();
   if (has_diverged_) return;
   if (!log_.contains(decode_position(append.previous()))) return reject_append(append);
-  needs_snapshot_ = false;
+  follower.needs_snapshot = false;
   if (!append_entries(append)) return;
   commit_index_ = std::max(commit_index_, std::min(append.commit_index(), acknowledgment_.matched_index));
   replicated_index_ = append.replicated_index();
@@ -30,7 +31,7 @@ std::optional<Term> RaftNode::attest_term(Instant now) {
   // Without this limit, the requests to a dead leader would extend its successor's wait for inherited leases.
   const Duration append_age = now - (issued_lease_expiry_ - options_.lease_duration);
   if (append_age > options_.get_idle_heartbeat_interval() + options_.heartbeat_interval) return std::nullopt;
-  if (role_ != Role::kFollower || !leader_ || !is_voter(self_)) return std::nullopt;
+  if (is_leader() || !has_leader() || !is_voter(self_)) return std::nullopt;
   leader_contact_time_ = now;
   return term_;
 }
@@ -62,7 +63,7 @@ void RaftNode::reject_append(const proto::Append& append) {
     has_diverged_ = previous.term > base.term;
   } else {
     has_diverged_ = previous.index <= commit_index_;
-    needs_snapshot_ = append.offers_snapshot();
+    std::get<FollowerRole>(role_).needs_snapshot = append.offers_snapshot();
   }
   const LogIndex hint_index = std::max(log_.find_match_candidate(previous), commit_index_);
   proto::AppendReply& reply = add_append_reply();
@@ -72,7 +73,7 @@ void RaftNode::reject_append(const proto::Append& append) {
 
 proto::AppendReply& RaftNode::add_append_reply() {
   acknowledgment_.is_due = false;
-  proto::AppendReply& reply = *add_message(*leader_).mutable_append_reply();
+  proto::AppendReply& reply = *add_message(get_leader().value()).mutable_append_reply();
   reply.set_epoch(acknowledgment_.epoch);
   reply.set_sent_at_ns(acknowledgment_.sent_at_ns);
   reply.set_round(acknowledgment_.round);

@@ -23,17 +23,16 @@ auto compute_majority_value(const proto::Configuration& configuration, GetValue 
 
 void RaftNode::become_leader(Instant now) {
   count_event<"raft.leader_elected">();
-  role_ = Role::kLeader;
-  leader_ = self_;
-  needs_snapshot_ = false;
-  reports_.clear();
+  const CandidateRole candidate = std::move(std::get<CandidateRole>(role_));
+  LeaderRole& leader = role_.emplace<LeaderRole>();
+  recovery_.discard_reports();
   release_entries();
   synchronize_followers();
-  term_start_index_ = sampled_commit_index_ = catch_up_index_ = propose({});
-  if (std::exchange(lost_voter_, {})) promote_elector();
+  leader.term_start_index = leader.sampled_commit_index = leader.catch_up_index = propose({});
+  if (std::exchange(lost_voter_, {})) promote_elector(candidate);
   release_entries();
-  next_sample_time_ = now + options_.heartbeat_interval;
-  quorum_deadline_ = now + options_.lease_duration + options_.election_jitter;
+  leader.next_sample_time = now + options_.heartbeat_interval;
+  leader.quorum_deadline = now + options_.lease_duration + options_.election_jitter;
   update_quorum_state(now);
 }
 
@@ -47,39 +46,52 @@ LogIndex RaftNode::propose(proto::LogEntry entry) {
 }
 
 void RaftNode::synchronize_followers() {
+  LeaderRole& leader = get_leader_role();
   std::set<ServerId> members;
   for (const uint32_t voter : get_configuration().voters()) members.emplace(voter);
   for (const uint32_t learner : get_configuration().learners()) members.emplace(learner);
   members.erase(self_);
-  std::erase_if(followers_, [&](const auto& follower) { return !members.contains(follower.first); });
+  std::erase_if(leader.followers, [&](const auto& follower) { return !members.contains(follower.first); });
   for (const ServerId member : members) {
-    if (!followers_.contains(member)) reset_progress(followers_[member], released_index_ + 1);
+    if (!leader.followers.contains(member)) reset_progress(leader.followers[member], leader.released_index + 1);
   }
 }
 
+const FollowerProgress* RaftNode::find_progress(ServerId follower) const {
+  if (!is_leader()) return nullptr;
+  const auto found = get_leader_role().followers.find(follower);
+  return found == get_leader_role().followers.end() ? nullptr : &found->second;
+}
+
+FollowerProgress* RaftNode::find_progress(ServerId follower) {
+  return const_cast<FollowerProgress*>(std::as_const(*this).find_progress(follower));
+}
+
 // The new epoch invalidates every reply to an earlier message.
-void RaftNode::reset_progress(Progress& progress, LogIndex next_index) {
-  progress.epoch = ++last_epoch_;
+void RaftNode::reset_progress(FollowerProgress& progress, LogIndex next_index) {
+  progress.epoch = ++get_leader_role().last_epoch;
   progress.next_index = next_index;
   progress.acknowledged_offset = log_.get_end_offset(std::max(next_index - 1, log_.get_base().index));
   progress.needs_heartbeat = true;
 }
 
 void RaftNode::tick_leader(Instant now) {
+  LeaderRole& leader = get_leader_role();
   update_quorum_state(now);
-  if (now >= quorum_deadline_) {
+  if (now >= leader.quorum_deadline) {
     count_event<"raft.quorum_lost">();
     return become_follower(term_, now);
   }
-  if (transfer_ && now >= transfer_->deadline) {
+  if (leader.transfer && now >= leader.transfer->deadline) {
     count_event<"raft.transfer_timed_out">();
     return start_election(/*is_transfer=*/true, now);
   }
-  if (now + options_.tick_interval / 2 >= next_sample_time_) {
-    next_sample_time_ = now + options_.heartbeat_interval;
-    catch_up_index_ = std::exchange(sampled_commit_index_, std::max(commit_index_, term_start_index_));
+  if (now + options_.tick_interval / 2 >= leader.next_sample_time) {
+    leader.next_sample_time = now + options_.heartbeat_interval;
+    leader.catch_up_index =
+        std::exchange(leader.sampled_commit_index, std::max(commit_index_, leader.term_start_index));
   }
-  for (auto& [follower, progress] : followers_) {
+  for (auto& [follower, progress] : leader.followers) {
     progress.needs_heartbeat |= now + options_.tick_interval / 2 >= get_heartbeat_deadline(progress);
     if (progress.needs_heartbeat || progress.acknowledged_send_time < progress.heartbeat_time) {
       progress.unresponsive_duration += options_.tick_interval;
@@ -89,8 +101,8 @@ void RaftNode::tick_leader(Instant now) {
   advance_membership(now);
 }
 
-Instant RaftNode::get_heartbeat_deadline(const Progress& progress) const {
-  const bool is_behind = progress.durable_index < released_index_;
+Instant RaftNode::get_heartbeat_deadline(const FollowerProgress& progress) const {
+  const bool is_behind = progress.durable_index < get_leader_role().released_index;
   const Duration interval = is_behind ? options_.heartbeat_interval : options_.get_idle_heartbeat_interval();
   if (is_behind || progress.acknowledged_send_time != progress.heartbeat_time) {
     return std::max(progress.acknowledged_send_time + interval, progress.heartbeat_time + options_.heartbeat_interval);
@@ -100,15 +112,22 @@ Instant RaftNode::get_heartbeat_deadline(const Progress& progress) const {
   return Instant((time / interval + 1) * interval);
 }
 
+uint64_t RaftNode::request_confirmation() {
+  auto* leader = std::get_if<LeaderRole>(&role_);
+  if (leader == nullptr) return UINT64_MAX;
+  return leader->requested_round = leader->started_round + 1;
+}
+
 void RaftNode::start_requested_round(Instant now) {
-  if (!is_leader() || requested_round_ == started_round_) return;
+  LeaderRole& leader = get_leader_role();
+  if (leader.requested_round == leader.started_round) return;
   count_event<"raft.confirmation_round_started">();
-  started_round_ = requested_round_;
-  for (auto& [follower, progress] : followers_) progress.needs_heartbeat |= is_voter(follower);
+  leader.started_round = leader.requested_round;
+  for (auto& [follower, progress] : leader.followers) progress.needs_heartbeat |= is_voter(follower);
   update_quorum_state(now);
 }
 
-proto::Append& RaftNode::add_append(ServerId follower, Progress& progress, Instant now) {
+proto::Append& RaftNode::add_append(ServerId follower, FollowerProgress& progress, Instant now) {
   proto::Append& append = *add_message(follower).mutable_append();
   const LogIndex previous_index = std::max(progress.next_index - 1, log_.get_base().index);
   *append.mutable_previous() = encode_position(log_.get_position(previous_index));
@@ -116,19 +135,21 @@ proto::Append& RaftNode::add_append(ServerId follower, Progress& progress, Insta
   append.set_replicated_index(replicated_index_);
   append.set_epoch(progress.epoch);
   append.set_sent_at_ns(now.time_since_epoch().count());
-  append.set_round(started_round_);
+  append.set_round(get_leader_role().started_round);
   if (progress.needs_heartbeat) progress.heartbeat_time = now;
   append.set_is_heartbeat(std::exchange(progress.needs_heartbeat, false));
   append.set_offers_snapshot(needs_snapshot(progress));
   const auto is_unimpaired = [&](ServerId voter) {
-    return voter == self_ || (is_replicating_to(voter, now) && !followers_.at(voter).declines_leadership);
+    return voter == self_ || (is_replicating_to(voter, now) && !get_progress(voter).declines_leadership);
   };
   append.set_is_needed_for_majority(progress.declines_leadership && !has_majority(is_unimpaired));
   return append;
 }
 
-void RaftNode::send_appends(ServerId follower, Progress& progress, Instant now) {
-  const LogIndex last_index = send_limit_ ? std::min(released_index_, send_limit_(follower)) : released_index_;
+void RaftNode::send_appends(ServerId follower, FollowerProgress& progress, Instant now) {
+  LeaderRole& leader = get_leader_role();
+  const LogIndex last_index =
+      send_limit_ ? std::min(leader.released_index, send_limit_(follower)) : leader.released_index;
   const auto can_send_entry = [&] {
     return !needs_snapshot(progress) && progress.next_index <= last_index &&
            log_.get_end_offset(progress.next_index - 1) <
@@ -143,9 +164,9 @@ void RaftNode::send_appends(ServerId follower, Progress& progress, Instant now) 
 }
 
 void RaftNode::handle_append_reply(ServerId sender, const proto::AppendReply& reply, Instant now) {
-  const auto follower = followers_.find(sender);
-  if (follower == followers_.end() || reply.epoch() != follower->second.epoch) return;
-  Progress& progress = follower->second;
+  FollowerProgress* const follower = find_progress(sender);
+  if (follower == nullptr || reply.epoch() != follower->epoch) return;
+  FollowerProgress& progress = *follower;
   progress.acknowledged_send_time = std::max(progress.acknowledged_send_time, Instant(Duration(reply.sent_at_ns())));
   progress.acknowledged_round = std::max(progress.acknowledged_round, reply.round());
   progress.is_full = reply.is_full();
@@ -160,7 +181,8 @@ void RaftNode::handle_append_reply(ServerId sender, const proto::AppendReply& re
     const bool repeats_offer = needs_snapshot(progress) && next_index <= log_.get_base().index;
     progress.durable_index = std::min(progress.durable_index, next_index - 1);
     if (!repeats_offer) reset_progress(progress, next_index);
-  } else if (reply.durable_index() <= reply.matched_index() && reply.matched_index() <= released_index_) {
+  } else if (reply.durable_index() <= reply.matched_index() &&
+             reply.matched_index() <= get_leader_role().released_index) {
     progress.next_index = std::max(progress.next_index, reply.matched_index() + 1);
     progress.durable_index = std::max(progress.durable_index, reply.durable_index());
     if (progress.durable_index >= log_.get_base().index) {
@@ -173,55 +195,58 @@ void RaftNode::handle_append_reply(ServerId sender, const proto::AppendReply& re
 }
 
 void RaftNode::update_quorum_state(Instant now) {
+  LeaderRole& leader = get_leader_role();
   const LogIndex majority_index = compute_majority_value(get_configuration(), [&](ServerId voter) {
-    return voter == self_ ? durable_index_ : followers_.at(voter).durable_index;
+    return voter == self_ ? durable_index_ : get_progress(voter).durable_index;
   });
   // Entries of earlier terms commit only with one of this term. A new voter counts only once it stores its promotion.
-  if (majority_index >= std::max(term_start_index_, log_.get_latest_configuration_index())) {
+  if (majority_index >= std::max(leader.term_start_index, log_.get_latest_configuration_index())) {
     commit_index_ = std::max(commit_index_, majority_index);
   }
   // A removed voter may become a learner with the next entry, and would need a snapshot after a compaction.
   replicated_index_ = get_configuration().has_removed_voter() ? 0 : commit_index_;
-  for (const auto& [follower, progress] : followers_) {
+  for (const auto& [follower, progress] : leader.followers) {
     replicated_index_ = std::min(replicated_index_, progress.durable_index);
   }
   contact_time_ = compute_majority_value(get_configuration(), [&](ServerId voter) {
-    return voter == self_ ? now : followers_.at(voter).acknowledged_send_time;
+    return voter == self_ ? now : get_progress(voter).acknowledged_send_time;
   });
-  if (confirmed_round_ < started_round_) {
-    confirmed_round_ = std::max(confirmed_round_, compute_majority_value(get_configuration(), [&](ServerId voter) {
-                                  return voter == self_ ? started_round_ : followers_.at(voter).acknowledged_round;
-                                }));
+  if (leader.confirmed_round < leader.started_round) {
+    leader.confirmed_round =
+        std::max(leader.confirmed_round, compute_majority_value(get_configuration(), [&](ServerId voter) {
+                   return voter == self_ ? leader.started_round : get_progress(voter).acknowledged_round;
+                 }));
   }
-  quorum_deadline_ = std::max(quorum_deadline_, contact_time_ + options_.lease_duration + options_.election_jitter);
+  leader.quorum_deadline =
+      std::max(leader.quorum_deadline, contact_time_ + options_.lease_duration + options_.election_jitter);
 }
 
-bool RaftNode::is_responsive(const Progress& progress, Instant now) const {
+bool RaftNode::is_responsive(const FollowerProgress& progress, Instant now) const {
   return progress.acknowledged_send_time + options_.lease_duration > now;
 }
 
 bool RaftNode::is_replicating_to(ServerId follower, Instant now) const {
-  const auto found = followers_.find(follower);
-  return found != followers_.end() && is_responsive(found->second, now) && !needs_snapshot(found->second);
+  const FollowerProgress* progress = find_progress(follower);
+  return progress != nullptr && is_responsive(*progress, now) && !needs_snapshot(*progress);
 }
 
 bool RaftNode::is_caught_up(ServerId follower, Instant now) const {
-  return is_replicating_to(follower, now) && followers_.at(follower).durable_index >= catch_up_index_;
+  return is_replicating_to(follower, now) && get_progress(follower).durable_index >= get_leader_role().catch_up_index;
 }
 
 bool RaftNode::is_healthy(ServerId follower, Instant now) const {
-  return is_voter(follower) && is_caught_up(follower, now) && !followers_.at(follower).is_slow &&
-         !followers_.at(follower).is_stopping;
+  return is_voter(follower) && is_caught_up(follower, now) && !get_progress(follower).is_slow &&
+         !get_progress(follower).is_stopping;
 }
 
 Duration RaftNode::get_unresponsive_duration(ServerId follower) const {
-  const auto found = followers_.find(follower);
-  return found == followers_.end() ? 0s : found->second.unresponsive_duration;
+  const FollowerProgress* progress = find_progress(follower);
+  return progress == nullptr ? 0s : progress->unresponsive_duration;
 }
 
 bool RaftNode::is_majority_full() const {
   return is_leader() &&
-         has_majority([&](ServerId voter) { return voter == self_ ? is_full_ : followers_.at(voter).is_full; });
+         has_majority([&](ServerId voter) { return voter == self_ ? is_full_ : get_progress(voter).is_full; });
 }
 
 }  // namespace hlfs

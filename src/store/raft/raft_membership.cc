@@ -31,14 +31,15 @@ void remove_learner(proto::Configuration& configuration, ServerId learner) {
 }  // namespace
 
 void RaftNode::set_placement(const std::vector<ServerId>& members, uint64_t version, uint64_t settled_version) {
-  has_placement_ = true;
-  settled_version_ = std::max(settled_version_, settled_version);
-  if (version < placement_version_) return;
-  placement_version_ = version;
-  if (std::exchange(placement_, members) != members) next_probe_time_ = Instant::min();
-  if (is_sole_leader() && placement_.size() > 1 && get_configuration().placement_version() < settled_version_) {
+  placement_.is_known = true;
+  recovery_.record_settled_version(settled_version);
+  if (version < placement_.version) return;
+  placement_.version = version;
+  if (std::exchange(placement_.members, members) != members) recovery_.request_probes();
+  if (is_sole_leader() && placement_.members.size() > 1 &&
+      get_configuration().placement_version() < recovery_.get_settled_version()) {
     abandon_obsolete_log(last_tick_time_);
-  } else if (is_leader() && has_obsolete_log()) {
+  } else if (is_leader() && recovery_.is_superseded(get_configuration())) {
     // It would add the current members to its own group, and its term might exceed theirs.
     become_follower(term_, last_tick_time_);
   }
@@ -46,14 +47,16 @@ void RaftNode::set_placement(const std::vector<ServerId>& members, uint64_t vers
 
 void RaftNode::advance_membership(Instant now) {
   // A change needs a committed entry of this term, or it could compete with an uncommitted change of an earlier one.
-  if (!is_leading() || commit_index_ < std::max(term_start_index_, log_.get_latest_configuration_index())) return;
-  if (placement_.empty() || placement_version_ < get_configuration().placement_version()) return;
+  if (!is_leading() ||
+      commit_index_ < std::max(get_leader_role().term_start_index, log_.get_latest_configuration_index()))
+    return;
+  if (placement_.members.empty() || placement_.version < get_configuration().placement_version()) return;
   if (is_sole_leader() && !sole_voter_may_grow_) return;
   std::optional<proto::Configuration> configuration = plan_configuration(now);
   if (!configuration && needs_confirmation()) configuration = confirm_removal(get_configuration());
   if (configuration) {
-    configuration->set_placement_version(placement_version_);
-    const auto is_leaving = [this](uint32_t member) { return !contains_id(placement_, member); };
+    configuration->set_placement_version(placement_.version);
+    const auto is_leaving = [this](uint32_t member) { return !contains_id(placement_.members, member); };
     configuration->set_has_leaving_member(std::ranges::any_of(configuration->voters(), is_leaving) ||
                                           std::ranges::any_of(configuration->learners(), is_leaving));
     propose_configuration(std::move(*configuration));
@@ -76,7 +79,7 @@ void RaftNode::propose_configuration(proto::Configuration configuration) {
 
 // The version is logged even without a change, so that no later leader re-adds a member of an older placement.
 bool RaftNode::needs_confirmation() const {
-  return get_configuration().has_removed_voter() || placement_version_ > get_configuration().placement_version();
+  return get_configuration().has_removed_voter() || placement_.version > get_configuration().placement_version();
 }
 
 std::optional<proto::Configuration> RaftNode::plan_configuration(Instant now) const {
@@ -97,7 +100,7 @@ std::optional<proto::Configuration> RaftNode::plan_configuration(Instant now) co
   for (const uint32_t learner : current.learners()) {
     if (std::optional<proto::Configuration> next = plan_learner_change(ServerId{learner}, now)) return next;
   }
-  for (const ServerId member : placement_) {
+  for (const ServerId member : placement_.members) {
     if (is_voter(member) || contains_id(current.learners(), member)) continue;
     proto::Configuration next = confirm_removal(current);
     next.add_learners(member);
@@ -106,7 +109,7 @@ std::optional<proto::Configuration> RaftNode::plan_configuration(Instant now) co
   if (!current.learners().empty()) return std::nullopt;
   // Unlike an excluded voter, a removed one deletes its blobs.
   for (const uint32_t voter : current.voters()) {
-    if (voter == self_ || contains_id(placement_, voter)) continue;
+    if (voter == self_ || contains_id(placement_.members, voter)) continue;
     std::optional<proto::Configuration> next = plan_voter_removal(ServerId{voter}, now);
     if (next && 2 * count_voters_with_all_blobs(*next, now) > next->voters_size()) return next;
   }
@@ -151,32 +154,34 @@ std::optional<proto::Configuration> RaftNode::plan_voter_removal(ServerId voter,
 int64_t RaftNode::count_voters_with_all_blobs(const proto::Configuration& configuration, Instant now) const {
   return std::ranges::count_if(configuration.voters(), [&](uint32_t voter) {
     if (voter == self_) return !may_lack_blobs_;
-    return is_caught_up(ServerId{voter}, now) && !followers_.at(ServerId{voter}).may_lack_blobs;
+    return is_caught_up(ServerId{voter}, now) && !get_progress(ServerId{voter}).may_lack_blobs;
   });
 }
 
 // A member that is leaving stays until its successor votes, and while it may have the only copy of a blob.
 bool RaftNode::should_keep_member(ServerId member, Instant now) const {
-  return contains_id(placement_, member) || get_configuration().voters_size() < std::ssize(placement_) ||
+  return contains_id(placement_.members, member) ||
+         get_configuration().voters_size() < std::ssize(placement_.members) ||
          count_voters_with_all_blobs(get_configuration(), now) == 0;
 }
 
 bool RaftNode::should_exclude(ServerId follower) const {
-  const Progress& progress = followers_.at(follower);
+  const FollowerProgress& progress = get_progress(follower);
   return progress.is_stopping || progress.unresponsive_duration >= options_.exclusion_delay || has_exited(follower);
 }
 
 bool RaftNode::is_exclusion_pending() const {
   const proto::Configuration& configuration = get_configuration();
-  return leader_ && configuration.voters_size() + configuration.learners_size() > 2 &&
+  return has_leader() && configuration.voters_size() + configuration.learners_size() > 2 &&
          !contains_id(log_.get_configuration(commit_index_).excluded_learners(), self_);
 }
 
 // Promotes one learner whose vote has replaced that of a lost voter: this replica, if it is a learner.
-void RaftNode::promote_elector() {
+void RaftNode::promote_elector(const CandidateRole& candidate) {
   const auto is_learner = [this](ServerId server) { return !is_voter(server); };
-  const auto elector = is_learner(self_) ? votes_.find(self_) : std::ranges::find_if(votes_, is_learner);
-  if (elector == votes_.end()) return;
+  const auto elector =
+      is_learner(self_) ? candidate.votes.find(self_) : std::ranges::find_if(candidate.votes, is_learner);
+  if (elector == candidate.votes.end()) return;
   count_event<"raft.promotion_forced">();
   proto::Configuration next = confirm_removal(get_configuration());
   remove_learner(next, *elector);
@@ -186,44 +191,45 @@ void RaftNode::promote_elector() {
 
 // Returns a member of the placement that should lead instead of this replica.
 std::optional<ServerId> RaftNode::choose_successor(Instant now) const {
-  if (placement_.front() == self_ && !is_slow_) return std::nullopt;
+  if (placement_.members.front() == self_ && !is_slow_) return std::nullopt;
   const std::optional<ServerId> successor = find_best_successor(now);
-  if (!successor || !contains_id(placement_, *successor)) return std::nullopt;
-  if (!contains_id(placement_, self_)) return successor;
-  const Progress& progress = followers_.at(*successor);
-  const bool is_better = !progress.is_slow && !progress.is_full && (is_slow_ || successor == placement_.front());
+  if (!successor || !contains_id(placement_.members, *successor)) return std::nullopt;
+  if (!contains_id(placement_.members, self_)) return successor;
+  const FollowerProgress& progress = get_progress(*successor);
+  const bool is_better =
+      !progress.is_slow && !progress.is_full && (is_slow_ || successor == placement_.members.front());
   return is_better ? successor : std::nullopt;
 }
 
 std::optional<ServerId> RaftNode::find_best_successor(Instant now) const {
   const auto get_rank = [this](ServerId follower) {
-    const auto position = std::ranges::find(placement_, follower);
-    const Progress& progress = followers_.at(follower);
-    return std::tuple(position == placement_.end(), progress.is_full, progress.is_slow, position);
+    const auto position = std::ranges::find(placement_.members, follower);
+    const FollowerProgress& progress = get_progress(follower);
+    return std::tuple(position == placement_.members.end(), progress.is_full, progress.is_slow, position);
   };
   std::optional<ServerId> best;
-  for (const auto& [follower, progress] : followers_) {
+  for (const auto& [follower, progress] : get_leader_role().followers) {
     if (can_become_leader(follower, now) && (!best || get_rank(follower) < get_rank(*best))) best = follower;
   }
   return best;
 }
 
 bool RaftNode::can_become_leader(ServerId follower, Instant now) const {
-  return is_voter(follower) && is_caught_up(follower, now) && !followers_.at(follower).declines_leadership;
+  return is_voter(follower) && is_caught_up(follower, now) && !get_progress(follower).declines_leadership;
 }
 
 void RaftNode::transfer_if_unable_to_lead(Instant now) {
   // The followers commit without the leader's disk, so its unwritten entries would grow without bound.
   const bool is_disk_stalled =
       commit_index_ > durable_index_ && now - disk_progress_time_ >= 5 * options_.lease_duration;
-  if (transfer_ || !(is_disk_stalled || declines_leadership_)) return;
+  if (get_leader_role().transfer || !(is_disk_stalled || declines_leadership_)) return;
   if (const std::optional<ServerId> successor = find_best_successor(now)) transfer_leadership(*successor, now);
 }
 
 void RaftNode::transfer_leadership(ServerId target, Instant now) {
   HLFS_CHECK(is_leading() && target != self_ && is_voter(target), "target={}", target);
   count_event<"raft.transfer_started">();
-  transfer_ = {target, now + options_.lease_duration / 2};
+  get_leader_role().transfer = {target, now + options_.lease_duration / 2};
   // Bounds the disruption by a target that keeps failing to take over.
   next_transfer_time_ = now + 5 * options_.lease_duration;
   release_entries();
@@ -231,11 +237,12 @@ void RaftNode::transfer_leadership(ServerId target, Instant now) {
 }
 
 void RaftNode::complete_transfer_if_ready(Instant now) {
-  if (!transfer_ || followers_.at(transfer_->target).durable_index < log_.get_last_index()) return;
-  const ServerId target = transfer_->target;
+  LeaderRole& leader = get_leader_role();
+  if (!leader.transfer || get_progress(leader.transfer->target).durable_index < log_.get_last_index()) return;
+  const ServerId target = leader.transfer->target;
   add_message(target).mutable_timeout_now();
   become_follower(term_, now);
-  transfer_candidate_ = target;
+  std::get<FollowerRole>(role_).transfer_candidate = target;
 }
 
 }  // namespace hlfs

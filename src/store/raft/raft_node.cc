@@ -25,11 +25,12 @@ RaftNode::RaftNode(ServerId self, const RaftOptions& options, DurableState state
       written_index_(log_.get_last_index()),
       durable_index_(written_index_),
       durable_commit_index_(commit_index_),
-      has_lost_log_(state.has_lost_log),
-      probe_nonce_(random_()),
-      next_probe_time_(now),
-      probe_delay_(options.tick_interval),
-      contact_deadline_(log_.get_last_index() > 0 ? now + options.lease_duration : now),
+      recovery_(self, options_, placement_,
+                {.nonce = random_(),
+                 .time = now,
+                 .has_entries = log_.get_last_index() > 0,
+                 .has_lost_log = state.has_lost_log},
+                [this] { return describe_log(); }),
       issued_lease_expiry_(now + options.lease_duration),
       next_transfer_time_(now) {}
 
@@ -55,7 +56,7 @@ void RaftNode::receive(proto::RaftMessage message, Instant now) {
   } else if (message.has_append_reply() && is_leader()) {
     handle_append_reply(sender, message.append_reply(), now);
   } else if (message.has_timeout_now() && !is_leader() && is_voter(self_) &&
-             log_.get_position(written_index_) >= get_required_position()) {
+             log_.get_position(written_index_) >= recovery_.get_required_position()) {
     start_election(/*is_transfer=*/true, now);
   }
 }
@@ -66,9 +67,11 @@ void RaftNode::discount_stall(Instant now) {
   const Duration gap = now - std::exchange(last_input_time_, std::max(last_input_time_, now));
   if (gap <= options_.tick_interval + options_.heartbeat_interval) return;
   const Instant limit = now + options_.lease_duration + options_.election_jitter;
-  for (Instant* deadline : {&election_deadline_, &quorum_deadline_}) {
-    if (*deadline < limit) *deadline = std::min(*deadline + gap - options_.tick_interval, limit);
-  }
+  const auto postpone_deadline = [&](Instant& deadline) {
+    if (deadline < limit) deadline = std::min(deadline + gap - options_.tick_interval, limit);
+  };
+  postpone_deadline(election_deadline_);
+  if (is_leader()) postpone_deadline(get_leader_role().quorum_deadline);
 }
 
 void RaftNode::tick(Instant now) {
@@ -77,7 +80,9 @@ void RaftNode::tick(Instant now) {
     // This process was stalled. Messages that disprove a timeout may be waiting in its sockets.
     count_event<"raft.stall_detected">();
     election_deadline_ = std::max(election_deadline_, now + options_.heartbeat_interval);
-    quorum_deadline_ = std::max(quorum_deadline_, now + 2 * options_.heartbeat_interval);
+    if (auto* leader = std::get_if<LeaderRole>(&role_)) {
+      leader->quorum_deadline = std::max(leader->quorum_deadline, now + 2 * options_.heartbeat_interval);
+    }
   }
   if (pending_writes_.empty()) disk_progress_time_ = now;
   if (is_leader()) {
@@ -99,9 +104,12 @@ proto::RaftMessage& RaftNode::add_message(ServerId receiver) {
 
 std::vector<proto::RaftMessage> RaftNode::take_messages(Instant now) {
   send_probes(now);
-  start_requested_round(now);
-  for (auto& [follower, progress] : followers_) send_appends(follower, progress, now);
-  if (role_ == Role::kFollower && leader_) acknowledge_entries();
+  if (is_leader()) {
+    start_requested_round(now);
+    for (auto& [follower, progress] : get_leader_role().followers) send_appends(follower, progress, now);
+  } else if (has_leader()) {
+    acknowledge_entries();
+  }
   if (is_vote_unsent_ && durable_term_ == term_) {
     is_vote_unsent_ = false;
     send_vote_reply(*voted_for_, /*is_pre_vote=*/false, /*is_granted=*/true, term_, now);
@@ -120,11 +128,25 @@ void RaftNode::become_follower(Term term, Instant now) {
     reset_election_deadline(now);
     leader_contact_time_ = now;
   }
-  role_ = Role::kFollower;
-  leader_.reset();
-  followers_.clear();
-  transfer_.reset();
-  transfer_candidate_.reset();
+  role_ = FollowerRole();
+}
+
+std::optional<ServerId> RaftNode::get_leader() const {
+  if (const auto* follower = std::get_if<FollowerRole>(&role_)) return follower->leader;
+  if (const auto* leader = std::get_if<LeaderRole>(&role_)) return leader->transfer ? leader->transfer->target : self_;
+  return std::nullopt;
+}
+
+std::optional<ServerId> RaftNode::get_expected_leader() const {
+  if (has_leader()) return get_leader();
+  if (const auto* follower = std::get_if<FollowerRole>(&role_)) return follower->transfer_candidate;
+  const auto* candidate = std::get_if<CandidateRole>(&role_);
+  return candidate != nullptr && candidate->is_transfer ? std::optional(self_) : std::nullopt;
+}
+
+std::optional<ServerId> RaftNode::get_snapshot_source() const {
+  const auto* follower = std::get_if<FollowerRole>(&role_);
+  return follower != nullptr && follower->needs_snapshot ? follower->leader : std::nullopt;
 }
 
 void RaftNode::truncate_log_after(LogIndex index) {
@@ -141,7 +163,7 @@ bool RaftNode::has_majority(const std::function<bool(ServerId)>& predicate) cons
 }
 
 std::optional<proto::LogWrite> RaftNode::take_write(LogIndex limit) {
-  limit = std::min(limit, is_leader() ? released_index_ : log_.get_last_index());
+  limit = std::min(limit, get_released_index());
   const bool is_requested = std::exchange(is_commit_write_requested_, false) && pending_writes_.empty();
   if (!is_requested && written_term_ == term_ && written_index_ >= limit) return std::nullopt;
   proto::LogWrite write;
@@ -162,9 +184,11 @@ void RaftNode::confirm_write(Instant now) {
   durable_commit_index_ = std::max(durable_commit_index_, pending_writes_.front().commit_index);
   pending_writes_.pop_front();
   disk_progress_time_ = now;
-  if (!is_recovering() && log_.get_position(durable_index_) >= get_required_position()) reports_.clear();
+  if (!is_recovering() && log_.get_position(durable_index_) >= recovery_.get_required_position())
+    recovery_.discard_reports();
   if (is_leader()) update_quorum_state(now);
-  if (role_ == Role::kCandidate) count_votes(now);
+  if (const auto* candidate = std::get_if<CandidateRole>(&role_); candidate && !candidate->is_pre_vote)
+    count_votes(now);
 }
 
 void RaftNode::compact_log(LogIndex applied_index, uint64_t maximum_bytes) {
@@ -178,12 +202,12 @@ void RaftNode::restore_snapshot(LogPosition position, const proto::Configuration
                                 Instant now) {
   HLFS_CHECK(position.index >= log_.get_base().index);
   // A leader of a term before `source_term` may lack the snapshot's entries.
-  if (role_ != Role::kFollower || source_term > term_) become_follower(source_term, now);
+  if (!std::holds_alternative<FollowerRole>(role_) || source_term > term_) become_follower(source_term, now);
   if (!log_.contains(position)) truncate_log_after(log_.get_base().index);
   log_.rebase(position, configuration);
   for (LogIndex* index : {&written_index_, &durable_index_, &commit_index_, &durable_commit_index_})
     *index = std::max(*index, position.index);
-  needs_snapshot_ = false;
+  std::get<FollowerRole>(role_).needs_snapshot = false;
 }
 
 std::vector<ServerId> RaftNode::list_peers() const {
@@ -191,27 +215,16 @@ std::vector<ServerId> RaftNode::list_peers() const {
   const auto add_peer = [&](uint32_t server) {
     if (server != self_ && !contains_id(peers, server)) peers.emplace_back(server);
   };
-  if (leader_) add_peer(*leader_);
+  if (const std::optional<ServerId> leader = get_leader(); leader && !is_leader()) add_peer(*leader);
   std::ranges::for_each(get_configuration().voters(), add_peer);
   std::ranges::for_each(get_configuration().learners(), add_peer);
   if (get_configuration().has_removed_voter()) add_peer(get_configuration().removed_voter());
-  std::ranges::for_each(placement_, add_peer);
+  std::ranges::for_each(placement_.members, add_peer);
   return peers;
 }
 
-proto::ReplicaStatus RaftNode::get_status(Instant now) const {
-  proto::ReplicaStatus status;
-  status.set_term(term_);
-  if (leader_) status.set_leader(*leader_);
-  *status.mutable_voters() = get_configuration().voters();
-  *status.mutable_learners() = get_configuration().learners();
-  *status.mutable_excluded_learners() = get_configuration().excluded_learners();
-  status.set_is_configuration_committed(log_.get_latest_configuration_index() <= commit_index_ &&
-                                        !needs_confirmation());
-
-  status.set_last_index(is_empty() ? 0 : log_.get_last_index());
-  status.set_commit_index(commit_index_);
-  for (const auto& [server, progress] : followers_) {
+void RaftNode::describe_followers(proto::ReplicaStatus& status, Instant now) const {
+  for (const auto& [server, progress] : get_leader_role().followers) {
     proto::FollowerStatus& follower = *status.add_followers();
     follower.set_server(server);
     follower.set_lag_entry_count(commit_index_ - std::min(commit_index_, progress.durable_index));
@@ -221,19 +234,34 @@ proto::ReplicaStatus RaftNode::get_status(Instant now) const {
     follower.set_is_full(progress.is_full);
     follower.set_declines_leadership(progress.declines_leadership);
   }
+}
+
+proto::ReplicaStatus RaftNode::get_status(Instant now) const {
+  proto::ReplicaStatus status;
+  status.set_term(term_);
+  if (const std::optional<ServerId> leader = get_leader()) status.set_leader(is_leader() ? self_ : *leader);
+  *status.mutable_voters() = get_configuration().voters();
+  *status.mutable_learners() = get_configuration().learners();
+  *status.mutable_excluded_learners() = get_configuration().excluded_learners();
+  status.set_is_configuration_committed(log_.get_latest_configuration_index() <= commit_index_ &&
+                                        !needs_confirmation());
+
+  status.set_last_index(recovery_.is_empty() ? 0 : log_.get_last_index());
+  status.set_commit_index(commit_index_);
   if (is_leader()) {
     status.set_role(proto::REPLICA_LEADER);
+    describe_followers(status, now);
   } else if (!is_recovering()) {
-    status.set_role(role_ == Role::kFollower ? proto::REPLICA_FOLLOWER : proto::REPLICA_CANDIDATE);
+    status.set_role(std::holds_alternative<FollowerRole>(role_) ? proto::REPLICA_FOLLOWER : proto::REPLICA_CANDIDATE);
   }
   for (const ServerId voter : list_awaited_voters(now)) status.add_unanswered_voters(voter);
-  for (const ServerId voter : list_empty_majority()) status.add_empty_voters(voter);
+  for (const ServerId voter : recovery_.list_empty_majority()) status.add_empty_voters(voter);
   if (!status.empty_voters().empty()) {
     status.set_blocked_reason(fmt::format("servers {} have no log", fmt::join(status.empty_voters(), ", ")));
   } else if (!status.unanswered_voters().empty()) {
     status.set_blocked_reason(
         fmt::format("recovery waits for an answer from server {}", fmt::join(status.unanswered_voters(), ", ")));
-  } else if (!leader_) {
+  } else if (!has_leader()) {
     status.set_blocked_reason(is_recovering() ? "no member has reported a current log" : "no leader is known");
   }
   return status;

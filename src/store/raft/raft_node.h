@@ -19,6 +19,9 @@
 #include "proto/replica_status.pb.h"
 #include "raft/raft_log.h"
 #include "raft/raft_options.h"
+#include "raft/raft_placement.h"
+#include "raft/raft_recovery.h"
+#include "raft/raft_roles.h"
 
 namespace hlfs {
 
@@ -34,6 +37,8 @@ class RaftNode {
 
   // Starts in recovery: `state` may be empty or outdated. `seed` must differ between starts.
   RaftNode(ServerId self, const RaftOptions& options, DurableState state, uint64_t seed, Instant now);
+  RaftNode(const RaftNode&) = delete;
+  RaftNode& operator=(const RaftNode&) = delete;
 
   // Gives an empty log the group's first entry. Every caller must pass the same `voters`.
   void bootstrap(const std::vector<ServerId>& voters, Instant now);
@@ -69,7 +74,7 @@ class RaftNode {
   void set_may_lack_blobs(bool may_lack_blobs) { may_lack_blobs_ = may_lack_blobs; }
   // Whether the group can lose this replica without an election timeout, or has no other voter.
   bool can_stop_safely() const {
-    return get_configuration().voters_size() <= 1 || is_recovering() || (leader_ && !is_leader());
+    return get_configuration().voters_size() <= 1 || is_recovering() || (has_leader() && !is_leader());
   }
 
   void receive(proto::RaftMessage message, Instant now);
@@ -77,7 +82,9 @@ class RaftNode {
 
   // Requires is_leading(). The entry is neither written nor sent before the next release_entries().
   LogIndex propose(proto::LogEntry entry);
-  void release_entries() { released_index_ = log_.get_last_index(); }
+  void release_entries() {
+    if (is_leader()) get_leader_role().released_index = log_.get_last_index();
+  }
   // Requires is_leading(). Gives up the lease at once, and the term when `target` has caught up or after a timeout.
   void transfer_leadership(ServerId target, Instant now);
 
@@ -93,36 +100,37 @@ class RaftNode {
   // Drops the applied entries that every member stores, and more if over `maximum_bytes` would remain.
   void compact_log(LogIndex applied_index, uint64_t maximum_bytes);
   // Returns the leader, if it no longer has the entries that this replica lacks.
-  std::optional<ServerId> get_snapshot_source() const { return needs_snapshot_ ? leader_ : std::nullopt; }
+  std::optional<ServerId> get_snapshot_source() const;
   // The state machine was durably replaced by the state at `position`. It came from a replica in `source_term`.
   void restore_snapshot(LogPosition position, const proto::Configuration& configuration, Term source_term, Instant now);
   // Whether the leader's log contradicts a committed entry, which takes a forced recovery, several damaged disks, or an
   // old disk from a time without other voters. The owner must then discard the replica's state.
   bool has_diverged() const { return has_diverged_; }
 
-  bool is_recovering() const { return role_ == Role::kRecovering; }
-  bool is_leader() const { return role_ == Role::kLeader; }
-  bool is_leading() const { return is_leader() && !transfer_; }
+  bool is_recovering() const { return std::holds_alternative<RecoveringRole>(role_); }
+  bool is_leader() const { return std::holds_alternative<LeaderRole>(role_); }
+  bool is_leading() const { return is_leader() && !get_leader_role().transfer; }
   Term get_term() const { return term_; }
-  std::optional<ServerId> get_leader() const { return transfer_ ? transfer_->target : leader_; }
+  std::optional<ServerId> get_leader() const;
   // Also names the candidate of a transfer's election, which may be this replica.
-  std::optional<ServerId> get_expected_leader() const { return leader_ ? get_leader() : transfer_candidate_; }
+  std::optional<ServerId> get_expected_leader() const;
   const RaftLog& get_log() const { return log_; }
   LogIndex get_commit_index() const { return commit_index_; }
   // The commit index that a restart would find.
   LogIndex get_durable_commit_index() const { return durable_commit_index_; }
   // The last entry that take_write() has returned.
   LogIndex get_written_index() const { return written_index_; }
-  LogIndex get_released_index() const { return released_index_; }
-  // On a leader: the index of the first entry of its term.
-  LogIndex get_term_start_index() const { return term_start_index_; }
+  // The last entry that may be written and sent.
+  LogIndex get_released_index() const { return is_leader() ? get_leader_role().released_index : log_.get_last_index(); }
+  // Requires is_leader(). Returns the index of the first entry of its term.
+  LogIndex get_term_start_index() const { return get_leader_role().term_start_index; }
   bool has_lease(Instant now) const {
     return is_leading() && now < contact_time_ + get_usable_lease_duration(options_.lease_duration);
   }
   // On a leader: returns a round whose heartbeats the next take_messages() sends. Once get_confirmed_round() has
   // reached it, no later leader was elected before this call, whatever the clocks show.
-  uint64_t request_confirmation() { return requested_round_ = started_round_ + 1; }
-  uint64_t get_confirmed_round() const { return confirmed_round_; }
+  uint64_t request_confirmation();
+  uint64_t get_confirmed_round() const { return is_leader() ? get_leader_role().confirmed_round : 0; }
   // Returns the term if this is a voter that has just heard from its leader. That counts as a contact with the leader.
   std::optional<Term> attest_term(Instant now);
   // On a leader: the latest time at which it sent an append that a majority has answered.
@@ -145,33 +153,10 @@ class RaftNode {
   proto::ReplicaStatus get_status(Instant now) const;
 
  private:
-  enum class Role : uint8_t { kRecovering, kFollower, kPreCandidate, kCandidate, kLeader };
-
-  // What a leader knows about a follower.
-  struct Progress {
-    uint64_t epoch = 0;
-    LogIndex next_index = 1;
-    LogIndex durable_index = 0;
-    uint64_t acknowledged_offset = 0;  // The log offset at which the entries in flight begin.
-    Instant acknowledged_send_time = Instant::min();
-    uint64_t acknowledged_round = 0;
-    Instant heartbeat_time;
-    bool needs_heartbeat = true;
-    bool is_full = false;
-    bool declines_leadership = false;
-    bool is_stopping = false;
-    bool is_slow = false;
-    bool may_lack_blobs = false;
-    Duration unresponsive_duration{};  // Counted in ticks, so that a stall of the leader adds nothing.
-  };
   struct PendingWrite {
     Term term = 0;
     LogIndex last_index = 0;
     LogIndex commit_index = 0;
-  };
-  struct Transfer {
-    ServerId target;
-    Instant deadline;
   };
   // What a follower will acknowledge to the leader of the current term.
   struct Acknowledgment {
@@ -183,32 +168,30 @@ class RaftNode {
     bool is_due = false;
   };
 
+  // These require is_leader(). A call that can change the role invalidates the reference.
+  LeaderRole& get_leader_role() { return std::get<LeaderRole>(role_); }
+  const LeaderRole& get_leader_role() const { return std::get<LeaderRole>(role_); }
+  const FollowerProgress& get_progress(ServerId follower) const { return get_leader_role().followers.at(follower); }
+
   // raft_node.cc
+  bool has_leader() const { return get_leader().has_value(); }
   proto::RaftMessage& add_message(ServerId receiver);
   void discount_stall(Instant now);
   void become_follower(Term term, Instant now);
   void truncate_log_after(LogIndex index);
+  void describe_followers(proto::ReplicaStatus& status, Instant now) const;
   const proto::Configuration& get_configuration() const { return log_.get_latest_configuration(); }
   Duration generate_duration(Duration maximum) { return Duration(random_() % (maximum.count() + 1)); }
 
-  // raft_recovery.cc
+  // raft_restart.cc
   void send_probes(Instant now);
   void answer_probe(ServerId sender, const proto::Probe& probe, Instant now);
   void handle_probe_reply(const proto::RaftMessage& message, Instant now);
   void handle_during_recovery(proto::RaftMessage message);
-  bool is_empty() const { return is_recovering() && (has_lost_log_ || log_.get_last_index() == 0); }
   proto::ProbeReply describe_log() const;
-  proto::ProbeReply get_best_report() const;
-  std::vector<ServerId> list_unanswered_voters() const;
-  // Returns the voters whose report is empty, if they are a majority.
-  std::vector<ServerId> list_empty_majority() const;
-  // Whether the cluster map proves that the group has committed a later configuration than that of this log.
-  bool has_obsolete_log() const;
-  // Also covers, after the recovery, the silent voters that reported entries which this replica may have lost.
   std::vector<ServerId> list_awaited_voters(Instant now) const;
   void finish_recovery_if_answered(Instant now);
   void finish_recovery(Instant now);
-  LogPosition get_required_position() const;
   bool is_sole_leader() const { return is_leader() && get_configuration().voters_size() == 1; }
   void abandon_obsolete_log(Instant now);
   bool accept_lost_voter(const std::vector<ServerId>& lost_servers);
@@ -219,8 +202,8 @@ class RaftNode {
   void start_pre_vote(Instant now);
   void start_election(bool is_transfer, Instant now);
   std::vector<ServerId> list_electors() const;
-  bool has_won_election() const;
-  void request_votes();
+  bool has_won_election(const CandidateRole& candidate) const;
+  void request_votes(const CandidateRole& candidate);
   void count_votes(Instant now);
   void handle_vote_request(const proto::RaftMessage& message, Instant now);
   void handle_vote_reply(const proto::RaftMessage& message, Instant now);
@@ -237,15 +220,18 @@ class RaftNode {
   void become_leader(Instant now);
   void tick_leader(Instant now);
   void synchronize_followers();
-  void reset_progress(Progress& progress, LogIndex next_index);
-  Instant get_heartbeat_deadline(const Progress& progress) const;
+  // These return nullptr unless this replica is the leader of `follower`.
+  FollowerProgress* find_progress(ServerId follower);
+  const FollowerProgress* find_progress(ServerId follower) const;
+  void reset_progress(FollowerProgress& progress, LogIndex next_index);
+  Instant get_heartbeat_deadline(const FollowerProgress& progress) const;
   void start_requested_round(Instant now);
-  void send_appends(ServerId follower, Progress& progress, Instant now);
-  proto::Append& add_append(ServerId follower, Progress& progress, Instant now);
+  void send_appends(ServerId follower, FollowerProgress& progress, Instant now);
+  proto::Append& add_append(ServerId follower, FollowerProgress& progress, Instant now);
   void handle_append_reply(ServerId sender, const proto::AppendReply& reply, Instant now);
   void update_quorum_state(Instant now);
-  bool needs_snapshot(const Progress& progress) const { return progress.next_index <= log_.get_base().index; }
-  bool is_responsive(const Progress& progress, Instant now) const;
+  bool needs_snapshot(const FollowerProgress& progress) const { return progress.next_index <= log_.get_base().index; }
+  bool is_responsive(const FollowerProgress& progress, Instant now) const;
 
   // raft_membership.cc
   void advance_membership(Instant now);
@@ -257,7 +243,7 @@ class RaftNode {
   bool should_keep_member(ServerId member, Instant now) const;
   bool has_exited(ServerId member) const { return exit_detector_ && exit_detector_(member); }
   bool should_exclude(ServerId follower) const;
-  void promote_elector();
+  void promote_elector(const CandidateRole& candidate);
   bool needs_confirmation() const;
   std::optional<ServerId> choose_successor(Instant now) const;
   std::optional<ServerId> find_best_successor(Instant now) const;
@@ -269,10 +255,7 @@ class RaftNode {
   const RaftOptions options_;
   std::mt19937_64 random_;
   std::vector<proto::RaftMessage> messages_;
-  std::vector<ServerId> placement_;
-  uint64_t placement_version_ = 0;
-  uint64_t settled_version_ = 0;
-  bool has_placement_ = false;
+  RaftPlacement placement_;
   bool sole_voter_may_grow_ = true;
   std::function<bool(const proto::Configuration&)> removal_guard_;
   std::function<LogIndex(ServerId)> send_limit_;
@@ -285,9 +268,8 @@ class RaftNode {
   Instant last_tick_time_;
   Instant last_input_time_;
 
-  Role role_ = Role::kRecovering;
+  RaftRole role_;
   Term term_;
-  std::optional<ServerId> leader_;
   RaftLog log_;
   LogIndex commit_index_;
   LogIndex replicated_index_ = 0;
@@ -301,51 +283,23 @@ class RaftNode {
   bool is_commit_write_requested_ = false;
   std::deque<PendingWrite> pending_writes_;
 
-  bool has_lost_log_;
-  const uint64_t probe_nonce_;
-  std::map<ServerId, proto::ProbeReply> reports_;  // Kept until this log is as complete as all of them.
-  std::map<ServerId, Instant> report_times_;
-  std::set<ServerId> contacts_;  // Servers that sent a message during the recovery.
-  std::optional<proto::RaftMessage> postponed_vote_request_;
-  std::optional<ServerId> lost_voter_;   // One of two voters, from force_recovery() until there is a leader.
-  uint64_t forced_settled_version_ = 0;  // settled_version_ at the last forced recovery.
-  bool may_have_issued_lease_ = false;
-  Instant next_probe_time_;
-  Duration probe_delay_;
-  Instant
-      contact_deadline_;  // Until then, a sole voter waits for members that neither its log nor its placement names.
+  RaftRecovery recovery_;
+  std::optional<ServerId> lost_voter_;  // One of two voters, from force_recovery() until there is a leader.
 
   // Not persisted: a replica never votes in the term in which its recovery ends.
   std::optional<ServerId> voted_for_;
   bool is_vote_unsent_ = false;
-  Instant issued_lease_expiry_;
-  Instant leader_contact_time_;  // When this replica last led, accepted an append, attested its term or was recovering.
-  Instant predecessor_contact_time_;
-  Instant election_deadline_;
-  int election_round_count_ = 0;
-  bool is_transfer_election_ = false;
-  std::optional<ServerId> transfer_candidate_;
-  std::set<ServerId> votes_;
-
   Acknowledgment acknowledgment_;
-  bool needs_snapshot_ = false;
   bool has_diverged_ = false;
 
-  std::map<ServerId, Progress> followers_;
-  uint64_t last_epoch_ = 0;
-  LogIndex term_start_index_ = 0;
-  LogIndex released_index_ = 0;
-  // Two samples of the commit index, heartbeat_interval apart. A follower that stores the older one has caught up.
-  LogIndex sampled_commit_index_ = 0;
-  LogIndex catch_up_index_ = 0;
-  Instant next_sample_time_;
+  // These times outlast the role that has set them.
+  Instant issued_lease_expiry_;
+  Instant leader_contact_time_;  // When this replica last led, accepted an append, attested its term or was recovering.
   Instant contact_time_;
-  uint64_t requested_round_ = 0;
-  uint64_t started_round_ = 0;
-  uint64_t confirmed_round_ = 0;
-  Instant quorum_deadline_;
+  Instant predecessor_contact_time_;
   Instant next_transfer_time_;
-  std::optional<Transfer> transfer_;
+  Instant election_deadline_;
+  int election_round_count_ = 0;
 };
 
 }  // namespace hlfs

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "common/ids.h"
+
+namespace hlfs {
+
+// The newest placement that the cluster map has given to a replica.
+struct RaftPlacement {
+  bool is_known = false;
+  std::vector<ServerId> members;  // The first one is the preferred leader.
+  uint64_t version = 0;
+};
+
+}  // namespace hlfs

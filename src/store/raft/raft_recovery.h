@@ -1,0 +1,93 @@
+// The restart rule. A replica cannot tell that its disk is empty or old, so it learns from its peers what it may have
+// promised before it promises anything else. This class collects their reports and draws the conclusions;
+// raft_restart.cc connects it to the node.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/time.h"
+#include "proto/raft.pb.h"
+#include "raft/raft_log.h"
+#include "raft/raft_options.h"
+#include "raft/raft_placement.h"
+
+namespace hlfs {
+
+class RaftRecovery {
+ public:
+  struct Start {
+    uint64_t nonce = 0;  // Differs between starts.
+    Instant time;
+    bool has_entries = false;
+    bool has_lost_log = false;
+  };
+
+  // The references must outlive this object. `describe_own_log` returns `last` and `configuration` of the local log.
+  RaftRecovery(ServerId self, const RaftOptions& options, const RaftPlacement& placement, const Start& start,
+               std::function<proto::ProbeReply()> describe_own_log);
+
+  uint64_t get_nonce() const { return nonce_; }
+  // Whether the replica knows everything that it may have promised before its start.
+  bool is_confirmed() const { return is_confirmed_; }
+  bool is_empty() const { return !is_confirmed_ && !has_log_; }
+  bool may_have_issued_lease() const { return may_have_issued_lease_; }
+  // The replica supports no candidate whose log ends before this position.
+  LogPosition get_required_position() const;
+  uint64_t get_settled_version() const { return settled_version_; }
+  // Whether the cluster map proves that the group has committed a later configuration than `configuration`.
+  bool is_superseded(const proto::Configuration& configuration) const;
+
+  void record_bootstrap() { has_log_ = true; }
+  void record_settled_version(uint64_t version) { settled_version_ = std::max(settled_version_, version); }
+  // `server` has sent a message, so it is probed too.
+  void record_contact(ServerId server);
+  // `report` answers a probe with get_nonce().
+  void record_report(ServerId sender, const proto::ProbeReply& report, Instant now);
+  bool has_report(ServerId server) const { return reports_.contains(server); }
+  // Call once the local log has every entry that may have been committed before the start.
+  void discard_reports() { reports_.clear(); }
+
+  void request_probes() { next_probe_time_ = Instant::min(); }
+  // Returns the servers to which a probe is due.
+  std::set<ServerId> take_probe_targets(Instant now);
+
+  // Confirms the replica if the reports suffice, and returns whether they do. Requires !is_confirmed().
+  bool confirm_by_reports(Instant now);
+  // Returns the voters whose report is empty, if they are a majority.
+  std::vector<ServerId> list_empty_majority() const;
+  // Returns the voters without a report. After the confirmation, it returns the unresponsive voters that have reported
+  // entries after `last`.
+  std::vector<ServerId> list_awaited_voters(LogPosition last, Instant now) const;
+  // Operator override: confirms the replica, and drops the reports of `awaited_voters` if it was confirmed already.
+  void force_confirmation(const std::vector<ServerId>& awaited_voters);
+
+ private:
+  proto::ProbeReply get_best_report() const;
+  std::vector<ServerId> list_unanswered_voters() const;
+
+  const ServerId self_;
+  const RaftOptions& options_;
+  const RaftPlacement& placement_;
+  const std::function<proto::ProbeReply()> describe_own_log_;
+  const uint64_t nonce_;
+  // Until then, a sole voter waits for members that neither its log nor its placement names.
+  const Instant contact_deadline_;
+
+  bool has_log_;  // At the start, or by a bootstrap.
+  bool is_confirmed_ = false;
+  bool may_have_issued_lease_ = false;
+  std::map<ServerId, proto::ProbeReply> reports_;  // Kept until the local log is as complete as all of them.
+  std::map<ServerId, Instant> report_times_;
+  std::set<ServerId> contacts_;
+  uint64_t settled_version_ = 0;
+  uint64_t forced_settled_version_ = 0;  // settled_version_ at the last force_confirmation().
+  Instant next_probe_time_;
+  Duration probe_delay_;
+};
+
+}  // namespace hlfs

@@ -1,0 +1,163 @@
+// The node's side of the restart rule (raft_recovery.h): probes, the end of the recovering role, and overrides.
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "common/event_counter.h"
+#include "raft/raft_node.h"
+
+namespace hlfs {
+namespace {
+
+// Keeps the terms after a forced recovery apart from those that only the missing voters have seen.
+constexpr Term kForcedTermIncrement = 1000;
+
+}  // namespace
+
+// The first entry equals the log of an old disk, so the recovery makes a repeated bootstrap harmless.
+void RaftNode::bootstrap(const std::vector<ServerId>& voters, Instant now) {
+  recovery_.record_bootstrap();  // A new group has no acknowledged write.
+  if (log_.get_last_index() > 0) return;
+  proto::LogEntry entry;
+  entry.mutable_configuration()->mutable_voters()->Add(voters.begin(), voters.end());
+  log_.append(std::move(entry));
+  recovery_.request_probes();
+  finish_recovery_if_answered(now);
+}
+
+bool RaftNode::force_recovery(const std::vector<ServerId>& lost_servers, Instant now, Term minimum_term) {
+  std::vector<ServerId> awaited_voters = list_awaited_voters(now);
+  std::vector<ServerId> empty_voters = recovery_.list_empty_majority();
+  // Beside one empty voter the replica waits for an excluded member's log, so the loss of that member ends the wait
+  // too.
+  const auto& excluded_learners = get_configuration().excluded_learners();
+  if (empty_voters.size() == 1 && !excluded_learners.empty() && !contains_id(lost_servers, empty_voters.front())) {
+    empty_voters = std::vector<ServerId>(excluded_learners.begin(), excluded_learners.end());
+  }
+  std::ranges::copy(empty_voters, std::back_inserter(awaited_voters));
+  const Term term = std::max(term_ + kForcedTermIncrement, minimum_term);
+  if (awaited_voters.empty()) {
+    if (!accept_lost_voter(lost_servers)) return false;
+    become_follower(term, now);  // The election without the lost voter can lose entries too.
+    return true;
+  }
+  if (!std::ranges::all_of(awaited_voters, [&](ServerId voter) { return contains_id(lost_servers, voter); })) {
+    return false;
+  }
+  count_event<"raft.recovery_forced">();
+  recovery_.force_confirmation(awaited_voters);
+  if (is_recovering()) {
+    term_ = term;
+    finish_recovery(now);
+  } else {
+    become_follower(term, now);
+  }
+  accept_lost_voter(lost_servers);
+  return true;
+}
+
+// This takes an operator: the lost voter would not know of the promotion, and its answer alone ends a recovery.
+bool RaftNode::accept_lost_voter(const std::vector<ServerId>& lost_servers) {
+  const proto::Configuration& configuration = get_configuration();
+  if (is_recovering() || has_leader() || configuration.voters_size() != 2) return false;
+  if (configuration.learners().empty() && !configuration.has_removed_voter()) return false;
+  const bool is_first_lost = contains_id(lost_servers, configuration.voters(0));
+  const bool is_second_lost = contains_id(lost_servers, configuration.voters(1));
+  // If both have lost their logs, a learner replaces the first one. It still needs the vote of the second, empty one.
+  if (is_first_lost == is_second_lost && (!is_first_lost || is_voter(self_))) return false;
+  const ServerId lost_voter{configuration.voters(is_first_lost ? 0 : 1)};
+  return std::exchange(lost_voter_, lost_voter) != lost_voter;
+}
+
+void RaftNode::send_probes(Instant now) {
+  if (has_leader()) return;
+  for (const ServerId target : recovery_.take_probe_targets(now)) {
+    add_message(target).mutable_probe()->set_nonce(recovery_.get_nonce());
+  }
+}
+
+proto::ProbeReply RaftNode::describe_log() const {
+  proto::ProbeReply report;
+  *report.mutable_last() = encode_position(log_.get_position(std::max(durable_index_, commit_index_)));
+  *report.mutable_configuration() = get_configuration();
+  if (log_.get_latest_configuration_index() <= commit_index_) report.mutable_configuration()->clear_removed_voter();
+  return report;
+}
+
+void RaftNode::answer_probe(ServerId sender, const proto::Probe& probe, Instant now) {
+  // This replica may have been deleted and created again, which only the settled version reveals.
+  if (is_recovering() && !placement_.is_known) return;
+  proto::ProbeReply& reply = *add_message(sender).mutable_probe_reply();
+  reply = describe_log();
+  reply.set_nonce(probe.nonce());
+  reply.set_is_empty(recovery_.is_empty());
+  reply.set_settled_version(recovery_.get_settled_version());
+  // A learner cannot become a candidate, and no entry commits by its acknowledgment alone. A leader knows what its term
+  // has committed, and commits nothing more by the sender's earlier acknowledgments.
+  if (is_leader() && commit_index_ >= get_term_start_index()) {
+    *reply.mutable_required() = encode_position(log_.get_position(commit_index_));
+  } else if (is_voter(self_)) {
+    *reply.mutable_required() = reply.last();
+  }
+  reply.set_has_recent_leader(is_leader() || (has_leader() && now < issued_lease_expiry_));
+  if (FollowerProgress* progress = find_progress(sender)) {
+    // The sender has restarted and may have lost entries that it acknowledged.
+    progress->durable_index = 0;
+    progress->is_stopping = false;
+    reset_progress(*progress, get_released_index() + 1);
+  }
+  if (!recovery_.has_report(sender)) recovery_.record_contact(sender);
+}
+
+void RaftNode::handle_during_recovery(proto::RaftMessage message) {
+  recovery_.record_contact(ServerId{message.sender()});
+  if (message.has_vote_request()) std::get<RecoveringRole>(role_).postponed_vote_request = std::move(message);
+}
+
+void RaftNode::handle_probe_reply(const proto::RaftMessage& message, Instant now) {
+  if (message.probe_reply().nonce() != recovery_.get_nonce()) return;
+  recovery_.record_report(ServerId{message.sender()}, message.probe_reply(), now);
+  if (recovery_.is_confirmed()) return;
+  term_ = std::max(term_, message.term());
+  finish_recovery_if_answered(now);
+}
+
+std::vector<ServerId> RaftNode::list_awaited_voters(Instant now) const {
+  return has_leader() ? std::vector<ServerId>() : recovery_.list_awaited_voters(log_.get_last(), now);
+}
+
+void RaftNode::finish_recovery_if_answered(Instant now) {
+  if (is_recovering() && recovery_.confirm_by_reports(now)) finish_recovery(now);
+}
+
+void RaftNode::finish_recovery(Instant now) {
+  const std::optional<proto::RaftMessage> request = std::move(std::get<RecoveringRole>(role_).postponed_vote_request);
+  role_ = FollowerRole();
+  voted_for_ = self_;
+  leader_contact_time_ = now;
+  if (log_.get_position(durable_index_) >= recovery_.get_required_position()) {
+    recovery_.discard_reports();
+  } else {
+    count_event<"raft.recovered_behind_peers">();
+  }
+  // A leader that holds a lease has said so in its answer.
+  const bool may_have_issued_lease = recovery_.may_have_issued_lease();
+  if (!may_have_issued_lease) issued_lease_expiry_ = now;
+  election_deadline_ =
+      std::max(now, issued_lease_expiry_) + options_.heartbeat_interval + generate_duration(options_.election_jitter);
+  if (may_have_issued_lease) election_deadline_ = std::max(election_deadline_, now + options_.lease_duration);
+  if (request) handle_vote_request(*request, now);
+  const bool is_preferred =
+      get_configuration().voters_size() == 1 || (!placement_.members.empty() && placement_.members[0] == self_);
+  if (is_preferred && !may_have_issued_lease && voted_for_ == self_) start_pre_vote(now);
+}
+
+// This replica has led alone from an old disk, while the group had other voters. It may have used their terms, so even
+// entries with equal positions can differ.
+void RaftNode::abandon_obsolete_log(Instant now) {
+  count_event<"raft.obsolete_sole_voter_detected">();
+  has_diverged_ = true;
+  become_follower(term_, now);
+}
+
+}  // namespace hlfs
