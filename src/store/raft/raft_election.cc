@@ -32,10 +32,10 @@ void RaftNode::start_pre_vote(Instant now) {
                        generate_duration(options_.election_jitter);
   // Entries that wait for their blobs were never acknowledged, and a leader must have the blobs of its log.
   if (log_.get_last_index() > 1) truncate_log_after(std::max<LogIndex>(written_index_, 1));
-  if (!contains_id(list_electors(), self_) || log_.get_last() < recovery_.get_required_position() ||
-      recovery_.is_superseded(get_configuration()))
-    return;
-  request_votes(role_.emplace<CandidateRole>(CandidateRole{.is_pre_vote = true, .votes = {self_}}));
+  const QuorumStatus status = get_vote_status(log_.get_last());
+  if (!contains_id(list_electors(), self_) || status == QuorumStatus::kUncounted) return;
+  if (recovery_.is_superseded(get_configuration())) return;
+  request_votes(role_.emplace<CandidateRole>(CandidateRole{.is_pre_vote = true, .votes = {{self_, status}}}));
   count_votes(now);
 }
 
@@ -48,9 +48,10 @@ void RaftNode::start_election(bool is_transfer, Instant now) {
   } else {
     election_deadline_ = std::max(election_deadline_, now + options_.heartbeat_interval);
   }
-  voted_for_ = self_;
+  block_vote();
   predecessor_contact_time_ = leader_contact_time_;
-  request_votes(role_.emplace<CandidateRole>(CandidateRole{.is_transfer = is_transfer, .votes = {self_}}));
+  request_votes(role_.emplace<CandidateRole>(CandidateRole{
+      .is_transfer = is_transfer, .votes = {{self_, get_vote_status(log_.get_last())}}, .peer_nonces = peer_nonces_}));
 }
 
 std::vector<ServerId> RaftNode::list_electors() const {
@@ -63,10 +64,17 @@ std::vector<ServerId> RaftNode::list_electors() const {
 }
 
 bool RaftNode::has_won_election(const CandidateRole& candidate) const {
-  // Any second vote replaces the lost voter's. The other voter is in every majority, so a term still has one leader.
-  return has_majority([&](ServerId voter) {
-    return candidate.votes.contains(voter) || (voter == lost_voter_ && candidate.votes.size() > 1);
-  });
+  QuorumCounter counter;
+  for (const uint32_t voter : get_configuration().voters()) {
+    const auto vote = candidate.votes.find(ServerId{voter});
+    // Any second vote replaces the lost voter's. The other voter is in every majority, so a term still has one leader.
+    if (voter == lost_voter_ && candidate.votes.size() > 1) {
+      counter.add_voter(QuorumStatus::kConfirmed);
+    } else {
+      counter.add_voter(vote == candidate.votes.end() ? QuorumStatus::kUncounted : vote->second);
+    }
+  }
+  return counter.has_quorum();
 }
 
 void RaftNode::request_votes(const CandidateRole& candidate) {
@@ -76,6 +84,7 @@ void RaftNode::request_votes(const CandidateRole& candidate) {
     *request.mutable_last() = encode_position(log_.get_last());
     request.set_is_pre_vote(candidate.is_pre_vote);
     request.set_is_transfer(candidate.is_transfer);
+    request.set_nonce(recovery_.get_nonce());
   }
 }
 
@@ -91,39 +100,45 @@ void RaftNode::count_votes(Instant now) {
 
 void RaftNode::handle_vote_request(const proto::RaftMessage& message, Instant now) {
   const proto::VoteRequest& request = message.vote_request();
-  const ServerId candidate{message.sender()};
-  if (message.term() < term_) {
-    return send_vote_reply(candidate, request.is_pre_vote(), /*is_granted=*/false, message.term(), now);
-  }
+  Vote vote{.candidate = ServerId{message.sender()}, .candidate_nonce = request.nonce()};
+  if (message.term() < term_) return send_vote_reply(vote, request.is_pre_vote(), message.term(), now);
   if (!request.is_transfer() && (is_leader() || now < issued_lease_expiry_)) {
     return count_event<"raft.vote_refused_under_lease">();
   }
-  const bool is_complete =
-      decode_position(request.last()) >= std::max(log_.get_last(), recovery_.get_required_position());
-  if (request.is_pre_vote()) return send_vote_reply(candidate, /*is_pre_vote=*/true, is_complete, message.term(), now);
+  const LogPosition candidate_last = decode_position(request.last());
+  if (candidate_last >= log_.get_last()) vote.status = get_vote_status(candidate_last);
+  if (request.is_pre_vote()) return send_vote_reply(vote, /*is_pre_vote=*/true, message.term(), now);
   if (message.term() > term_) become_follower(message.term(), now);
-  if (!is_complete || voted_for_.value_or(candidate) != candidate) return;
+  if (vote.status == QuorumStatus::kUncounted) return;
+  if (vote_ && (vote_->candidate != vote.candidate || vote_->candidate_nonce != vote.candidate_nonce)) return;
   become_follower(term_, now);
-  voted_for_ = candidate;
-  if (request.is_transfer()) std::get<FollowerRole>(role_).transfer_candidate = candidate;
-  is_vote_unsent_ = true;
+  // A repeated vote keeps its status, because an earlier start may have voted in this term too.
+  if (!vote_) vote_ = vote;
+  vote_->is_unsent = true;
+  if (request.is_transfer()) std::get<FollowerRole>(role_).transfer_candidate = vote.candidate;
   reset_election_deadline(now);
 }
 
-void RaftNode::send_vote_reply(ServerId candidate, bool is_pre_vote, bool is_granted, Term request_term, Instant now) {
-  proto::VoteReply& reply = *add_message(candidate).mutable_vote_reply();
+void RaftNode::send_vote_reply(const Vote& vote, bool is_pre_vote, Term request_term, Instant now) {
+  proto::VoteReply& reply = *add_message(vote.candidate).mutable_vote_reply();
   reply.set_is_pre_vote(is_pre_vote);
-  reply.set_is_granted(is_granted);
+  reply.set_is_granted(vote.status != QuorumStatus::kUncounted);
+  if (vote.status == QuorumStatus::kUnconfirmed) reply.set_unconfirmed_nonce(recovery_.get_nonce());
+  reply.set_request_nonce(vote.candidate_nonce);
   reply.set_request_term(request_term);
   reply.set_leader_contact_age_ns((now - leader_contact_time_).count());
 }
 
 void RaftNode::handle_vote_reply(const proto::RaftMessage& message, Instant now) {
   const proto::VoteReply& reply = message.vote_reply();
+  const ServerId voter{message.sender()};
+  const bool is_confirmed = reply.unconfirmed_nonce() == 0;
+  if (!is_confirmed) peer_nonces_[voter] = reply.unconfirmed_nonce();
   auto* candidate = std::get_if<CandidateRole>(&role_);
   if (candidate == nullptr || candidate->is_pre_vote != reply.is_pre_vote()) return;
-  if (reply.request_term() != term_ || !reply.is_granted()) return;
-  candidate->votes.emplace(message.sender());
+  if (reply.request_term() != term_ || reply.request_nonce() != recovery_.get_nonce() || !reply.is_granted()) return;
+  if (!is_confirmed && !reply.is_pre_vote() && candidate->peer_nonces[voter] != reply.unconfirmed_nonce()) return;
+  candidate->votes.emplace(voter, is_confirmed ? QuorumStatus::kConfirmed : QuorumStatus::kUnconfirmed);
   // Every majority that answered an earlier leader contains a voter of this election.
   predecessor_contact_time_ = std::max(predecessor_contact_time_, now - Duration(reply.leader_contact_age_ns()));
   count_votes(now);

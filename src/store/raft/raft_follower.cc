@@ -11,6 +11,7 @@ void RaftNode::handle_append(ServerId sender, proto::Append& append, Instant now
   if (!std::holds_alternative<FollowerRole>(role_)) role_ = FollowerRole();
   FollowerRole& follower = std::get<FollowerRole>(role_);
   follower.leader = sender;
+  follower.stops_as_voter = append.keeps_stopping_voter();
   lost_voter_.reset();
   leader_contact_time_ = now;
   issued_lease_expiry_ = now + options_.lease_duration;
@@ -20,6 +21,7 @@ void RaftNode::handle_append(ServerId sender, proto::Append& append, Instant now
   acknowledgment_.round = std::max(acknowledgment_.round, append.round());
   acknowledgment_.is_due |= append.is_heartbeat();
   if (has_diverged_) return;
+  if (!recovery_.is_confirmed() && append.confirmed_nonce() == recovery_.get_nonce()) recovery_.confirm_by_entry();
   if (!log_.contains(decode_position(append.previous()))) return reject_append(append);
   follower.needs_snapshot = false;
   if (!append_entries(append)) return;
@@ -31,7 +33,7 @@ std::optional<Term> RaftNode::attest_term(Instant now) {
   // Without this limit, the requests to a dead leader would extend its successor's wait for inherited leases.
   const Duration append_age = now - (issued_lease_expiry_ - options_.lease_duration);
   if (append_age > options_.get_idle_heartbeat_interval() + options_.heartbeat_interval) return std::nullopt;
-  if (is_leader() || !has_leader() || !is_voter(self_)) return std::nullopt;
+  if (is_leader() || !has_leader() || !is_voter(self_) || !recovery_.is_confirmed()) return std::nullopt;
   leader_contact_time_ = now;
   return term_;
 }
@@ -77,6 +79,8 @@ proto::AppendReply& RaftNode::add_append_reply() {
   reply.set_epoch(acknowledgment_.epoch);
   reply.set_sent_at_ns(acknowledgment_.sent_at_ns);
   reply.set_round(acknowledgment_.round);
+  if (!recovery_.is_confirmed()) reply.set_unconfirmed_nonce(recovery_.get_nonce());
+  reply.set_is_uncounted(recovery_.get_acknowledgment_status() == QuorumStatus::kUncounted);
   reply.set_is_full(is_full_);
   reply.set_declines_leadership(declines_leadership_);
   reply.set_is_stopping(is_stopping_);

@@ -1,6 +1,5 @@
 // The leader's side of log replication: flow control, commitment and the lease.
 #include <algorithm>
-#include <boost/container/small_vector.hpp>
 #include <utility>
 
 #include "common/check.h"
@@ -8,18 +7,6 @@
 #include "raft/raft_node.h"
 
 namespace hlfs {
-namespace {
-
-// Returns the highest value that a majority of the voters has reached.
-template <class GetValue>
-auto compute_majority_value(const proto::Configuration& configuration, GetValue get_value) {
-  boost::container::small_vector<decltype(get_value(ServerId{})), 8> values;
-  for (const uint32_t voter : configuration.voters()) values.push_back(get_value(ServerId{voter}));
-  std::sort(values.begin(), values.end());
-  return values[(values.size() - 1) / 2];
-}
-
-}  // namespace
 
 void RaftNode::become_leader(Instant now) {
   count_event<"raft.leader_elected">();
@@ -28,6 +15,7 @@ void RaftNode::become_leader(Instant now) {
   recovery_.discard_reports();
   release_entries();
   synchronize_followers();
+  for (auto& [follower, progress] : leader.followers) record_follower_start(progress, peer_nonces_[follower], now);
   leader.term_start_index = leader.sampled_commit_index = leader.catch_up_index = propose({});
   if (std::exchange(lost_voter_, {})) promote_elector(candidate);
   release_entries();
@@ -75,6 +63,32 @@ void RaftNode::reset_progress(FollowerProgress& progress, LogIndex next_index) {
   progress.needs_heartbeat = true;
 }
 
+// The follower may have lost the entries that it has acknowledged.
+void RaftNode::record_follower_start(FollowerProgress& progress, uint64_t nonce, Instant now) {
+  if (progress.start.nonce != nonce) {
+    progress.start = {nonce, log_.get_last_index() + 1, get_leader_role().started_round + 1, now};
+  }
+  progress.durable_index = 0;
+  progress.is_stopping = false;
+  reset_progress(progress, get_released_index() + 1);
+}
+
+// An idle group has no other entry that could confirm a follower.
+void RaftNode::propose_confirming_entry() {
+  const auto lacks_entry = [this](const auto& follower) {
+    return follower.second.status != QuorumStatus::kConfirmed &&
+           follower.second.start.first_index > log_.get_last_index();
+  };
+  if (!is_leading() || std::ranges::none_of(get_leader_role().followers, lacks_entry)) return;
+  propose({});
+  release_entries();
+}
+
+bool RaftNode::may_confirm(const FollowerProgress& progress) const {
+  return progress.status != QuorumStatus::kConfirmed &&
+         std::min(progress.durable_index, commit_index_) >= progress.start.first_index;
+}
+
 void RaftNode::tick_leader(Instant now) {
   LeaderRole& leader = get_leader_role();
   update_quorum_state(now);
@@ -93,10 +107,12 @@ void RaftNode::tick_leader(Instant now) {
   }
   for (auto& [follower, progress] : leader.followers) {
     progress.needs_heartbeat |= now + options_.tick_interval / 2 >= get_heartbeat_deadline(progress);
+    progress.needs_heartbeat |= may_confirm(progress) && progress.unresponsive_duration == 0s;
     if (progress.needs_heartbeat || progress.acknowledged_send_time < progress.heartbeat_time) {
       progress.unresponsive_duration += options_.tick_interval;
     }
   }
+  propose_confirming_entry();
   transfer_if_unable_to_lead(now);
   advance_membership(now);
 }
@@ -139,6 +155,8 @@ proto::Append& RaftNode::add_append(ServerId follower, FollowerProgress& progres
   if (progress.needs_heartbeat) progress.heartbeat_time = now;
   append.set_is_heartbeat(std::exchange(progress.needs_heartbeat, false));
   append.set_offers_snapshot(needs_snapshot(progress));
+  if (may_confirm(progress)) append.set_confirmed_nonce(progress.start.nonce);
+  append.set_keeps_stopping_voter(progress.is_stopping && is_voter(follower) && !should_exclude_voter(follower));
   const auto is_unimpaired = [&](ServerId voter) {
     return voter == self_ || (is_replicating_to(voter, now) && !get_progress(voter).declines_leadership);
   };
@@ -167,6 +185,14 @@ void RaftNode::handle_append_reply(ServerId sender, const proto::AppendReply& re
   FollowerProgress* const follower = find_progress(sender);
   if (follower == nullptr || reply.epoch() != follower->epoch) return;
   FollowerProgress& progress = *follower;
+  if (reply.unconfirmed_nonce() == 0) {
+    progress.status = QuorumStatus::kConfirmed;
+  } else {
+    progress.status = reply.is_uncounted() ? QuorumStatus::kUncounted : QuorumStatus::kUnconfirmed;
+    if (reply.unconfirmed_nonce() != progress.start.nonce)
+      return record_follower_start(progress, reply.unconfirmed_nonce(), now);
+  }
+  progress.needs_heartbeat |= reply.is_stopping() && !progress.is_stopping && get_configuration().voters_size() > 3;
   progress.acknowledged_send_time = std::max(progress.acknowledged_send_time, Instant(Duration(reply.sent_at_ns())));
   progress.acknowledged_round = std::max(progress.acknowledged_round, reply.round());
   progress.is_full = reply.is_full();
@@ -196,26 +222,35 @@ void RaftNode::handle_append_reply(ServerId sender, const proto::AppendReply& re
 
 void RaftNode::update_quorum_state(Instant now) {
   LeaderRole& leader = get_leader_role();
-  const LogIndex majority_index = compute_majority_value(get_configuration(), [&](ServerId voter) {
-    return voter == self_ ? durable_index_ : get_progress(voter).durable_index;
-  });
+  const auto& voters = get_configuration().voters();
+  // The whole term follows the leader's own start.
+  const auto compute_value = [&]<class Value>(Value minimum, Value own_value, Value FollowerStart::* first,
+                                              Value FollowerProgress::* last) {
+    return compute_quorum_value(voters, minimum, [&](uint32_t voter) -> AcknowledgedRange<Value> {
+      if (voter == self_) return {recovery_.get_acknowledgment_status(), minimum, own_value};
+      const FollowerProgress& progress = get_progress(ServerId{voter});
+      return {progress.status, progress.start.*first, progress.*last};
+    });
+  };
+  const LogIndex quorum_index =
+      compute_value(LogIndex{0}, durable_index_, &FollowerStart::first_index, &FollowerProgress::durable_index);
   // Entries of earlier terms commit only with one of this term. A new voter counts only once it stores its promotion.
-  if (majority_index >= std::max(leader.term_start_index, log_.get_latest_configuration_index())) {
-    commit_index_ = std::max(commit_index_, majority_index);
+  if (quorum_index >= std::max(leader.term_start_index, log_.get_latest_configuration_index())) {
+    commit_index_ = std::max(commit_index_, quorum_index);
+  }
+  if (!recovery_.is_confirmed() && std::min(durable_index_, commit_index_) >= leader.term_start_index) {
+    recovery_.confirm_by_entry();
   }
   // A removed voter may become a learner with the next entry, and would need a snapshot after a compaction.
   replicated_index_ = get_configuration().has_removed_voter() ? 0 : commit_index_;
   for (const auto& [follower, progress] : leader.followers) {
     replicated_index_ = std::min(replicated_index_, progress.durable_index);
   }
-  contact_time_ = compute_majority_value(get_configuration(), [&](ServerId voter) {
-    return voter == self_ ? now : get_progress(voter).acknowledged_send_time;
-  });
+  contact_time_ =
+      compute_value(Instant::min(), now, &FollowerStart::first_send_time, &FollowerProgress::acknowledged_send_time);
   if (leader.confirmed_round < leader.started_round) {
-    leader.confirmed_round =
-        std::max(leader.confirmed_round, compute_majority_value(get_configuration(), [&](ServerId voter) {
-                   return voter == self_ ? leader.started_round : get_progress(voter).acknowledged_round;
-                 }));
+    leader.confirmed_round = compute_value(leader.confirmed_round, leader.started_round, &FollowerStart::first_round,
+                                           &FollowerProgress::acknowledged_round);
   }
   leader.quorum_deadline =
       std::max(leader.quorum_deadline, contact_time_ + options_.lease_duration + options_.election_jitter);
@@ -231,7 +266,8 @@ bool RaftNode::is_replicating_to(ServerId follower, Instant now) const {
 }
 
 bool RaftNode::is_caught_up(ServerId follower, Instant now) const {
-  return is_replicating_to(follower, now) && get_progress(follower).durable_index >= get_leader_role().catch_up_index;
+  return is_replicating_to(follower, now) && get_progress(follower).status == QuorumStatus::kConfirmed &&
+         get_progress(follower).durable_index >= get_leader_role().catch_up_index;
 }
 
 bool RaftNode::is_healthy(ServerId follower, Instant now) const {

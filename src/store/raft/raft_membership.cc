@@ -91,7 +91,7 @@ std::optional<proto::Configuration> RaftNode::plan_configuration(Instant now) co
     return next;
   }
   for (const uint32_t voter : current.voters()) {
-    if (current.voters_size() <= 2 || voter == self_ || !should_exclude(ServerId{voter})) continue;
+    if (current.voters_size() <= 2 || voter == self_ || !should_exclude_voter(ServerId{voter})) continue;
     std::optional<proto::Configuration> next = plan_voter_removal(ServerId{voter}, now);
     if (!next) continue;
     count_event<"raft.voter_excluded">();
@@ -170,7 +170,18 @@ bool RaftNode::should_exclude(ServerId follower) const {
   return progress.is_stopping || progress.unresponsive_duration >= options_.exclusion_delay || has_exited(follower);
 }
 
+// Four voters need the same quorums as five of which one is down, and a voter that returns counts sooner than a
+// learner.
+bool RaftNode::should_exclude_voter(ServerId voter) const {
+  if (!should_exclude(voter)) return false;
+  const auto& voters = get_configuration().voters();
+  if (voters.size() != 5 || !contains_id(placement_.members, voter)) return true;
+  return std::ranges::any_of(
+      voters, [&](uint32_t other) { return other != self_ && other != voter && should_exclude(ServerId{other}); });
+}
+
 bool RaftNode::is_exclusion_pending() const {
+  if (const auto* follower = std::get_if<FollowerRole>(&role_); follower && follower->stops_as_voter) return false;
   const proto::Configuration& configuration = get_configuration();
   return has_leader() && configuration.voters_size() + configuration.learners_size() > 2 &&
          !contains_id(log_.get_configuration(commit_index_).excluded_learners(), self_);
@@ -178,14 +189,14 @@ bool RaftNode::is_exclusion_pending() const {
 
 // Promotes one learner whose vote has replaced that of a lost voter: this replica, if it is a learner.
 void RaftNode::promote_elector(const CandidateRole& candidate) {
-  const auto is_learner = [this](ServerId server) { return !is_voter(server); };
+  const auto is_learner = [this](const auto& vote) { return !is_voter(vote.first); };
   const auto elector =
-      is_learner(self_) ? candidate.votes.find(self_) : std::ranges::find_if(candidate.votes, is_learner);
+      is_voter(self_) ? std::ranges::find_if(candidate.votes, is_learner) : candidate.votes.find(self_);
   if (elector == candidate.votes.end()) return;
   count_event<"raft.promotion_forced">();
   proto::Configuration next = confirm_removal(get_configuration());
-  remove_learner(next, *elector);
-  next.add_voters(*elector);
+  remove_learner(next, elector->first);
+  next.add_voters(elector->first);
   propose_configuration(std::move(next));
 }
 

@@ -26,7 +26,7 @@ RaftNode::RaftNode(ServerId self, const RaftOptions& options, DurableState state
       durable_index_(written_index_),
       durable_commit_index_(commit_index_),
       recovery_(self, options_, placement_,
-                {.nonce = random_(),
+                {.nonce = random_() | 1,
                  .time = now,
                  .has_entries = log_.get_last_index() > 0,
                  .has_lost_log = state.has_lost_log},
@@ -56,7 +56,7 @@ void RaftNode::receive(proto::RaftMessage message, Instant now) {
   } else if (message.has_append_reply() && is_leader()) {
     handle_append_reply(sender, message.append_reply(), now);
   } else if (message.has_timeout_now() && !is_leader() && is_voter(self_) &&
-             log_.get_position(written_index_) >= recovery_.get_required_position()) {
+             get_vote_status(log_.get_position(written_index_)) != QuorumStatus::kUncounted) {
     start_election(/*is_transfer=*/true, now);
   }
 }
@@ -88,7 +88,7 @@ void RaftNode::tick(Instant now) {
   if (is_leader()) {
     tick_leader(now);
   } else if (is_recovering()) {
-    finish_recovery_if_answered(now);
+    tick_recovery(now);
   } else if (!has_diverged_) {
     tick_election(now);
   }
@@ -110,9 +110,9 @@ std::vector<proto::RaftMessage> RaftNode::take_messages(Instant now) {
   } else if (has_leader()) {
     acknowledge_entries();
   }
-  if (is_vote_unsent_ && durable_term_ == term_) {
-    is_vote_unsent_ = false;
-    send_vote_reply(*voted_for_, /*is_pre_vote=*/false, /*is_granted=*/true, term_, now);
+  if (vote_ && vote_->is_unsent && durable_term_ == term_) {
+    vote_->is_unsent = false;
+    send_vote_reply(*vote_, /*is_pre_vote=*/false, term_, now);
   }
   return std::exchange(messages_, {});
 }
@@ -120,8 +120,7 @@ std::vector<proto::RaftMessage> RaftNode::take_messages(Instant now) {
 void RaftNode::become_follower(Term term, Instant now) {
   if (term > term_) {
     term_ = term;
-    voted_for_.reset();
-    is_vote_unsent_ = false;
+    vote_.reset();
     acknowledgment_ = {};
   }
   if (is_leader()) {
@@ -162,6 +161,12 @@ bool RaftNode::has_majority(const std::function<bool(ServerId)>& predicate) cons
   return 2 * std::ranges::count_if(voters, [&](uint32_t voter) { return predicate(ServerId{voter}); }) > voters.size();
 }
 
+bool RaftNode::has_quorum_with(std::span<const uint32_t> confirmed_followers) const {
+  return has_majority([&](ServerId voter) {
+    return voter == self_ ? recovery_.is_confirmed() : contains_id(confirmed_followers, voter);
+  });
+}
+
 std::optional<proto::LogWrite> RaftNode::take_write(LogIndex limit) {
   limit = std::min(limit, get_released_index());
   const bool is_requested = std::exchange(is_commit_write_requested_, false) && pending_writes_.empty();
@@ -184,8 +189,7 @@ void RaftNode::confirm_write(Instant now) {
   durable_commit_index_ = std::max(durable_commit_index_, pending_writes_.front().commit_index);
   pending_writes_.pop_front();
   disk_progress_time_ = now;
-  if (!is_recovering() && log_.get_position(durable_index_) >= recovery_.get_required_position())
-    recovery_.discard_reports();
+  if (log_.get_position(durable_index_) >= recovery_.get_required_position()) recovery_.discard_reports();
   if (is_leader()) update_quorum_state(now);
   if (const auto* candidate = std::get_if<CandidateRole>(&role_); candidate && !candidate->is_pre_vote)
     count_votes(now);

@@ -11,6 +11,7 @@
 #include <optional>
 #include <random>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "common/ids.h"
@@ -108,6 +109,8 @@ class RaftNode {
   bool has_diverged() const { return has_diverged_; }
 
   bool is_recovering() const { return std::holds_alternative<RecoveringRole>(role_); }
+  // See raft_recovery.h.
+  bool is_confirmed() const { return recovery_.is_confirmed(); }
   bool is_leader() const { return std::holds_alternative<LeaderRole>(role_); }
   bool is_leading() const { return is_leader() && !get_leader_role().transfer; }
   Term get_term() const { return term_; }
@@ -131,7 +134,8 @@ class RaftNode {
   // reached it, no later leader was elected before this call, whatever the clocks show.
   uint64_t request_confirmation();
   uint64_t get_confirmed_round() const { return is_leader() ? get_leader_role().confirmed_round : 0; }
-  // Returns the term if this is a voter that has just heard from its leader. That counts as a contact with the leader.
+  // Returns the term if this is a confirmed voter that has just heard from its leader. That counts as a contact with
+  // it.
   std::optional<Term> attest_term(Instant now);
   // On a leader: the latest time at which it sent an append that a majority has answered.
   Instant get_contact_time() const { return contact_time_; }
@@ -139,10 +143,13 @@ class RaftNode {
   Instant get_predecessor_contact_time() const { return predecessor_contact_time_; }
   bool is_voter(ServerId server) const { return contains_id(get_configuration().voters(), server); }
   bool has_majority(const std::function<bool(ServerId)>& predicate) const;
+  // Whether this replica and `confirmed_followers` are a quorum.
+  bool has_quorum_with(std::span<const uint32_t> confirmed_followers) const;
   bool is_majority_full() const;
   // On a leader: whether `follower` is a member that has answered recently and is not waiting for a snapshot.
   bool is_replicating_to(ServerId follower, Instant now) const;
-  // Like is_replicating_to(), and `follower` has stored what was committed one or two heartbeat intervals ago.
+  // Like is_replicating_to(), and `follower` is confirmed and has what was committed one or two heartbeat intervals
+  // ago.
   bool is_caught_up(ServerId follower, Instant now) const;
   // Like is_caught_up(), and `follower` is a voter that is neither slow nor stopping.
   bool is_healthy(ServerId follower, Instant now) const;
@@ -157,6 +164,13 @@ class RaftNode {
     Term term = 0;
     LogIndex last_index = 0;
     LogIndex commit_index = 0;
+  };
+  // The vote of the current term. Not persisted: a replica never votes in the term in which its recovery ends.
+  struct Vote {
+    ServerId candidate;
+    uint64_t candidate_nonce = 0;
+    QuorumStatus status = QuorumStatus::kUncounted;
+    bool is_unsent = false;
   };
   // What a follower will acknowledge to the leader of the current term.
   struct Acknowledgment {
@@ -191,7 +205,9 @@ class RaftNode {
   proto::ProbeReply describe_log() const;
   std::vector<ServerId> list_awaited_voters(Instant now) const;
   void finish_recovery_if_answered(Instant now);
+  void tick_recovery(Instant now);
   void finish_recovery(Instant now);
+  void block_vote() { vote_ = vote_.value_or(Vote{.candidate = self_}); }
   bool is_sole_leader() const { return is_leader() && get_configuration().voters_size() == 1; }
   void abandon_obsolete_log(Instant now);
   bool accept_lost_voter(const std::vector<ServerId>& lost_servers);
@@ -199,6 +215,9 @@ class RaftNode {
   // raft_election.cc
   void reset_election_deadline(Instant now);
   void tick_election(Instant now);
+  QuorumStatus get_vote_status(LogPosition candidate_last) const {
+    return recovery_.get_vote_status(candidate_last, get_configuration());
+  }
   void start_pre_vote(Instant now);
   void start_election(bool is_transfer, Instant now);
   std::vector<ServerId> list_electors() const;
@@ -207,7 +226,8 @@ class RaftNode {
   void count_votes(Instant now);
   void handle_vote_request(const proto::RaftMessage& message, Instant now);
   void handle_vote_reply(const proto::RaftMessage& message, Instant now);
-  void send_vote_reply(ServerId candidate, bool is_pre_vote, bool is_granted, Term request_term, Instant now);
+  // An uncounted `vote` is a refusal.
+  void send_vote_reply(const Vote& vote, bool is_pre_vote, Term request_term, Instant now);
 
   // raft_follower.cc
   void handle_append(ServerId sender, proto::Append& append, Instant now);
@@ -224,6 +244,9 @@ class RaftNode {
   FollowerProgress* find_progress(ServerId follower);
   const FollowerProgress* find_progress(ServerId follower) const;
   void reset_progress(FollowerProgress& progress, LogIndex next_index);
+  void record_follower_start(FollowerProgress& progress, uint64_t nonce, Instant now);
+  void propose_confirming_entry();
+  bool may_confirm(const FollowerProgress& progress) const;
   Instant get_heartbeat_deadline(const FollowerProgress& progress) const;
   void start_requested_round(Instant now);
   void send_appends(ServerId follower, FollowerProgress& progress, Instant now);
@@ -243,6 +266,7 @@ class RaftNode {
   bool should_keep_member(ServerId member, Instant now) const;
   bool has_exited(ServerId member) const { return exit_detector_ && exit_detector_(member); }
   bool should_exclude(ServerId follower) const;
+  bool should_exclude_voter(ServerId voter) const;
   void promote_elector(const CandidateRole& candidate);
   bool needs_confirmation() const;
   std::optional<ServerId> choose_successor(Instant now) const;
@@ -284,11 +308,10 @@ class RaftNode {
   std::deque<PendingWrite> pending_writes_;
 
   RaftRecovery recovery_;
-  std::optional<ServerId> lost_voter_;  // One of two voters, from force_recovery() until there is a leader.
+  std::optional<ServerId> lost_voter_;        // One of two voters, from force_recovery() until there is a leader.
+  std::map<ServerId, uint64_t> peer_nonces_;  // From the last probe or unconfirmed vote of each peer.
 
-  // Not persisted: a replica never votes in the term in which its recovery ends.
-  std::optional<ServerId> voted_for_;
-  bool is_vote_unsent_ = false;
+  std::optional<Vote> vote_;
   Acknowledgment acknowledgment_;
   bool has_diverged_ = false;
 

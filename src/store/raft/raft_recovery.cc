@@ -10,12 +10,16 @@
 namespace hlfs {
 namespace {
 
+// With fewer voters, a quorum with an unconfirmed one consists of all, whose answers to the probe confirm it anyway.
+bool admits_unconfirmed_voters(const proto::Configuration& configuration) { return configuration.voters_size() > 3; }
+
 std::set<ServerId> list_reported_voters(const proto::ProbeReply& report) {
   std::set<ServerId> voters;
   for (const uint32_t voter : report.configuration().voters()) voters.emplace(voter);
   if (report.configuration().has_removed_voter()) voters.emplace(report.configuration().removed_voter());
   // With two voters, a learner's promotion can commit without the other voter. The end of its exclusion cannot.
-  if (report.configuration().voters_size() > 2) return voters;
+  // With four, a promoted learner can win by a vote from before the restart, which no other voter reports.
+  if (report.configuration().voters_size() == 3) return voters;
   for (const uint32_t learner : report.configuration().learners()) {
     if (!contains_id(report.configuration().excluded_learners(), learner)) voters.emplace(learner);
   }
@@ -46,6 +50,21 @@ LogPosition RaftRecovery::get_required_position() const {
   LogPosition position;
   for (const auto& [server, report] : reports_) position = std::max(position, decode_position(report.required()));
   return position;
+}
+
+QuorumStatus RaftRecovery::get_acknowledgment_status() const {
+  if (is_confirmed_) return QuorumStatus::kConfirmed;
+  return has_log_ ? QuorumStatus::kUnconfirmed : QuorumStatus::kUncounted;
+}
+
+// The vote of a confirmed replica can be unconfirmed: the only server with a reported entry may have failed since.
+QuorumStatus RaftRecovery::get_vote_status(LogPosition candidate_last,
+                                           const proto::Configuration& configuration) const {
+  if (is_confirmed_ && candidate_last >= get_required_position()) return QuorumStatus::kConfirmed;
+  // A replica that was deleted and created again has an obsolete log while it catches up, without any fault of a disk.
+  const bool may_be_intact = has_log_ && !is_obsolete(configuration, settled_version_);
+  return may_be_intact && admits_unconfirmed_voters(configuration) ? QuorumStatus::kUnconfirmed
+                                                                   : QuorumStatus::kUncounted;
 }
 
 bool RaftRecovery::is_superseded(const proto::Configuration& configuration) const {
@@ -154,7 +173,8 @@ bool RaftRecovery::confirm_by_reports(Instant now) {
   if (voters.size() == 1 && voters[0] == self_ && (!placement_.is_known || now < contact_deadline_)) return false;
   if (!list_unanswered_voters().empty()) {
     // A server that joins to replace a dead voter cannot wait for that voter. A majority proves that its promotion
-    // has not committed.
+    // has not committed. With more than three voters, that majority does not prevent a later commit.
+    if (admits_unconfirmed_voters(best.configuration())) return false;
     const auto answer_count =
         std::ranges::count_if(voters, [&](uint32_t voter) { return reports_.contains(ServerId{voter}); });
     const bool was_voter = contains_id(voters, self_) ||
@@ -168,6 +188,24 @@ bool RaftRecovery::confirm_by_reports(Instant now) {
   }
   is_confirmed_ = true;
   return true;
+}
+
+// Without a majority of other logs, no quorum could confirm the replica, and its status should name the missing voters.
+bool RaftRecovery::may_join_unconfirmed() const {
+  const proto::Configuration configuration = get_best_report().configuration();
+  if (!placement_.is_known || !admits_unconfirmed_voters(configuration)) return false;
+  if (is_obsolete(configuration, settled_version_)) return false;
+  const auto has_reported_log = [this](uint32_t voter) {
+    const auto report = reports_.find(ServerId{voter});
+    return report != reports_.end() && !report->second.is_empty();
+  };
+  return 2 * std::ranges::count_if(configuration.voters(), has_reported_log) > configuration.voters_size();
+}
+
+void RaftRecovery::confirm_by_entry() {
+  count_event<"raft.confirmed_by_entry">();
+  is_confirmed_ = true;
+  discard_reports();
 }
 
 void RaftRecovery::force_confirmation(const std::vector<ServerId>& awaited_voters) {

@@ -1,6 +1,10 @@
-// The restart rule. A replica cannot tell that its disk is empty or old, so it learns from its peers what it may have
-// promised before it promises anything else. This class collects their reports and draws the conclusions;
-// raft_restart.cc connects it to the node.
+// The restart rule. A replica cannot tell that its disk is empty or old, so it is unconfirmed after every start. Either
+// of two events confirms it:
+// - Every other voter has answered its probe, which tells it what it may have promised.
+// - It stores a committed entry that was proposed after its start. For that it joins its group unconfirmed (quorum.h),
+//   which is useful only with more than three voters.
+//
+// This class collects the reports and draws the conclusions. raft_restart.cc connects it to the node.
 #pragma once
 
 #include <cstdint>
@@ -12,6 +16,7 @@
 #include "common/ids.h"
 #include "common/time.h"
 #include "proto/raft.pb.h"
+#include "raft/quorum.h"
 #include "raft/raft_log.h"
 #include "raft/raft_options.h"
 #include "raft/raft_placement.h"
@@ -21,7 +26,7 @@ namespace hlfs {
 class RaftRecovery {
  public:
   struct Start {
-    uint64_t nonce = 0;  // Differs between starts.
+    uint64_t nonce = 0;  // Not 0. Differs between starts.
     Instant time;
     bool has_entries = false;
     bool has_lost_log = false;
@@ -36,8 +41,11 @@ class RaftRecovery {
   bool is_confirmed() const { return is_confirmed_; }
   bool is_empty() const { return !is_confirmed_ && !has_log_; }
   bool may_have_issued_lease() const { return may_have_issued_lease_; }
-  // The replica supports no candidate whose log ends before this position.
+  // The replica gives no confirmed vote to a candidate whose log ends before this position.
   LogPosition get_required_position() const;
+  QuorumStatus get_acknowledgment_status() const;
+  // `configuration` is the latest of the local log.
+  QuorumStatus get_vote_status(LogPosition candidate_last, const proto::Configuration& configuration) const;
   uint64_t get_settled_version() const { return settled_version_; }
   // Whether the cluster map proves that the group has committed a later configuration than `configuration`.
   bool is_superseded(const proto::Configuration& configuration) const;
@@ -49,8 +57,10 @@ class RaftRecovery {
   // `report` answers a probe with get_nonce().
   void record_report(ServerId sender, const proto::ProbeReply& report, Instant now);
   bool has_report(ServerId server) const { return reports_.contains(server); }
-  // Call once the local log has every entry that may have been committed before the start.
-  void discard_reports() { reports_.clear(); }
+  // Call once the local log has every reported entry that may be committed. No effect before the confirmation.
+  void discard_reports() {
+    if (is_confirmed_) reports_.clear();
+  }
 
   void request_probes() { next_probe_time_ = Instant::min(); }
   // Returns the servers to which a probe is due.
@@ -58,6 +68,10 @@ class RaftRecovery {
 
   // Confirms the replica if the reports suffice, and returns whether they do. Requires !is_confirmed().
   bool confirm_by_reports(Instant now);
+  // Whether the replica may stop waiting for the other reports, and join its group unconfirmed.
+  bool may_join_unconfirmed() const;
+  // The replica stores a committed entry that was proposed after its start.
+  void confirm_by_entry();
   // Returns the voters whose report is empty, if they are a majority.
   std::vector<ServerId> list_empty_majority() const;
   // Returns the voters without a report. After the confirmation, it returns the unresponsive voters that have reported

@@ -85,6 +85,7 @@ proto::ProbeReply RaftNode::describe_log() const {
 }
 
 void RaftNode::answer_probe(ServerId sender, const proto::Probe& probe, Instant now) {
+  peer_nonces_[sender] = probe.nonce();
   // This replica may have been deleted and created again, which only the settled version reveals.
   if (is_recovering() && !placement_.is_known) return;
   proto::ProbeReply& reply = *add_message(sender).mutable_probe_reply();
@@ -100,12 +101,7 @@ void RaftNode::answer_probe(ServerId sender, const proto::Probe& probe, Instant 
     *reply.mutable_required() = reply.last();
   }
   reply.set_has_recent_leader(is_leader() || (has_leader() && now < issued_lease_expiry_));
-  if (FollowerProgress* progress = find_progress(sender)) {
-    // The sender has restarted and may have lost entries that it acknowledged.
-    progress->durable_index = 0;
-    progress->is_stopping = false;
-    reset_progress(*progress, get_released_index() + 1);
-  }
+  if (FollowerProgress* progress = find_progress(sender)) record_follower_start(*progress, probe.nonce(), now);
   if (!recovery_.has_report(sender)) recovery_.record_contact(sender);
 }
 
@@ -118,7 +114,8 @@ void RaftNode::handle_probe_reply(const proto::RaftMessage& message, Instant now
   if (message.probe_reply().nonce() != recovery_.get_nonce()) return;
   recovery_.record_report(ServerId{message.sender()}, message.probe_reply(), now);
   if (recovery_.is_confirmed()) return;
-  term_ = std::max(term_, message.term());
+  if (is_recovering()) term_ = std::max(term_, message.term());
+  if (message.term() > term_) become_follower(message.term(), now);
   finish_recovery_if_answered(now);
 }
 
@@ -127,13 +124,23 @@ std::vector<ServerId> RaftNode::list_awaited_voters(Instant now) const {
 }
 
 void RaftNode::finish_recovery_if_answered(Instant now) {
-  if (is_recovering() && recovery_.confirm_by_reports(now)) finish_recovery(now);
+  if (recovery_.is_confirmed() || !recovery_.confirm_by_reports(now)) return;
+  if (is_recovering()) return finish_recovery(now);
+  block_vote();
+}
+
+// The wait for a tick lets the last answers arrive in a healthy group, which then needs no confirming entry.
+void RaftNode::tick_recovery(Instant now) {
+  finish_recovery_if_answered(now);
+  if (!is_recovering() || !recovery_.may_join_unconfirmed()) return;
+  count_event<"raft.joined_unconfirmed">();
+  finish_recovery(now);
 }
 
 void RaftNode::finish_recovery(Instant now) {
   const std::optional<proto::RaftMessage> request = std::move(std::get<RecoveringRole>(role_).postponed_vote_request);
   role_ = FollowerRole();
-  voted_for_ = self_;
+  block_vote();
   leader_contact_time_ = now;
   if (log_.get_position(durable_index_) >= recovery_.get_required_position()) {
     recovery_.discard_reports();
@@ -141,7 +148,7 @@ void RaftNode::finish_recovery(Instant now) {
     count_event<"raft.recovered_behind_peers">();
   }
   // A leader that holds a lease has said so in its answer.
-  const bool may_have_issued_lease = recovery_.may_have_issued_lease();
+  const bool may_have_issued_lease = !recovery_.is_confirmed() || recovery_.may_have_issued_lease();
   if (!may_have_issued_lease) issued_lease_expiry_ = now;
   election_deadline_ =
       std::max(now, issued_lease_expiry_) + options_.heartbeat_interval + generate_duration(options_.election_jitter);
@@ -149,7 +156,7 @@ void RaftNode::finish_recovery(Instant now) {
   if (request) handle_vote_request(*request, now);
   const bool is_preferred =
       get_configuration().voters_size() == 1 || (!placement_.members.empty() && placement_.members[0] == self_);
-  if (is_preferred && !may_have_issued_lease && voted_for_ == self_) start_pre_vote(now);
+  if (is_preferred && !may_have_issued_lease && vote_ && vote_->candidate == self_) start_pre_vote(now);
 }
 
 // This replica has led alone from an old disk, while the group had other voters. It may have used their terms, so even

@@ -4,12 +4,12 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <set>
 #include <variant>
 
 #include "common/ids.h"
 #include "common/time.h"
 #include "proto/raft.pb.h"
+#include "raft/quorum.h"
 
 namespace hlfs {
 
@@ -23,16 +23,28 @@ struct FollowerRole {
   std::optional<ServerId> leader;
   std::optional<ServerId> transfer_candidate;
   bool needs_snapshot = false;
+  bool stops_as_voter = false;  // See Append.keeps_stopping_voter.
 };
 
 struct CandidateRole {
   bool is_pre_vote = false;
   bool is_transfer = false;
-  std::set<ServerId> votes;
+  std::map<ServerId, QuorumStatus> votes;
+  std::map<ServerId, uint64_t> peer_nonces;  // Of starts that are known to precede this election.
+};
+
+// A start of a follower, with the first entry, round and send time after the leader has learned of it.
+struct FollowerStart {
+  uint64_t nonce = 0;
+  LogIndex first_index = 0;
+  uint64_t first_round = 0;
+  Instant first_send_time;
 };
 
 // What a leader knows about a follower.
 struct FollowerProgress {
+  QuorumStatus status = QuorumStatus::kConfirmed;  // Of its latest reply.
+  FollowerStart start;                             // Each change begins a new epoch.
   uint64_t epoch = 0;
   LogIndex next_index = 1;
   LogIndex durable_index = 0;
