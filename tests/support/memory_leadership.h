@@ -57,7 +57,7 @@ class MemoryLeadership final : public Leadership {
   Task<> confirm_term() override { co_return; }
   bool is_rebuilding_on(ServerId /*member*/) const override { return false; }
   bool are_members_caught_up() const override { return true; }
-  bool has_majority_with(ServerId /*follower*/) const override { return true; }
+  bool has_quorum_with(std::span<const uint32_t> /*confirmed_followers*/) const override { return true; }
   std::optional<ServerId> select_reading_follower() override { return std::nullopt; }
   Instant get_contact_time() const override { return {}; }
   Instant get_availability_start() const override { return {}; }

@@ -44,10 +44,11 @@ Task<Status> LeaderTracker::send_request(proto::ShardRequest& request, proto::Sh
   state.attempts.push_back(attempt);
   if (!std::exchange(state.is_watched, true)) tasks_.spawn(watch_attempts(shard));
 
-  std::optional<Attestation> attestation;
+  Attestations attestations;
   if (is_read(request))
-    attestation = attestations_.request_attestation(map->shards(shard), attempt.server, request.client_id());
-  attestation ? request.set_attesting_follower(attestation->follower) : request.clear_attesting_follower();
+    attestations = attestations_.request_attestations(map->shards(shard), attempt.server, request.client_id());
+  request.clear_attesting_followers();
+  for (const auto& attestation : attestations) request.add_attesting_followers(attestation.follower);
 
   std::optional<Status> result;
   TaskScope scope;
@@ -64,21 +65,26 @@ Task<Status> LeaderTracker::send_request(proto::ShardRequest& request, proto::Sh
   if (reply.map_version() > maps_.get_map()->version()) maps_.start_refresh(address);
   attempt.unlink();
   if (reply_hook_) co_await reply_hook_();
-  if (!attestation || !reply.needs_attestation()) co_return Status{};
+  if (attestations.empty() || !reply.needs_attestation()) co_return Status{};
   const Instant now = runtime_.get_time();
-  co_return co_await confirm_term(shard, reply.term(), std::move(*attestation), now - attempt.start_time,
+  co_return co_await confirm_term(shard, reply.term(), std::move(attestations), now - attempt.start_time,
                                   std::max<Duration>(options.timeout - (now - attempt.get_progress_time()), 1ms));
 }
 
-// Succeeds if `shard` had no leader after that of `term` when `attestation` was requested.
-Task<Status> LeaderTracker::confirm_term(ShardId shard, Term term, Attestation attestation, Duration reply_latency,
+// Succeeds if `shard` had no leader after that of `term` when `attestations` were requested.
+Task<Status> LeaderTracker::confirm_term(ShardId shard, Term term, Attestations attestations, Duration reply_latency,
                                          Duration timeout) {
   const Instant request_time = runtime_.get_time() - reply_latency;
-  const Duration attestation_timeout = std::min(reply_latency + attestations_.get_grace_period(), timeout);
-  if (co_await run_with_timeout(runtime_, attestation_timeout, attestation.term.get_value()) == term)
-    co_return Status{};
+  const Instant deadline = runtime_.get_time() + std::min(reply_latency + attestations_.get_grace_period(), timeout);
+  bool is_attested = true;
+  for (const auto& attestation : attestations) {
+    const Duration attestation_timeout = std::max<Duration>(deadline - runtime_.get_time(), 0s);
+    if (co_await run_with_timeout(runtime_, attestation_timeout, attestation.term.get_value()) == term) continue;
+    attestations_.record_miss(attestation.follower, runtime_.get_time() - request_time);
+    is_attested = false;
+  }
+  if (is_attested) co_return Status{};
   count_event<"routing.attestation_missed">();
-  attestations_.record_miss(attestation.follower, runtime_.get_time() - request_time);
   proto::ShardRequest request;
   request.set_shard(shard);
   request.mutable_ping()->set_confirms_term(true);

@@ -26,7 +26,7 @@ class LeaderTracker {
   void set_reply_hook(std::function<Task<>()> hook) { reply_hook_ = std::move(hook); }
 
  private:
-  using Attestation = TermAttestations::Attestation;
+  using Attestations = TermAttestations::Attestations;
   struct Attempt : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     ServerId server;
     Instant start_time;
@@ -45,7 +45,7 @@ class LeaderTracker {
     boost::intrusive::list<Attempt, boost::intrusive::constant_time_size<false>> attempts;
   };
 
-  Task<Status> confirm_term(ShardId shard, Term term, Attestation attestation, Duration reply_latency,
+  Task<Status> confirm_term(ShardId shard, Term term, Attestations attestations, Duration reply_latency,
                             Duration timeout);
   void record_failure(ShardId shard, ServerId server, const Error& error);
   // Returns the oldest attempt whose server may no longer lead, or null.

@@ -17,10 +17,9 @@ constexpr Duration kMaximumLatencySample = 5ms;
 
 }  // namespace
 
-std::optional<TermAttestations::Attestation> TermAttestations::request_attestation(const proto::ShardRecord& group,
-                                                                                   ServerId leader,
-                                                                                   uint64_t client_id) {
-  if (group.members_size() < 2) return std::nullopt;
+TermAttestations::Attestations TermAttestations::request_attestations(const proto::ShardRecord& group, ServerId leader,
+                                                                      uint64_t client_id) {
+  if (group.members_size() < 2) return {};
   if (!send_timer_.is_running()) {
     send_timer_.start(0s, [this, client_id] {
       for (auto& [follower, terms] : std::exchange(unsent_requests_, {})) {
@@ -28,8 +27,12 @@ std::optional<TermAttestations::Attestation> TermAttestations::request_attestati
       }
     });
   }
-  const ServerId follower = select_follower(group, leader);
-  return Attestation{follower, unsent_requests_[follower][ShardId{group.id()}]};
+  Attestations attestations;
+  while (std::ssize(attestations) < group.members_size() / 2) {
+    const ServerId follower = select_follower(group, leader, attestations);
+    attestations.push_back({follower, unsent_requests_[follower][ShardId{group.id()}]});
+  }
+  return attestations;
 }
 
 void TermAttestations::record_miss(ServerId follower, Duration elapsed) {
@@ -46,7 +49,8 @@ void TermAttestations::extend_penalty(ServerId follower, Duration duration) {
 }
 
 // Returns the member whose penalty ends first, or has. Among equals, it is the first one after `leader`.
-ServerId TermAttestations::select_follower(const proto::ShardRecord& group, ServerId leader) {
+ServerId TermAttestations::select_follower(const proto::ShardRecord& group, ServerId leader,
+                                           const Attestations& selected) {
   const auto& members = group.members();
   const auto leader_index = static_cast<int>(std::ranges::find(members, leader) - members.begin());
   ServerId follower;
@@ -54,6 +58,7 @@ ServerId TermAttestations::select_follower(const proto::ShardRecord& group, Serv
   for (int offset = 1; offset <= members.size(); ++offset) {
     const ServerId member{members[(leader_index + offset) % members.size()]};
     if (member == leader || penalties_[member].end_time >= earliest_time) continue;
+    if (std::ranges::count(selected, member, &Attestation::follower) > 0) continue;
     follower = member;
     earliest_time = penalties_[member].end_time;
   }

@@ -1,14 +1,14 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
-#include <optional>
 
 #include "routing/map_cache.h"
 
 namespace hlfs {
 
-// Asks followers for their terms, in parallel with the reads that go to their leaders. If a follower and its leader
+// Asks followers for their terms, in parallel with the reads that go to their leaders. If they and their leader
 // are a majority and name the same term, no later leader existed when the read was sent (journal/stopped-clocks.md).
 // The requests of one iteration of the event loop share one message per server.
 class TermAttestations {
@@ -17,12 +17,13 @@ class TermAttestations {
     ServerId follower;
     Future<Term> term;  // 0 if the follower has refused or failed.
   };
+  using Attestations = boost::container::small_vector<Attestation, 2>;
 
   TermAttestations(Runtime& runtime, RpcEndpoint& rpc, MapCache& maps)
       : runtime_(runtime), rpc_(rpc), maps_(maps), send_timer_(runtime) {}
 
-  // Asks a member of `group` other than `leader`, after this call. Returns nullopt if there is none.
-  std::optional<Attestation> request_attestation(const proto::ShardRecord& group, ServerId leader, uint64_t client_id);
+  // Asks as many members of `group` as form a majority with `leader`, after this call.
+  Attestations request_attestations(const proto::ShardRecord& group, ServerId leader, uint64_t client_id);
   // The caller has stopped waiting for `follower` after `elapsed`. Later requests prefer the other members, for a time
   // that is proportional to the delay of its answer.
   void record_miss(ServerId follower, Duration elapsed);
@@ -38,7 +39,7 @@ class TermAttestations {
   };
 
   void extend_penalty(ServerId follower, Duration duration);
-  ServerId select_follower(const proto::ShardRecord& group, ServerId leader);
+  ServerId select_follower(const proto::ShardRecord& group, ServerId leader, const Attestations& selected);
   Task<> fetch_terms(ServerId follower, RequestedTerms terms, uint64_t client_id);
 
   Runtime& runtime_;

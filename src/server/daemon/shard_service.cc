@@ -205,8 +205,9 @@ class ShardService::Implementation {
     // The silence of a leader that has lost its followers makes the sender look for another.
     if (!leadership.has_lease()) return TermProof::kHeartbeatRound;
     if (may_be_outdated(request)) return TermProof::kNone;
-    const bool is_attested = request.message.has_attesting_follower() &&
-                             leadership.has_majority_with(ServerId{request.message.attesting_follower()});
+    const auto& followers = request.message.attesting_followers();
+    const bool is_attested =
+        !followers.empty() && leadership.has_quorum_with({followers.data(), followers.data() + followers.size()});
     return is_attested ? TermProof::kAttestation : TermProof::kHeartbeatRound;
   }
 

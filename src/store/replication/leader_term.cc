@@ -61,7 +61,7 @@ bool LeaderTerm::are_members_caught_up() const {
 }
 
 Task<> LeaderTerm::confirm_term() {
-  if (is_current() && has_majority_with(context_.self)) co_return;
+  if (is_current() && has_quorum_with({})) co_return;
   send_messages_();
   co_await round_waiters_[node_.request_confirmation()].wait();
 }

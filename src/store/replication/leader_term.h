@@ -46,8 +46,8 @@ class LeaderTerm final : public Leadership {
   Task<> confirm_term() override;
   bool is_rebuilding_on(ServerId member) const override;
   bool are_members_caught_up() const override;
-  bool has_majority_with(ServerId follower) const override {
-    return node_.has_majority([&](ServerId voter) { return voter == context_.self || voter == follower; });
+  bool has_quorum_with(std::span<const uint32_t> confirmed_followers) const override {
+    return node_.has_quorum_with(confirmed_followers);
   }
   Instant get_contact_time() const override { return node_.get_contact_time(); }
   Instant get_predecessor_contact_time() const override { return node_.get_predecessor_contact_time(); }

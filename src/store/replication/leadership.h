@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "common/buffer.h"
@@ -66,8 +67,8 @@ class Leadership {
   // Waits until a majority has confirmed that no later leader was elected before this call. The commitment of an entry
   // confirms the same for the time of its proposal. Concurrent calls share one round of heartbeats.
   virtual Task<> confirm_term() = 0;
-  // Whether this replica and `follower` are a majority of the voters.
-  virtual bool has_majority_with(ServerId follower) const = 0;
+  // Whether this replica and `confirmed_followers` are a quorum of the voters.
+  virtual bool has_quorum_with(std::span<const uint32_t> confirmed_followers) const = 0;
   // Whether no later leader exists, provided that this machine's clock has never stopped. Only a hint.
   virtual bool has_lease() const = 0;
 

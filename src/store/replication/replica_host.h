@@ -109,8 +109,8 @@ class ReplicaHost {
   virtual Result<LeaderService*> find_service(ShardId shard) = 0;
   // Whether the local replica will probably create its service within a few round trips.
   virtual bool is_becoming_leader(ShardId shard) const = 0;
-  // Returns the term of the local replica if it is a voter that follows a leader. It has then voted in no later term,
-  // and its next vote reports this call as a contact with that leader.
+  // Returns the term of the local replica if it is a confirmed voter that follows a leader. Its vote has then
+  // elected no later leader, and its next vote reports this call as a contact with that leader.
   virtual std::optional<Term> attest_term(ShardId shard) = 0;
 
   virtual std::vector<ShardId> list_replicas() const = 0;
