@@ -47,6 +47,11 @@ const proto::Configuration& RaftLog::get_configuration(LogIndex index) const {
   return std::prev(configurations_.upper_bound(index))->second;
 }
 
+bool RaftLog::lists_metadata_member_from(LogIndex index, ServerId server) const {
+  return std::any_of(std::prev(configurations_.upper_bound(std::max(index, base_.index))), configurations_.end(),
+                     [server](const auto& item) { return contains_id(item.second.metadata_members(), server); });
+}
+
 void RaftLog::append(proto::LogEntry entry) {
   constexpr uint64_t kEntryOverheadBytes = 96;
   HLFS_CHECK(entry.term() >= get_position(get_last_index()).term, "term={} is older than entry {}", entry.term(),

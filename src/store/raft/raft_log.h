@@ -54,6 +54,8 @@ class RaftLog {
   const proto::Configuration& get_configuration(LogIndex index) const;
   const proto::Configuration& get_latest_configuration() const { return configurations_.rbegin()->second; }
   LogIndex get_latest_configuration_index() const { return configurations_.rbegin()->first; }
+  // Whether a configuration in effect at or after `index` lists `server` as a metadata member.
+  bool lists_metadata_member_from(LogIndex index, ServerId server) const;
 
   void append(proto::LogEntry entry);
   void truncate_after(LogIndex index);

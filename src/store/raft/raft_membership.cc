@@ -30,11 +30,13 @@ void remove_learner(proto::Configuration& configuration, ServerId learner) {
 
 }  // namespace
 
-void RaftNode::set_placement(const std::vector<ServerId>& members, uint64_t version, uint64_t settled_version) {
+void RaftNode::set_placement(const std::vector<ServerId>& members, uint64_t version, uint64_t settled_version,
+                             const std::vector<ServerId>& metadata_members) {
   placement_.is_known = true;
   recovery_.record_settled_version(settled_version);
   if (version < placement_.version) return;
   placement_.version = version;
+  placement_.metadata_members = metadata_members;
   if (std::exchange(placement_.members, members) != members) recovery_.request_probes();
   if (is_sole_leader() && placement_.members.size() > 1 &&
       get_configuration().placement_version() < recovery_.get_settled_version()) {
@@ -56,6 +58,7 @@ void RaftNode::advance_membership(Instant now) {
   if (!configuration && needs_confirmation()) configuration = confirm_removal(get_configuration());
   if (configuration) {
     configuration->set_placement_version(placement_.version);
+    update_metadata_members(*configuration);
     const auto is_leaving = [this](uint32_t member) { return !contains_id(placement_.members, member); };
     configuration->set_has_leaving_member(std::ranges::any_of(configuration->voters(), is_leaving) ||
                                           std::ranges::any_of(configuration->learners(), is_leaving));
@@ -111,7 +114,7 @@ std::optional<proto::Configuration> RaftNode::plan_configuration(Instant now) co
   for (const uint32_t voter : current.voters()) {
     if (voter == self_ || contains_id(placement_.members, voter)) continue;
     std::optional<proto::Configuration> next = plan_voter_removal(ServerId{voter}, now);
-    if (next && 2 * count_voters_with_all_blobs(*next, now) > next->voters_size()) return next;
+    if (next && are_blobs_replicated_in(*next, now)) return next;
   }
   return std::nullopt;
 }
@@ -151,18 +154,11 @@ std::optional<proto::Configuration> RaftNode::plan_voter_removal(ServerId voter,
   return next;
 }
 
-int64_t RaftNode::count_voters_with_all_blobs(const proto::Configuration& configuration, Instant now) const {
-  return std::ranges::count_if(configuration.voters(), [&](uint32_t voter) {
-    if (voter == self_) return !may_lack_blobs_;
-    return is_caught_up(ServerId{voter}, now) && !get_progress(ServerId{voter}).may_lack_blobs;
-  });
-}
-
-// A member that is leaving stays until its successor votes, and while it may have the only copy of a blob.
+// A member that is leaving stays until its successor votes and has the blobs, and while it may have the only copy.
 bool RaftNode::should_keep_member(ServerId member, Instant now) const {
   return contains_id(placement_.members, member) ||
          get_configuration().voters_size() < std::ssize(placement_.members) ||
-         count_voters_with_all_blobs(get_configuration(), now) == 0;
+         count_voters_with_all_blobs(get_configuration(), now) == 0 || !list_incomplete_blob_holders(now).empty();
 }
 
 bool RaftNode::should_exclude(ServerId follower) const {
@@ -207,8 +203,10 @@ std::optional<ServerId> RaftNode::choose_successor(Instant now) const {
   if (!successor || !contains_id(placement_.members, *successor)) return std::nullopt;
   if (!contains_id(placement_.members, self_)) return successor;
   const FollowerProgress& progress = get_progress(*successor);
+  // A metadata member reads every blob from another server.
+  const bool has_more_blobs = is_metadata_member(self_) && !is_metadata_member(*successor);
   const bool is_better =
-      !progress.is_slow && !progress.is_full && (is_slow_ || successor == placement_.members.front());
+      !progress.is_slow && !progress.is_full && (is_slow_ || has_more_blobs || successor == placement_.members.front());
   return is_better ? successor : std::nullopt;
 }
 

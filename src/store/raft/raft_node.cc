@@ -247,6 +247,7 @@ proto::ReplicaStatus RaftNode::get_status(Instant now) const {
   *status.mutable_voters() = get_configuration().voters();
   *status.mutable_learners() = get_configuration().learners();
   *status.mutable_excluded_learners() = get_configuration().excluded_learners();
+  *status.mutable_metadata_members() = get_configuration().metadata_members();
   status.set_is_configuration_committed(log_.get_latest_configuration_index() <= commit_index_ &&
                                         !needs_confirmation());
 
@@ -255,6 +256,7 @@ proto::ReplicaStatus RaftNode::get_status(Instant now) const {
   if (is_leader()) {
     status.set_role(proto::REPLICA_LEADER);
     describe_followers(status, now);
+    for (const ServerId holder : list_incomplete_blob_holders(now)) status.add_incomplete_blob_holders(holder);
   } else if (!is_recovering()) {
     status.set_role(std::holds_alternative<FollowerRole>(role_) ? proto::REPLICA_FOLLOWER : proto::REPLICA_CANDIDATE);
   }

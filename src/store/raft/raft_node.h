@@ -46,7 +46,8 @@ class RaftNode {
   // Sets the members that a leader moves the group to. The first one is the preferred leader. The group is known to
   // have committed the placement of `settled_version`. Before the first call, a recovering node answers no probe, and
   // a sole voter does not finish its recovery.
-  void set_placement(const std::vector<ServerId>& members, uint64_t version, uint64_t settled_version = 0);
+  void set_placement(const std::vector<ServerId>& members, uint64_t version, uint64_t settled_version = 0,
+                     const std::vector<ServerId>& metadata_members = {});
   // While this is false, a sole voter does not act on its placement.
   void set_sole_voter_may_grow(bool may_grow) { sole_voter_may_grow_ = may_grow; }
   // A leader removes a voter only if `guard`, when set, accepts the resulting configuration.
@@ -71,7 +72,7 @@ class RaftNode {
   // While this is set, a leader transfers its leadership to a voter that is not slow, and a transfer selects this
   // replica only if the leader cannot continue and has no other successor.
   void set_slow(bool is_slow) { is_slow_ = is_slow; }
-  // A member leaves the group only if a majority of the remaining voters has all blobs.
+  // Other members keep their copies for a replica that may lack blobs. See raft_blob_holders.cc.
   void set_may_lack_blobs(bool may_lack_blobs) { may_lack_blobs_ = may_lack_blobs; }
   // Whether the group can lose this replica without an election timeout, or has no other voter.
   bool can_stop_safely() const {
@@ -153,6 +154,13 @@ class RaftNode {
   bool is_caught_up(ServerId follower, Instant now) const;
   // Like is_caught_up(), and `follower` is a voter that is neither slow nor stopping.
   bool is_healthy(ServerId follower, Instant now) const;
+  // On a leader: whether `follower` answers its heartbeats in time, and is neither slow, stopping nor full.
+  bool accepts_uploads(ServerId follower, Instant now) const;
+  bool is_metadata_member(ServerId server) const { return contains_id(get_configuration().metadata_members(), server); }
+  // Whether this replica is a metadata member of `configuration`, or is about to join it as one.
+  bool is_metadata_member_in(const proto::Configuration& configuration) const;
+  // A metadata member may delete its copies of the blobs that the entries up to this index have added.
+  LogIndex get_blob_release_index(Instant now) const;
   // On a leader: for how long `follower` has not answered in this term. Returns 0 for any other server.
   Duration get_unresponsive_duration(ServerId follower) const;
   // Returns the other servers of the configuration, a voter under removal and the placement, the leader first.
@@ -256,13 +264,20 @@ class RaftNode {
   bool needs_snapshot(const FollowerProgress& progress) const { return progress.next_index <= log_.get_base().index; }
   bool is_responsive(const FollowerProgress& progress, Instant now) const;
 
+  // raft_blob_holders.cc
+  bool has_all_blobs(ServerId member, Instant now) const;
+  int64_t count_voters_with_all_blobs(const proto::Configuration& configuration, Instant now) const;
+  std::vector<ServerId> list_incomplete_blob_holders(Instant now) const;
+  bool are_blobs_replicated_in(const proto::Configuration& configuration, Instant now) const;
+  LogIndex compute_blob_release_index(ServerId member, Instant now) const;
+  void update_metadata_members(proto::Configuration& configuration) const;
+
   // raft_membership.cc
   void advance_membership(Instant now);
   void propose_configuration(proto::Configuration configuration);
   std::optional<proto::Configuration> plan_configuration(Instant now) const;
   std::optional<proto::Configuration> plan_learner_change(ServerId learner, Instant now) const;
   std::optional<proto::Configuration> plan_voter_removal(ServerId voter, Instant now) const;
-  int64_t count_voters_with_all_blobs(const proto::Configuration& configuration, Instant now) const;
   bool should_keep_member(ServerId member, Instant now) const;
   bool has_exited(ServerId member) const { return exit_detector_ && exit_detector_(member); }
   bool should_exclude(ServerId follower) const;

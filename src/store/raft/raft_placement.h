@@ -10,7 +10,8 @@ namespace hlfs {
 // The newest placement that the cluster map has given to a replica.
 struct RaftPlacement {
   bool is_known = false;
-  std::vector<ServerId> members;  // The first one is the preferred leader.
+  std::vector<ServerId> members;           // The first one is the preferred leader.
+  std::vector<ServerId> metadata_members;  // A subset of `members`. The others are the blob holders.
   uint64_t version = 0;
 };
 

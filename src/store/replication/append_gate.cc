@@ -22,7 +22,8 @@ proto::Command parse_command(const proto::LogEntry& entry) {
 
 void AppendGate::collect_missing_blobs(LogIndex index, std::vector<RequiredBlob>& missing) const {
   const proto::LogEntry& entry = node_.get_log().get_entry(index);
-  if (!entry.adds_blobs()) return;
+  if (!entry.adds_blobs() || contains_id(node_.get_log().get_configuration(index).metadata_members(), context_.self))
+    return;
   const proto::Command command = parse_command(entry);
   for (const proto::BlobReference& blob : command.added_blobs()) {
     if (!blobs_.has_durable_upload(blob.id()))

@@ -38,6 +38,7 @@ Duration BlobScrubber::compute_scrub_duration(const proto::BlobReference& blob, 
 
 std::vector<proto::BlobReference> BlobScrubber::list_blobs(const std::string& start_key) const {
   std::vector<proto::BlobReference> blobs;
+  if (!blobs_.is_holder()) return blobs;
   state_.get_store().scan(std::max<std::string_view>(start_key, kBlobRowsBegin), kBlobRowsEnd,
                           [&](std::string_view /*key*/, std::string_view value) {
                             blobs.push_back(decode_blob_row(value).value());
@@ -48,7 +49,7 @@ std::vector<proto::BlobReference> BlobScrubber::list_blobs(const std::string& st
 
 Task<Status> BlobScrubber::scrub_blob(proto::BlobReference blob) {
   const Status status = co_await blobs_.get_store().verify_blob(blob);
-  if (status || !state_.has_blob_row(blob.id())) co_return Status{};
+  if (status || !state_.has_blob_row(blob.id()) || !blobs_.is_holder()) co_return Status{};
   // The sweep after the pass reports it as missing, and fetches it once there is space.
   if (has_error(status, ErrorCode::kNotFound) && context_.disks.is_full(blob.size())) co_return Status{};
   count_event<"replication.scrub_found_damage">();

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/event_counter.h"
 #include "replication/blob_rows.h"
 
 namespace hlfs {
@@ -29,12 +30,15 @@ void BlobSweeper::tick() {
   if (is_suspended_) return;
   if (generation_ != context_.disks.get_generation()) request_sweep();
   request_sweep_after_errors();
+  if (!blobs_.is_holder()) lost_blobs_.clear();
   erase_deleted_lost_blobs();
-  unchecked_partitions_ |= blobs_.take_unconfirmed_partitions();
+  (blobs_.is_holder() ? unchecked_partitions_ : substitute_partitions_) |= blobs_.take_unconfirmed_partitions();
   const LogIndex deferred_index = blobs_.get_deferred_index();
   const bool are_deferred_blobs_applied =
       checked_index_ < deferred_index && deferred_index <= state_.get_applied().index;
-  if (task_.empty() && (is_sweep_requested_ || unchecked_partitions_.any() || are_deferred_blobs_applied))
+  const bool may_remove_files = substitute_partitions_.any() && blobs_.get_release_index() > 0;
+  if (task_.empty() &&
+      (is_sweep_requested_ || may_remove_files || unchecked_partitions_.any() || are_deferred_blobs_applied))
     task_.spawn(run_rounds());
 }
 
@@ -116,6 +120,11 @@ Task<std::vector<proto::BlobReference>> BlobSweeper::list_rows(size_t partition)
 
 // A file precedes its row and outlasts it. So the rows are read before the files, and each difference is confirmed.
 Task<Result<BlobSweeper::Findings>> BlobSweeper::compare_partition(size_t partition) {
+  if (!blobs_.is_holder()) {
+    HLFS_CO_TRY_ASSIGN(const std::vector<proto::BlobId> ids, co_await list_substitute_files(partition));
+    if (!ids.empty()) substitute_partitions_.set(partition);
+    co_return Findings();
+  }
   const std::vector<proto::BlobReference> rows = co_await list_rows(partition);
   HLFS_CO_TRY_ASSIGN(const std::vector<StoredBlob> files, co_await blobs_.get_store().list_partition(partition));
   Findings findings;
@@ -138,6 +147,45 @@ Task<Result<BlobSweeper::Findings>> BlobSweeper::compare_partition(size_t partit
     if (++lookup_count % (kRowsPerStep / 2) == 0) co_await sleep_for(context_.runtime, kStepDelay);
   }
   co_return findings;
+}
+
+Task<Result<std::vector<proto::BlobId>>> BlobSweeper::list_substitute_files(size_t partition) {
+  HLFS_CO_TRY_ASSIGN(const std::vector<StoredBlob> files, co_await blobs_.get_store().list_partition(partition));
+  std::vector<proto::BlobId> ids;
+  size_t lookup_count = 0;
+  for (const StoredBlob& file : files) {
+    if (state_.has_blob_row(file.name.to_id())) {
+      ids.push_back(file.name.to_id());
+    } else {
+      blobs_.track_file(file.name.to_id());
+    }
+    if (++lookup_count % (kRowsPerStep / 2) == 0) co_await sleep_for(context_.runtime, kStepDelay);
+  }
+  co_return ids;
+}
+
+// Each removal is awaited, so that none follows the sweep after a return to the role of a blob holder. If this fails or
+// is canceled, the next sweep finds the remaining files.
+Task<Status> BlobSweeper::remove_substitute_files() {
+  BlobPartitionSet partitions = std::exchange(substitute_partitions_, {});
+  HLFS_CO_TRY_ASSIGN(const BlobPartitionSet existing_partitions, co_await blobs_.get_store().list_partitions());
+  partitions &= existing_partitions;
+  for (size_t partition = 0; partition < kBlobPartitionCount; partitions.reset(partition++)) {
+    if (!partitions.test(partition)) continue;
+    HLFS_CO_TRY_ASSIGN(const std::vector<proto::BlobId> ids, co_await list_substitute_files(partition));
+    const LogIndex applied_index = state_.get_applied().index;
+    for (const proto::BlobId& id : ids) {
+      while (blobs_.get_release_index() > 0 && blobs_.get_release_index() < applied_index) {
+        co_await sleep_for(context_.runtime, context_.options.raft.tick_interval);
+      }
+      if (blobs_.get_release_index() == 0) {
+        substitute_partitions_ |= partitions;
+        co_return Status();
+      }
+      if (co_await blobs_.get_store().remove_blob_paced(id)) count_event<"replication.substitute_copy_removed">();
+    }
+  }
+  co_return Status();
 }
 
 Task<Status> BlobSweeper::check_partitions() {
@@ -217,6 +265,7 @@ Task<Status> BlobSweeper::run_round() {
     if (unchecked_partitions_.any()) break;
     if (counts.misplaced_count > 0) HLFS_CO_TRY(co_await relocate_partition(partition));
   }
+  if (substitute_partitions_.any() && blobs_.get_release_index() > 0) HLFS_CO_TRY(co_await remove_substitute_files());
   co_return status;
 }
 

@@ -1,6 +1,7 @@
 // Compares the blob files of a replica with its rows: after a start, a snapshot, a scrub, and any change of the
 // server's disks. It releases the files without a row, fetches the blobs without a file, and moves blobs to their
 // preferred disks. It keeps no durable state, so it treats an empty, an old and a returned disk alike.
+// On a metadata member it fetches nothing, and removes the files that every blob holder has.
 #pragma once
 
 #include <cstdint>
@@ -37,7 +38,9 @@ class BlobSweeper {
             checked_generation_ != context_.disks.get_generation());
   }
   // Also covers the first sweep of a replica that started empty.
-  bool may_lack_blobs() const { return !checked_generation_ || is_checking() || count_missing_blobs() > 0; }
+  bool may_lack_blobs() const {
+    return !checked_generation_ || is_checking() || count_missing_blobs() > 0 || blobs_.may_skip_blobs();
+  }
   // The error with which the last check has failed.
   const std::optional<Error>& get_listing_error() const { return listing_error_; }
   // The blobs without a file that are still being fetched.
@@ -64,6 +67,9 @@ class BlobSweeper {
   Task<std::vector<proto::BlobReference>> list_rows(size_t partition);
   // Also releases the files without a row.
   Task<Result<Findings>> compare_partition(size_t partition);
+  // Returns the files that have a row, and releases the others.
+  Task<Result<std::vector<proto::BlobId>>> list_substitute_files(size_t partition);
+  Task<Status> remove_substitute_files();
   Task<Status> check_partitions();
   Task<Status> restore_partition(size_t partition);
   Task<Status> relocate_partition(size_t partition);
@@ -82,6 +88,7 @@ class BlobSweeper {
   bool is_sweep_requested_ = true;
   bool is_suspended_ = false;
   BlobPartitionSet unchecked_partitions_;
+  BlobPartitionSet substitute_partitions_;  // Those in which a metadata member may have a file with a row.
   std::optional<Error> listing_error_;
   std::map<size_t, Counts> counts_;  // By partition, of those in which a check has found a difference.
   std::set<PartitionAndName> lost_blobs_;

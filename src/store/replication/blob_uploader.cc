@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 #include "common/check.h"
@@ -16,6 +17,7 @@ struct UploadProgress {
   std::map<ServerId, std::optional<Status>> outcomes;
   Notifier changed;
   Buffer content;
+  Instant start_time;
   std::optional<Instant> quorum_time;
   std::set<ServerId> late_followers;
   std::optional<LogIndex> entry_index;  // Of the first entry that adds the blob.
@@ -53,13 +55,31 @@ constexpr size_t kFullBacklogsPerServer = 4;
 // `operation_timeout` of a client.
 constexpr Duration kMemberReturnTimeout = 4min;
 
+// In a group with metadata members.
+constexpr int64_t kCopyCount = 3;
+
+int64_t get_required_copy_count(const proto::Configuration& configuration) {
+  const int64_t majority_count = configuration.voters_size() / 2 + 1;
+  return configuration.metadata_members().empty() ? majority_count : std::min(majority_count, kCopyCount);
+}
+
+template <class Predicate>
+int64_t count_voters(const proto::Configuration& configuration, Predicate predicate) {
+  return std::ranges::count_if(configuration.voters(), [&](uint32_t voter) { return predicate(ServerId{voter}); });
+}
+
+template <class Predicate>
+bool has_required_copies(const proto::Configuration& configuration, Predicate has_copy) {
+  return count_voters(configuration, has_copy) >= get_required_copy_count(configuration);
+}
+
 Task<Status> send_blob(const ReplicaContext& context, ShardId shard, ServerId receiver, proto::BlobReference blob,
                        Buffer content, bool is_move, std::shared_ptr<TransferState> transfers) {
   proto::StoreBlobRequest request;
   request.set_is_move(is_move);
   request.set_shard(shard);
   *request.mutable_blob() = std::move(blob);
-  Instant& progress_time = transfers->progress_times.at(receiver);
+  Instant& progress_time = transfers->progress_times[receiver];
   const TrafficClass traffic_class = is_move ? TrafficClass::kBackground : TrafficClass::kReplication;
   HLFS_CO_TRY(co_await context.call_peer(
       receiver, kStoreBlobMethod, request,
@@ -142,9 +162,8 @@ uint64_t BlobUploader::get_watermark() const {
 
 bool BlobUploader::are_uploads_durable_in(const proto::Configuration& configuration) const {
   return std::ranges::all_of(*registered_uploads_, [&](const auto& upload) {
-    const auto is_stored = [&](uint32_t voter) { return upload.second->is_stored(ServerId{voter}); };
-    return !upload.second->quorum_time ||
-           2 * std::ranges::count_if(configuration.voters(), is_stored) > configuration.voters_size();
+    const auto is_stored = [&](ServerId voter) { return upload.second->is_stored(voter); };
+    return !upload.second->quorum_time || has_required_copies(configuration, is_stored);
   });
 }
 
@@ -170,6 +189,7 @@ Task<Result<Upload>> BlobUploader::upload_blob(Buffer content, bool is_move) {
 }
 
 std::optional<ServerId> BlobUploader::select_first_follower() {
+  if (has_substitutes()) return std::nullopt;
   const Instant now = context_.runtime.get_time();
   std::optional<ServerId> selected;
   for (const ServerId peer : node_.list_peers()) {
@@ -199,7 +219,9 @@ void BlobUploader::start_transfers(const proto::BlobReference& blob, bool is_mov
   }
   const Instant now = context_.runtime.get_time();
   for (const ServerId peer : node_.list_peers()) {
-    if (peer == first_follower || !node_.is_replicating_to(peer, now)) continue;
+    if (peer == first_follower || node_.is_metadata_member(peer) || !node_.is_replicating_to(peer, now)) continue;
+    // This blob holder would limit the rate of uploads. It fetches the blob at its own rate instead.
+    if (has_substitutes() && backlogs_[peer].transfer_count > 0 && !node_.accepts_uploads(peer, now)) continue;
     background_tasks_.spawn(record_outcome(
         progress, peer,
         first_follower ? defer_transfer(context_.runtime, transfers_, make_transfer(peer)) : make_transfer(peer)));
@@ -208,23 +230,61 @@ void BlobUploader::start_transfers(const proto::BlobReference& blob, bool is_mov
       record_outcome(progress, context_.self, blobs_.store_upload(blob, progress->content, is_move)));
 }
 
+bool BlobUploader::is_copy_expected(const UploadProgress& progress, ServerId voter) const {
+  if (!progress.may_be_stored(voter)) return false;
+  if (progress.is_stored(voter) || voter == context_.self) return true;
+  const Instant now = context_.runtime.get_time();
+  const Instant progress_time = std::max(progress.start_time, transfers_->progress_times.at(voter));
+  return node_.accepts_uploads(voter, now) && now < progress_time + context_.options.upload_straggler_timeout;
+}
+
+int64_t BlobUploader::start_substitute_transfers(const proto::BlobReference& blob, bool is_move) {
+  const std::shared_ptr<UploadProgress> progress = registered_uploads_->at(blob.id().sequence());
+  const auto count_expected_copies = [&] {
+    return count_voters(node_.get_log().get_latest_configuration(),
+                        [&](ServerId voter) { return is_copy_expected(*progress, voter); });
+  };
+  if (count_expected_copies() >= kCopyCount) return kCopyCount;
+  const Instant now = context_.runtime.get_time();
+  std::vector<ServerId> peers = node_.list_peers();
+  std::ranges::sort(peers, {}, [&](ServerId peer) {
+    return std::tuple(!node_.accepts_uploads(peer, now), node_.is_metadata_member(peer), peer);
+  });
+  for (const ServerId peer : peers) {
+    if (progress->outcomes.contains(peer) || !node_.is_voter(peer) || !node_.is_replicating_to(peer, now)) continue;
+    count_event<"replication.substitute_transfer_started">();
+    background_tasks_.spawn(record_outcome(
+        progress, peer, send_blob(context_, shard_, peer, blob, progress->content, is_move, transfers_)));
+    if (count_expected_copies() >= kCopyCount) break;
+  }
+  return count_expected_copies();
+}
+
 Task<Status> BlobUploader::replicate_blob(proto::BlobReference blob, Buffer content, bool is_move) {
   const std::shared_ptr<UploadProgress> progress = registered_uploads_->at(blob.id().sequence());
   progress->content = std::move(content);
+  progress->start_time = context_.runtime.get_time();
   start_transfers(blob, is_move);
 
-  const auto has_quorum = [&](bool (UploadProgress::*predicate)(ServerId) const) {
-    return node_.has_majority([&](ServerId voter) { return (*progress.*predicate)(voter); });
-  };
-  while (!has_quorum(&UploadProgress::is_stored) || !progress->outcomes.at(context_.self)) {
-    if (!has_quorum(&UploadProgress::may_be_stored)) {
+  while (true) {
+    const proto::Configuration& configuration = node_.get_log().get_latest_configuration();
+    // After an exclusion, two copies are a majority, but a third voter that is up still gets one first.
+    const int64_t copy_count = std::max(get_required_copy_count(configuration),
+                                        has_substitutes() ? start_substitute_transfers(blob, is_move) : 0);
+    const auto is_stored = [&](ServerId voter) { return progress->is_stored(voter); };
+    if (count_voters(configuration, is_stored) >= copy_count && progress->outcomes.at(context_.self)) break;
+    if (!has_required_copies(configuration, [&](ServerId voter) { return progress->may_be_stored(voter); })) {
       // One full disk beside an unresponsive or excluded replica is a temporary failure, until kMemberReturnTimeout.
       if (may_majority_have_space(*progress, node_) && !node_.is_majority_full()) {
         co_return make_error(ErrorCode::kUnreachable, "a majority of the replicas could not store the blob");
       }
       co_return make_error(ErrorCode::kNoSpace, "shard {} has no free space", shard_);
     }
-    co_await progress->changed.wait();
+    if (has_substitutes()) {
+      co_await wait_with_timeout(context_.runtime, progress->changed, context_.options.raft.tick_interval);
+    } else {
+      co_await progress->changed.wait();
+    }
   }
   // Only here could another leader accept the request. Each change of the leader delays the reclamation of space.
   if (!progress->is_stored(context_.self)) {

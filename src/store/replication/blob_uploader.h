@@ -7,6 +7,9 @@
 //
 // Copies that share the leader's link all finish late. So a large blob goes to one follower first, if that completes
 // the majority, and the other transfers are deferred while any such first transfer runs.
+//
+// With metadata members, an upload needs three copies, so that any two voters can fail. A metadata member substitutes
+// for each blob holder that is down, slow or full.
 #pragma once
 
 #include <cstdint>
@@ -49,9 +52,14 @@ class BlobUploader {
     std::multiset<LogIndex> entry_indexes;  // Of those whose entry is proposed.
   };
 
+  bool has_substitutes() const { return !node_.get_log().get_latest_configuration().metadata_members().empty(); }
   // Returns the follower that gets the first transfer, or nullopt if all should start at once.
   std::optional<ServerId> select_first_follower();
   void start_transfers(const proto::BlobReference& blob, bool is_move);
+  // Whether `voter` has the blob, or will probably have it soon.
+  bool is_copy_expected(const UploadProgress& progress, ServerId voter) const;
+  // Starts transfers to further voters until three copies are expected. Returns their number, up to three.
+  int64_t start_substitute_transfers(const proto::BlobReference& blob, bool is_move);
   Task<Status> replicate_blob(proto::BlobReference blob, Buffer content, bool is_move);
   // Whether the upload may succeed although some of its transfers are unfinished.
   bool may_finish_early(const UploadProgress& progress);
@@ -59,7 +67,7 @@ class BlobUploader {
   Duration get_straggler_timeout(const UploadProgress& progress, ServerId follower) const;
   Task<> wait_for_stragglers(UploadProgress& progress, bool is_move);
   Task<> track_late_transfer(std::shared_ptr<UploadProgress> progress, ServerId follower);
-  // Whether each completed upload is also on a majority of the voters of `configuration`.
+  // Whether each completed upload also has its required copies on the voters of `configuration`.
   bool are_uploads_durable_in(const proto::Configuration& configuration) const;
 
   const ReplicaContext& context_;

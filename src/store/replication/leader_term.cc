@@ -89,7 +89,9 @@ Task<Result<Buffer>> LeaderTerm::read_blob(proto::BlobReference blob, uint32_t o
 std::optional<ServerId> LeaderTerm::select_reading_follower() {
   std::vector<ServerId> followers = node_.list_peers();
   const Instant now = context_.runtime.get_time();
-  std::erase_if(followers, [&](ServerId follower) { return !node_.is_healthy(follower, now); });
+  std::erase_if(followers, [&](ServerId follower) {
+    return !node_.is_healthy(follower, now) || node_.is_metadata_member(follower);
+  });
   const size_t index = next_reader_index_++ % (followers.size() + 1);
   return index < followers.size() ? std::optional(followers[index]) : std::nullopt;
 }

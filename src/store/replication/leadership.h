@@ -89,14 +89,14 @@ class Leadership {
   // Lets another member lead, if one can, until this server has `byte_count` available for blobs.
   virtual void require_leader_space(uint64_t byte_count) = 0;
 
-  // Stores `content` on a majority, and sends it to every responsive replica. Fails with kNoSpace or kUnreachable.
+  // Stores `content` on a majority, and sends it to every responsive blob holder. Fails with kNoSpace or kUnreachable.
   // It is kUnreachable if only this replica is full, which then transfers its leadership.
   // With `is_move`, the caller limits the rate of its uploads, and the disks do not delay them.
   virtual Task<Result<Upload>> upload_blob(Buffer content, bool is_move) = 0;
   // Returns verified bytes. Reads another replica, and repairs the local copy, if that copy is corrupt. Fails with
   // kNotFound if a command has deleted the blob, and with kUnreachable or kCorruption if no good copy is available.
   virtual Task<Result<Buffer>> read_blob(proto::BlobReference blob, uint32_t offset, uint32_t length) = 0;
-  // Rotates among this replica, for which it returns nullopt, and the followers that are caught up and not slow.
+  // Rotates among this replica, for which it returns nullopt, and the blob holders that are caught up and not slow.
   virtual std::optional<ServerId> select_reading_follower() = 0;
   // Like read_blob() for the whole content, as background work: paced, and without the page cache.
   virtual Task<Result<Buffer>> export_blob(proto::BlobReference blob) = 0;

@@ -92,7 +92,7 @@ Replica::Replica(const ReplicaContext& context, SharedLog& log, ShardId shard, S
 Replica::~Replica() { leader_term_.reset(); }
 
 void Replica::set_placement(const GroupPlacement& placement, StartMode mode) {
-  node_.set_placement(placement.members, placement.version, placement.settled_version);
+  node_.set_placement(placement.members, placement.version, placement.settled_version, placement.metadata_members);
   node_.set_sole_voter_may_grow(placement.sole_voter_may_grow);
   if (mode == StartMode::kBootstrap) node_.bootstrap(placement.members, context_.runtime.get_time());
   schedule_output();
@@ -237,6 +237,8 @@ void Replica::flush_output() {
     has_lost_log_ = false;
     log_.set_lost_log(shard_, false);
   }
+  // The gate may have passed an entry without its blobs since the last tick.
+  node_.set_may_lack_blobs(sweeper_.may_lack_blobs());
   for (proto::RaftMessage& message : node_.take_messages(context_.runtime.get_time())) {
     message.set_shard(shard_);
     if (message.has_timeout_now() && service_state_ && service_state_->term == message.term()) {
@@ -463,9 +465,10 @@ proto::ReplicaStatus Replica::get_status() const {
   status.set_is_serving(leader_term_ != nullptr);
   status.set_is_importing(!snapshot_task_.empty() ||
                           context_.runtime.get_time() < blobs_.get_move_upload_time() + kImportIdleDuration);
-  status.set_damaged_blob_count(std::max(scrubber_.get_damaged_count(), sweeper_.count_lost_blobs()));
+  if (blobs_.is_holder())
+    status.set_damaged_blob_count(std::max(scrubber_.get_damaged_count(), sweeper_.count_lost_blobs()));
   status.set_row_bytes(state_.get_store().estimate_size());
-  status.set_is_checking_blobs(sweeper_.is_checking());
+  status.set_is_checking_blobs(blobs_.is_holder() && sweeper_.is_checking());
   status.set_missing_blob_count(sweeper_.count_missing_blobs());
   status.set_misplaced_blob_count(sweeper_.count_misplaced_blobs());
   const auto report_error = [&](std::string_view activity, const std::optional<Error>& error) {

@@ -59,7 +59,10 @@ bool ReplicaBlobs::has_durable_upload(const proto::BlobId& id) const {
 }
 
 void ReplicaBlobs::track_file(const proto::BlobId& id, std::optional<uint64_t> durable_generation) {
-  if (state_.has_blob_row(id)) return;
+  if (state_.has_blob_row(id)) {
+    if (!is_holder()) unconfirmed_partitions_.set(get_blob_name(id).get_partition());
+    return;
+  }
   if (BlobKey(id) >= state_.get_watermark()) {
     PendingFile& file = pending_[BlobKey(id)];
     file.durable_generation = std::max(file.durable_generation, durable_generation);
@@ -99,10 +102,16 @@ bool ReplicaBlobs::needs_early_flush() const {
 }
 
 void ReplicaBlobs::handle_applied(const proto::Command& command) {
+  if (was_holder_ != is_holder()) {
+    was_holder_ = is_holder();
+    unconfirmed_partitions_.set();
+    defer_blobs(state_.get_applied().index);
+  }
   for (const proto::BlobReference& blob : command.added_blobs()) {
-    if (!has_durable_upload(blob.id()) || pending_.at(BlobKey(blob.id())).is_misplaced) {
-      unconfirmed_partitions_.set(get_blob_name(blob.id()).get_partition());
-    }
+    const bool needs_sweep = is_holder()
+                                 ? !has_durable_upload(blob.id()) || pending_.at(BlobKey(blob.id())).is_misplaced
+                                 : pending_.contains(BlobKey(blob.id()));
+    if (needs_sweep) unconfirmed_partitions_.set(get_blob_name(blob.id()).get_partition());
     pending_.erase(BlobKey(blob.id()));
   }
   for (const proto::BlobId& id : command.deleted_blobs()) release_file(BlobKey(id));
@@ -115,17 +124,25 @@ void ReplicaBlobs::handle_applied(const proto::Command& command) {
 }
 
 // The fetches of a rebuild start at each peer in turn, to use the links and disks of all. Others start at the leader.
+// Metadata members follow the blob holders, since they have few blobs.
 std::vector<ServerId> ReplicaBlobs::rank_peers(bool is_rebuild) {
   std::vector<ServerId> peers;
+  std::vector<ServerId> metadata_peers;
   std::vector<ServerId> failed_peers;
   const Instant now = context_.runtime.get_time();
   std::erase_if(fetch_failure_times_,
                 [now](const auto& failure) { return now - failure.second > kFetchFailureLifetime; });
   for (const ServerId peer : node_.list_peers()) {
-    const bool has_failed = fetch_failure_times_.contains(peer) && (is_rebuild || peer != node_.get_leader());
-    (has_failed ? failed_peers : peers).push_back(peer);
+    const bool is_first = !is_rebuild && peer == node_.get_leader();
+    if ((!is_first && fetch_failure_times_.contains(peer)) ||
+        (node_.is_leader() && !node_.is_replicating_to(peer, now))) {
+      failed_peers.push_back(peer);
+    } else {
+      (!is_first && node_.is_metadata_member(peer) ? metadata_peers : peers).push_back(peer);
+    }
   }
   if (is_rebuild && !peers.empty()) std::ranges::rotate(peers, peers.begin() + fetch_count_++ % std::ssize(peers));
+  peers.insert(peers.end(), metadata_peers.begin(), metadata_peers.end());
   peers.insert(peers.end(), failed_peers.begin(), failed_peers.end());
   return peers;
 }
@@ -158,7 +175,7 @@ Task<Result<Buffer>> ReplicaBlobs::fetch_blob(RequiredBlob required, bool may_re
     has_unreadable_copy |= is_unreadable;
     have_all_answered &= response.has_value() || is_unreadable;
     if (!response || response->is_missing()) {
-      fetch_failure_times_[peer] = context_.runtime.get_time();
+      if (!response || !node_.is_metadata_member(peer)) fetch_failure_times_[peer] = context_.runtime.get_time();
       continue;
     }
     if (response->is_deleted()) co_return make_error(ErrorCode::kNotFound, "the blob was deleted");
@@ -217,7 +234,7 @@ bool ReplicaBlobs::may_defer_blobs(const proto::Configuration& configuration) co
 }
 
 Task<Status> ReplicaBlobs::restore_blob(proto::BlobReference blob) {
-  if (!state_.has_blob_row(blob.id())) co_return Status();
+  if (!state_.has_blob_row(blob.id()) || !is_holder()) co_return Status();
   // Disks that fill together can each lack a few acknowledged blobs. Those get the same reserve as in AppendGate.
   const uint64_t file_bytes = kDiskBlockBytes + blob.size();
   const ReserveUse reserve_use = context_.disks.is_full(file_bytes) ? ReserveUse::kQuarter : ReserveUse::kNone;
@@ -282,7 +299,7 @@ Task<Status> ReplicaBlobs::repair_blob(proto::BlobReference blob) {
 Task<Result<Buffer>> ReplicaBlobs::fetch_and_repair(proto::BlobReference blob) {
   HLFS_CO_TRY_ASSIGN(const Buffer content,
                      co_await fetch_blob({blob, state_.get_applied().index}, /*may_repair=*/false));
-  std::ignore = co_await replace_file(blob, content);  // The scrub reports a copy that stays damaged.
+  if (is_holder()) std::ignore = co_await replace_file(blob, content);  // The scrub reports a copy that stays damaged.
   co_return content;
 }
 
@@ -317,7 +334,7 @@ Task<> ReplicaBlobs::serve_fetch(proto::FetchBlobRequest request, IncomingCall c
   Result<Buffer> content = co_await store_.export_blob(request.blob());
   if (!content && retained_content) content = *retained_content;
   const bool is_local_error_transient = has_error(content, ErrorCode::kIoError);
-  if (!content && request.may_repair()) {
+  if (!content && request.may_repair() && (is_holder() || node_.is_leader())) {
     const std::optional<std::string> row = state_.get_store().get(encode_blob_key(request.blob().id()));
     if (row) content = co_await fetch_and_repair(decode_blob_row(*row).value());
   }

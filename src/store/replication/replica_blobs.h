@@ -2,6 +2,9 @@
 //
 // A file without a row is pending: an upload that a later entry may add. It is deleted once the applied watermark
 // passes its id.
+//
+// A blob holder has a file for each row. A metadata member has only those that it has stored as a substitute or as a
+// former blob holder, until the blob holders have them.
 #pragma once
 
 #include <deque>
@@ -34,6 +37,16 @@ class ReplicaBlobs {
   ReplicaBlobs(const ReplicaContext& context, ShardId shard, const RaftNode& node, const StateMachine& state);
 
   BlobStore& get_store() { return store_; }
+  // According to the applied configuration.
+  bool is_holder() const { return !contains_id(state_.get_state().configuration().metadata_members(), context_.self); }
+  // Whether the applied or a later configuration lets entries pass without their blobs.
+  bool may_skip_blobs() const {
+    return node_.get_log().lists_metadata_member_from(state_.get_applied().index, context_.self);
+  }
+  // See RaftNode::get_blob_release_index().
+  LogIndex get_release_index() const {
+    return is_holder() ? 0 : node_.get_blob_release_index(context_.runtime.get_time());
+  }
 
   // Stores an upload durably, and tracks it until it is added or abandoned.
   Task<Status> store_upload(proto::BlobReference blob, Buffer content, bool is_move);
@@ -67,7 +80,8 @@ class ReplicaBlobs {
   bool needs_early_flush() const;
   // Call after each applied command, and with an empty one after a snapshot.
   void handle_applied(const proto::Command& command);
-  // Returns, once, the partitions of the blobs that were added without being known to be durable here.
+  // Returns, once, the partitions of the blobs that were added without being known to be durable here. On a
+  // metadata member, they are those that may have a file.
   BlobPartitionSet take_unconfirmed_partitions() { return std::exchange(unconfirmed_partitions_, {}); }
 
   // Makes `blobs` durable here, from any peer, except those that are deleted, or lost on every replica. Unless they
@@ -130,6 +144,7 @@ class ReplicaBlobs {
   BlobPartitionSet unconfirmed_partitions_;
   std::map<ServerId, Instant> fetch_failure_times_;
   LogIndex deferred_index_ = 0;
+  bool was_holder_ = is_holder();  // At the last handle_applied().
   int64_t fetch_count_ = 0;
   Instant upload_failure_time_ = Instant::min();
   Instant move_upload_time_ = Instant::min();

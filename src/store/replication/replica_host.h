@@ -28,7 +28,9 @@ class DiskSet;
 struct GroupPlacement {
   // The first member is the preferred leader. Not empty.
   std::vector<ServerId> members;
-  // Grows with every change of `members` (the map's version will do). A group never returns to an older placement.
+  // The last of `members`, which store blobs only as substitutes.
+  std::vector<ServerId> metadata_members;
+  // Grows with every change of these lists (the map's version will do). A group never returns to an older placement.
   uint64_t version = 0;
   // The newest version that the group is known to have reached. Record it before any former member deletes its replica.
   uint64_t settled_version = 0;

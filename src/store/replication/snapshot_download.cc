@@ -53,6 +53,7 @@ Task<Status> SnapshotDownload::acquire_blobs(const proto::SnapshotChunk& chunk, 
     if (BlobKey(blob.id()) >= first_id && !state_.has_blob_row(blob.id()))
       required.push_back({blob, chunk.applied_index(), /*is_rebuild=*/true, may_defer});
   }
+  has_deferred_blobs_ |= node_.is_metadata_member_in(chunk.state().configuration());
   // Each attempt of a full replica would transfer blobs that it cannot store.
   if (!has_deferred_blobs_) {
     const Status status = co_await blobs_.acquire_blobs(std::move(required));

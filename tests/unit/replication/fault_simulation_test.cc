@@ -30,9 +30,18 @@ ReplicaClusterOptions generate_options(uint64_t seed) {
   return options;
 }
 
+ReplicaClusterOptions generate_five_voter_options(uint64_t seed) {
+  ReplicaClusterOptions options = generate_options(seed);
+  options.server_count += 5 - options.group_size;
+  options.group_size = 5;
+  options.has_metadata_members = true;
+  return options;
+}
+
 class FaultSimulation {
  public:
-  explicit FaultSimulation(uint64_t seed) : options_(generate_options(seed)), cluster_(options_) {}
+  explicit FaultSimulation(ReplicaClusterOptions options) : options_(std::move(options)), cluster_(options_) {}
+  explicit FaultSimulation(uint64_t seed) : FaultSimulation(generate_options(seed)) {}
 
   // Returns the trace hash.
   uint64_t run_faults() {
@@ -142,7 +151,7 @@ class FaultSimulation {
     std::vector<uint32_t> members(options_.server_count);
     std::iota(members.begin(), members.end(), 0);
     std::shuffle(members.begin(), members.end(), std::mt19937_64(simulator_.generate_random()));
-    members.resize(options_.group_size);
+    members.resize(options_.has_metadata_members && simulator_.generate_boolean(0.3) ? 3 : options_.group_size);
     spdlog::info("shard {} moves to {}", shard, fmt::join(members, ","));
     cluster_.move_group(shard, members);
   }
@@ -217,11 +226,22 @@ TEST(FaultSimulationTest, GroupsStaySafeAndConverge) {
     if (name == "replication.diverged_replica_discarded") continue;
     // These faults restore no disk of a sole voter, because an isolated one cannot detect that.
     if (name == "raft.obsolete_sole_voter_detected") continue;
+    // MetadataMemberTest covers these.
+    if (name.starts_with("replication.substitute_")) continue;
     // BlobDiskTest covers this.
     if (name == "replication.orphaned_blobs_removed") continue;
     // test_damage_reports.py covers this.
     if (name == "replication.corrupt_rows_detected") continue;
     if (name.starts_with("raft.") || name.starts_with("replication.")) EXPECT_GT(count, 0) << name;
+  }
+}
+
+TEST(FaultSimulationTest, GroupsWithMetadataMembersStaySafeAndConverge) {
+  for (const uint64_t seed : list_seeds(100)) {
+    std::printf("seed=%lu\n", seed);
+    std::fflush(stdout);
+    FaultSimulation(generate_five_voter_options(seed)).run_faults();
+    ASSERT_FALSE(HasFailure()) << "seed=" << seed;
   }
 }
 

@@ -159,6 +159,9 @@ void ReplicaCluster::move_group(uint32_t shard, const std::vector<uint32_t>& mem
   Group& group = groups_.at(shard);
   group.placement = {.version = ++map_version_, .settled_version = group.placement.settled_version};
   for (const uint32_t member : members) group.members.insert(group.placement.members.emplace_back(member));
+  if (options_.has_metadata_members) {
+    group.placement.metadata_members.assign(group.placement.members.begin() + 3, group.placement.members.end());
+  }
 }
 
 std::optional<proto::ReplicaStatus> ReplicaCluster::get_status(uint32_t server, uint32_t shard) {
@@ -185,7 +188,8 @@ size_t ReplicaCluster::count_blob_files(uint32_t server, uint32_t shard) {
 
 std::string ReplicaCluster::find_blob_difference(uint32_t server, uint32_t shard) {
   ReplicaHost& host = *get_server(server).host;
-  const std::vector<proto::BlobReference> blobs = list_blob_rows(*host.find_rows(ShardId{shard}));
+  std::vector<proto::BlobReference> blobs = list_blob_rows(*host.find_rows(ShardId{shard}));
+  if (contains_id(groups_[shard].placement.metadata_members, server)) blobs.clear();
   if (count_blob_files(server, shard) != blobs.size()) {
     return fmt::format("server {} has {} files for {} blobs", server, count_blob_files(server, shard), blobs.size());
   }

@@ -18,7 +18,8 @@ struct ReplicaClusterOptions {
   uint64_t seed = 1;
   uint32_t server_count = 3;
   uint32_t group_count = 1;
-  uint32_t group_size = 3;  // Group N starts on servers N, N + 1, ...
+  uint32_t group_size = 3;            // Group N starts on servers N, N + 1, ...
+  bool has_metadata_members = false;  // The members after the third.
   bool runs_random_operations = false;
   ReplicationOptions replication = make_simulation_replication_options();
   std::vector<DriveOptions> blob_drives;  // Of each server.
@@ -68,7 +69,8 @@ class ReplicaCluster {
   void set_random_operations(bool is_enabled) { options_.runs_random_operations = is_enabled; }
 
   // Waits until every group is on its placement under its preferred leader, with equal rows on all replicas, and with
-  // a good file for each blob row and no other file. Returns what is still wrong after `timeout`, or nothing.
+  // a good file for each blob row on the blob holders, and no other file. Returns what is still wrong after `timeout`,
+  // or nothing.
   std::string wait_for_convergence(Duration timeout = 60s);
 
  private:
