@@ -41,9 +41,9 @@ bool ClockWitnesses::record_machine(ServerId server, const proto::ShardReply& re
   if (has_seen_other_machine_) return false;
   if (has_seen_local_majority_) return true;
   local_servers_.insert(server);
-  const auto& members = router_.get_maps().get_map()->shards(reply.shard()).members();
+  const std::vector<ServerId> members = list_voters(router_.get_maps().get_map()->shards(reply.shard()));
   const auto is_local = [this](uint32_t member) { return local_servers_.contains(ServerId{member}); };
-  has_seen_local_majority_ = 2 * std::ranges::count_if(members, is_local) > members.size();
+  has_seen_local_majority_ = 2 * std::ranges::count_if(members, is_local) > std::ssize(members);
   return has_seen_local_majority_;
 }
 
@@ -69,7 +69,7 @@ void ClockWitnesses::record_reply(ServerId server, Instant request_time, const p
 void ClockWitnesses::start_discovery() {
   if (!discovery_shard_ || !discovery_.empty()) return;
   const ClusterMapHandle map = router_.get_maps().get_map();
-  for (const uint32_t member : map->shards(*discovery_shard_).members()) {
+  for (const uint32_t member : list_voters(map->shards(*discovery_shard_))) {
     const auto shard = std::ranges::find_if(map->shards(), [member](const proto::ShardRecord& record) {
       return get_shard_server(record) == member && !is_abandoned(record);
     });

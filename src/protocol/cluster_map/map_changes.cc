@@ -93,7 +93,7 @@ Status check_descriptor_limits(const proto::ClusterMap& map, const StatusIndex& 
 std::vector<size_t> count_replicas(const proto::ClusterMap& map) {
   std::vector<size_t> replica_counts(map.servers_size());
   for (const proto::ShardRecord& shard : map.shards()) {
-    for (const uint32_t id : shard.members()) ++replica_counts.at(id);
+    for (const uint32_t id : list_voters(shard)) ++replica_counts.at(id);
   }
   return replica_counts;
 }
@@ -153,6 +153,15 @@ Status set_shards_per_server(proto::ClusterMap& map, uint32_t shard_count) {
                       get_shards_per_server(map));
   }
   map.set_shards_per_server(shard_count);
+  return {};
+}
+
+Status set_voter_count(proto::ClusterMap& map, uint32_t voter_count) {
+  if (voter_count != kReplicaCount && voter_count != kDefaultVoterCount) {
+    return make_error(kInvalid, "the number of voters must be {} or {}, not {}", kReplicaCount, kDefaultVoterCount,
+                      voter_count);
+  }
+  map.set_voter_count(voter_count);
   return {};
 }
 
@@ -334,6 +343,7 @@ Result<proto::ClusterMap> create_initial_map(const proto::ServerList& servers, u
   if (servers.servers().empty()) return make_error(kInvalid, "a cluster needs at least one server");
   proto::ClusterMap map;
   map.set_version(1);
+  map.set_voter_count(kDefaultVoterCount);
   map.mutable_map_group()->set_id(kMapShard);
   map.mutable_map_group()->set_needs_bootstrap(true);
   HLFS_TRY(set_shards_per_server(map, shards_per_server));
@@ -365,6 +375,7 @@ Status apply_change(proto::ClusterMap& map, const proto::ChangeClusterRequest& r
                       count_table_bytes(map), byte_limit);
   }
   if (request.has_shards_per_server()) HLFS_TRY(set_shards_per_server(map, request.shards_per_server()));
+  if (request.has_voter_count()) HLFS_TRY(set_voter_count(map, request.voter_count()));
   HLFS_TRY(add_servers(map, request.added()));
   const size_t usable_count = count_usable_servers(map);
   for (const uint32_t id : request.removed_servers()) HLFS_TRY(remove_server(map, id));
@@ -381,18 +392,23 @@ Status apply_change(proto::ClusterMap& map, const proto::ChangeClusterRequest& r
   if (request.has_replacement_timeout_ms()) map.set_replacement_timeout_ms(request.replacement_timeout_ms());
   const std::vector<size_t> previous_counts = count_replicas(map);
   plan_layout_and_replicas(map, statuses);
-  if (needs_table || request.has_server_change()) HLFS_TRY(check_added_replicas(map, statuses, previous_counts));
+  if (needs_table || request.has_server_change() || request.has_voter_count())
+    HLFS_TRY(check_added_replicas(map, statuses, previous_counts));
   return {};
 }
 
 // A member may have stored the first entry, so other members need another shard id.
 bool replace_uncreatable_shards(proto::ClusterMap& map) {
   const auto is_failed = [&map](int id) { return map.servers(id).is_failed(); };
+  const auto has_majority = [&](const auto& ids) {
+    return 2 * std::ranges::count_if(ids, is_failed) < std::ssize(ids);
+  };
   uint32_t abandoned_count = 0;
   for (proto::ShardRecord& shard : *map.mutable_shards()) {
     if (!shard.needs_bootstrap() || is_abandoned(shard) || map.shards_size() + abandoned_count >= kMapShard) continue;
-    if (2 * std::ranges::count_if(shard.members(), is_failed) < shard.members_size()) continue;
+    if (has_majority(shard.members()) && has_majority(list_voters(shard))) continue;
     shard.clear_members();
+    shard.clear_metadata_members();
     shard.set_is_drained(true);
     shard.set_lacks_space(false);
     shard.set_settled_index(UINT64_MAX);

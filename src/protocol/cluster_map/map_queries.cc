@@ -23,8 +23,14 @@ std::vector<proto::ShardRecord*> list_mutable_groups(proto::ClusterMap& map) {
   return groups;
 }
 
+std::vector<ServerId> list_voters(const proto::ShardRecord& group) {
+  std::vector<ServerId> voters(group.members().begin(), group.members().end());
+  for (const uint32_t id : group.metadata_members()) voters.emplace_back(id);
+  return voters;
+}
+
 std::vector<ServerId> list_hosts(const proto::ShardRecord& group) {
-  std::vector<ServerId> hosts(group.members().begin(), group.members().end());
+  std::vector<ServerId> hosts = list_voters(group);
   for (const uint32_t id : group.leaving_members()) hosts.emplace_back(id);
   return hosts;
 }

@@ -12,12 +12,18 @@
 
 namespace hlfs {
 
+// The blob holders of a group.
 inline constexpr size_t kReplicaCount = 3;
+// See journal/five-voters.md.
+inline constexpr size_t kDefaultVoterCount = 5;
 // See journal/shards-per-server.md.
 inline constexpr uint32_t kDefaultShardsPerServer = 8;
 inline constexpr uint32_t kMaximumShardsPerServer = 32;
 
 inline uint32_t get_shards_per_server(const proto::ClusterMap& map) { return std::max(map.shards_per_server(), 1U); }
+inline size_t get_voter_count(const proto::ClusterMap& map) {
+  return std::max<size_t>(map.voter_count(), kReplicaCount);
+}
 // Returns the server of whose range `shard` holds a part. `shard` must not be the map group.
 inline ServerId get_shard_server(const proto::ShardRecord& shard) {
   return ServerId{shard.has_server() ? shard.server() : shard.id()};
@@ -30,7 +36,12 @@ std::vector<std::vector<ShardId>> list_shards_by_server(const proto::ClusterMap&
 // Returns the map group, then every shard; nothing for version 0.
 std::vector<const proto::ShardRecord*> list_groups(const proto::ClusterMap& map);
 std::vector<proto::ShardRecord*> list_mutable_groups(proto::ClusterMap& map);
-// Returns the members and the leaving members: every server that may be a voter.
+// Returns the blob holders, then the metadata members.
+std::vector<ServerId> list_voters(const proto::ShardRecord& group);
+inline bool has_voter(const proto::ShardRecord& group, uint32_t id) {
+  return contains_id(group.members(), id) || contains_id(group.metadata_members(), id);
+}
+// Returns list_voters() and the leaving members: every server that may be a voter.
 std::vector<ServerId> list_hosts(const proto::ShardRecord& group);
 
 const proto::ServerRecord* find_server(const proto::ClusterMap& map, uint32_t id);

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "cluster_map/map_queries.h"
+#include "cluster_map/metadata_placement.h"
 #include "cluster_map/space_budget.h"
 
 namespace hlfs {
@@ -66,6 +67,13 @@ struct Slot {
   uint32_t get_id() const { return group.members[index]; }
 };
 
+// Returns the servers that may have the blobs of `record`.
+std::vector<ServerId> list_blob_hosts(const proto::ShardRecord& record) {
+  std::vector<ServerId> hosts = list_hosts(record);
+  std::erase_if(hosts, [&](ServerId id) { return contains_id(record.metadata_members(), id); });
+  return hosts;
+}
+
 // Each ordinal is balanced by itself, because a wide directory loads the shards of only one.
 class Planner {
  public:
@@ -109,7 +117,11 @@ class Planner {
       while (improve_groups(groups, false, 0)) continue;
     }
     order_followers();
-    for (Group& group : groups_) store_members(group);
+    std::vector<PlannedGroup> planned_groups;
+    planned_groups.reserve(groups_.size());
+    for (const Group& group : groups_) planned_groups.push_back({group.record, list_blob_holders(group)});
+    place_metadata_members(map_, statuses_, /*may_improve=*/!is_rebuilding(), planned_groups);
+    for (const PlannedGroup& group : planned_groups) store_members(group);
   }
 
  private:
@@ -139,7 +151,7 @@ class Planner {
   // A server that returns after its replacement may have less space than before.
   bool fits_on_own_server(const proto::ShardRecord& record) const {
     const uint32_t id = get_shard_server(record);
-    return contains_id(list_hosts(record), id) || space_.has_space_for(record, id);
+    return contains_id(list_blob_hosts(record), id) || space_.has_space_for(record, id);
   }
 
   void add_group(proto::ShardRecord& record, size_t ordinal) {
@@ -376,22 +388,31 @@ class Planner {
     }
   }
 
-  void store_members(Group& group) const {
-    proto::ShardRecord& record = *group.record;
-    if (record.lacks_space()) {
-      for (const uint32_t id : list_hosts(record)) {
-        if (group.members.size() < kReplicaCount && !contains_id(group.members, id)) group.members.push_back(id);
-      }
-      const bool keeps_leader = !group.owner || group.owner == record.members(0);
-      if (keeps_leader && std::ranges::is_permutation(group.members, record.members())) return;
+  static std::vector<uint32_t> list_blob_holders(const Group& group) {
+    const proto::ShardRecord& record = *group.record;
+    std::vector<uint32_t> holders = group.members;
+    if (!record.lacks_space()) return holders;
+    for (const uint32_t id : list_blob_hosts(record)) {
+      if (holders.size() < kReplicaCount && !contains_id(holders, id)) holders.push_back(id);
     }
-    if (std::ranges::equal(group.members, record.members())) return;
+    const bool keeps_leader = !group.owner || group.owner == record.members(0);
+    if (keeps_leader && std::ranges::is_permutation(holders, record.members()))
+      holders.assign(record.members().begin(), record.members().end());
+    return holders;
+  }
+
+  void store_members(const PlannedGroup& group) const {
+    proto::ShardRecord& record = *group.record;
+    if (std::ranges::equal(group.blob_holders, record.members()) &&
+        std::ranges::equal(group.metadata_members, record.metadata_members()))
+      return;
+    record.set_is_moving(!record.members().empty());
     std::vector<ServerId> leaving_members = list_hosts(record);
-    std::erase_if(leaving_members, [&](ServerId id) { return contains_id(group.members, id); });
+    record.mutable_members()->Assign(group.blob_holders.begin(), group.blob_holders.end());
+    record.mutable_metadata_members()->Assign(group.metadata_members.begin(), group.metadata_members.end());
+    std::erase_if(leaving_members, [&](ServerId id) { return has_voter(record, id); });
     record.mutable_leaving_members()->Assign(leaving_members.begin(), leaving_members.end());
-    record.mutable_members()->Assign(group.members.begin(), group.members.end());
     record.set_placement_version(map_.version());
-    record.set_is_moving(!group.is_new);
   }
 
   proto::ClusterMap& map_;

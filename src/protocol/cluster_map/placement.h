@@ -6,7 +6,8 @@
 
 namespace hlfs {
 
-// Rewrites the member lists of `map`, whose version must be the one that will be committed. In order of priority:
+// Rewrites the member lists of `map`, whose version must be the one that will be committed. The blob holders
+// come first (metadata_placement.h has the rules for the other voters). In order of priority:
 //
 // 1. A group has three members, or as many as there are usable servers, and a usable server leads its own shards.
 // 2. The members of a group are in different failure domains.

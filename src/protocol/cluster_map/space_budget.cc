@@ -48,7 +48,8 @@ SpaceBudget::SpaceBudget(const proto::ClusterMap& map, StatusIndex statuses)
     // A partial copy counts twice, which can only postpone another one.
     const proto::ReplicaStatus* leader = find_leader(shard, statuses).replica;
     for (const uint32_t id : shard.members()) {
-      if (leader == nullptr || !contains_id(leader->voters(), id)) reserve_replica(shard, id);
+      if (leader == nullptr || !contains_id(leader->voters(), id) || contains_id(leader->incomplete_blob_holders(), id))
+        reserve_replica(shard, id);
     }
   }
 }

@@ -29,12 +29,13 @@ bool has_committed_members(const proto::ShardRecord& group, const LeaderView& le
   if (leader.replica == nullptr || leader.server->map_version() < group.placement_version()) return false;
   google::protobuf::RepeatedField<uint32_t> members = leader.replica->voters();
   members.MergeFrom(leader.replica->excluded_learners());
-  return leader.replica->is_configuration_committed() && std::ranges::is_permutation(members, group.members());
+  return leader.replica->is_configuration_committed() &&
+         std::ranges::is_permutation(members, list_voters(group), {}, {}, &ServerId::value);
 }
 
 bool has_reached_placement(const proto::ShardRecord& group, const LeaderView& leader) {
   return has_committed_members(group, leader) && leader.replica->learners().empty() &&
-         !leader.replica->lacks_placement();
+         !leader.replica->lacks_placement() && leader.replica->incomplete_blob_holders().empty();
 }
 
 bool is_replica_obsolete(const proto::ShardRecord& group, const proto::ReplicaStatus& replica) {

@@ -24,7 +24,7 @@ const proto::ReplicaStatus* find_replica(const proto::ServerStatus* server, uint
 LeaderView find_leader(const proto::ShardRecord& group, const StatusIndex& statuses);
 // Whether the leader has committed exactly the members that the map lists, as voters or as excluded learners.
 bool has_committed_members(const proto::ShardRecord& group, const LeaderView& leader);
-// Whether the leader has committed exactly the members that the map lists, all as voters.
+// Whether the leader has committed exactly the members that the map lists, all as voters that have their blobs.
 bool has_reached_placement(const proto::ShardRecord& group, const LeaderView& leader);
 // Whether the group has committed a configuration without the server of `replica`, which `group` does not list. A
 // replica with a later entry was added again by a placement that `group` predates.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster_map/map_queries.h"
 #include "routing/methods.h"
 
 namespace hlfs {
@@ -28,7 +29,7 @@ TermAttestations::Attestations TermAttestations::request_attestations(const prot
     });
   }
   Attestations attestations;
-  while (std::ssize(attestations) < group.members_size() / 2) {
+  while (std::ssize(attestations) < (group.members_size() + group.metadata_members_size()) / 2) {
     const ServerId follower = select_follower(group, leader, attestations);
     attestations.push_back({follower, unsent_requests_[follower][ShardId{group.id()}]});
   }
@@ -51,11 +52,12 @@ void TermAttestations::extend_penalty(ServerId follower, Duration duration) {
 // Returns the member whose penalty ends first, or has. Among equals, it is the first one after `leader`.
 ServerId TermAttestations::select_follower(const proto::ShardRecord& group, ServerId leader,
                                            const Attestations& selected) {
-  const auto& members = group.members();
-  const auto leader_index = static_cast<int>(std::ranges::find(members, leader) - members.begin());
+  boost::container::small_vector<uint32_t, kDefaultVoterCount> members(group.members().begin(), group.members().end());
+  members.insert(members.end(), group.metadata_members().begin(), group.metadata_members().end());
+  const size_t leader_index = std::ranges::find(members, leader) - members.begin();
   ServerId follower;
   Instant earliest_time = Instant::max();
-  for (int offset = 1; offset <= members.size(); ++offset) {
+  for (size_t offset = 1; offset <= members.size(); ++offset) {
     const ServerId member{members[(leader_index + offset) % members.size()]};
     if (member == leader || penalties_[member].end_time >= earliest_time) continue;
     if (std::ranges::count(selected, member, &Attestation::follower) > 0) continue;

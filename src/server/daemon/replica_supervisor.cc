@@ -15,7 +15,7 @@ constexpr Duration kMaximumStoreDelay = 1s;
 constexpr Duration kUnconfirmedAdoptionDelay = 2s;
 
 bool is_hosted_by(const proto::ShardRecord& group, ServerId id) {
-  return contains_id(group.members(), id) || contains_id(group.leaving_members(), id);
+  return has_voter(group, id) || contains_id(group.leaving_members(), id);
 }
 
 // Recognizes the first server of a cluster that has grown without a witness.
@@ -164,7 +164,8 @@ Status ReplicaSupervisor::apply_group(const proto::ShardRecord& group) {
 
 GroupPlacement ReplicaSupervisor::get_placement(const proto::ShardRecord& group) const {
   const bool is_alone = group.members_size() == 1 && group.members(0) == id_;
-  return {.members = std::vector<ServerId>(group.members().begin(), group.members().end()),
+  return {.members = list_voters(group),
+          .metadata_members = std::vector<ServerId>(group.metadata_members().begin(), group.metadata_members().end()),
           .version = group.placement_version(),
           .settled_version = group.settled_version(),
           .sole_voter_may_grow = is_alone || group.placement_version() <= get_witnessed_version()};

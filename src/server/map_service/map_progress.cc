@@ -41,7 +41,7 @@ bool record_created_shards(proto::ClusterMap& map, const Observations& observati
     };
     if (has_committed_members(shard, leader) && std::ranges::all_of(leader.replica->followers(), is_ready)) {
       created_shards.push_back(&shard);
-    } else if (map.tables().empty() || std::ranges::none_of(shard.members(), is_unresponsive)) {
+    } else if (map.tables().empty() || std::ranges::none_of(list_voters(shard), is_unresponsive)) {
       return false;
     }
   }
@@ -187,8 +187,7 @@ void reopen_unfinished_moves(proto::ClusterMap& map, const Observations& observa
       if (replica.shard() != kMapShard && std::cmp_greater_equal(replica.shard(), map.shards_size())) continue;
       proto::ShardRecord& group =
           replica.shard() == kMapShard ? *map.mutable_map_group() : *map.mutable_shards(replica.shard());
-      if (group.is_moving() || contains_id(group.members(), server.id()) || is_replica_obsolete(group, replica))
-        continue;
+      if (group.is_moving() || has_voter(group, server.id()) || is_replica_obsolete(group, replica)) continue;
       group.set_is_moving(true);
       group.add_leaving_members(server.id());
     }
@@ -225,7 +224,7 @@ void record_removed_servers(proto::ClusterMap& map) {
     });
     if (has_files) continue;
     const bool has_replica = std::ranges::any_of(list_groups(map), [&](const proto::ShardRecord* group) {
-      return contains_id(group->members(), server.id()) || contains_id(group->leaving_members(), server.id());
+      return has_voter(*group, server.id()) || contains_id(group->leaving_members(), server.id());
     });
     if (has_replica) continue;
     count_event<"cluster.server_removed">();
@@ -239,7 +238,7 @@ bool is_bootstrap_blocked(const proto::ClusterMap& map, uint32_t id, const proto
   // No other server's replicas would be rebuilt, so files would move to a shard that keeps only two copies.
   if (map.servers(id).membership() != proto::MEMBERSHIP_REMOVING) return false;
   return std::ranges::any_of(map.shards(), [&](const proto::ShardRecord& shard) {
-    if (!shard.needs_bootstrap() || !contains_id(shard.members(), id)) return false;
+    if (!shard.needs_bootstrap() || !has_voter(shard, id)) return false;
     const proto::ReplicaStatus* replica = find_replica(&status, shard.id());
     // Without a leader, blocked_reason can also describe a wait for other servers.
     return replica == nullptr || replica->is_closed() || (replica->has_leader() && !replica->blocked_reason().empty());

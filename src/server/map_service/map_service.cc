@@ -135,9 +135,9 @@ Task<> MapService::bootstrap_shards(ServerId id, uint64_t incarnation) {
   request.set_incarnation(incarnation);
   request.set_recipient(id);
   for (const proto::ShardRecord& shard : map->shards()) {
-    if (!shard.needs_bootstrap() || !contains_id(shard.members(), id)) continue;
+    if (!shard.needs_bootstrap() || !has_voter(shard, id)) continue;
     request.add_shards(shard.id());
-    for (const uint32_t member : shard.members()) {
+    for (const uint32_t member : list_voters(shard)) {
       const std::optional<Instant> failure_time =
           member < servers_.size() ? servers_[member].first_failure_time : std::nullopt;
       const bool is_unresponsive = failure_time && runtime_.get_time() - *failure_time >= options_.removal_timeout;

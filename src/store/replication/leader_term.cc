@@ -50,7 +50,13 @@ Task<> LeaderTerm::wait_until_applied(LogIndex index, Urgency urgency) {
 bool LeaderTerm::is_rebuilding_on(ServerId member) const {
   const proto::ReplicaStatus status = node_.get_status(context_.runtime.get_time());
   const auto& excluded_ids = status.excluded_learners();
-  if (excluded_ids.empty() || contains_id(excluded_ids, member) || contains_id(status.voters(), member)) return false;
+  // One of five voters is not excluded while it is down.
+  const auto is_down = [&](ServerId server) {
+    return contains_id(excluded_ids, server) ||
+           node_.get_unresponsive_duration(server) >= context_.options.raft.exclusion_delay;
+  };
+  if (std::ranges::none_of(node_.list_peers(), is_down) || is_down(member)) return false;
+  if (contains_id(status.voters(), member) && !contains_id(status.incomplete_blob_holders(), member)) return false;
   const auto follower = std::ranges::find(status.followers(), member.value, &proto::FollowerStatus::server);
   return follower == status.followers().end() || (!follower->is_full() && !follower->declines_leadership());
 }

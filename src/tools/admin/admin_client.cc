@@ -334,7 +334,7 @@ Task<Status> AdminClient::attempt_creation(const std::vector<ServerSpecification
   if (map.servers_size() != records.servers_size()) {
     co_return make_error(ErrorCode::kExists, "a cluster of {} servers is being created", map.servers_size());
   }
-  for (const uint32_t member : map.map_group().members()) {
+  for (const uint32_t member : list_voters(map.map_group())) {
     request.set_recipient(member);
     request.set_incarnation(statuses[member].incarnation());
     HLFS_CO_TRY(co_await rpc_.call(servers[member].address, kBootstrapMapMethod, request));

@@ -141,6 +141,10 @@ ClusterStatus summarize_cluster(const ClusterSnapshot& snapshot) {
     const LeaderView leader = find_leader(shard, statuses);
     const bool is_ready = leader.report != nullptr && (shard.id() != 0 || leader.report->state().has_root());
     if (!is_ready && (!shard.needs_bootstrap() || map.tables().empty())) status.is_serving = false;
+    if (is_abandoned(shard)) continue;
+    const std::vector<ServerId> voters = list_voters(shard);
+    status.shards.push_back(
+        {ShardId{shard.id()}, {voters.begin(), voters.end()}, {shard.members().begin(), shard.members().end()}});
   }
   const std::vector<std::vector<ShardId>> shards = list_shards_by_server(map);
   for (const proto::ServerRecord& server : map.servers()) {

@@ -42,6 +42,13 @@ struct ServerSummary {
   uint64_t excluded_replica_count = 0;  // The groups that continue without this server.
 };
 
+// The placement that the cluster map has for a shard.
+struct ShardSummary {
+  ShardId id;
+  std::vector<uint32_t> voters;
+  std::vector<uint32_t> blob_holders;
+};
+
 struct RebalanceStatus {
   std::string state;  // "idle" if no work is left; otherwise "running" or "paused".
   LayoutEpoch epoch;
@@ -66,6 +73,7 @@ struct ClusterStatus {
   bool is_serving = false;  // Every shard has a leader that answers requests.
   uint64_t map_version = 0;
   std::vector<ServerSummary> servers;  // Without the removed ones.
+  std::vector<ShardSummary> shards;
   std::vector<Problem> problems;
   RebalanceStatus rebalance;  // Without rates.
 };

@@ -192,19 +192,20 @@ class HealthCheck {
     if (is_abandoned(group)) return;
     const LeaderView leader = find_leader(group, statuses_);
     if (group.needs_bootstrap()) {
-      add_group_cause("SHARD_NOT_CREATED", group, "servers {} are needed", fmt::join(group.members(), ", "));
+      add_group_cause("SHARD_NOT_CREATED", group, "servers {} are needed", fmt::join(list_voters(group), ", "));
       return;
     }
     if (leader.replica == nullptr) return report_missing_leader(group);
     if (group.lacks_space()) add_group_cause("REBUILD_BLOCKED", group, "no server that is up has space for a replica");
-    if (group.is_moving()) add_group_cause("REPLICA_MOVING", group, "to servers {}", fmt::join(group.members(), ", "));
+    if (group.is_moving())
+      add_group_cause("REPLICA_MOVING", group, "to servers {}", fmt::join(list_voters(group), ", "));
     if (!group.is_moving() && !leader.replica->is_configuration_committed()) {
       add_group_cause("REPLICA_LAGGING", group, "the voters are not committed");
     }
     for (const uint32_t learner : leader.replica->excluded_learners()) {
       add_group_cause("REPLICA_EXCLUDED", group, "continuing without server {}", learner);
     }
-    for (const uint32_t member : group.members()) {
+    for (const uint32_t member : list_voters(group)) {
       if (statuses_[member] != nullptr) check_replica(group, leader, member);
     }
     if (leader.report != nullptr && !leader.report->blocked_reason().empty()) {
@@ -232,7 +233,7 @@ class HealthCheck {
     }
     if (awaited_servers.empty()) {
       add_group_cause(group.id() == kMapShard ? "MAP_UNAVAILABLE" : "SHARD_NO_LEADER", group,
-                      "servers {} have no leader", fmt::join(group.members(), ", "));
+                      "servers {} have no leader", fmt::join(list_voters(group), ", "));
     } else {
       add_group_cause("SHARD_BLOCKED", group, "waiting for server {}", fmt::join(awaited_servers, " and "));
     }

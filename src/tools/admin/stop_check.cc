@@ -29,11 +29,16 @@ std::string describe_outage(const proto::ShardRecord& group, const StatusIndex& 
            !statuses[voter]->is_full() && !statuses[voter]->has_no_blob_disk() &&
            statuses[voter]->awaited_map_version() == 0;
   };
-  const auto& voters = leader.replica->voters();
-  const auto remaining_count = std::ranges::count_if(voters, remains_current);
-  if (2 * remaining_count > voters.size()) return "";
-  return fmt::format("would have {} of its {} voters (servers {}) up and caught up, with free space", remaining_count,
-                     voters.size(), fmt::join(voters, ", "));
+  const auto describe_minority = [&](const std::vector<uint32_t>& ids, std::string_view role) -> std::string {
+    const auto remaining_count = std::ranges::count_if(ids, remains_current);
+    if (2 * remaining_count > std::ssize(ids)) return "";
+    return fmt::format("would have {} of its {} {} (servers {}) up and caught up, with free space", remaining_count,
+                       ids.size(), role, fmt::join(ids, ", "));
+  };
+  std::vector<uint32_t> ids(leader.replica->voters().begin(), leader.replica->voters().end());
+  if (std::string outage = describe_minority(ids, "voters"); !outage.empty()) return outage;
+  std::erase_if(ids, [&](uint32_t id) { return contains_id(leader.replica->metadata_members(), id); });
+  return describe_minority(ids, "blob holders");
 }
 
 }  // namespace

@@ -135,19 +135,24 @@ void register_set_command(Command cluster) {
       cluster.add_subcommand("set", "Change a setting of the cluster", "hlfs cluster set --replacement-timeout 3600");
   auto& seconds = command.create_state<std::optional<double>>();
   auto& shards_per_server = command.create_state<std::optional<uint32_t>>();
+  auto& voter_count = command.create_state<std::optional<uint32_t>>();
+  command.add_option(
+      "--voters", voter_count,
+      "Voters of each shard: 5 tolerate two failures and need five servers, 3 tolerate one and use less CPU");
   command.add_option("--replacement-timeout", seconds,
                      "Seconds after which a server that is down is replaced; 0 restores the default of 300");
   command.add_option("--shards-per-server", shards_per_server,
                      "A multiple of the present number. Most files then move to the new shards; it cannot be undone");
-  set_admin_action(command, [&seconds, &shards_per_server](AdminSession& session) -> Status {
-    if (!seconds && !shards_per_server) {
-      return make_usage_error("--replacement-timeout or --shards-per-server is required");
+  set_admin_action(command, [&seconds, &shards_per_server, &voter_count](AdminSession& session) -> Status {
+    if (!seconds && !shards_per_server && !voter_count) {
+      return make_usage_error("--voters, --replacement-timeout or --shards-per-server is required");
     }
     proto::ChangeClusterRequest request;
     if (seconds) {
       HLFS_TRY_ASSIGN(const Duration timeout, convert_seconds(*seconds, "--replacement-timeout"));
       request.set_replacement_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
     }
+    if (voter_count) request.set_voter_count(*voter_count);
     if (shards_per_server) request.set_shards_per_server(*shards_per_server);
     return session.loop.run_task(session.admin.change_cluster(request));
   });

@@ -168,6 +168,10 @@ std::string format_json(const ClusterStatus& status) {
                        {"capacity_bytes", server.capacity_bytes},
                        {"available_bytes", server.available_bytes}});
   }
+  Json shards = Json::array();
+  for (const ShardSummary& shard : status.shards) {
+    shards.push_back({{"id", shard.id.value}, {"voters", shard.voters}, {"blob_holders", shard.blob_holders}});
+  }
   Json problems = Json::array();
   for (const Problem& problem : status.problems) {
     problems.push_back({{"code", problem.code}, {"cause", problem.cause}, {"remedy", problem.remedy}});
@@ -177,7 +181,8 @@ std::string format_json(const ClusterStatus& status) {
                          {"map_version", status.map_version},
                          {"problems", problems},
                          {"rebalance_state", status.rebalance.state},
-                         {"servers", servers}});
+                         {"servers", servers},
+                         {"shards", shards}});
 }
 
 std::string format_json(const RebalanceStatus& status) { return serialize_json(convert_to_json(status)); }

@@ -34,13 +34,18 @@ struct Replica {
 struct Shard {
   uint32_t id = 0;
   bool is_moving = false;
-  std::vector<uint32_t> members;  // During a move: the voters, since the other replicas may be incomplete.
+  std::vector<uint32_t> members;       // During a move: the voters, since the other replicas may be incomplete.
+  std::vector<uint32_t> blob_holders;  // A subset of `members`.
   std::vector<Replica> replicas;
   const Replica* leader = nullptr;
 };
 
 Shard make_shard(const proto::ClusterMap& map, const proto::ShardRecord& record) {
-  Shard shard{record.id(), record.is_moving(), {record.members().begin(), record.members().end()}};
+  const std::vector<ServerId> voters = list_voters(record);
+  Shard shard{record.id(),
+              record.is_moving(),
+              {voters.begin(), voters.end()},
+              {record.members().begin(), record.members().end()}};
   for (const uint32_t server : list_hosts(record)) shard.replicas.push_back({server, map.servers(server).address()});
   return shard;
 }
@@ -168,6 +173,8 @@ class ClusterCheck {
       const proto::ReplicaStatus* leader = find_replica(&status, shard.id);
       if (leader == nullptr) co_return make_error(ErrorCode::kBusy, "the leader of shard {} has changed", shard.id);
       shard.members.assign(leader->voters().begin(), leader->voters().end());
+      shard.blob_holders = shard.members;
+      std::erase_if(shard.blob_holders, [&](uint32_t id) { return contains_id(leader->metadata_members(), id); });
     }
     count_unanswered_replicas(shard);
     co_return Status{};
@@ -275,22 +282,28 @@ class ClusterCheck {
       if (const auto blob = decode_blob_row(page.values(index))) *request.add_blobs() = *blob;
     }
     std::vector<Task<Result<proto::CheckBlobsReply>>> tasks;
+    std::vector<bool> needs_copies;  // For each task.
     for (const Replica& replica : shard.replicas) {
-      if (replica.snapshot) tasks.push_back(rpc_.call(replica.address, kCheckBlobsMethod, request, kScanCallOptions));
+      if (!replica.snapshot) continue;
+      tasks.push_back(rpc_.call(replica.address, kCheckBlobsMethod, request, kScanCallOptions));
+      needs_copies.push_back(shard.blob_holders == shard.members || contains_id(shard.blob_holders, replica.server));
     }
     const size_t answer_count = tasks.size();
     std::vector<size_t> copy_counts(request.blobs_size(), answer_count);
-    for (const auto& reply : co_await wait_for_all(std::move(tasks))) {
+    std::set<uint32_t> incomplete_indexes;
+    for (size_t task_index = 0; const auto& reply : co_await wait_for_all(std::move(tasks))) {
       HLFS_CO_TRY(reply);
       for (const uint32_t index : reply->missing_indexes()) --copy_counts.at(index);
+      if (needs_copies[task_index++])
+        incomplete_indexes.insert(reply->missing_indexes().begin(), reply->missing_indexes().end());
     }
     for (int index = 0; index < request.blobs_size(); ++index) {
       const proto::BlobId& id = request.blobs(index).id();
-      if (2 * copy_counts[index] <= shard.members.size()) {
+      if (2 * copy_counts[index] <= shard.blob_holders.size()) {
         report_.add_violation("blob_without_majority", "shard={} blob={}.{} is on {} of {} replicas ({} answered)",
-                              shard.id, id.term(), id.sequence(), copy_counts[index], shard.members.size(),
+                              shard.id, id.term(), id.sequence(), copy_counts[index], shard.blob_holders.size(),
                               answer_count);
-      } else if (copy_counts[index] < answer_count) {
+      } else if (incomplete_indexes.contains(index)) {
         ++report_.pending_counts["blob_copy"];
       }
     }

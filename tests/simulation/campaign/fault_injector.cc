@@ -145,6 +145,7 @@ Task<> FaultInjector::inject_fault(Fault fault, size_t server_index) {
     case Fault::kServerRemoval:
     case Fault::kRebalancePause:
     case Fault::kShardAddition:
+    case Fault::kVoterCountChange:
       co_return administrator_tasks_.spawn(change_membership(fault, server_index));
   }
 }
@@ -479,6 +480,12 @@ Task<Status> FaultInjector::send_membership_change(Fault fault, size_t server_in
   if (fault == Fault::kShardAddition) {
     count_event<"campaign.shards_added">();
     request.set_shards_per_server(2 * configuration_.cluster.shards_per_server);
+    co_return co_await admin.change_cluster(request, kAdministratorTimeout);
+  }
+  if (fault == Fault::kVoterCountChange) {
+    count_event<"campaign.voter_count_changed">();
+    request.set_voter_count(get_voter_count(*admin.get_maps().get_map()) == kReplicaCount ? kDefaultVoterCount
+                                                                                          : kReplicaCount);
     co_return co_await admin.change_cluster(request, kAdministratorTimeout);
   }
   request.set_is_paused(true);

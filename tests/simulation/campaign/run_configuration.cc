@@ -131,6 +131,9 @@ RunConfiguration generate_configuration(uint64_t seed) {
     cluster.network.delivery_interval = generator.select_value<Duration>({1ns, 1ms, 3ms});
   }
   if (generator.generate_one_in(4)) replication.recent_blob_bytes = 8 << 10;
+  if (!configuration.faults.empty() && generator.generate_one_in(4)) {
+    configuration.faults.push_back(Fault::kVoterCountChange);
+  }
   return configuration;
 }
 

@@ -40,6 +40,7 @@ enum class Fault : uint8_t {
   kBlobDiskOutage,
   kBlobDiskReplacement,
   kShardAddition,
+  kVoterCountChange,
 };
 
 struct RunConfiguration {

@@ -3,6 +3,7 @@
 
 #include "cluster_map/map_queries.h"
 #include "common/event_counter.h"
+#include "simulation/cluster/three_voters.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
 
@@ -110,11 +111,12 @@ TEST(CreationTest, EmptyMembersNeverCreateTheMapGroupAgain) {
 
 TEST(CreationTest, JoinCompletesWithoutAServerThatIsLostDuringIt) {
   const uint64_t initial_count = get_event_counts().at("server.bootstrap_without_failed_member");
-  for (uint64_t seed = 1; seed <= 20; ++seed) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
     SCOPED_TRACE(seed);
     SimulatedClusterOptions options{.seed = seed};
     options.server.cluster.replacement_timeout = 5s;
     SimulatedCluster cluster(options);
+    if (seed <= 20) use_three_voters(cluster);
     Simulator& simulator = cluster.get_simulator();
     std::optional<Status> join_result;
     TaskScope join;

@@ -1,5 +1,6 @@
 // The time that a client waits after the failure of a leader, with the default options.
 #include "client/path_client.h"
+#include "simulation/cluster/three_voters.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
 
@@ -26,6 +27,7 @@ TEST(FailoverTimeTest, DirectoryChangesWithinTwoSecondsOfLeaderFailure) {
 
 TEST(FailoverTimeTest, ClientFindsLeavingMemberThatSucceedsSilentLeader) {
   SimulatedCluster cluster({.server_count = 3, .server = {.cluster_id = 1}, .creates_wide_directories = false});
+  use_three_voters(cluster);
   Simulator& simulator = cluster.get_simulator();
   ASSERT_OK(cluster.run_task(cluster.add_servers(2)));
   ASSERT_OK(cluster.check_convergence());

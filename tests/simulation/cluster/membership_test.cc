@@ -4,6 +4,7 @@
 #include "cluster_map/map_queries.h"
 #include "history/workload/operations.h"
 #include "simulation/background_load.h"
+#include "simulation/cluster/three_voters.h"
 #include "support/assertions.h"
 #include "support/expected_events.h"
 
@@ -58,6 +59,7 @@ TEST(MapDistributionTest, IdleMessagesPerServerDoNotGrowWithTheCluster) {
 
 TEST(MapDistributionTest, ShardsServeAcrossARestartWhileTheMapGroupIsDown) {
   SimulatedCluster cluster(make_options(3));
+  use_three_voters(cluster);
   ASSERT_OK(cluster.run_task(cluster.add_servers(3)));
   cluster.get_simulator().run_for(1s);
   for (size_t index = 0; index < 6; ++index) cluster.get_server(index).crash(CrashMode::kPowerLoss);
@@ -189,6 +191,7 @@ TEST(RecoveryTest, OperatorUnblocksTheMapGroupAndTheShardsAfterATotalPowerLoss) 
   for (const size_t server_count : {3, 4, 7}) {
     SCOPED_TRACE(server_count);
     SimulatedCluster cluster(make_options(server_count));
+    if (server_count >= 5) use_three_voters(cluster);
     create_files(cluster);
     for (size_t index = 0; index < server_count; ++index) cluster.get_server(index).crash(CrashMode::kPowerLoss);
     cluster.destroy_server(0);

@@ -2,6 +2,7 @@
 #include <vector>
 
 #include "client/path_client.h"
+#include "simulation/cluster/three_voters.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
 #include "support/expected_events.h"
@@ -59,6 +60,7 @@ class MoveProgressTest : public testing::Test {
 };
 
 TEST_F(MoveProgressTest, UnreachableBirthShardBlocksOnlyItsFiles) {
+  use_three_voters(cluster_);
   const ExpectedEvents events{"move.birth_shard_unreachable"};
   constexpr size_t kFileCount = 40;
   std::vector<EntryName> names;

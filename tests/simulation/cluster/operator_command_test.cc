@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/cluster_restore.h"
+#include "simulation/cluster/three_voters.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
 
@@ -25,6 +26,7 @@ TEST(OperatorCommandTest, RecoverySucceedsAtAnyTimeAfterTheStartOfTwoEmptyServer
     for (Duration delay = 100us; delay < 4s; delay = delay * 3 / 2) {
       SCOPED_TRACE(fmt::format("{} servers, {} us", server_count, delay / 1us));
       SimulatedCluster cluster({.server_count = server_count});
+      if (server_count >= 5) use_three_voters(cluster);
       const std::vector ids{ServerId{0}, ServerId{1}};
       for (const ServerId id : ids) {
         cluster.get_server(id).crash();

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "client/path_client.h"
+#include "simulation/cluster/three_voters.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
 #include "support/expected_events.h"
@@ -208,6 +209,7 @@ TEST_F(PrecopyTest, LackOfSpacePublishesThePlannedTable) {
 }
 
 TEST_F(PrecopyTest, FullDestinationDeletesCopiesThatMovesAreAboutToClaim) {
+  use_three_voters(cluster_);
   start_partial_precopy();
   const ExpectedEvents events{"precopy.blob_lost_before_claim"};
   holds_claims_ = true;

@@ -5,6 +5,7 @@
 #include "history/workload/operations.h"
 #include "layout/layout_table.h"
 #include "layout/name_hash.h"
+#include "simulation/cluster/three_voters.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
 #include "support/expected_events.h"
@@ -135,6 +136,7 @@ TEST_F(RestartTest, EveryServerRestartsWhileOneIsDown) {
     SCOPED_TRACE(fault);
     const ExpectedEvents events{"raft.recovered_without_excluded_learner"};
     create_cluster(5);
+    use_three_voters(*cluster_);
     if (fault == "stop") {
       stop_server(0);
     } else {
@@ -193,6 +195,7 @@ TEST_F(RestartTest, OperatorContinuesWithSurvivingVoterAndExcludedMember) {
 // Each forced recovery starts from the same old disks, which do not have the term that the participant has fenced.
 TEST_F(RestartTest, ForcedRecoveryExceedsTheFencedTermOfAnEarlierOne) {
   create_cluster(9);
+  use_three_voters(*cluster_);
   const ClusterMapHandle map = cluster_->fetch_map().value();
   const ShardId participant = get_birth_shard(kRootId);
   const auto coordinator = std::ranges::find_if(map->shards(), [&](const proto::ShardRecord& shard) {

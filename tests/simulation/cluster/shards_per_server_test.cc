@@ -82,7 +82,7 @@ TEST_F(ShardsPerServerTest, EachShardOfALostServerGetsAnotherLeaderAndDrains) {
   for (const ShardId home : list_homes()) EXPECT_NE(home / 8, 5);
   const ClusterMapHandle map = cluster_->fetch_map().value();
   for (const proto::ShardRecord* group : list_groups(*map)) {
-    EXPECT_THAT(list_hosts(*group), testing::AllOf(testing::SizeIs(3), testing::Not(testing::Contains(5))));
+    EXPECT_THAT(list_hosts(*group), testing::AllOf(testing::SizeIs(5), testing::Not(testing::Contains(5))));
   }
 }
 
@@ -95,13 +95,16 @@ TEST_F(ShardsPerServerTest, ShardOfALostServerDrainsOnlyAfterItsRebuild) {
   cluster_->set_step_hook([&](ProtocolStep step) {
     if (step.name == "move.selected" && step.shard / 2 == 5) {
       Server& leader = *cluster_->get_server(step.server_index).find_server();
-      voter_counts.push_back(leader.find_replica_host()->get_status(step.shard)->voters_size());
+      const proto::ReplicaStatus status = leader.find_replica_host()->get_status(step.shard).value();
+      // The lost server stays a member until its successor has the blobs.
+      EXPECT_FALSE(contains_id(status.voters(), 5) || contains_id(status.learners(), 5)) << status.ShortDebugString();
+      voter_counts.push_back(status.voters_size());
     }
     return sleep_for(cluster_->get_simulator(), 0s);
   });
   EXPECT_TRUE(cluster_->get_simulator().run_until([&] { return !voter_counts.empty(); }, 2min));
   cluster_->set_step_hook({});
-  EXPECT_THAT(voter_counts, testing::Each(3));
+  EXPECT_THAT(voter_counts, testing::Each(5));
 }
 
 TEST_F(ShardsPerServerTest, FurtherShardsTakeFilesOnlyFromTheirOwnServer) {

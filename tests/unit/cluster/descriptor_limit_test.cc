@@ -64,7 +64,7 @@ TEST(DescriptorLimitTest, ChangeCountsMovesThatWaitForAMaintenance) {
 // Together, servers 0 and 3 would take 4 replicas each from server 6. The first one to end its maintenance takes all 8.
 TEST(DescriptorLimitTest, ChangeCountsMovesToTheFirstServerThatEndsItsMaintenance) {
   for (const bool is_in_maintenance : {false, true}) {
-    MapModel model(9, 3, 4);
+    MapModel model(9, 3, 4, /*voter_count=*/3);
     for (const int id : {0, 3}) model.map.mutable_servers(id)->set_is_in_maintenance(is_in_maintenance);
     EXPECT_EQ(has_error(set_weight(model, 6, 1, 320), ErrorCode::kInvalidArgument), is_in_maintenance);
   }

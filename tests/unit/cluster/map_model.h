@@ -17,10 +17,12 @@ class MapModel {
   static constexpr uint64_t kWeight = 100;
 
   // Server N is in domain N % domain_count.
-  explicit MapModel(size_t server_count, size_t domain_count = 1, uint32_t shards_per_server = 1)
+  explicit MapModel(size_t server_count, size_t domain_count = 1, uint32_t shards_per_server = 1,
+                    uint32_t voter_count = kDefaultVoterCount)
       : domain_count_(domain_count) {
     map = *create_initial_map(make_servers(server_count, kWeight), shards_per_server);
     advance_until_settled();
+    if (voter_count != kDefaultVoterCount && set_voter_count(voter_count)) advance_until_settled();
   }
 
   Status apply(const proto::ChangeClusterRequest& request) {
@@ -43,6 +45,12 @@ class MapModel {
     return apply(request);
   }
 
+  Status set_voter_count(uint32_t voter_count) {
+    proto::ChangeClusterRequest request;
+    request.set_voter_count(voter_count);
+    return apply(request);
+  }
+
   std::vector<proto::ServerStatus> make_statuses() const {
     std::vector<proto::ServerStatus> statuses(map.servers_size());
     for (proto::ServerStatus& status : statuses) {
@@ -59,6 +67,7 @@ class MapModel {
       replica.set_is_serving(true);
       replica.set_is_configuration_committed(true);
       *replica.mutable_voters() = group->members();
+      replica.mutable_voters()->MergeFrom(group->metadata_members());
       proto::ShardReport& report = *leader.add_reports();
       report.set_shard(group->id());
       report.mutable_state()->set_adopted_epoch(map.tables_size());

@@ -160,7 +160,7 @@ TEST(MapProgressTest, RemovedServerKeepsItsShardUntilItIsDrained) {
 }
 
 TEST(MapProgressTest, FormerMemberWithLaterEntriesReopensTheMove) {
-  MapModel model(6);
+  MapModel model(6, 1, 1, /*voter_count=*/3);
   std::vector<proto::ServerStatus> statuses = model.make_statuses();
   const proto::ShardRecord& shard = model.map.shards(0);
   uint32_t former_member = 0;

@@ -39,7 +39,7 @@ TEST(PlacementTest, BatchReplicatesWithinItselfAndMovesNoReplica) {
 }
 
 TEST(PlacementTest, GrowthByOneServerStaysEvenAndMovesFewReplicas) {
-  MapModel model(1);
+  MapModel model(1, 1, 1, /*voter_count=*/3);
   for (int count = 2; count <= 40; ++count) {
     ASSERT_OK(model.add_servers(1));
     EXPECT_LE(std::ranges::count_if(model.map.shards(), &proto::ShardRecord::is_moving), 2);
@@ -122,7 +122,7 @@ int64_t count_blocked_shards(const MapModel& model) {
 
 TEST(PlacementTest, RebuildWaitsForSpaceAndKeepsTheFailedMember) {
   for (const bool fills_inodes : {false, true}) {
-    MapModel model(24);
+    MapModel model(24, 1, 1, /*voter_count=*/3);
     model.downtimes[10] = 1h;
     for (int round = 0; round < 3; ++round) model.advance(make_filled_statuses(model, 27, fills_inodes));
     ASSERT_TRUE(model.map.servers(10).is_failed());
@@ -181,7 +181,8 @@ std::pair<std::vector<uint32_t>, std::vector<uint32_t>> list_copies(const MapMod
 TEST(PlacementTest, SeveralShardsPerServerAreEvenInEachOrdinalAndGrowthMovesNone) {
   for (const auto& [old_count, added_count, domain_count] :
        {std::tuple(4, 3, 1), {12, 4, 4}, {48, 15, 3}, {48, 16, 4}, {120, 40, 10}, {750, 250, 25}}) {
-    MapModel model(old_count, domain_count, 8);
+    // A growth to five servers would add two voters to each group.
+    MapModel model(old_count, domain_count, 8, /*voter_count=*/old_count < 5 ? 3 : 5);
     ASSERT_OK(model.add_servers(added_count));
     std::vector<int> replica_counts(model.map.shards_size());
     for (const proto::ShardRecord& shard : model.map.shards()) {

@@ -34,8 +34,7 @@ class RandomFaults {
     for (int count = 0; count < 60 && !testing::Test::HasFailure(); ++count) {
       group_.proposal_percent = group_.generate_below(3) == 0 ? 0 : 10;
       inject_fault(group_.generate_below(fault_limit));
-      for (uint64_t steps = group_.generate_below(group_.generate_below(2) == 0 ? 10 : 250); steps > 0; --steps)
-        run_step();
+      run_steps(group_.generate_below(group_.generate_below(2) == 0 ? 10 : 250));
     }
     heal_faults();
     group_.irregular_message_percent = 0;
@@ -73,6 +72,10 @@ class RandomFaults {
     if (is_removed || has_recovered) damage_.reset();
   }
 
+  void run_steps(uint64_t step_count) {
+    while (step_count-- > 0) run_step();
+  }
+
   template <class Predicate>
   void wait_until(int step_limit, Predicate predicate) {
     for (int count = 0; count < step_limit && !predicate(); ++count) run_step();
@@ -86,7 +89,7 @@ class RandomFaults {
 
   // Two voters fail, or all lose power and one does not return.
   void check_availability() {
-    for (int count = 0; count < 400; ++count) run_step();
+    run_steps(400);
     const std::vector<ServerId>& members = group_.get_record().members;
     const uint64_t index = group_.generate_below(5);
     if (group_.generate_below(2) == 0) {
@@ -100,7 +103,7 @@ class RandomFaults {
   }
 
   void heal_faults() {
-    group_.blocked_links.clear();
+    group_.unblock_links();
     for (uint32_t id = 0; id < kServerCount; ++id) group_.start_server(id);
   }
 
@@ -132,6 +135,26 @@ class RandomFaults {
     group_.start_server(id);
   }
 
+  // Member 1 campaigns, and member 2 forgets its vote for it. Member 3 gets the request only after it has answered
+  // the probe of member 2, and then forms a partition with member 1. Independent faults rarely do this.
+  void erase_vote() {
+    heal_faults();
+    const std::vector<ServerId> members = group_.get_record().members;
+    if (damage_ || members.size() < 5) return;
+    const auto leads = [&](ServerId id) { return group_.servers[id].node && group_.servers[id].node->is_leading(); };
+    if (!leads(members[0]) || !group_.servers[members[0]].node->is_voter(members[1])) return;
+    const ServerId candidate = members[1];
+    images_[members[2]].push_back(group_.servers[members[2]].disk);
+    group_.servers[members[0]].node->transfer_leadership(candidate, group_.get_time());
+    for (const size_t index : {0, 3, 4}) group_.blocked_links.emplace(candidate, members[index]);
+    run_steps(10);
+    damage_disk(members[2]);
+    run_steps(10 + group_.generate_below(130));
+    group_.unblock_links();
+    partition_servers({candidate, members[3]}, /*is_one_way=*/false);
+    run_steps(250);
+  }
+
   void inject_fault(uint64_t choice) {
     const auto id = static_cast<uint32_t>(group_.generate_below(kServerCount));
     if (spdlog::should_log(spdlog::level::debug))
@@ -145,10 +168,12 @@ class RandomFaults {
       restart_all_servers();
       if (choice < 35) group_.crash_server(id);
     } else if (choice < 57) {
-      group_.blocked_links.clear();
+      group_.unblock_links();
       partition_servers(select_servers(1 + group_.generate_below(3)), /*is_one_way=*/choice < 41);
     } else if (choice < 62) {
       group_.blocked_links.emplace(id, group_.generate_below(kServerCount));
+    } else if (choice < 68) {
+      erase_vote();
     } else if (choice < 80) {
       damage_disk(damage_ ? damage_->server : id);
     } else if (choice < 90) {

@@ -59,6 +59,7 @@ class RandomGroup {
   uint64_t generate_below(uint64_t limit) { return random_() % limit; }
   const GroupRecord& get_record() const { return record_; }
   LogIndex get_commit_index() const { return committed_.size(); }
+  Instant get_time() const { return now_; }
 
   void start_server(uint32_t id) {
     if (!std::exchange(servers[id].is_running, true)) apply_record(id);
@@ -79,12 +80,24 @@ class RandomGroup {
     ++record_.version;
   }
 
+  // Each message that a blocked link has held arrives now or never.
+  void unblock_links() {
+    blocked_links.clear();
+    for (proto::RaftMessage& message : std::exchange(held_messages_, {})) {
+      if (generate_below(4) != 0) messages_.emplace(now_, std::move(message));
+    }
+  }
+
   void run_step() {
     now_ += options_.tick_interval / kStepsPerTick;
     ++step_count_;
     while (!messages_.empty() && messages_.begin()->first <= now_) {
       proto::RaftMessage message = std::move(messages_.extract(messages_.begin()).mapped());
       const uint32_t id = message.receiver();
+      if (blocked_links.contains({message.sender(), id})) {
+        held_messages_.push_back(std::move(message));
+        continue;
+      }
       if (!servers[id].node) continue;
       servers[id].node->receive(std::move(message), now_);
       check_node(id);
@@ -164,7 +177,7 @@ class RandomGroup {
     while (auto write = node.take_write(UINT64_MAX)) server.pending_writes.push_back(std::move(*write));
     const auto is_irregular = [this] { return generate_below(100) < irregular_message_percent; };
     for (const proto::RaftMessage& message : node.take_messages(now_)) {
-      if (blocked_links.contains({id, message.receiver()}) || is_irregular()) continue;
+      if (is_irregular()) continue;
       do {
         messages_.emplace(now_ + 1ms * generate_below(is_irregular() ? 3000 : 15), message);
       } while (is_irregular());
@@ -232,6 +245,7 @@ class RandomGroup {
   uint64_t start_count_ = 0;
   std::multimap<Instant, proto::RaftMessage> messages_;  // By the time of delivery.
   std::map<Term, uint64_t> leaders_;                     // The values are start numbers.
+  std::vector<proto::RaftMessage> held_messages_;
   std::vector<CommittedEntry> committed_;
 };
 

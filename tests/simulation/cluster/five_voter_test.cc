@@ -1,0 +1,144 @@
+// What a cluster with five voters for each group tolerates without an operator.
+#include "client/path_client.h"
+#include "cluster_map/map_queries.h"
+#include "history/workload/operations.h"
+#include "simulation/background_load.h"
+#include "support/assertions.h"
+#include "support/expected_events.h"
+
+namespace hlfs {
+namespace {
+
+constexpr uint64_t kFileBytes = 2000;
+
+class FiveVoterCluster {
+ public:
+  FiveVoterCluster(size_t server_count, uint64_t seed, Duration replacement_timeout = 5min)
+      : cluster(make_options(server_count, seed, replacement_timeout)) {
+    create_and_read_files(1s);
+  }
+
+  // Creates 20 files, and reads all files. Each call must succeed within `timeout`.
+  void create_and_read_files(Duration timeout) {
+    for (int count = 0; count < 20; ++count) {
+      const uint64_t index = file_ids_.size();
+      const Instant start_time = simulator.get_time();
+      ASSERT_OK(cluster.execute(client_, history::make_create({kRootId, std::to_string(index)}, kFileBytes, index)));
+      EXPECT_LT(to_seconds(simulator.get_time() - start_time), to_seconds(timeout));
+      ASSERT_OK_AND_ASSIGN(const Attributes attributes,
+                           cluster.run_task(paths_.get_attributes(fmt::format("/{}", index))));
+      file_ids_.emplace_back(attributes.file_id());
+    }
+    read_files(timeout);
+  }
+
+  void read_files(Duration timeout) {
+    for (const FileId file_id : file_ids_) {
+      const Instant start_time = simulator.get_time();
+      ASSERT_OK(cluster.execute(client_, history::make_read(file_id, 0, kFileBytes)));
+      EXPECT_LT(to_seconds(simulator.get_time() - start_time), to_seconds(timeout));
+    }
+  }
+
+  void set_voter_count(uint32_t voter_count) {
+    proto::ChangeClusterRequest request;
+    request.set_voter_count(voter_count);
+    ASSERT_OK(cluster.run_task(cluster.get_admin().change_cluster(request)));
+  }
+
+  // Checks the committed configurations, not only the map.
+  void wait_for_voter_count(int voter_count) {
+    ASSERT_OK(cluster.run_task(cluster.get_admin().wait_for_rebalance(5min)));
+    for (size_t index = 0; index < cluster.get_server_count(); ++index) {
+      Server* server = cluster.get_server(index).find_server();
+      if (server == nullptr) continue;
+      const proto::ServerStatus status = server->get_status(/*includes_reports=*/false);
+      for (const proto::ReplicaStatus& replica : status.replicas()) {
+        if (replica.is_serving()) EXPECT_EQ(replica.voters_size(), voter_count) << replica.ShortDebugString();
+      }
+    }
+  }
+
+  SimulatedCluster cluster;
+  Simulator& simulator = cluster.get_simulator();
+
+ private:
+  static SimulatedClusterOptions make_options(size_t server_count, uint64_t seed, Duration replacement_timeout) {
+    SimulatedClusterOptions options{.seed = seed, .server_count = server_count};
+    options.server.cluster.replacement_timeout = replacement_timeout;
+    options.server.replication.bulk_timeout = ReplicationOptions().bulk_timeout;
+    options.client.content_cache_bytes = 1;
+    return options;
+  }
+
+  SimulatedClient& client_ = cluster.add_client();
+  PathClient paths_{client_.get_client()};
+  std::vector<FileId> file_ids_;
+};
+
+TEST(FiveVoterTest, ReadsNeedNoRoundOfHeartbeats) {
+  FiveVoterCluster test(5, 1);
+  test.simulator.run_for(5s);
+  const uint64_t round_count = get_event_counts().at("raft.confirmation_round_started");
+  for (int count = 0; count < 10; ++count) test.read_files(1s);
+  EXPECT_EQ(get_event_counts().at("raft.confirmation_round_started"), round_count);
+}
+
+TEST(FiveVoterTest, AnyTwoOfSevenServersFail) {
+  for (size_t first = 0; first < 7; ++first) {
+    for (size_t second = 0; second < first; ++second) {
+      SCOPED_TRACE(fmt::format("servers {} and {}", first, second));
+      FiveVoterCluster test(7, 7 * first + second);
+      for (const size_t index : {first, second}) test.cluster.get_server(index).crash(CrashMode::kPowerLoss);
+      test.create_and_read_files(2s);
+      ASSERT_OK(test.cluster.check_final_state());
+    }
+  }
+}
+
+TEST(FiveVoterTest, AnyServerStaysDownAfterPowerLoss) {
+  for (size_t lost_index = 0; lost_index < 5; ++lost_index) {
+    SCOPED_TRACE(lost_index);
+    FiveVoterCluster test(5, lost_index);
+    for (size_t index = 0; index < 5; ++index) test.cluster.get_server(index).crash(CrashMode::kPowerLoss);
+    for (size_t index = 0; index < 5; ++index) {
+      if (index != lost_index) test.cluster.get_server(index).start();
+    }
+    test.create_and_read_files(3s);
+    ASSERT_OK(test.cluster.check_final_state());
+  }
+}
+
+TEST(FiveVoterTest, GrowthAndRebuildsFinishAfterLossOfTwoServers) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    SCOPED_TRACE(seed);
+    FiveVoterCluster test(7, seed, /*replacement_timeout=*/10s);
+    ASSERT_OK(test.cluster.run_task(test.cluster.add_servers(3)));
+    for (const size_t index : {seed, (seed + 1 + seed % 3) % 10}) test.cluster.destroy_server(index);
+    test.create_and_read_files(5s);
+    test.simulator.run_for(15s);
+    test.wait_for_voter_count(5);
+    ASSERT_OK(test.cluster.check_final_state());
+  }
+}
+
+TEST(FiveVoterTest, EachServerLosesPowerDuringChangeOfVoterCount) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    FiveVoterCluster test(6, seed);
+    SimulatedServer& server = test.cluster.get_server(seed % 6);
+    for (const int voter_count : {3, 5}) {
+      test.set_voter_count(voter_count);
+      test.simulator.run_for(test.simulator.generate_duration(0s, 400ms));
+      server.crash(CrashMode::kPowerLoss);
+      test.create_and_read_files(2s);
+      server.start();
+      test.wait_for_voter_count(voter_count);
+      ASSERT_OK(test.cluster.run_task(test.cluster.get_admin().wait_until_healthy(1min)));
+    }
+    ASSERT_OK(test.cluster.check_final_state());
+  }
+}
+
+}  // namespace
+}  // namespace hlfs
