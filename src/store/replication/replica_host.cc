@@ -300,6 +300,7 @@ std::vector<proto::LogSummary> LocalReplicaHost::summarize_logs() const {
     proto::LogSummary& summary = summaries.emplace_back();
     summary.set_shard(shard);
     summary.set_term(std::max(state.term, context_.get_recovery_term()));
+    summary.set_is_metadata_member(state.log.lists_metadata_member_from(state.log.get_last_index(), context_.self));
     *summary.mutable_last() = encode_position(state.log.get_last());
     for (LogIndex index = state.log.get_last_index();
          shard == kMapShard && index > state.log.get_base().index && summary.last_command().empty(); --index) {

@@ -1,6 +1,7 @@
 #include "admin/restore_plan.h"
 
 #include <set>
+#include <tuple>
 
 #include "cluster_map/map_queries.h"
 #include "routing/map_identity.h"
@@ -8,8 +9,11 @@
 namespace hlfs {
 namespace {
 
+// A blob holder outranks every metadata member, whose log can reference blobs that no copy has.
+using LogRank = std::tuple<bool, Term, LogIndex>;
+
 struct LongestLog {
-  std::pair<Term, LogIndex> last;
+  LogRank rank;
   std::vector<ServerId> servers;
 };
 
@@ -18,10 +22,10 @@ std::map<uint32_t, LongestLog> find_longest_logs(const std::map<ServerId, proto:
   for (const auto& [server, reply] : replies) {
     for (const proto::LogSummary& log : reply.logs()) {
       if (log.last().index() == 0) continue;
-      const std::pair<Term, LogIndex> last{log.last().term(), log.last().index()};
+      const LogRank rank{log.shard() == kMapShard || !log.is_metadata_member(), log.last().term(), log.last().index()};
       LongestLog& longest = logs[log.shard()];
-      if (last > longest.last) longest = {last, {}};
-      if (last == longest.last) longest.servers.push_back(server);
+      if (rank > longest.rank) longest = {rank, {}};
+      if (rank == longest.rank) longest.servers.push_back(server);
     }
   }
   return logs;
@@ -45,9 +49,10 @@ void start_history(proto::ClusterMap& map, const std::map<ServerId, proto::Resto
 // Makes `group` a move from `voters` to its members, so that no server deletes a copy before they have caught up.
 proto::Configuration start_move(proto::ShardRecord& group, const std::vector<ServerId>& voters, uint64_t map_version) {
   proto::Configuration configuration;
+  *configuration.mutable_metadata_members() = group.metadata_members();
   for (const ServerId voter : voters) {
     configuration.add_voters(voter);
-    if (contains_id(group.members(), voter)) continue;
+    if (has_voter(group, voter)) continue;
     configuration.set_has_leaving_member(true);
     if (!contains_id(group.leaving_members(), voter)) group.add_leaving_members(voter);
   }
@@ -81,8 +86,9 @@ ClusterRestorePlan plan_restore(proto::ClusterMap newest_map, const std::map<Ser
       const auto takes_part = [&plan](uint32_t server) { return plan.server_plans.contains(ServerId{server}); };
       const auto member = std::ranges::find_if(group->members(), takes_part);
       voters.push_back(member != group->members().end() ? ServerId{*member} : plan.server_plans.begin()->first);
-      if (group->id() != kMapShard) plan.empty_shards.emplace_back(group->id());
     }
+    const bool has_blobs = std::get<bool>(logs[group->id()].rank);
+    if (!has_blobs && group->id() != kMapShard) plan.empty_shards.emplace_back(group->id());
     const proto::Configuration configuration = start_move(*group, voters, plan.map.version());
     for (const ServerId voter : voters) {
       proto::RestorePlan::Group& planned_group = *plan.server_plans.at(voter).add_groups();

@@ -104,6 +104,30 @@ TEST_F(RestoreTest, CopiesElectNoLeaderBeforeTheCommand) {
   }
 }
 
+TEST_F(RestoreTest, NewerCopyOfMetadataMemberDoesNotReferenceMissingBlobs) {
+  create_cluster(5);
+  PathClient paths(cluster_->add_client().get_client());
+  const std::string old_content(2000, 'a');
+  ASSERT_OK_AND_ASSIGN(const Attributes file, cluster_->run_task(paths.write_file("/file", Buffer(old_content))));
+  run_for(1s);
+  Images images = save_images();
+  ASSERT_OK_AND_ASSIGN(const Attributes rewritten,
+                       cluster_->run_task(paths.write_file("/file", Buffer(std::string(2000, 'b')))));
+  ASSERT_EQ(get_birth_shard(FileId{rewritten.file_id()}), get_birth_shard(FileId{file.file_id()}));
+  run_for(1s);
+  ASSERT_OK_AND_ASSIGN(const ClusterMapHandle map, cluster_->fetch_map());
+  for (const uint32_t id : map->shards(get_birth_shard(FileId{file.file_id()})).metadata_members()) {
+    images[id] = get_server(id).get_drive().save_image();
+  }
+  restore_images(images);
+  ASSERT_OK(cluster_->run_task(start_command()));
+  ASSERT_OK(cluster_->run_task(cluster_->rebuild_rows()));
+  ASSERT_OK(cluster_->run_task(cluster_->get_admin().wait_until_healthy(1min)));
+  PathClient new_paths(cluster_->add_client().get_client());
+  ASSERT_OK_AND_ASSIGN(const Buffer content, cluster_->run_task(new_paths.read_file("/file")));
+  EXPECT_EQ(content.get_view(), old_content);
+}
+
 TEST_F(RestoreTest, InterruptedCommandLosesNothing) {
   const ExpectedEvents events{"server.history_change_resumed"};
   for (uint64_t seed = 1; seed <= 100; ++seed) {
