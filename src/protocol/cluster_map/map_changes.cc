@@ -339,14 +339,15 @@ Status require_shards_per_server(const proto::ClusterMap& map, std::optional<uin
                     get_shards_per_server(map), *shard_count);
 }
 
-Result<proto::ClusterMap> create_initial_map(const proto::ServerList& servers, uint32_t shards_per_server) {
+Result<proto::ClusterMap> create_initial_map(const proto::ServerList& servers, uint32_t shards_per_server,
+                                             uint32_t voter_count) {
   if (servers.servers().empty()) return make_error(kInvalid, "a cluster needs at least one server");
   proto::ClusterMap map;
   map.set_version(1);
-  map.set_voter_count(kDefaultVoterCount);
   map.mutable_map_group()->set_id(kMapShard);
   map.mutable_map_group()->set_needs_bootstrap(true);
   HLFS_TRY(set_shards_per_server(map, shards_per_server));
+  HLFS_TRY(set_voter_count(map, voter_count));
   HLFS_TRY(add_servers(map, servers));
   place_replicas(map, {});
   HLFS_TRY(check_added_replicas(map, {}, std::vector<size_t>(map.servers_size())));
@@ -356,7 +357,8 @@ Result<proto::ClusterMap> create_initial_map(const proto::ServerList& servers, u
 Status check_initial_map(const proto::ClusterMap& map) {
   proto::ServerList servers;
   *servers.mutable_servers() = map.servers();
-  HLFS_TRY_ASSIGN(const proto::ClusterMap expected_map, create_initial_map(servers, get_shards_per_server(map)));
+  HLFS_TRY_ASSIGN(const proto::ClusterMap expected_map,
+                  create_initial_map(servers, get_shards_per_server(map), map.voter_count()));
   if (map.SerializeAsString() != expected_map.SerializeAsString()) {
     return make_error(kInvalid, "the initial map differs from the one that this server computes; use one hlfs version");
   }

@@ -23,7 +23,8 @@ Status check_descriptor_count(uint64_t descriptor_limit, uint32_t shard_count);
 Status require_shards_per_server(const proto::ClusterMap& map, std::optional<uint32_t> shard_count);
 
 // Returns version 1, in which every group awaits its bootstrap.
-Result<proto::ClusterMap> create_initial_map(const proto::ServerList& servers, uint32_t shards_per_server);
+Result<proto::ClusterMap> create_initial_map(const proto::ServerList& servers, uint32_t shards_per_server,
+                                             uint32_t voter_count);
 // Fails unless create_initial_map() returns `map` for its servers.
 Status check_initial_map(const proto::ClusterMap& map);
 

@@ -44,7 +44,7 @@ class Leadership {
 
   virtual ShardId get_shard() const = 0;
   virtual Term get_term() const = 0;
-  // Whether another member is excluded, and `member` of the placement is not, can catch up, and does not vote yet.
+  // Whether another member is down, and `member` of the placement is not, can catch up, and lacks its vote or blobs.
   virtual bool is_rebuilding_on(ServerId member) const = 0;
   // Whether every member stores the entries that were committed two heartbeat intervals ago.
   virtual bool are_members_caught_up() const = 0;

@@ -123,7 +123,8 @@ bool accepts_lost_majority(const proto::ForceRecoveryRequest& request, const Clu
   };
   const std::vector<ServerId> hosts = list_hosts(shard);
   const auto lost_count = std::ranges::count_if(hosts, has_lost_log);
-  return lost_count > 0 && 2 * (lost_count + std::ranges::count_if(hosts, std::not_fn(is_up))) >= shard.members_size();
+  return lost_count > 0 &&
+         2 * (lost_count + std::ranges::count_if(hosts, std::not_fn(is_up))) >= std::ssize(list_voters(shard));
 }
 
 Status check_lost_servers(const ClusterSnapshot& snapshot, const std::vector<ServerId>& ids) {
@@ -302,12 +303,14 @@ Task<Result<AdminClient::ServerStatuses>> AdminClient::wait_for_servers(const st
 // Succeeds once a server has a committed map, which proves that the map group exists. Before that, it asks the members
 // of the map group to create it, and fails with kConflict.
 Task<Status> AdminClient::attempt_creation(const std::vector<ServerSpecification>& servers,
-                                           std::optional<uint32_t> shards_per_server, Instant deadline) {
+                                           std::optional<uint32_t> shards_per_server,
+                                           std::optional<uint32_t> voter_count, Instant deadline) {
   HLFS_CO_TRY_ASSIGN(const ServerStatuses statuses, co_await wait_for_servers(servers, deadline));
   const proto::ServerList records = make_server_records(servers, statuses);
   proto::BootstrapRequest request;
   HLFS_CO_TRY_ASSIGN(*request.mutable_map(),
-                     create_initial_map(records, shards_per_server.value_or(kDefaultShardsPerServer)));
+                     create_initial_map(records, shards_per_server.value_or(kDefaultShardsPerServer),
+                                        voter_count.value_or(kDefaultVoterCount)));
   const auto newest = std::ranges::max_element(statuses, {}, &proto::ServerStatus::map_version);
   if (newest->map_version() == 0) {
     HLFS_CO_TRY(check_mounted_disks({}, servers, records));
@@ -330,6 +333,10 @@ Task<Status> AdminClient::attempt_creation(const std::vector<ServerSpecification
     co_return make_error(ErrorCode::kExists, "a cluster exists already, and {} is not its server {}", address, id);
   }
   HLFS_CO_TRY(require_shards_per_server(map, shards_per_server));
+  if (voter_count && voter_count != get_voter_count(map)) {
+    co_return make_error(ErrorCode::kExists, "the cluster has {} voters per shard, not {}; see `hlfs cluster set`",
+                         get_voter_count(map), *voter_count);
+  }
   if (map.version() > 1) co_return Status();
   if (map.servers_size() != records.servers_size()) {
     co_return make_error(ErrorCode::kExists, "a cluster of {} servers is being created", map.servers_size());
@@ -343,10 +350,11 @@ Task<Status> AdminClient::attempt_creation(const std::vector<ServerSpecification
 }
 
 Task<Status> AdminClient::create_cluster(std::vector<ServerSpecification> servers,
-                                         std::optional<uint32_t> shards_per_server, Duration timeout) {
+                                         std::optional<uint32_t> shards_per_server, Duration timeout,
+                                         std::optional<uint32_t> voter_count) {
   const Instant deadline = runtime_.get_time() + timeout;
   for (Backoff backoff = create_backoff(runtime_);; co_await backoff.wait()) {
-    const Status status = co_await attempt_creation(servers, shards_per_server, deadline);
+    const Status status = co_await attempt_creation(servers, shards_per_server, voter_count, deadline);
     if (status) break;
     const bool is_final = is_permanent(status.error().code) && status.error().code != ErrorCode::kIoError;
     if (is_final || runtime_.get_time() >= deadline) co_return status;
@@ -432,9 +440,9 @@ Task<Status> AdminClient::change_cluster(proto::ChangeClusterRequest request, Du
 
 Task<> AdminClient::mark_shards_for_rebuild(const ClusterSnapshot& snapshot, proto::ForceRecoveryRequest& request) {
   const auto is_down = [&](uint32_t id) { return !snapshot.servers[id]; };
-  const auto& map_members = snapshot.map->map_group().members();
+  const std::vector<ServerId> map_members = list_voters(snapshot.map->map_group());
   // No recovery revives such a map group, and the files must not depend on it.
-  if (2 * std::ranges::count_if(map_members, is_down) >= map_members.size()) co_return;
+  if (2 * std::ranges::count_if(map_members, is_down) >= std::ssize(map_members)) co_return;
   const auto has_map = [&](uint32_t id) {
     return is_down(id) || snapshot.servers[id]->map_version() >= snapshot.map->version();
   };

@@ -23,9 +23,10 @@ class AdminClient {
   AdminClient(Runtime& runtime, Network& network, std::vector<Address> seed_addresses);
 
   // Makes running, empty servers a cluster, with ids in the given order, and returns once it serves. If these servers
-  // form a cluster already, only waits for that. `shards_per_server` defaults to kDefaultShardsPerServer.
+  // form a cluster already, only waits for that. `shards_per_server` defaults to kDefaultShardsPerServer, and
+  // `voter_count` to kDefaultVoterCount.
   Task<Status> create_cluster(std::vector<ServerSpecification> servers, std::optional<uint32_t> shards_per_server = {},
-                              Duration timeout = 2min);
+                              Duration timeout = 2min, std::optional<uint32_t> voter_count = {});
   // Joins running, empty servers and returns their ids once a layout table includes them.
   Task<Result<std::vector<ServerId>>> add_servers(std::vector<ServerSpecification> servers, Duration timeout = 2min);
   // Starts the drain. wait_for_rebalance() covers it.
@@ -74,7 +75,8 @@ class AdminClient {
   Task<Result<proto::ServerStatus>> wait_for_server(Address address, Instant deadline);
   Task<Result<ServerStatuses>> wait_for_servers(const std::vector<ServerSpecification>& servers, Instant deadline);
   Task<Status> attempt_creation(const std::vector<ServerSpecification>& servers,
-                                std::optional<uint32_t> shards_per_server, Instant deadline);
+                                std::optional<uint32_t> shards_per_server, std::optional<uint32_t> voter_count,
+                                Instant deadline);
   Task<Result<proto::ChangeClusterReply>> send_change(const proto::ChangeClusterRequest& request, Duration timeout);
   // Fails if one of `ids` is up and has its logs. Waits while one is starting, or has a replica without a log.
   Task<Result<ClusterSnapshot>> confirm_lost_servers(std::vector<ServerId> ids, Instant deadline);

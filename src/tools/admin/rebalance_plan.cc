@@ -61,10 +61,12 @@ void count_replica_moves(const proto::ShardRecord& shard, int64_t data_bytes, co
   for (const uint32_t member : planned_shard.members()) {
     const bool is_blocked = planned_shard.lacks_space() && !is_usable(planned_map.servers(member));
     if (!is_blocked && contains_id(shard.members(), member)) continue;
-    ++plan.moving_replica_count;
+    plan.moving_replica_count += is_blocked || !has_voter(shard, member) ? 1 : 0;
     plan.moving_replica_bytes += data_bytes;
     plan.blocked_replica_count += is_blocked ? 1 : 0;
   }
+  for (const uint32_t member : planned_shard.metadata_members())
+    plan.moving_replica_count += has_voter(shard, member) ? 0 : 1;
 }
 
 }  // namespace

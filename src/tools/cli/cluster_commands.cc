@@ -26,6 +26,11 @@ struct ServerListOptions {
   bool allows_unmounted = false;
 };
 
+void add_voter_count_option(Command command, std::optional<uint32_t>& voter_count) {
+  command.add_option("--voters", voter_count,
+                     "Voters of each shard, given five servers: 5 (the default) tolerate two failures, 3 tolerate one");
+}
+
 void add_shard_count_option(Command command, std::optional<uint32_t>& shards_per_server) {
   command.add_option("--shards-per-server", shards_per_server,
                      fmt::format("The shards of each server of a new cluster [default: {}]", kDefaultShardsPerServer));
@@ -116,8 +121,10 @@ void register_create_command(Command cluster) {
                                            "hlfs --config keys/admin.conf cluster create --file servers.txt");
   auto& shards_per_server = command.create_state<std::optional<uint32_t>>();
   add_shard_count_option(command, shards_per_server);
+  auto& voter_count = command.create_state<std::optional<uint32_t>>();
+  add_voter_count_option(command, voter_count);
   set_server_list_action(command, [&](AdminSession& session, const auto& servers, Duration timeout) -> Status {
-    HLFS_TRY(session.loop.run_task(session.admin.create_cluster(servers, shards_per_server, timeout)));
+    HLFS_TRY(session.loop.run_task(session.admin.create_cluster(servers, shards_per_server, timeout, voter_count)));
     print_text("The cluster is serving.\n");
     return {};
   });
@@ -136,9 +143,7 @@ void register_set_command(Command cluster) {
   auto& seconds = command.create_state<std::optional<double>>();
   auto& shards_per_server = command.create_state<std::optional<uint32_t>>();
   auto& voter_count = command.create_state<std::optional<uint32_t>>();
-  command.add_option(
-      "--voters", voter_count,
-      "Voters of each shard: 5 tolerate two failures and need five servers, 3 tolerate one and use less CPU");
+  add_voter_count_option(command, voter_count);
   command.add_option("--replacement-timeout", seconds,
                      "Seconds after which a server that is down is replaced; 0 restores the default of 300");
   command.add_option("--shards-per-server", shards_per_server,

@@ -3,7 +3,7 @@ from known_issues import expect_failure
 from local_cluster import wait_until
 from separate_servers import SeparateServers
 
-SHARD_OPTIONS = ("--shards-per-server", 4)
+SHARD_OPTIONS = ("--shards-per-server", 4, "--voters", 3)
 
 
 def start_servers(cluster, descriptor_limit):
@@ -26,6 +26,7 @@ def test_changes_that_concentrate_replicas_are_refused(tmp_path):
         cluster.run("cluster", "create", *make_specifications(cluster, "aabbcc"), *SHARD_OPTIONS)
         cluster.wait_until_healthy()
         assert_refused("server", "remove", 1)
+        assert "limit of open files is 320" in cluster.run("cluster", "set", "--voters", 5, check=False).stderr
         assert_refused("server", "set", 1, "--domain", "b")
         assert_refused("server", "set", 1, "--weight", 1)
         cluster.run("server", "set", 1, "--weight", 101)

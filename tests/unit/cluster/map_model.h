@@ -20,9 +20,8 @@ class MapModel {
   explicit MapModel(size_t server_count, size_t domain_count = 1, uint32_t shards_per_server = 1,
                     uint32_t voter_count = kDefaultVoterCount)
       : domain_count_(domain_count) {
-    map = *create_initial_map(make_servers(server_count, kWeight), shards_per_server);
+    map = *create_initial_map(make_servers(server_count, kWeight), shards_per_server, voter_count);
     advance_until_settled();
-    if (voter_count != kDefaultVoterCount && set_voter_count(voter_count)) advance_until_settled();
   }
 
   Status apply(const proto::ChangeClusterRequest& request) {
