@@ -16,6 +16,7 @@ void RaftNode::handle_append(ServerId sender, proto::Append& append, Instant now
   lost_voter_.reset();
   leader_contact_time_ = now;
   issued_lease_expiry_ = now + options_.lease_duration;
+  recovery_.record_issued_lease();
   reset_election_deadline(now);
   acknowledgment_.epoch = std::max(acknowledgment_.epoch, append.epoch());
   acknowledgment_.sent_at_ns = append.sent_at_ns();

@@ -215,6 +215,7 @@ class RaftNode {
   void finish_recovery_if_answered(Instant now);
   void tick_recovery(Instant now);
   void finish_recovery(Instant now);
+  void schedule_first_election(const std::optional<proto::RaftMessage>& request, Instant now);
   void block_vote() { vote_ = vote_.value_or(Vote{.candidate = self_}); }
   bool is_sole_leader() const { return is_leader() && get_configuration().voters_size() == 1; }
   void abandon_obsolete_log(Instant now);

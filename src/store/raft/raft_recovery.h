@@ -51,6 +51,7 @@ class RaftRecovery {
   bool is_superseded(const proto::Configuration& configuration) const;
 
   void record_bootstrap() { has_log_ = true; }
+  void record_issued_lease() { may_have_issued_lease_ = true; }
   void record_settled_version(uint64_t version) { settled_version_ = std::max(settled_version_, version); }
   // `server` has sent a message, so it is probed too.
   void record_contact(ServerId server);

@@ -128,6 +128,9 @@ void RaftNode::finish_recovery_if_answered(Instant now) {
   if (recovery_.is_confirmed() || !recovery_.confirm_by_reports(now)) return;
   if (is_recovering()) return finish_recovery(now);
   block_vote();
+  // As in finish_recovery(), unless this start has supported a leader or a candidate meanwhile.
+  const bool is_idle = std::holds_alternative<FollowerRole>(role_) && vote_ && vote_->candidate == self_;
+  if (is_idle && !recovery_.may_have_issued_lease()) schedule_first_election(/*request=*/{}, now);
 }
 
 // The wait for a tick lets the last answers arrive in a healthy group, which then needs no confirming entry.
@@ -148,6 +151,11 @@ void RaftNode::finish_recovery(Instant now) {
   } else {
     count_event<"raft.recovered_behind_peers">();
   }
+  schedule_first_election(request, now);
+}
+
+// `request` is a vote request that has arrived during the recovery.
+void RaftNode::schedule_first_election(const std::optional<proto::RaftMessage>& request, Instant now) {
   // A leader that holds a lease has said so in its answer.
   const bool may_have_issued_lease = !recovery_.is_confirmed() || recovery_.may_have_issued_lease();
   if (!may_have_issued_lease) issued_lease_expiry_ = now;

@@ -79,6 +79,16 @@ TEST_F(RaftQuorumTest, VoterThatFailsAfterReportingLongestLogBlocksNoElection) {
   EXPECT_NE(group_.wait_for_leader(), 0);
 }
 
+TEST_F(RaftQuorumTest, LateLastAnswerEndsWaitForLeases) {
+  set_isolated({4});
+  for (const ServerId id : placement_) group_.restart_node(id).set_placement(placement_, 0);
+  group_.run_for(100ms);
+  ASSERT_FALSE(group_.get_node(0).is_recovering());
+  set_isolated({4}, false);
+  group_.run_for(300ms);
+  EXPECT_TRUE(group_.get_node(0).is_leader());
+}
+
 TEST_F(RaftQuorumTest, RestartBesideTwoFailedVotersNeedsOperator) {
   set_isolated({0, 4});
   group_.restart_node(1);
