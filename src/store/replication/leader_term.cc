@@ -51,8 +51,10 @@ bool LeaderTerm::is_rebuilding_on(ServerId member) const {
   const proto::ReplicaStatus status = node_.get_status(context_.runtime.get_time());
   const auto& excluded_ids = status.excluded_learners();
   // One of five voters is not excluded while it is down.
+  const proto::Configuration& configuration = node_.get_log().get_latest_configuration();
   const auto is_down = [&](ServerId server) {
     return contains_id(excluded_ids, server) ||
+           (configuration.has_removed_voter() && configuration.removed_voter() == server) ||
            node_.get_unresponsive_duration(server) >= context_.options.raft.exclusion_delay;
   };
   if (std::ranges::none_of(node_.list_peers(), is_down) || is_down(member)) return false;

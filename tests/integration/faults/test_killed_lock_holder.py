@@ -127,12 +127,13 @@ def test_close_without_an_own_lock_does_not_wait_for_other_files(start_cluster):
 
 def create_files(cluster):
     """Returns 80 names of a cluster of five: those that stay available without servers 3 and 4, and the others."""
+    cluster.run("cluster", "set", "--voters", 3)
     names = [f"file{index}" for index in range(80)]
     for name in names:
         (cluster.get_mount(0) / name).write_bytes(b"content")
     cluster.wait_for_rebalance()
-    replica_names = [set(os.listdir(cluster.get_data_directory(server_id) / "replicas")) for server_id in (3, 4)]
-    stopped_shards = set.intersection(*replica_names)
+    stopped_shards = {str(shard["id"]) for shard in cluster.run_json("status")["shards"]
+                      if {3, 4} <= set(shard["voters"])}
     shards = {name: str(cluster.run_json("info", f"/{name}")["data_shard"]) for name in names}
     stalled_names = [name for name in names if shards[name] in stopped_shards]
     return [name for name in names if name not in stalled_names], stalled_names

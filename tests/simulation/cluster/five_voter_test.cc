@@ -133,8 +133,9 @@ TEST(FiveVoterTest, EachServerLosesPowerDuringChangeOfVoterCount) {
       server.crash(CrashMode::kPowerLoss);
       test.create_and_read_files(2s);
       server.start();
-      test.wait_for_voter_count(voter_count);
+      // A group that had finished its move has excluded the server, and no rebalance covers its return.
       ASSERT_OK(test.cluster.run_task(test.cluster.get_admin().wait_until_healthy(1min)));
+      test.wait_for_voter_count(voter_count);
     }
     ASSERT_OK(test.cluster.check_final_state());
   }

@@ -6,6 +6,7 @@
 #include "fsck/rebuild_plans.h"
 #include "history/workload/operations.h"
 #include "simulation/cluster/data_loss.h"
+#include "simulation/cluster/three_voters.h"
 #include "support/assertions.h"
 
 namespace hlfs::history {
@@ -245,6 +246,7 @@ class RandomLossTest : public testing::TestWithParam<int> {};
 TEST_P(RandomLossTest, RebuildLeavesNoViolationAndDiscardsNoContent) {
   const uint64_t seed = GetParam();
   SimulatedCluster cluster(make_options(seed));
+  if (seed % 2 != 0) use_three_voters(cluster);  // Five voters lose no write with two disks.
   LossWorkload workload(cluster);
   workload.create_old_files();
   const bool loses_logs = seed % 2 == 0;
