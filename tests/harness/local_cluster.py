@@ -191,14 +191,15 @@ class LocalCluster(Cluster):
 
 
 @contextlib.contextmanager
-def create_local_cluster(server_count: int, mount_count: int = 0,
-                         shards_per_server: int | None = None) -> Iterator[LocalCluster]:
+def create_local_cluster(server_count: int, mount_count: int = 0, shards_per_server: int | None = None,
+                         voter_count: int | None = None) -> Iterator[LocalCluster]:
     """Yields a running cluster under $TMPDIR, then stops and deletes it."""
     cluster = LocalCluster(pathlib.Path(tempfile.mkdtemp(prefix="hlfs-test-")))
     cluster.directory.chmod(0o755)
     try:
         shard_options = ["--shards-per-server", shards_per_server] if shards_per_server else []
-        cluster.start("--servers", server_count, "--mounts", mount_count, *shard_options)
+        voter_options = ["--voters", voter_count] if voter_count else []
+        cluster.start("--servers", server_count, "--mounts", mount_count, *shard_options, *voter_options)
         yield cluster
     except BaseException:
         print(cluster.format_diagnostics())

@@ -157,10 +157,7 @@ Status set_shards_per_server(proto::ClusterMap& map, uint32_t shard_count) {
 }
 
 Status set_voter_count(proto::ClusterMap& map, uint32_t voter_count) {
-  if (voter_count != kReplicaCount && voter_count != kDefaultVoterCount) {
-    return make_error(kInvalid, "the number of voters must be {} or {}, not {}", kReplicaCount, kDefaultVoterCount,
-                      voter_count);
-  }
+  HLFS_TRY(check_voter_count(voter_count));
   map.set_voter_count(voter_count);
   return {};
 }
@@ -325,6 +322,13 @@ Status check_shards_per_server(uint32_t shard_count) {
   return make_error(kInvalid, "{} shards per server is not between 1 and {}", shard_count, kMaximumShardsPerServer);
 }
 
+uint32_t count_shard_equivalents(const proto::ClusterMap& map, std::optional<ServerId> id) {
+  const size_t equal_share = get_shards_per_server(map) * list_voters(map.map_group()).size();
+  const auto is_hosted = [id](const proto::ShardRecord& shard) { return id && has_voter(shard, *id); };
+  const size_t replica_count = std::min<size_t>(std::ranges::count_if(map.shards(), is_hosted), equal_share);
+  return std::max<uint32_t>(get_shards_per_server(map), replica_count / kReplicaCount);
+}
+
 Status check_descriptor_count(uint64_t descriptor_limit, uint32_t shard_count) {
   const uint64_t required_count = std::max(kMinimumDescriptorCount, kDescriptorsPerShard * shard_count);
   if (descriptor_limit >= required_count) return {};
@@ -337,6 +341,18 @@ Status require_shards_per_server(const proto::ClusterMap& map, std::optional<uin
   if (!shard_count || shard_count == get_shards_per_server(map)) return {};
   return make_error(ErrorCode::kExists, "the cluster has {} shards per server, not {}; see `hlfs cluster set`",
                     get_shards_per_server(map), *shard_count);
+}
+
+Status check_voter_count(uint32_t voter_count) {
+  if (voter_count == kReplicaCount || voter_count == kDefaultVoterCount) return {};
+  return make_error(kInvalid, "the number of voters must be {} or {}, not {}", kReplicaCount, kDefaultVoterCount,
+                    voter_count);
+}
+
+Status require_voter_count(const proto::ClusterMap& map, std::optional<uint32_t> voter_count) {
+  if (!voter_count || voter_count == get_voter_count(map)) return {};
+  return make_error(ErrorCode::kExists, "the cluster has {} voters per shard, not {}; see `hlfs cluster set`",
+                    get_voter_count(map), *voter_count);
 }
 
 Result<proto::ClusterMap> create_initial_map(const proto::ServerList& servers, uint32_t shards_per_server,

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "cluster_map/status_queries.h"
+#include "common/ids.h"
 #include "common/result.h"
 #include "proto/management.pb.h"
 
@@ -21,6 +22,13 @@ Status check_shards_per_server(uint32_t shard_count);
 Status check_descriptor_count(uint64_t descriptor_limit, uint32_t shard_count);
 // Fails with kExists if `shard_count` is set and differs from that of `map`.
 Status require_shards_per_server(const proto::ClusterMap& map, std::optional<uint32_t> shard_count);
+// Returns the `shard_count` for check_descriptor_count() at the start of server `id`. Three replicas count as one
+// shard, up to an equal share, so that a replacement does not prevent a start.
+uint32_t count_shard_equivalents(const proto::ClusterMap& map, std::optional<ServerId> id);
+
+Status check_voter_count(uint32_t voter_count);
+// Fails with kExists if `voter_count` is given and differs from that of `map`.
+Status require_voter_count(const proto::ClusterMap& map, std::optional<uint32_t> voter_count);
 
 // Returns version 1, in which every group awaits its bootstrap.
 Result<proto::ClusterMap> create_initial_map(const proto::ServerList& servers, uint32_t shards_per_server,

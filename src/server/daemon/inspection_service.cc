@@ -150,9 +150,13 @@ Task<Result<proto::CountUnreferencedBlobsReply>> InspectionService::count_unrefe
   size_t listed_count = 0;
   size_t partition = request.first_partition();
   const Instant deadline = runtime_.get_time() + kListingDurationPerCall;
+  BlobStore* store = host_.find_blobs(shard);
+  if (store == nullptr) co_return make_no_replica_error(shard);
+  HLFS_CO_TRY_ASSIGN(const BlobPartitionSet existing_partitions, co_await store->list_partitions());
   for (; partition < kBlobPartitionCount && listed_count < kListedBlobsPerCall; ++partition) {
+    if (!existing_partitions.test(partition)) continue;
     if (partition > request.first_partition() && runtime_.get_time() >= deadline) break;
-    BlobStore* store = host_.find_blobs(shard);
+    store = host_.find_blobs(shard);
     if (store == nullptr) co_return make_no_replica_error(shard);
     HLFS_CO_TRY_ASSIGN(const std::vector<StoredBlob> blobs, co_await store->list_partition(partition));
     const KeyValueReader* rows = host_.find_rows(shard);

@@ -129,7 +129,7 @@ class Server::Implementation {
     const ScopeGuard lock = co_await join_mutex_.acquire();
     HLFS_CO_TRY(co_await identity_.load_files());
     const std::optional<ServerId> id = identity_.get_server_id();
-    HLFS_CO_TRY(check_descriptor_limit(*identity_.get_stored_map()));
+    HLFS_CO_TRY(check_descriptor_limit(id, *identity_.get_stored_map()));
     // Its error comes first, because it names a file of another program.
     HLFS_CO_TRY(co_await disks_.open_blob_disks({options_.cluster_id, id, identity_.get_creation_id()}));
     HLFS_CO_TRY(co_await identity_.check_replica_owner());
@@ -348,7 +348,7 @@ class Server::Implementation {
   Status check_adoption(ServerId id, const proto::ClusterMap& map) {
     HLFS_TRY(maps_.check_cluster(map));
     HLFS_TRY(identity_.check_adoption(id, map));
-    if (const Status status = check_descriptor_limit(map); !status) {
+    if (const Status status = check_descriptor_limit(id, map); !status) {
       report_failure(status.error());
       return status;
     }
@@ -356,9 +356,9 @@ class Server::Implementation {
   }
 
   // A database that cannot open a file ends the process.
-  Status check_descriptor_limit(const proto::ClusterMap& map) const {
+  Status check_descriptor_limit(std::optional<ServerId> id, const proto::ClusterMap& map) const {
     if (!options_.get_descriptor_limit) return {};
-    return check_descriptor_count(options_.get_descriptor_limit(), get_shards_per_server(map));
+    return check_descriptor_count(options_.get_descriptor_limit(), count_shard_equivalents(map, id));
   }
 
   // Adopts `id` if the data directory has none.
@@ -412,7 +412,7 @@ class Server::Implementation {
     HLFS_CO_TRY(check_initial_map(request.map()));
     if (maps_.get_map()->version() > 1) co_return Status();
     HLFS_CO_TRY(maps_.check_cluster(request.map()));
-    HLFS_CO_TRY(check_descriptor_limit(request.map()));
+    HLFS_CO_TRY(check_descriptor_limit(ServerId{request.recipient()}, request.map()));
     request.clear_shards();
     HLFS_CO_TRY(co_await bootstrap_groups(request));
     maps_.install_map(request.map());

@@ -167,13 +167,16 @@ bool RaftNode::should_exclude(ServerId follower) const {
 }
 
 // Four voters need the same quorums as five of which one is down, and a voter that returns counts sooner than a
-// learner.
+// learner. Two are excluded only after exclusion_delay, whatever their reason: if the whole cluster is shutting down,
+// its next start needs five voters to tolerate a server that stays down.
 bool RaftNode::should_exclude_voter(ServerId voter) const {
   if (!should_exclude(voter)) return false;
   const auto& voters = get_configuration().voters();
   if (voters.size() != 5 || !contains_id(placement_.members, voter)) return true;
-  return std::ranges::any_of(
-      voters, [&](uint32_t other) { return other != self_ && other != voter && should_exclude(ServerId{other}); });
+  const auto is_down = [this](uint32_t id) {
+    return get_unresponsive_duration(ServerId{id}) >= options_.exclusion_delay;
+  };
+  return is_down(voter) && std::ranges::count_if(voters, is_down) >= 2;
 }
 
 bool RaftNode::is_exclusion_pending() const {

@@ -333,10 +333,7 @@ Task<Status> AdminClient::attempt_creation(const std::vector<ServerSpecification
     co_return make_error(ErrorCode::kExists, "a cluster exists already, and {} is not its server {}", address, id);
   }
   HLFS_CO_TRY(require_shards_per_server(map, shards_per_server));
-  if (voter_count && voter_count != get_voter_count(map)) {
-    co_return make_error(ErrorCode::kExists, "the cluster has {} voters per shard, not {}; see `hlfs cluster set`",
-                         get_voter_count(map), *voter_count);
-  }
+  HLFS_CO_TRY(require_voter_count(map, voter_count));
   if (map.version() > 1) co_return Status();
   if (map.servers_size() != records.servers_size()) {
     co_return make_error(ErrorCode::kExists, "a cluster of {} servers is being created", map.servers_size());

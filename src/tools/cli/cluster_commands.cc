@@ -17,6 +17,7 @@ struct LocalOptions {
   std::optional<uint32_t> server_count;
   uint32_t mount_count = 0;
   std::optional<uint32_t> shards_per_server;
+  std::optional<uint32_t> voter_count;
 };
 
 struct ServerListOptions {
@@ -49,8 +50,10 @@ void register_local_commands(Command cluster) {
   start.add_option("--servers", start_options.server_count, "The number of servers of a new cluster");
   start.add_option("--mounts", start_options.mount_count, "The number of mounts, at DIR/mount/K");
   add_shard_count_option(start, start_options.shards_per_server);
+  add_voter_count_option(start, start_options.voter_count);
   start.set_action([&options = start_options] {
-    return start_local_cluster(options.directory, options.server_count, options.mount_count, options.shards_per_server);
+    return start_local_cluster(options.directory, options.server_count, options.mount_count, options.shards_per_server,
+                               options.voter_count);
   });
 
   Command add = cluster.add_subcommand("add", "Add servers to a cluster on this machine; it then rebalances",

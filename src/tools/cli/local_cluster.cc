@@ -119,17 +119,19 @@ class LocalCluster {
 
   size_t get_server_count() const { return config_.addresses.size(); }
 
-  Status start(uint32_t mount_count, std::optional<uint32_t> shards_per_server) {
+  Status start(uint32_t mount_count, std::optional<uint32_t> shards_per_server, std::optional<uint32_t> voter_count) {
     if (!has_file(directory_ / "client.conf")) HLFS_TRY(write_cluster_configs(directory_, config_));
     HLFS_TRY(check_ports());
     HLFS_TRY(launch_servers(0));
     if (!has_file(directory_ / "created")) {
-      HLFS_TRY(run_while_launched(session_->admin.create_cluster(list_servers(0), shards_per_server, kStartTimeout)));
+      HLFS_TRY(run_while_launched(
+          session_->admin.create_cluster(list_servers(0), shards_per_server, kStartTimeout, voter_count)));
       if (geteuid() != 0) HLFS_TRY(assign_root_directory(directory_ / "client.conf"));
       HLFS_TRY(write_private_file(directory_ / "created", ""));
     }
     HLFS_TRY(run_while_launched(wait_until_serving()));
     HLFS_TRY(require_shards_per_server(*session_->admin.get_maps().get_map(), shards_per_server));
+    HLFS_TRY(require_voter_count(*session_->admin.get_maps().get_map(), voter_count));
     HLFS_TRY(join_servers(get_member_count()));
     const Status health = run_while_launched(session_->admin.wait_until_healthy(kCatchUpTimeout));
     if (!has_error(health, ErrorCode::kTimeout)) HLFS_TRY(health);
@@ -297,8 +299,9 @@ class LocalCluster {
 }  // namespace
 
 Status start_local_cluster(const fs::path& directory, std::optional<uint32_t> server_count, uint32_t mount_count,
-                           std::optional<uint32_t> shards_per_server) {
+                           std::optional<uint32_t> shards_per_server, std::optional<uint32_t> voter_count) {
   if (shards_per_server) HLFS_TRY(check_shards_per_server(*shards_per_server));
+  if (voter_count) HLFS_TRY(check_voter_count(*voter_count));
   HLFS_TRY(check_count("--servers", server_count.value_or(1), 1));
   HLFS_TRY(check_count("--mounts", mount_count, 0));
   if (!server_count && !has_file(directory)) {
@@ -313,7 +316,7 @@ Status start_local_cluster(const fs::path& directory, std::optional<uint32_t> se
     return make_error(ErrorCode::kInvalidArgument, "{} has a cluster of {} servers, not {}; use `hlfs cluster add`",
                       directory.string(), cluster.get_server_count(), *server_count);
   }
-  return cluster.start(mount_count, shards_per_server);
+  return cluster.start(mount_count, shards_per_server, voter_count);
 }
 
 Status grow_local_cluster(const fs::path& directory, uint32_t added_count) {

@@ -19,7 +19,8 @@ inline constexpr uint32_t kMaximumLocalProcessCount = 4096;
 
 // Creates the cluster if necessary, starts whatever is not running, and returns once it serves.
 Status start_local_cluster(const std::filesystem::path& directory, std::optional<uint32_t> server_count,
-                           uint32_t mount_count, std::optional<uint32_t> shards_per_server);
+                           uint32_t mount_count, std::optional<uint32_t> shards_per_server,
+                           std::optional<uint32_t> voter_count);
 // Starts and joins further servers. Leaves stopped servers stopped.
 Status grow_local_cluster(const std::filesystem::path& directory, uint32_t added_count);
 Status stop_local_cluster(const std::filesystem::path& directory);

@@ -96,7 +96,7 @@ def test_mv_of_a_directory_does_not_wait_for_its_holders(start_cluster):
         (root / name).unlink()
         return shard == 0
 
-    cluster = start_cluster(6, 1, shards_per_server=1)
+    cluster = start_cluster(6, 1, shards_per_server=1, voter_count=3)
     cluster.wait_until_healthy()
     root = cluster.get_mount(0)
     source, target = itertools.islice(filter(has_first_shard, map(str, range(400))), 2)

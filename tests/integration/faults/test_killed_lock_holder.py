@@ -127,7 +127,6 @@ def test_close_without_an_own_lock_does_not_wait_for_other_files(start_cluster):
 
 def create_files(cluster):
     """Returns 80 names of a cluster of five: those that stay available without servers 3 and 4, and the others."""
-    cluster.run("cluster", "set", "--voters", 3)
     names = [f"file{index}" for index in range(80)]
     for name in names:
         (cluster.get_mount(0) / name).write_bytes(b"content")
@@ -152,7 +151,7 @@ def lock_files(paths, has_locks, may_end):
 
 
 def test_stalled_store_of_another_process_does_not_delay_the_exit_of_a_lock_holder(start_cluster):
-    cluster = start_cluster(5, 1, shards_per_server=1)
+    cluster = start_cluster(5, 1, shards_per_server=1, voter_count=3)
     available_names, stalled_names = create_files(cluster)
     locked_paths = [cluster.get_mount(0) / name for name in available_names[:20]]
     assert len(locked_paths) == 20
@@ -210,7 +209,7 @@ def acquire_lock(descriptor, timeout):
 
 def pause_and_acquire_lock(start_cluster, file_count, write_data, is_killed, timeout):
     """Returns whether a writer's end releases its lock while its other files are unavailable."""
-    cluster = start_cluster(5, 2, shards_per_server=1)
+    cluster = start_cluster(5, 2, shards_per_server=1, voter_count=3)
     available_names, stalled_names = create_files(cluster)
     assert len(stalled_names) >= file_count
     local = cluster.get_mount(0)

@@ -17,7 +17,7 @@ STAT_SCRIPT = "import os, sys\nfor _ in range(int(sys.argv[2])): os.stat(sys.arg
 
 @pytest.fixture
 def healthy_file(start_cluster) -> Path:
-    cluster = start_cluster(6, 1, shards_per_server=1)
+    cluster = start_cluster(6, 1, shards_per_server=1, voter_count=3)
     cluster.wait_until_healthy()
     names: dict[int, str] = {}
     name = ""

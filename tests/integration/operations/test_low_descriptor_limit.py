@@ -19,6 +19,15 @@ def test_member_refuses_to_start_and_loses_nothing(start_cluster, limit):
     assert "directory" in cluster.run("ls", "/").stdout
 
 
+def test_member_of_groups_with_five_voters_needs_a_higher_limit(start_cluster):
+    cluster = start_cluster(5, 0, 8)
+    cluster.kill_server(0)
+    assert cluster.start_server(0, "prlimit", "--nofile=831").wait(30) == 1
+    assert "limit of open files is 831, but it needs at least 832" in read_log(cluster, 0)
+    cluster.start_server(0, "prlimit", "--nofile=832")
+    cluster.wait_until_healthy()
+
+
 def test_creation_is_refused_until_the_shards_fit(tmp_path):
     with SeparateServers(tmp_path, 1) as cluster:
         cluster.start_server(0, "prlimit", "--nofile=256")

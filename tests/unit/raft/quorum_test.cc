@@ -257,6 +257,18 @@ TEST_F(RaftQuorumTest, EmptyDiskIsRebuiltBesideFailedVoter) {
   EXPECT_EQ(group_.get_node(0).get_commit_index(), index);
 }
 
+TEST_F(RaftQuorumTest, StaggeredShutdownKeepsAllVoters) {
+  group_.set_placement({0, 1, 2, 3, 4}, 1);
+  for (const uint32_t id : {4, 3}) {
+    group_.get_node(id).prepare_stop();
+    group_.run_for(1s);
+    EXPECT_FALSE(group_.get_node(id).is_exclusion_pending());
+    set_isolated({id});
+    group_.run_for(1s);
+  }
+  EXPECT_EQ(group_.get_node(0).get_status(group_.now).voters_size(), 5);
+}
+
 TEST_F(RaftQuorumTest, VotersAreExcludedOnlyOnceTwoAreDown) {
   group_.set_placement({0, 1, 2, 3, 4}, 1);
   group_.get_node(4).prepare_stop();
