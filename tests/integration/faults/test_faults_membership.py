@@ -96,6 +96,22 @@ def test_server_that_dies_during_a_rebalance_is_replaced(start_cluster, tmp_path
         cluster.wait_until_healthy()
 
 
+def test_growth_and_rebuilds_finish_after_two_servers_die_together(start_cluster, tmp_path):
+    cluster = start_cluster(7, 2)
+    with run_checked_load(cluster, tmp_path) as load:
+        load.start_rebalance(lambda: cluster.add_servers(3))
+        lost_ids = cluster.run_json("status")["shards"][0]["blob_holders"][:2]
+        with pause_processes(*map(cluster.get_server_pid, lost_ids)):
+            for server_id in lost_ids:
+                cluster.kill_server(server_id)
+        load.wait_for_progress()
+        cluster.run("server", "remove", *lost_ids)
+        cluster.wait_for_rebalance()
+        cluster.wait_until_healthy()
+        for shard in cluster.run_json("status")["shards"]:
+            assert len(set(shard["voters"]) - set(lost_ids)) == 5
+
+
 def test_handoff_of_many_names_with_one_hash_stops_no_server(start_cluster, tmp_path):
     """rsync's temporary names of one file share a hash, and so must move in one transaction."""
     cluster = start_cluster(4)

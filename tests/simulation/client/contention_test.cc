@@ -2,6 +2,7 @@
 #include <set>
 
 #include "simulation/client/client_fixture.h"
+#include "simulation/cluster/three_voters.h"
 
 namespace hlfs {
 namespace {
@@ -73,6 +74,7 @@ TEST_F(ContentionTest, SlowReaderKeepsTheSnapshotsOfAllShards) {
 }
 
 TEST_F(ContentionTest, UndecidedLinkBlocksOnlyItsFile) {
+  use_three_voters(cluster_);
   constexpr ShardId kHome{0};
   constexpr ShardId kUnavailableShard{7};
   const std::string source = find_path(kHome, "source");

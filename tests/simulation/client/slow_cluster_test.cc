@@ -1,5 +1,6 @@
 // Contended operations on servers whose messages are slow, as on an overloaded machine.
 #include "simulation/client/client_fixture.h"
+#include "simulation/cluster/three_voters.h"
 
 namespace hlfs {
 namespace {
@@ -87,6 +88,7 @@ TEST_F(SlowClusterTest, RenamesOntoOneNameOutlastTheTimeoutWhileOthersCommit) {
 }
 
 TEST_F(SlowClusterTest, RenamesOntoOneNameTimeOutIfNoneCommits) {
+  use_three_voters(cluster_);
   constexpr ShardId kUnavailableShard{7};
   const std::string target = find_path(ShardId{0});
   ASSERT_OK(run_task(first_.create_file(find_path(kUnavailableShard))));

@@ -1,6 +1,7 @@
 // Reads of a healthy shard while it coordinates name changes whose participant has no majority.
 #include "routing/router.h"
 #include "simulation/client/client_fixture.h"
+#include "simulation/cluster/three_voters.h"
 #include "simulation/shard_contacts.h"
 
 namespace hlfs {
@@ -35,6 +36,7 @@ class UnavailableParticipantTest : public ClientFixture, public testing::WithPar
 };
 
 TEST_P(UnavailableParticipantTest, RetriedRenamesDoNotBlockReadsOfTheSourceDirectory) {
+  use_three_voters(cluster_);
   const std::string directory = "/" + generate_name(kRootId, kHealthyShard);
   ASSERT_OK_AND_ASSIGN(const Attributes attributes, run_task(first_.create_directory(directory)));
   std::vector<std::string> sources;

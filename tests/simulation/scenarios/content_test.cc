@@ -1,5 +1,6 @@
 // Scenarios 13 to 16: content and attributes.
 #include "history/content.h"
+#include "cluster_map/map_queries.h"
 
 #include "simulation/scenarios/scenario.h"
 #include "support/expected_events.h"
@@ -193,7 +194,7 @@ TEST_P(MigrationScenario, FullDestinationBlocksOnlyItsMovesUntilSpaceReturns) {
   create_file(deleted_name);
   reach_step(file_id);
   const ClusterMapHandle map = cluster_.fetch_map().value();
-  for (const uint32_t member : map->shards(kNewShard).members()) {
+  for (const uint32_t member : list_voters(map->shards(kNewShard))) {
     SimulatedDrive& drive = cluster_.get_server(member).get_drive();
     drive.get_options().capacity_bytes = drive.get_used_bytes() + (512 << 10);
   }
@@ -212,7 +213,7 @@ TEST_P(MigrationScenario, FullDestinationBlocksOnlyItsMovesUntilSpaceReturns) {
 
   DriveOptions& destination_drive = cluster_.get_server(kNewShard).get_drive().get_options();
   destination_drive.error_probability = 1;
-  for (const uint32_t member : map->shards(kNewShard).members()) {
+  for (const uint32_t member : list_voters(map->shards(kNewShard))) {
     cluster_.get_server(member).get_drive().get_options().capacity_bytes = DriveOptions().capacity_bytes;
   }
   simulator_.run_for(3s);
