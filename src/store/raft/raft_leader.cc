@@ -12,6 +12,7 @@ void RaftNode::become_leader(Instant now) {
   count_event<"raft.leader_elected">();
   const CandidateRole candidate = std::move(std::get<CandidateRole>(role_));
   LeaderRole& leader = role_.emplace<LeaderRole>();
+  contact_time_ = Instant::min();
   recovery_.discard_reports();
   release_entries();
   synchronize_followers();
@@ -247,8 +248,9 @@ void RaftNode::update_quorum_state(Instant now) {
   for (const auto& [follower, progress] : leader.followers) {
     replicated_index_ = std::min(replicated_index_, progress.durable_index);
   }
+  // The restart of a follower voids its acknowledgments, but not a contact that a quorum has had.
   contact_time_ =
-      compute_value(Instant::min(), now, &FollowerStart::first_send_time, &FollowerProgress::acknowledged_send_time);
+      compute_value(contact_time_, now, &FollowerStart::first_send_time, &FollowerProgress::acknowledged_send_time);
   if (leader.confirmed_round < leader.started_round) {
     leader.confirmed_round = compute_value(leader.confirmed_round, leader.started_round, &FollowerStart::first_round,
                                            &FollowerProgress::acknowledged_round);

@@ -57,7 +57,8 @@ proto::LayoutTable compute_planned_table(const proto::ClusterMap& map, proto::Cl
 
 void count_replica_moves(const proto::ShardRecord& shard, int64_t data_bytes, const proto::ClusterMap& planned_map,
                          RebalancePlan& plan) {
-  const proto::ShardRecord& planned_shard = planned_map.shards(shard.id());
+  const proto::ShardRecord& planned_shard =
+      shard.id() == kMapShard ? planned_map.map_group() : planned_map.shards(shard.id());
   for (const uint32_t member : planned_shard.members()) {
     const bool is_blocked = planned_shard.lacks_space() && !is_usable(planned_map.servers(member));
     if (!is_blocked && contains_id(shard.members(), member)) continue;
@@ -85,6 +86,7 @@ Result<RebalancePlan> plan_rebalance(const ClusterSnapshot& snapshot, const Plan
   for (Bucket bucket = 0; bucket < kBucketCount; ++bucket) {
     if (find_owner(table, bucket) != find_owner(old_table, bucket)) plan.moving_bucket_fraction += 1.0 / kBucketCount;
   }
+  count_replica_moves(map.map_group(), /*data_bytes=*/0, planned_map, plan);
   for (const proto::ShardRecord& shard : map.shards()) {
     if (is_abandoned(shard)) continue;
     const proto::ShardReport* report = find_leader(shard, statuses).report;

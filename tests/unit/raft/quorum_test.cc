@@ -246,6 +246,18 @@ TEST_F(RaftQuorumTest, EmptyDiskCompletesNoCommitBeforeItsConfirmation) {
   EXPECT_LT(group_.get_node(0).get_commit_index(), index);
 }
 
+TEST_F(RaftQuorumTest, ContactTimeDoesNotDecreaseWhenFollowersRestart) {
+  set_isolated({4});
+  group_.run_for(1s);
+  const Instant contact_time = group_.get_node(0).get_contact_time();
+  restart_unconfirmed({2, 3});
+  for (int count = 0; count < 10; ++count) {
+    group_.deliver_held_messages();
+    EXPECT_GE(group_.get_node(0).get_contact_time(), contact_time);
+    group_.run_for(group_.options.tick_interval);
+  }
+}
+
 TEST_F(RaftQuorumTest, EmptyDiskIsRebuiltBesideFailedVoter) {
   set_isolated({4});
   group_.members[3].disk = {};
