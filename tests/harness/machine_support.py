@@ -55,9 +55,9 @@ class Machines(LocalCluster, contextlib.ExitStack):
             shutil.rmtree(self.get_data_directory(index))
             shutil.rmtree(self.get_witness_directory(index))
 
-    def create_cluster(self, *indexes):
+    def create_cluster(self, *indexes, options=()):
         self.start_machines(*indexes)
-        self.run("cluster", "create", "--shards-per-server", 2, *(self.addresses[index] for index in indexes))
+        self.run("cluster", "create", "--shards-per-server", 2, *options, *(self.addresses[index] for index in indexes))
         self.wait_until_healthy()
 
     def join_machines(self, *indexes):

@@ -55,7 +55,7 @@ def test_domains_ignore_case_and_plan_counts_the_replicas_that_a_new_rack_moves(
 
 
 def test_join_of_two_servers_moves_no_existing_replica(start_cluster):
-    cluster = start_cluster(4, 0, 1)
+    cluster = start_cluster(4, 0, 1, voter_count=3)
     old_replicas = list_replicas(cluster, 4)
     cluster.add_servers(2)
     cluster.wait_for_rebalance()

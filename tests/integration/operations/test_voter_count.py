@@ -1,7 +1,7 @@
 """The number of voters of each shard, and the failures that five tolerate."""
 import os
 
-from local_cluster import pause_processes
+from local_cluster import pause_processes, run_hlfs
 
 
 def assert_voter_count(cluster, voter_count):
@@ -27,6 +27,24 @@ def test_fifth_server_and_the_setting_change_the_voter_count(start_cluster):
         cluster.wait_for_rebalance()
         assert_voter_count(cluster, voter_count)
     cluster.wait_until_healthy()
+
+
+def test_start_refuses_another_voter_count(start_cluster):
+    cluster = start_cluster(5, shards_per_server=1, voter_count=3)
+    assert_voter_count(cluster, 3)
+    result = run_hlfs("cluster", "start", cluster.directory, "--voters", 5, check=False)
+    assert result.returncode == 1 and "has 3 voters per shard, not 5" in result.stderr
+
+
+def test_two_empty_disks_need_no_operator(machines):
+    machines.create_cluster(*range(6))
+    contents = machines.write_files("/data")
+    machines.kill_machines(0, 1)
+    machines.reinstall_machines(0, 1)
+    machines.start_machines(0, 1)
+    machines.wait_until_healthy()
+    machines.verify_files(contents)
+    machines.run("fsck", "--verify-content", "--timeout", 120)
 
 
 def test_files_stay_available_after_crash_of_all_servers_and_loss_of_two(start_cluster, tmp_path):

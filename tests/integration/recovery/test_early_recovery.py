@@ -6,7 +6,7 @@ from local_cluster import HLFS_BINARY, wait_until
 
 
 def test_recovery_waits_for_an_emptied_server_that_has_received_some_logs(machines):
-    machines.create_cluster(*range(6))
+    machines.create_cluster(*range(6), options=("--voters", 3))
     machines.kill_machines(0, 1)
     machines.reinstall_machines(0, 1)
     machines.start_machines(0)
