@@ -41,6 +41,7 @@ A file has at most 64 delegations, since each is copied in every reply and write
 ## Expiry
 
 After 15 s without a renewal, the next recall removes the delegation. The holder's buffered writes still arrive later: to refuse them would lose data.
+The holder itself [stops buffering after 10 s](bugs/write-after-expired-delegation-is-missed.md).
 Its mapped stores are written too, but one that restored a former value cannot be detected. So if another client has changed the file meanwhile, the next
 `msync`, `fsync` or `close` after a writeback fails with `EIO`. Those calls take one more round trip to find out.
 

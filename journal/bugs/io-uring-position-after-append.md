@@ -10,11 +10,9 @@ Status: open
 - **Refusal:** a write that starts where one through io_uring has started fails with `EOPNOTSUPP`, unless it is a traceable `pwrite`. The mount
   starts a new set of those offsets after 65,536. If it may not trace the caller, it recognizes io_uring by the thread's name. It assumes
   io_uring with `O_NONBLOCK`, and outside its PID namespace.
+- **Remainder:** the position is too low, and the write there fails.
+- **Withdrawn refusal** (`f54cc88`): failing the first write too. The request does not tell whether io_uring uses the position, so valid writes at explicit offsets failed.
+- **Tests:** `test_mount_asynchronous_writes.py`; `test_mount_write_completion.py::test_io_uring_advances_the_position_after_o_append_is_cleared`
+  is an expected failure.
 - **Cost:** on such a descriptor, those callers cannot repeat an offset on purpose. That includes each program outside the mount's PID
   namespace, so the mount refuses nothing where the kernel is not affected.
-- **Second refusal:** a write that is known to come from io_uring now fails from the first one on, so it leaves no wrong position.
-- **Remainder:** outside the mount's PID namespace, or untraceable with `O_NONBLOCK`, the first write succeeds and leaves the position too low. Nothing is overwritten.
-- **Proof:** `fuse_write_flags` does not mark an asynchronous call, and such a request has no thread whose name would. To refuse it would fail every plain `write`
-  of a container's program after an `F_SETFL` without `O_APPEND`.
-- **Tests:** `test_mount_write_completion.py::test_io_uring_advances_the_position_or_is_refused_after_o_append_is_cleared`, and the expected failure
-  `test_mount_asynchronous_writes.py::test_pwrite_outside_the_pid_namespace_updates_a_header`.

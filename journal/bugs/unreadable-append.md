@@ -12,18 +12,14 @@ Status: open
 - **Failed refusal:** before each unreadable write at the kernel's size, asking the home whether that range has data. It refused the test's
   append, but equally a valid io_uring write at offset 0. A write that another mount still buffers escapes the check. On a mount in a PID
   namespace, 2,000 sequential writes of 4 KiB took 2.7 to 3.3 s instead of 0.11 to 0.14 (three runs each, under load).
-- **Refusal, which ends the loss for io_uring:** its write at an offset that may be the kernel's size carries `required_hole_offset`, and the home refuses it
-  if the range has data. That adds no request, and `fsync`, `close` or the next write reports `EIO`. If the client already knows of that data, the write itself fails with
-  `EINTR` and can be repeated. The sizes from before an update count until the inode's lock has been free, because a write may have read them. Programs that fill disjoint ranges of
-  one file are not affected. A valid write is refused only if it starts at this kernel's end of the file and overwrites another mount's bytes beyond it.
+- **Withdrawn refusal** (`f54cc88`): a write at an offset that may be the kernel's size required a hole, which the home checked. That ended the loss,
+  but [failed valid overwrites](append-refusal-fails-valid-writes.md).
+- **Not built:** reading the flags from the caller's submission queue. A program may reuse an entry once it is submitted, so the queue proves nothing about a running write.
 - **Fix for divided appends:** a part that the kernel may have cut, after 256 pages or at its first page boundary, is held until a last part arrives or the inode's lock is free.
   Before, 14 of 300 records of 9,000 bytes and 13 of 24 of 2.5 MB were torn, and none after.
-- **Remainder, without a loss:** (1) `RWF_APPEND` writes at the kernel's size if another mount has left a hole there or truncated the file, and `RWF_NOAPPEND` is ignored.
-  (2) Appends can interleave if the kernel cuts them after 256 buffers or at an absent source page, if they are synchronous and `O_WRONLY`, or if consecutive held calls exceed 4 MiB.
-- **Proof for (1):** `fuse_write_flags` (Linux 6.12) copies only `IOCB_DSYNC` and `IOCB_SYNC`, so the request equals that of a `pwrite` into the hole, byte for byte.
-  To move or refuse it would break `test_io_uring_fills_the_holes_of_a_file_that_another_mount_writes`, and every such program outside the mount's PID namespace.
-- **No proof for (2):** holding every part until the lock is free would cover all but the synchronous case, in which a reply must follow the commit of a part that may be the last.
+- **Remainder, with a loss:** `RWF_APPEND` writes at the kernel's size, and so overwrites another mount's append. `RWF_NOAPPEND` is ignored.
+- **Proof:** `fuse_write_flags` (Linux 6.12) copies only `IOCB_DSYNC` and `IOCB_SYNC`, so the request equals that of a `pwrite` at that offset, byte for byte.
+- **Remainder, without a loss:** Appends can interleave if the kernel cuts them after 256 buffers or at an absent source page, if they are synchronous and `O_WRONLY`, or if consecutive held calls exceed 4 MiB.
+- **No proof for that:** holding every part until the lock is free would cover all but the synchronous case, in which a reply must follow the commit of a part that may be the last.
   It would add a helper thread's wait to each append outside the PID namespace, and was not built.
-- **Remainder, with a loss:** `RWF_APPEND` still overwrites if the caller is outside the PID namespace, or is untraceable (no proof for its io_uring). Its request equals
-  that of a plain `write`, and refusing those [broke `cp` and redirections](append-refusal-fails-valid-writes.md). `test_mount_container_writes.py` has the expected failure.
-- **Tests:** `test_mount_asynchronous_writes.py`, whose `test_io_uring_rwf_append_skips_the_hole_of_another_mount` is an expected failure, and `PossibleAppendTest`.
+- **Tests:** `test_mount_asynchronous_writes.py` and `test_mount_container_writes.py`. Their tests of `RWF_APPEND` are expected failures.

@@ -14,4 +14,6 @@ Status: fixed
   until the last `close`, because nothing confirms the kernel's size.
 - **Fix:** a reader outside the PID namespace now gets the temporary name too. If no way leads to the inode, as on a detached mount, the mount remembers the highest size that the
   kernel may have. A short `READ` below it fails with `ESTALE` until the size can be read, a local truncation assigns it, or the file is closed. Whole pages stay readable.
-- **Tests:** `test_mount_truncated_reads.py`, and `ShortReadFailsIfReadingTheKernelSizeTimesOut` in the simulator.
+- **Regression of that fix:** it took any failure to read the size for a detached mount. The threads of a mount whose real and effective user differ may not use it
+  (`fuse_allow_current_process`), so a plain read of a file that another mount had shortened got `ESTALE`: 6 of 6 runs of `test_faults_killed_jobs.py`. The refusal now requires a hidden mount point.
+- **Tests:** `test_mount_truncated_reads.py`, and `SizeTimeoutTest` in the simulator.

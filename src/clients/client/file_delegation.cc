@@ -4,6 +4,18 @@
 #include "client/file_state.h"
 
 namespace hlfs {
+namespace {
+
+// In renewal intervals. HandleTable::get_timeout() is longer.
+constexpr int kDelegationLifetimeFactor = 5;
+
+}  // namespace
+
+bool FileState::holds_delegation() const {
+  const Duration lifetime = kDelegationLifetimeFactor * session_.get_options().handle_renewal_interval;
+  return delegation_.held_mode != proto::DELEGATION_MODE_NONE &&
+         session_.get_runtime().get_time() < delegation_.confirmation_time + lifetime;
+}
 
 proto::DelegationMode FileState::get_required_mode() const {
   if (delegation_.modes_by_handle.empty()) return proto::DELEGATION_MODE_NONE;
@@ -20,6 +32,9 @@ void FileState::adopt_delegation(const Attributes& created) {
   table_.delegations_.activate_sequence(granted->sequence());
   delegation_.sequence = granted->sequence();
   delegation_.held_mode = granted->mode();
+  // A pause may have followed the creation.
+  const Duration age(session_.get_router().get_clock().generate_timestamp() - granted->grant_time());
+  delegation_.confirmation_time = session_.get_runtime().get_time() - std::chrono::abs(age);
 }
 
 Task<Status> FileState::acquire_delegation() {
@@ -50,6 +65,7 @@ Task<ShardResult> FileState::call_with_delegation(ShardCall& call, Task<ShardRes
     delegation_.is_requested = false;
     delegation_.answered.notify_all();
   });
+  const Instant send_time = session_.get_runtime().get_time();
   ShardResult reply = co_await send;
   if (!reply || sequence == 0 || sequence != delegation_.sequence) co_return reply;
 
@@ -59,6 +75,10 @@ Task<ShardResult> FileState::call_with_delegation(ShardCall& call, Task<ShardRes
   const proto::DelegationMode mode = listed != nullptr ? listed->mode() : proto::DELEGATION_MODE_NONE;
   const bool had_mapping = delegation_.held_mode == proto::DELEGATION_MODE_MAPPING;
   delegation_.held_mode = acquires ? mode : std::min(mode, delegation_.held_mode);
+  if (listed != nullptr && (acquires || call.request.has_renew_handle()))
+    delegation_.confirmation_time = std::max(delegation_.confirmation_time, send_time);
+  // No recall reaches the writes that were buffered during a pause with stopped clocks, or before an outage.
+  if (listed == nullptr && call.request.has_renew_handle()) send_all_writes();
   const bool lacks_mapping = get_required_mode() == proto::DELEGATION_MODE_MAPPING && listed == nullptr &&
                              (had_mapping || acquires || delegation_.has_unregistered_pages);
   if (lacks_mapping || delegation_.has_unregistered_pages) {

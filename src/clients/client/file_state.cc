@@ -136,7 +136,7 @@ Task<Result<BufferList>> FileState::read_uncached(uint64_t offset, size_t length
 }
 
 Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data, std::string byte_mask,
-                                     proto::PrivilegeRemoval privilege_removal, bool requires_hole) {
+                                     proto::PrivilegeRemoval privilege_removal) {
   if (offset && *offset > kMaximumFileBytes - data.size()) {
     co_return make_error(ErrorCode::kFileTooLarge, "offset={} and length={} exceed the maximum file size", *offset,
                          data.size());
@@ -150,9 +150,8 @@ Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data
     if (locks_.is_lost()) co_return make_lock_lost_error();
     table_.buffered_bytes_ -= writes_.get_byte_count();
     const Timestamp time = session_.get_router().get_clock().generate_timestamp();
-    const size_t length = writes_.add_write(offset, data,
-                                            {locks_.holds_lock(), time, std::exchange(byte_mask, {}), privilege_removal,
-                                             requires_hole ? offset : std::nullopt});
+    const size_t length =
+        writes_.add_write(offset, data, {locks_.holds_lock(), time, std::exchange(byte_mask, {}), privilege_removal});
     table_.buffered_bytes_ += writes_.get_byte_count();
     table_.has_unsealed_writes_ = true;
     last_write_time_ = session_.get_runtime().get_time();
@@ -230,7 +229,6 @@ Task<ShardResult> FileState::call_write(const PendingWrite& write, bool has_pred
   const std::optional<LaterChanges> later = std::exchange(later_changes_, {});
   if (later) *request.mutable_later_changes() = later->changes;
   request.set_has_predecessor(has_predecessor);
-  if (const auto hole_offset = write.properties.required_hole_offset) request.set_required_hole_offset(*hole_offset);
   if (call.lane == Lane::kBulk) {
     streamed_sequences_.insert(write.sequence);
     write_advanced_.notify_all();

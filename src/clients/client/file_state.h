@@ -40,8 +40,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Task<Result<BufferList>> read(uint64_t offset, size_t length, uint64_t readahead_bytes);
   // An absent `offset` appends. For `byte_mask`, see WriteProperties.
   Task<Status> buffer_write(std::optional<uint64_t> offset, Buffer data, std::string byte_mask = {},
-                            proto::PrivilegeRemoval privilege_removal = proto::PRIVILEGE_REMOVAL_NONE,
-                            bool requires_hole = false);
+                            proto::PrivilegeRemoval privilege_removal = proto::PRIVILEGE_REMOVAL_NONE);
   // Makes the waiting calls of buffer_write() check the buffer space again.
   void notify_writers() { write_advanced_.notify_all(); }
   // Sends a Write, a PunchHole or a change of the size. A later unlock waits for it.
@@ -64,7 +63,8 @@ class FileState : public std::enable_shared_from_this<FileState> {
   void adopt_delegation(const Attributes& created);
   Task<Status> acquire_delegation();
   Task<Status> confirm_delegation();
-  bool holds_delegation() const { return delegation_.held_mode != proto::DELEGATION_MODE_NONE; }
+  // False as soon as the delegation may have expired at the home.
+  bool holds_delegation() const;
   void send_last_write();
   Task<Status> recall_outdated_pages();
 
@@ -97,6 +97,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
     proto::DelegationMode held_mode = proto::DELEGATION_MODE_NONE;
     uint64_t sequence = 0;  // Of the latest acquisition, or 0 after a release.
     std::vector<uint64_t> earlier_sequences;
+    Instant confirmation_time;  // When the latest acquisition or renewal whose reply has listed it was sent.
     bool is_requested = false;
     Notifier answered;
     uint64_t released_sequence = 0;  // For the next write request.

@@ -88,9 +88,7 @@ Task<Status> OpenFile::buffer_write(std::optional<uint64_t> offset, Buffer data,
   has_written_ = true;
   const proto::PrivilegeRemoval removal = byte_mask.empty() ? privilege_removal_ : proto::PRIVILEGE_REMOVAL_NONE;
   const bool must_be_recallable = requires_delegation_ && byte_mask.empty();
-  const bool requires_hole = requires_hole_ && byte_mask.empty();
-  const Status status =
-      co_await file_->buffer_write(offset, std::move(data), std::move(byte_mask), removal, requires_hole);
+  const Status status = co_await file_->buffer_write(offset, std::move(data), std::move(byte_mask), removal);
   const bool needs_commit = status && must_be_recallable && !file_->holds_delegation();
   if (needs_commit) co_await file_->wait_for_writes();
   if (!status || needs_commit) HLFS_CO_TRY(take_write_error());

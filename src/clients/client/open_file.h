@@ -54,9 +54,6 @@ class OpenFile {
   bool is_shared_memory() const;
   // Applies to the following changes of the content through this handle, except write_masked.
   void set_privilege_removal(proto::PrivilegeRemoval removal) { privilege_removal_ = removal; }
-  // While it is set, the home refuses each write() through this handle that would overwrite data. A later write or
-  // flush reports that as kIoError.
-  void set_requires_hole(bool requires_hole) { requires_hole_ = requires_hole; }
 
   // ---- Write delegations, with which other clients' opens see the buffered writes. A mount uses them. ----
 
@@ -128,7 +125,6 @@ class OpenFile {
   uint64_t reported_error_count_;  // The file's error count when a change or a flush last checked it.
   uint64_t flushed_error_count_;   // The same for a flush alone.
   bool has_written_ = false;
-  bool requires_hole_ = false;
   bool requires_delegation_ = false;
   proto::PrivilegeRemoval privilege_removal_ = proto::PRIVILEGE_REMOVAL_NONE;
   uint64_t next_read_offset_ = 0;

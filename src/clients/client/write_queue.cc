@@ -71,10 +71,6 @@ size_t WriteQueue::add_write(std::optional<uint64_t> offset, const Buffer& data,
   write->properties.privilege_removal = std::max(write->properties.privilege_removal, properties.privilege_removal);
   write->properties.time = properties.time;
   write->properties.byte_mask += properties.byte_mask;
-  if (const std::optional<uint64_t> hole_offset = properties.required_hole_offset) {
-    write->properties.required_hole_offset =
-        std::min(*hole_offset, write->properties.required_hole_offset.value_or(*hole_offset));
-  }
   if ((write->offset.value_or(0) + write->get_size()) % kTransferBlockBytes == 0) seal_write(*write);
   return piece.size();
 }

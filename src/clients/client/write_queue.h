@@ -18,7 +18,6 @@ struct WriteProperties {
   // Unless it is empty, only the bytes that it selects are written (common/byte_mask.h). They lie within one block.
   std::string byte_mask;
   proto::PrivilegeRemoval privilege_removal = proto::PRIVILEGE_REMOVAL_NONE;
-  std::optional<uint64_t> required_hole_offset;  // See proto::Write.
 };
 
 // Contiguous bytes within one block, or for the end of the file, that become one Write request.

@@ -72,28 +72,6 @@ proto::ReadExtentsRequest collect_extents(const Shard& shard, Batch& rows, FileI
   return request;
 }
 
-// Returns the first offset from `offset` on that lies in a hole, or in data, as lseek(2) does.
-std::optional<uint64_t> find_data_or_hole(Batch& rows, const Inode& inode, uint64_t offset, bool finds_hole) {
-  const proto::Attributes& attributes = inode.row.attributes();
-  if (offset >= attributes.size()) return std::nullopt;
-  if (attributes.allocated_bytes() == attributes.size()) return finds_hole ? attributes.size() : offset;
-  const FileId file_id = inode.get_id();
-  bool is_found = false;
-  rows.scan(make_block_key(file_id, offset / kBlockBytes), make_block_key(file_id, get_end_block_index(inode)),
-            [&](std::string_view key, std::string_view value) {
-              const uint64_t start = parse_block_key(key) * kBlockBytes;
-              const auto block = parse_row<proto::Block>(value);
-              for (const proto::Extent& extent : block.extents()) {
-                if (is_found || start + get_end(extent) <= offset) continue;
-                is_found = !finds_hole || start + extent.offset() > offset;
-                if (!finds_hole) offset = std::max(offset, start + extent.offset());
-                if (!is_found) offset = start + get_end(extent);
-              }
-              return !is_found;
-            });
-  return is_found || finds_hole ? std::optional(offset) : std::nullopt;
-}
-
 }  // namespace
 
 Status check_free_space(const Shard& shard) {
@@ -236,20 +214,33 @@ Task<Status> handle_read(Shard& shard, Request& request, bool has_read_backlog) 
   co_return Status{};
 }
 
-Status check_hole(Batch& rows, const Inode& inode, uint64_t begin, uint64_t end) {
-  const uint64_t data_offset = find_data_or_hole(rows, inode, begin, /*finds_hole=*/false).value_or(end);
-  if (data_offset >= end) return {};
-  return make_error(ErrorCode::kIoError, "a possible append would overwrite the data at offset={}", data_offset);
-}
-
 Task<Status> handle_seek(Shard& shard, Request& request) {
   const proto::Seek& message = request.message.seek();
   const FileId file_id{message.file_id()};
   HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_readable_inode(shard, request.rows, file_id));
   HLFS_CO_TRY(check_regular_file(inode));
-  const std::optional<uint64_t> offset = find_data_or_hole(request.rows, inode, message.offset(), message.finds_hole());
-  if (!offset) co_return make_error(ErrorCode::kPastEndOfFile);
-  request.reply.mutable_seek()->set_offset(*offset);
+  const proto::Attributes& attributes = inode.get_attributes();
+  if (message.offset() >= attributes.size()) co_return make_error(ErrorCode::kPastEndOfFile);
+  if (attributes.allocated_bytes() == attributes.size()) {
+    request.reply.mutable_seek()->set_offset(message.finds_hole() ? attributes.size() : message.offset());
+    co_return Status{};
+  }
+  uint64_t offset = message.offset();
+  bool is_found = false;
+  request.rows.scan(make_block_key(file_id, offset / kBlockBytes), make_block_key(file_id, get_end_block_index(inode)),
+                    [&](std::string_view key, std::string_view value) {
+                      const uint64_t start = parse_block_key(key) * kBlockBytes;
+                      const auto block = parse_row<proto::Block>(value);
+                      for (const proto::Extent& extent : block.extents()) {
+                        if (is_found || start + get_end(extent) <= offset) continue;
+                        is_found = !message.finds_hole() || start + extent.offset() > offset;
+                        if (!message.finds_hole()) offset = std::max(offset, start + extent.offset());
+                        if (!is_found) offset = start + get_end(extent);
+                      }
+                      return !is_found;
+                    });
+  if (!is_found && !message.finds_hole()) co_return make_error(ErrorCode::kPastEndOfFile);
+  request.reply.mutable_seek()->set_offset(offset);
   co_return Status{};
 }
 

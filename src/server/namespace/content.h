@@ -16,8 +16,6 @@ Status check_free_space(const Shard& shard);
 Status validate_write(uint64_t offset, size_t length);
 // Fails with kIsDirectory or kInvalidArgument.
 Status check_regular_file(const Inode& inode);
-// Fails with kIoError if the file has data in [begin, end).
-Status check_hole(Batch& rows, const Inode& inode, uint64_t begin, uint64_t end);
 
 // Bytes that a log entry can reference: inline, or in a blob that is already durable.
 struct StoredData {

@@ -16,34 +16,37 @@ bool is_holder_alive(NamespaceShard& shard, FileId file_id, const proto::WriteDe
   return shard.handles.is_alive(file_id, delegation.client_id()) || std::chrono::abs(age) < shard.handles.get_timeout();
 }
 
-// Returns whether `delegation` has ended.
-Task<Result<bool>> recall_holder(NamespaceShard& shard, proto::HolderRecallRequest recall,
-                                 const proto::WriteDelegation& delegation) {
-  const FileId file_id{recall.attributes().file_id()};
+// Returns nothing if the holder has not answered.
+Task<std::optional<proto::HolderRecallReply>> recall_holder(NamespaceShard& shard, proto::HolderRecallRequest recall,
+                                                            const proto::WriteDelegation& delegation) {
   recall.set_sequence(delegation.sequence());
-  ChannelHandle channel = shard.handles.find_channel(file_id, delegation.client_id());
+  ChannelHandle channel = shard.handles.find_channel(FileId{recall.attributes().file_id()}, delegation.client_id());
   if (!channel) channel = find_client_channel(shard, delegation.client_id());
-  if (channel) {
-    const auto reply = co_await shard.rpc.call(channel, kRecallHolderMethod, recall, {.timeout = kRecallTimeout});
-    if (reply) {
-      count_event<"delegation.recalled">();
-      co_return reply->is_released();
-    }
-  }
-  if (is_holder_alive(shard, file_id, delegation)) {
-    co_return make_error(ErrorCode::kConflict, "a mount that has file_id={} open for writing has not answered a recall",
-                         file_id);
-  }
-  count_event<"delegation.expired">();
-  co_return true;
+  if (!channel) co_return std::nullopt;
+  auto reply = co_await shard.rpc.call(channel, kRecallHolderMethod, recall, {.timeout = kRecallTimeout});
+  if (!reply) co_return std::nullopt;
+  count_event<"delegation.recalled">();
+  co_return std::move(*reply);
+}
+
+Status check_expired(NamespaceShard& shard, FileId file_id, const proto::WriteDelegation& delegation) {
+  if (!is_holder_alive(shard, file_id, delegation)) return {};
+  return make_error(ErrorCode::kConflict, "a mount that has file_id={} open for writing has not answered a recall",
+                    file_id);
 }
 
 Task<Status> recall_or_remove(NamespaceShard& shard, const proto::HolderRecallRequest& recall,
                               proto::WriteDelegation delegation) {
-  HLFS_CO_TRY_ASSIGN(const bool has_ended, co_await recall_holder(shard, recall, delegation));
-  if (!has_ended) co_return Status{};
+  const FileId file_id{recall.attributes().file_id()};
+  const std::optional<proto::HolderRecallReply> reply = co_await recall_holder(shard, recall, delegation);
+  if (reply && !reply->is_released()) co_return Status{};
   Batch rows(shard.store);
-  HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_writable_inode(shard, rows, FileId{recall.attributes().file_id()}));
+  HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_writable_inode(shard, rows, file_id));
+  if (!reply) {
+    // No wait separates this check from the removal, so no renewal can confirm the delegation between them.
+    HLFS_CO_TRY(check_expired(shard, file_id, delegation));
+    count_event<"delegation.expired">();
+  }
   delegation.set_mode(proto::DELEGATION_MODE_NONE);
   if (!apply_delegation_change(delegation, inode)) co_return Status{};
   inode.save(rows);

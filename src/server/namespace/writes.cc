@@ -273,9 +273,6 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
       HLFS_CO_TRY(co_await confirm_sender(shard, request));
       continue;
     }
-    if (message.has_required_hole_offset()) {
-      HLFS_CO_TRY(check_hole(request.rows, inode, message.required_hole_offset(), offset + data.size()));
-    }
     const uint64_t old_bytes = inode.get_attributes().allocated_bytes();
     for (const StoredData& piece : pieces) {
       insert_data(request.rows, inode, offset, piece);

@@ -186,6 +186,21 @@ TEST_F(WriteDelegationTest, ExpiredHolderKeepsItsWritesAndLearnsOfAMissedRecall)
   EXPECT_EQ(read_file(), "onetwo");
 }
 
+TEST_F(WriteDelegationTest, OpenSeesTheWritesThatFollowAnExpiry) {
+  create_file(kBuffering);
+  cluster_.get_network().isolate(first_machine_.get_process());
+  EXPECT_EQ(read_file(), "");
+  ASSERT_EQ(count_new_events("delegation.expired"), 1);
+  cluster_.heal_faults();
+  ASSERT_OK(run_task(file_->write(0, Buffer("one"))));
+  EXPECT_FALSE(file_->has_writes());
+  EXPECT_EQ(read_file(), "one");
+  ASSERT_OK(run_task(file_->write(0, Buffer("two"))));
+  simulator_.run_for(5s);
+  buffer_write("three");
+  EXPECT_EQ(read_file(), "three");
+}
+
 TEST_F(WriteDelegationTest, ClientBeyondTheLimitCommitsEachWrite) {
   create_file(kBuffering);
   std::vector<std::unique_ptr<OpenFile>> files;

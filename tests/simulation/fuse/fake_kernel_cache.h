@@ -55,6 +55,7 @@ class FakeKernelCache final : public KernelCache {
     refreshed_node_ids.push_back(address.node_id);
     co_return;
   }
+  Task<bool> is_mount_point_hidden() override { co_return is_detached; }
   bool is_own_thread(uint32_t thread_id) const override { return thread_id == kResolvingThreadId; }
 
   std::vector<NodeId> invalidated_node_ids;
@@ -65,6 +66,7 @@ class FakeKernelCache final : public KernelCache {
   std::vector<uint64_t> raised_sizes;
   std::optional<uint64_t> cached_size;
   bool is_size_blocked = false;
+  bool is_detached = false;
   std::set<NodeId> locked_node_ids;
   std::function<Task<bool>(std::vector<std::string>)> resolve_names;
   std::function<Task<>(NodeId, std::string)> revalidate_name;

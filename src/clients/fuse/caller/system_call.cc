@@ -115,13 +115,6 @@ int SystemCall::apply_write_flags(int flags) const {
   return (arguments[5] & kNoAppendFlag) != 0 ? flags & ~O_APPEND : flags;
 }
 
-bool SystemCall::has_hidden_write_flags() const {
-#ifdef __x86_64__
-  if (number == 379) return true;  // pwritev2 of i386.
-#endif
-  return is_io_uring();
-}
-
 bool SystemCall::has_explicit_offset() const {
   return is_one_of(number, {SYS_pwrite64, SYS_pwritev, SYS_pwritev2}) && static_cast<int64_t>(arguments[3]) != -1;
 }

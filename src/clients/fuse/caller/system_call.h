@@ -14,7 +14,6 @@ struct SystemCall {
   bool is_unreadable() const { return number < 0; }
   // Also true for io_uring, whose operations are not in registers.
   bool is_unknown() const;
-  bool is_io_uring() const { return is_unknown() && !is_unreadable(); }
   // Returns the flags of open(2) if the call is an open that has them in a register.
   std::optional<int> get_open_flags() const;
   // Whether it is an open with O_CREAT.
@@ -23,8 +22,6 @@ struct SystemCall {
   bool opens_file() const;
   // Returns the descriptor's `flags` with the O_APPEND of this call. fuse_write_flags ignores the flags of pwritev2.
   int apply_write_flags(int flags) const;
-  // Whether it is known to have flags that apply_write_flags does not find.
-  bool has_hidden_write_flags() const;
   // Whether this is a write that leaves the descriptor's position unchanged.
   bool has_explicit_offset() const;
   // Whether it reads the content of a file.

@@ -31,36 +31,23 @@ bool may_precede_another_part(uint64_t offset, size_t length, TransferMode mode)
          (mode == TransferMode::kPageCache && length < get_page_size() && (offset + length) % get_page_size() == 0);
 }
 
+// Every user can read the name of a thread. With O_NONBLOCK, io_uring writes on the thread that submits.
+bool may_use_io_uring(uint32_t thread_id, const SystemCall& call, int flags) {
+  if (!call.is_unreadable()) return call.is_unknown();
+  const ProcessStatus status(thread_id);
+  return (flags & O_NONBLOCK) != 0 || status.get_value("Name").empty() || status.get_value("Name").starts_with("iou-");
+}
+
 // Without the page cache, fuse_direct_IO does not advance the position for io_uring. An append does not use it.
 Status check_position(FileHandle& handle, uint32_t thread_id, const SystemCall& call, uint64_t offset, int flags) {
   if (!handle.bypasses_page_cache || (flags & O_APPEND) != 0 || call.has_explicit_offset()) return {};
-  // Every user can read the name of a thread.
-  const std::string thread_name(call.is_unreadable() ? ProcessStatus(thread_id).get_value("Name") : "");
-  if (call.is_io_uring() || thread_name.starts_with("iou-") || handle.io_uring_write_offsets.contains(offset)) {
-    return make_error(ErrorCode::kNotSupported, "io_uring leaves the position at offset={}", offset);
+  if (handle.io_uring_write_offsets.contains(offset)) {
+    return make_error(ErrorCode::kNotSupported, "io_uring has left the position at offset={}", offset);
   }
-  // With O_NONBLOCK, io_uring writes on the thread that submits.
-  if (!call.is_unreadable() || (!thread_name.empty() && (flags & O_NONBLOCK) == 0)) return {};
+  if (!may_use_io_uring(thread_id, call, flags)) return {};
   if (handle.io_uring_write_offsets.size() == kMaximumIoUringOffsetCount) handle.io_uring_write_offsets.clear();
   handle.io_uring_write_offsets.insert(offset);
   return {};
-}
-
-// A write of io_uring at the kernel's size may have RWF_APPEND, so it must overwrite nothing. Returns whether the home
-// must check that. Fails with EINTR for data that the client already knows: a repetition has the current size.
-// Unreadable calls are exempt, because they include every plain write of a container's programs.
-Task<Result<bool>> check_possible_append(FileHandle& handle, ByteRange range) {
-  SizeUpdater& size_updater = handle.open_node.size_updater;
-  if (!size_updater.may_be_append_offset(range.begin)) co_return false;
-  if (range.begin >= handle.file->get_cached_attributes().size()) co_return true;
-  const ChangeTracker& changes = handle.file->get_changes();
-  if (changes.get_foreign_count() == 0 && !changes.has_unclassified_version()) co_return false;
-  const Result<uint64_t> data_offset = co_await handle.file->seek(range.begin, SeekTarget::kData);
-  if (data_offset ? *data_offset >= range.end : has_error(data_offset, ErrorCode::kPastEndOfFile)) co_return true;
-  co_await handle.get_page_cache().drop_pages_unless_locked(range);
-  size_updater.start_update();
-  if (!data_offset) co_return Failure(data_offset.error());
-  co_return make_error(ErrorCode::kCanceled, "a possible append would overwrite the data at offset={}", *data_offset);
 }
 
 // A killed caller never receives the short count, so its parts need not be stored, unless they have advanced a position
@@ -115,11 +102,6 @@ Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint6
        (starts_call || !is_buffered_append || append->data.size() + data.size() > append->length))) {
     co_await open_node.finish_divided_append();
     HLFS_CO_TRY(std::exchange(handle.next_write_status, {}));
-    bool requires_hole = false;
-    if (call.has_hidden_write_flags() && (flags & O_APPEND) == 0) {
-      HLFS_CO_TRY_ASSIGN(requires_hole, co_await check_possible_append(handle, {offset, offset + data.size()}));
-    }
-    handle.file->set_requires_hole(requires_hole);
     uint64_t length = co_await page_context_.processes.read_write_length(caller.thread_id, call, offset);
     const bool has_unknown_length = length == 0;
     if (has_unknown_length && is_buffered_append && may_continue) length = kTransferBlockBytes;

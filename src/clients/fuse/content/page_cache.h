@@ -44,7 +44,6 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   // After a close(2), a mapping can keep its handle, and no FLUSH follows its stores.
   void record_close(int access_mode);
   // Whether pages can be both modified and read. Only then do they have bases.
-  bool has_writer() const { return writer_count_ != 0; }
   bool has_reader_and_writer() const { return reader_count_ != 0 && writer_count_ != 0; }
   PageReaders& get_readers() { return readers_; }
 

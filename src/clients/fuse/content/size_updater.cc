@@ -7,8 +7,6 @@ namespace hlfs {
 namespace {
 
 constexpr Duration kSizePollInterval = 500us;
-// The caller that waits for an update may hold the inode's lock.
-constexpr Duration kFormerSizeTimeout = 50ms;
 
 }  // namespace
 
@@ -29,11 +27,6 @@ NodeAddress SizeUpdater::get_address() const {
   NodeAddress address{.node_id = node_.id, .reader_thread_ids = page_cache_.get_readers().list_thread_ids()};
   for (const Node* node : nodes_.get_path_to_root(node_.id)) address.path.insert(0, "/" + node->name.name);
   return address;
-}
-
-bool SizeUpdater::may_be_append_offset(uint64_t offset) const {
-  const SizeBounds::Range sizes = bounds_.get_expected_range();
-  return offset == sizes.minimum || offset == sizes.maximum || former_sizes_.contains(offset);
 }
 
 Task<> SizeUpdater::update_size() {
@@ -143,9 +136,9 @@ Task<bool> SizeUpdater::prepare_read(ByteRange range, uint64_t end_offset) {
 Task<bool> SizeUpdater::has_unreachable_size(uint64_t end_offset) {
   if (end_offset >= unreachable_size_) co_return false;
   const std::optional<uint64_t> kernel_size = co_await read_kernel_size();
-  if (!kernel_size) co_return true;
+  if (!kernel_size && co_await kernel_cache_.is_mount_point_hidden()) co_return true;
+  bounds_.include_higher_size(kernel_size.value_or(unreachable_size_));
   unreachable_size_ = 0;
-  bounds_.include_higher_size(*kernel_size);
   co_return false;
 }
 
@@ -176,8 +169,7 @@ Task<bool> SizeUpdater::check_kernel_size(uint64_t end_offset) {
     if (size_timeout_count_ != timeout_count) co_return false;
     // A local truncation assigns the size itself, and prepare_read() notices a file that has grown.
     if (end_offset >= bounds_.get_expected_range().maximum || end_offset < get_file_size()) co_return true;
-    record_unreachable_size();
-    co_return false;
+    co_return !co_await record_unreachable_size();
   }
   if (!was_raising && *kernel_size <= end_offset) co_return true;
   if (!pending_size_ && get_file_size() < (is_lowering() ? lowered_size_ : *kernel_size)) {
@@ -205,25 +197,9 @@ Task<> SizeUpdater::run_update(std::optional<uint32_t> assigning_thread_id, Futu
   const ScopeGuard guard = co_await update_mutex_.acquire();
   if (assigning_thread_id ? !bounds_.get_exact_size() : !is_size_current()) {
     const uint64_t truncation_count = truncation_count_;
-    const SizeBounds::Range sizes = bounds_.get_expected_range();
-    ScopeGuard registration(
-        [this, minimum = former_sizes_.insert(sizes.minimum), maximum = former_sizes_.insert(sizes.maximum)] {
-          former_sizes_.erase(minimum);
-          former_sizes_.erase(maximum);
-        });
     co_await change_size();
     if (truncation_count_ != truncation_count) co_await wait_for_assignment();
-    if (!page_cache_.has_writer() || inode_lock_.has_holder()) co_return;
-    const Future<bool> has_ended;
-    former_size_waits_.spawn(keep_former_sizes(std::move(registration), has_ended));
-    co_await run_with_timeout(runtime_, kFormerSizeTimeout, has_ended.get_value());
   }
-}
-
-Task<> SizeUpdater::keep_former_sizes(ScopeGuard registration, Future<bool> has_ended) {
-  co_await kernel_cache_.wait_for_lock(node_.id);
-  registration = ScopeGuard();
-  has_ended.set_value(true);
 }
 
 // Ends early after a truncation, whose reply has a more recent size.
@@ -293,8 +269,13 @@ void SizeUpdater::record_lower_size(uint64_t size) {
   target_size_ = std::min(target_size_, size);
 }
 
-void SizeUpdater::record_unreachable_size() {
-  unreachable_size_ = std::max(unreachable_size_, bounds_.get_expected_range().maximum);
+// After read_size() has failed. Returns false if the mount point is visible, because a reader's alias then leads to the
+// node.
+Task<bool> SizeUpdater::record_unreachable_size() {
+  const uint64_t kernel_size = bounds_.get_expected_range().maximum;
+  if (!co_await kernel_cache_.is_mount_point_hidden()) co_return false;
+  unreachable_size_ = std::max(unreachable_size_, kernel_size);
+  co_return true;
 }
 
 void SizeUpdater::record_assignment(uint32_t thread_id, uint64_t size) {
@@ -325,7 +306,7 @@ Task<bool> SizeUpdater::refresh_until_lowered() {
     record_lower_size(lowered_size_);
     co_await kernel_cache_.refresh_attributes(get_address());
     const std::optional<uint64_t> kernel_size = co_await kernel_cache_.read_size(get_address());
-    if (!kernel_size) record_unreachable_size();
+    if (!kernel_size) co_await record_unreachable_size();
     if (kernel_size <= bounds_.get_expected_range().minimum) co_return true;
     ++failed_lowering_count_;
     co_await sleep_for(runtime_, kSizePollInterval);

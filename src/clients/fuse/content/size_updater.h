@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <set>
 
 #include "client/open_file.h"
 #include "fuse/content/divided_append.h"
@@ -27,8 +26,6 @@ class SizeUpdater {
   bool has_divided_append() const { return divided_append_ != nullptr; }
   bool may_have_mapped_stores() const { return page_cache_.has_read_write_handle(); }
   bool is_size_current() const { return bounds_.get_exact_size() == get_file_size(); }
-  // Whether generic_write_checks may have taken `offset` from the size, for the write that now holds the inode's lock.
-  bool may_be_append_offset(uint64_t offset) const;
   // Returns once the kernel has a size that is at least as recent as the client's at the time of the call.
   Task<> update_size();
   void start_update() { updates_.spawn(run_update({}, {})); }
@@ -75,7 +72,6 @@ class SizeUpdater {
   Task<std::optional<uint64_t>> read_kernel_size();
   Task<bool> check_kernel_size(uint64_t end_offset);
   Task<> change_size();
-  Task<> keep_former_sizes(ScopeGuard registration, Future<bool> has_ended);
   void record_assignment(uint32_t thread_id, uint64_t size);
   Task<> wait_for_assignment();
   Task<> raise_size();
@@ -83,7 +79,7 @@ class SizeUpdater {
   Task<> lower_size();
   Task<bool> refresh_until_lowered();
   void record_lower_size(uint64_t size);
-  void record_unreachable_size();
+  Task<bool> record_unreachable_size();
 
   Runtime& runtime_;
   KernelCache& kernel_cache_;
@@ -102,7 +98,6 @@ class SizeUpdater {
   uint32_t lowering_count_ = 0;              // Of the running calls of lower_size().
   uint64_t lowered_size_ = 0;                // Their latest target.
   std::optional<uint64_t> excluded_offset_;  // No READ may fill this page until the raise is applied.
-  std::multiset<uint64_t> former_sizes_;     // A running write may have read them before an update.
   uint64_t unreachable_size_ = 0;  // The kernel's highest possible size when lower_size() could not open the node.
   Notifier page_excluded_;
   Notifier lowering_finished_;
@@ -110,7 +105,6 @@ class SizeUpdater {
   InodeLock inode_lock_{runtime_, kernel_cache_};
   Semaphore update_mutex_{1};
   TaskScope tail_drops_;
-  TaskScope former_size_waits_;
   TaskScope updates_;  // They outlive a canceled request.
 };
 

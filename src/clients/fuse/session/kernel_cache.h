@@ -61,6 +61,8 @@ class KernelCache {
   virtual Task<bool> send_locked_request(NodeAddress address) = 0;
   // Returns the kernel's size of a node.
   virtual Task<std::optional<uint64_t>> read_size(NodeAddress address) = 0;
+  // Whether the mount is detached or covered by another one, so that no path leads to its nodes.
+  virtual Task<bool> is_mount_point_hidden() = 0;
   virtual bool is_own_thread(uint32_t thread_id) const = 0;
 };
 

@@ -245,6 +245,10 @@ Task<std::optional<uint64_t>> KernelNotifier::read_size(NodeAddress address) {
   });
 }
 
+Task<bool> KernelNotifier::is_mount_point_hidden() {
+  return threads_.run([this] { return !is_at_mount_point(); });
+}
+
 bool KernelNotifier::is_own_thread(uint32_t thread_id) const { return tgkill(getpid(), thread_id, 0) == 0; }
 
 Task<> KernelNotifier::run_on_thread(HelperThreads& threads, std::function<void(fuse_session*)> notify) {

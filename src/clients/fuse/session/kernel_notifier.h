@@ -41,6 +41,7 @@ class KernelNotifier final : public KernelCache {
   Task<std::optional<Attributes>> refresh_permissions(NodeAddress address) override;
   Task<bool> send_locked_request(NodeAddress address) override;
   Task<std::optional<uint64_t>> read_size(NodeAddress address) override;
+  Task<bool> is_mount_point_hidden() override;
   bool is_own_thread(uint32_t thread_id) const override;
 
  private:

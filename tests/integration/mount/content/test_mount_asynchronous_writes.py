@@ -1,5 +1,4 @@
 """Writes through Linux AIO and io_uring, whose flags and offsets are not in the caller's registers."""
-import concurrent.futures
 import contextlib
 import ctypes
 import errno
@@ -75,58 +74,19 @@ def test_aio_write_may_equal_an_append_of_its_batch(directories):
         assert (results, (directories[1] / "file").read_bytes()) == ([1, 1], b"airsta")
 
 
-def check_io_uring_rwf_append(directories):
-    try:
-        with open(directories[0] / "file", "wb") as file:
-            (directories[1] / "file").write_bytes(b"first")
-            result = write_with_io_uring(file, b"second", flags=os.RWF_APPEND)
-    except OSError as error:
-        result = -error.errno
-    assert (result, (directories[1] / "file").read_bytes()) in [
-        (6, b"firstsecond"), (-errno.EINTR, b"first"), (-errno.EIO, b"first")]
-
-
 def test_io_uring_rwf_append_keeps_the_append_of_another_mount(directories):
-    check_io_uring_rwf_append(directories)
-
-
-def test_untraceable_io_uring_rwf_append_keeps_the_append_of_another_mount(user_cluster):  # noqa: F811
-    def run_as_owner():
-        os.setgid(NOBODY)
-        os.setuid(NOBODY)
-        LIBC.prctl(PR_SET_DUMPABLE, ctypes.c_long(0))
-        check_io_uring_rwf_append([user_cluster.get_mount(index) for index in range(2)])
-
-    with expect_failure("unreadable-append"):
-        run_processes([run_as_owner])
+    with open(directories[0] / "file", "wb") as file:
+        (directories[1] / "file").write_bytes(b"first")
+        assert write_with_io_uring(file, b"second", flags=os.RWF_APPEND) == 6
+    with expect_failure("unreadable-append", is_intermittent=True):
+        assert (directories[1] / "file").read_bytes() == b"firstsecond"
 
 
 def test_io_uring_overwrites_the_new_bytes_of_another_mount(directories):
-    with expect_failure("append-refusal-fails-valid-writes", errno.EIO), open(directories[0] / "file", "wb") as file:
+    with open(directories[0] / "file", "wb") as file:
         (directories[1] / "file").write_bytes(b"first")
-        result = write_with_io_uring(file, b"second", offset=0)
-    with expect_failure("append-refusal-fails-valid-writes"):
-        assert result != -errno.EINTR
+        assert write_with_io_uring(file, b"second", offset=0) == 6
     assert (directories[1] / "file").read_bytes() == b"second"
-
-
-def test_concurrent_io_uring_rwf_appends_keep_each_confirmed_record(directories):
-    def append_records(index):
-        records = []
-        with open(os.open(directories[index] / "log", os.O_RDWR if index else os.O_WRONLY), "wb") as file:
-            for record in (b"%d %05d\n" % (index, number) for number in range(300)):
-                result = write_with_io_uring(file, record, flags=os.RWF_APPEND | os.RWF_DSYNC)
-                assert result in (len(record), -errno.EINTR, -errno.EIO)
-                if result > 0:
-                    records.append(record)
-                os.fstat(file.fileno())
-        return records
-
-    (directories[0] / "log").touch()
-    with concurrent.futures.ThreadPoolExecutor(2) as executor:
-        first_records, second_records = executor.map(append_records, range(2))
-    assert first_records and second_records
-    assert sorted((directories[0] / "log").read_bytes().splitlines(keepends=True)) == first_records + second_records
 
 
 def test_io_uring_fills_the_holes_of_a_file_that_another_mount_writes(directories):
@@ -158,10 +118,10 @@ def test_divided_io_uring_appends_do_not_interleave(directories, mode, length, r
 def check_no_write_is_overwritten(path, status_flags):
     with open(path, "ab") as file:
         fcntl.fcntl(file, fcntl.F_SETFL, status_flags)
-        results = [write_with_io_uring(file, data, offset=offset)
-                   for data, offset in [(b"a", -1), (b"c", 2), (b"b", -1)]]
-    assert (results, path.read_bytes()) in [
-        ([1, 1, 1], b"abc"), ([1, 1, -errno.EOPNOTSUPP], b"a\0c"), ([-errno.EOPNOTSUPP] * 3, b"")]
+        assert write_with_io_uring(file, b"a") == 1
+        assert write_with_io_uring(file, b"c", offset=2) == 1
+        result = write_with_io_uring(file, b"b")
+    assert (result, path.read_bytes()) in [(1, b"abc"), (-errno.EOPNOTSUPP, b"a\0c")]
 
 
 @pytest.mark.parametrize("status_flags", [0, os.O_DIRECT])
@@ -196,11 +156,3 @@ def test_pwrite_outside_the_pid_namespace_updates_a_header(start_cluster, tmp_pa
                                                is_intermittent=True))
         os.pwrite(file.fileno(), b"HEADER", 0)
         assert path.read_bytes() == b"HEADER body"
-
-
-def test_io_uring_rwf_append_skips_the_hole_of_another_mount(directories):
-    with open(directories[0] / "file", "wb") as file:
-        os.truncate(directories[1] / "file", 3)
-        assert write_with_io_uring(file, b"a", flags=os.RWF_APPEND) == 1
-    with expect_failure("unreadable-append"):
-        assert (directories[1] / "file").read_bytes() == b"\0\0\0a"

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from local_cluster import kill_process
+from local_cluster import kill_process, pause_processes
 from mount_support import LIBC, requires_fuse
 
 pytestmark = requires_fuse
@@ -73,3 +73,14 @@ def test_mtime_follows_the_buffered_writes_of_both_mounts(directories):
         file.write(b"one")
         os.utime(file.fileno(), (1000, 1000))
     assert (local.read_bytes(), local.stat().st_mtime) == (b"onetwo", 1000)
+
+
+def test_open_sees_the_writes_that_follow_a_long_pause(start_cluster):
+    cluster = start_cluster(1, 2)
+    local, remote = (cluster.get_mount(index) / "file" for index in range(2))
+    with open(local, "wb", buffering=0) as file:
+        with pause_processes(cluster.get_mount_pid(0)):
+            assert remote.read_bytes() == b""  # Waits until the delegation has expired.
+        for length in range(1, 50):
+            file.write(b"x")
+            assert remote.read_bytes() == b"x" * length

@@ -158,9 +158,11 @@ def test_io_uring_advances_the_position(directories):
             assert (transfer_with_io_uring(IORING_OP_READ, file.fileno(), buffer), buffer.raw) == (3, expected)
 
 
-def test_io_uring_advances_the_position_or_is_refused_after_o_append_is_cleared(directories):
+def test_io_uring_advances_the_position_after_o_append_is_cleared(directories):
     results = write_twice_with_io_uring(directories[0] / "file", os.O_APPEND)
-    assert (results, (directories[1] / "file").read_bytes()) in [([3, 3], b"aaabbb"), ([-errno.EOPNOTSUPP] * 2, b"")]
+    assert (results, (directories[1] / "file").read_bytes()) in [([3, 3], b"aaabbb"), ([3, -errno.EOPNOTSUPP], b"aaa")]
+    with expect_failure("io-uring-position-after-append", is_intermittent=True):
+        assert (directories[1] / "file").read_bytes() == b"aaabbb"
 
 
 def test_divided_append_fails_at_once_after_the_lock_was_lost(start_cluster):
