@@ -24,12 +24,21 @@ clock loses its lead; otherwise timestamps could not follow a backward correctio
 
 | Case | Reason |
 |---|---|
-| The leader of shard 0 has no time to continue, as after a stop of all servers | Only the wall clock shows how long the stop took. A stored time would make every new file look older than it is |
+| No server that answers within 1 s has a time to continue, as after a stop of all servers | Only the wall clock shows how long the stop took. A stored time would make every new file look older than it is |
 | The difference is at least an hour | A slew would take over 16 hours. Other servers follow only if their own clocks agree |
 | The leader's clocks were stopped, and its peers are ahead | The cluster's time does not change |
 | The leader's two clocks run at rates that differ by up to 5% | Linux adjusts both together, but the simulator does not. A slew would lag by seconds |
 
 A client that was idle for a minute sends no timestamp in its next request. After a backward correction, that timestamp would move the servers forward again.
+
+## Restarts
+
+The first version lost the slew in a rolling restart. A server that was elected before its first poll had only its wall clock. As the leader of shard 0 it published that
+time. As the leader of another shard it put it into its replies, from which every hybrid clock takes a lead. Now `ClockSynchronizer` asks all servers before a shard's service
+starts without the time, and takes the first answer. The election has just proven that a majority of that group is reachable. After a stop of all servers it costs one round trip,
+or 1 s if a machine does not answer. A stored slew was rejected for the reason in the first row above.
+
+The leader also applied the last 50 us of a slew at once, as it does with any negligible offset, while the followers completed the course. They differed by 27 us. It now completes it too.
 
 ## Tests
 

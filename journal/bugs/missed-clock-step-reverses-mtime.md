@@ -16,6 +16,6 @@ Status: open
 - **Other cases**, from reading the code: a paused client, a client whose files are on unavailable shards, a server that cannot poll shard 0's leader during the announcement,
   and a step that is not announced. That is one of at most 100 ms or at least an hour, or the first time of a leader that has completed no poll since its start.
 - **Fix.** [The cluster's time slews](../cluster-time.md), and the announcements are deleted. A machine that misses a correction is wrong by 0.2 ms after 2 s, 5 ms after 10 s and 180 ms after a minute.
-- **Why it is open.** Writes within that error can still be reversed. The time also still steps by an hour or more, and when a leader of shard 0 has completed no poll since its start.
+- **Why it is open.** Writes within that error can still be reversed. The time also still steps by an hour or more, and after a stop of all servers.
   A machine that receives no message cannot learn of a correction, so it would have to refuse buffered writes during each outage. That was not built.
 - **Tests.** `test_wall_clock_step.py::test_write_in_a_partition_stays_ordered_after_a_step`, whose case of two hours is an expected failure; `FileTimeTest.IsolatedWriterStaysOrderedAfterAStep`.

@@ -66,10 +66,12 @@ WallClockReading HybridClock::publish_wall_clock() {
     reading.time += drift.count();
   }
   const Duration offset(local_time - reading.time);
+  // The other machines finish a slew that they know.
+  const bool is_negligible = !reading.slew.is_active() && std::chrono::abs(offset) < kNegligibleOffset;
   reading.slew.remaining = offset;
   // The other machines are at `local_time` already if this one was paused with a stopped monotonic clock.
   const bool is_catching_up = offset > 2 * kMinimumPause && Duration(local_time - hybrid_time) < kMinimumPause;
-  if (is_catching_up || std::chrono::abs(offset) >= kMaximumLead || std::chrono::abs(offset) < kNegligibleOffset) {
+  if (is_catching_up || std::chrono::abs(offset) >= kMaximumLead || is_negligible) {
     reading = {local_time};
   }
   sample_ = Sample{reading.time, now, now, 0s, reading.slew};

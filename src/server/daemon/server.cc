@@ -57,10 +57,11 @@ class Server::Implementation {
         rpc_(runtime, network, {.flow = options_.flow}),
         maps_(runtime, rpc_, {}),
         partitions_(runtime, options_.partitions),
+        clock_synchronizer_(runtime, rpc_, maps_),
         distributor_(rpc_, maps_, options_.cluster) {
     for (ShardId shard; shard < partitions_.get_partition_count(); ++shard.value) {
       dispatchers_.emplace_back(partitions_, shard, maps_,
-                                ServiceContext{rpc_, options_.shard, client_channels_, bandwidth_users_});
+                                ServiceContext{rpc_, options_.shard, client_channels_, bandwidth_users_, clock_synchronizer_});
     }
     register_handlers();
     tasks_.spawn(start_and_report());
@@ -436,6 +437,7 @@ class Server::Implementation {
   RpcEndpoint rpc_;
   MapCache maps_;
   PartitionScheduler partitions_;
+  ClockSynchronizer clock_synchronizer_;
   std::deque<ShardDispatcher> dispatchers_;  // By partition.
   MapDistributor distributor_;
   std::unique_ptr<ReplicaHost> host_;

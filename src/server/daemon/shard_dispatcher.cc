@@ -3,19 +3,19 @@
 #include <optional>
 
 #include "common/event_counter.h"
-#include "daemon/clock_synchronization.h"
 
 namespace hlfs {
 namespace {
 
 constexpr Duration kMaximumElectionWait = 50ms;
 
-// A group elects its leader before the first layout table exists. This starts the file system once there is one.
+// A group elects its leader before the first layout table exists. This starts the file system once there is one,
+// and the server has the cluster's time.
 class ShardLeader : public LeaderService {
  public:
-  ShardLeader(Leadership& leadership, Router& router, RequestStatistics& statistics, const ServiceContext& context)
+  ShardLeader(Leadership& leadership, Router& router, ClockSynchronizer::Follower& clock_follower, RequestStatistics& statistics, const ServiceContext& context)
       : channels_(context.client_channels) {
-    task_.spawn(start_service(leadership, router, statistics, context));
+    task_.spawn(start_service(leadership, router, clock_follower, statistics, context));
   }
 
   ShardService* find_service() { return service_ ? &*service_ : nullptr; }
@@ -30,8 +30,9 @@ class ShardLeader : public LeaderService {
   }
 
  private:
-  Task<> start_service(Leadership& leadership, Router& router, RequestStatistics& statistics, ServiceContext context) {
+  Task<> start_service(Leadership& leadership, Router& router, ClockSynchronizer::Follower& clock_follower, RequestStatistics& statistics, ServiceContext context) {
     while (router.get_maps().get_map()->tables().empty()) co_await router.get_maps().wait_for_change();
+    co_await context.clock_synchronizer.wait_for_initial_time(clock_follower);
     service_.emplace(leadership, context.rpc, channels_, router, context.options, statistics, context.bandwidth_users);
   }
 
@@ -46,7 +47,8 @@ ShardDispatcher::ShardDispatcher(PartitionScheduler& partitions, ShardId shard, 
     : runtime_(partitions.get_runtime(shard)),
       context_(context),
       maps_(runtime_, maps),
-      router_(runtime_, context.rpc, maps_) {
+      router_(runtime_, context.rpc, maps_),
+      clock_follower_(context.clock_synchronizer.add_follower(router_.get_clock())) {
   // A coordinator does most of its work after the replies of the participants.
   if (partitions.get_partition_count() > 1) {
     router_.set_reply_hook(std::bind_front(&PartitionScheduler::enter_partition, &partitions, shard));
@@ -56,7 +58,7 @@ ShardDispatcher::ShardDispatcher(PartitionScheduler& partitions, ShardId shard, 
 
 std::unique_ptr<LeaderService> ShardDispatcher::create_service(Leadership& leadership) {
   service_created_.notify_all();
-  return std::make_unique<ShardLeader>(leadership, router_, statistics_, context_);
+  return std::make_unique<ShardLeader>(leadership, router_, clock_follower_, statistics_, context_);
 }
 
 void ShardDispatcher::handle_request(ReplicaHost& host, proto::ShardRequest&& request, IncomingCall&& call) {
@@ -87,7 +89,7 @@ Result<ShardService*> find_shard_service(ReplicaHost& host, ShardId shard) {
   if (shard >= kMapShard) return make_error(ErrorCode::kInvalidArgument, "{} is not the id of a shard", shard);
   HLFS_TRY_ASSIGN(LeaderService * leader, host.find_service(shard));
   ShardService* service = static_cast<ShardLeader*>(leader)->find_service();
-  if (service == nullptr) return make_error(ErrorCode::kOverloaded, "the cluster has no layout table yet");
+  if (service == nullptr) return make_error(ErrorCode::kOverloaded, "the cluster has no layout table or no time yet");
   return service;
 }
 

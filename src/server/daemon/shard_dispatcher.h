@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "daemon/clock_synchronization.h"
 #include "daemon/request_statistics.h"
 #include "daemon/shard_service.h"
 #include "replication/replica_host.h"
@@ -15,6 +16,7 @@ struct ServiceContext {
   const ShardOptions& options;
   ClientChannels& client_channels;
   BandwidthUsers& bandwidth_users;
+  ClockSynchronizer& clock_synchronizer;
 };
 
 // Creates the services of one partition's shards (runtime/partition_scheduler.h), and delivers their requests. It owns
@@ -36,6 +38,7 @@ class ShardDispatcher {
   const ServiceContext context_;
   MapCache maps_;
   Router router_;
+  ClockSynchronizer::Follower& clock_follower_;
   RequestStatistics statistics_;
   Notifier service_created_;
   TaskScope tasks_;

@@ -168,6 +168,21 @@ TEST_P(FileTimeTest, CorrectionSurvivesAFailoverAndAnIdleClient) {
   EXPECT_NEAR(to_seconds(rewrite_file(first_, 0) - Duration(simulator_.get_wall_time())), -30, 0.5);
 }
 
+TEST_P(FileTimeTest, CorrectionSurvivesARollingRestart) {
+  for (uint32_t index = 0; index < cluster_.get_server_count(); ++index)
+    cluster_.get_server(index).get_process().step_wall_clock(10min);
+  Duration previous_time = rewrite_file(second_, 0);
+  for (uint32_t index = 0; index < 24; ++index) {
+    auto& server = cluster_.get_server((GetParam() + index) % cluster_.get_server_count());
+    server.crash();
+    simulator_.run_for(index / 4 * 200ms);
+    server.start();
+    simulator_.run_for(20s - index / 4 * 200ms);
+    const Duration time = rewrite_file(second_, index);
+    ASSERT_NEAR(to_seconds(time - std::exchange(previous_time, time)), 20, 2) << index;
+  }
+}
+
 TEST_P(FileTimeTest, ExplicitTimeIsOrderedWithABufferedWriteDespiteSkew) {
   for (const Duration step : {-10s, 20s}) {
     get_wrong_server().step_wall_clock(step);
