@@ -60,8 +60,9 @@ class Server::Implementation {
         clock_synchronizer_(runtime, rpc_, maps_),
         distributor_(rpc_, maps_, options_.cluster) {
     for (ShardId shard; shard < partitions_.get_partition_count(); ++shard.value) {
-      dispatchers_.emplace_back(partitions_, shard, maps_,
-                                ServiceContext{rpc_, options_.shard, client_channels_, bandwidth_users_, clock_synchronizer_});
+      dispatchers_.emplace_back(
+          partitions_, shard, maps_,
+          ServiceContext{rpc_, options_.shard, client_channels_, bandwidth_users_, clock_synchronizer_});
     }
     register_handlers();
     tasks_.spawn(start_and_report());

@@ -13,7 +13,8 @@ constexpr Duration kMaximumElectionWait = 50ms;
 // and the server has the cluster's time.
 class ShardLeader : public LeaderService {
  public:
-  ShardLeader(Leadership& leadership, Router& router, ClockSynchronizer::Follower& clock_follower, RequestStatistics& statistics, const ServiceContext& context)
+  ShardLeader(Leadership& leadership, Router& router, ClockSynchronizer::Follower& clock_follower,
+              RequestStatistics& statistics, const ServiceContext& context)
       : channels_(context.client_channels) {
     task_.spawn(start_service(leadership, router, clock_follower, statistics, context));
   }
@@ -30,7 +31,8 @@ class ShardLeader : public LeaderService {
   }
 
  private:
-  Task<> start_service(Leadership& leadership, Router& router, ClockSynchronizer::Follower& clock_follower, RequestStatistics& statistics, ServiceContext context) {
+  Task<> start_service(Leadership& leadership, Router& router, ClockSynchronizer::Follower& clock_follower,
+                       RequestStatistics& statistics, ServiceContext context) {
     while (router.get_maps().get_map()->tables().empty()) co_await router.get_maps().wait_for_change();
     co_await context.clock_synchronizer.wait_for_initial_time(clock_follower);
     service_.emplace(leadership, context.rpc, channels_, router, context.options, statistics, context.bandwidth_users);

@@ -1,5 +1,6 @@
 #include "namespace/listing_coordinator.h"
 
+#include "common/event_counter.h"
 #include "namespace/listing.h"
 
 namespace hlfs {
@@ -36,6 +37,7 @@ Task<> ListingCoordinator::run_rounds(FileId directory_id) {
       if (status) {
         round.result.set_value(std::move(snapshot));
       } else {
+        count_event<"listing.shared_snapshot_failed">();
         for (const proto::SharedSnapshot::Part& part : snapshot.parts()) tasks_.spawn(close_part(part));
         if (!has_error(status, ErrorCode::kSnapshotExpired) || barrier_duration >= kMaximumBarrierDuration)
           round.result.set_value(Failure(status.error()));

@@ -1,4 +1,5 @@
 // Contended operations on servers whose messages are slow, as on an overloaded machine.
+#include "common/event_counter.h"
 #include "simulation/client/client_fixture.h"
 
 namespace hlfs {
@@ -28,12 +29,12 @@ class SlowClusterTest : public ClientFixture {
   }
 
   Task<> list_repeatedly() {
-    for (int round = 0; round < 4; ++round) {
+    for (int round = 0; round < 16; ++round) {
       co_await sleep_for(simulator_, simulator_.generate_duration(0s, 5s));
       const Instant start_time = simulator_.get_time();
       EXPECT_OK(co_await first_.list_directory("/"));
-      // The home measures the holders during the first round.
-      if (round > 0) maximum_latency_ = std::max(maximum_latency_, simulator_.get_time() - start_time);
+      total_latency_ += simulator_.get_time() - start_time;
+      ++listing_count_;
     }
   }
 
@@ -45,7 +46,8 @@ class SlowClusterTest : public ClientFixture {
     return renames;
   }
 
-  Duration maximum_latency_{};
+  Duration total_latency_{};
+  int listing_count_ = 0;
   PathClient renamer_{cluster_.add_client({.operation_timeout = 10s}).get_client()};
 };
 
@@ -55,10 +57,15 @@ TEST_F(SlowClusterTest, PolledListingsNeedOneSnapshotAttemptEach) {
   cluster_.get_network().set_send_delay(cluster_.get_server(7).get_process(), 200ms);
   TaskScope changes;
   for (const uint32_t shard : {3, 4}) changes.spawn(change_repeatedly(find_path(ShardId{shard})));
+  const uint64_t initial_failure_count = get_event_counts()["listing.shared_snapshot_failed"];
   TaskScope listings;
   for (int index = 0; index < 20; ++index) listings.spawn(list_repeatedly());
   ASSERT_TRUE(simulator_.run_until([&] { return listings.empty(); }, 5min));
-  EXPECT_LT(to_seconds(maximum_latency_), 3.5);
+  // Of about 85 shared snapshots. An attempt fails only while a leader of the home measures the holders.
+  const uint64_t failure_count = get_event_counts()["listing.shared_snapshot_failed"] - initial_failure_count;
+  EXPECT_GE(failure_count, 1);
+  EXPECT_LE(failure_count, 5);
+  EXPECT_LT(to_seconds(total_latency_) / listing_count_, 2.5);
 }
 
 TEST_F(SlowClusterTest, ListingSucceedsIfEachOfItsRequestsDoesInTime) {

@@ -182,7 +182,7 @@ Task<Status> read_reachable_contents(Client& client, FileId directory_id, std::s
 }
 
 // With `loses_logs`, three or more servers lose their logs. Otherwise one server lags, and two lose their disks.
-void lose_writes(SimulatedCluster& cluster, LossWorkload& workload, bool loses_logs) {
+void lose_writes(SimulatedCluster& cluster, LossWorkload& workload, bool loses_logs, Instant& loss_time) {
   Simulator& simulator = cluster.get_simulator();
   AdminClient& admin = cluster.get_admin();
   const auto server_count = static_cast<int64_t>(cluster.get_server_count());
@@ -215,6 +215,7 @@ void lose_writes(SimulatedCluster& cluster, LossWorkload& workload, bool loses_l
   simulator.run_for(simulator.generate_duration(1s, 12s));
   workload.stop_tasks();
 
+  loss_time = simulator.get_time();
   for (const ServerId id : lost_ids) {
     cluster.get_server(id).crash();
     SimulatedDrive& drive = cluster.get_server(id).get_drive();
@@ -230,14 +231,21 @@ void lose_writes(SimulatedCluster& cluster, LossWorkload& workload, bool loses_l
 // Finds the files that are moving for at least the second time. Such a move may have replaced a retained copy.
 struct RepeatedMoves {
   Task<> record_step(ProtocolStep step) {
-    if (step.name == "move.selected" && moved_ids.contains(step.file_id)) moving_ids.insert(step.file_id);
+    if (step.name == "move.selected" && moved_ids.contains(step.file_id)) end_times[step.file_id] = Instant::max();
     if (step.name == "move.committed") moved_ids.insert(step.file_id);
-    if (step.name == "repair.started") moving_ids.erase(step.file_id);
+    // The destination has proposed the move's resolution as a deferred log entry.
+    if (const auto found = end_times.find(step.file_id); step.name == "repair.started" && found != end_times.end())
+      found->second = std::min(found->second, simulator.get_time() + ReplicationOptions().deferral_delay + 10ms);
     co_return;
   }
+  bool is_moving(FileId file_id, Instant time) const {
+    const auto found = end_times.find(file_id);
+    return found != end_times.end() && time < found->second;
+  }
 
+  Simulator& simulator;
   std::set<FileId> moved_ids;
-  std::set<FileId> moving_ids;
+  std::map<FileId, Instant> end_times;
 };
 
 class RandomLossTest : public testing::TestWithParam<int> {};
@@ -248,9 +256,10 @@ TEST_P(RandomLossTest, RebuildLeavesNoViolationAndDiscardsNoContent) {
   LossWorkload workload(cluster);
   workload.create_old_files();
   const bool loses_logs = seed % 2 == 0;
-  RepeatedMoves moves;
+  RepeatedMoves moves{cluster.get_simulator()};
   cluster.set_step_hook([&moves](ProtocolStep step) { return moves.record_step(step); });  // Until the loss.
-  ASSERT_NO_FATAL_FAILURE(lose_writes(cluster, workload, loses_logs));
+  Instant loss_time;
+  ASSERT_NO_FATAL_FAILURE(lose_writes(cluster, workload, loses_logs, loss_time));
   if (seed / 2 % 2 == 0) {
     ASSERT_OK(serve_without_rebuild(cluster));
     workload.start_tasks();
@@ -267,7 +276,7 @@ TEST_P(RandomLossTest, RebuildLeavesNoViolationAndDiscardsNoContent) {
   ASSERT_OK(cluster.run_task(read_reachable_contents(cluster.add_client().get_client(), kRootId, contents)));
   for (const std::string& content : stored_contents) EXPECT_TRUE(contents.contains(content)) << content.substr(0, 8);
   for (const auto& [file_id, content] : workload.get_old_contents()) {
-    const bool may_be_only_on_lost_disks = !loses_logs && moves.moving_ids.contains(file_id);
+    const bool may_be_only_on_lost_disks = !loses_logs && moves.is_moving(file_id, loss_time);
     EXPECT_TRUE(contents.contains(content) || may_be_only_on_lost_disks) << "old file " << content.substr(0, 8);
   }
 }
