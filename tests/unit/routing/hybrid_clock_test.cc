@@ -40,8 +40,9 @@ TEST_F(HybridClockTest, FollowersSlewTogetherUntilTheyReachTheReference) {
       if (index % 10 == 7) poll_reference(second_);
       const double offset = get_offset_seconds(reference_.generate_timestamp());
       ASSERT_NEAR(offset, std::exchange(previous_offset, offset), 0.1 * ClockSlew::kMaximumRate + 1e-6) << index;
-      // Only a follower that has not polled since the step misses a part of the slew.
-      const double tolerance = index < 7 ? 1e-4 : 1e-6;
+      // Only a follower that has not polled since the step misses a part of the slew, at most 24.5 us. Its poll passes
+      // that lead to the reference.
+      const double tolerance = index <= 7 ? 2.5e-5 : 1e-6;
       for (HybridClock* clock : {&first_, &second_})
         ASSERT_NEAR(get_offset_seconds(clock->generate_timestamp()), offset, tolerance) << index;
       simulator_.run_for(100ms);
