@@ -23,9 +23,19 @@ An entry that moves from an unlisted directory to a listed one is in no listing.
 | Fail if any directory has changed at the end | Not built. Each copy of a growing tree would fail |
 | List the changed directories again, and copy their new names, until the listings were all current at one instant | Chosen. `EBUSY` follows after 10 passes |
 
-It costs one more lookup of each directory, 16 bytes for each file, and a record for each directory. A directory that changed within the last 3 s is listed
+A file that stays in the sources is in the listings of each such consistent pass, so it is enough to copy one of its names in any of them.
+That costs one more lookup of each directory, 32 bytes for each file, and a record for each directory. A directory that changed within the last 3 s is listed
 again in any case, because a coarse timestamp can hide a change. A single directory needs no second pass. A local listing is one `getdents64` call, or has an unchanged `ctime`.
-An import in constant memory will have to drop the names, and compare changed directories with their targets instead.
+
+The first version compared only names, and needed two whole passes in which at most one directory changed. It [omitted files, and failed needlessly](bugs/copy-passes-omit-or-refuse.md).
+Now a pass starts with a common snapshot of the directories that have changed before: read their `ctime`, list them, and read it again, until at most one differs.
+That window contains no copying. For a local source it starts with a sleep of 10 ms, after which the kernel's coarse clock must have advanced.
+
+| Option for sources that never pause | Verdict |
+|---|---|
+| Succeed if the changed directories have only gained names | Rejected. A file that moves between two of them and evades each listing looks the same, so its omission would be silent |
+| inotify | Not built. It misses the changes of other machines |
+| `EBUSY`, after a copy of everything that was found | Chosen. It [remains a limit](bugs/copy-of-very-busy-directories-fails.md) |
 
 ### Symlinks that replace files
 

@@ -112,6 +112,8 @@ class ClusterTree final : public FileTree {
 
   Result<FileDescriptor> open_stream(const std::string& /*path*/) override { return FileDescriptor(); }
 
+  Duration get_time_granularity(Timestamp /*change_time*/) const override { return {}; }
+
   uint64_t get_inode_number(const TreeEntry& entry) const override {
     return to_inode_number(get_file_id(entry.attributes));
   }

@@ -8,6 +8,8 @@
 namespace hlfs {
 namespace {
 
+// A failed create of such a file costs about as much as a lookup.
+constexpr uint64_t kMaximumSpeculativeBytes = 16 << 10;
 constexpr std::string_view kSameFileMessage = "the source and the target are the same file";
 
 // Returns `path` up to and including its last slash.
@@ -35,6 +37,17 @@ Result<std::string> resolve_final_symlink(FileTree& tree, std::string path) {
   return make_error(ErrorCode::kSymlinkLoop);
 }
 
+// False for a sparse file.
+bool fits_one_request(const Attributes& file) {
+  return file.size() <= std::min<uint64_t>(file.allocated_bytes(), kTransferBlockBytes);
+}
+
+Result<Buffer> read_whole_file(TreeFile& file) {
+  HLFS_TRY_ASSIGN(Buffer content, file.read(0, kTransferBlockBytes + 1));
+  if (content.size() > kTransferBlockBytes) return make_error(ErrorCode::kBusy, "the file grew during the copy");
+  return content;
+}
+
 // Whether two regular files have the same mode, modification time and content.
 Result<bool> is_identical_copy(const OpenEntry& source, const OpenEntry& target) {
   const auto get_metadata = [](const Attributes& file) {
@@ -53,6 +66,10 @@ Result<bool> is_identical_copy(const OpenEntry& source, const OpenEntry& target)
 
 Status FileCopier::copy_operand(const OpenEntry& source, const CopyPaths& paths) {
   if (source.file) {
+    if (source.attributes.size() <= kMaximumSpeculativeBytes) {
+      HLFS_TRY_ASSIGN(const bool is_created, try_create_file({source, paths, paths.target}));
+      if (is_created) return {};
+    }
     HLFS_TRY_ASSIGN(std::string target_path, resolve_final_symlink(target_, paths.target));
     return run_job({source, paths, std::move(target_path)});
   }
@@ -60,11 +77,14 @@ Status FileCopier::copy_operand(const OpenEntry& source, const CopyPaths& paths)
     HLFS_TRY_ASSIGN(const FileDescriptor stream, source_.open_stream(paths.source));
     if (stream.is_open()) return copy_stream(stream.get_value(), paths);
   }
-  return copy_entry(source, paths, nullptr);
+  return copy_entry(source, paths, nullptr, false);
 }
 
-Status FileCopier::copy_entry(const OpenEntry& source, const CopyPaths& paths, const Attributes* target_directory) {
-  return run_job({source, paths, paths.target, target_directory});
+Status FileCopier::copy_entry(const OpenEntry& source, const CopyPaths& paths, const Attributes* target_directory,
+                              bool expects_new_target) {
+  const Job job{source, paths, paths.target, target_directory};
+  HLFS_TRY_ASSIGN(const bool is_created, expects_new_target ? try_create_file(job) : false);
+  return is_created ? Status() : run_job(job);
 }
 
 Status FileCopier::copy_stream(int descriptor, const CopyPaths& paths) {
@@ -110,10 +130,25 @@ Status FileCopier::check_replaced_symlink(const Attributes& source, const Attrib
   return make_error(ErrorCode::kExists, "the target is a symlink, and a recursive copy does not write through it");
 }
 
+Result<bool> FileCopier::try_create_file(const Job& job) {
+  const Attributes& attributes = job.source.attributes;
+  if (!job.source.file || !fits_one_request(attributes) || !target_.has_atomic_create() || keeps_links(job) ||
+      defers_rename(job)) {
+    return false;
+  }
+  HLFS_TRY_ASSIGN(const FileMetadata metadata, select_metadata(job, std::nullopt, options_.metadata_rule));
+  HLFS_TRY_ASSIGN(const Buffer content, read_whole_file(*job.source.file));
+  const Status status = target_.create_file(job.target_path, attributes, metadata, content);
+  if (!status && is_permanent(status.error().code)) return false;
+  HLFS_TRY(status);
+  progress_.byte_count += content.size();
+  if (options_.on_progress) options_.on_progress(job.paths, attributes.size(), attributes.size(), true);
+  return true;
+}
+
 Status FileCopier::run_job(const Job& job) {
   const Attributes& attributes = job.source.attributes;
-  const bool keeps_links = options_.metadata_rule == MetadataRule::kPreserve && attributes.link_count() > 1;
-  HLFS_TRY(keeps_links ? copy_or_link_file(job) : copy_file(job));
+  HLFS_TRY(keeps_links(job) ? copy_or_link_file(job) : copy_file(job));
   if (options_.on_progress) options_.on_progress(job.paths, attributes.size(), attributes.size(), true);
   return {};
 }
@@ -132,7 +167,8 @@ Status FileCopier::copy_or_link_file(const Job& job) {
     // Another source may have replaced the first copy.
     HLFS_TRY_ASSIGN(const bool is_first_copy_intact, has_identity(first_path, *identity));
     if (is_first_copy_intact) {
-      return create_or_replace_file(job, [&](const std::string& path) { return target_.link(first_path, path); });
+      return create_or_replace_file(job, false,
+                                    [&](const std::string& path) { return target_.link(first_path, path); });
     }
     lock.lock();
     if (first_copy.identity != identity) {
@@ -166,25 +202,25 @@ Status FileCopier::copy_file(const Job& job) {
   }
   if (existing) HLFS_TRY(check_replaced_symlink(source.attributes, existing->attributes));
   HLFS_TRY_ASSIGN(const FileMetadata metadata, select_metadata(job, existing, options_.metadata_rule));
-  if (source.file) return copy_content(job, metadata);
-  return create_or_replace_file(
-      job, [&](const std::string& path) { return target_.create_file(path, source.attributes, metadata, {}); });
+  if (source.file) return copy_content(job, metadata, existing.has_value());
+  return create_or_replace_file(job, existing.has_value(), [&](const std::string& path) {
+    return target_.create_file(path, source.attributes, metadata, {});
+  });
 }
 
-Status FileCopier::copy_content(const Job& job, const FileMetadata& metadata) {
+Status FileCopier::copy_content(const Job& job, const FileMetadata& metadata, bool has_target) {
   const Attributes& attributes = job.source.attributes;
-  const bool is_sparse = attributes.allocated_bytes() < attributes.size();
-  if (is_sparse || attributes.size() > kTransferBlockBytes) {
+  if (!fits_one_request(attributes)) {
     return write_file(job, metadata, [&](TreeFile& file) { return copy_data_ranges(job, file); });
   }
-  HLFS_TRY_ASSIGN(const Buffer content, job.source.file->read(0, kTransferBlockBytes + 1));
-  if (content.size() > kTransferBlockBytes) return make_error(ErrorCode::kBusy, "the file grew during the copy");
+  HLFS_TRY_ASSIGN(const Buffer content, read_whole_file(*job.source.file));
   progress_.byte_count += content.size();
   if (!target_.has_atomic_create() || !metadata.xattrs.empty()) {
     return write_file(job, metadata, [&](TreeFile& file) { return file.write(0, content); });
   }
-  return create_or_replace_file(
-      job, [&](const std::string& path) { return target_.create_file(path, attributes, metadata, content); });
+  return create_or_replace_file(job, has_target, [&](const std::string& path) {
+    return target_.create_file(path, attributes, metadata, content);
+  });
 }
 
 Status FileCopier::copy_data_ranges(const Job& job, TreeFile& target) {
@@ -283,10 +319,14 @@ Status FileCopier::replace_file(const Job& job, const CreateFunction& create) {
   return status;
 }
 
-Status FileCopier::create_or_replace_file(const Job& job, const CreateFunction& create) {
-  if (defers_rename(job)) return replace_file(job, create);
+Status FileCopier::create_or_replace_file(const Job& job, bool has_target, const CreateFunction& create) {
+  if (has_target || defers_rename(job)) return replace_file(job, create);
   Status status = create(job.target_path);
   return has_error(status, ErrorCode::kExists) ? replace_file(job, create) : status;
+}
+
+bool FileCopier::keeps_links(const Job& job) const {
+  return options_.metadata_rule == MetadataRule::kPreserve && job.source.attributes.link_count() > 1;
 }
 
 bool FileCopier::defers_rename(const Job& job) const {

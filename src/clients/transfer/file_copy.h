@@ -18,7 +18,8 @@ class FileCopier {
   // recursive, reads the content of a local pipe, socket or device.
   Status copy_operand(const OpenEntry& source, const CopyPaths& paths);
   // `target_directory` is the parent of the target, or null if the caller does not have it.
-  Status copy_entry(const OpenEntry& source, const CopyPaths& paths, const Attributes* target_directory);
+  Status copy_entry(const OpenEntry& source, const CopyPaths& paths, const Attributes* target_directory,
+                    bool expects_new_target);
   // Writes everything that `descriptor` delivers to the target, by MetadataRule::kWrite.
   Status copy_stream(int descriptor, const CopyPaths& paths);
 
@@ -44,10 +45,12 @@ class FileCopier {
 
   using CreateFunction = std::function<Status(const std::string& path)>;
 
+  // Saves the lookup of a target that is probably new. Returns false if the file needs run_job().
+  Result<bool> try_create_file(const Job& job);
   Status run_job(const Job& job);
   Status copy_or_link_file(const Job& job);
   Status copy_file(const Job& job);
-  Status copy_content(const Job& job, const FileMetadata& metadata);
+  Status copy_content(const Job& job, const FileMetadata& metadata, bool has_target);
   Status copy_data_ranges(const Job& job, TreeFile& target);
   Result<uint64_t> copy_range(const Job& job, TreeFile& target, uint64_t offset, uint64_t end);
   Status record_progress(const Job& job, uint64_t offset, uint64_t byte_count);
@@ -58,7 +61,8 @@ class FileCopier {
   // Runs `create` on a temporary path, and renames that to the target.
   Status replace_file(const Job& job, const CreateFunction& create);
   // For a `create` whose file is complete at once.
-  Status create_or_replace_file(const Job& job, const CreateFunction& create);
+  Status create_or_replace_file(const Job& job, bool has_target, const CreateFunction& create);
+  bool keeps_links(const Job& job) const;
   bool defers_rename(const Job& job) const;
 
   FileTree& source_;

@@ -77,6 +77,8 @@ class FileTree {
                                        FinalSymlink symlink) = 0;
   // Opens a pipe or a device for reading. The descriptor is not open if they have no content in this tree.
   virtual Result<FileDescriptor> open_stream(const std::string& path) = 0;
+  // The time during which further changes can leave `change_time` as it is.
+  virtual Duration get_time_granularity(Timestamp change_time) const = 0;
   // The st_ino that `entry` has on this machine, or would have on a mount.
   virtual uint64_t get_inode_number(const TreeEntry& entry) const = 0;
   // Omits the namespace "security", whose values depend on the content or on the system's policy.

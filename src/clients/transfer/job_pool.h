@@ -16,7 +16,7 @@ class JobPool {
   ~JobPool();
 
   void add_job(std::function<void()> job);
-  // Waits until every job has finished. The destructor does that too.
+  // Runs jobs as one of the `thread_limit` threads, until every job has finished. The destructor does that too.
   void finish_jobs();
 
  private:
@@ -25,8 +25,7 @@ class JobPool {
 
   size_t thread_limit_;
   std::mutex mutex_;
-  std::condition_variable job_added_;
-  std::condition_variable all_finished_;
+  std::condition_variable state_changed_;
   std::vector<std::function<void()>> jobs_;
   size_t unfinished_count_ = 0;
   bool is_stopping_ = false;

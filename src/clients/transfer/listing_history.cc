@@ -22,12 +22,29 @@ ListedDirectory& ListingHistory::add_directory(const CopyPaths& paths, const Fil
       earlier != earlier_directories_.end() && earlier->second->paths.is_only_traversed == paths.is_only_traversed;
   ListedDirectory& directory =
       is_renamed ? *earlier->second : directories_.emplace_back(paths, identity, operand_index, parent);
-  if (parent != nullptr) parent->subdirectories.emplace_back(name, &directory);
+  if (parent != nullptr) {
+    parent->subdirectories[name] = &directory;
+    if (ListedDirectory* owner = is_renamed ? nullptr : std::exchange(parent->target_owners[name], &directory)) {
+      owner->has_successor = true;
+      directory.predecessor = owner;
+    }
+  }
+  if (!is_renamed && directories_.size() > 1) mark_inconsistent(directory);  // One listing is a snapshot.
   return directory;
 }
 
-std::optional<std::vector<std::pair<std::string, ListedDirectory*>>> ListingHistory::begin_visit(
-    ListedDirectory& directory) {
+void ListingHistory::detach_directory(const TreeDirectory& parent_handle, ListedDirectory& parent,
+                                      const std::string& name, const ListedDirectory& directory) {
+  const std::lock_guard lock(mutex_);
+  if (parent.subdirectories[name] == &directory) {  // Otherwise this pass has listed its successor.
+    parent.subdirectories.erase(name);
+    parent.pending_names.emplace(name, false);
+  }
+  busy_directories_.insert_or_assign(&parent, parent_handle);
+  mark_inconsistent(parent);
+}
+
+std::optional<ListedDirectory::Subdirectories> ListingHistory::begin_visit(ListedDirectory& directory) {
   const std::lock_guard lock(mutex_);
   if (directory.pass_index >= pass_index_) return std::nullopt;
   directory.pass_index = pass_index_;
@@ -39,67 +56,150 @@ void ListingHistory::end_visits(ListedDirectory& directory) {
   directory.pass_index = std::numeric_limits<int>::max();
 }
 
-bool ListingHistory::begin_listing(ListedDirectory& directory, Timestamp change_time) {
-  const std::lock_guard lock(mutex_);
-  return std::exchange(directory.needs_listing, is_recent_change(change_time)) || directory.change_time != change_time;
+Result<ListingHistory::Listing> ListingHistory::list_new_entries(FileTree& source, const TreeDirectory& handle,
+                                                                 ListedDirectory& directory, Timestamp change_time) {
+  std::unique_lock lock(mutex_);
+  const bool is_recent = is_recent_change(change_time);
+  if (is_recent) time_granularity_ = std::max(time_granularity_, source.get_time_granularity(change_time));
+  if (auto snapshot = snapshots_.extract(&directory)) {
+    directory.needs_listing = true;
+    return add_listing(handle, directory, std::move(snapshot.mapped()), true);
+  }
+  const bool is_unchanged = directory.change_time == change_time;
+  if (!std::exchange(directory.needs_listing, is_recent) && is_unchanged && directory.pending_names.empty()) {
+    return Listing();
+  }
+  lock.unlock();
+  DirectorySnapshot snapshot{change_time};
+  HLFS_TRY_ASSIGN(snapshot.entries, source.list_entries(handle));
+  bool has_changed_since = false;
+  if (is_unchanged) {
+    HLFS_TRY_ASSIGN(const TreeEntry later, source.get_directory_entry(handle));
+    has_changed_since = later.attributes.change_time() != change_time;
+  }
+  lock.lock();
+  if (has_changed_since) mark_inconsistent(directory);
+  return add_listing(handle, directory, std::move(snapshot), false);
 }
 
-bool ListingHistory::add_listing(ListedDirectory& directory, Timestamp change_time,
-                                 std::vector<DirectoryEntry>& entries) {
-  const std::hash<std::string> hash_name;
-  const std::lock_guard lock(mutex_);
-  std::erase_if(entries, [&](const DirectoryEntry& entry) {
-    return std::ranges::binary_search(directory.name_hashes, hash_name(entry.name)) &&
-           directory.missing_names.erase(entry.name) == 0 && !missing_entries_.contains(entry.file_id);
-  });
-  for (const DirectoryEntry& entry : entries) directory.name_hashes.push_back(hash_name(entry.name));
-  std::ranges::sort(directory.name_hashes);
-  if (directory.change_time != change_time || !entries.empty()) changes_.insert(&directory);
-  return !std::exchange(directory.change_time, change_time).has_value();
+Result<ListingHistory::Listing> ListingHistory::add_listing(const TreeDirectory& handle, ListedDirectory& directory,
+                                                            DirectorySnapshot snapshot, bool is_common_snapshot) {
+  Listing listing{.change_time = snapshot.change_time, .is_first = !directory.change_time};
+  auto& files = directory.files;
+  const auto earlier_count = std::ssize(files);
+  for (DirectoryEntry& entry : snapshot.entries) {
+    const size_t name_hash = std::hash<std::string>()(entry.name);
+    const auto earlier_end = files.begin() + earlier_count;
+    const auto earlier = std::lower_bound(files.begin(), earlier_end, std::pair(name_hash, FileId(0)));
+    const bool is_replacement = earlier != earlier_end && earlier->first == name_hash;
+    const auto pending = directory.pending_names.extract(entry.name);
+    if (!is_replacement) {
+      files.emplace_back(name_hash, entry.file_id);
+    } else if (const FileId earlier_id = std::exchange(earlier->second, entry.file_id); earlier_id == entry.file_id) {
+      if (!pending) continue;
+    } else if (!pending || !pending.mapped()) {
+      add_replaced_file(earlier_id);
+    }
+    listing.entries.push_back({std::move(entry), is_replacement});
+  }
+  std::ranges::sort(files);
+  if (directory.has_successor && !listing.entries.empty()) {
+    return make_error(ErrorCode::kBusy, "the directory was renamed during the copy, and another one has its target");
+  }
+  // A directory with all entries of its predecessor is often the same one: overlayfs can change an identity.
+  if (listing.is_first && directory.predecessor != nullptr) {
+    if (!std::ranges::includes(files, directory.predecessor->files)) {
+      return make_error(ErrorCode::kBusy, "the directory was replaced during the copy, which has its old version");
+    }
+    directory.target_owners = directory.predecessor->target_owners;
+  }
+  const bool has_changed = directory.change_time != snapshot.change_time || !listing.entries.empty();
+  if (pass_index_ > 1 && (has_changed || is_common_snapshot)) {
+    busy_directories_.insert_or_assign(&directory, handle);
+    if (!is_common_snapshot) mark_inconsistent(directory);
+  }
+  directory.change_time = snapshot.change_time;
+  return listing;
 }
 
-void ListingHistory::add_missing_entry(ListedDirectory& directory, const DirectoryEntry& entry,
-                                       const CopyPaths& paths) {
-  const std::lock_guard lock(mutex_);
-  directory.missing_names.insert(entry.name);
-  directory.needs_listing = true;
-  missing_entries_.emplace(entry.file_id, MissingEntry{paths, pass_index_});
-  is_pass_requested_ = true;
+void ListingHistory::add_replaced_file(FileId file_id) {
+  replaced_ids_.insert(file_id);
+  if (uncopied_ids_) uncopied_ids_->insert(file_id);
+  while (const auto skipped = skipped_entries_.extract(file_id)) {
+    const auto& [directory, name] = skipped.mapped();
+    directory->pending_names.emplace(name, false);
+    mark_inconsistent(*directory);
+  }
 }
 
-void ListingHistory::request_pass() {
+void ListingHistory::add_missing_entry(const TreeDirectory& handle, ListedDirectory& directory,
+                                       const DirectoryEntry& entry, const CopyPaths& paths, bool is_replaced) {
   const std::lock_guard lock(mutex_);
-  is_pass_requested_ = true;
+  directory.pending_names[entry.name] = true;
+  busy_directories_.insert_or_assign(&directory, handle);
+  missing_ids_.insert(entry.file_id);
+  last_changed_directory_ = &directory;
+  if (pass_index_ == 1 && !is_replaced) removed_entries_.emplace(entry.file_id, paths);
+  if (entry.type == proto::FILE_TYPE_DIRECTORY) mark_inconsistent(directory);
+}
+
+void ListingHistory::request_pass(const ListedDirectory& directory) {
+  const std::lock_guard lock(mutex_);
+  mark_inconsistent(directory);
+}
+
+void ListingHistory::mark_inconsistent(const ListedDirectory& directory) {
+  is_consistent_ = false;
+  last_changed_directory_ = &directory;
 }
 
 void ListingHistory::add_copied_entry(FileId listed_id, const TreeEntry& entry) {
   const std::lock_guard lock(mutex_);
-  if (pass_index_ > 1) missing_entries_.erase(listed_id);
-  if (is_only_name(listed_id, entry)) file_hashes_.push_back(boost::hash_value(entry.get_identity()));
+  copied_files_.emplace_back(listed_id, is_only_name(listed_id, entry) ? boost::hash_value(entry.get_identity()) : 0);
 }
 
-bool ListingHistory::was_copied(FileId listed_id, const TreeEntry& entry) const {
-  return is_only_name(listed_id, entry) &&
-         std::ranges::binary_search(earlier_file_hashes_, boost::hash_value(entry.get_identity()));
+bool ListingHistory::skip_copied_entry(ListedDirectory& directory, const DirectoryEntry& listed,
+                                       const TreeEntry& entry) {
+  const std::pair file(listed.file_id, boost::hash_value(entry.get_identity()));
+  if (!is_only_name(listed.file_id, entry) || !std::ranges::binary_search(earlier_files_, file)) return false;
+  const std::lock_guard lock(mutex_);
+  if (replaced_ids_.contains(listed.file_id)) return false;
+  skipped_entries_.emplace(listed.file_id, std::pair(&directory, listed.name));
+  return true;
 }
 
 bool ListingHistory::finish_pass() {
-  // One listing is a snapshot. If no other directory has changed around it, all listings were current at its instant.
-  const bool is_consistent =
-      changes_.empty() || (changes_.size() == 1 && (pass_index_ == 1 || changes_ == previous_changes_));
-  if (!std::exchange(is_pass_requested_, false) && is_consistent) return false;
-  previous_changes_ = std::exchange(changes_, {});
-  std::ranges::copy(std::exchange(file_hashes_, {}), std::back_inserter(earlier_file_hashes_));
-  std::ranges::sort(earlier_file_hashes_);
-  for (ListedDirectory& directory : directories_) earlier_directories_.emplace(directory.identity, &directory);
+  std::ranges::copy(std::exchange(copied_files_, {}), std::back_inserter(earlier_files_));
+  std::ranges::sort(earlier_files_);
+  std::set<FileId> missing_ids = std::exchange(missing_ids_, {});
+  if (!std::exchange(is_consistent_, true)) return true;
+  if (uncopied_ids_) std::erase_if(missing_ids, [&](FileId id) { return !uncopied_ids_->contains(id); });
+  uncopied_ids_ = std::move(missing_ids);
+  return !uncopied_ids_->empty();
+}
+
+void ListingHistory::begin_pass(FileTree& source, JobPool& pool) {
   ++pass_index_;
-  return true;
+  for (ListedDirectory& directory : directories_) earlier_directories_.emplace(directory.identity, &directory);
+  // From now on, each change of a listed directory gives it another ctime than the previous pass has read.
+  std::this_thread::sleep_for(std::exchange(time_granularity_, {}));
+  std::vector<TreeDirectory> handles;
+  handles.reserve(busy_directories_.size());
+  for (const auto& [directory, handle] : busy_directories_) handles.push_back(handle);
+  auto snapshots = take_common_snapshot(source, handles, pool);
+  snapshots_.clear();
+  auto snapshot = snapshots.begin();
+  for (const auto& [directory, handle] : std::exchange(busy_directories_, {})) {
+    if (*snapshot) snapshots_.emplace(directory, std::move(**snapshot));
+    ++snapshot;
+  }
 }
 
 std::vector<CopyPaths> ListingHistory::get_removed_entries() const {
   std::vector<CopyPaths> removed_entries;
-  for (const auto& [file_id, entry] : missing_entries_) {
-    if (entry.pass_index == 1) removed_entries.push_back(entry.paths);
+  for (const auto& [file_id, paths] : removed_entries_) {
+    const auto copied = std::ranges::lower_bound(earlier_files_, std::pair(file_id, size_t{0}));
+    if (copied == earlier_files_.end() || copied->first != file_id) removed_entries.push_back(paths);
   }
   return removed_entries;
 }

@@ -251,6 +251,11 @@ class LocalTree final : public FileTree {
     return descriptor;
   }
 
+  // The kernel's coarse clock has at least 100 Hz. Some file systems store only even seconds.
+  Duration get_time_granularity(Timestamp change_time) const override {
+    return Duration(change_time) % 1s == 0s ? 2010ms : 10ms;
+  }
+
   uint64_t get_inode_number(const TreeEntry& entry) const override { return entry.attributes.file_id(); }
 
   Result<Xattrs> read_xattrs(const std::string& path) override {

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <shared_mutex>
 
 #include "transfer/file_copy.h"
 #include "transfer/job_pool.h"
@@ -60,10 +61,16 @@ class TreeCopier {
     ListedDirectory* listed;
   };
 
+  struct TargetDirectory {
+    TreeEntry entry;
+    bool is_created;
+  };
+
   // One visit of a directory. Its guard sets the target's metadata when the last job below it has finished.
   struct Visit {
     SourceDirectory source;
-    std::optional<TreeEntry> target;  // Empty if the source is only traversed.
+    Timestamp change_time;                  // Of the source, from before its listing.
+    std::optional<TargetDirectory> target;  // Empty if the source is only traversed.
     ScopeGuard metadata_guard;
   };
 
@@ -75,17 +82,12 @@ class TreeCopier {
     TreeEntry entry;
   };
 
-  struct TargetDirectory {
-    TreeEntry entry;
-    bool is_created;
-  };
-
   bool is_stopped() const { return is_aborted_ || progress_.is_canceled; }
 
   void copy_operands(size_t begin_index, size_t end_index) {
     history_ = std::make_unique<ListingHistory>();
     source_roots_.clear();
-    for (size_t index = begin_index; index < end_index; ++index) {
+    for (size_t index = end_index; index-- > begin_index;) {  // The newest job runs first.
       add_job(operands_[index], [this, index](const CopyPaths& paths) { return copy_operand(paths, index); });
     }
     pool_.finish_jobs();
@@ -97,6 +99,7 @@ class TreeCopier {
                                  pass_count));
         break;
       }
+      history_->begin_pass(source_, pool_);
       for (const SourceDirectory& root : source_roots_) {
         add_job(root.listed->paths, [this, &root](const CopyPaths& /*paths*/) { return revisit_root(root); });
       }
@@ -147,36 +150,56 @@ class TreeCopier {
     return {};
   }
 
-  Status copy_listed_entry(const CopyPaths& paths, const DirectoryEntry& listed, const VisitPointer& parent) {
-    Status status = copy_child(paths, listed, parent);
+  Status copy_listed_entry(const CopyPaths& paths, const ListingHistory::NewEntry& entry, const VisitPointer& parent) {
+    Status status = copy_child(paths, entry, parent);
     if (!has_error(status, ErrorCode::kFileDeleted)) return status;
     HLFS_TRY(check_not_replaced(*parent->source.listed));
-    history_->add_missing_entry(*parent->source.listed, listed, paths);
+    history_->add_missing_entry(parent->source.handle, *parent->source.listed, entry.listed, paths, false);
     return {};
   }
 
-  Status copy_child(const CopyPaths& paths, const DirectoryEntry& listed, const VisitPointer& parent) {
+  Status copy_child(const CopyPaths& paths, const ListingHistory::NewEntry& new_entry, const VisitPointer& parent) {
     const SourceDirectory& directory = parent->source;
+    const DirectoryEntry& listed = new_entry.listed;
+    bool has_listed_id = true;
     const auto open = [&](FinalSymlink symlink) {
       Result<OpenEntry> entry = source_.open_child(directory.handle, listed.name, symlink);
-      if (entry && symlink == FinalSymlink::kNoFollow && get_file_id(entry->attributes) != listed.file_id) {
-        history_->request_pass();
-      }
+      if (entry && symlink == FinalSymlink::kNoFollow) has_listed_id = get_file_id(entry->attributes) == listed.file_id;
       return entry;
     };
     HLFS_TRY_ASSIGN(const OpenEntry entry, mark_missing_source(open_source(paths.followed_symlinks, open)));
-    if (history_->was_copied(listed.file_id, entry)) return {};
+    if (!has_listed_id) HLFS_TRY(record_unexpected_file(paths, listed, *parent));
+    if (history_->skip_copied_entry(*directory.listed, listed, entry)) return {};
     if (is_directory(entry.attributes)) {
       ListedDirectory& child = history_->add_directory(paths, entry.get_identity(), directory.listed->operand_index,
                                                        directory.listed, listed.name);
       HLFS_TRY(visit_directory({make_handle(paths, entry), &child}, entry, parent));
-    } else if (!paths.is_only_traversed && !options_.is_recursive && entry.file) {  // A match of a pattern.
-      HLFS_TRY(files_.copy_operand(entry, paths));
     } else if (!paths.is_only_traversed) {
-      HLFS_TRY(files_.copy_entry(entry, paths, parent->target ? &parent->target->attributes : nullptr));
+      HLFS_TRY(copy_file(paths, entry, *parent, new_entry.is_replacement));
     }
-    history_->add_copied_entry(listed.file_id, entry);
+    if (has_listed_id) history_->add_copied_entry(listed.file_id, entry);
     ++progress_.name_count;
+    return {};
+  }
+
+  Status copy_file(const CopyPaths& paths, const OpenEntry& entry, const Visit& parent, bool is_replacement) {
+    std::shared_lock shared_lock(replacement_mutex_, std::defer_lock);
+    std::unique_lock exclusive_lock(replacement_mutex_, std::defer_lock);
+    is_replacement ? exclusive_lock.lock() : shared_lock.lock();
+    if (!options_.is_recursive && entry.file) return files_.copy_operand(entry, paths);  // A match of a pattern.
+    if (!parent.target) return files_.copy_entry(entry, paths, nullptr, false);
+    return files_.copy_entry(entry, paths, &parent.target->entry.attributes, parent.target->is_created);
+  }
+
+  // The name has been replaced, or its two ids always differ, as those of a mount point and on overlayfs.
+  Status record_unexpected_file(const CopyPaths& paths, const DirectoryEntry& listed, const Visit& parent) {
+    const SourceDirectory& directory = parent.source;
+    HLFS_TRY_ASSIGN(const TreeEntry current, mark_missing_source(source_.get_directory_entry(directory.handle)));
+    if (listed.type != proto::FILE_TYPE_DIRECTORY && current.attributes.change_time() != parent.change_time) {
+      history_->add_missing_entry(directory.handle, *directory.listed, listed, paths, true);
+    } else {
+      history_->request_pass(*directory.listed);
+    }
     return {};
   }
 
@@ -201,43 +224,52 @@ class TreeCopier {
     return has_error(status, ErrorCode::kFileDeleted) ? check_not_replaced(*root.listed) : status;
   }
 
-  // A directory that has lost `name` is removed, or a listing of this pass or the next has its new name.
-  Status revisit_child(const TreeDirectory& parent, const std::string& name, ListedDirectory& listed) {
-    const Result<OpenEntry> entry = source_.open_child(parent, name, FinalSymlink::kNoFollow);
-    if (is_missing(entry) || (entry && entry->get_identity() != listed.identity)) return {};
-    if (!entry) return Failure(entry.error());
-    const Status status = visit_directory({make_handle({parent.path + "/" + name}, *entry), &listed}, *entry, nullptr);
-    return has_error(status, ErrorCode::kFileDeleted) ? Status() : status;
+  Status revisit_child(const SourceDirectory& parent, const std::string& name, ListedDirectory& listed) {
+    const auto open = [&](FinalSymlink symlink) { return source_.open_child(parent.handle, name, symlink); };
+    Status status =
+        mark_missing_source(open_source(listed.paths.followed_symlinks, open)).and_then([&](const OpenEntry& entry) {
+          if (entry.get_identity() != listed.identity) return Status(make_error(ErrorCode::kFileDeleted));
+          return visit_directory({make_handle({parent.handle.path + "/" + name}, entry), &listed}, entry, nullptr);
+        });
+    if (!has_error(status, ErrorCode::kFileDeleted)) return status;
+    history_->detach_directory(parent.handle, *parent.listed, name, listed);
+    return {};
   }
 
   Status visit_directory(const SourceDirectory& directory, const TreeEntry& entry, VisitPointer parent) {
     const auto subdirectories = history_->begin_visit(*directory.listed);
     if (!subdirectories) return {};
     for (const auto& [name, listed] : *subdirectories) {
-      add_job(listed->paths, [this, handle = directory.handle, name, listed](const CopyPaths& /*paths*/) {
-        return revisit_child(handle, name, *listed);
+      add_job(listed->paths, [this, directory, name, listed](const CopyPaths& /*paths*/) {
+        return revisit_child(directory, name, *listed);
       });
     }
     Status status = copy_new_entries(directory, entry, std::move(parent));
-    if (!status) history_->end_visits(*directory.listed);
+    if (!status && status.error().code != ErrorCode::kFileDeleted) history_->end_visits(*directory.listed);
     return status;
   }
 
   Status copy_new_entries(const SourceDirectory& directory, const TreeEntry& entry, VisitPointer parent) {
     ListedDirectory& listed = *directory.listed;
-    const Timestamp change_time = entry.attributes.change_time();
-    if (!history_->begin_listing(listed, change_time)) return {};
     if (listed.parent != nullptr) HLFS_TRY(check_outside_target(listed.paths, entry));
-    HLFS_TRY_ASSIGN(std::vector<DirectoryEntry> entries, mark_missing_source(source_.list_entries(directory.handle)));
-    const bool is_first_listing = history_->add_listing(listed, change_time, entries);
-    if (!is_first_listing && entries.empty()) return {};
+    HLFS_TRY_ASSIGN(ListingHistory::Listing listing,
+                    mark_missing_source(
+                        history_->list_new_entries(source_, directory.handle, listed, entry.attributes.change_time())));
+    auto& entries = listing.entries;
+    if (!listing.is_first && entries.empty()) return {};
     // The newest job runs first. In hash order, concurrent jobs would reach one shard at a time.
-    std::ranges::sort(entries, std::greater(), &DirectoryEntry::name);
-    HLFS_TRY_ASSIGN(const VisitPointer visit, prepare_target(directory, entry.attributes, std::move(parent)));
-    HLFS_TRY_ASSIGN(EntrySelection selection, select_entries(listed, entries));
+    std::ranges::sort(entries,
+                      [](const auto& left, const auto& right) { return left.listed.name > right.listed.name; });
+    HLFS_TRY_ASSIGN(const VisitPointer visit,
+                    prepare_target(directory, entry.attributes, listing.change_time, std::move(parent)));
+    std::vector<DirectoryEntry> listed_entries;
+    listed_entries.reserve(entries.size());
+    for (ListingHistory::NewEntry& new_entry : entries) listed_entries.push_back(std::move(new_entry.listed));
+    HLFS_TRY_ASSIGN(EntrySelection selection, select_entries(listed, listed_entries));
     for (size_t index = 0; index < entries.size(); ++index) {
       if (std::optional<CopyPaths>& paths = selection.at(index)) {
-        add_job(std::move(*paths), [this, child = std::move(entries[index]), visit](const CopyPaths& child_paths) {
+        ListingHistory::NewEntry child{std::move(listed_entries[index]), entries[index].is_replacement};
+        add_job(std::move(*paths), [this, child = std::move(child), visit](const CopyPaths& child_paths) {
           return copy_listed_entry(child_paths, child, visit);
         });
       }
@@ -268,14 +300,14 @@ class TreeCopier {
   }
 
   Result<VisitPointer> prepare_target(const SourceDirectory& directory, const Attributes& attributes,
-                                      VisitPointer parent) {
+                                      Timestamp change_time, VisitPointer parent) {
     const ListedDirectory& listed = *directory.listed;
     const CopyPaths& paths = listed.paths;
-    std::optional<TreeEntry> target_entry;
+    std::optional<TargetDirectory> target_directory;
     std::optional<FileMetadata> metadata;
     if (!paths.is_only_traversed) {
       HLFS_TRY_ASSIGN(const TargetDirectory target, ensure_directory(paths.target, attributes));
-      target_entry = target.entry;
+      target_directory = target;
       if (target.is_created || options_.metadata_rule == MetadataRule::kPreserve) {
         metadata = make_directory_metadata(attributes, get_inherited_group(target.entry.attributes));
       }
@@ -284,7 +316,7 @@ class TreeCopier {
         target_roots_.emplace(target_.get_inode_number(target.entry), TargetRoot{paths.target, target.entry});
       }
     }
-    return std::make_shared<const Visit>(directory, std::move(target_entry),
+    return std::make_shared<const Visit>(directory, change_time, std::move(target_directory),
                                          ScopeGuard([this, &paths, metadata, parent = std::move(parent)] {
                                            if (metadata && !is_stopped())
                                              record_status(paths, target_.set_metadata(paths.target, *metadata));
@@ -317,7 +349,8 @@ class TreeCopier {
   FileCopier files_{source_, target_, options_, progress_};
   std::unique_ptr<ListingHistory> history_;  // Of the operands that are being copied.
   std::atomic<bool> is_aborted_ = false;
-  std::mutex mutex_;  // Guards the next three members.
+  std::shared_mutex replacement_mutex_;  // No copy is overwritten while another job links to it.
+  std::mutex mutex_;                     // Guards the next three members.
   Status status_;
   std::vector<SourceDirectory> source_roots_;         // Grows only in the first pass.
   std::multimap<uint64_t, TargetRoot> target_roots_;  // By inode number.

@@ -103,7 +103,10 @@ Result<std::string> PathOperands::translate_path(const std::string& local_path, 
   const fs::path directory = path.has_parent_path() ? path.parent_path() : ".";
   const std::string slash = local_path.ends_with('/') ? "/" : "";
   if (is_dot_name(path.filename().native())) {
-    HLFS_TRY_ASSIGN(const fs::path translated, translate_existing_path(path));
+    HLFS_TRY_ASSIGN(const struct statx status, get_local_status(path));
+    const bool has_missing_parent = status.stx_mode == 0 && path.filename() == "." && path.has_parent_path();
+    HLFS_TRY_ASSIGN(const fs::path translated, has_missing_parent ? translate_path(directory, SymlinkRule::kAlways)
+                                                                  : translate_existing_path(path));
     return translated / ".";
   }
   HLFS_TRY_ASSIGN(const struct statx status, get_local_status(path, AT_SYMLINK_NOFOLLOW));

@@ -55,7 +55,7 @@ def test_fsspec_copy_of_a_replaced_symlink_has_one_version(filesystem, tmp_path,
     assert read_copies(target, tmp_path) == [b"old"] * 3
 
 
-@pytest.mark.parametrize("suffix, is_replaced", [("", True), ("/tree", True), ("/tree/nested", True), ("", False)])
+@pytest.mark.parametrize("suffix, is_replaced", [("", True), ("/tree", True), ("/tree/nested", False), ("", False)])
 @pytest.mark.parametrize("pattern", ["", "/*/*"])
 @pytest.mark.parametrize("method", ["copy", "get", "put"])
 def test_fsspec_copy_finishes_a_renamed_directory(filesystem, tmp_path,  # noqa: F811
@@ -71,6 +71,22 @@ def test_fsspec_copy_finishes_a_renamed_directory(filesystem, tmp_path,  # noqa:
 
     copy_with_change(filesystem, method, f"{tmp_path}/old/tree{pattern}", f"{tmp_path}/copy", rename_directory)
     assert read_copies(target, tmp_path) == [b"old"] * 3
+
+
+@pytest.mark.parametrize("pattern", ["", "/*/*"])
+@pytest.mark.parametrize("method", ["copy", "get", "put"])
+def test_fsspec_copy_reports_a_replaced_subdirectory(filesystem, tmp_path, method, pattern):  # noqa: F811
+    """The new version may have come from a part of the source that was not yet listed."""
+    source, target = select_file_systems(filesystem, method)
+    create_versions(source, tmp_path)
+
+    def replace_directory():
+        getattr(source, "client", os).rename(f"{tmp_path}/old/tree/nested", f"{tmp_path}/archived")
+        getattr(source, "client", os).rename(f"{tmp_path}/new/tree/nested", f"{tmp_path}/old/tree/nested")
+
+    with pytest.raises(OSError) as error:
+        copy_with_change(filesystem, method, f"{tmp_path}/old/tree{pattern}", f"{tmp_path}/copy", replace_directory)
+    assert (error.value.errno, read_copies(target, tmp_path)) == (errno.EBUSY, [b"old"] * 3)
 
 
 @pytest.mark.parametrize("suffix", ["", "/tree/nested"])

@@ -48,7 +48,7 @@ def test_commands_act_on_the_path_of_the_shell(mounted_cluster, home, tmp_path, 
         return mounted_cluster.run(*arguments, cwd=working_directory).stdout
 
     with bind_mount(home, tmp_path / "bind \\ point"):
-        run_command("mkdir", "-p", f"{path}/a/b")
+        run_command("mkdir", "-p", f"{path}/a/./b")
         run_command("ln", f"{path}/file", f"{path}/a")
         run_command("mv", f"{path}/a/file", f"{path}/a/b/moved")
         run_command("ln", "-s", "./file", f"{path}/symlink")
