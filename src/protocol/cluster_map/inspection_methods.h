@@ -12,6 +12,10 @@ inline constexpr Method<proto::CheckBlobsRequest, proto::CheckBlobsReply> kCheck
 inline constexpr Method<proto::CountUnreferencedBlobsRequest, proto::CountUnreferencedBlobsReply>
     kCountUnreferencedBlobsMethod{83, Role::kAdministrator};
 inline constexpr Method<proto::VerifyRowsRequest, proto::VerifyRowsReply> kVerifyRowsMethod{84, Role::kAdministrator};
+inline constexpr Method<proto::FindOlderCopiesRequest, proto::FindOlderCopiesReply> kFindOlderCopiesMethod{
+    85, Role::kAdministrator};
+inline constexpr Method<proto::ReadOlderCopyRequest, proto::ReadOlderCopyReply> kReadOlderCopyMethod{
+    86, Role::kAdministrator};
 
 // A snapshot is released when it has not been pinned again for this long.
 inline constexpr Duration kSnapshotPinLifetime = 60s;

@@ -240,7 +240,9 @@ Status change_maintenance(proto::ClusterMap& map, const proto::MaintenanceChange
 Status set_awaits_rebuild(proto::ClusterMap& map, uint32_t shard, bool awaits_rebuild) {
   if (shard >= static_cast<uint32_t>(map.shards_size()))
     return make_error(ErrorCode::kNotFound, "there is no shard {}", shard);
-  map.mutable_shards(static_cast<int>(shard))->set_awaits_rebuild(awaits_rebuild);
+  proto::ShardRecord& record = *map.mutable_shards(static_cast<int>(shard));
+  record.set_awaits_rebuild(awaits_rebuild);
+  if (!awaits_rebuild) record.clear_keeps_older_copies();
   return {};
 }
 

@@ -57,6 +57,7 @@ inline bool is_from_server(const proto::ShardRequest& request) {
     case proto::ShardRequest::kGetReport:
     case proto::ShardRequest::kReadView:
     case proto::ShardRequest::kRewriteViews:
+    case proto::ShardRequest::kImportRows:
       return false;
     default:
       return true;

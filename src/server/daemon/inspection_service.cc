@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "daemon/older_copies.h"
 #include "replication/blob_rows.h"
 #include "storage/blob_store.h"
 
@@ -42,6 +43,13 @@ InspectionService::InspectionService(Runtime& runtime, RpcEndpoint& rpc, Replica
   register_method(kVerifyRowsMethod, &InspectionService::verify_rows);
   register_method(kCheckBlobsMethod, &InspectionService::check_blobs);
   register_method(kCountUnreferencedBlobsMethod, &InspectionService::count_unreferenced_blobs);
+  const auto register_function = [this, &rpc](const auto& method, auto function) {
+    rpc.register_handler(method, [this, function](const auto& request, IncomingCall call) {
+      tasks_.spawn(reply_with_result(make_ready_task(function(host_, request)), std::move(call)));
+    });
+  };
+  register_function(kFindOlderCopiesMethod, &find_older_copies);
+  register_function(kReadOlderCopyMethod, &read_older_copy);
 }
 
 Task<Result<proto::PinRowsReply>> InspectionService::pin_rows(proto::PinRowsRequest request) {

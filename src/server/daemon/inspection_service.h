@@ -1,4 +1,4 @@
-// The server side of fsck: RPC methods 80-84, for administrators. It changes no file of a user.
+// The server side of fsck: RPC methods 80-86, for administrators. It changes no file of a user.
 #pragma once
 
 #include <cstdint>

@@ -149,7 +149,7 @@ Status ReplicaSupervisor::apply_group(const proto::ShardRecord& group) {
   }
   const std::optional<proto::ReplicaStatus> replica = host_.get_status(shard);
   if (!replica) return {};
-  if (!is_replica_obsolete(group, *replica)) {
+  if (group.keeps_older_copies() || !is_replica_obsolete(group, *replica)) {
     host_.set_placement(shard, get_placement(group));
     return {};
   }
@@ -167,7 +167,8 @@ GroupPlacement ReplicaSupervisor::get_placement(const proto::ShardRecord& group)
   return {.members = std::vector<ServerId>(group.members().begin(), group.members().end()),
           .version = group.placement_version(),
           .settled_version = group.settled_version(),
-          .sole_voter_may_grow = is_alone || group.placement_version() <= get_witnessed_version()};
+          .sole_voter_may_grow = is_alone || group.placement_version() <= get_witnessed_version(),
+          .is_frozen = group.keeps_older_copies()};
 }
 
 bool ReplicaSupervisor::is_sole_voter() const {

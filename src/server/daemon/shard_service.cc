@@ -346,6 +346,8 @@ class ShardService::Implementation {
         return make_ready_task<Status>(Participant::handle_query(request));
       case Operation::kStageRows:
         return handle_stage_rows(shard_, reclaimer_, rebalancer_.get_limits(), staging_space_, request);
+      case Operation::kImportRows:
+        return handle_import_rows(shard_, reclaimer_, request);
       case Operation::kPrecopyBlobs:
         return handle_precopy_blobs(shard_, rebalancer_.get_limits(), request);
       case Operation::kFetchBlob:

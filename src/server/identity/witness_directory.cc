@@ -37,6 +37,18 @@ Status write_map_identity(const std::filesystem::path& path, std::string_view co
                         map.version, map.history_id, map.creation_version));
 }
 
+Status write_progress(const std::filesystem::path& path, const LogProgress& progress) {
+  const std::string text = fmt::format("# The history id and the log sequence of an hlfs server.\n{:020}\n{:020}\n",
+                                       progress.history_id, progress.log_sequence);
+  const std::vector<uint64_t> previous = read_numbers(path, 2).value_or(std::vector<uint64_t>());
+  // A sync could delay the log's. The text has a constant size within one sector, so a crash leaves an earlier one.
+  if (!previous.empty() && progress.history_id == previous[0] && progress.log_sequence >= previous[1] &&
+      progress.log_sequence != UINT64_MAX) {
+    if (std::fstream file(path); file << text << std::flush) return {};
+  }
+  return write_private_file(path, text);
+}
+
 }  // namespace
 
 std::filesystem::path WitnessDirectory::get_version_path(ServerId server) const {
@@ -72,20 +84,12 @@ Result<std::optional<LogProgress>> WitnessDirectory::read_progress(uint64_t crea
   return LogProgress{numbers[0], numbers[1]};
 }
 
-Status WitnessDirectory::write_update(const WitnessUpdate& update, const WitnessUpdate& previous) const {
-  if (update.last_map != previous.last_map) {
-    HLFS_TRY(write_map_identity(get_last_map_path(update.listen_address),
-                                "The version of the last cluster map that an hlfs server stored.", update.last_map));
-  }
-  const std::filesystem::path path = get_progress_path(update.creation_id, update.server);
-  const std::string text = fmt::format("# The history id and the log sequence of an hlfs server.\n{:020}\n{:020}\n",
-                                       update.progress.history_id, update.progress.log_sequence);
-  // A sync could delay the log's. The text has a constant size within one sector, so a crash leaves an earlier one.
-  if (update.progress.history_id == previous.progress.history_id && update.progress.log_sequence != UINT64_MAX &&
-      update.progress.log_sequence >= previous.progress.log_sequence) {
-    if (std::fstream file(path); file << text << std::flush) return {};
-  }
-  return write_private_file(path, text);
+// A sync can take seconds, during which the progress is not recorded. So it syncs only what differs from the files.
+Status WitnessDirectory::write_update(const WitnessUpdate& update) const {
+  HLFS_TRY(write_progress(get_progress_path(update.creation_id, update.server), update.progress));
+  const std::filesystem::path path = get_last_map_path(update.listen_address);
+  if (read_map_identity(path).value_or(MapIdentity{}) == update.last_map) return {};
+  return write_map_identity(path, "The version of the last cluster map that an hlfs server stored.", update.last_map);
 }
 
 void WitnessDirectory::start_update(const WitnessUpdate& update) {
@@ -100,7 +104,7 @@ void WitnessDirectory::start_update(const WitnessUpdate& update) {
   }
   if (update == last_update_) return;
   try {
-    running_write_ = std::async(std::launch::async, &WitnessDirectory::write_update, this, update, last_update_);
+    running_write_ = std::async(std::launch::async, &WitnessDirectory::write_update, this, update);
   } catch (const std::system_error&) {
     return;  // The process is at its limit of threads. The next call tries again.
   }

@@ -25,7 +25,7 @@ class WitnessDirectory final : public Witness {
   std::filesystem::path get_version_path(ServerId server) const;
   std::filesystem::path get_last_map_path(const Address& listen_address) const;
   std::filesystem::path get_progress_path(uint64_t creation_id, ServerId server) const;
-  Status write_update(const WitnessUpdate& update, const WitnessUpdate& previous) const;
+  Status write_update(const WitnessUpdate& update) const;
 
   const std::filesystem::path directory_;
   const uint64_t cluster_id_;

@@ -189,6 +189,29 @@ Task<Status> wait_for_staging(Shard& shard, Batch& rows, FileId file_id, uint64_
   co_return make_error(ErrorCode::kConflict, "the staged rows of file_id={} were discarded", file_id);
 }
 
+// Returns the block of an import, whose extents with a blob refer to consecutive parts of the request's payload.
+Result<proto::Block> validate_import(const Request& request) {
+  if (request.call.get_role() < Role::kAdministrator)
+    return make_error(ErrorCode::kUnauthenticated, "ImportRows needs the administrator key");
+  const proto::ImportRows& message = request.message.import_rows();
+  const std::string prefix = make_file_prefix(FileId{message.file_id()});
+  bool is_valid = message.import_id() != 0;
+  if (message.has_inode())
+    is_valid &= Inode(message.inode()).has_name() && Inode(message.inode()).get_id() == message.file_id();
+  proto::Block block;
+  for (const proto::RowWrite& row : message.rows()) {
+    is_valid = is_valid && block.extents().empty() && row.key().size() > prefix.size() &&
+               row.key().starts_with(prefix) && parse_file_row_kind(row.key()) != FileRow::kInode &&
+               (parse_file_row_kind(row.key()) != FileRow::kBlock || block.ParseFromString(row.value()));
+  }
+  uint64_t byte_count = 0;
+  for (proto::Extent& extent : *block.mutable_extents()) {
+    if (extent.has_blob()) extent.set_blob_offset(std::exchange(byte_count, byte_count + extent.length()));
+  }
+  if (is_valid && byte_count == request.call.get_payload().size() && byte_count <= kBlockBytes) return block;
+  return make_error(ErrorCode::kInvalidArgument, "the import of file_id={} is malformed", message.file_id());
+}
+
 }  // namespace
 
 Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, RebalanceLimits& limits, StagingSpace& space,
@@ -225,6 +248,42 @@ Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, RebalanceLimi
     } else {
       rows.erase(row.key());
     }
+  }
+  request.propose_outcome();
+  co_return Status{};
+}
+
+Task<Status> handle_import_rows(NamespaceShard& shard, Reclaimer& reclaimer, Request& request) {
+  HLFS_CO_TRY_ASSIGN(proto::Block block, validate_import(request));
+  const proto::ImportRows& message = request.message.import_rows();
+  const FileId file_id{message.file_id()};
+  Batch& rows = request.rows;
+  HLFS_CO_TRY(check_free_space(shard));
+  const ScopeGuard protection = reclaimer.protect_staged_rows(file_id);
+  if (message.is_first()) HLFS_CO_TRY(co_await begin_staging(shard, rows, file_id, message.import_id()));
+  Upload upload;
+  const bool has_blob = !request.call.get_payload().empty();
+  if (has_blob) {
+    HLFS_CO_TRY_ASSIGN(upload, co_await shard.leadership.upload_blob(request.call.get_payload(), /*is_move=*/false));
+  }
+  HLFS_CO_TRY(co_await wait_for_staging(shard, rows, file_id, message.import_id()));
+  if (has_blob) rows.add_blob(upload.blob);
+  for (proto::Extent& extent : *block.mutable_extents()) {
+    if (extent.has_blob()) *extent.mutable_blob() = upload.blob;
+  }
+  for (const proto::RowWrite& row : message.rows()) {
+    if (parse_file_row_kind(row.key()) == FileRow::kBlock) {
+      save_block(rows, row.key(), {}, block);
+    } else {
+      rows.put_bytes(row.key(), row.value());
+    }
+  }
+  if (message.has_inode()) {
+    count_event<"restore.file_imported">();
+    Inode inode(message.inode());
+    inode.row.clear_arrival_index();
+    erase_residue(rows, file_id);
+    retain_copy(shard, rows, inode);
   }
   request.propose_outcome();
   co_return Status{};

@@ -10,6 +10,7 @@ namespace hlfs {
 
 Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, RebalanceLimits& limits, StagingSpace& space,
                                Request& request);
+Task<Status> handle_import_rows(NamespaceShard& shard, Reclaimer& reclaimer, Request& request);
 Task<Status> handle_precopy_blobs(Shard& shard, RebalanceLimits& limits, Request& request);
 Task<Status> handle_fetch_blob(Shard& shard, Request& request);
 

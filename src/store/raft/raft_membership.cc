@@ -47,6 +47,7 @@ void RaftNode::set_placement(const std::vector<ServerId>& members, uint64_t vers
 void RaftNode::advance_membership(Instant now) {
   // A change needs a committed entry of this term, or it could compete with an uncommitted change of an earlier one.
   if (!is_leading() || commit_index_ < std::max(term_start_index_, log_.get_latest_configuration_index())) return;
+  if (is_membership_frozen_) return;
   if (placement_.empty() || placement_version_ < get_configuration().placement_version()) return;
   if (is_sole_leader() && !sole_voter_may_grow_) return;
   std::optional<proto::Configuration> configuration = plan_configuration(now);

@@ -43,6 +43,8 @@ class RaftNode {
   void set_placement(const std::vector<ServerId>& members, uint64_t version, uint64_t settled_version = 0);
   // While this is false, a sole voter does not act on its placement.
   void set_sole_voter_may_grow(bool may_grow) { sole_voter_may_grow_ = may_grow; }
+  // While this is set, the leader changes no configuration.
+  void set_membership_frozen(bool is_frozen) { is_membership_frozen_ = is_frozen; }
   // A leader removes a voter only if `guard`, when set, accepts the resulting configuration.
   void set_removal_guard(std::function<bool(const proto::Configuration&)> guard) { removal_guard_ = std::move(guard); }
   // A leader sends a follower no entry after the index that `limit`, when set, returns for it.
@@ -274,6 +276,7 @@ class RaftNode {
   uint64_t settled_version_ = 0;
   bool has_placement_ = false;
   bool sole_voter_may_grow_ = true;
+  bool is_membership_frozen_ = false;
   std::function<bool(const proto::Configuration&)> removal_guard_;
   std::function<LogIndex(ServerId)> send_limit_;
   std::function<bool(ServerId)> exit_detector_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/check.h"
 #include "common/event_counter.h"
 
 namespace hlfs {
@@ -94,6 +95,7 @@ Replica::~Replica() { leader_term_.reset(); }
 void Replica::set_placement(const GroupPlacement& placement, StartMode mode) {
   node_.set_placement(placement.members, placement.version, placement.settled_version);
   node_.set_sole_voter_may_grow(placement.sole_voter_may_grow);
+  node_.set_membership_frozen(placement.is_frozen);
   if (mode == StartMode::kBootstrap) node_.bootstrap(placement.members, context_.runtime.get_time());
   schedule_output();
 }
@@ -111,6 +113,17 @@ std::optional<RaftNode::DurableState> Replica::export_log() const {
   state.log.truncate_after(node_.get_written_index());
   state.committed = state.log.get_position(std::min(node_.get_commit_index(), node_.get_written_index()));
   return state;
+}
+
+RowOverlay Replica::read_unapplied_writes() const {
+  RowOverlay writes;
+  for (LogIndex index = state_.get_applied().index + 1; index <= node_.get_written_index(); ++index) {
+    proto::Command command;
+    HLFS_CHECK(command.ParseFromString(node_.get_log().get_entry(index).command()), "index={} is malformed", index);
+    for (const proto::RowWrite& write : command.writes())
+      writes[write.key()] = write.has_value() ? std::optional(write.value()) : std::nullopt;
+  }
+  return writes;
 }
 
 void Replica::handle_message(proto::RaftMessage message) {

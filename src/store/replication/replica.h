@@ -67,6 +67,7 @@ class Replica {
   uint64_t count_pending_row_bytes() const;
   // Returns what a new Replica with the same rows continues from, or nullopt while they are flushed or replaced.
   std::optional<RaftNode::DurableState> export_log() const;
+  RowOverlay read_unapplied_writes() const;
   bool has_diverged() const { return node_.has_diverged(); }
   // Whether the rows, with no known damage, include an entry of the current leader.
   bool has_current_rows() const;

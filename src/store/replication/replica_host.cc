@@ -93,6 +93,7 @@ class LocalReplicaHost final : public ReplicaHost {
   std::vector<ShardId> list_replicas() const override;
   std::optional<proto::ReplicaStatus> get_status(ShardId shard) const override;
   const KeyValueReader* find_rows(ShardId shard) const override;
+  RowOverlay read_unapplied_writes(ShardId shard) const override;
   std::shared_ptr<const KeyValueReader> pin_rows(ShardId shard) const override;
   Task<Status> verify_rows(ShardId shard) override;
   bool has_damaged_rows(ShardId shard) const override;
@@ -687,6 +688,11 @@ std::optional<proto::ReplicaStatus> LocalReplicaHost::get_status(ShardId shard) 
 const KeyValueReader* LocalReplicaHost::find_rows(ShardId shard) const {
   const Replica* replica = find_replica(shard);
   return replica == nullptr ? nullptr : &replica->get_state().get_store();
+}
+
+RowOverlay LocalReplicaHost::read_unapplied_writes(ShardId shard) const {
+  const Replica* replica = find_replica(shard);
+  return replica == nullptr ? RowOverlay() : replica->read_unapplied_writes();
 }
 
 std::shared_ptr<const KeyValueReader> LocalReplicaHost::pin_rows(ShardId shard) const {

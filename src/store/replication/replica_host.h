@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -35,7 +36,12 @@ struct GroupPlacement {
   // Whether a sole voter may add the other members. From then on, no start of this server may pass an older placement,
   // whichever disk it has.
   bool sole_voter_may_grow = true;
+  // The leader adds and removes no member, so a replica outside its configuration keeps its rows, log and blobs.
+  bool is_frozen = false;
 };
+
+// Values by key; nullopt deletes the row.
+using RowOverlay = std::map<std::string, std::optional<std::string>>;
 
 enum class StartMode : uint8_t {
   // The group exists, or another member creates it. A replica without a log waits for a leader.
@@ -120,6 +126,8 @@ class ReplicaHost {
   // Returns the applied rows of the local replica, which may be outdated, or nullptr. The pointer, and any snapshot of
   // it, is valid until the return to the event loop.
   virtual const KeyValueReader* find_rows(ShardId shard) const = 0;
+  // Returns the changes of find_rows() by the rest of the local log, committed or not.
+  virtual RowOverlay read_unapplied_writes(ShardId shard) const = 0;
   // Returns a snapshot of the applied rows, or nullptr. It delays the replica's removal and must not outlive the host.
   virtual std::shared_ptr<const KeyValueReader> pin_rows(ShardId shard) const = 0;
   // Verifies the checksums of all rows of the local replica. After kCorruption, they are rebuilt from another leader.

@@ -34,7 +34,7 @@ constexpr ProblemType kProblemTypes[] = {
      "Start the awaited servers. If one will never return: hlfs cluster recover ID --accept-data-loss"},
     {"SHARD_LOGS_LOST",
      "Start the cluster's other servers. If no current log returns, name the servers that have no log: hlfs cluster "
-     "recover ID... --accept-data-loss"},
+     "recover ID... --accept-data-loss. If all servers were restored from a backup: hlfs cluster restore"},
     {"SHARD_AWAITS_REBUILD",
      "Wait for the command that has accepted the loss. If it was interrupted: hlfs fsck --repair-names"},
     {"SHARD_NO_LEADER", "Start the members that are down. With two of three up, an election takes about a second."},

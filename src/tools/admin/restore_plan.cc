@@ -56,6 +56,7 @@ proto::Configuration start_move(proto::ShardRecord& group, const std::vector<Ser
     group.set_is_moving(true);
     group.clear_settled_index();
     group.set_awaits_rebuild(group.id() != kMapShard);
+    group.set_keeps_older_copies(group.awaits_rebuild());
   }
   configuration.set_placement_version(group.placement_version());
   return configuration;

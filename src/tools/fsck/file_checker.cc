@@ -119,6 +119,7 @@ void FileChecker::finish_name() {
 }
 
 void FileChecker::record_suspect() {
+  suspect_.has_named_inode = has_name();
   for (const auto& [shard, facts] : shards_) {
     if (facts.has_inode || facts.has_retained_copy() || facts.is_queued(kTombstoneQueue))
       suspect_.copy_shards.insert(shard);

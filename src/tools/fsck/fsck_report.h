@@ -24,6 +24,7 @@ struct SuspectFile {
   std::set<uint32_t> copy_shards;  // They have an inode, a retained copy or a tombstone.
   std::set<uint32_t> range_shards;
   std::set<ReportedName> names;  // Those whose name-set rows and entries do not match.
+  bool has_named_inode = false;
 };
 
 struct FsckReport {

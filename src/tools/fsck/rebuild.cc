@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fsck/file_import.h"
 #include "fsck/rebuild_plans.h"
 
 namespace hlfs {
@@ -140,6 +141,10 @@ Task<Result<uint64_t>> rebuild_derived_rows(AdminClient& admin, FsckOptions opti
     HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await admin.collect_snapshot());
     HLFS_CO_TRY_ASSIGN(FsckReport report,
                        co_await check_file_system(router.get_runtime(), admin.get_rpc(), *snapshot.map, options));
+    if (std::ranges::any_of(snapshot.map->shards(), &proto::ShardRecord::keeps_older_copies)) {
+      HLFS_CO_TRY(
+          co_await fsck::import_missing_files(admin, report.suspects, options.accepts_missing_files, report_change));
+    }
     RebuildPass pass(router, std::move(report.suspects), report_change);
     HLFS_CO_TRY(co_await pass.run_rounds());
     change_count += pass.get_change_count();

@@ -3,10 +3,13 @@
 
 #include <cstdlib>
 
+#include "admin/cluster_restore.h"
+#include "fsck/rebuild.h"
 #include "fsck/rebuild_plans.h"
 #include "history/workload/operations.h"
 #include "simulation/cluster/data_loss.h"
 #include "support/assertions.h"
+#include "support/expected_events.h"
 
 namespace hlfs::history {
 namespace {
@@ -287,6 +290,101 @@ int get_seed_count() {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomLossTest, testing::Range(0, get_seed_count()));
+
+// Saves the servers' drives one after the other under load and moves, and restores them. Returns the old files that
+// were in the first image.
+std::set<FileId> restore_staggered_images(SimulatedCluster& cluster, LossWorkload& workload) {
+  Simulator& simulator = cluster.get_simulator();
+  Router& router = cluster.get_admin().get_router();
+  const size_t server_count = cluster.get_server_count();
+  const ServerId first_server(simulator.generate_integer(0, static_cast<int64_t>(server_count) - 1));
+  simulator.run_for(2s);
+  std::set<FileId> saved_ids;
+  for (const auto& [file_id, content] : workload.get_old_contents()) {
+    ShardCall call = make_read_call(router, file_id);
+    const uint32_t home = cluster.run_task(router.call_home(file_id, call))->shard();
+    if (contains_id(cluster.fetch_map().value()->shards(static_cast<int>(home)).members(), first_server))
+      saved_ids.insert(file_id);
+  }
+  std::map<size_t, std::shared_ptr<const DriveImage>> images;
+  images[first_server] = cluster.get_server(first_server).get_drive().save_image();
+  workload.start_tasks();
+  proto::ChangeClusterRequest change;
+  change.mutable_server_change()->set_server_id(simulator.generate_integer(0, static_cast<int64_t>(server_count) - 1));
+  change.mutable_server_change()->set_weight(3);
+  for (size_t offset = 1; offset < server_count; ++offset) {
+    if (offset == 1 + cluster.get_options().seed % 4)
+      EXPECT_OK(cluster.run_task(cluster.get_admin().change_cluster(change)));
+    simulator.run_for(simulator.generate_duration(0s, offset + 1 < server_count ? 1s : 20s));
+    const size_t index = (first_server + offset) % server_count;
+    images[index] = cluster.get_server(index).get_drive().save_image();
+  }
+  simulator.run_for(1s);
+  workload.stop_tasks();
+  for (const auto& [index, image] : images) cluster.get_server(index).crash();
+  for (const auto& [index, image] : images) cluster.get_server(index).get_drive().restore_image(*image);
+  cluster.heal_faults();
+  return saved_ids;
+}
+
+void check_staggered_restore(uint64_t seed) {
+  SimulatedClusterOptions options = make_options(seed);
+  options.server_count = 4 + seed % 4;
+  options.server.shard.retention_interval = 500ms;
+  options.server.replication.flush_interval = 1s;
+  SimulatedCluster cluster(options);
+  Simulator& simulator = cluster.get_simulator();
+  LossWorkload workload(cluster);
+  workload.create_old_files();
+  const std::set<FileId> saved_ids = restore_staggered_images(cluster, workload);
+
+  std::string report;
+  const auto restore_and_rebuild = [&](bool accepts_missing_files) -> Task<Status> {
+    SimulatedProcess& process = simulator.add_process(fmt::format("restore{}", simulator.get_event_count()));
+    AdminClient admin(process, process.get_network(), {cluster.get_server(0).get_process().get_address()});
+    HLFS_CO_TRY(co_await restore_cluster(process, admin));
+    HLFS_CO_TRY(co_await rebuild_derived_rows(admin, {.accepts_missing_files = accepts_missing_files},
+                                              [&report](const std::string& line) { report += line + "\n"; }));
+    co_return Status{};
+  };
+  if (seed % 3 == 0) {
+    std::optional<Status> result;
+    TaskScope command;
+    command.spawn(store_result(restore_and_rebuild(false), result));
+    ASSERT_TRUE(simulator.run_until([&] { return result || !report.empty(); }, 5min));
+    simulator.run_for(simulator.generate_duration(0s, 5ms));
+    command.cancel_all();
+    for (size_t index = 0; index < cluster.get_server_count(); ++index) {
+      if (simulator.generate_boolean(0.5)) cluster.get_server(index).crash(CrashMode::kPowerLoss);
+    }
+    cluster.heal_faults();
+  }
+  report.clear();
+  if (const Status status = cluster.run_task(restore_and_rebuild(false)); !status) {
+    ASSERT_TRUE(has_error(status, ErrorCode::kNotFound)) << describe_error(status.error());
+    simulator.run_for(10s);  // The older copies must outlast this.
+    report.clear();
+    ASSERT_OK(cluster.run_task(restore_and_rebuild(true)));
+  } else {
+    ASSERT_THAT(report, testing::Not(testing::HasSubstr("missing")));
+  }
+  ASSERT_OK(cluster.check_convergence());
+  std::set<std::string> contents;
+  ASSERT_OK(cluster.run_task(read_reachable_contents(cluster.add_client().get_client(), kRootId, contents)));
+  for (const auto& [file_id, content] : workload.get_old_contents()) {
+    if (contents.contains(content)) continue;
+    EXPECT_FALSE(saved_ids.contains(file_id)) << fmt::format("{:#x}\n{}", file_id, report);
+    EXPECT_THAT(report, testing::HasSubstr(fmt::format("missing file={:#x}", file_id)));
+  }
+}
+
+TEST(RebuildTest, RestoreImportsMovedFilesFromOlderCopies) {
+  const ExpectedEvents events{"restore.file_imported"};
+  for (int seed = 0; seed < get_seed_count() / 4; ++seed) {
+    SCOPED_TRACE(seed);
+    check_staggered_restore(seed);
+  }
+}
 
 // Plans for random files without end, and commits every edit.
 Task<> expect_refused_commits(SimulatedCluster& cluster, const LossWorkload& workload, uint64_t& refusal_count) {

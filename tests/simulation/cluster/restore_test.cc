@@ -167,6 +167,76 @@ TEST_F(RestoreTest, DiskOfEachAbandonedHistoryCatchesUp) {
   }
 }
 
+TEST_F(RestoreTest, ImportedFilesKeepTheirBlocksHolesAndAttributes) {
+  const ExpectedEvents events{"restore.file_imported"};
+  constexpr int kFileCount = 40;
+  const std::map<uint64_t, size_t> write_lengths{
+      {0, 3000}, {1000, 10}, {8000, 2000}, {4 << 20, 5}, {(8 << 20) - 900, 2000}};
+  const auto make_part = [](int index, uint64_t offset, size_t length) {
+    return std::string(length, static_cast<char>(1 + index + offset % 7));
+  };
+  create_cluster(4);
+  PathClient writer(cluster_->add_client().get_client());
+  for (int index = 0; index < kFileCount; ++index) {
+    const std::string path = fmt::format("/first{}", index);
+    const auto file = cluster_->run_task(writer.open_file(path, {.must_create = true})).value();
+    const Attributes attributes = cluster_->run_task(writer.link(path, fmt::format("/second{}", index))).value();
+    ASSERT_OK(cluster_->run_task(writer.get_client().set_xattr(FileId{attributes.file_id()}, "user.path", path)));
+    for (const auto& [offset, length] : write_lengths) {
+      ASSERT_OK(cluster_->run_task(file->write(offset, Buffer(make_part(index, offset, length)))));
+      ASSERT_OK(cluster_->run_task(file->flush()));
+    }
+    ASSERT_OK(cluster_->run_task(file->close()));
+  }
+  Images images = save_images();
+  for (int index = 0; index < kFileCount; ++index)
+    ASSERT_OK(cluster_->run_task(writer.unlink(fmt::format("/first{}", index))));
+  for (SimulatedClient& client : cluster_->get_clients()) client.crash();
+  ASSERT_OK(cluster_->check_convergence());
+  run_for(2min);  // The sources release their retained copies.
+  images[3] = save_images()[3];
+  create_abandoned_files();
+  restore_images(images);
+  ASSERT_OK(cluster_->run_task(start_command()));
+  run_for(10s);
+  ASSERT_OK(cluster_->run_task(cluster_->rebuild_rows()));
+  ASSERT_OK(cluster_->check_convergence());
+
+  PathClient reader(cluster_->add_client().get_client());
+  for (int index = 0; index < kFileCount; ++index) {
+    std::string expected((8 << 20) + 1100, '\0');
+    for (const auto& [offset, length] : write_lengths)
+      expected.replace(offset, length, make_part(index, offset, length));
+    const std::string path = fmt::format("/second{}", index);
+    EXPECT_TRUE(cluster_->run_task(reader.read_file(path)).value().get_view() == expected) << path;
+    const FileId file_id{cluster_->run_task(reader.get_attributes(path))->file_id()};
+    EXPECT_EQ(cluster_->run_task(reader.get_client().get_xattr(file_id, "user.path")).value(),
+              fmt::format("/first{}", index));
+  }
+}
+
+// The survivor's stored map may still be one from before the creation of the shards.
+TEST_F(RestoreTest, LossOfTwoDisksSoonAfterTheCreationIsReported) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    SCOPED_TRACE(seed);
+    cluster_.emplace(
+        SimulatedClusterOptions{.seed = seed, .server_count = 3, .drive = {.job_latency = seed % 4 * 40ms + 2ms}});
+    ASSERT_OK(cluster_->run_task(cluster_->get_admin().wait_until_healthy(1min)));
+    run_for(seed % 5 * 50ms);
+    for (size_t index = 0; index < 3; ++index) get_server(index).crash();
+    for (size_t index = 1; index < 3; ++index) get_server((seed + index) % 3).get_drive().wipe();
+    cluster_->heal_faults();
+    run_for(15s);
+    ASSERT_THAT(cluster_->run_task(cluster_->get_admin().get_status())->problems,
+                testing::Contains(testing::Field(&Problem::code, "SHARD_LOGS_LOST")))
+        << cluster_->describe_state();
+    ASSERT_OK(cluster_->run_task(
+        cluster_->get_admin().recover_without({ServerId((seed + 1) % 3), ServerId((seed + 2) % 3)})));
+    ASSERT_OK(cluster_->run_task(cluster_->rebuild_rows()));
+    ASSERT_OK(cluster_->check_final_state());
+  }
+}
+
 TEST_F(RestoreTest, ServersThatJoinedAfterTheCopiesStopServing) {
   const ExpectedEvents events{"server.excluded_by_restore"};
   create_cluster(3);

@@ -1,0 +1,101 @@
+#include "daemon/older_copies.h"
+
+#include "shard/keys.h"
+#include "shard/shard_store.h"
+
+namespace hlfs {
+namespace {
+
+// A page becomes one log entry.
+constexpr size_t kPageBytes = 256 << 10;
+constexpr int kPageRowCount = 256;
+
+// The rows of a replica after its whole log.
+class LoggedRows {
+ public:
+  static std::optional<LoggedRows> open(const ReplicaHost& host, ShardId shard) {
+    const KeyValueReader* rows = host.find_rows(shard);
+    if (shard == kMapShard || rows == nullptr || host.has_damaged_rows(shard)) return std::nullopt;
+    return LoggedRows(*rows, host.read_unapplied_writes(shard));
+  }
+
+  std::optional<std::string> get_value(const std::string& key) const {
+    const auto write = overlay_.find(key);
+    return write != overlay_.end() ? write->second : applied_rows_.get(key);
+  }
+
+  // Returns the first key in [begin, end) that has or had a row.
+  std::optional<std::string> find_key(const std::string& begin, const std::string& end) const {
+    std::optional<std::string> result;
+    const auto write = overlay_.lower_bound(begin);
+    if (write != overlay_.end() && write->first < end) result = write->first;
+    applied_rows_.scan(begin, result.value_or(end), [&result](std::string_view key, std::string_view /*value*/) {
+      result = key;
+      return false;
+    });
+    return result;
+  }
+
+ private:
+  LoggedRows(const KeyValueReader& applied_rows, RowOverlay overlay)
+      : applied_rows_(applied_rows), overlay_(std::move(overlay)) {}
+
+  const KeyValueReader& applied_rows_;
+  RowOverlay overlay_;
+};
+
+std::optional<proto::Inode> find_inode(const LoggedRows& rows, FileId file_id) {
+  if (const auto value = rows.get_value(make_file_key(file_id, FileRow::kInode)))
+    return parse_row<proto::Inode>(*value);
+  const auto residue = parse_row<proto::Residue>(rows.get_value(make_residue_key(file_id)).value_or(""));
+  if (!residue.has_retained_inode()) return std::nullopt;
+  return residue.retained_inode();
+}
+
+}  // namespace
+
+Result<proto::FindOlderCopiesReply> find_older_copies(const ReplicaHost& host,
+                                                      const proto::FindOlderCopiesRequest& request) {
+  proto::FindOlderCopiesReply reply;
+  for (const ShardId shard : host.list_replicas()) {
+    const std::optional<LoggedRows> rows = LoggedRows::open(host, shard);
+    if (!rows) continue;
+    for (const uint64_t file_id : request.file_ids()) {
+      std::optional<proto::Inode> inode = find_inode(*rows, FileId{file_id});
+      if (!inode) continue;
+      proto::FindOlderCopiesReply::Copy& copy = *reply.add_copies();
+      copy.set_shard(shard);
+      *copy.mutable_inode() = std::move(*inode);
+    }
+  }
+  return reply;
+}
+
+Result<proto::ReadOlderCopyReply> read_older_copy(const ReplicaHost& host, const proto::ReadOlderCopyRequest& request) {
+  const FileId file_id{request.file_id()};
+  const std::optional<LoggedRows> rows = LoggedRows::open(host, ShardId{request.shard()});
+  if (!rows || !find_inode(*rows, file_id))
+    return make_error(ErrorCode::kNotFound, "the replica of shard {} lacks file_id={}", request.shard(), file_id);
+  const std::string prefix = make_file_prefix(file_id);
+  proto::ReadOlderCopyReply reply;
+  size_t byte_count = 0;
+  for (std::string begin = std::max(prefix, request.begin());
+       const auto key = rows->find_key(begin, make_prefix_end(prefix));) {
+    if (reply.has_block() || byte_count >= kPageBytes || reply.rows_size() == kPageRowCount) {
+      reply.set_next_key(*key);
+      break;
+    }
+    begin = make_next_key(*key);
+    const FileRow kind = parse_file_row_kind(*key);
+    const std::optional<std::string> value = rows->get_value(*key);
+    if (!value || kind == FileRow::kInode || kind == FileRow::kLocks) continue;
+    byte_count += key->size() + value->size();
+    proto::RowWrite& row = *reply.add_rows();
+    row.set_key(*key);
+    row.set_value(*value);
+    if (kind == FileRow::kBlock) *reply.mutable_block() = parse_row<proto::Block>(*value);
+  }
+  return reply;
+}
+
+}  // namespace hlfs

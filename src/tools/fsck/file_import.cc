@@ -1,0 +1,222 @@
+#include "fsck/file_import.h"
+
+#include <algorithm>
+#include <set>
+
+#include "cluster_map/inspection_methods.h"
+#include "cluster_map/map_queries.h"
+#include "fsck/facts.h"
+#include "fsck/view_transaction.h"
+#include "routing/methods.h"
+
+namespace hlfs::fsck {
+namespace {
+
+constexpr size_t kFilesPerBatch = 64;
+constexpr Duration kReadTimeout = 1min;
+
+struct OlderCopy {
+  ServerId server;
+  ShardId shard;
+  proto::Inode inode;
+};
+
+class FileImporter {
+ public:
+  FileImporter(AdminClient& admin, std::map<uint64_t, SuspectFile>& suspects,
+               const std::function<void(const std::string&)>& report_line)
+      : router_(admin.get_router()), rpc_(admin.get_rpc()), suspects_(suspects), report_line_(report_line) {}
+
+  Task<Status> import_batch(std::span<const FileId> file_ids) {
+    std::map<FileId, std::vector<OlderCopy>> copies = co_await find_copies(file_ids);
+    std::vector<Task<Status>> tasks;
+    for (const FileId file_id : file_ids) tasks.push_back(import_file(file_id, std::move(copies[file_id])));
+    for (const Status& status : co_await wait_for_all(std::move(tasks))) HLFS_CO_TRY(status);
+    co_return Status{};
+  }
+
+  Status check_completeness() const {
+    if (missing_count_ == 0) return {};
+    const std::string absence = absent_servers_.empty()
+                                    ? ""
+                                    : fmt::format(" Servers {} did not answer; start them and repeat the command.",
+                                                  fmt::join(absent_servers_, ", "));
+    return make_error(ErrorCode::kNotFound,
+                      "{} files are missing, because the copies are from different times.{} The shards "
+                      "serve no client yet. To continue without these files: hlfs cluster restore --accept-data-loss",
+                      missing_count_, absence);
+  }
+
+ private:
+  Address get_address(ServerId server) const { return find_server(*map_, server)->address(); }
+
+  Task<std::map<FileId, std::vector<OlderCopy>>> find_copies(std::span<const FileId> file_ids) {
+    proto::FindOlderCopiesRequest request;
+    for (const FileId file_id : file_ids) request.add_file_ids(file_id);
+    std::vector<ServerId> servers;
+    std::vector<Task<Result<proto::FindOlderCopiesReply>>> calls;
+    for (const proto::ServerRecord& server : map_->servers()) {
+      if (is_removed(server) || absent_servers_.contains(ServerId{server.id()})) continue;
+      servers.emplace_back(server.id());
+      calls.push_back(rpc_.call(server.address(), kFindOlderCopiesMethod, request, {.timeout = kReadTimeout}));
+    }
+    const auto replies = co_await wait_for_all(std::move(calls));
+    std::map<FileId, std::vector<OlderCopy>> copies;
+    for (size_t index = 0; index < servers.size(); ++index) {
+      if (!replies[index]) {
+        absent_servers_.insert(servers[index]);
+        continue;
+      }
+      for (const proto::FindOlderCopiesReply::Copy& copy : replies[index]->copies())
+        copies[FileId{copy.inode().attributes().file_id()}].push_back(
+            {servers[index], ShardId{copy.shard()}, copy.inode()});
+    }
+    co_return copies;
+  }
+
+  Task<Status> import_file(FileId file_id, std::vector<OlderCopy> copies) {
+    SuspectFile& suspect = suspects_.at(file_id);
+    // The scan does not show one instant, because the shards finish their transactions and deletions meanwhile.
+    const ShardId birth_shard = get_birth_shard(file_id);
+    HLFS_CO_TRY_ASSIGN(const proto::FileView birth, co_await fetch_view(router_, birth_shard, make_query(file_id)));
+    // A restored map may lack the shard.
+    const bool has_home = birth.has_forward() && std::cmp_less(birth.forward().home(), map_->shards_size());
+    const ShardId home = has_home ? ShardId{birth.forward().home()} : birth_shard;
+    suspect.copy_shards.insert({birth_shard, home});
+    std::ranges::sort(copies, std::greater(), [](const OlderCopy& copy) {
+      const proto::Attributes& attributes = copy.inode.attributes();
+      return std::tuple(copy.inode.generation(), attributes.change_time(), attributes.data_version(), copy.server);
+    });
+    bool is_moved = birth.has_forward();
+    bool has_retained_copy = false;
+    for (const uint32_t shard : suspect.copy_shards) {
+      HLFS_CO_TRY_ASSIGN(proto::FileView view, co_await fetch_view(router_, ShardId{shard}, make_query(file_id)));
+      const LocatedView located{ShardId{shard}, &view};
+      if (located.has_name()) co_return Status{};
+      is_moved &= !located.has_inode() && !view.has_tombstone();
+      has_retained_copy |= view.is_retained();
+    }
+    if (is_moved && has_retained_copy) co_return Status{};
+    if (is_moved && (copies.empty() || copies.front().inode.attributes().link_count() > 0))
+      co_return co_await import_latest_copy(file_id, std::move(copies), home);
+    if (suspect.names.empty()) co_return Status{};
+    // The file that has replaced it under such a name may be lost too.
+    co_return co_await report_missing_file(file_id, "it was created, deleted or replaced between the copies");
+  }
+
+  Task<Status> import_latest_copy(FileId file_id, std::vector<OlderCopy> copies, ShardId home) {
+    std::string cause = "it was moved or deleted between the copies, and none has it";
+    for (const OlderCopy& copy : copies) {
+      const Status status = co_await import_copy(file_id, copy, home);
+      if (status) {
+        report_line_(fmt::format("import file={:#x} from server={} shard={}: done", file_id, copy.server, copy.shard));
+        co_return Status{};
+      }
+      if (!has_error(status, ErrorCode::kCorruption) && !has_error(status, ErrorCode::kNotFound) &&
+          !has_error(status, ErrorCode::kIoError) && !has_error(status, ErrorCode::kNoSpace)) {
+        co_return status;
+      }
+      cause = fmt::format("its import from server {} failed: {}", copy.server, describe_error(status.error()));
+    }
+    co_return co_await report_missing_file(file_id, std::move(cause));
+  }
+
+  Task<Status> report_missing_file(FileId file_id, std::string cause) {
+    ++missing_count_;
+    std::string paths;
+    for (const ReportedName& name : suspects_.at(file_id).names) {
+      HLFS_CO_TRY_ASSIGN(const std::string path, co_await resolve_path(name));
+      paths += " path=" + quote_bytes(path);
+    }
+    report_line_(fmt::format("missing file={:#x}{}: {}", file_id, paths, cause));
+    co_return Status{};
+  }
+
+  Task<Status> import_copy(FileId file_id, const OlderCopy& copy, ShardId home) {
+    const uint64_t import_id = std::max<uint64_t>(router_.get_runtime().generate_random(), 1);
+    proto::ReadOlderCopyRequest request;
+    request.set_shard(copy.shard);
+    request.set_file_id(file_id);
+    do {
+      HLFS_CO_TRY_ASSIGN(
+          proto::ReadOlderCopyReply page,
+          co_await rpc_.call(get_address(copy.server), kReadOlderCopyMethod, request, {.timeout = kReadTimeout}));
+      HLFS_CO_TRY_ASSIGN(Buffer content, co_await read_blob_extents(copy, page.block()));
+      ShardCall call = make_fsck_call(router_, Delivery::kExactlyOnce);
+      call.lane = Lane::kBulk;
+      call.payload = std::move(content);
+      proto::ImportRows& message = *call.request.mutable_import_rows();
+      message.set_file_id(file_id);
+      message.set_import_id(import_id);
+      message.set_is_first(request.begin().empty());
+      message.mutable_rows()->Swap(page.mutable_rows());
+      if (page.next_key().empty()) *message.mutable_inode() = copy.inode;
+      HLFS_CO_TRY(co_await router_.call_shard(home, call));
+      request.set_begin(page.next_key());
+    } while (!request.begin().empty());
+    co_return Status{};
+  }
+
+  // Returns the concatenated bytes of those extents that are not inline.
+  Task<Result<Buffer>> read_blob_extents(const OlderCopy& copy, const proto::Block& block) {
+    proto::ReadExtentsRequest request;
+    request.set_shard(copy.shard);
+    for (const proto::Extent& extent : block.extents()) {
+      if (!extent.has_blob()) continue;
+      (*request.add_extents() = extent).set_offset(request.length());
+      request.set_length(request.length() + extent.length());
+    }
+    Buffer content;
+    if (request.length() == 0) co_return content;
+    HLFS_CO_TRY(co_await rpc_.call(get_address(copy.server), kReadExtentsMethod, request,
+                                   {.timeout = kReadTimeout,
+                                    .lane = Lane::kBulk,
+                                    .reply_payload = &content,
+                                    .traffic_class = TrafficClass::kClientData,
+                                    .reply_payload_bytes = request.length()}));
+    co_return content;
+  }
+
+  // The result begins with a directory's id if that directory is missing too, or is part of a cycle.
+  Task<Result<std::string>> resolve_path(ReportedName name) {
+    std::string path = "/" + name.name;
+    for (std::set<uint64_t> visited_ids; name.directory_id != kRootId;) {
+      ViewTransaction transaction(router_);
+      HLFS_CO_TRY_ASSIGN(const LocatedView home,
+                         co_await transaction.read_home_view(make_query(FileId{name.directory_id})));
+      const auto& names = home.view->copy().first_names();
+      if (names.empty() || !visited_ids.insert(name.directory_id).second)
+        co_return fmt::format("{:#x}{}", name.directory_id, path);
+      name = {names[0].directory_id(), names[0].name()};
+      path.insert(0, "/" + name.name);
+    }
+    co_return path;
+  }
+
+  Router& router_;
+  RpcEndpoint& rpc_;
+  const ClusterMapHandle map_ = router_.get_maps().get_map();
+  std::map<uint64_t, SuspectFile>& suspects_;
+  const std::function<void(const std::string&)>& report_line_;
+  std::set<ServerId> absent_servers_;
+  uint64_t missing_count_ = 0;
+};
+
+}  // namespace
+
+Task<Status> import_missing_files(AdminClient& admin, std::map<uint64_t, SuspectFile>& suspects,
+                                  bool accepts_missing_files,
+                                  const std::function<void(const std::string&)>& report_line) {
+  std::vector<FileId> file_ids;
+  for (const auto& [file_id, suspect] : suspects) {
+    if (!suspect.has_named_inode) file_ids.emplace_back(file_id);
+  }
+  FileImporter importer(admin, suspects, report_line);
+  for (size_t offset = 0; offset < file_ids.size(); offset += kFilesPerBatch) {
+    HLFS_CO_TRY(co_await importer.import_batch(
+        std::span(file_ids).subspan(offset, std::min(kFilesPerBatch, file_ids.size() - offset))));
+  }
+  co_return accepts_missing_files ? Status() : importer.check_completeness();
+}
+
+}  // namespace hlfs::fsck
