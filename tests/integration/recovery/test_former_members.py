@@ -120,6 +120,9 @@ def test_restored_data_directories_do_not_serve_with_a_reinstalled_former_member
     machines.remove_servers(removed_id)
     new_contents = machines.write_files("/after")
     wait_until(lambda: all(read_last_map_record(machines, index)[0] >= join_version for index in restored_ids))
+    # Otherwise the last write can be only on the two disks that the backups replace.
+    wait_until(lambda: not machines.run_json("fsck", "--compare-replicas", "--timeout", 60)["uncompared_replica_count"])
+    machines.wait_until_healthy()
     machines.kill_machines(*machines.processes)
     machines.reinstall_machines(removed_id)
     for index in restored_ids:
