@@ -25,7 +25,7 @@ one heartbeat old; the status now reports that view. Giving it the half at once 
 | Close the connections that have been idle longest | Chosen. A closed connection is in the fault model, and every client is served. Servers' connections are never closed |
 
 A count alone does not notice that table files or peers use many descriptors. The number of the accepted descriptor does, because
-the kernel assigns the lowest free one. Both are used. Administrators count as clients, because mounts can use that key.
+the kernel assigns the lowest free one. Both are used, and during a shortage [an exact count](bugs/files-hide-descriptor-shortage.md) too. Administrators count as clients, because mounts can use that key.
 
 ## Eight shards per server
 

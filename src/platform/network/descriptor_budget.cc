@@ -1,5 +1,6 @@
 #include "network/descriptor_budget.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -21,6 +22,15 @@ size_t get_descriptor_limit() {
   return limit.rlim_cur;
 }
 
+// Listing /proc/self/fd would need a free descriptor.
+size_t count_open_descriptors(size_t limit) {
+  size_t open_count = 0;
+  for (size_t descriptor = 0; descriptor < limit; ++descriptor) {
+    if (fcntl(static_cast<int>(descriptor), F_GETFD) >= 0) ++open_count;
+  }
+  return open_count;
+}
+
 // Connections are closed in batches, so that the scan for the idlest ones takes constant time per connection.
 size_t subtract_batch(size_t stream_count) { return stream_count * 31 / 32; }
 
@@ -29,8 +39,10 @@ size_t subtract_batch(size_t stream_count) { return stream_count * 31 / 32; }
 size_t DescriptorBudget::get_maximum_handshake_count() { return get_descriptor_limit() / 8 + 1; }
 
 void DescriptorBudget::add_client_stream(const std::shared_ptr<TlsStream>& stream, EventLoop& stream_loop,
-                                         int descriptor) {
+                                         int descriptor, size_t handshake_count) {
   const size_t limit = get_descriptor_limit();
+  // Files may keep the high descriptors while new connections reuse the low ones of evicted connections.
+  if (++unchecked_count_ > limit / 64 && is_exhausted()) close_excess_streams(limit, handshake_count);
   // The kernel assigns the lowest free descriptor, so all lower ones were in use.
   if (static_cast<size_t>(descriptor) >= limit / 4 * 3) {
     release_descriptors();
@@ -68,6 +80,15 @@ void DescriptorBudget::refresh_streams() {
   }
   std::erase_if(streams_, [](const ClientStream& client) { return client.stream.expired(); });
   refreshed_count_ = streams_.size();
+}
+
+void DescriptorBudget::close_excess_streams(size_t limit, size_t handshake_count) {
+  unchecked_count_ = 0;
+  const size_t allowed_count = limit / 4 * 3 + handshake_count + count_closing_streams();
+  const size_t open_count = count_open_descriptors(limit);
+  if (open_count <= allowed_count) return;
+  refresh_streams();
+  close_idlest_streams(streams_.size() - std::min(streams_.size(), open_count - allowed_count));
 }
 
 void DescriptorBudget::close_idlest_streams(size_t remaining_count) {

@@ -22,7 +22,9 @@ class DescriptorBudget {
   static size_t get_maximum_handshake_count();
 
   // Registers an authenticated connection. `descriptor` is its socket, and `stream_loop` runs it.
-  void add_client_stream(const std::shared_ptr<TlsStream>& stream, EventLoop& stream_loop, int descriptor);
+  // `handshake_count` further accepted sockets are not authenticated yet.
+  void add_client_stream(const std::shared_ptr<TlsStream>& stream, EventLoop& stream_loop, int descriptor,
+                         size_t handshake_count);
   // Closes at least one connection, if there is any.
   void release_descriptors();
   // Returns the number of evicted connections that their threads have not closed yet. They count as handshakes.
@@ -40,11 +42,14 @@ class DescriptorBudget {
   // Removes the streams that are destroyed, and updates idle_start_time of the others.
   void refresh_streams();
   void close_idlest_streams(size_t remaining_count);
+  // Closes connections until the process uses three quarters of `limit` beside its handshakes.
+  void close_excess_streams(size_t limit, size_t handshake_count);
 
   EventLoop& loop_;
   std::vector<ClientStream> streams_;
   std::vector<std::weak_ptr<TlsStream>> closing_streams_;
   size_t refreshed_count_ = 0;  // The size of streams_ after the last refresh_streams().
+  size_t unchecked_count_ = 0;  // The streams that were added after the last close_excess_streams().
   std::optional<Instant> exhaustion_time_;
 };
 

@@ -212,7 +212,7 @@ class TlsListener final : public Listener {
     const std::shared_ptr<TlsStream>& stream = handshake.stream;
     EventLoop& loop = transport_.select_loop(stream->get_lane());
     if (stream->get_peer_role() != Role::kServer) {
-      transport_.get_descriptor_budget().add_client_stream(stream, loop, handshake.descriptor);
+      transport_.get_descriptor_budget().add_client_stream(stream, loop, handshake.descriptor, handshakes_.size());
     }
     handler_(transport_.make_connection(stream, loop, [stream, &loop] { stream->attach(loop); }));
   }

@@ -1,5 +1,6 @@
 #include "network/tls_network.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -376,6 +377,26 @@ TEST_P(TlsNetworkTest, DescriptorLimitClosesAnAnsweredClientBeforeAnOlderOneWith
   const bool is_closed = wait_until([&] { return waiting.close_cause || answered.close_cause; });
   ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
   EXPECT_TRUE(is_closed && answered.close_cause);
+}
+
+TEST_P(TlsNetworkTest, DescriptorLimitCountsFilesAboveTheDescriptorsOfTheConnections) {
+  constexpr int kLimit = 512;
+  constexpr int kFirstFileDescriptor = 416;
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const ScopeGuard restore_limit([&] { setrlimit(RLIMIT_NOFILE, &limit); });
+  const rlimit low_limit{kLimit, limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &low_limit), 0);
+  std::deque<FileDescriptor> files;
+  while (files.size() < kLimit - kFirstFileDescriptor) files.emplace_back(fcntl(2, F_DUPFD, kFirstFileDescriptor));
+  std::deque<RecordedConnection> connections;
+  while (connections.size() < kLimit) {
+    connections.emplace_back(client_network_.connect(address_, GetParam()));
+    ASSERT_TRUE(wait_until([&] { return listener_.accepted.size() == connections.size(); }));
+  }
+  // Both ends of the connections that were added after the last count are in this process.
+  EXPECT_TRUE(wait_until([] { return list_numbers("/proc/self/fd").size() <= kLimit * 3 / 4 + kLimit / 16; }));
+  EXPECT_FALSE(connections.back().close_cause);
 }
 
 using BulkThreadTest = TlsNetworkTest;
