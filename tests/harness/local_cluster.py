@@ -141,6 +141,16 @@ class LocalCluster(Cluster):
     def wait_until_healthy(self) -> None:
         self.run("status", "--wait", 120)
 
+    def wait_for_replication(self) -> None:
+        """Returns once every replica has stored all committed changes. A reply proves that only for a majority."""
+        def is_replicated() -> bool:
+            metrics = "".join(self.run("metrics", server["id"]).stdout for server in self.run_json("status")["servers"])
+            return (not re.search(r"^hlfs_replication_lag_entries{.*} [1-9]", metrics, re.MULTILINE)
+                    and not self.run_json("fsck", "--timeout", 60)["pending"].get("blob_copy"))
+
+        self.wait_until_healthy()
+        wait_until(is_replicated, description="the replication to all followers")
+
     def get_mount(self, index: int) -> pathlib.Path:
         return self.directory / "mount" / str(index)
 

@@ -74,8 +74,7 @@ def test_status_from_a_removed_server_describes_the_current_cluster(machines):
 def test_two_lost_disks_need_the_operator(machines):
     machines.create_cluster(0, 1, 2)
     contents = machines.write_files("/data")
-    time.sleep(1)
-    machines.wait_until_healthy()
+    machines.wait_for_replication()
     machines.kill_machines(0, 1, 2)
     machines.reinstall_machines(1, 2)
     machines.start_machines(0, 1, 2)
@@ -119,6 +118,7 @@ def test_restored_data_directories_do_not_serve_with_a_reinstalled_former_member
     join_version = machines.run_json("status")["map_version"]
     machines.remove_servers(removed_id)
     new_contents = machines.write_files("/after")
+    machines.wait_for_replication()  # The accepted data loss would include a write that only `restored_ids` have.
     wait_until(lambda: all(read_last_map_record(machines, index)[0] >= join_version for index in restored_ids))
     # Otherwise the last write can be only on the two disks that the backups replace.
     wait_until(lambda: not machines.run_json("fsck", "--compare-replicas", "--timeout", 60)["uncompared_replica_count"])

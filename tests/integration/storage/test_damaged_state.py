@@ -139,6 +139,7 @@ def test_shard_serves_after_fsck_has_found_damage_on_both_followers(start_cluste
 def test_last_copies_of_damaged_rows_are_kept(start_cluster):
     cluster = start_cluster(3, 0, 1)
     contents = write_flushed_files(cluster, 3)
+    cluster.wait_for_replication()
     cluster.stop()
     shutil.rmtree(cluster.get_data_directory(0))
     for server_id in (1, 2):
