@@ -28,4 +28,39 @@ The cache of clang-tidy's results took the lint of one unchanged source from 3.8
   on 3 processors that other work was using.
 - With narrow directories, tests fail that expect the files of a small directory on several shards. They have the marker `wide_only`.
 
-**Known issues.** A block is strict only if its test has no race and depends on no kernel version. That was judged from the tests' code, the bugs' files and two runs.
+## Intermittent failures
+
+That pool passed about one run in three.
+
+**The shared disk.** The first guess was oversubscribed processors. A probe that appended 100 bytes and called `fdatasync` ten times a second showed another cause:
+its median rose from 1 ms to between 90 and 280 ms when the pool started, and its maximum to 630 ms. 415 threads waited in `rq_qos_wait`.
+The product's timeouts for leases, repairs and elections are in that range, and processors of its own did not protect a test:
+`test_renames_and_mode_changes_do_not_stall` measured a call of 10.4 s, with a limit of 2 s.
+
+| `$TMPDIR` of an entry | Result |
+|---|---|
+| The machine's disk | 67 of 380 entries had finished after 7.5 minutes, and the run was stopped |
+| tmpfs | Not tried: a sync would cost nothing, which closes the windows of races, and the servers' ext4 code paths would not run |
+| ext4 on a loop device, whose image is on a tmpfs | Chosen. It takes 0.08 s to create, and a synchronous write takes 0.5 ms. All 380 entries took 665 s and 8,190 CPU s, at a load average of 300 from other work |
+
+The second run also had the larger reservations below, so the gain of the disk alone is not measured. The machine's used memory stayed below 40 GiB.
+A slow device is now tested only by the simulator, and a hung one by the tests that freeze it.
+
+**Reservations.** An entry reserved its recorded mean usage, and at least half a processor. The costs had been recorded while the entries waited for the disk,
+so they were too low. An entry now reserves 1.5 times its usage, and at least one processor in each of its groups.
+ctest starts any entry that fits, so the entries with two groups start late. That costs at most the duration of one entry.
+
+**The harness.**
+
+| Cause | Change |
+|---|---|
+| A known-issue test that passed failed the run, so each misjudged race was a failure | The summary lists it. Another exception than the expected one still fails, because it may be a new bug |
+| `SIGSTOP` takes effect only when a thread of the process is scheduled, so a "paused" server could still answer | `pause_processes` waits for the stop |
+| A test discarded two of three replicas directly after a write, and expected that write | `wait_for_replication` |
+| `test_mount_serves_at_the_process_limit_of_its_user` got `ENOTCONN` once. `cluster start` returns when the kernel lists the mount, and a limit that is set before the mount forks its watchdog ends it. This cause is from reading: 60 runs did not reproduce it | The test makes one call on the mount first |
+| A process that outlived its entry kept its processors and ctest's pipe | `run_entry.py` kills it |
+
+A [shortage of descriptors](bugs/files-hide-descriptor-shortage.md) was a bug of the server.
+
+**Not a cause.** The pool and the other work had at most 10,400 threads, with `pid_max` at 32,768, and 353 of 65,536 AIO events. 400 loop devices that were created 48 at a time all
+mounted. The 80 unit tests with real clocks, sockets or disks passed 15 to 30 times each with the sanitizers, at low priority on the overloaded machine.

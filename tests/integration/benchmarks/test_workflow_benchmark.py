@@ -48,6 +48,7 @@ def run_report(directory, *options):
     return run_benchmark("workflow-report", *directory.glob("*.jsonl"), *options)
 
 
+@pytest.mark.exclusive_processors
 def test_report_merges_all_processes(directory):
     with run_loads(directory, 2, "--rate", 500, "--seconds", 5) as processes:
         pass
@@ -82,6 +83,7 @@ def test_stall_counts_from_the_scheduled_start(directory):
     assert run_report(directory)[1]["steady"]["latency"]["overall"]["p99_ms"] > 1500
 
 
+@pytest.mark.exclusive_processors
 def test_unissued_calls_are_misses(directory):
     with run_loads(directory, 1, "--rate", 500, "--seconds", 4) as (process,):
         time.sleep(1)

@@ -3,6 +3,8 @@ import concurrent.futures
 import random
 import time
 
+import pytest
+
 from fault_support import count_events
 from local_cluster import pause_processes, wait_until
 
@@ -41,6 +43,7 @@ def test_elections_end_after_a_join_of_starved_servers(start_cluster, tmp_path):
     cluster.run("fsck", "--timeout", 120)
 
 
+@pytest.mark.exclusive_processors
 def test_stall_of_all_servers_deposes_no_leader(start_cluster):
     cluster = start_cluster(3)
     cluster.wait_until_healthy()

@@ -126,6 +126,7 @@ def test_negative_size_is_invalid(client, directory):
     expect_errno(errno.EINVAL, client.truncate, f"{directory}/file", -1)
 
 
+@pytest.mark.exclusive_processors
 def test_unreachable_cluster_is_named(start_cluster):
     cluster = start_cluster(3)
     with hlfs.Client(cluster.client_config, timeout=0.5) as short_client:

@@ -93,6 +93,7 @@ def check_working_directory(first, second, monkeypatch, idle_seconds):
 
 
 @pytest.mark.parametrize("idle_seconds", [0, 8])  # The longer time exceeds the leases and the watch that chdir starts.
+@pytest.mark.exclusive_processors
 def test_getcwd_follows_other_mounts(directories, monkeypatch, idle_seconds):
     first, second = directories
     results = [check_working_directory(first / name, second / name, monkeypatch, idle_seconds) for name in "abc"]
