@@ -49,6 +49,7 @@ constexpr uint64_t kLowSpaceReserveCount = 4;
 constexpr double kLowSpaceDeletionRatio = 0.1;
 constexpr uint64_t kMinimumCompactionBytes = 16 << 20;
 constexpr uint64_t kMaximumMergeBytes = 16 << 20;
+constexpr uint64_t kStoreBytesPerMergedByte = 8;
 // An open writes a new manifest and other small files. On a full disk, it gets the space of this file.
 constexpr const char* kReserveFileName = "RESERVE";
 constexpr size_t kReserveBaseBytes = 64 << 10;
@@ -218,6 +219,10 @@ rocksdb::Options make_shared_options() {
   return options;
 }
 
+bool is_space_low(const DiskSpace& space) {
+  return space.free_bytes < kLowSpaceReserveCount * space.get_reserved_bytes();
+}
+
 // Two compactions must fit in the reserve, or a full disk could never return the space of deleted rows.
 void limit_compaction_size(const DiskSpace& space, rocksdb::Options& options) {
   options.max_compaction_bytes = std::max(space.get_reserved_bytes() / 4, kMinimumCompactionBytes);
@@ -380,8 +385,16 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
     rocksdb::FlushOptions options;
     options.allow_write_stall = true;
     HLFS_TRY(convert_status(instance_->database->Flush(options)));
-    if (get_damage() && read_disk_space(instance_->directory).has_space_for(kMaximumMergeBytes))
-      merge_newest_table_files();
+    const DiskSpace space = read_disk_space(instance_->directory);
+    if (!space.has_space_for(kMaximumMergeBytes)) return {};
+    if (get_damage()) {
+      // Without compactions, every flush would add a file and a descriptor.
+      merge_newest_table_files(kLevel0CompactionTrigger, kMaximumMergeBytes);
+    } else if (!is_space_low(space)) {
+      // Otherwise a few small flushes would start a compaction, which rewrites the whole next level.
+      merge_newest_table_files(kLevel0CompactionTrigger - 1,
+                               std::min(kMaximumMergeBytes, estimate_size() / kStoreBytesPerMergedByte));
+    }
     return {};
   }
 
@@ -457,18 +470,18 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
     }
   }
 
-  // Without compactions, every flush would add a file and a descriptor. The size of a merge bounds the flush's delay.
-  void merge_newest_table_files() {
+  // Does nothing while level 0 has fewer than `level0_file_count` files. `maximum_bytes` bounds the flush's delay.
+  void merge_newest_table_files(size_t level0_file_count, uint64_t maximum_bytes) {
     rocksdb::ColumnFamilyMetaData metadata;
     instance_->database->GetColumnFamilyMetaData(&metadata);
     const std::vector<rocksdb::SstFileMetaData>& files = metadata.levels.front().files;  // The newest comes first.
     std::vector<std::string> names;
     for (uint64_t byte_count = 0; const rocksdb::SstFileMetaData& file : files) {
       byte_count += file.size;
-      if (byte_count > kMaximumMergeBytes || file.largest_seqno <= damaged_sequence_) break;
+      if (byte_count > maximum_bytes || file.being_compacted || file.largest_seqno <= damaged_sequence_) break;
       names.push_back(file.relative_filename);
     }
-    if (names.size() < kLevel0CompactionTrigger) return;
+    if (files.size() < level0_file_count || names.size() < 2) return;
     rocksdb::CompactionOptions options;
     options.compression = rocksdb::kDisableCompressionOption;
     const Status status = convert_status(instance_->database->CompactFiles(options, names, /*output_level=*/0));
@@ -501,9 +514,8 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
     const uint64_t required_bytes = memtable_bytes + added_bytes + kFlushMarginBytes;
     const DiskSpace space = read_disk_space(instance_->directory);
     // Small files are rows, whose space only a compaction returns.
-    const bool is_space_low = space.free_bytes < kLowSpaceReserveCount * space.get_reserved_bytes();
-    deletion_trigger_->SetDeletionRatio(is_space_low ? kLowSpaceDeletionRatio : 0);
-    file_manager_->SetDeleteRateBytesPerSecond(is_space_low ? 0 : kDeletionBytesPerSecond);  // 0 is no limit.
+    deletion_trigger_->SetDeletionRatio(is_space_low(space) ? kLowSpaceDeletionRatio : 0);
+    file_manager_->SetDeleteRateBytesPerSecond(is_space_low(space) ? 0 : kDeletionBytesPerSecond);  // 0 is no limit.
     if (!space.has_free_inodes(kFlushInodeCount)) {
       return make_error(ErrorCode::kNoSpace, "database {}: free_inode_count={}, a flush needs {}",
                         instance_->directory.string(), space.free_inode_count, kFlushInodeCount);
