@@ -19,6 +19,7 @@
 #include "namespace/write_delegations.h"
 #include "namespace/writes.h"
 #include "namespace/xattrs.h"
+#include "raft/raft_options.h"
 #include "rebalance/handoff.h"
 #include "rebalance/rebalancer.h"
 #include "rebalance/repair.h"
@@ -34,6 +35,9 @@ namespace hlfs {
 namespace {
 
 using Operation = proto::ShardRequest::OperationCase;
+
+// Each replica measures its free space once per tick.
+constexpr Duration kSpaceMeasurementDelay = 2 * RaftOptions().tick_interval;
 
 bool is_foreground_request(const Request& request) {
   return request.call.get_role() < Role::kServer && !request.message.has_get_report() && !request.message.has_ping() &&
@@ -166,7 +170,11 @@ class ShardService::Implementation {
         slot = co_await records_.lock_slot(request.message);
       }
       if (!request.message.has_request_id() || !records_.answer_from_record(request)) {
-        finish_execution(request, co_await dispatch_request(request));
+        Status status = co_await dispatch_request(request);
+        if (has_error(status, ErrorCode::kNoSpace) && request.message.has_request_id()) {
+          status = co_await confirm_lack_of_space(std::move(status));
+        }
+        finish_execution(request, status);
       }
     }
     if (request.rows.get_dependency() > shard_.leadership.get_applied_index()) {
@@ -194,6 +202,17 @@ class ShardService::Implementation {
     if (!is_from_server(request.message)) *request.reply.mutable_position() = history_.get_applied_position();
     request.reply.set_log_index(shard_.leadership.get_applied_index());
     request.call.send_reply(request.reply, std::move(request.reply_payload), std::move(request.reply_payload_tail));
+  }
+
+  // The leader learns of freed space only from the replicas' next measurement and heartbeat. If `refusal` stems from an
+  // outdated report, returns kConflict, so that the client repeats its request.
+  Task<Status> confirm_lack_of_space(Status refusal) {
+    if (!shard_.leadership.is_full()) co_return refusal;
+    co_await sleep_for(shard_.runtime, kSpaceMeasurementDelay);
+    co_await shard_.leadership.confirm_term();
+    if (shard_.leadership.is_full()) co_return refusal;
+    count_event<"shard.outdated_space_report_detected">();
+    co_return make_error(ErrorCode::kConflict, "shard {} has free space again", shard_.id);
   }
 
   // `arrival_index` was the next log index when `request` arrived.
