@@ -29,30 +29,33 @@ proto::FileLocks change_lock(const proto::FileLocks& locks, const proto::ShardRe
   return result;
 }
 
-void erase_locks(proto::FileLocks& locks, const auto& predicate) {
-  auto& held_locks = *locks.mutable_locks();
-  held_locks.erase(std::remove_if(held_locks.begin(), held_locks.end(), predicate), held_locks.end());
+Status apply_request(NamespaceShard& shard, Request& request, LockRows& lock_rows) {
+  const FileId file_id{request.message.change_lock().file_id()};
+  const uint64_t limit = shard.options.maximum_lock_count;
+  proto::FileLocks& locks = lock_rows.get_loaded_locks();
+  locks = change_lock(locks, request.message);
+  if (lock_rows.count_locks() > limit) {
+    for (const uint64_t client_id : lock_rows.list_holders()) {
+      if (!shard.handles.is_alive(file_id, client_id)) lock_rows.erase_client(client_id);
+    }
+  }
+  if (lock_rows.count_locks() > limit) return make_error(ErrorCode::kNoSpace, "a file can have {} locks", limit);
+  request.reply.mutable_change_lock()->set_is_shared_memory(locks.was_shared_memory());
+  lock_rows.save();
+  return {};
 }
 
-Status commit_lock(NamespaceShard& shard, Request& request, const std::string& key, const proto::FileLocks& held) {
-  const FileId file_id{request.message.change_lock().file_id()};
-  const int limit = shard.options.maximum_lock_count;
-  proto::FileLocks locks = change_lock(held, request.message);
-  if (locks.locks_size() > limit) {
-    erase_locks(locks, [&](const proto::FileLock& lock) { return !shard.handles.is_alive(file_id, lock.client_id()); });
-  }
-  if (locks.locks_size() > limit) return make_error(ErrorCode::kNoSpace, "a file can have {} locks", limit);
-  request.reply.mutable_change_lock()->set_is_shared_memory(locks.was_shared_memory());
-  locks.ByteSizeLong() == 0 ? request.rows.erase(key) : request.rows.put(key, locks);
-  request.propose_outcome();
-  return {};
+LockQueue::ConflictTest make_conflict_test(LockRows& lock_rows) {
+  return [&lock_rows](const proto::FileLock& lock) { return lock_rows.find_conflict(lock).has_value(); };
 }
 
 }  // namespace
 
 Status check_holds_lock(Request& request, FileId file_id) {
-  const auto locks = request.rows.get_or_default<proto::FileLocks>(make_file_key(file_id, FileRow::kLocks));
-  const std::optional<Timestamp> start_time = find_start_time(locks, request.message.client_id());
+  LockRows lock_rows(request.rows, file_id);
+  lock_rows.load_client(request.message.client_id());
+  const std::optional<Timestamp> start_time =
+      find_start_time(lock_rows.get_loaded_locks(), request.message.client_id());
   if (start_time && *start_time <= request.message.priority()) return {};
   if (start_time) count_event<"file_lock.earlier_request_refused">();
   return make_error(ErrorCode::kLockLost, "the lock on file_id={} timed out and another client took it", file_id);
@@ -60,8 +63,9 @@ Status check_holds_lock(Request& request, FileId file_id) {
 
 void record_mapped_write(Request& request, FileId file_id, uint64_t offset, std::string_view byte_mask) {
   const uint64_t client_id = request.message.client_id();
-  std::string key = make_file_key(file_id, FileRow::kLocks);
-  auto locks = request.rows.get_or_default<proto::FileLocks>(key);
+  LockRows lock_rows(request.rows, file_id);
+  lock_rows.load_client(client_id);
+  proto::FileLocks& locks = lock_rows.get_loaded_locks();
   if (locks.has_shared_memory_client_id() || !has_record_lock(locks, client_id)) return;
   boost::dynamic_bitset<uint8_t> unlocked_bytes(byte_mask.begin(), byte_mask.end());
   for (const proto::FileLock& lock : locks.locks()) {
@@ -74,29 +78,28 @@ void record_mapped_write(Request& request, FileId file_id, uint64_t offset, std:
   count_event<"file_lock.shared_memory_detected">();
   locks.set_shared_memory_client_id(client_id);
   locks.set_was_shared_memory(true);
-  request.rows.put(std::move(key), locks);
+  lock_rows.save();
 }
 
-std::shared_ptr<FileLockService::Waiters> FileLockService::get_waiters(FileId file_id) {
-  std::shared_ptr<Waiters>& waiters = waiters_[file_id];
-  if (!waiters) waiters = std::make_shared<Waiters>();
+std::shared_ptr<LockQueue> FileLockService::get_queue(FileId file_id) {
+  std::shared_ptr<LockQueue>& queue = queues_[file_id];
+  if (!queue) queue = std::make_shared<LockQueue>();
   if (!pruning_timer_.is_running()) pruning_timer_.start(LockQueue::kMaximumWait, [this] { prune_waiters(); });
-  return waiters;
+  return queue;
 }
 
 void FileLockService::prune_waiters() {
-  for (const auto& [file_id, waiters] : waiters_) waiters->queue.remove_expired_waiters(shard_.runtime.get_time());
-  std::erase_if(waiters_,
-                [](const auto& item) { return item.second.use_count() == 1 && item.second->queue.is_empty(); });
+  for (const auto& [file_id, queue] : queues_) queue->remove_expired_waiters(shard_.runtime.get_time());
+  std::erase_if(queues_, [](const auto& item) { return item.second.use_count() == 1 && item.second->is_empty(); });
 }
 
-std::optional<LockConflict> FileLockService::find_live_conflict(FileId file_id, proto::FileLocks& locks,
+std::optional<LockConflict> FileLockService::find_live_conflict(FileId file_id, LockRows& lock_rows,
                                                                 const proto::FileLock& requested) {
   while (true) {
-    std::optional<LockConflict> conflict = find_conflict(locks, requested);
+    std::optional<LockConflict> conflict = lock_rows.find_conflict(requested);
     if (!conflict || shard_.handles.is_alive(file_id, conflict->lock.client_id())) return conflict;
     count_event<"file_lock.timed_out">();
-    erase_locks(locks, [&](const proto::FileLock& held) { return held.client_id() == conflict->lock.client_id(); });
+    lock_rows.erase_client(conflict->lock.client_id());
   }
 }
 
@@ -108,18 +111,19 @@ Task<Status> FileLockService::handle_change_lock(Request& request) {
   }
   requested.set_client_id(request.message.client_id());
   const FileId file_id{message.file_id()};
-  const std::string key = make_file_key(file_id, FileRow::kLocks);
-  const std::shared_ptr<Waiters> waiters = get_waiters(file_id);
-  const auto end_wait = [&] {
-    waiters->queue.remove_waiters(requested);
-    waiters->changed.notify_all();
+  const std::shared_ptr<LockQueue> queue = get_queue(file_id);
+  const auto end_wait = [&](LockRows& lock_rows) {
+    queue->remove_waiters(requested);
+    queue->notify_unblocked_waiters(make_conflict_test(lock_rows), shard_.runtime.get_time());
   };
   if (message.cancels_wait()) {
-    end_wait();
+    LockRows lock_rows(request.rows, file_id);
+    end_wait(lock_rows);
     co_return Status{};
   }
   const Instant start_time = shard_.runtime.get_time();
-  const Instant arrival_time = message.may_wait() ? waiters->queue.add_waiter(requested, start_time) : start_time;
+  const auto waiter = message.may_wait() ? queue->add_waiter(requested, start_time) : nullptr;
+  const Instant arrival_time = waiter ? waiter->arrival_time : start_time;
   const Instant deadline = start_time + (message.may_wait() && message.is_test() ? LockQueue::kMaximumWait : 0s);
   std::set<uint64_t> confirmed_client_ids;
   while (true) {
@@ -127,19 +131,28 @@ Task<Status> FileLockService::handle_change_lock(Request& request) {
     if (message.requires_lock()) HLFS_CO_TRY(check_holds_lock(request, file_id));
     shard_.handles.renew(file_id, requested.client_id(), request.call.get_channel());
     const Instant now = shard_.runtime.get_time();
-    auto locks = request.rows.get_or_default<proto::FileLocks>(key);
-    std::optional<LockConflict> conflict = find_live_conflict(file_id, locks, requested);
+    LockRows lock_rows(request.rows, file_id);
+    lock_rows.load_client(requested.client_id());
+    if (waiter) {
+      waiter->is_holder = std::ranges::any_of(lock_rows.get_loaded_locks().locks(),
+                                              [&](const auto& lock) { return has_same_owner(lock, requested); });
+    }
+    std::optional<LockConflict> conflict = find_live_conflict(file_id, lock_rows, requested);
     if (!conflict) {
-      if (auto waiter = waiters->queue.find_earlier_waiter(locks, requested, now)) conflict = {std::move(*waiter)};
+      if (auto lock = queue->find_earlier_waiter(requested, make_conflict_test(lock_rows), now)) {
+        conflict = {std::move(*lock)};
+      }
     }
     if (!conflict) {
       if (message.is_test()) co_return Status{};
       *request.reply.mutable_attributes() = inode.get_attributes();
-      end_wait();
-      co_return commit_lock(shard_, request, key, locks);
+      const Status status = apply_request(shard_, request, lock_rows);
+      end_wait(lock_rows);
+      if (status) request.propose_outcome();
+      co_return status;
     }
     if (now < deadline) {
-      co_await wait_with_timeout(shard_.runtime, waiters->changed, deadline - now);
+      co_await wait_with_timeout(shard_.runtime, waiter->unblocked, deadline - now);
     } else if (!message.may_wait() && confirmed_client_ids.insert(conflict->lock.client_id()).second) {
       // close(2) returns before the mount learns that it was the last one.
       co_await shard_.handles.wait_for_closes(file_id, conflict->lock.client_id());
@@ -147,7 +160,7 @@ Task<Status> FileLockService::handle_change_lock(Request& request) {
       co_return make_error(ErrorCode::kWouldBlock);
     } else if (conflict->is_shared_memory && now - arrival_time > shard_.options.handle_timeout) {
       // A local file system would grant this lock, so the program may never release the other one.
-      end_wait();
+      end_wait(lock_rows);
       co_return make_error(ErrorCode::kNotSupported, "another mount uses file_id={} as shared memory", file_id);
     } else {
       // A process id means nothing on another machine.

@@ -1,4 +1,4 @@
-// flock and fcntl locks. They are a row of the file, so they survive a leader change and move with the inode.
+// flock and fcntl locks. They are rows of the file, so they survive a leader change and move with the inode.
 #pragma once
 
 #include <map>
@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "namespace/lock_queue.h"
-#include "namespace/lock_ranges.h"
+#include "namespace/lock_rows.h"
 #include "namespace/namespace_shard.h"
 #include "shard/request.h"
 
@@ -20,19 +20,13 @@ class FileLockService {
   Task<Status> handle_renew_handle(Request& request);
 
  private:
-  struct Waiters {
-    LockQueue queue;
-    Notifier changed;
-  };
-
-  std::shared_ptr<Waiters> get_waiters(FileId file_id);
+  std::shared_ptr<LockQueue> get_queue(FileId file_id);
   void prune_waiters();
   // Returns a lock that conflicts with `requested`, after removing the conflicting clients that have timed out.
-  std::optional<LockConflict> find_live_conflict(FileId file_id, proto::FileLocks& locks,
-                                                 const proto::FileLock& requested);
+  std::optional<LockConflict> find_live_conflict(FileId file_id, LockRows& lock_rows, const proto::FileLock& requested);
 
   NamespaceShard& shard_;
-  std::map<FileId, std::shared_ptr<Waiters>> waiters_;
+  std::map<FileId, std::shared_ptr<LockQueue>> queues_;
   Timer pruning_timer_;
 };
 

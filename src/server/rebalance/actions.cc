@@ -211,7 +211,11 @@ void RebalanceActions::apply_install(const proto::Action::InstallInode& action, 
   Inode inode(action.inode());
   inode.row.set_arrival_index(rows.get_next_index());
   inode.save(rows);
-  shard_.handles.record_arrival(file_id);
+  HandleTable::RemainingTimeouts overdue_clients;
+  for (const auto& holder : action.overdue_holders()) {
+    overdue_clients.emplace(holder.client_id(), holder.remaining_timeout_ns());
+  }
+  shard_.handles.record_arrival(file_id, std::move(overdue_clients));
   shard_.accesses.record_takeover(make_subject(SubjectKind::kFile, file_id));
   rows.enqueue(Queue::kRepair, {inode.row.arrival_index(), file_id});
   if (action.is_layout_move()) {

@@ -3,6 +3,7 @@
 #include "common/event_counter.h"
 #include "layout/layout_table.h"
 #include "namespace/extents.h"
+#include "namespace/lock_rows.h"
 #include "namespace/retained_copies.h"
 #include "rebalance/action_group.h"
 
@@ -283,6 +284,15 @@ void Move::add_actions(std::vector<AddressedAction>& actions) {
   install.mutable_inode()->set_departure_change_time(inode.row.attributes().change_time());
   install.set_move_id(move_id_);
   install.set_is_layout_move(is_layout_move());
+  overdue_client_ids_.clear();
+  for (const uint64_t client_id : LockRows(rows_, file_id_).list_holders()) {
+    const std::optional<Duration> timeout = shard_.handles.find_overdue_timeout(file_id_, client_id);
+    if (!timeout) continue;
+    overdue_client_ids_.push_back(client_id);
+    proto::Action::InstallInode::OverdueHolder& holder = *install.add_overdue_holders();
+    holder.set_client_id(client_id);
+    holder.set_remaining_timeout_ns(timeout->count());
+  }
   if (const ShardId birth_shard = get_birth_shard(file_id_); birth_shard != destination_) {
     proto::Action::SetForward& forward =
         *actions.emplace_back(birth_shard, proto::Action()).second.mutable_set_forward();
@@ -290,6 +300,12 @@ void Move::add_actions(std::vector<AddressedAction>& actions) {
     forward.mutable_forward()->set_home(destination_);
     forward.mutable_forward()->set_generation(inode.row.generation() + 1);
   }
+}
+
+Status Move::check_overdue_holders() {
+  const auto is_overdue = [this](uint64_t id) { return shard_.handles.find_overdue_timeout(file_id_, id).has_value(); };
+  if (std::ranges::all_of(overdue_client_ids_, is_overdue)) return {};
+  return make_error(ErrorCode::kConflict, "an overdue holder has renewed its locks on file_id={}", file_id_);
 }
 
 void Move::erase_source_rows(Batch& rows) {
@@ -336,6 +352,7 @@ Task<Status> Move::commit_moves(std::vector<Move*> moves, Timestamp priority) {
 
   // 3. Decide.
   for (Move* move : moves) HLFS_CO_TRY(move->check_misplaced());
+  for (Move* move : moves) HLFS_CO_TRY(move->check_overdue_holders());
   for (Move* move : moves) move->erase_source_rows(rows);
   transaction.commit();
   if (moves.size() > 1) count_event<"move.batch_committed">();

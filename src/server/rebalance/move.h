@@ -44,6 +44,8 @@ class Move {
   void add_staged_blobs(proto::StageRows::Row& row);
   Task<Status> send_staged_rows(bool is_locked);
   void add_actions(std::vector<AddressedAction>& actions);
+  // Fails with kConflict if the prepared action would expire a lock that has been renewed since.
+  Status check_overdue_holders();
   void erase_source_rows(Batch& rows);
   Task<Status> commit_move(Batcher<Move*>& batcher);
   Task<> cancel_staging();
@@ -67,6 +69,7 @@ class Move {
   uint32_t next_sequence_ = 0;
   bool is_staging_incomplete_ = false;  // A request has failed, so the move must not commit.
   std::set<std::string> changed_keys_;
+  std::vector<uint64_t> overdue_client_ids_;  // Those of the latest InstallInode.
   ScopeGuard tracking_;
   ScopeGuard registration_;
 };

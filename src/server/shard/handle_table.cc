@@ -44,20 +44,29 @@ ScopeGuard HandleTable::suspend_timeout(FileId file_id, uint64_t client_id) {
   return ScopeGuard([this, entry = waiting_renewals_.emplace(file_id, client_id)] { waiting_renewals_.erase(entry); });
 }
 
-void HandleTable::record_arrival(FileId file_id) {
+void HandleTable::record_arrival(FileId file_id, RemainingTimeouts overdue_clients) {
   schedule_pruning();
-  arrival_times_[file_id] = runtime_.get_time();
+  arrivals_[file_id] = {runtime_.get_time(), std::move(overdue_clients)};
 }
 
 void HandleTable::renew(FileId file_id, uint64_t client_id, const ChannelHandle& channel) {
   get_handle({file_id, client_id}) = {runtime_.get_time() + timeout_, true, channel};
 }
 
-bool HandleTable::is_alive(FileId file_id, uint64_t client_id) {
-  const Instant now = runtime_.get_time();
-  const auto arrival = arrival_times_.find(file_id);
-  return get_handle({file_id, client_id}).expiry > now || waiting_renewals_.contains({file_id, client_id}) ||
-         (arrival != arrival_times_.end() && arrival->second + timeout_ > now) || is_in_grace_period();
+Duration HandleTable::get_remaining_timeout(FileId file_id, uint64_t client_id) {
+  const Instant now = runtime_.get_time();  // Read first, as in is_in_grace_period().
+  Instant expiry = std::max(get_handle({file_id, client_id}).expiry, leadership_.get_availability_start() + timeout_);
+  if (const auto arrival = arrivals_.find(file_id); arrival != arrivals_.end()) {
+    const auto& [time, overdue_clients] = arrival->second;
+    const auto client = overdue_clients.find(client_id);
+    expiry = std::max(expiry, time + (client == overdue_clients.end() ? timeout_ : client->second));
+  }
+  return waiting_renewals_.contains({file_id, client_id}) ? timeout_ : std::max(expiry, now) - now;
+}
+
+std::optional<Duration> HandleTable::find_overdue_timeout(FileId file_id, uint64_t client_id) {
+  const Duration timeout = get_remaining_timeout(file_id, client_id);
+  return timeout < timeout_ * 2 / 3 ? std::optional(timeout) : std::nullopt;
 }
 
 bool HandleTable::is_open(FileId file_id) {
@@ -114,7 +123,7 @@ void HandleTable::prune_handles() {
   if (is_in_grace_period()) return schedule_pruning();
   const Instant limit = runtime_.get_time() - kRetentionFactor * timeout_;
   std::erase_if(handles_, [limit](const auto& item) { return item.second.expiry < limit; });
-  std::erase_if(arrival_times_, [limit](const auto& item) { return item.second < limit; });
+  std::erase_if(arrivals_, [limit](const auto& item) { return item.second.time < limit; });
   std::erase_if(subscribers_, [this](const auto& item) { return !handles_.contains(item.first); });
 }
 

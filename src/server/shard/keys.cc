@@ -73,6 +73,10 @@ std::string make_xattr_key(FileId file_id, std::string_view name) {
   return join_file_fields(file_id, FileRow::kXattr, name);
 }
 
+std::string make_shared_locks_key(FileId file_id, uint64_t client_id) {
+  return join_file_fields(file_id, FileRow::kLocks, client_id);
+}
+
 std::string make_placement_key(FileId file_id) { return join_fields('P', file_id.value); }
 std::string make_forward_key(FileId file_id) { return join_fields('W', file_id.value); }
 std::string make_residue_key(FileId file_id) { return join_fields('S', file_id.value); }
@@ -134,6 +138,7 @@ NameInDirectory parse_name_key(std::string_view key) {
 ShardId parse_grant_key(std::string_view key) { return ShardId{parse_field<uint32_t>(key, kFileSuffixOffset)}; }
 uint64_t parse_block_key(std::string_view key) { return parse_field<uint64_t>(key, kFileSuffixOffset); }
 std::string_view parse_xattr_key(std::string_view key) { return key.substr(kFileSuffixOffset); }
+uint64_t parse_shared_locks_key(std::string_view key) { return parse_field<uint64_t>(key, kFileSuffixOffset); }
 
 QueueItem parse_queue_key(std::string_view key) {
   return {parse_field<uint64_t>(key, 2), FileId{parse_field<uint64_t>(key, 10)}};

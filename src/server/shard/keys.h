@@ -8,7 +8,8 @@
 //   'F' file_id:8 'G' shard:4             BucketRuns: a directory's grant
 //   'F' file_id:8 'B' block_index:8       Block
 //   'F' file_id:8 'X' name                the bytes of an extended attribute
-//   'F' file_id:8 'L'                     FileLocks
+//   'F' file_id:8 'L'                     FileLocks: the main row
+//   'F' file_id:8 'L' client_id:8         FileLocks: the shared locks of that client
 //   'P' file_id:8                         Placement
 //   'W' file_id:8                         Forward
 //   'S' file_id:8                         Residue
@@ -88,6 +89,7 @@ std::string make_name_key(FileId file_id, FileId directory_id, std::string_view 
 std::string make_grant_key(FileId directory_id, ShardId shard);
 std::string make_block_key(FileId file_id, uint64_t block_index);
 std::string make_xattr_key(FileId file_id, std::string_view name);
+std::string make_shared_locks_key(FileId file_id, uint64_t client_id);
 std::string make_placement_key(FileId file_id);
 std::string make_forward_key(FileId file_id);
 std::string make_residue_key(FileId file_id);
@@ -122,6 +124,7 @@ NameInDirectory parse_name_key(std::string_view key);
 ShardId parse_grant_key(std::string_view key);
 uint64_t parse_block_key(std::string_view key);
 std::string_view parse_xattr_key(std::string_view key);
+uint64_t parse_shared_locks_key(std::string_view key);
 QueueItem parse_queue_key(std::string_view key);
 
 }  // namespace hlfs

@@ -164,7 +164,7 @@ bool ShardChecker::add_file_row(std::string_view key, std::string_view value) {
       return suffix.empty() && add_inode(value);
     case 'L': {
       proto::FileLocks locks;
-      return suffix.empty() && parse_message(value, locks);
+      return (suffix.empty() || suffix.size() == 8) && parse_message(value, locks);
     }
     case 'N':
       if (suffix.size() < 9) return false;

@@ -9,7 +9,6 @@ import time
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import import_hlfs
 
 hlfs = import_hlfs()
@@ -44,6 +43,4 @@ def test_lock_of_a_killed_client_expires(start_cluster, moves_file):
                 is_locked = True
             while moves_file and (info := cluster.run_json("info", path))["data_server"] == info["hashed_server"]:
                 client.rename(path, path := next(paths))
-    with expect_failure("moves-extend-dead-lock-holder",
-                        is_intermittent=True) if moves_file else contextlib.nullcontext():
-        assert is_locked
+    assert is_locked

@@ -55,6 +55,68 @@ TEST_F(LockExpiryTest, OutageBelowTheTimeoutLosesNoLock) {
   }
 }
 
+class MovingLockTest : public LockExpiryTest {
+ protected:
+  // Renames the file to a name of another shard, and waits until its inode has followed.
+  void move_file() {
+    const uint64_t move_count = count_new_events("move.committed");
+    FileLocation location;
+    while (location.holder == location.home) {
+      const std::string source_path = std::exchange(path_, path_ + "x");
+      ASSERT_OK(run_task(second_.rename(source_path, path_)));
+      ASSERT_OK_AND_ASSIGN(location, run_task(second_machine_.get_client().locate_file({kRootId, path_.substr(1)})));
+    }
+    while (count_new_events("move.committed") == move_count) simulator_.run_for(10ms);
+  }
+
+  std::string path_ = "/file";
+};
+
+TEST_F(MovingLockTest, LockOfADeadClientExpiresAlthoughItsFileMoves) {
+  ASSERT_OK(run_task(first_file_->change_lock({})));
+  first_machine_.get_process().pause();
+  move_file();
+  EXPECT_ERROR(run_task(second_file_->change_lock({})), ErrorCode::kWouldBlock);
+  move_file();
+  EXPECT_OK(run_task(second_file_->change_lock({})));
+}
+
+TEST_F(MovingLockTest, MoveDuringAnOutageBelowTheTimeoutLosesNoLock) {
+  ASSERT_OK(run_task(first_file_->change_lock({proto::LOCK_MODE_SHARED})));
+  std::optional<Status> status;
+  TaskScope waiter;
+  waiter.spawn(store_result(second_file_->wait_for_lock({}), status));
+  SimulatedProcess& holder = first_machine_.get_process();
+  Timer pause(simulator_), resumption(simulator_);
+  for (Duration delay = 1s; delay < 10s; delay += 1300ms) {
+    pause.start(delay, [&] { holder.pause(); });
+    resumption.start(delay + handle_timeout_ - 100ms, [&] { holder.resume(); });
+    move_file();
+    simulator_.run_for(20s);
+    ASSERT_FALSE(status);
+  }
+}
+
+TEST_F(LockExpiryTest, UnlockNotifiesOnlyTheFirstOfManyExclusiveWaiters) {
+  constexpr uint64_t kWaiterCount = 200;
+  const auto lock_and_unlock = [&](uint64_t owner) -> Task<Status> {
+    HLFS_CO_TRY(co_await second_file_->wait_for_lock({.owner = owner}));
+    co_return co_await second_file_->release_locks(owner, false);
+  };
+  ASSERT_OK(run_task(first_file_->change_lock({})));
+  std::vector<std::optional<Status>> statuses(kWaiterCount);
+  TaskScope waiters;
+  for (uint64_t owner = 0; owner < kWaiterCount; ++owner)
+    waiters.spawn(store_result(lock_and_unlock(owner), statuses[owner]));
+  simulator_.run_for(5s);
+  const Instant start_time = simulator_.get_time();
+  ASSERT_OK(run_task(first_file_->release_locks(0, false)));
+  run_task(waiters.wait_until_empty());
+  for (const std::optional<Status>& status : statuses) EXPECT_OK(*status);
+  EXPECT_LE(count_new_events("file_lock.waiter_notified"), 2 * kWaiterCount);
+  EXPECT_LT(simulator_.get_time() - start_time, kWaiterCount * 25ms);  // No waiter depends on its timeout of 1 s.
+}
+
 // The parameter is the server count. No other leader can be elected during the pause, so a term can outlast it.
 class PausedLeaderExpiryTest : public testing::WithParamInterface<uint32_t>, public ClientFixture {
  protected:
