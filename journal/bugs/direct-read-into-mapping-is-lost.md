@@ -21,6 +21,6 @@ Status: open
   - With either set of flags, the mount's open broke the program's `F_SETLEASE` lease, and `SIGIO` killed the program.
 - **Tests:** `test_mount_delayed_readers.py::test_direct_read_into_a_shared_mapping_is_stored`,
   `test_direct_read_into_a_shared_mapping_survives_the_first_opens` and `OpenFileTableTest.OnlyTheFirstReadWriteOpenDropsOlderPages`.
-  Also `test_direct_read_into_a_shared_mapping_survives_an_unlock`.
+  Also `test_direct_read_into_a_shared_mapping_survives_an_unlock`, and the expected failure `test_direct_read_into_a_shared_mapping_survives_a_foreign_write`.
 - **Cost:** a further open waits for the file's buffered writes. The first open with `O_RDWR` waits for a helper thread if the file was
   open before. Neither was measured.

@@ -125,6 +125,17 @@ def test_direct_read_into_a_shared_mapping_survives_an_unlock(directories):
     assert lost_count == 0
 
 
+@pytest.mark.native_only
+def test_direct_read_into_a_shared_mapping_survives_a_foreign_write(directories):
+    def write_remotely(path):
+        with open(directories[1] / path.name, "r+b") as file:
+            file.write(b"x")
+
+    lost_count = count_bytes_lost_in_mapping(directories, MIB // 2, os.O_DIRECT, write_remotely)
+    with expect_failure("direct-read-into-mapping-is-lost", is_intermittent=True):
+        assert lost_count == 0
+
+
 def test_read_within_one_block_returns_the_bytes_of_one_write(directories):
     def overwrite_file():
         descriptor = os.open(directories[1] / "file", os.O_WRONLY | os.O_DSYNC)
