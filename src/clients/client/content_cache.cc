@@ -127,9 +127,9 @@ void ContentCache::insert_whole_file(const Attributes& attributes, Buffer conten
 void ContentCache::start_readahead(Key key, uint64_t end, uint64_t file_size) {
   // Data that arrives beyond a fraction of the cache would be evicted before it is read.
   const size_t fetch_limit = session_.get_options().content_cache_bytes / 4;
-  end = std::min({end, key.offset + fetch_limit, file_size});
+  end = std::min({end, align_up(key.offset + fetch_limit, kTransferBlockBytes), file_size});
   while (key.offset < end && fetching_bytes_ < fetch_limit) {
-    const Segment segment = get_or_fetch_segment(key, file_size);
+    const Segment segment = get_or_fetch_segment(key, end);
     key.offset = segment.key.offset + segment.length;
   }
 }

@@ -1,12 +1,15 @@
 #include "client/open_file.h"
 
+#include <bit>
+
 #include "client/file_state.h"
 
 namespace hlfs {
 namespace {
 
-// A reader that does not start at offset 0 counts as sequential after this many contiguous bytes.
-constexpr uint64_t kSequentialThresholdBytes = 128 << 10;
+// A run of contiguous reads starts the readahead after this many bytes: from offset 0, and from another offset.
+constexpr uint64_t kScanThresholdBytes = 128 << 10;
+constexpr uint64_t kRunThresholdBytes = 1 << 20;
 // A longer read at offset 0 is probably the kernel's first part of a call for the whole file.
 constexpr uint64_t kWholeFileReadBytes = 512 << 10;
 
@@ -59,20 +62,27 @@ Task<Status> OpenFile::recall_outdated_pages() { return file_->recall_outdated_p
 
 Status OpenFile::take_write_error() { return file_->take_error_since(reported_error_count_); }
 
-// Returns the readahead window for this read. It grows with the bytes that were read in sequence, and collapses when
-// the file changes, because a change outdates everything that was fetched.
+// Returns the number of bytes to fetch after this read. It grows with the run of contiguous reads, and collapses when
+// the file changes, because a change outdates everything that was fetched. See journal/mount-read-traffic.md.
 uint64_t OpenFile::update_readahead(uint64_t offset, size_t length) {
   const uint64_t window_limit = file_->get_session().get_options().readahead_bytes;
   const bool is_unchanged = std::exchange(read_data_version_, file_->get_data_version()) == file_->get_data_version();
   // The kernel's own readahead delivers the reads of a stream slightly out of order.
   const uint64_t distance = std::max(offset, next_read_offset_) - std::min(offset, next_read_offset_);
-  const bool is_sequential = is_unchanged && distance <= std::min(sequential_bytes_, kTransferBlockBytes) / 2;
-  uint64_t window = is_sequential && sequential_bytes_ >= kSequentialThresholdBytes ? 4 * sequential_bytes_ : 0;
+  const bool is_contiguous = distance <= std::min(run_bytes_, kTransferBlockBytes) / 2;
+  if (!is_contiguous) is_scan_ = offset == 0;
+  if (!is_contiguous || !is_unchanged) run_bytes_ = 0;
+  uint64_t window = 0;
+  if (is_scan_ && run_bytes_ >= kScanThresholdBytes) window = 4 * run_bytes_;
+  if (!is_scan_ && run_bytes_ >= kRunThresholdBytes) window = run_bytes_ / 2;
   if (offset == 0 && length > kWholeFileReadBytes) window = std::max<uint64_t>(window, kWholeFileReadBytes);
-  const bool starts_stream = is_sequential || offset == 0;
-  sequential_bytes_ = starts_stream ? std::min(sequential_bytes_ + std::min(length, window_limit), window_limit) : 0;
+  run_bytes_ = std::min(run_bytes_ + std::min(length, window_limit), 2 * window_limit);
   next_read_offset_ = offset + length;
-  return std::min(window, window_limit);
+  window = std::min(window, window_limit);
+  if (window == 0) return 0;
+  // The end advances in steps, so that each request is large.
+  const uint64_t step = is_scan_ ? kTransferBlockBytes : std::min(std::bit_floor(window), kTransferBlockBytes);
+  return window + (step - (next_read_offset_ + window) % step) % step;
 }
 
 Task<Result<Buffer>> OpenFile::read(uint64_t offset, size_t length) {

@@ -128,7 +128,8 @@ class OpenFile {
   bool requires_delegation_ = false;
   proto::PrivilegeRemoval privilege_removal_ = proto::PRIVILEGE_REMOVAL_NONE;
   uint64_t next_read_offset_ = 0;
-  uint64_t sequential_bytes_ = 0;
+  uint64_t run_bytes_ = 0;  // Of the latest contiguous reads.
+  bool is_scan_ = true;     // They have started at offset 0.
   uint64_t read_data_version_ = 0;
 };
 

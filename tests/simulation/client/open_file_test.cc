@@ -128,6 +128,24 @@ TEST_F(OpenFileTest, ScanReadsAheadAndKeepsHotFilesCached) {
   EXPECT_EQ(count_new_events("client.content_fetched"), fetch_count);
 }
 
+TEST_F(OpenFileTest, RandomReadsDownloadAtMostTwiceTheirBytes) {
+  constexpr size_t kRequestBytes = 128 << 10;  // As the kernel divides a read.
+  constexpr size_t kSpacing = 24 << 20;
+  constexpr size_t kReadCount = 3;
+  for (const size_t length : {3 * kRequestBytes, 8 * kRequestBytes, 10 * kRequestBytes, 40 * kRequestBytes}) {
+    ASSERT_OK(run_task(first_file_->truncate((kReadCount + 1) * kSpacing + length)));  // Outdates the cached content.
+    const uint64_t initial_bytes = cluster_.get_network().get_sent_bytes();
+    for (size_t index = kReadCount; index > 0; --index) {
+      for (size_t offset = 0; offset < length; offset += kRequestBytes)
+        ASSERT_OK(run_task(first_file_->read(index * kSpacing + offset, kRequestBytes)));
+    }
+    simulator_.run_for(100ms);
+    const uint64_t sent_bytes = cluster_.get_network().get_sent_bytes() - initial_bytes;
+    EXPECT_GE(sent_bytes, kReadCount * length);
+    EXPECT_LE(sent_bytes, 2 * kReadCount * length) << length;
+  }
+}
+
 TEST_F(OpenFileTest, ReadNeverMixesCachedAndNewerContent) {
   ASSERT_OK(run_task(first_file_->write(0, Buffer(std::string(100'000, 'a')))));
   EXPECT_EQ(describe_content(run_task(first_file_->read(0, 1))), "a");
