@@ -48,9 +48,13 @@ therefore runs the loop while such a read is blocked. It looks once in 50 ms, so
 - **Receiving on the socket thread too:** 20,861, 19,407 and 18,097, no better than sending alone.
 - **Polling for a serial caller,** by counting half of each short wait as utilization. `ls -lR` took 0.72-0.74 s against 0.74-0.83, and `tar` became slower.
   It was on in the runs of the table's last row, where a saturated loop polls anyway.
+- **Polling for 50 µs after each reply,** since a path's next request follows at once. With three servers on the same three processors, a serial `stat` at depth 8 took 0.67, 0.74 and 0.82 ms
+  instead of 0.71, 0.78 and 0.91, and a `link` 2.03, 2.15 and 2.34 instead of 2.14, 2.34 and 2.49. With 150 µs two of three runs were slower. That is too little for a second polling rule.
 
 ## Not built
 
+- **Planning each call once.** In a profile of the workflow benchmark's load, the reads of the call, of its paths and of its first directory took 1.5, 1.4 and 1.4% of the mount's CPU time.
+  The handlers of `LOOKUP` and `GETATTR` took 23%, and writing replies 21%. A `stat` of a missing name took 1.4 ms, and an `fstat` with the same round trip 0.36, so the number of FUSE requests is what counts.
 - **Entry timeouts below an uncached first component.** That lookup could confirm the whole path. But `openat(descriptor, "../x", O_PATH)` and the
   kernel's own `EISDIR` send no request if `x` is cached. So no child of a held directory or of its ancestors may be cached, and each `opendir` would have
   to revoke them all, which Linux 6.1 cannot do without detaching mounts. With working directories inside the tree, little would stay cached. It is the only design found that removes the lookups.

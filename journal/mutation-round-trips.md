@@ -6,8 +6,8 @@ The median mutation is to take 4 round trips. The kernel looks up each name befo
 
 ## Counts
 
-`round_trip_test.cc` pins the last column on a simulated network with a fixed delay and warm leases. The other columns are derived
-from the protocol. Replication counts as one round trip.
+`round_trip_test.cc` pins the column of the early lookup on a simulated network with a fixed delay and warm leases. The predicted operands were
+[deleted](bugs/mount-skips-permission-checks.md). Replication counts as one round trip.
 
 | | Wide directories | [One shard](small-directories.md) | And the early lookup | Predicted operands instead |
 |---|---|---|---|---|
@@ -21,7 +21,7 @@ from the protocol. Replication counts as one round trip.
 The real kernel added nothing to the early lookup's counts. With 20 ms added to every request of the mounts, the workflow benchmark's medians were 47-52 ms for
 each of these calls and for `rmdir`: two serial requests. A directory rename took 75 ms, and a listing 61 (one run, 9 servers, 2 mounts).
 
-## The early lookup, since replaced
+## The early lookup
 
 At the lookup of a source, the mount predicts the target's directory from the call's paths and its own nodes, and sends that lookup
 too. The source's request also confirms the leases on the target's path, which a link resolves only afterwards. A wrong prediction
@@ -34,10 +34,19 @@ the same `linkat` with reopened descriptors got `ENOENT` for a file that another
 
 | Rule | What it excludes |
 |---|---|
-| The start directories are read again and compared | A reopened descriptor, or `chdir` |
-| The lookups in between must descend the target's path | A resolution that has restarted and leads elsewhere, after a rename or through a changed symbolic link |
-| Both paths are absolute, or both begin in the mount; the source has no `..` | A source that reaches the target's directory without any lookup |
-| The source has no trailing slash | `ENOTDIR` before the target's first lookup |
+| The target's directory is reached from the source's through the paths' common prefix, and both paths have one start | A source that reaches the target's directory without any lookup, as through a reopened descriptor |
+| No `GETATTR` lies between the two lookups of a rename | Any later call, which begins with one |
+| Only leases that the source's request has confirmed answer the requests between the lookups of a link, in descending order | A resolution that has restarted and leads elsewhere, after a rename or through a changed symbolic link |
+| The paths prove that the lookup is a link's target, and the link does not follow its source | A later link that reaches its source without a lookup |
+
+`EarlyTargetLookup` is the third version. Medians of 150 serial calls at depth 8 in milliseconds, in six alternating runs on three busy processors with three servers on tmpfs:
+
+| | Before | After |
+|---|---|---|
+| `link` | 3.39, 2.50, 3.06, 2.64, 2.46, 2.31 | 2.65, 2.52, 2.67, 1.91, 2.62, 1.78 |
+| `rename` between directories | 3.95, 3.01, 3.66, 3.27, 2.95, 2.81 | 3.20, 2.99, 3.21, 2.34, 3.12, 2.21 |
+
+That is about one request of 0.4 ms. An existing target that the mount has no entry for costs one more request, and no more round trips than before.
 
 ## Predicted operands
 

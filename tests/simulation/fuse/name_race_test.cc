@@ -485,8 +485,8 @@ TEST_F(RenameTargetTest, UnreadableCallIsARenameOnlyWithoutAPermissionCheckBetwe
 }
 
 TEST_F(RenameTargetTest, TargetBesideAnUnchangedSourceIsFound) {
-  start_rename(RENAME_NOREPLACE);
   create_remotely("target");
+  start_rename(RENAME_NOREPLACE);
   EXPECT_EQ(lookup_target(), 0);
 }
 

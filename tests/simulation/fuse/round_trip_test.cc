@@ -10,6 +10,7 @@
 #include "simulation/fuse/fake_process_inspector.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
+#include "support/expected_events.h"
 
 namespace hlfs {
 namespace {
@@ -146,14 +147,15 @@ class RoundTripTest : public testing::Test {
   NameChanges& changes_ = file_system_.get_name_changes();
 };
 
-TEST_F(RoundTripTest, MutationsOfATaskTakeAtMostFiveRoundTrips) {
+TEST_F(RoundTripTest, MutationsOfATaskTakeAtMostFourRoundTrips) {
+  const ExpectedEvents events{"fuse.target_looked_up_early"};
   EXPECT_EQ(create_node("/work/task/scratch", proto::FILE_TYPE_DIRECTORY), 3);
-  EXPECT_EQ(link("/references/genome", "/work/task/input"), 5);
+  EXPECT_EQ(link("/references/genome", "/work/task/input"), 4);
   EXPECT_EQ(create_node("/work/task/index", proto::FILE_TYPE_SYMLINK), 3);
   EXPECT_EQ(create_file("/work/task/scratch/first"), 3);
-  EXPECT_EQ(rename("/work/task/scratch/first", "/work/task/second"), 4);
-  EXPECT_EQ(rename("/work/task/second", "/work/task/output"), 4);
-  EXPECT_EQ(link("/work/task/output", "/work/task/scratch/link"), 4);
+  EXPECT_EQ(rename("/work/task/scratch/first", "/work/task/second"), 3);
+  EXPECT_EQ(rename("/work/task/second", "/work/task/output"), 3);
+  EXPECT_EQ(link("/work/task/output", "/work/task/scratch/link"), 3);
   EXPECT_EQ(remove("/work/task/scratch/link"), 3);
   EXPECT_EQ(remove("/work/task/scratch", /*is_directory=*/true), 3);
   EXPECT_EQ(remove("/work/task/output"), 3);
@@ -190,6 +192,27 @@ TEST_F(RoundTripTest, PredictionDoesNotAnswerAResolutionThatHasRestarted) {
   cluster_.get_simulator().run_for(2 * kRoundTrip);
   ASSERT_OK(cluster_.run_task(other_.create(get_entry_name("/work/task/genome"), {})));
   EXPECT_NE(resolve_path("/work/task/genome").node_id, 0);
+}
+
+// The first rename ends between its two lookups, and the source of the second is the first one's target.
+TEST_F(RoundTripTest, PredictionDoesNotAnswerALaterRename) {
+  create_file("/work/task/first");
+  begin_call({SYS_renameat2}, {"/work/task/first", "/work/task/second"});
+  resolve_path("/work/task/first");
+  ASSERT_OK(cluster_.run_task(other_.create(get_entry_name("/work/task/second"), {})));
+  EXPECT_NE(resolve_path("/work/task/second").node_id, 0);
+}
+
+TEST_F(RoundTripTest, LinkAndRenameFindATargetThatAnotherClientHasCreated) {
+  create_file("/work/task/source");
+  for (const int number : {SYS_linkat, SYS_renameat2}) {
+    const std::string path = "/work/task/" + std::to_string(number);
+    ASSERT_OK(cluster_.run_task(other_.create(get_entry_name(path), {})));
+    begin_call({number}, {"/work/task/source", path});
+    const Operand source = resolve_path("/work/task/source");
+    const Operand target = number == SYS_linkat ? resolve_parent(path) : Operand{source.parent_id, std::to_string(number)};
+    EXPECT_NE(resolve_name(target).node_id, 0) << number;
+  }
 }
 
 TEST_F(RoundTripTest, AmbiguousSourcePathPreventsAPrediction) {

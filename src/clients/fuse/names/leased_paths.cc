@@ -212,7 +212,7 @@ Task<Result<Attributes>> LeasedPaths::lookup(uint32_t thread_id, const Node& par
     for (const std::string& path : walk->paths.value()) prefetcher_.start_prefetch(parent, name.name, path);
   }
   Result<Attributes> file = make_error(ErrorCode::kLeaseUnconfirmed);
-  if (!walk->is_outdated) file = co_await lookup_with_leases(thread_id, *walk, name, options);
+  if (!walk->is_outdated) file = co_await lookup_with_leases(thread_id, *walk, parent, name, options);
   if (has_error(file, ErrorCode::kLeaseUnconfirmed)) {
     co_await verify_steps(*walk);
     // A refusal would drop a directory's entry, which may have mounts or working directories below it.
@@ -254,7 +254,24 @@ Task<Result<Attributes>> LeasedPaths::lookup(uint32_t thread_id, const Node& par
   co_return file;
 }
 
-Task<Result<Attributes>> LeasedPaths::lookup_with_leases(uint32_t thread_id, Walk& walk, const EntryName& name,
+Task<bool> LeasedPaths::is_missing_target(uint32_t thread_id, Walk& walk, const EntryName& name) {
+  const std::shared_ptr<EarlyTargetLookup> target = std::exchange(walk.target_lookup, {});
+  if (!target || target->get_name() != name || (walk.call.is_link() && !walk.has_found_link_target)) co_return false;
+  // A resolution that has restarted, in this call or in a later one, does not only descend.
+  const std::vector<DirectoryLease>& leases = target->get_leases();
+  auto lease = leases.begin();
+  for (const Step& step : walk.steps) {
+    const bool is_lookup = !step.name.name.empty();
+    lease = std::find_if(lease, leases.end(), [&](const DirectoryLease& candidate) {
+      return step.matches(candidate.attributes) && (!is_lookup || step.name == candidate.name);
+    });
+    if (lease++ == leases.end()) co_return false;
+  }
+  co_await read_paths(thread_id, walk);
+  co_return walk.paths == target->get_paths() && co_await target->is_missing();
+}
+
+Task<Result<Attributes>> LeasedPaths::lookup_with_leases(uint32_t thread_id, Walk& walk, const Node& parent, const EntryName& name,
                                                          LookupOptions options) {
   LeaseUse ignored_use;
   if (client_.use_lease(name, ignored_use) != nullptr &&
@@ -265,10 +282,22 @@ Task<Result<Attributes>> LeasedPaths::lookup_with_leases(uint32_t thread_id, Wal
       co_return lease->attributes;
     }
   }
+  if (co_await is_missing_target(thread_id, walk, name)) {
+    count_event<"fuse.target_looked_up_early">();
+    walk.use = {};
+    walk.steps.clear();
+    co_return make_error(ErrorCode::kNotFound);
+  }
+  std::shared_ptr<EarlyTargetLookup> target;
+  if (walk.call.changes_name()) {
+    co_await read_paths(thread_id, walk);
+    target = EarlyTargetLookup::start_lookup(client_, nodes_, parent, name.name, walk.call, *walk.paths, walk.use);
+  }
   Result<Attributes> file = co_await client_.lookup(name, options, &walk.use);
   if (has_error(file, ErrorCode::kLeaseUnconfirmed)) co_return file;
   HLFS_CO_TRY(co_await client_.confirm_leases(walk.use));
   walk.steps.clear();
+  if (file) walk.target_lookup = std::move(target);
   co_return file;
 }
 
@@ -278,6 +307,7 @@ Task<Result<Attributes>> LeasedPaths::get_directory_attributes(const Caller& cal
   if (walk->refused_name && !(walk->expects_creation_check && walk->refused_name->directory_id == directory.file_id)) {
     walk->refused_name.reset();
   }
+  if (!walk->call.is_link()) walk->target_lookup.reset();  // No GETATTR separates the lookups of a rename.
   const FileId found_id = std::exchange(walk->found_directory_id, {});
   bool is_search = std::exchange(walk->searched_directory_id, {}) == directory.file_id && found_id == directory.file_id;
   if (!is_search) {
@@ -324,6 +354,7 @@ Task<Result<Attributes>> LeasedPaths::get_directory_attributes(const Caller& cal
 }
 
 Task<Result<Attributes>> LeasedPaths::read_confirmed_directory(Walk& walk, FileId directory_id, bool needs_times) {
+  walk.target_lookup.reset();
   std::optional<Attributes> leased;
   if (const DirectoryLease* lease = needs_times ? nullptr : client_.use_lease(directory_id, walk.use))
     leased = lease->attributes;
@@ -344,6 +375,7 @@ Task<Result<Attributes>> LeasedPaths::read_confirmed_directory(Walk& walk, FileI
 }
 
 Task<> LeasedPaths::verify_steps(Walk& walk) {
+  walk.target_lookup.reset();
   walk.use = {};
   const auto verify_step = [this](Step step) -> Task<bool> {
     Task<Result<Attributes>> request =

@@ -18,6 +18,7 @@
 #include "fuse/caller/caller.h"
 #include "fuse/caller/path_arguments.h"
 #include "fuse/caller/process_inspector.h"
+#include "fuse/names/early_target_lookup.h"
 #include "fuse/names/lease_prefetcher.h"
 #include "fuse/names/path_monitor.h"
 
@@ -80,6 +81,7 @@ class LeasedPaths {
     std::vector<std::string> walked_names;  // Of the consecutive lookups that have led there.
     std::vector<Attributes> confirmed_directories;
     std::optional<Attributes> resolved_file;
+    std::shared_ptr<EarlyTargetLookup> target_lookup;  // Only leases have answered a request since it was sent.
     bool has_found_link_target = false;
     bool may_have_crossed_mount = false;
     bool is_outdated = false;
@@ -106,7 +108,9 @@ class LeasedPaths {
   // Returns the directories at which the paths enter the mount, or nothing if one is unknown.
   Task<std::optional<std::set<NodeId>>> find_start_ids(uint32_t thread_id, const Walk& walk);
   bool is_start_directory(uint32_t thread_id, const Walk& walk, NodeId node_id);
-  Task<Result<Attributes>> lookup_with_leases(uint32_t thread_id, Walk& walk, const EntryName& name,
+  // Whether walk.target_lookup, which it resets, has found `name` missing and has confirmed walk.steps.
+  Task<bool> is_missing_target(uint32_t thread_id, Walk& walk, const EntryName& name);
+  Task<Result<Attributes>> lookup_with_leases(uint32_t thread_id, Walk& walk, const Node& parent, const EntryName& name,
                                               LookupOptions options);
   Task<Result<Attributes>> read_confirmed_directory(Walk& walk, FileId directory_id, bool needs_times);
   // Replaces a failed confirmation: asks the servers about each step, and sets walk.is_outdated if one was wrong.
