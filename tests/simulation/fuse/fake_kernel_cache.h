@@ -41,6 +41,7 @@ class FakeKernelCache final : public KernelCache {
   }
   Task<> finish_revalidations() override { co_return; }
   Task<> delete_entry(NodeId, std::string, NodeId) override { co_return; }
+  Task<bool> retain_inode(NodeId) override { co_return true; }
   Task<bool> wait_for_lock(NodeId directory_id) override {
     if (locked_node_ids.contains(directory_id)) co_await completion_.wait();
     co_return true;

@@ -6,8 +6,27 @@
 #include <utility>
 
 #include "common/event_counter.h"
+#include "fuse/nodes/node_aliases.h"
 
 namespace hlfs {
+namespace {
+
+// Several smaller files fit in the client's ContentCache.
+constexpr uint64_t kMinimumRetainedBytes = 32 << 20;
+// The lookup needs the lock of the root directory.
+constexpr Duration kRetentionTimeout = 250ms;
+
+// The kernel drops the pages of a file with its last entry, although another link may be opened next. OrphanKeeper and
+// EntryEviction drop the additional entry like any other. See journal/mount-read-traffic.md.
+Task<> retain_pages(MountState& mount, Node& node, const Attributes& file) {
+  if (file.link_count() < 2 || file.size() < kMinimumRetainedBytes) co_return;
+  const std::string name = NodeAliases::get_retaining_name(node.id);
+  if (mount.nodes.find_entry(kRootNodeId, name) != nullptr) co_return;
+  mount.nodes.add_entry(node, kRootNodeId, name);
+  co_await run_with_timeout(mount.client.get_runtime(), kRetentionTimeout, mount.kernel_cache.retain_inode(node.id));
+}
+
+}  // namespace
 
 Task<Result<FileHandle*>> OpenOperations::open_file(Caller caller, NodeId node_id, int flags) {
   Node& node = mount_.nodes.get_node(node_id);
@@ -26,6 +45,7 @@ Task<Result<FileHandle*>> OpenOperations::open_file(Caller caller, NodeId node_i
   }
   caller = node.permissions.select_access_checks(caller, file->get_cached_attributes());
   HLFS_CO_TRY(co_await open_files_.prepare_existing_file(caller, *file, flags));
+  if (expects_read) co_await retain_pages(mount_, node, file->get_cached_attributes());
   co_return co_await open_files_.open_handle(node, std::move(file), flags, caller.thread_id);
 }
 

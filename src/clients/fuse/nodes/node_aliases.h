@@ -18,9 +18,14 @@ class NodeAliases {
  public:
   static bool is_alias(std::string_view name) { return name.size() > NAME_MAX; }
 
-  std::string add_alias(NodeId node_id) {
+  // The alias for KernelCache::retain_inode.
+  static std::string get_retaining_name(NodeId node_id) { return fmt::format("{:r>{}}", node_id, NAME_MAX + 1); }
+
+  // An empty `name` selects a new one.
+  std::string add_alias(NodeId node_id, std::string name = {}) {
     const std::scoped_lock lock(mutex_);
-    return node_ids_.emplace(fmt::format("{:0{}}", ++alias_count_, NAME_MAX + 1), node_id).first->first;
+    if (name.empty()) name = fmt::format("{:0{}}", ++alias_count_, NAME_MAX + 1);
+    return node_ids_.emplace(std::move(name), node_id).first->first;
   }
 
   // Returns its node, or 0 if it was removed before.

@@ -107,7 +107,7 @@ Node& NodeTable::add_lookup(const Node& parent, const std::string& name, const A
   if (node->is_private && find_entry(parent.id, name) != nullptr) {
     remove_entry(parent.id, name);
   } else {
-    add_entry(*node);
+    add_entry(*node, parent.id, name);
   }
   return *node;
 }
@@ -137,10 +137,10 @@ void NodeTable::set_name(Node& node, const Node& parent, const std::string& name
   node.name = {parent.file_id, name};
 }
 
-void NodeTable::add_entry(Node& node) {
-  std::unique_ptr<KernelEntry>& entry = select_table(node.parent_id, node.name.name)[{node.parent_id, node.name.name}];
+void NodeTable::add_entry(Node& node, NodeId parent_id, const std::string& name) {
+  std::unique_ptr<KernelEntry>& entry = select_table(parent_id, name)[{parent_id, name}];
   if (!entry) {
-    entry = std::make_unique<KernelEntry>(KernelEntry{node.parent_id, node.name.name});
+    entry = std::make_unique<KernelEntry>(KernelEntry{parent_id, name});
     ++entry_count_;
   }
   entry->node = &node;
@@ -182,7 +182,7 @@ void NodeTable::move_entry(Node& node, NodeId parent_id, const std::string& name
   if (is_within(new_parent.id, node.id)) return;
   if (node.is_directory()) node.is_private = false;
   set_name(node, new_parent, new_name);
-  add_entry(node);
+  add_entry(node, new_parent.id, new_name);
 }
 
 const KernelEntry& NodeTable::rotate_oldest_entry() {

@@ -112,6 +112,8 @@ class NodeTable {
   // Follows the kernel's move of the entry of `node` that has `name`.
   void move_entry(Node& node, NodeId parent_id, const std::string& name, const Node& new_parent,
                   const std::string& new_name);
+  // Records an entry of `node`. Its `name` and `parent_id` stay.
+  void add_entry(Node& node, NodeId parent_id, const std::string& name);
   // For a failed lookup or a removal, after which the kernel drops its entry.
   void remove_entry(NodeId parent_id, const std::string& name);
   // Returns the least recently used entry, and makes it the most recently used. Requires get_entry_count() > 0.
@@ -124,7 +126,6 @@ class NodeTable {
   EntryTable& select_table(NodeId parent_id, const std::string& name);
   Node& create_node(const Attributes& file, NodeVisibility visibility);
   void set_name(Node& node, const Node& parent, const std::string& name);
-  void add_entry(Node& node);
   void remove_from_index(const Node& node);
 
   NodeId next_id_;

@@ -48,6 +48,9 @@ class KernelCache {
   virtual Task<> finish_revalidations() = 0;
   // Drops an entry, and marks its inode as removed if that is `node_id`.
   virtual Task<> delete_entry(NodeId parent_id, std::string name, NodeId node_id) = 0;
+  // Gives the kernel an unused entry of the node, NodeAliases::get_retaining_name in the root directory. The inode and
+  // its pages then outlast its other entries, until the kernel needs the memory. Returns whether that succeeded.
+  virtual Task<bool> retain_inode(NodeId node_id) = 0;
   // Returns true as soon as no system call holds the lock of a node's inode.
   virtual Task<bool> wait_for_lock(NodeId node_id) = 0;
 

@@ -143,6 +143,16 @@ Task<> KernelNotifier::delete_entry(NodeId parent_id, std::string name, NodeId n
   });
 }
 
+Task<bool> KernelNotifier::retain_inode(NodeId node_id) {
+  return threads_.run([this, node_id] {
+    if (!is_at_mount_point()) return false;
+    const std::string alias = context_->aliases.add_alias(node_id, NodeAliases::get_retaining_name(node_id));
+    const FileDescriptor file(open((mount_point_ + "/" + alias).c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    context_->aliases.remove_alias(alias);
+    return file.is_open();
+  });
+}
+
 // The kernel locks the inode before it finds that it is no directory, or has no entry with this name.
 Task<bool> KernelNotifier::wait_for_lock(NodeId node_id) {
   co_await invalidate_entries({{node_id, std::string(NAME_MAX + 1, '.')}});

@@ -35,6 +35,7 @@ class KernelNotifier final : public KernelCache {
   Task<> revalidate_entry(NodeAddress parent, std::string name) override;
   Task<> finish_revalidations() override;
   Task<> delete_entry(NodeId parent_id, std::string name, NodeId node_id) override;
+  Task<bool> retain_inode(NodeId node_id) override;
   Task<bool> wait_for_lock(NodeId node_id) override;
   Task<bool> resolve_path(std::vector<std::string> names) override;
   Task<> refresh_attributes(NodeAddress address) override;
