@@ -210,7 +210,8 @@ TEST_F(RoundTripTest, LinkAndRenameFindATargetThatAnotherClientHasCreated) {
     ASSERT_OK(cluster_.run_task(other_.create(get_entry_name(path), {})));
     begin_call({number}, {"/work/task/source", path});
     const Operand source = resolve_path("/work/task/source");
-    const Operand target = number == SYS_linkat ? resolve_parent(path) : Operand{source.parent_id, std::to_string(number)};
+    const Operand target =
+        number == SYS_linkat ? resolve_parent(path) : Operand{source.parent_id, std::to_string(number)};
     EXPECT_NE(resolve_name(target).node_id, 0) << number;
   }
 }

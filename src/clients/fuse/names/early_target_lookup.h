@@ -1,5 +1,5 @@
-// The kernel looks up the source of a link or a rename, and then its target. The mount sends both lookups at once, which
-// saves a round trip if the target is missing. See journal/mutation-round-trips.md.
+// The kernel looks up the source of a link or a rename, and then its target. The mount sends both lookups at once,
+// which saves a round trip if the target is missing. See journal/mutation-round-trips.md.
 #pragma once
 
 #include <memory>

@@ -271,8 +271,8 @@ Task<bool> LeasedPaths::is_missing_target(uint32_t thread_id, Walk& walk, const 
   co_return walk.paths == target->get_paths() && co_await target->is_missing();
 }
 
-Task<Result<Attributes>> LeasedPaths::lookup_with_leases(uint32_t thread_id, Walk& walk, const Node& parent, const EntryName& name,
-                                                         LookupOptions options) {
+Task<Result<Attributes>> LeasedPaths::lookup_with_leases(uint32_t thread_id, Walk& walk, const Node& parent,
+                                                         const EntryName& name, LookupOptions options) {
   LeaseUse ignored_use;
   if (client_.use_lease(name, ignored_use) != nullptr &&
       (walk.call.sends_request_for_directory() || co_await is_intermediate_name(thread_id, walk, name.name))) {
