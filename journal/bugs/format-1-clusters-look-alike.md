@@ -18,7 +18,8 @@ from reading, each server's routers fetch maps too.
 commands has left b1. Maps, terms and log positions can be equal. The only random value, the log's id, is known to no peer, and rows may differ legally,
 because each replica flushes at other positions. An upgrade command that names the servers would see the same disks, so it could only ask for consent, and every upgrade
 would need it. A comparison of all rows at one position would reveal b1, and `hlfs fsck --compare-replicas` makes one, but only after the elections. Making it a condition
-of the first start was not built.
+of the first start was not built. Neither was a refusal of a stored map that is newer than the logs of a majority of the map group: it would cover the higher
+version, but not an equal or lower one.
 
 **Workaround.** Upgrade only a cluster whose status is healthy under release 0.1.0, and change no disk before the first start.
 

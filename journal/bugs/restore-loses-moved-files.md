@@ -1,6 +1,6 @@
 # A restore lost files that had moved between the copies
 
-Fixed.
+Status: fixed
 
 ## Problem
 
@@ -25,6 +25,9 @@ If a file remains missing, the command fails before it removes a name, so a repe
 ## Limits
 
 - Until the rebuild ends, a shard may have one voter. It serves no client meanwhile.
+- Two copies of a group that no witness marks as restored elect a leader before the command, and its older copy catches up. The command then lists the files as
+  missing. In a run with copies that release 0.2.0 wrote during a growth, that was 7 and 15 of 400 older files. In 17 runs with copies of this version, on 5 to 7 servers
+  with kills during the command, no older file was lost, and up to 204 were imported.
 - A deleted file whose birth shard's copy predates the deletion looks like a lost move, and returns.
 - A file that was created after the newest copies of both its home and its name's holder leaves no trace.
 
