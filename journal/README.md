@@ -31,6 +31,8 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 |---|---|---|
 | [raft-recovery](raft-recovery.md) | A restarted replica asks every voter, because its disk may be old | The wait for a member that is down, by [member-exclusion](member-exclusion.md) |
 | [member-exclusion](member-exclusion.md) | A member that is down loses its vote | |
+| [history-id](history-id.md) | One history id and an explicit restore | |
+| [rebuild-of-derived-rows](rebuild-of-derived-rows.md) | Derived rows are rebuilt after an accepted data loss | |
 | [failover](failover.md) | A new leader waits only for the leases that outlast the election | |
 | [slow-servers](slow-servers.md) | A slow server transfers its leaderships | |
 | [blob-replication](blob-replication.md) | Blobs reach the replicas outside the log, and snapshots take two passes | |
@@ -57,8 +59,10 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [write-ahead-log](write-ahead-log.md) | Direct writes to recycled segments | |
 | [log-latency](log-latency.md) | The protocol thread submits log writes through Linux AIO | Its rule for polling, by [light-load-cpu](light-load-cpu.md) |
 | [key-value-store](key-value-store.md) | RocksDB behind a write-back buffer | |
+| [small-flushes](small-flushes.md) | Small table files are merged before they start a compaction | |
 | [several-disks](several-disks.md) | A hash places each blob on a disk; the sweep rebuilds a failed one | |
 | [blob-store](blob-store.md) | One file per blob | Its limit on blob writes, by [data-path](data-path.md#pacing) |
+| [retention-until-flush](retention-until-flush.md) | Deleted blobs and moved files stay until a flush | |
 | [data-path](data-path.md) | The disk's latency paces large writes | |
 | [resource-exhaustion](resource-exhaustion.md) | Servers reserve inodes and descriptors | |
 
@@ -70,8 +74,10 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [read-leases](read-leases.md) | Mounts cache attributes and listings under short leases | Entirely, by [stopped-client-clocks](stopped-client-clocks.md) |
 | [stopped-client-clocks](stopped-client-clocks.md) | A server's clock confirms each use of a lease | |
 | [write-order](write-order.md) | Consecutive writes extend a file in order | |
+| [write-delegations](write-delegations.md) | A file's home recalls the buffered writes of other mounts | |
 | [file-locks](file-locks.md) | Locks end with `close`, and waiters are served in order | |
 | [client-interfaces](client-interfaces.md) | The commands, Python and tree copies use blocking threads | |
+| [one-copy-implementation](one-copy-implementation.md) | The commands and fsspec share one copy implementation | |
 
 ## The mount
 
@@ -85,6 +91,7 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [page-cache](page-cache.md) | Open files see other mounts' changes, and mappings write only changed bytes | |
 | [kernel-file-size](kernel-file-size.md) | When the mount updates the kernel's size of a file | |
 | [fuse-caching](fuse-caching.md) | Fewer FUSE requests and round trips per call | The kernel's entry timeouts, by [stopped-client-clocks](stopped-client-clocks.md) |
+| [mount-read-traffic](mount-read-traffic.md) | Pages outlast the links of a file, and readahead follows the access pattern | |
 | [fuse-threads](fuse-threads.md) | One event loop reads requests, and other threads write replies | Its polling, by [light-load-cpu](light-load-cpu.md) |
 | [mount-request-cost](mount-request-cost.md) | The profile of a mount without kernel caches, and what made it cheaper | |
 | [mount-throughput](mount-throughput.md) | Tuning for peak throughput through mounts | Its entry timeouts and its polling, as above |
@@ -113,6 +120,7 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [history-checker](history-checker.md) | The algorithm of the linearizability check | |
 | [load-generator](load-generator.md) | An open loop through the library that checks every answer | As the main benchmark, by [workflow-benchmark](workflow-benchmark.md) |
 | [workflow-benchmark](workflow-benchmark.md) | Measure a workflow engine's system calls on mounts | |
+| [test-pool](test-pool.md) | One pool runs the integration tests, each on its own disk | |
 
 ## Findings and past figures
 
