@@ -39,11 +39,11 @@ The product's timeouts for leases, repairs and elections are in that range, and 
 
 | `$TMPDIR` of an entry | Result |
 |---|---|
-| The machine's disk | 67 of 380 entries had finished after 7.5 minutes, and the run was stopped |
+| The machine's disk | 87 of 380 entries had finished after about 7 minutes, and the run was stopped |
 | tmpfs | Not tried: a sync would cost nothing, which closes the windows of races, and the servers' ext4 code paths would not run |
 | ext4 on a loop device, whose image is on a tmpfs | Chosen. It takes 0.08 s to create, and a synchronous write takes 0.5 ms. All 380 entries took 665 s and 8,190 CPU s, at a load average of 300 from other work |
 
-The second run also had the larger reservations below, so the gain of the disk alone is not measured. The machine's used memory stayed below 40 GiB.
+The second run also had the larger reservations below, so the gain of the disk alone is not measured. The machine's used memory stayed below 45 GiB.
 A slow device is now tested only by the simulator, and a hung one by the tests that freeze it.
 
 **Reservations.** An entry reserved its recorded mean usage, and at least half a processor. The costs had been recorded while the entries waited for the disk,
@@ -62,5 +62,5 @@ ctest starts any entry that fits, so the entries with two groups start late. Tha
 
 A [shortage of descriptors](bugs/files-hide-descriptor-shortage.md) was a bug of the server.
 
-**Not a cause.** The pool and the other work had at most 10,400 threads, with `pid_max` at 32,768, and 353 of 65,536 AIO events. 400 loop devices that were created 48 at a time all
+**Not a cause.** The pool and the other work had at most 13,500 threads, with `pid_max` at 32,768, and 372 of 65,536 AIO events. 400 loop devices that were created 48 at a time all
 mounted. The 80 unit tests with real clocks, sockets or disks passed 15 to 30 times each with the sanitizers, at low priority on the overloaded machine.

@@ -54,6 +54,8 @@ def check_source(name: str) -> bool:
 
 if __name__ == "__main__":
     CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
+    # Each call of ninja rewrites a log with many outdated records, which concurrent calls would lose.
+    subprocess.run(["ninja", "-t", "recompact"], cwd=BUILD_DIRECTORY, check=True)
     with concurrent.futures.ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
         results = list(executor.map(check_source, sys.argv[1:]))
     sys.exit(not all(results))
