@@ -1,4 +1,5 @@
 """Mounting, unmounting, and the mount's behavior under faults."""
+import contextlib
 import errno
 import fcntl
 import os
@@ -113,6 +114,9 @@ def test_write_fails_after_a_paused_mount_has_lost_its_lock(mounted_cluster, dir
             fcntl.flock(file, fcntl.LOCK_EX)
         expect_errno(errno.EIO, os.write, descriptor, b"unprotected")
         assert file.read() == b""
+    # If the mount has sent the write before it noticed the loss, each close repeats the error until an fsync has.
+    with contextlib.suppress(OSError):
+        os.fsync(descriptor)
     os.close(descriptor)
 
 
