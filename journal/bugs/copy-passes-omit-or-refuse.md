@@ -17,4 +17,6 @@ Status: fixed
 - **Cost:** 16 more bytes for each file, and 10 ms for a local tree that has changed within the last 3 s. The replacement of a subdirectory is an error
   also if the new version came from outside the source.
 - **Tests:** `test_copy_busy_sources.py` and `test_copy_limits.py::test_fsspec_copy_reports_a_replaced_subdirectory`. `TreeCopyTest` changes a tree in memory between the reads of a copy, for 10,000 seeds.
-  Case 3 has no test. The first version of this fix still lost a file if a reused name was also awaiting a repeated copy, or if two directories shared a target.
+  Case 3 has no test. The first version of this fix lost a file if two directories shared a target.
+- **Failed attempt:** A name whose latest file was missing was assumed to have no copy, which saves passes if inode numbers are reused. It can have one from an earlier pass:
+  about 1 in 1,000 real copies beside random renames lost a file, and 1 in 50,000 seeds.

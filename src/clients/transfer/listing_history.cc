@@ -38,7 +38,7 @@ void ListingHistory::detach_directory(const TreeDirectory& parent_handle, Listed
   const std::lock_guard lock(mutex_);
   if (parent.subdirectories[name] == &directory) {  // Otherwise this pass has listed its successor.
     parent.subdirectories.erase(name);
-    parent.pending_names.emplace(name, false);
+    parent.pending_names.insert(name);
   }
   busy_directories_.insert_or_assign(&parent, parent_handle);
   mark_inconsistent(parent);
@@ -92,13 +92,13 @@ Result<ListingHistory::Listing> ListingHistory::add_listing(const TreeDirectory&
     const auto earlier_end = files.begin() + earlier_count;
     const auto earlier = std::lower_bound(files.begin(), earlier_end, std::pair(name_hash, FileId(0)));
     const bool is_replacement = earlier != earlier_end && earlier->first == name_hash;
-    const auto pending = directory.pending_names.extract(entry.name);
+    const bool is_pending = directory.pending_names.erase(entry.name) > 0;
     if (!is_replacement) {
       files.emplace_back(name_hash, entry.file_id);
-    } else if (const FileId earlier_id = std::exchange(earlier->second, entry.file_id); earlier_id == entry.file_id) {
-      if (!pending) continue;
-    } else if (!pending || !pending.mapped()) {
-      add_replaced_file(earlier_id);
+    } else if (earlier->second != entry.file_id) {
+      add_replaced_file(std::exchange(earlier->second, entry.file_id));
+    } else if (!is_pending) {
+      continue;
     }
     listing.entries.push_back({std::move(entry), is_replacement});
   }
@@ -127,7 +127,7 @@ void ListingHistory::add_replaced_file(FileId file_id) {
   if (uncopied_ids_) uncopied_ids_->insert(file_id);
   while (const auto skipped = skipped_entries_.extract(file_id)) {
     const auto& [directory, name] = skipped.mapped();
-    directory->pending_names.emplace(name, false);
+    directory->pending_names.insert(name);
     mark_inconsistent(*directory);
   }
 }
@@ -135,7 +135,7 @@ void ListingHistory::add_replaced_file(FileId file_id) {
 void ListingHistory::add_missing_entry(const TreeDirectory& handle, ListedDirectory& directory,
                                        const DirectoryEntry& entry, const CopyPaths& paths, bool is_replaced) {
   const std::lock_guard lock(mutex_);
-  directory.pending_names[entry.name] = true;
+  directory.pending_names.insert(entry.name);
   busy_directories_.insert_or_assign(&directory, handle);
   missing_ids_.insert(entry.file_id);
   last_changed_directory_ = &directory;

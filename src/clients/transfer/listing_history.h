@@ -28,8 +28,7 @@ struct ListedDirectory {
   std::optional<Timestamp> change_time;
   bool needs_listing = true;                     // Even if `change_time` is current.
   std::vector<std::pair<size_t, FileId>> files;  // The latest file of each listed name, sorted by the name's hash.
-  // The next listing returns them again. True if the listed file is known to have no copy under that name.
-  std::map<std::string, bool> pending_names;
+  std::set<std::string> pending_names;  // The next listing returns them again.
   Subdirectories subdirectories;                 // By their current names.
   Subdirectories target_owners;                  // By the names of their targets.
   const ListedDirectory* predecessor = nullptr;  // The earlier directory with this target.

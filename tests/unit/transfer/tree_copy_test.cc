@@ -13,8 +13,8 @@ namespace {
 // A tree whose few names are reused by random changes between the reads of a copy.
 class ChangingSource {
  public:
-  explicit ChangingSource(int seed) : generator_(seed) {
-    for (int index = 0; index < 4; ++index) create_entry(proto::FILE_TYPE_DIRECTORY);
+  explicit ChangingSource(int seed) : generator_(seed), has_only_renames_(seed % 2 == 1) {
+    for (int index = 0; index < (has_only_renames_ ? 2 : 4); ++index) create_entry(proto::FILE_TYPE_DIRECTORY);
     for (int index = 0; index < 8; ++index) create_entry(proto::FILE_TYPE_REGULAR);
     const std::vector<FileId> ids = tree_.find_files();
     permanent_ids_.insert(ids.begin(), ids.end());
@@ -56,7 +56,7 @@ class ChangingSource {
     const auto& entries = tree_.get_inode(name.directory_id).entries;
     if (entries.contains(name.name)) {
       const FileId replaced_id = entries.at(name.name);
-      if (!is_file || replaced_id == id || select_index(4) != 0) return false;
+      if (has_only_renames_ || !is_file || replaced_id == id || select_index(4) != 0) return false;
       if (tree_.get_inode(replaced_id).attributes.link_count() == 1) permanent_ids_.erase(replaced_id);
     }
     tree_.set_entry(name, id);
@@ -66,7 +66,7 @@ class ChangingSource {
   void create_entry(proto::FileType type) { add_name(tree_.add_inode(type, std::to_string(++file_count_))); }
 
   void change_tree() {
-    const size_t kind = select_index(40);
+    const size_t kind = has_only_renames_ ? 10 + select_index(20) : select_index(40);
     if (kind < 4) return create_entry(kind == 0 ? proto::FILE_TYPE_DIRECTORY : proto::FILE_TYPE_REGULAR);
     std::vector<FileId> directory_ids;
     std::vector<EntryName> names;
@@ -80,6 +80,7 @@ class ChangingSource {
   }
 
   std::mt19937 generator_;
+  bool has_only_renames_;
   MemoryTree tree_;
   int file_count_ = 0;
   std::set<FileId> permanent_ids_;
