@@ -19,4 +19,4 @@ Status: fixed
 - **Tests:** `test_copy_busy_sources.py` and `test_copy_limits.py::test_fsspec_copy_reports_a_replaced_subdirectory`. `TreeCopyTest` changes a tree in memory between the reads of a copy, for 10,000 seeds.
   Case 3 has no test. The first version of this fix lost a file if two directories shared a target.
 - **Failed attempt:** A name whose latest file was missing was assumed to have no copy, which saves passes if inode numbers are reused. It can have one from an earlier pass:
-  about 1 in 1,000 real copies beside random renames lost a file, and 1 in 50,000 seeds.
+  about 1 in 1,000 real copies beside random renames lost a file, and 1 in 50,000 seeds. Another 2 of a million seeds found the same for a name that is replaced between its listing and its copy.

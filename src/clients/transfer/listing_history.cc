@@ -122,6 +122,10 @@ Result<ListingHistory::Listing> ListingHistory::add_listing(const TreeDirectory&
   return listing;
 }
 
+bool ListingHistory::has_copy(FileId file_id) const {
+  return std::ranges::binary_search(earlier_files_, file_id, {}, &std::pair<FileId, size_t>::first);
+}
+
 void ListingHistory::add_replaced_file(FileId file_id) {
   replaced_ids_.insert(file_id);
   if (uncopied_ids_) uncopied_ids_->insert(file_id);
@@ -139,6 +143,7 @@ void ListingHistory::add_missing_entry(const TreeDirectory& handle, ListedDirect
   busy_directories_.insert_or_assign(&directory, handle);
   missing_ids_.insert(entry.file_id);
   last_changed_directory_ = &directory;
+  if (is_replaced && has_copy(entry.file_id)) add_replaced_file(entry.file_id);
   if (pass_index_ == 1 && !is_replaced) removed_entries_.emplace(entry.file_id, paths);
   if (entry.type == proto::FILE_TYPE_DIRECTORY) mark_inconsistent(directory);
 }
@@ -198,8 +203,7 @@ void ListingHistory::begin_pass(FileTree& source, JobPool& pool) {
 std::vector<CopyPaths> ListingHistory::get_removed_entries() const {
   std::vector<CopyPaths> removed_entries;
   for (const auto& [file_id, paths] : removed_entries_) {
-    const auto copied = std::ranges::lower_bound(earlier_files_, std::pair(file_id, size_t{0}));
-    if (copied == earlier_files_.end() || copied->first != file_id) removed_entries.push_back(paths);
+    if (!has_copy(file_id)) removed_entries.push_back(paths);
   }
   return removed_entries;
 }

@@ -85,6 +85,7 @@ class ListingHistory {
  private:
   Result<Listing> add_listing(const TreeDirectory& handle, ListedDirectory& directory, DirectorySnapshot snapshot,
                               bool is_common_snapshot);
+  bool has_copy(FileId file_id) const;  // From an earlier pass.
   void add_replaced_file(FileId file_id);
   void mark_inconsistent(const ListedDirectory& directory);
 
