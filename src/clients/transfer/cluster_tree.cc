@@ -1,5 +1,6 @@
 #include "client/inode_number.h"
 #include "client/path_walker.h"
+#include "runtime/synchronization.h"
 #include "transfer/file_tree.h"
 
 namespace hlfs {
@@ -50,6 +51,23 @@ Task<Result<Attributes>> look_up_child(Client& client, const EntryName& name, Fi
   const LookupOptions options{.needs_directory_times = true};
   if (symlink == FinalSymlink::kNoFollow) co_return co_await client.lookup(name, options);
   co_return co_await resolve_child(client, name, options);
+}
+
+Task<> store_child_entry(Client& client, EntryName name, Result<TreeEntry>& entry) {
+  Result<Attributes> attributes = co_await client.lookup(std::move(name));
+  entry = std::move(attributes).map([](Attributes&& value) { return TreeEntry{std::move(value)}; });
+}
+
+Task<std::vector<Result<TreeEntry>>> look_up_children(Client& client, FileId directory_id,
+                                                      std::span<const std::string> names) {
+  std::vector<Result<TreeEntry>> entries(names.size());
+  TaskScope lookups;
+  for (size_t index = 0; index < names.size(); ++index) {
+    EntryName name{directory_id, names[index]};
+    lookups.spawn(store_child_entry(client, std::move(name), entries[index]));
+  }
+  co_await lookups.wait_until_empty();
+  co_return entries;
 }
 
 // PathClient::create would replace the owner of `file`.
@@ -110,6 +128,12 @@ class ClusterTree final : public FileTree {
     return open_resolved_entry({std::move(attributes)});
   }
 
+  std::vector<Result<TreeEntry>> get_child_entries(const TreeDirectory& directory,
+                                                   std::span<const std::string> names) override {
+    ClientThread& thread = client_.get_thread();
+    return thread.run([&] { return look_up_children(thread.get_client(), get_directory_id(directory), names); });
+  }
+
   Result<FileDescriptor> open_stream(const std::string& /*path*/) override { return FileDescriptor(); }
 
   Duration get_time_granularity(Timestamp /*change_time*/) const override { return {}; }
@@ -139,6 +163,8 @@ class ClusterTree final : public FileTree {
     }
     return xattrs;
   }
+
+  bool may_have_xattrs(const TreeEntry& entry) const override { return entry.attributes.xattr_count() > 0; }
 
   Status check_write_access(const std::string& /*path*/) override { return {}; }
 
@@ -172,6 +198,10 @@ class ClusterTree final : public FileTree {
   }
 
   Status set_metadata(const std::string& path, const FileMetadata& metadata) override {
+    for (const std::string& name : metadata.removed_xattr_names) {
+      if (const Status status = client_.remove_xattr(path, name); !has_error(status, ErrorCode::kNoAttribute))
+        HLFS_TRY(status);
+    }
     for (const auto& [name, value] : metadata.xattrs) HLFS_TRY(client_.set_xattr(path, name, value));
     AttributeChanges changes{.mode = metadata.mode, .user_id = metadata.user_id, .group_id = metadata.group_id};
     if (metadata.times) {
@@ -191,6 +221,7 @@ class ClusterTree final : public FileTree {
     return discard_value(rename_keeping_content(client_, source, target));
   }
   Status unlink(const std::string& path) override { return client_.unlink(path); }
+  Status remove_directory(const std::string& path) override { return client_.remove_directory(path); }
 
  private:
   Result<OpenEntry> open_resolved_entry(TreeEntry entry) {

@@ -10,6 +10,8 @@
 #include <charconv>
 #include <cstring>
 
+#include "client/xattr_names.h"
+
 namespace hlfs {
 namespace {
 
@@ -62,10 +64,20 @@ std::optional<uint32_t> get_inherited_group(const Attributes& directory) {
 FileMetadata make_copy_metadata(const Attributes& source, std::optional<uint32_t> inherited_group_id, MetadataRule rule,
                                 uint32_t umask) {
   FileMetadata metadata{.mode = source.mode()};
-  if (rule == MetadataRule::kPreserve) {
+  if (rule != MetadataRule::kWrite) {
     metadata.times = FileTimes{source.access_time(), source.modify_time()};
   } else if (!is_symlink(source)) {
     metadata.mode = (source.mode() | (is_directory(source) ? S_IRWXU : S_IRUSR | S_IWUSR)) & 01777 & ~umask;
+  }
+  if (rule == MetadataRule::kArchive && geteuid() == 0) {
+    metadata.user_id = source.user_id();
+    metadata.group_id = source.group_id();
+    metadata.requires_owner = true;
+    return metadata;
+  }
+  if (rule == MetadataRule::kArchive) {  // The result must not depend on the target, whose directories change.
+    inherited_group_id.reset();
+    metadata.group_id = getegid();
   }
   if (!inherited_group_id && source.group_id() != getegid() && has_group_permissions(source)) {
     if (geteuid() == 0 || group_member(source.group_id()) != 0) {
@@ -82,6 +94,18 @@ FileMetadata make_copy_metadata(const Attributes& source, std::optional<uint32_t
   if (source.user_id() != geteuid()) metadata.mode &= ~S_ISUID;
   if (source.group_id() != getegid() || inherited_group_id.value_or(getegid()) != getegid()) metadata.mode &= ~S_ISGID;
   return metadata;
+}
+
+Result<Xattrs> read_archived_xattrs(FileTree& tree, const std::string& path, const TreeEntry& entry) {
+  const bool has_xattr_type = is_regular_file(entry.attributes) || is_directory(entry.attributes);
+  return has_xattr_type && tree.may_have_xattrs(entry) ? tree.read_xattrs(path) : Xattrs();
+}
+
+bool remove_unsupported_xattrs(Xattrs& xattrs) {
+  const auto is_unsupported = [](const auto& xattr) {
+    return !xattr.first.starts_with(kUserPrefix) && !(xattr.first.starts_with(kTrustedPrefix) && geteuid() == 0);
+  };
+  return std::erase_if(xattrs, is_unsupported) > 0;
 }
 
 FileMetadata make_replacement_metadata(uint32_t source_mode, const Attributes& replaced, Xattrs xattrs) {

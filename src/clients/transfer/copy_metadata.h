@@ -6,6 +6,8 @@
 
 namespace hlfs {
 
+inline constexpr const char* kAccessAclName = "system.posix_acl_access";
+
 // Unlike umask(2), does not change the mask for other threads. Returns 077 without /proc.
 uint32_t read_umask();
 
@@ -18,6 +20,7 @@ uint32_t restrict_mode_to_acl(uint32_t mode, std::string_view acl);
 enum class MetadataRule : uint8_t {
   kPreserve,  // The source's mode, times and hard links, as with cp -a.
   kWrite,     // As with cp: the umask applies, the times are new, and an existing target keeps its metadata.
+  kArchive,   // Like kPreserve, with extended attributes, for root with the owner, and inheriting no group.
 };
 
 // If false, the `inherited_group_id` of make_copy_metadata has no effect.
@@ -26,6 +29,11 @@ std::optional<uint32_t> get_inherited_group(const Attributes& directory);
 
 FileMetadata make_copy_metadata(const Attributes& source, std::optional<uint32_t> inherited_group_id, MetadataRule rule,
                                 uint32_t umask);
+
+// Returns the extended attributes that kArchive copies, and for a local file also its ACLs.
+Result<Xattrs> read_archived_xattrs(FileTree& tree, const std::string& path, const TreeEntry& entry);
+// Removes the ACLs, and any other namespace that the cluster or this user cannot store. Returns whether it had one.
+bool remove_unsupported_xattrs(Xattrs& xattrs);
 
 // For new content of the regular file `replaced`. A class that cannot read `source_mode` loses its permissions.
 FileMetadata make_replacement_metadata(uint32_t source_mode, const Attributes& replaced, Xattrs xattrs);

@@ -38,6 +38,8 @@ struct CopyOptions {
   bool ignores_removed_entries = false;  // Those that leave the sources between their listing and their copy.
   MetadataRule metadata_rule = MetadataRule::kPreserve;
   size_t thread_count = 64;
+  // Replaces the first characters of the random suffix of each temporary name.
+  std::string temporary_marker;
   // Called once or more for each directory below the operand with `operand_index`. By default, all entries are copied.
   std::function<Result<EntrySelection>(size_t operand_index, const CopyPaths& directory,
                                        const std::vector<DirectoryEntry>& entries)>

@@ -54,12 +54,7 @@ Result<bool> is_identical_copy(const OpenEntry& source, const OpenEntry& target)
     return std::tuple(file.mode(), file.size(), file.modify_time());
   };
   if (get_metadata(source.attributes) != get_metadata(target.attributes)) return false;
-  for (uint64_t offset = 0; offset < source.attributes.size(); offset += kTransferBlockBytes) {
-    HLFS_TRY_ASSIGN(const Buffer source_data, source.file->read(offset, kTransferBlockBytes));
-    HLFS_TRY_ASSIGN(const Buffer target_data, target.file->read(offset, kTransferBlockBytes));
-    if (source_data.get_view() != target_data.get_view()) return false;
-  }
-  return true;
+  return has_equal_content(source, target);
 }
 
 }  // namespace
@@ -137,6 +132,7 @@ Result<bool> FileCopier::try_create_file(const Job& job) {
     return false;
   }
   HLFS_TRY_ASSIGN(const FileMetadata metadata, select_metadata(job, std::nullopt, options_.metadata_rule));
+  if (!metadata.xattrs.empty()) return false;
   HLFS_TRY_ASSIGN(const Buffer content, read_whole_file(*job.source.file));
   const Status status = target_.create_file(job.target_path, attributes, metadata, content);
   if (!status && is_permanent(status.error().code)) return false;
@@ -149,18 +145,46 @@ Result<bool> FileCopier::try_create_file(const Job& job) {
 Status FileCopier::run_job(const Job& job) {
   const Attributes& attributes = job.source.attributes;
   HLFS_TRY(keeps_links(job) ? copy_or_link_file(job) : copy_file(job));
+  if (keeps_links(job)) count_linked_name(job.source);
   if (options_.on_progress) options_.on_progress(job.paths, attributes.size(), attributes.size(), true);
   return {};
 }
 
+std::shared_ptr<FileCopier::FirstCopy> FileCopier::get_first_copy(const TreeEntry& source) {
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<FirstCopy>& first_copy = first_copies_[source.get_identity()];
+  if (!first_copy) first_copy = std::make_shared<FirstCopy>();
+  return first_copy;
+}
+
+// Forgets a file after its last name. Only an archive's copy meets each name once.
+void FileCopier::count_linked_name(const TreeEntry& source) {
+  if (options_.metadata_rule != MetadataRule::kArchive) return;
+  const std::lock_guard lock(mutex_);
+  const auto found = first_copies_.find(source.get_identity());
+  if (found != first_copies_.end() && ++found->second->name_count >= source.attributes.link_count()) {
+    first_copies_.erase(found);
+  }
+}
+
+bool FileCopier::adopt_copy(const TreeEntry& source, const std::string& target_path, const TreeEntry& target) {
+  const std::shared_ptr<FirstCopy> first_copy = get_first_copy(source);
+  const std::lock_guard lock(first_copy->mutex);
+  if (!first_copy->identity) {
+    first_copy->path = target_path;
+    first_copy->identity = target.get_identity();
+  }
+  if (first_copy->identity != target.get_identity()) return false;
+  count_linked_name(source);
+  return true;
+}
+
 // The first name of a file is copied, and the others wait to link to that copy.
 Status FileCopier::copy_or_link_file(const Job& job) {
-  std::unique_lock map_lock(mutex_);
-  FirstCopy& first_copy = first_copies_[job.source.get_identity()];
-  map_lock.unlock();
-  std::unique_lock lock(first_copy.mutex);
-  const std::string first_path = first_copy.path;
-  if (const std::optional<FileIdentity> identity = first_copy.identity) {
+  const std::shared_ptr<FirstCopy> first_copy = get_first_copy(job.source);
+  std::unique_lock lock(first_copy->mutex);
+  const std::string first_path = first_copy->path;
+  if (const std::optional<FileIdentity> identity = first_copy->identity) {
     lock.unlock();
     HLFS_TRY_ASSIGN(const bool is_linked, has_identity(job.target_path, *identity));
     if (is_linked) return {};
@@ -171,15 +195,15 @@ Status FileCopier::copy_or_link_file(const Job& job) {
                                     [&](const std::string& path) { return target_.link(first_path, path); });
     }
     lock.lock();
-    if (first_copy.identity != identity) {
+    if (first_copy->identity != identity) {
       lock.unlock();
       return copy_or_link_file(job);
     }
   }
   HLFS_TRY(copy_file(job));
   HLFS_TRY_ASSIGN(const TreeEntry copy, target_.get_entry(job.target_path, FinalSymlink::kNoFollow));
-  first_copy.path = job.target_path;
-  first_copy.identity = copy.get_identity();
+  first_copy->path = job.target_path;
+  first_copy->identity = copy.get_identity();
   return {};
 }
 
@@ -279,7 +303,12 @@ Result<FileMetadata> FileCopier::select_metadata(const Job& job, const std::opti
                     target_.get_entry(get_parent_prefix(job.target_path) + ".", FinalSymlink::kFollow));
     inherited_group_id = get_inherited_group(directory.attributes);
   }
-  return make_copy_metadata(source, inherited_group_id, rule, umask_);
+  FileMetadata metadata = make_copy_metadata(source, inherited_group_id, rule, umask_);
+  if (rule == MetadataRule::kArchive) {
+    HLFS_TRY_ASSIGN(metadata.xattrs, read_archived_xattrs(source_, job.paths.source, job.source));
+    remove_unsupported_xattrs(metadata.xattrs);
+  }
+  return metadata;
 }
 
 Result<std::optional<TreeEntry>> FileCopier::find_target(const std::string& path) {
@@ -305,7 +334,7 @@ Status FileCopier::write_file(const Job& job, const FileMetadata& metadata,
 }
 
 Status FileCopier::replace_file(const Job& job, const CreateFunction& create) {
-  const std::string temporary_path = make_temporary_path(job.target_path);
+  const std::string temporary_path = make_marked_temporary_path(job.target_path, options_.temporary_marker);
   Status status = create(temporary_path);
   if (has_error(status, ErrorCode::kExists)) return status;
   if (status && defers_rename(job)) {
@@ -326,11 +355,25 @@ Status FileCopier::create_or_replace_file(const Job& job, bool has_target, const
 }
 
 bool FileCopier::keeps_links(const Job& job) const {
-  return options_.metadata_rule == MetadataRule::kPreserve && job.source.attributes.link_count() > 1;
+  return options_.metadata_rule != MetadataRule::kWrite && job.source.attributes.link_count() > 1;
 }
 
 bool FileCopier::defers_rename(const Job& job) const {
   return options_.defer_rename && is_regular_file(job.source.attributes);
+}
+
+Result<bool> has_equal_content(const OpenEntry& source, const OpenEntry& target) {
+  for (uint64_t offset = 0; offset < source.attributes.size(); offset += kTransferBlockBytes) {
+    HLFS_TRY_ASSIGN(const Buffer source_data, source.file->read(offset, kTransferBlockBytes));
+    HLFS_TRY_ASSIGN(const Buffer target_data, target.file->read(offset, kTransferBlockBytes));
+    if (source_data.get_view() != target_data.get_view()) return false;
+  }
+  return true;
+}
+
+std::string make_marked_temporary_path(const std::string& final_path, std::string_view marker) {
+  std::string path = make_temporary_path(final_path);
+  return path.replace(path.size() - kTemporarySuffixLength, marker.size(), marker);
 }
 
 bool is_same_file_error(const Error& error) { return error.message == kSameFileMessage; }

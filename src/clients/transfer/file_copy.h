@@ -23,6 +23,9 @@ class FileCopier {
   // Writes everything that `descriptor` delivers to the target, by MetadataRule::kWrite.
   Status copy_stream(int descriptor, const CopyPaths& paths);
 
+  // For an equal `target` of a source with several names. Returns false if it must become a link to another copy.
+  bool adopt_copy(const TreeEntry& source, const std::string& target_path, const TreeEntry& target);
+
   // Whether `source`, which was read earlier, and `target` are one file. A mount makes that possible for two trees.
   Result<bool> is_same_file(const CopyPaths& paths, const TreeEntry& source, const TreeEntry& target);
   Status check_replaced_symlink(const Attributes& source, const Attributes& target) const;
@@ -41,6 +44,7 @@ class FileCopier {
     std::mutex mutex;
     std::string path;
     std::optional<FileIdentity> identity;
+    uint64_t name_count = 0;  // Guarded by FileCopier::mutex_.
   };
 
   using CreateFunction = std::function<Status(const std::string& path)>;
@@ -48,6 +52,8 @@ class FileCopier {
   // Saves the lookup of a target that is probably new. Returns false if the file needs run_job().
   Result<bool> try_create_file(const Job& job);
   Status run_job(const Job& job);
+  std::shared_ptr<FirstCopy> get_first_copy(const TreeEntry& source);
+  void count_linked_name(const TreeEntry& source);
   Status copy_or_link_file(const Job& job);
   Status copy_file(const Job& job);
   Status copy_content(const Job& job, const FileMetadata& metadata, bool has_target);
@@ -71,8 +77,19 @@ class FileCopier {
   TransferProgress& progress_;
   const uint32_t umask_ = read_umask();
   std::mutex mutex_;
-  std::map<FileIdentity, FirstCopy> first_copies_;
+  std::map<FileIdentity, std::shared_ptr<FirstCopy>> first_copies_;
 };
+
+inline constexpr size_t kTemporarySuffixLength = 6;
+
+// Like make_temporary_path, but the random suffix starts with `marker`.
+std::string make_marked_temporary_path(const std::string& final_path, std::string_view marker);
+
+// Whether the remaining files would fail too.
+inline bool ends_copy(const Error& error) { return !is_permanent(error.code) || error.code == ErrorCode::kNoSpace; }
+
+// For regular files of one size.
+Result<bool> has_equal_content(const OpenEntry& source, const OpenEntry& target);
 
 // Whether a copy failed because its source is its target.
 bool is_same_file_error(const Error& error);

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -25,6 +26,8 @@ struct FileMetadata {
   std::optional<uint32_t> group_id;
   std::optional<FileTimes> times;
   Xattrs xattrs;
+  std::vector<std::string> removed_xattr_names;
+  bool requires_owner = false;  // Otherwise a failure to set the owner or the group is no error.
 };
 
 struct TreeEntry {
@@ -75,6 +78,9 @@ class FileTree {
   virtual Result<std::vector<DirectoryEntry>> list_entries(const TreeDirectory& directory) = 0;  // One snapshot.
   virtual Result<OpenEntry> open_child(const TreeDirectory& directory, const std::string& name,
                                        FinalSymlink symlink) = 0;
+  // The entry of each of `names`, without following symlinks. A directory's times may be outdated.
+  virtual std::vector<Result<TreeEntry>> get_child_entries(const TreeDirectory& directory,
+                                                           std::span<const std::string> names) = 0;
   // Opens a pipe or a device for reading. The descriptor is not open if they have no content in this tree.
   virtual Result<FileDescriptor> open_stream(const std::string& path) = 0;
   // The time during which further changes can leave `change_time` as it is.
@@ -83,6 +89,8 @@ class FileTree {
   virtual uint64_t get_inode_number(const TreeEntry& entry) const = 0;
   // Omits the namespace "security", whose values depend on the content or on the system's policy.
   virtual Result<Xattrs> read_xattrs(const std::string& path) = 0;
+  // False if the attributes of `entry` show that it has none.
+  virtual bool may_have_xattrs(const TreeEntry& entry) const = 0;
   virtual Status check_write_access(const std::string& path) = 0;
 
   virtual Result<std::unique_ptr<TreeFile>> create_open_file(const std::string& path, uint32_t mode) = 0;
@@ -99,10 +107,16 @@ class FileTree {
   // Like rename, but fails with make_symlink_replacement_error() if `target` is a regular file.
   virtual Status rename_symlink(const std::string& source, const std::string& target) = 0;
   virtual Status unlink(const std::string& path) = 0;
+  virtual Status remove_directory(const std::string& path) = 0;
 };
 
 std::unique_ptr<FileTree> make_local_tree();
 std::unique_ptr<FileTree> make_cluster_tree(BlockingClient client);
+
+template <class T>
+bool is_missing(const Result<T>& result) {
+  return has_error(result, ErrorCode::kNotFound) || has_error(result, ErrorCode::kFileDeleted);
+}
 
 // Renames any file of the cluster, but atomically refuses to replace a regular file with a symlink. No client can
 // decide whether that symlink leads to the replaced file, because it may pass through any machine's mounts.

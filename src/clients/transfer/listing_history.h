@@ -28,7 +28,7 @@ struct ListedDirectory {
   std::optional<Timestamp> change_time;
   bool needs_listing = true;                     // Even if `change_time` is current.
   std::vector<std::pair<size_t, FileId>> files;  // The latest file of each listed name, sorted by the name's hash.
-  std::set<std::string> pending_names;  // The next listing returns them again.
+  std::set<std::string> pending_names;           // The next listing returns them again.
   Subdirectories subdirectories;                 // By their current names.
   Subdirectories target_owners;                  // By the names of their targets.
   const ListedDirectory* predecessor = nullptr;  // The earlier directory with this target.

@@ -101,10 +101,9 @@ Result<std::string> read_xattr_bytes(const std::function<ssize_t(char*, size_t)>
 // With an ACL, the group's bits of st_mode are its mask. Uses `descriptor` unless that is negative, and otherwise
 // `path`.
 Status apply_acl(TreeEntry& entry, int descriptor, const std::string& path = {}) {
-  constexpr const char* kName = "system.posix_acl_access";
   HLFS_TRY_ASSIGN(const std::string acl, read_xattr_bytes([&](char* buffer, size_t size) {
-                    return descriptor < 0 ? getxattr(path.c_str(), kName, buffer, size)
-                                          : fgetxattr(descriptor, kName, buffer, size);
+                    return descriptor < 0 ? getxattr(path.c_str(), kAccessAclName, buffer, size)
+                                          : fgetxattr(descriptor, kAccessAclName, buffer, size);
                   }));
   entry.attributes.set_mode(restrict_mode_to_acl(entry.attributes.mode(), acl));
   return {};
@@ -220,6 +219,10 @@ Status set_times(const std::string& path, const std::optional<FileTimes>& times)
   return check_call(utimensat(AT_FDCWD, path.c_str(), values, AT_SYMLINK_NOFOLLOW), "utimensat");
 }
 
+Status set_owner(const std::string& path, const FileMetadata& metadata) {
+  return check_call(lchown(path.c_str(), metadata.user_id.value_or(-1), metadata.group_id.value_or(-1)), "chown");
+}
+
 class LocalTree final : public FileTree {
  public:
   Result<TreeEntry> get_entry(const std::string& path, FinalSymlink symlink) override {
@@ -243,6 +246,17 @@ class LocalTree final : public FileTree {
   Result<OpenEntry> open_child(const TreeDirectory& directory, const std::string& name, FinalSymlink symlink) override {
     HLFS_TRY_ASSIGN(const auto descriptor, open_directory(directory, O_PATH));
     return open_entry_at(descriptor->get_value(), name, symlink);
+  }
+
+  std::vector<Result<TreeEntry>> get_child_entries(const TreeDirectory& directory,
+                                                   std::span<const std::string> names) override {
+    const auto descriptor = open_directory(directory, O_PATH);
+    std::vector<Result<TreeEntry>> entries;
+    for (const std::string& name : names) {
+      entries.push_back(descriptor.and_then(
+          [&](const auto& opened) { return get_entry_at(opened->get_value(), name, FinalSymlink::kNoFollow); }));
+    }
+    return entries;
   }
 
   Result<FileDescriptor> open_stream(const std::string& path) override {
@@ -270,6 +284,8 @@ class LocalTree final : public FileTree {
     return xattrs;
   }
 
+  bool may_have_xattrs(const TreeEntry& /*entry*/) const override { return true; }
+
   Status check_write_access(const std::string& path) override {
     return check_call(faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS), "access");
   }
@@ -291,6 +307,7 @@ class LocalTree final : public FileTree {
                      Buffer /*content*/) override {
     if (is_symlink(source)) {
       HLFS_TRY(check_call(symlink(source.symlink_target().c_str(), path.c_str()), "symlink"));
+      if (metadata.requires_owner) HLFS_TRY(set_owner(path, metadata));
       return set_times(path, metadata.times);
     }
     HLFS_TRY(check_call(mknod(path.c_str(), get_full_mode(source) & S_IFMT, source.device()), "mknod"));
@@ -299,9 +316,13 @@ class LocalTree final : public FileTree {
 
   Status set_metadata(const std::string& path, const FileMetadata& metadata) override {
     uint32_t mode = metadata.mode;
-    if (metadata.group_id && lchown(path.c_str(), metadata.user_id.value_or(-1), *metadata.group_id) != 0 &&
-        lchown(path.c_str(), -1, *metadata.group_id) != 0) {
-      mode = restrict_mode_for_any_group(mode);
+    if (const Status status = metadata.group_id ? set_owner(path, metadata) : Status(); !status) {
+      if (metadata.requires_owner) return Failure(status.error());
+      if (lchown(path.c_str(), -1, *metadata.group_id) != 0) mode = restrict_mode_for_any_group(mode);
+    }
+    for (const std::string& name : metadata.removed_xattr_names) {
+      if (removexattr(path.c_str(), name.c_str()) != 0 && errno != ENODATA)
+        return make_system_error(errno, "removexattr");
     }
     // "user" precedes "system", whose ACL can remove the permission to write.
     for (const auto& [name, value] : metadata.xattrs | std::views::reverse) {
@@ -325,6 +346,7 @@ class LocalTree final : public FileTree {
     return rename(source, target);
   }
   Status unlink(const std::string& path) override { return check_call(::unlink(path.c_str()), "unlink"); }
+  Status remove_directory(const std::string& path) override { return check_call(rmdir(path.c_str()), "rmdir"); }
 };
 
 }  // namespace

@@ -8,16 +8,12 @@
 #include "transfer/file_copy.h"
 #include "transfer/job_pool.h"
 #include "transfer/listing_history.h"
+#include "transfer/tree_walk.h"
 
 namespace hlfs {
 namespace {
 
 constexpr int kMaximumPassCount = 10;
-
-template <class T>
-bool is_missing(const Result<T>& result) {
-  return has_error(result, ErrorCode::kNotFound) || has_error(result, ErrorCode::kFileDeleted);
-}
 
 // kFileDeleted distinguishes a missing source from a missing directory of the target.
 template <class T>
@@ -120,7 +116,7 @@ class TreeCopier {
 
   void record_status(const CopyPaths& paths, const Status& status) {
     if (status) return;
-    if (!is_permanent(status.error().code) || status.error().code == ErrorCode::kNoSpace) is_aborted_ = true;
+    if (ends_copy(status.error())) is_aborted_ = true;
     if (options_.on_error) options_.on_error(paths, status.error());
     const std::lock_guard lock(mutex_);
     if (status_) status_ = status;
@@ -136,7 +132,7 @@ class TreeCopier {
       if (!options_.is_recursive && !options_.select_entries) {
         return make_error(ErrorCode::kIsDirectory, "the source is a directory; use -r");
       }
-      const SourceDirectory root{make_handle(paths, *entry),
+      const SourceDirectory root{make_directory_handle(paths.source, *entry),
                                  &history_->add_directory(paths, entry->get_identity(), operand_index, nullptr, "")};
       HLFS_TRY(visit_directory(root, *entry, nullptr));
       const std::lock_guard lock(mutex_);
@@ -173,7 +169,7 @@ class TreeCopier {
     if (is_directory(entry.attributes)) {
       ListedDirectory& child = history_->add_directory(paths, entry.get_identity(), directory.listed->operand_index,
                                                        directory.listed, listed.name);
-      HLFS_TRY(visit_directory({make_handle(paths, entry), &child}, entry, parent));
+      HLFS_TRY(visit_directory({make_directory_handle(paths.source, entry), &child}, entry, parent));
     } else if (!paths.is_only_traversed) {
       HLFS_TRY(copy_file(paths, entry, *parent, new_entry.is_replacement));
     }
@@ -212,10 +208,6 @@ class TreeCopier {
     return make_error(ErrorCode::kBusy, "the directory was replaced or removed during the copy");
   }
 
-  static TreeDirectory make_handle(const CopyPaths& paths, const OpenEntry& entry) {
-    return {paths.source, entry.get_identity(), entry.directory_descriptor};
-  }
-
   Status revisit_root(const SourceDirectory& root) {
     const Status status =
         mark_missing_source(source_.get_directory_entry(root.handle)).and_then([&](const TreeEntry& entry) {
@@ -229,7 +221,8 @@ class TreeCopier {
     Status status =
         mark_missing_source(open_source(listed.paths.followed_symlinks, open)).and_then([&](const OpenEntry& entry) {
           if (entry.get_identity() != listed.identity) return Status(make_error(ErrorCode::kFileDeleted));
-          return visit_directory({make_handle({parent.handle.path + "/" + name}, entry), &listed}, entry, nullptr);
+          return visit_directory({make_directory_handle(join_path(parent.handle.path, name), entry), &listed}, entry,
+                                 nullptr);
         });
     if (!has_error(status, ErrorCode::kFileDeleted)) return status;
     history_->detach_directory(parent.handle, *parent.listed, name, listed);

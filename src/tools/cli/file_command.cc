@@ -2,7 +2,9 @@
 
 #include <unistd.h>
 
+#include <array>
 #include <condition_variable>
+#include <csignal>
 #include <mutex>
 #include <set>
 
@@ -13,6 +15,26 @@ namespace hlfs {
 namespace {
 
 constexpr Duration kRedrawInterval = 200ms;
+constexpr uint32_t kMaximumJobCount = 1024;
+constexpr unsigned kCancellationSeconds = 2;
+constexpr std::array kTerminationSignals = {SIGINT, SIGTERM, SIGHUP};
+
+std::atomic<TransferProgress*> canceled_progress;
+std::atomic<int> received_signal;
+
+void raise_received_signal(int /*alarm_signal*/) {
+  if (const int number = received_signal) {
+    std::ignore = signal(number, SIG_DFL);
+    std::ignore = raise(number);
+  }
+}
+
+void cancel_copy(int signal_number) {
+  if (received_signal.exchange(signal_number) != 0) return;
+  if (TransferProgress* progress = canceled_progress) progress->is_canceled = true;
+  std::ignore = signal(SIGALRM, raise_received_signal);
+  alarm(kCancellationSeconds);
+}
 
 std::string_view get_last_component(std::string_view path) {
   path = path.substr(0, path.find_last_not_of('/') + 1);
@@ -74,6 +96,30 @@ Result<std::vector<CopyPaths>> pair_with_target(std::vector<std::string> argumen
     pairs.push_back(std::move(pair));
   }
   return pairs;
+}
+
+Status check_job_count(uint32_t job_count) {
+  if (job_count == 0 || job_count > kMaximumJobCount) {
+    return make_usage_error("--jobs is {}, expected 1 to {}", job_count, kMaximumJobCount);
+  }
+  return {};
+}
+
+ScopeGuard cancel_on_termination_signal(TransferProgress& progress) {
+  canceled_progress = &progress;
+  const auto set_handlers = [](void (*handler)(int)) {
+    for (const int number : kTerminationSignals) {
+      if (struct sigaction action{}; sigaction(number, nullptr, &action) == 0 && action.sa_handler != SIG_IGN) {
+        std::ignore = signal(number, handler);
+      }
+    }
+  };
+  set_handlers(cancel_copy);
+  return ScopeGuard([set_handlers] {
+    set_handlers(SIG_DFL);
+    canceled_progress = nullptr;
+    raise_received_signal(0);
+  });
 }
 
 ProgressLine::ProgressLine(const TransferProgress& progress) {

@@ -29,6 +29,13 @@ Result<T> add_path(std::string_view path, Result<T> result) {
 // name in it, and otherwise there must be one source.
 Result<std::vector<CopyPaths>> pair_with_target(std::vector<std::string> arguments, FileTree& target_tree);
 
+// Fails with a usage error unless `job_count` is valid for --jobs.
+Status check_job_count(uint32_t job_count);
+
+// While the result lives, SIGINT, SIGTERM and SIGHUP cancel the copy, so that it removes its incomplete files. The
+// signal ends the process when the result is destroyed, or after 2 s.
+ScopeGuard cancel_on_termination_signal(TransferProgress& progress);
+
 // Redraws one line of progress on stderr while it lives, if that is a terminal.
 class ProgressLine {
  public:

@@ -68,7 +68,9 @@ void register_commands(hlfs::Command root) {
   hlfs::register_fsck_commands(root);
   hlfs::register_bench_commands(root);
   hlfs::register_inspection_commands(root);
+  hlfs::register_disk_usage_command(root);
   hlfs::register_transfer_commands(root);
+  hlfs::register_sync_command(root);
   hlfs::register_name_commands(root);
 }
 

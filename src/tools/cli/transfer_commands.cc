@@ -11,8 +11,6 @@
 namespace hlfs {
 namespace {
 
-constexpr uint32_t kMaximumJobCount = 1024;
-
 struct TransferArguments {
   std::vector<std::string> paths;
   bool is_recursive = false;
@@ -25,9 +23,7 @@ using PathResolver = std::function<Result<std::string>(const std::string& operan
 // `paths` has the sources and then the target.
 Status copy_paths(FileTree& source, FileTree& target, const std::vector<std::string>& paths,
                   const TransferArguments& arguments, const PathResolver& resolve_source, TransferProgress& progress) {
-  if (arguments.job_count == 0 || arguments.job_count > kMaximumJobCount) {
-    return make_usage_error("--jobs is {}, expected 1 to {}", arguments.job_count, kMaximumJobCount);
-  }
+  HLFS_TRY(check_job_count(arguments.job_count));
   HLFS_TRY_ASSIGN(const std::vector<CopyPaths> pairs, pair_with_target(paths, target));
   std::atomic<uint64_t> error_count = 0;
   CopyOptions options;
@@ -35,6 +31,7 @@ Status copy_paths(FileTree& source, FileTree& target, const std::vector<std::str
   options.may_replace_file_with_symlink = arguments.may_replace_file_with_symlink;
   options.thread_count = arguments.job_count;
   options.on_error = [&](const CopyPaths& failed_paths, const Error& error) {
+    if (progress.is_canceled) return;
     ++error_count;
     print_text(stderr, "hlfs: {}\n", add_paths_to_error(failed_paths, error).message);
   };
@@ -49,6 +46,7 @@ Status copy_paths(FileTree& source, FileTree& target, const std::vector<std::str
       if (!is_permanent(path.error().code)) return status;
     }
   }
+  const ScopeGuard signal_guard = cancel_on_termination_signal(progress);
   if (Status copy_status = copy_trees(source, target, operands, options, progress); !copy_status) status = copy_status;
   if (status) return {};
   return make_error(status.error().code, "the copy is incomplete: {} failed, {} copied", error_count.load(),
@@ -77,6 +75,7 @@ Status put_files(const BlockingClient& client, const TransferArguments& argument
   if (paths.size() == 2 && (!arguments.is_recursive || is_descriptor_path(paths[0]))) {
     HLFS_TRY_ASSIGN(const auto stream, add_path(paths[0], open_stream(*source, paths[0], O_RDONLY, STDIN_FILENO)));
     if (stream.is_open()) {
+      const ScopeGuard signal_guard = cancel_on_termination_signal(progress);
       const CopyOptions options;
       FileCopier copier(*source, *target, options, progress);
       return add_path(paths[1], copier.copy_stream(stream.get_value(), {paths[0], paths[1]}));

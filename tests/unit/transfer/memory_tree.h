@@ -106,6 +106,12 @@ class MemoryTree final : public FileTree {
   }
   Status set_metadata(const std::string& /*path*/, const FileMetadata& /*metadata*/) override { return {}; }
 
+  std::vector<Result<TreeEntry>> get_child_entries(const TreeDirectory& /*directory*/,
+                                                   std::span<const std::string> names) override {
+    return {names.size(), refuse_call()};
+  }
+  bool may_have_xattrs(const TreeEntry& /*entry*/) const override { return false; }
+  Status remove_directory(const std::string& /*path*/) override { return refuse_call(); }
   Result<FileDescriptor> open_stream(const std::string& /*path*/) override { return refuse_call(); }
   Result<Xattrs> read_xattrs(const std::string& /*path*/) override { return refuse_call(); }
   Status check_write_access(const std::string& /*path*/) override { return refuse_call(); }
