@@ -16,4 +16,6 @@ Status: fixed
   kernel may have. A short `READ` below it fails with `ESTALE` until the size can be read, a local truncation assigns it, or the file is closed. Whole pages stay readable.
 - **Regression of that fix:** it took any failure to read the size for a detached mount. The threads of a mount whose real and effective user differ may not use it
   (`fuse_allow_current_process`), so a plain read of a file that another mount had shortened got `ESTALE`: 6 of 6 runs of `test_faults_killed_jobs.py`. The refusal now requires a hidden mount point.
+- **Race in that fix:** zeros remained in 1 of 36 runs under load. While a `READ` waited for the kernel's size, a failed lowering reduced the assumed size, and the `READ` was admitted by it.
+  The remembered size is now compared after that wait too.
 - **Tests:** `test_mount_truncated_reads.py`, and `SizeTimeoutTest` in the simulator.

@@ -154,7 +154,8 @@ Task<bool> SizeUpdater::prepare_short_read(uint64_t end_offset) {
       bounds_.confirm_reply();  // A truncation and the running update can both wait for the pages of this READ.
     }
   } else if (co_await check_kernel_size(end_offset)) {
-    co_return true;
+    // A lower_size() that has failed meanwhile has lowered `bounds_`, but not the kernel's size.
+    co_return end_offset >= unreachable_size_;
   }
   co_await sleep_for(runtime_, kSizePollInterval);
   co_return false;
@@ -274,7 +275,7 @@ void SizeUpdater::record_lower_size(uint64_t size) {
 Task<bool> SizeUpdater::record_unreachable_size() {
   const uint64_t kernel_size = bounds_.get_expected_range().maximum;
   if (!co_await kernel_cache_.is_mount_point_hidden()) co_return false;
-  unreachable_size_ = std::max(unreachable_size_, kernel_size);
+  unreachable_size_ = std::max({unreachable_size_, kernel_size, bounds_.get_expected_range().maximum});
   co_return true;
 }
 
