@@ -18,6 +18,9 @@ made 64 flushes of 100 KiB, and 64 of 2,000 KiB. The table has the MiB that the 
 The small first level is one line (`max_bytes_for_level_base`) and is best for the smallest flushes. But it adds a level, which more than doubles
 the writes of a load, such as an import or a growth. The merge costs a load nothing.
 
+On three real servers with 300,000 files, 20 creates per second for 10 minutes wrote 3.2 MB of table files, against 23.6 MB in 0.2.0. The rows
+took 26 MB (one run each).
+
 ## The merge
 
 When level 0 has seven files, the flush merges the newest ones into one file of that level, as a damaged database already did. It takes at most
