@@ -8,6 +8,8 @@
 namespace hlfs {
 namespace {
 
+// A failed create of such a file costs about as much as a lookup.
+constexpr uint64_t kMaximumSpeculativeBytes = 16 << 10;
 constexpr std::string_view kSameFileMessage = "the source and the target are the same file";
 
 // Returns `path` up to and including its last slash.
@@ -35,24 +37,34 @@ Result<std::string> resolve_final_symlink(FileTree& tree, std::string path) {
   return make_error(ErrorCode::kSymlinkLoop);
 }
 
+// False for a sparse file.
+bool fits_one_request(const Attributes& file) {
+  return file.size() <= std::min<uint64_t>(file.allocated_bytes(), kTransferBlockBytes);
+}
+
+Result<Buffer> read_whole_file(TreeFile& file) {
+  HLFS_TRY_ASSIGN(Buffer content, file.read(0, kTransferBlockBytes + 1));
+  if (content.size() > kTransferBlockBytes) return make_error(ErrorCode::kBusy, "the file grew during the copy");
+  return content;
+}
+
 // Whether two regular files have the same mode, modification time and content.
 Result<bool> is_identical_copy(const OpenEntry& source, const OpenEntry& target) {
   const auto get_metadata = [](const Attributes& file) {
     return std::tuple(file.mode(), file.size(), file.modify_time());
   };
   if (get_metadata(source.attributes) != get_metadata(target.attributes)) return false;
-  for (uint64_t offset = 0; offset < source.attributes.size(); offset += kTransferBlockBytes) {
-    HLFS_TRY_ASSIGN(const Buffer source_data, source.file->read(offset, kTransferBlockBytes));
-    HLFS_TRY_ASSIGN(const Buffer target_data, target.file->read(offset, kTransferBlockBytes));
-    if (source_data.get_view() != target_data.get_view()) return false;
-  }
-  return true;
+  return has_equal_content(source, target);
 }
 
 }  // namespace
 
 Status FileCopier::copy_operand(const OpenEntry& source, const CopyPaths& paths) {
   if (source.file) {
+    if (source.attributes.size() <= kMaximumSpeculativeBytes) {
+      HLFS_TRY_ASSIGN(const bool is_created, try_create_file({source, paths, paths.target}));
+      if (is_created) return {};
+    }
     HLFS_TRY_ASSIGN(std::string target_path, resolve_final_symlink(target_, paths.target));
     return run_job({source, paths, std::move(target_path)});
   }
@@ -60,11 +72,14 @@ Status FileCopier::copy_operand(const OpenEntry& source, const CopyPaths& paths)
     HLFS_TRY_ASSIGN(const FileDescriptor stream, source_.open_stream(paths.source));
     if (stream.is_open()) return copy_stream(stream.get_value(), paths);
   }
-  return copy_entry(source, paths, nullptr);
+  return copy_entry(source, paths, nullptr, false);
 }
 
-Status FileCopier::copy_entry(const OpenEntry& source, const CopyPaths& paths, const Attributes* target_directory) {
-  return run_job({source, paths, paths.target, target_directory});
+Status FileCopier::copy_entry(const OpenEntry& source, const CopyPaths& paths, const Attributes* target_directory,
+                              bool expects_new_target) {
+  const Job job{source, paths, paths.target, target_directory};
+  HLFS_TRY_ASSIGN(const bool is_created, expects_new_target ? try_create_file(job) : false);
+  return is_created ? Status() : run_job(job);
 }
 
 Status FileCopier::copy_stream(int descriptor, const CopyPaths& paths) {
@@ -110,40 +125,85 @@ Status FileCopier::check_replaced_symlink(const Attributes& source, const Attrib
   return make_error(ErrorCode::kExists, "the target is a symlink, and a recursive copy does not write through it");
 }
 
+Result<bool> FileCopier::try_create_file(const Job& job) {
+  const Attributes& attributes = job.source.attributes;
+  if (!job.source.file || !fits_one_request(attributes) || !target_.has_atomic_create() || keeps_links(job) ||
+      defers_rename(job)) {
+    return false;
+  }
+  HLFS_TRY_ASSIGN(const FileMetadata metadata, select_metadata(job, std::nullopt, options_.metadata_rule));
+  if (!metadata.xattrs.empty()) return false;
+  HLFS_TRY_ASSIGN(const Buffer content, read_whole_file(*job.source.file));
+  const Status status = target_.create_file(job.target_path, attributes, metadata, content);
+  if (!status && is_permanent(status.error().code)) return false;
+  HLFS_TRY(status);
+  progress_.byte_count += content.size();
+  if (options_.on_progress) options_.on_progress(job.paths, attributes.size(), attributes.size(), true);
+  return true;
+}
+
 Status FileCopier::run_job(const Job& job) {
   const Attributes& attributes = job.source.attributes;
-  const bool keeps_links = options_.metadata_rule == MetadataRule::kPreserve && attributes.link_count() > 1;
-  HLFS_TRY(keeps_links ? copy_or_link_file(job) : copy_file(job));
+  HLFS_TRY(keeps_links(job) ? copy_or_link_file(job) : copy_file(job));
+  if (keeps_links(job)) count_linked_name(job.source);
   if (options_.on_progress) options_.on_progress(job.paths, attributes.size(), attributes.size(), true);
   return {};
 }
 
+std::shared_ptr<FileCopier::FirstCopy> FileCopier::get_first_copy(const TreeEntry& source) {
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<FirstCopy>& first_copy = first_copies_[source.get_identity()];
+  if (!first_copy) first_copy = std::make_shared<FirstCopy>();
+  return first_copy;
+}
+
+// Forgets a file after its last name. Only an archive's copy meets each name once.
+void FileCopier::count_linked_name(const TreeEntry& source) {
+  if (options_.metadata_rule != MetadataRule::kArchive) return;
+  const std::lock_guard lock(mutex_);
+  const auto found = first_copies_.find(source.get_identity());
+  if (found != first_copies_.end() && ++found->second->name_count >= source.attributes.link_count()) {
+    first_copies_.erase(found);
+  }
+}
+
+bool FileCopier::adopt_copy(const TreeEntry& source, const std::string& target_path, const TreeEntry& target) {
+  const std::shared_ptr<FirstCopy> first_copy = get_first_copy(source);
+  const std::lock_guard lock(first_copy->mutex);
+  if (!first_copy->identity) {
+    first_copy->path = target_path;
+    first_copy->identity = target.get_identity();
+  }
+  if (first_copy->identity != target.get_identity()) return false;
+  count_linked_name(source);
+  return true;
+}
+
 // The first name of a file is copied, and the others wait to link to that copy.
 Status FileCopier::copy_or_link_file(const Job& job) {
-  std::unique_lock map_lock(mutex_);
-  FirstCopy& first_copy = first_copies_[job.source.get_identity()];
-  map_lock.unlock();
-  std::unique_lock lock(first_copy.mutex);
-  const std::string first_path = first_copy.path;
-  if (const std::optional<FileIdentity> identity = first_copy.identity) {
+  const std::shared_ptr<FirstCopy> first_copy = get_first_copy(job.source);
+  std::unique_lock lock(first_copy->mutex);
+  const std::string first_path = first_copy->path;
+  if (const std::optional<FileIdentity> identity = first_copy->identity) {
     lock.unlock();
     HLFS_TRY_ASSIGN(const bool is_linked, has_identity(job.target_path, *identity));
     if (is_linked) return {};
     // Another source may have replaced the first copy.
     HLFS_TRY_ASSIGN(const bool is_first_copy_intact, has_identity(first_path, *identity));
     if (is_first_copy_intact) {
-      return create_or_replace_file(job, [&](const std::string& path) { return target_.link(first_path, path); });
+      return create_or_replace_file(job, false,
+                                    [&](const std::string& path) { return target_.link(first_path, path); });
     }
     lock.lock();
-    if (first_copy.identity != identity) {
+    if (first_copy->identity != identity) {
       lock.unlock();
       return copy_or_link_file(job);
     }
   }
   HLFS_TRY(copy_file(job));
   HLFS_TRY_ASSIGN(const TreeEntry copy, target_.get_entry(job.target_path, FinalSymlink::kNoFollow));
-  first_copy.path = job.target_path;
-  first_copy.identity = copy.get_identity();
+  first_copy->path = job.target_path;
+  first_copy->identity = copy.get_identity();
   return {};
 }
 
@@ -166,25 +226,25 @@ Status FileCopier::copy_file(const Job& job) {
   }
   if (existing) HLFS_TRY(check_replaced_symlink(source.attributes, existing->attributes));
   HLFS_TRY_ASSIGN(const FileMetadata metadata, select_metadata(job, existing, options_.metadata_rule));
-  if (source.file) return copy_content(job, metadata);
-  return create_or_replace_file(
-      job, [&](const std::string& path) { return target_.create_file(path, source.attributes, metadata, {}); });
+  if (source.file) return copy_content(job, metadata, existing.has_value());
+  return create_or_replace_file(job, existing.has_value(), [&](const std::string& path) {
+    return target_.create_file(path, source.attributes, metadata, {});
+  });
 }
 
-Status FileCopier::copy_content(const Job& job, const FileMetadata& metadata) {
+Status FileCopier::copy_content(const Job& job, const FileMetadata& metadata, bool has_target) {
   const Attributes& attributes = job.source.attributes;
-  const bool is_sparse = attributes.allocated_bytes() < attributes.size();
-  if (is_sparse || attributes.size() > kTransferBlockBytes) {
+  if (!fits_one_request(attributes)) {
     return write_file(job, metadata, [&](TreeFile& file) { return copy_data_ranges(job, file); });
   }
-  HLFS_TRY_ASSIGN(const Buffer content, job.source.file->read(0, kTransferBlockBytes + 1));
-  if (content.size() > kTransferBlockBytes) return make_error(ErrorCode::kBusy, "the file grew during the copy");
+  HLFS_TRY_ASSIGN(const Buffer content, read_whole_file(*job.source.file));
   progress_.byte_count += content.size();
   if (!target_.has_atomic_create() || !metadata.xattrs.empty()) {
     return write_file(job, metadata, [&](TreeFile& file) { return file.write(0, content); });
   }
-  return create_or_replace_file(
-      job, [&](const std::string& path) { return target_.create_file(path, attributes, metadata, content); });
+  return create_or_replace_file(job, has_target, [&](const std::string& path) {
+    return target_.create_file(path, attributes, metadata, content);
+  });
 }
 
 Status FileCopier::copy_data_ranges(const Job& job, TreeFile& target) {
@@ -243,7 +303,12 @@ Result<FileMetadata> FileCopier::select_metadata(const Job& job, const std::opti
                     target_.get_entry(get_parent_prefix(job.target_path) + ".", FinalSymlink::kFollow));
     inherited_group_id = get_inherited_group(directory.attributes);
   }
-  return make_copy_metadata(source, inherited_group_id, rule, umask_);
+  FileMetadata metadata = make_copy_metadata(source, inherited_group_id, rule, umask_);
+  if (rule == MetadataRule::kArchive) {
+    HLFS_TRY_ASSIGN(metadata.xattrs, read_archived_xattrs(source_, job.paths.source, job.source));
+    remove_unsupported_xattrs(metadata.xattrs);
+  }
+  return metadata;
 }
 
 Result<std::optional<TreeEntry>> FileCopier::find_target(const std::string& path) {
@@ -269,7 +334,7 @@ Status FileCopier::write_file(const Job& job, const FileMetadata& metadata,
 }
 
 Status FileCopier::replace_file(const Job& job, const CreateFunction& create) {
-  const std::string temporary_path = make_temporary_path(job.target_path);
+  const std::string temporary_path = make_marked_temporary_path(job.target_path, options_.temporary_marker);
   Status status = create(temporary_path);
   if (has_error(status, ErrorCode::kExists)) return status;
   if (status && defers_rename(job)) {
@@ -283,14 +348,32 @@ Status FileCopier::replace_file(const Job& job, const CreateFunction& create) {
   return status;
 }
 
-Status FileCopier::create_or_replace_file(const Job& job, const CreateFunction& create) {
-  if (defers_rename(job)) return replace_file(job, create);
+Status FileCopier::create_or_replace_file(const Job& job, bool has_target, const CreateFunction& create) {
+  if (has_target || defers_rename(job)) return replace_file(job, create);
   Status status = create(job.target_path);
   return has_error(status, ErrorCode::kExists) ? replace_file(job, create) : status;
 }
 
+bool FileCopier::keeps_links(const Job& job) const {
+  return options_.metadata_rule != MetadataRule::kWrite && job.source.attributes.link_count() > 1;
+}
+
 bool FileCopier::defers_rename(const Job& job) const {
   return options_.defer_rename && is_regular_file(job.source.attributes);
+}
+
+Result<bool> has_equal_content(const OpenEntry& source, const OpenEntry& target) {
+  for (uint64_t offset = 0; offset < source.attributes.size(); offset += kTransferBlockBytes) {
+    HLFS_TRY_ASSIGN(const Buffer source_data, source.file->read(offset, kTransferBlockBytes));
+    HLFS_TRY_ASSIGN(const Buffer target_data, target.file->read(offset, kTransferBlockBytes));
+    if (source_data.get_view() != target_data.get_view()) return false;
+  }
+  return true;
+}
+
+std::string make_marked_temporary_path(const std::string& final_path, std::string_view marker) {
+  std::string path = make_temporary_path(final_path);
+  return path.replace(path.size() - kTemporarySuffixLength, marker.size(), marker);
 }
 
 bool is_same_file_error(const Error& error) { return error.message == kSameFileMessage; }

@@ -18,9 +18,13 @@ class FileCopier {
   // recursive, reads the content of a local pipe, socket or device.
   Status copy_operand(const OpenEntry& source, const CopyPaths& paths);
   // `target_directory` is the parent of the target, or null if the caller does not have it.
-  Status copy_entry(const OpenEntry& source, const CopyPaths& paths, const Attributes* target_directory);
+  Status copy_entry(const OpenEntry& source, const CopyPaths& paths, const Attributes* target_directory,
+                    bool expects_new_target);
   // Writes everything that `descriptor` delivers to the target, by MetadataRule::kWrite.
   Status copy_stream(int descriptor, const CopyPaths& paths);
+
+  // For an equal `target` of a source with several names. Returns false if it must become a link to another copy.
+  bool adopt_copy(const TreeEntry& source, const std::string& target_path, const TreeEntry& target);
 
   // Whether `source`, which was read earlier, and `target` are one file. A mount makes that possible for two trees.
   Result<bool> is_same_file(const CopyPaths& paths, const TreeEntry& source, const TreeEntry& target);
@@ -40,14 +44,19 @@ class FileCopier {
     std::mutex mutex;
     std::string path;
     std::optional<FileIdentity> identity;
+    uint64_t name_count = 0;  // Guarded by FileCopier::mutex_.
   };
 
   using CreateFunction = std::function<Status(const std::string& path)>;
 
+  // Saves the lookup of a target that is probably new. Returns false if the file needs run_job().
+  Result<bool> try_create_file(const Job& job);
   Status run_job(const Job& job);
+  std::shared_ptr<FirstCopy> get_first_copy(const TreeEntry& source);
+  void count_linked_name(const TreeEntry& source);
   Status copy_or_link_file(const Job& job);
   Status copy_file(const Job& job);
-  Status copy_content(const Job& job, const FileMetadata& metadata);
+  Status copy_content(const Job& job, const FileMetadata& metadata, bool has_target);
   Status copy_data_ranges(const Job& job, TreeFile& target);
   Result<uint64_t> copy_range(const Job& job, TreeFile& target, uint64_t offset, uint64_t end);
   Status record_progress(const Job& job, uint64_t offset, uint64_t byte_count);
@@ -58,7 +67,8 @@ class FileCopier {
   // Runs `create` on a temporary path, and renames that to the target.
   Status replace_file(const Job& job, const CreateFunction& create);
   // For a `create` whose file is complete at once.
-  Status create_or_replace_file(const Job& job, const CreateFunction& create);
+  Status create_or_replace_file(const Job& job, bool has_target, const CreateFunction& create);
+  bool keeps_links(const Job& job) const;
   bool defers_rename(const Job& job) const;
 
   FileTree& source_;
@@ -67,8 +77,19 @@ class FileCopier {
   TransferProgress& progress_;
   const uint32_t umask_ = read_umask();
   std::mutex mutex_;
-  std::map<FileIdentity, FirstCopy> first_copies_;
+  std::map<FileIdentity, std::shared_ptr<FirstCopy>> first_copies_;
 };
+
+inline constexpr size_t kTemporarySuffixLength = 6;
+
+// Like make_temporary_path, but the random suffix starts with `marker`.
+std::string make_marked_temporary_path(const std::string& final_path, std::string_view marker);
+
+// Whether the remaining files would fail too.
+inline bool ends_copy(const Error& error) { return !is_permanent(error.code) || error.code == ErrorCode::kNoSpace; }
+
+// For regular files of one size.
+Result<bool> has_equal_content(const OpenEntry& source, const OpenEntry& target);
 
 // Whether a copy failed because its source is its target.
 bool is_same_file_error(const Error& error);

@@ -52,6 +52,7 @@ void RaftNode::advance_membership(Instant now) {
   if (!is_leading() ||
       commit_index_ < std::max(get_leader_role().term_start_index, log_.get_latest_configuration_index()))
     return;
+  if (is_membership_frozen_) return;
   if (placement_.members.empty() || placement_.version < get_configuration().placement_version()) return;
   if (is_sole_leader() && !sole_voter_may_grow_) return;
   std::optional<proto::Configuration> configuration = plan_configuration(now);

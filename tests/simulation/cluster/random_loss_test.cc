@@ -3,11 +3,14 @@
 
 #include <cstdlib>
 
+#include "admin/cluster_restore.h"
+#include "fsck/rebuild.h"
 #include "fsck/rebuild_plans.h"
 #include "history/workload/operations.h"
 #include "simulation/cluster/data_loss.h"
 #include "simulation/cluster/three_voters.h"
 #include "support/assertions.h"
+#include "support/expected_events.h"
 
 namespace hlfs::history {
 namespace {
@@ -183,7 +186,7 @@ Task<Status> read_reachable_contents(Client& client, FileId directory_id, std::s
 }
 
 // With `loses_logs`, three or more servers lose their logs. Otherwise one server lags, and two lose their disks.
-void lose_writes(SimulatedCluster& cluster, LossWorkload& workload, bool loses_logs) {
+void lose_writes(SimulatedCluster& cluster, LossWorkload& workload, bool loses_logs, Instant& loss_time) {
   Simulator& simulator = cluster.get_simulator();
   AdminClient& admin = cluster.get_admin();
   const auto server_count = static_cast<int64_t>(cluster.get_server_count());
@@ -216,6 +219,7 @@ void lose_writes(SimulatedCluster& cluster, LossWorkload& workload, bool loses_l
   simulator.run_for(simulator.generate_duration(1s, 12s));
   workload.stop_tasks();
 
+  loss_time = simulator.get_time();
   for (const ServerId id : lost_ids) {
     cluster.get_server(id).crash();
     SimulatedDrive& drive = cluster.get_server(id).get_drive();
@@ -231,14 +235,21 @@ void lose_writes(SimulatedCluster& cluster, LossWorkload& workload, bool loses_l
 // Finds the files that are moving for at least the second time. Such a move may have replaced a retained copy.
 struct RepeatedMoves {
   Task<> record_step(ProtocolStep step) {
-    if (step.name == "move.selected" && moved_ids.contains(step.file_id)) moving_ids.insert(step.file_id);
+    if (step.name == "move.selected" && moved_ids.contains(step.file_id)) end_times[step.file_id] = Instant::max();
     if (step.name == "move.committed") moved_ids.insert(step.file_id);
-    if (step.name == "repair.started") moving_ids.erase(step.file_id);
+    // The destination has proposed the move's resolution as a deferred log entry.
+    if (const auto found = end_times.find(step.file_id); step.name == "repair.started" && found != end_times.end())
+      found->second = std::min(found->second, simulator.get_time() + ReplicationOptions().deferral_delay + 10ms);
     co_return;
   }
+  bool is_moving(FileId file_id, Instant time) const {
+    const auto found = end_times.find(file_id);
+    return found != end_times.end() && time < found->second;
+  }
 
+  Simulator& simulator;
   std::set<FileId> moved_ids;
-  std::set<FileId> moving_ids;
+  std::map<FileId, Instant> end_times;
 };
 
 class RandomLossTest : public testing::TestWithParam<int> {};
@@ -250,9 +261,10 @@ TEST_P(RandomLossTest, RebuildLeavesNoViolationAndDiscardsNoContent) {
   LossWorkload workload(cluster);
   workload.create_old_files();
   const bool loses_logs = seed % 2 == 0;
-  RepeatedMoves moves;
+  RepeatedMoves moves{cluster.get_simulator()};
   cluster.set_step_hook([&moves](ProtocolStep step) { return moves.record_step(step); });  // Until the loss.
-  ASSERT_NO_FATAL_FAILURE(lose_writes(cluster, workload, loses_logs));
+  Instant loss_time;
+  ASSERT_NO_FATAL_FAILURE(lose_writes(cluster, workload, loses_logs, loss_time));
   if (seed / 2 % 2 == 0) {
     ASSERT_OK(serve_without_rebuild(cluster));
     workload.start_tasks();
@@ -269,7 +281,7 @@ TEST_P(RandomLossTest, RebuildLeavesNoViolationAndDiscardsNoContent) {
   ASSERT_OK(cluster.run_task(read_reachable_contents(cluster.add_client().get_client(), kRootId, contents)));
   for (const std::string& content : stored_contents) EXPECT_TRUE(contents.contains(content)) << content.substr(0, 8);
   for (const auto& [file_id, content] : workload.get_old_contents()) {
-    const bool may_be_only_on_lost_disks = !loses_logs && moves.moving_ids.contains(file_id);
+    const bool may_be_only_on_lost_disks = !loses_logs && moves.is_moving(file_id, loss_time);
     EXPECT_TRUE(contents.contains(content) || may_be_only_on_lost_disks) << "old file " << content.substr(0, 8);
   }
 }
@@ -280,6 +292,101 @@ int get_seed_count() {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomLossTest, testing::Range(0, get_seed_count()));
+
+// Saves the servers' drives one after the other under load and moves, and restores them. Returns the old files that
+// were in the first image.
+std::set<FileId> restore_staggered_images(SimulatedCluster& cluster, LossWorkload& workload) {
+  Simulator& simulator = cluster.get_simulator();
+  Router& router = cluster.get_admin().get_router();
+  const size_t server_count = cluster.get_server_count();
+  const ServerId first_server(simulator.generate_integer(0, static_cast<int64_t>(server_count) - 1));
+  simulator.run_for(2s);
+  std::set<FileId> saved_ids;
+  for (const auto& [file_id, content] : workload.get_old_contents()) {
+    ShardCall call = make_read_call(router, file_id);
+    const uint32_t home = cluster.run_task(router.call_home(file_id, call))->shard();
+    if (contains_id(cluster.fetch_map().value()->shards(static_cast<int>(home)).members(), first_server))
+      saved_ids.insert(file_id);
+  }
+  std::map<size_t, std::shared_ptr<const DriveImage>> images;
+  images[first_server] = cluster.get_server(first_server).get_drive().save_image();
+  workload.start_tasks();
+  proto::ChangeClusterRequest change;
+  change.mutable_server_change()->set_server_id(simulator.generate_integer(0, static_cast<int64_t>(server_count) - 1));
+  change.mutable_server_change()->set_weight(3);
+  for (size_t offset = 1; offset < server_count; ++offset) {
+    if (offset == 1 + cluster.get_options().seed % 4)
+      EXPECT_OK(cluster.run_task(cluster.get_admin().change_cluster(change)));
+    simulator.run_for(simulator.generate_duration(0s, offset + 1 < server_count ? 1s : 20s));
+    const size_t index = (first_server + offset) % server_count;
+    images[index] = cluster.get_server(index).get_drive().save_image();
+  }
+  simulator.run_for(1s);
+  workload.stop_tasks();
+  for (const auto& [index, image] : images) cluster.get_server(index).crash();
+  for (const auto& [index, image] : images) cluster.get_server(index).get_drive().restore_image(*image);
+  cluster.heal_faults();
+  return saved_ids;
+}
+
+void check_staggered_restore(uint64_t seed) {
+  SimulatedClusterOptions options = make_options(seed);
+  options.server_count = 4 + seed % 4;
+  options.server.shard.retention_interval = 500ms;
+  options.server.replication.flush_interval = 1s;
+  SimulatedCluster cluster(options);
+  Simulator& simulator = cluster.get_simulator();
+  LossWorkload workload(cluster);
+  workload.create_old_files();
+  const std::set<FileId> saved_ids = restore_staggered_images(cluster, workload);
+
+  std::string report;
+  const auto restore_and_rebuild = [&](bool accepts_missing_files) -> Task<Status> {
+    SimulatedProcess& process = simulator.add_process(fmt::format("restore{}", simulator.get_event_count()));
+    AdminClient admin(process, process.get_network(), {cluster.get_server(0).get_process().get_address()});
+    HLFS_CO_TRY(co_await restore_cluster(process, admin));
+    HLFS_CO_TRY(co_await rebuild_derived_rows(admin, {.accepts_missing_files = accepts_missing_files},
+                                              [&report](const std::string& line) { report += line + "\n"; }));
+    co_return Status{};
+  };
+  if (seed % 3 == 0) {
+    std::optional<Status> result;
+    TaskScope command;
+    command.spawn(store_result(restore_and_rebuild(false), result));
+    ASSERT_TRUE(simulator.run_until([&] { return result || !report.empty(); }, 5min));
+    simulator.run_for(simulator.generate_duration(0s, 5ms));
+    command.cancel_all();
+    for (size_t index = 0; index < cluster.get_server_count(); ++index) {
+      if (simulator.generate_boolean(0.5)) cluster.get_server(index).crash(CrashMode::kPowerLoss);
+    }
+    cluster.heal_faults();
+  }
+  report.clear();
+  if (const Status status = cluster.run_task(restore_and_rebuild(false)); !status) {
+    ASSERT_TRUE(has_error(status, ErrorCode::kNotFound)) << describe_error(status.error());
+    simulator.run_for(10s);  // The older copies must outlast this.
+    report.clear();
+    ASSERT_OK(cluster.run_task(restore_and_rebuild(true)));
+  } else {
+    ASSERT_THAT(report, testing::Not(testing::HasSubstr("missing")));
+  }
+  ASSERT_OK(cluster.check_convergence());
+  std::set<std::string> contents;
+  ASSERT_OK(cluster.run_task(read_reachable_contents(cluster.add_client().get_client(), kRootId, contents)));
+  for (const auto& [file_id, content] : workload.get_old_contents()) {
+    if (contents.contains(content)) continue;
+    EXPECT_FALSE(saved_ids.contains(file_id)) << fmt::format("{:#x}\n{}", file_id, report);
+    EXPECT_THAT(report, testing::HasSubstr(fmt::format("missing file={:#x}", file_id)));
+  }
+}
+
+TEST(RebuildTest, RestoreImportsMovedFilesFromOlderCopies) {
+  const ExpectedEvents events{"restore.file_imported"};
+  for (int seed = 0; seed < get_seed_count() / 4; ++seed) {
+    SCOPED_TRACE(seed);
+    check_staggered_restore(seed);
+  }
+}
 
 // Plans for random files without end, and commits every edit.
 Task<> expect_refused_commits(SimulatedCluster& cluster, const LossWorkload& workload, uint64_t& refusal_count) {

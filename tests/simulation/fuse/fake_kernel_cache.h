@@ -41,6 +41,7 @@ class FakeKernelCache final : public KernelCache {
   }
   Task<> finish_revalidations() override { co_return; }
   Task<> delete_entry(NodeId, std::string, NodeId) override { co_return; }
+  Task<bool> retain_inode(NodeId) override { co_return true; }
   Task<bool> wait_for_lock(NodeId directory_id) override {
     if (locked_node_ids.contains(directory_id)) co_await completion_.wait();
     co_return true;
@@ -55,6 +56,7 @@ class FakeKernelCache final : public KernelCache {
     refreshed_node_ids.push_back(address.node_id);
     co_return;
   }
+  Task<bool> is_mount_point_hidden() override { co_return is_detached; }
   bool is_own_thread(uint32_t thread_id) const override { return thread_id == kResolvingThreadId; }
 
   std::vector<NodeId> invalidated_node_ids;
@@ -65,6 +67,7 @@ class FakeKernelCache final : public KernelCache {
   std::vector<uint64_t> raised_sizes;
   std::optional<uint64_t> cached_size;
   bool is_size_blocked = false;
+  bool is_detached = false;
   std::set<NodeId> locked_node_ids;
   std::function<Task<bool>(std::vector<std::string>)> resolve_names;
   std::function<Task<>(NodeId, std::string)> revalidate_name;

@@ -35,12 +35,14 @@ class KernelNotifier final : public KernelCache {
   Task<> revalidate_entry(NodeAddress parent, std::string name) override;
   Task<> finish_revalidations() override;
   Task<> delete_entry(NodeId parent_id, std::string name, NodeId node_id) override;
+  Task<bool> retain_inode(NodeId node_id) override;
   Task<bool> wait_for_lock(NodeId node_id) override;
   Task<bool> resolve_path(std::vector<std::string> names) override;
   Task<> refresh_attributes(NodeAddress address) override;
   Task<std::optional<Attributes>> refresh_permissions(NodeAddress address) override;
   Task<bool> send_locked_request(NodeAddress address) override;
   Task<std::optional<uint64_t>> read_size(NodeAddress address) override;
+  Task<bool> is_mount_point_hidden() override;
   bool is_own_thread(uint32_t thread_id) const override;
 
  private:
