@@ -1,6 +1,7 @@
 #include "fsck/file_import.h"
 
 #include <algorithm>
+#include <array>
 #include <set>
 
 #include "cluster_map/inspection_methods.h"
@@ -14,6 +15,9 @@ namespace {
 
 constexpr size_t kFilesPerBatch = 64;
 constexpr Duration kReadTimeout = 1min;
+// An older copy has no leader, so a blob that it lacks, as a metadata member does, gives kUnreachable.
+constexpr std::array kErrorsOfOneCopy{ErrorCode::kCorruption, ErrorCode::kNotFound, ErrorCode::kIoError,
+                                      ErrorCode::kNoSpace, ErrorCode::kUnreachable};
 
 struct OlderCopy {
   ServerId server;
@@ -112,10 +116,7 @@ class FileImporter {
         report_line_(fmt::format("import file={:#x} from server={} shard={}: done", file_id, copy.server, copy.shard));
         co_return Status{};
       }
-      if (!has_error(status, ErrorCode::kCorruption) && !has_error(status, ErrorCode::kNotFound) &&
-          !has_error(status, ErrorCode::kIoError) && !has_error(status, ErrorCode::kNoSpace)) {
-        co_return status;
-      }
+      if (std::ranges::count(kErrorsOfOneCopy, status.error().code) == 0) co_return status;
       cause = fmt::format("its import from server {} failed: {}", copy.server, describe_error(status.error()));
     }
     co_return co_await report_missing_file(file_id, std::move(cause));

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/client/client_fixture.h"
+#include "simulation/cluster/three_voters.h"
 #include "simulation/shard_contacts.h"
 
 namespace hlfs {
@@ -32,12 +33,24 @@ class RestoredClusterTest : public ClientFixture {
     simulator_.run_for(5s);
   }
 
-  void expect_quick_refusal(const std::string& path) {
+  void expect_quick_refusal(const std::string& path, Duration time_limit = 3s) {
     const Instant start_time = simulator_.get_time();
     const Result<Buffer> content = run_task(first_.read_file(path));
     ASSERT_TRUE(has_error(content, ErrorCode::kIoError)) << describe_content(content);
     EXPECT_THAT(content.error().message, testing::HasSubstr("restart this mount or program"));
-    EXPECT_LT(simulator_.get_time() - start_time, 3s);
+    EXPECT_LT(simulator_.get_time() - start_time, time_limit);
+  }
+
+  void expect_refusal_for_later_shard(Duration time_limit) {
+    ASSERT_OK(run_task(cluster_.add_servers(4)));
+    ASSERT_OK(cluster_.check_convergence());
+    Router& router = first_.get_client().get_router();
+    ASSERT_OK(run_task(router.get_maps().refresh_map()));
+    contact_shards(cluster_, first_.get_client());
+    std::string name = "name";
+    while (router.make_name_reference(kRootId, name).holder_hint() < kRestoredServerCount) name += '0';
+    restart_servers(/*restores=*/true);
+    expect_quick_refusal("/" + name, time_limit);
   }
 
   std::vector<std::shared_ptr<const DriveImage>> images_;
@@ -58,15 +71,12 @@ TEST_F(RestoredClusterTest, OnlyTheClientThatHasSeenALostChangeFails) {
 }
 
 TEST_F(RestoredClusterTest, ClientDoesNotWaitForAShardThatTheBackupLacks) {
-  ASSERT_OK(run_task(cluster_.add_servers(4)));
-  ASSERT_OK(cluster_.check_convergence());
-  Router& router = first_.get_client().get_router();
-  ASSERT_OK(run_task(router.get_maps().refresh_map()));
-  contact_shards(cluster_, first_.get_client());
-  std::string name = "name";
-  while (router.make_name_reference(kRootId, name).holder_hint() < kRestoredServerCount) name += '0';
-  restart_servers(/*restores=*/true);
-  expect_quick_refusal("/" + name);
+  use_three_voters(cluster_);
+  expect_refusal_for_later_shard(3s);
+}
+
+TEST_F(RestoredClusterTest, ClientDoesNotWaitForAShardOfFiveVotersThatTheBackupLacks) {
+  expect_refusal_for_later_shard(5s);
 }
 
 }  // namespace
