@@ -19,3 +19,20 @@
 
 An unprivileged export first inherited the groups of setgid directories, as `get` does. Its second run then changed a directory whose parent had received that bit at the end of the first.
 The expected metadata now depends only on the source.
+
+## Measurements
+
+[The manual](../docs/using/sync.md#memory-and-speed) compares it with `rsync`. These runs had 100,000 files of 1 KiB, and 12 servers on tmpfs at a low priority, on 32 cores with a load of about 100.
+
+| | Seconds, in three runs | Client's CPU for each file | Peak memory |
+|---|---|---|---|
+| Import, 64 jobs | 7.6, 28, 43 | 120-140 us | 61-67 MiB (48-50 for 10,000 files) |
+| Import, 256 jobs | 7.9, 21, 26 | 125-135 us | 117-134 MiB |
+| Unchanged, 64 jobs | 1.8, 3.2, 4.0 | 34-36 us | 110 MiB (70 for 10,000 files) |
+| `hlfs du` | 2.1, 4.7, 4.9 | 20-23 us | 79 MiB (93 for 600,000 files) |
+
+The best runs import 13,000 files per second and check 54,000. The goals of 20,000 and 100,000 were not reached, and not tried on an idle machine. `hlfs du`, which sends only the lookups,
+suggests that one client's thread limits the check to roughly that rate; `--part` adds clients. A listing that returns attributes would remove the lookups.
+The `du` of 600,000 files took 377 s for 16 s of CPU time, while other tests ran at a higher priority. At normal priority, 180,000 files took 5.1 s.
+
+A tree of 3,068 names with hard links and extended attributes was imported and exported four times, with 103 kills at increasing delays, a growth and a server's crash. `rsync -naHXc` found no difference.

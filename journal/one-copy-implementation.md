@@ -68,5 +68,6 @@ Seconds, as the range of three alternating runs. Three servers on tmpfs and the 
 | `hlfs put -r`; `get -r` | 0.49-0.67; 0.30-0.36 | 0.51-0.52; 0.32-0.35 |
 | 300 calls of `put_file` | 0.77-0.82 | 2.1-2.3 |
 
-Single small files became slower. Without a `stat` of the target's parent, the last row is 1.6-1.9. The rest is inside the native call, which starts two threads and looks the
-target up twice; its cause is not isolated.
+Single small files first became slower: the native call started two threads, and looked the target up twice. Now the thread of a copy also runs its jobs, and a file of
+up to 16 KiB is created without a lookup. The client's CPU time for a `put_file` was 1.4 to 1.5 ms with the first change, and 1.0 to 1.2 ms with both. The median latency of 300 calls
+is 1.1 to 1.4 ms, against 3.1 to 3.2 ms with the Python implementation, in three alternating runs.
