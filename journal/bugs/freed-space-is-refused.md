@@ -9,3 +9,5 @@ Status: fixed
 - **Test:** `FreedSpaceTest.CreateSucceedsAsSoonAsTheDisksHaveSpace`.
 - **Cost:** Each refusal by a full shard takes 100 ms longer.
 - **Wrong guesses:** The log's spare segments and the client's cached space usage. Making the status wait would have fixed only the test.
+- **Limit:** A follower that has failed to store a blob counts as full until its next attempt, one lease duration later. If a majority is in that
+  state, a create is refused for that long. The test met this with another seed, since it filled the disks while the followers were still fetching its filler.

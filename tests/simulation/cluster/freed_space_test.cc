@@ -11,6 +11,8 @@ TEST(FreedSpaceTest, CreateSucceedsAsSoonAsTheDisksHaveSpace) {
   PathClient client(cluster.add_client().get_client());
   // The reserve, a tenth of the disk, must hold the log.
   ASSERT_OK(cluster.run_task(client.write_file("/filler", Buffer(std::string(128 << 20, 'y')))));
+  // A follower that lacked space for a blob stays full until its next attempt, so all of them store the filler first.
+  cluster.get_simulator().run_for(5s);
   const auto set_capacities = [&](uint64_t percent_of_usage) {
     for (size_t index = 0; index < cluster.get_server_count(); ++index) {
       SimulatedDrive& drive = cluster.get_server(index).get_drive();
