@@ -11,5 +11,7 @@ Status: fixed
 - **Fix:** `should_hide_link_target` keeps the source across requests. If the paths prove that the lookup is the target's, it reports a missing name, and the servers decide.
   The proof uses the consecutive lookups of directories, leased or not. The other calls are [a separate bug](unreadable-rename-sees-both-names.md).
   A `LINK` whose source was found under its target's name is refused and repeated.
+- **Incomplete at first:** `link(a, a)` still succeeded in 2 of 10,000 links of a recorded race between three mounts, which fails a fault test's history. By the code, an earlier call of the thread had found the
+  file under another name, and the mount linked that one. It now recognizes such a link by two lookups of one name with a `GETATTR` between them, and a repetition that meets the race again gets `ENOENT`.
 - **Cost:** A link whose target exists can need one more lookup.
-- **Tests:** `test_mount_link_errors.py`.
+- **Tests:** `test_mount_link_errors.py`, and `RoundTripTest.LinkOfARemovedNameToItselfFails`.

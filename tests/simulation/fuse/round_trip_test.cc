@@ -263,6 +263,25 @@ TEST_F(RoundTripTest, LinkChecksItsSourceNameAfterTwoLookupsOfItsTarget) {
                ErrorCode::kUnexpectedFile);
 }
 
+// An earlier call has found the file under another name, which the link must not take for its source.
+TEST_F(RoundTripTest, LinkOfARemovedNameToItselfFails) {
+  const std::string path = "/work/task/input";
+  for (const ErrorCode expected_code : {ErrorCode::kUnexpectedFile, ErrorCode::kNotFound}) {
+    ASSERT_OK(cluster_.run_task(other_.link(get_entry_name("/references/genome"), get_entry_name(path))));
+    if (expected_code == ErrorCode::kUnexpectedFile) {
+      begin_call({SYS_newfstatat}, {"/references/genome"});
+      resolve_path("/references/genome");
+      begin_call({SYS_linkat}, {path, path});
+    }
+    const Operand source = resolve_path(path);
+    ASSERT_OK(cluster_.run_task(other_.unlink(get_entry_name(path))));
+    const Operand target = resolve_path(path);
+    check_permission(target.parent_id);
+    EXPECT_ERROR(cluster_.run_task(changes_.link(caller_, source.node_id, target.parent_id, target.name)),
+                 expected_code);
+  }
+}
+
 TEST_F(RoundTripTest, RenameOfAReplacedSourceIsNotRefused) {
   create_file("/work/task/first");
   ASSERT_OK(cluster_.run_task(other_.rename(get_entry_name("/work/task/first"), get_entry_name("/work/task/moved"))));

@@ -58,6 +58,8 @@ struct LinkSource {
   EntryName name;
   FileId file_id;
   bool has_refused_target = false;  // The next GETATTR then resets it.
+  bool precedes_search = false;     // A GETATTR has followed, so the next lookup belongs to another path.
+  bool is_target = false;           // Such a lookup had this name too.
 };
 
 struct ThreadState {

@@ -25,9 +25,12 @@ Task<bool> should_hide_link_target(MountState& mount, uint32_t thread_id, const 
   // should_hide_rename_target has decided about the target of a rename.
   const bool is_rename = thread.rename_lookups && thread.rename_lookups->target;
   if (thread.link_source && (thread.link_source->call != call || is_rename)) thread.link_source.reset();
+  const EntryName entry{parent.file_id, name};
+  const bool repeats_source = thread.link_source && thread.link_source->name == entry &&
+                              (thread.link_source->precedes_search || thread.link_source->is_target);
+  if (repeats_source) thread.link_source->is_target = true;
   if (!file || is_rename || thread_id == 0 || (!call.is_link() && !call.is_unknown())) co_return false;
 
-  const EntryName entry{parent.file_id, name};
   // The kernel repeats a failed revalidation as a plain lookup.
   const bool is_target = mount.leased_paths.has_found_link_target(thread_id) ||
                          (thread.link_source && thread.link_source->has_refused_target);
@@ -43,7 +46,8 @@ Task<bool> should_hide_link_target(MountState& mount, uint32_t thread_id, const 
   if (is_target) {
     mount.threads.get_state(thread_id).link_source.reset();
   } else if (!is_directory(*file) && !(is_symlink(*file) && mount.threads.get_state(thread_id).link_source)) {
-    mount.threads.record_link_source(thread_id, {call, entry, get_file_id(*file)});
+    mount.threads.record_link_source(
+        thread_id, {.call = call, .name = entry, .file_id = get_file_id(*file), .is_target = repeats_source});
   }
   co_return false;
 }

@@ -135,8 +135,11 @@ Task<Result<NodeEntry>> NameChanges::link(Caller caller, NodeId node_id, NodeId 
     return mount_.client.link(source_name, target, source.file_id);
   };
   Result<Attributes> file = make_error(ErrorCode::kFileDeleted);
-  if (thread.link_source && thread.link_source->name == target && resolved_names.empty()) {
-    // The link of a name to itself has found the name, and then missed it.
+  if (thread.link_source && thread.link_source->name == target && thread.link_source->is_target &&
+      (!refusal || resolved_names.empty())) {
+    // The link of a name to itself has found the name, and then missed it. Only in a repetition are both
+    // lookups, and all `resolved_names`, those of this call.
+    if (refusal) co_return make_error(ErrorCode::kNotFound);
     file = make_error(ErrorCode::kUnexpectedFile);
   } else if (may_be_name && refusal && !refusal->paths) {
     // An unreadable call may be the link of a descriptor, which follows a repetition that the kernel has denied.

@@ -46,6 +46,7 @@ Task<Result<Attributes>> AttributeOperations::get_attributes(Caller caller, Node
   // A link requests the attributes of its source only after it has missed its target.
   const bool is_other_call = !node.is_directory() && thread.recent_lookups.get_latest_lookup().node_id == node_id;
   if (thread.link_source && (thread.link_source->has_refused_target || is_other_call)) thread.link_source.reset();
+  if (thread.link_source) thread.link_source->precedes_search = true;
   co_await mount_.sizes.prepare_stat(caller.thread_id, node);
   HLFS_CO_TRY_ASSIGN(Attributes attributes, co_await read_attributes(caller, node));
   co_await mount_.store_permissions(caller, node, attributes);

@@ -90,7 +90,10 @@ def test_link_of_a_name_to_itself_never_succeeds(directories):
     local, remote = directories
     os.mknod(remote / "other")
     with repeat_in_background(recreate_name):
-        error_numbers = {link_file(local / "name", local / "name") for _ in range(3000)}
+        error_numbers = set()
+        for _ in range(3000):
+            os.stat(local / "other")  # The thread's previous lookup finds the same file.
+            error_numbers.add(link_file(local / "name", local / "name"))
     assert error_numbers <= {errno.ENOENT, errno.EEXIST, errno.ESTALE}
 
 
