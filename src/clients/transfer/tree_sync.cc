@@ -59,6 +59,7 @@ class TreeSynchronizer {
   };
 
   using VisitPointer = std::shared_ptr<Visit>;
+  using ExtraNames = std::map<std::string_view, proto::FileType>;  // Of a target, which its source lacks.
 
   bool is_stopped() const { return is_aborted_ || progress_.is_canceled; }
   bool is_own_file(uint64_t key) const {
@@ -118,6 +119,7 @@ class TreeSynchronizer {
     if (target && !is_directory(target->attributes)) {
       return make_error(ErrorCode::kNotDirectory, "the target is no directory");
     }
+    if (target) HLFS_TRY(check_source_ancestors(*target));
     return sync_directory(nullptr, root_paths_, source, std::move(target));
   }
 
@@ -142,6 +144,17 @@ class TreeSynchronizer {
     HLFS_TRY_ASSIGN(const bool is_same, files_.is_same_file({paths.source, paths.target + "/."}, source, target));
     if (is_same) return make_error(ErrorCode::kInvalidArgument, "one of the source and the target contains the other");
     return {};
+  }
+
+  // Refuses a source within the target before any change. The traversal finds one behind a bind mount.
+  Status check_source_ancestors(const TreeEntry& target) {
+    std::optional<FileIdentity> child_identity;
+    for (std::string path = root_paths_.source;; path = join_path(path, "..")) {
+      const Result<TreeEntry> ancestor = source_.get_entry(path, FinalSymlink::kFollow);
+      if (!ancestor) return is_permanent(ancestor.error().code) ? Status() : Failure(ancestor.error());
+      if (std::exchange(child_identity, ancestor->get_identity()) == ancestor->get_identity()) return {};
+      HLFS_TRY(check_distinct({path, root_paths_.target}, *ancestor, target));
+    }
   }
 
   // Returns kNotFound in a dry run.
@@ -229,8 +242,8 @@ class TreeSynchronizer {
                       const std::vector<DirectoryEntry>& target_entries) {
     // In hash order, concurrent jobs would reach one shard at a time.
     std::ranges::sort(entries, std::greater(), &DirectoryEntry::name);
-    std::set<std::string_view> extra_names;
-    for (const DirectoryEntry& entry : target_entries) extra_names.insert(entry.name);
+    ExtraNames extra_names;
+    for (const DirectoryEntry& entry : target_entries) extra_names.emplace(entry.name, entry.type);
     std::vector<std::string> new_names;
     std::vector<std::string> common_names;
     for (const DirectoryEntry& entry : entries) {
@@ -349,11 +362,12 @@ class TreeSynchronizer {
   // ---- Removals ----
 
   void add_removal_jobs(const VisitPointer& visit, const std::vector<DirectoryEntry>& source_entries,
-                        const std::set<std::string_view>& extra_names) {
+                        const ExtraNames& extra_names) {
     std::optional<std::set<std::optional<std::string>>> foreign_stems;  // Of the files of other parts.
-    for (const std::string_view extra_name : extra_names) {
+    for (const auto& [extra_name, type] : extra_names) {
       const std::string name(extra_name);
-      if (const std::optional<std::string> stem = get_temporary_stem(name)) {
+      if (const std::optional<std::string> stem = get_temporary_stem(name);
+          stem && type != proto::FILE_TYPE_DIRECTORY) {
         if (!foreign_stems) {
           foreign_stems.emplace();
           for (const DirectoryEntry& entry : source_entries) {
@@ -369,8 +383,7 @@ class TreeSynchronizer {
   }
 
   Status remove_temporary_file(const VisitPointer& parent, const std::string& name) {
-    Status status = remove_file(*parent, join_path(parent->target.path, name));
-    return has_error(status, ErrorCode::kIsDirectory) ? Status() : status;
+    return remove_file(*parent, join_path(parent->target.path, name));
   }
 
   Status remove_extra_entry(const VisitPointer& parent, const std::string& name) {

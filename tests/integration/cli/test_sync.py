@@ -132,6 +132,13 @@ def test_sync_deletes_only_when_asked(sync):
     sync.check_trees()
 
 
+def test_directory_with_a_temporary_name_is_an_extra_entry(sync):
+    sync.run()
+    (sync.target / ".a.HsQabc/nested").mkdir(parents=True)
+    assert (sync.count_actions("--dry-run")[2], sync.count_actions("--delete")[2]) == (0, 2)
+    sync.check_trees()
+
+
 def test_dry_run_creates_no_target(sync):
     assert sync.count_actions("--dry-run") == (NAME_COUNT, 0, 0, 0)
     assert not sync.target.exists()
@@ -193,10 +200,12 @@ def test_sync_between_nested_directories_keeps_its_source(mounted_cluster, direc
     root = directories[0]
     (root / "runs/1").mkdir(parents=True)
     (root / "runs/1/file").write_text("content")
+    (root / "other").touch()
     prefixes = [root, f"hlfs:/{root.name}"][::1 if is_import else -1]
     result = mounted_cluster.run("sync", "--delete", f"{prefixes[0]}/{source}", f"{prefixes[1]}/{target}", check=False)
     assert (result.returncode, "contains the other" in result.stderr) == (1, True)
     assert (root / "runs/1/file").read_text() == "content"
+    assert sorted(os.listdir(root)) == ["other", "runs"]
 
 
 def test_sync_reports_an_acl_and_grants_nothing_that_it_denies(mounted_cluster, directories, tmp_path):
