@@ -629,9 +629,9 @@ TEST_F(NameRaceTest, DirectoryIsMonitoredOnlyWhileScansFindAReference) {
   resolve_name("unused");
   processes_.references = {{held_id}};
   MountState& mount = file_system_.get_state();
-  EXPECT_EQ(mount.references.list_directories().size(), 2);
+  EXPECT_EQ(mount.references.list_monitored_directories().size(), 2);
   cluster_.get_simulator().run_for(10s);
-  EXPECT_EQ(mount.references.list_directories(), std::vector{&mount.nodes.get_node(held_id)});
+  EXPECT_EQ(mount.references.list_monitored_directories(), std::vector{&mount.nodes.get_node(held_id)});
 }
 
 TEST_F(NameRaceTest, EntryOfAWorkingDirectoryIsRestoredAfterAFailedLookup) {

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "common/event_counter.h"
 #include "fuse/caller/path_arguments.h"
 #include "fuse/session/file_system.h"
 #include "simulation/fuse/fake_kernel_cache.h"
@@ -135,6 +136,18 @@ class RoundTripTest : public testing::Test {
     return count_round_trips();
   }
 
+  // Omits the one renewal of a lease that was used shortly before its renewal time.
+  uint64_t count_idle_renewals() {
+    cluster_.get_simulator().run_for(1s);
+    const uint64_t initial_count = get_event_counts()["client.lease_renewed"];
+    cluster_.get_simulator().run_for(2s);
+    return get_event_counts()["client.lease_renewed"] - initial_count;
+  }
+  bool has_lease(const std::string& path) {
+    const EntryName name = get_entry_name(path);
+    return mount_.get_client().find_lease(name, mount_.get_process().get_time()).has_value();
+  }
+
   const Caller caller_{.user_id = 1000, .thread_id = 100};
   Instant start_time_;
   MountedFileSystem* active_file_system_ = nullptr;
@@ -160,6 +173,48 @@ TEST_F(RoundTripTest, MutationsOfATaskTakeAtMostFourRoundTrips) {
   EXPECT_EQ(remove("/work/task/scratch", /*is_directory=*/true), 3);
   EXPECT_EQ(remove("/work/task/output"), 3);
   EXPECT_EQ(remove("/work/task/input"), 4);
+}
+
+TEST_F(RoundTripTest, DirectoriesThatNoProcessHoldsCauseNoRenewals) {
+  cluster_.get_simulator().run_for(10s);
+  create_node("/work/task/scratch", proto::FILE_TYPE_DIRECTORY);
+  create_file("/work/task/scratch/output");
+  rename("/work/task/scratch", "/work/task/result");
+  EXPECT_EQ(count_idle_renewals(), 0);
+}
+
+TEST_F(RoundTripTest, PathDescriptorKeepsItsDirectoriesLeased) {
+  cluster_.get_simulator().run_for(10s);
+  for (const auto& [path, directory] : {std::pair("/work/task", "/work/task"), {"/references/genome", "/references"}}) {
+    begin_call({SYS_openat, {0, 0, O_PATH}}, {path});
+    const NodeId node_id = resolve_path(path).node_id;
+    processes_.references = {{node_id}};
+    cluster_.get_simulator().run_for(1min);
+    EXPECT_TRUE(has_lease(directory)) << path;
+    processes_.references.clear();
+    cluster_.get_simulator().run_for(10s);
+    EXPECT_EQ(count_idle_renewals(), 0) << path;
+    // No scan has found this one yet.
+    resolve_path(path);
+    EXPECT_GT(count_idle_renewals(), 0) << path;
+    cluster_.get_simulator().run_for(10s);
+  }
+}
+
+TEST_F(RoundTripTest, OpenFileKeepsTheDirectoriesOfItsLinkLeased) {
+  link("/references/genome", "/work/task/input");
+  cluster_.get_simulator().run_for(10s);
+  begin_call({SYS_openat, {0, 0, O_RDONLY}}, {"/work/task/input"});
+  const NodeId node_id = resolve_path("/work/task/input").node_id;
+  ASSERT_OK_AND_ASSIGN(FileHandle * handle,
+                       cluster_.run_task(file_system_.get_open_operations().open_file(caller_, node_id, O_RDONLY)));
+  begin_call({SYS_newfstatat}, {"/references/genome"});
+  resolve_path("/references/genome");
+  cluster_.get_simulator().run_for(1min);
+  for (const char* path : {"/work", "/work/task"}) EXPECT_TRUE(has_lease(path)) << path;
+  ASSERT_OK(cluster_.run_task(file_system_.get_open_files().release_file(*handle)));
+  cluster_.get_simulator().run_for(2s);
+  EXPECT_EQ(count_idle_renewals(), 0);
 }
 
 TEST_F(RoundTripTest, StatTakesOneRoundTrip) {

@@ -191,6 +191,11 @@ bool SystemCall::may_follow_link_source() const {
 
 bool SystemCall::changes_directory() const { return is_one_of(number, {SYS_chdir, SYS_fchdir, SYS_chroot}); }
 
+bool SystemCall::may_leave_hidden_reference() const {
+  if (changes_directory() || number == SYS_openat2 || (get_open_flags().value_or(0) & O_PATH) != 0) return true;
+  return !has_path_arguments() && !resolves_no_path() && !is_one_of(number, {SYS_listxattr, SYS_llistxattr});
+}
+
 bool SystemCall::may_read_times() const {
   return is_stat() || number == SYS_statx || (!has_path_arguments() && !changes_directory());
 }

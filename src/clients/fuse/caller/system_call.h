@@ -46,6 +46,9 @@ struct SystemCall {
   // For a link: whether it may follow a symbolic link at the end of its source path.
   bool may_follow_link_source() const;
   bool changes_directory() const;
+  // Whether the thread may afterwards refer to a resolved node without an OPEN or OPENDIR: through O_PATH, its working
+  // directory or a mount. True for all calls that are not known to leave none.
+  bool may_leave_hidden_reference() const;
   bool may_read_times() const;
   // Whether read_path_arguments knows which arguments are the paths.
   bool has_path_arguments() const;

@@ -85,6 +85,7 @@ struct FileHandle {
   AioRemainder aio_remainder;
   std::set<uint64_t> io_uring_write_offsets;        // Of the writes that may have left the position unchanged.
   std::optional<uint32_t> failed_writer_thread_id;  // Unless the latest direct write has succeeded.
+  ScopeGuard path_reference;                        // See NodeReferences::register_open_file.
 
   bool is_writable() const { return access_mode != O_RDONLY; }
   // The kernel sends no FSYNC for the synchronous writes of such a handle.

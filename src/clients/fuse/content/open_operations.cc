@@ -31,6 +31,10 @@ Task<> retain_pages(MountState& mount, Node& node, const Attributes& file) {
 Task<Result<FileHandle*>> OpenOperations::open_file(Caller caller, NodeId node_id, int flags) {
   Node& node = mount_.nodes.get_node(node_id);
   mount_.observe_request(caller, node);
+  // Another thread may have looked up another link since.
+  const auto& lookup = mount_.threads.get_recent_lookups(caller.thread_id).get_latest_lookup();
+  ScopeGuard path_reference =
+      mount_.references.register_open_file(node_id, lookup.node_id == node_id ? lookup.parent_id : node.parent_id);
   mount_.threads.take_state(caller.thread_id, node.file_id);
   mount_.refused_calls.remove_refusals(caller.thread_id);
   if (node.is_private) co_return mount_.refuse_private_node(caller, node);  // It would have a second page cache.
@@ -46,7 +50,9 @@ Task<Result<FileHandle*>> OpenOperations::open_file(Caller caller, NodeId node_i
   caller = node.permissions.select_access_checks(caller, file->get_cached_attributes());
   HLFS_CO_TRY(co_await open_files_.prepare_existing_file(caller, *file, flags));
   if (expects_read) co_await retain_pages(mount_, node, file->get_cached_attributes());
-  co_return co_await open_files_.open_handle(node, std::move(file), flags, caller.thread_id);
+  FileHandle* handle = co_await open_files_.open_handle(node, std::move(file), flags, caller.thread_id);
+  handle->path_reference = std::move(path_reference);
+  co_return handle;
 }
 
 Task<Result<CreatedFile>> OpenOperations::create_file(Caller caller, NodeId parent_id, std::string name,
@@ -73,6 +79,7 @@ Task<Result<CreatedFile>> OpenOperations::create_file(Caller caller, NodeId pare
   NodeEntry entry = mount_.add_entry(caller, parent, name, file->get_cached_attributes());
   Node& node = mount_.nodes.get_node(entry.node_id);
   FileHandle* handle = co_await open_files_.open_handle(node, std::move(file), flags, caller.thread_id);
+  handle->path_reference = mount_.references.register_open_file(node.id, parent_id);
   entry.attributes.set_size(node.content.size_bounds.get_expected_range().minimum);
   co_return CreatedFile{std::move(entry), handle};
 }

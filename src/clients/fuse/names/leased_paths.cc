@@ -349,6 +349,7 @@ Task<Result<Attributes>> LeasedPaths::get_directory_attributes(const Caller& cal
     if (walk->call.changes_directory()) co_await monitor_.enter_directory(directory);
     if (walk->call.is_unreadable()) monitor_.mark_held(directory);
   }
+  if (walk->call.may_leave_hidden_reference()) monitor_.mark_possible(directory);
   walk->add_confirmed_directory(attributes);
   co_return attributes;
 }

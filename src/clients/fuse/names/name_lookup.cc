@@ -12,6 +12,12 @@ namespace {
 
 constexpr int kPrefetchingLookupsPerRead = 16;
 
+// The kernel opens a FIFO or a device without a request.
+bool may_leave_hidden_reference(const SystemCall& call, const Attributes& file) {
+  const bool is_special = !is_regular_file(file) && !is_directory(file) && !is_symlink(file);
+  return call.may_leave_hidden_reference() || (is_special && call.opens_file());
+}
+
 }  // namespace
 
 void NameLookup::expect_reads() { prefetching_lookup_count_ = kPrefetchingLookupsPerRead; }
@@ -97,7 +103,12 @@ Task<Result<NodeEntry>> NameLookup::resolve_name(const Caller& caller, Node& par
       mount_.nodes.find_entry(parent.id, name) == nullptr) {
     co_await follow_rename(caller, parent, name, get_file_id(*file));
   }
-  co_return mount_.add_entry(caller, parent, name, std::move(*file), visibility);
+  NodeEntry entry = mount_.add_entry(caller, parent, name, std::move(*file), visibility);
+  if (may_leave_hidden_reference(mount_.leased_paths.get_call(caller.thread_id), entry.attributes) &&
+      !mount_.kernel_cache.is_own_thread(caller.thread_id)) {
+    mount_.paths.mark_possible(mount_.nodes.get_node(entry.node_id));
+  }
+  co_return entry;
 }
 
 // Gives `name` to a held node of the directory in the same parent, because getcwd would fail in one of two nodes. The

@@ -50,7 +50,7 @@ ScopeGuard PathMonitor::register_change(Node* node) {
     --own_change_count_;
     if (Node* changed = nodes_.find_node(node_id)) {
       changed->is_being_changed = false;
-      start_check(*changed);
+      if (references_.get_level(*changed) > ReferenceLevel::kUsed) start_check(*changed);
     }
   });
 }
@@ -61,7 +61,7 @@ void PathMonitor::handle_recall(FileId directory_id) {
 
 void PathMonitor::start_checks() {
   confirmed_until_ = Instant::max();
-  for (const Node* node : references_.list_directories()) start_check(*node);
+  for (const Node* node : references_.list_monitored_directories()) start_check(*node);
 }
 
 void PathMonitor::start_check(const Node& node) {

@@ -1,6 +1,6 @@
 // Keeps the kernel's tree current above the directories that processes may reach without a lookup. The rule: the name
-// of every referenced directory is either confirmed by a lease, whose recall announces a move, or being checked. See
-// journal/fuse-paths.md.
+// of every referenced directory is either confirmed by a lease, whose recall announces a move, or being checked. A
+// directory that was only used gets no renewals, and is checked only after a recall. See journal/fuse-paths.md.
 #pragma once
 
 #include <cstdint>
@@ -27,6 +27,8 @@ class PathMonitor {
 
   // For a request after which a process may hold the directory without being visible to the scans.
   void mark_held(Node& directory) { references_.mark_node(directory, ReferenceLevel::kHeld); }
+  // For a call that may leave a reference to `node` which the next scans will find.
+  void mark_possible(Node& node) { references_.mark_node(node, ReferenceLevel::kPossible); }
   // For chdir. Waits for the repairs of the directory's path.
   Task<> enter_directory(Node& directory);
   // Before the kernel follows ".." from `directory`, whose current attributes are given. Waits until its entry has the

@@ -1,8 +1,7 @@
 #include "fuse/nodes/node_references.h"
 
 #include <algorithm>
-
-#include "runtime/synchronization.h"
+#include <boost/unordered/unordered_flat_set.hpp>
 
 namespace hlfs {
 namespace {
@@ -26,7 +25,16 @@ NodeReferences::NodeReferences(Runtime& runtime, NodeTable& nodes, ProcessInspec
 void NodeReferences::mark_node(Node& node, ReferenceLevel level) { extend_levels(node, level, kScansPerMark); }
 
 void NodeReferences::observe_request(uint32_t thread_id, Node& node) {
-  extend_levels(node, ReferenceLevel::kPossible, thread_id == 0 ? kScansPerInvisibleRequest : kScansPerMark);
+  if (thread_id == 0) return extend_levels(node, ReferenceLevel::kPossible, kScansPerInvisibleRequest);
+  mark_node(node, ReferenceLevel::kUsed);
+}
+
+ScopeGuard NodeReferences::register_open_file(NodeId file_node_id, NodeId parent_id) {
+  const std::pair key(file_node_id, parent_id);
+  ++open_file_counts_[key];
+  return ScopeGuard([this, key] {
+    if (--open_file_counts_.at(key) == 0) open_file_counts_.erase(key);
+  });
 }
 
 void NodeReferences::observe_release(NodeId directory_id) {
@@ -40,15 +48,20 @@ void NodeReferences::observe_move(const Node& directory) {
 void NodeReferences::extend_levels(Node& node, ReferenceLevel level, uint32_t scan_count) {
   if (level == ReferenceLevel::kNone) return;
   const uint32_t expiry = finished_scan_count_ + scan_count;
-  const auto level_count = static_cast<size_t>(level);
   for (Node* marked = &node; marked != nullptr && marked->id != kRootNodeId;
        marked = nodes_.find_node(marked->parent_id)) {
+    const auto level_count = static_cast<size_t>(level);
     auto& expiries = marked->reference_expiries;
     if (expiries[level_count - 1] >= expiry) return;
     latest_expiry_ = std::max(latest_expiry_, expiry);
     for (size_t index = 0; index < level_count; ++index) expiries[index] = std::max(expiries[index], expiry);
-    if (!marked->is_directory()) return;
-    if (directories_.emplace(marked->file_id, marked->id).second) on_directory_referenced(*marked);
+    if (!marked->is_directory()) {
+      // The directories of an open file need no mark, which would outlast it.
+      if (level == ReferenceLevel::kUsed || marked->content.handle_count != 0) return;
+      level = ReferenceLevel::kPossible;
+    } else if (level > ReferenceLevel::kUsed && marked_directory_ids_.insert(marked->id).second) {
+      on_directory_referenced(*marked);
+    }
   }
 }
 
@@ -58,20 +71,33 @@ ReferenceLevel NodeReferences::get_level(const Node& node) const {
   return open_counts_.contains(node.id) ? std::max(level, ReferenceLevel::kHeld) : level;
 }
 
-std::vector<Node*> NodeReferences::list_directories() {
+std::vector<Node*> NodeReferences::list_monitored_directories() {
   std::vector<Node*> directories;
-  for (const auto& [file_id, node_id] : directories_) {
-    if (Node* node = nodes_.find_node(node_id)) directories.push_back(node);
+  boost::unordered_flat_set<NodeId> listed_ids;
+  const auto add_path = [&](NodeId directory_id) {
+    Node* node = nodes_.find_node(directory_id);
+    if (node != nullptr) mark_node(*node, ReferenceLevel::kUsed);
+    for (; node != nullptr && node->id != kRootNodeId && listed_ids.insert(node->id).second;
+         node = nodes_.find_node(node->parent_id)) {
+      directories.push_back(node);
+    }
+  };
+  for (const auto& [node_id, open_count] : open_counts_) add_path(node_id);
+  for (const auto& [key, open_count] : open_file_counts_) {
+    add_path(key.second);
+    // This mount may have renamed the file.
+    if (const Node* file = nodes_.find_node(key.first)) add_path(file->parent_id);
+  }
+  for (const NodeId node_id : marked_directory_ids_) {
+    if (Node* node = nodes_.find_node(node_id); node != nullptr && !listed_ids.contains(node_id))
+      directories.push_back(node);
   }
   return directories;
 }
 
 std::vector<Node*> NodeReferences::list_directories(FileId file_id) {
-  std::vector<Node*> directories;
-  for (auto position = directories_.lower_bound({file_id, 0});
-       position != directories_.end() && position->first == file_id; ++position) {
-    if (Node* node = nodes_.find_node(position->second)) directories.push_back(node);
-  }
+  std::vector<Node*> directories = nodes_.find_nodes(file_id);
+  std::erase_if(directories, [this](const Node* node) { return get_level(*node) == ReferenceLevel::kNone; });
   return directories;
 }
 
@@ -99,9 +125,9 @@ Task<> NodeReferences::scan_processes() {
     on_reference_found(*node);
     if (node->is_directory()) on_directory_referenced(*node);
   }
-  std::erase_if(directories_, [this](const auto& element) {
-    const Node* node = nodes_.find_node(element.second);
-    return node == nullptr || get_level(*node) == ReferenceLevel::kNone;
+  std::erase_if(marked_directory_ids_, [this](NodeId node_id) {
+    const Node* node = nodes_.find_node(node_id);
+    return node == nullptr || get_level(*node) < ReferenceLevel::kPossible;
   });
 }
 

@@ -1,9 +1,11 @@
 // Which nodes a process may reach without a lookup: through a descriptor, a working directory or a mount.
 //
 // The kernel reports neither O_PATH descriptors nor the end of a working directory. But every reference begins with a
-// request for its node. So a node counts as referenced from each request until two scans of /proc have not found it.
+// request for its node. So a node counts as referenced from each call that can leave one until two scans of /proc have
+// not found it, and while it is open.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -13,7 +15,7 @@
 
 #include "fuse/caller/process_inspector.h"
 #include "fuse/nodes/node_table.h"
-#include "runtime/runtime.h"
+#include "runtime/synchronization.h"
 
 namespace hlfs {
 
@@ -21,21 +23,25 @@ class NodeReferences {
  public:
   NodeReferences(Runtime& runtime, NodeTable& nodes, ProcessInspector& processes);
 
-  // Raises the level of `node`, and of the ancestors of a directory, for two scans.
+  // Raises the level of `node` and its ancestors for two scans. Those of a file rise to at most kPossible.
   void mark_node(Node& node, ReferenceLevel level);
   // For a request of `thread_id` that names or returns `node`.
   void observe_request(uint32_t thread_id, Node& node);
+  // For as long as a file is open that was found in the directory `parent_id`.
+  ScopeGuard register_open_file(NodeId file_node_id, NodeId parent_id);
   void observe_open(NodeId directory_id) { ++open_counts_[directory_id]; }
   void observe_release(NodeId directory_id);
   // Passes the level of a directory on to its new ancestors.
   void observe_move(const Node& directory);
 
   ReferenceLevel get_level(const Node& node) const;
-  // Returns the directories whose level is above kNone: all of them, or the nodes of one.
-  std::vector<Node*> list_directories();
+  // Returns the directories whose names must stay current: those from kPossible up, and those on the paths of open
+  // nodes, which it marks as kUsed.
+  std::vector<Node*> list_monitored_directories();
+  // Returns the nodes of a directory whose level is above kNone.
   std::vector<Node*> list_directories(FileId file_id);
 
-  // Called when the level of a directory rises above kNone, and for each directory that a scan finds.
+  // Called when the level of a directory rises above kUsed, and for each directory that a scan finds.
   std::function<void(Node&)> on_directory_referenced;
   // Called for each reference that a scan finds.
   std::function<void(Node&)> on_reference_found;
@@ -50,8 +56,9 @@ class NodeReferences {
   ProcessInspector& processes_;
   uint32_t finished_scan_count_ = 0;  // A level applies while this is below its element of Node::reference_expiries.
   uint32_t latest_expiry_ = 0;
-  std::set<std::pair<FileId, NodeId>> directories_;
-  std::map<NodeId, uint32_t> open_counts_;
+  std::set<NodeId> marked_directory_ids_;   // From kPossible up.
+  std::map<NodeId, uint32_t> open_counts_;  // Of directories.
+  boost::unordered_flat_map<std::pair<NodeId, NodeId>, uint32_t> open_file_counts_;  // By node and parent.
   TaskScope tasks_;
 };
 

@@ -27,8 +27,9 @@ inline constexpr NodeId kRootNodeId = 1;
 enum class NodeVisibility : uint8_t { kPublic, kPrivate };
 
 // What is known about the references through which processes reach a node without a lookup. Each implies the lower
-// ones.
-enum class ReferenceLevel : uint8_t { kNone, kPossible, kHeld, kWorkingDirectory };
+// ones. kUsed: only a system call in progress or an open file may need the node. kPossible: a call may have left a
+// reference that the mount does not see.
+enum class ReferenceLevel : uint8_t { kNone, kUsed, kPossible, kHeld, kWorkingDirectory };
 
 struct Node;
 
@@ -68,7 +69,7 @@ struct Node {
   NodeContentState content;
   uint32_t kernel_link_count = 1;                // Belongs to LinkCounts.
   bool may_have_lower_link_count = false;        // The kernel may have discarded a reply that raised it.
-  std::array<uint32_t, 3> reference_expiries{};  // Belongs to NodeReferences.
+  std::array<uint32_t, 4> reference_expiries{};  // Belongs to NodeReferences.
 
   // Directories only.
   bool is_being_changed = false;  // A rename or rmdir through this mount is in progress.
