@@ -38,6 +38,25 @@ The cost is the renewal of a directory's lease for up to three seconds after its
 waits for this mount. A rename of a directory that the other mount had just used took a median of 9.5, 7.4 and 8.6 ms, and an `rmdir`
 6.1, 4.1 and 6.2 ms, at a load average of 70. Both took 41 to 44 ms at `5249ced`, which waited for its entry timeouts.
 
+## Renewals only for held directories
+
+The rule above renewed every directory that any request had passed, twice per second, for three scans: 3 to 30 s. A workflow uses each task directory briefly, so
+renewals were 82% of a mount's requests, and the loop that started them took 9 ms. The limit is no request for a directory that nobody holds.
+
+The mount reads each caller's system call anyway, and few calls can leave a reference that it does not see.
+
+| What the directory has | Renewals |
+|---|---|
+| Only ordinary calls (`kUsed`) | None. While the lookup's lease lasts, its recall still starts a repair, which covers calls in progress |
+| An open file or directory at or below it | Until the `RELEASE`. A file counts for the link through which it was opened, and for its latest name |
+| `O_PATH`, `openat2`, `chdir`, the open of a FIFO or device, or any call that is unknown or unreadable | For three scans, and while they find the reference |
+
+Open nodes are listed every 500 ms instead of being marked: a mark would outlast each short open by three scans. Leaving out open files was the first plan, and wrong:
+`/proc/PID/fd` then keeps a former path after a remote rename. It now follows for as long as the file is open, where it did for three scans.
+
+One case is later than before. A process that reopens an open descriptor through `/proc/self/fd` with `O_PATH`, and closes the original, sends no request for the new one.
+Its path in `/proc` follows a rename only from the next scan on. `..` and `fchdir` are still exact.
+
 ## Two races
 
 **The announcement.** A rename waits for the mounts that have asked for the directory's name since the recall. That request travels just before the

@@ -56,8 +56,8 @@ class NodeReferences {
   ProcessInspector& processes_;
   uint32_t finished_scan_count_ = 0;  // A level applies while this is below its element of Node::reference_expiries.
   uint32_t latest_expiry_ = 0;
-  std::set<NodeId> marked_directory_ids_;   // From kPossible up.
-  std::map<NodeId, uint32_t> open_counts_;  // Of directories.
+  std::set<NodeId> marked_directory_ids_;                                            // From kPossible up.
+  std::map<NodeId, uint32_t> open_counts_;                                           // Of directories.
   boost::unordered_flat_map<std::pair<NodeId, NodeId>, uint32_t> open_file_counts_;  // By node and parent.
   TaskScope tasks_;
 };
