@@ -2,6 +2,7 @@
 
 #include "namespace/entries.h"
 #include "namespace/recovery_offset.h"
+#include "namespace/sender_confirmation.h"
 
 namespace hlfs {
 namespace {
@@ -21,6 +22,13 @@ bool advance_merged_index(proto::Inode& directory, const proto::EntryChange& cha
   if (change.log_index() <= directory.merged_indexes(index)) return false;
   directory.set_merged_indexes(index, change.log_index());
   return true;
+}
+
+Task<Status> read_current_change(Shard& shard, Batch& rows, FileId directory_id, proto::EntryChange& change) {
+  // The change of an intent may already have been acknowledged.
+  HLFS_CO_TRY(co_await shard.locks.wait_for_current_writers(make_directory_lock(directory_id)));
+  change = read_entry_change(shard, rows, directory_id);
+  co_return Status{};
 }
 
 }  // namespace
@@ -55,12 +63,18 @@ bool merge_entry_changes(Inode& directory, const google::protobuf::RepeatedPtrFi
   return has_changed;
 }
 
+Task<Status> add_own_entry_change(Shard& shard, Request& request) {
+  proto::GetAttributes& message = *request.message.mutable_get_attributes();
+  const FileId directory_id{message.file_id()};
+  if (!request.rows.contains(make_range_key(directory_id))) co_return Status{};
+  const AccessSubjects subjects{make_subject(SubjectKind::kListing, directory_id)};
+  if (!begin_access(shard, request, subjects)) HLFS_CO_TRY(co_await wait_for_reservations(shard, subjects));
+  co_return co_await read_current_change(shard, request.rows, directory_id, *message.add_entry_changes());
+}
+
 Task<Status> handle_get_entry_change(Shard& shard, Request& request) {
   const FileId directory_id{request.message.get_entry_change().directory_id()};
-  // The change of an intent may already have been acknowledged.
-  HLFS_CO_TRY(co_await shard.locks.wait_for_current_writers(make_directory_lock(directory_id)));
-  *request.reply.mutable_entry_change() = read_entry_change(shard, request.rows, directory_id);
-  co_return Status{};
+  return read_current_change(shard, request.rows, directory_id, *request.reply.mutable_entry_change());
 }
 
 }  // namespace hlfs

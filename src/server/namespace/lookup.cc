@@ -29,9 +29,11 @@ void reply_with_name(NamespaceShard& shard, Request& request, FileId directory_i
     shard.leases.add_observer(directory_id, request.message.client_id(), request.call.get_channel());
 }
 
-void reply_with_holders(Request& request, FileId directory_id) {
+// A GetAttributes has merged the home's own change.
+void reply_with_holders(const Shard& shard, Request& request, FileId directory_id) {
   request.rows.scan_prefix(make_file_key(directory_id, FileRow::kGrant), [&](std::string_view key, std::string_view) {
-    request.reply.mutable_lookup()->add_holders(parse_grant_key(key));
+    const ShardId holder = parse_grant_key(key);
+    if (holder != shard.id || request.message.has_lookup()) request.reply.mutable_lookup()->add_holders(holder);
     return true;
   });
 }
@@ -39,7 +41,7 @@ void reply_with_holders(Request& request, FileId directory_id) {
 void reply_with_inode(NamespaceShard& shard, Request& request, Inode& inode, const proto::ReadOptions& options) {
   if (inode.is_directory()) {
     shard.accesses.record_access(make_subject(SubjectKind::kLease, inode.get_id()), request.message);
-    if (options.requests_holders()) reply_with_holders(request, inode.get_id());
+    if (options.requests_holders()) reply_with_holders(shard, request, inode.get_id());
     if (options.requests_lease() && inode.has_name()) {
       request.reply.mutable_lookup()->set_lease_ms(issue_directory_lease(shard, request, inode.get_id()));
     }
@@ -90,6 +92,11 @@ Task<Status> handle_get_attributes(NamespaceShard& shard, Request& request) {
   HLFS_CO_TRY(co_await shard.locks.wait_for_current_writers(make_shared_names_lock(file_id)));
   HLFS_CO_TRY(co_await shard.locks.wait_until_readable(make_inode_lock(file_id)));
   std::optional<Inode> inode = Inode::find(request.rows, file_id);
+  if (inode && inode->is_directory() && message.options().requests_holders()) {
+    HLFS_CO_TRY(co_await add_own_entry_change(shard, request));
+    HLFS_CO_TRY(co_await shard.locks.wait_until_readable(make_inode_lock(file_id)));
+    inode = Inode::find(request.rows, file_id);
+  }
   if (!inode) co_return make_missing_inode_error(shard, request.rows, file_id);
   if (inode->is_directory() && merge_entry_changes(*inode, message.entry_changes())) {
     HLFS_CO_TRY_ASSIGN(inode, co_await wait_for_writable_inode(shard, request.rows, file_id));

@@ -18,6 +18,8 @@ namespace {
 
 constexpr Duration kRoundTrip = 4ms;
 
+using RequestCounts = std::map<std::string, int64_t>;
+
 class RoundTripTest : public testing::Test {
  protected:
   struct Operand {
@@ -143,6 +145,28 @@ class RoundTripTest : public testing::Test {
     cluster_.get_simulator().run_for(2s);
     return get_event_counts()["client.lease_renewed"] - initial_count;
   }
+  // Returns the requests to leaders, other than pings, by operation. The shards' requests to each other are omitted.
+  RequestCounts count_requests(const std::function<void()>& call) {
+    RequestCounts counts;
+    const auto add_counts = [&](int sign) {
+      for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
+        const proto::ServerMetrics metrics = cluster_.get_server(index).find_server()->get_metrics();
+        for (const auto& latency : metrics.latencies())
+          counts[latency.operation()] += sign * static_cast<int64_t>(latency.count());
+      }
+    };
+    add_counts(-1);
+    call();
+    add_counts(1);
+    const std::set<std::string> operations{"lookup", "get_attributes", "get_entry_change", "create",
+                                           "link",   "rename",         "remove"};
+    std::erase_if(counts, [&](const auto& item) { return item.second == 0 || !operations.contains(item.first); });
+    return counts;
+  }
+  void stat_path(const std::string& path) {
+    begin_call({SYS_newfstatat}, {path});
+    check_permission(resolve_path(path).node_id);
+  }
   bool has_lease(const std::string& path) {
     const EntryName name = get_entry_name(path);
     return mount_.get_client().find_lease(name, mount_.get_process().get_time()).has_value();
@@ -215,6 +239,22 @@ TEST_F(RoundTripTest, OpenFileKeepsTheDirectoriesOfItsLinkLeased) {
   ASSERT_OK(cluster_.run_task(file_system_.get_open_files().release_file(*handle)));
   cluster_.get_simulator().run_for(2s);
   EXPECT_EQ(count_idle_renewals(), 0);
+}
+
+TEST_F(RoundTripTest, CallsBelowLeasedDirectoriesSendFewRequests) {
+  // Each call follows the expiry of all leases, and a stat that requests those of its path.
+  const auto count_warm_requests = [this](const std::function<void()>& call) {
+    cluster_.get_simulator().run_for(10s);
+    stat_path("/work/task");
+    return count_requests(call);
+  };
+  const std::string path = "/work/task/output";
+  EXPECT_EQ(count_warm_requests([&] { create_file(path); }), (RequestCounts{{"lookup", 1}, {"create", 1}}));
+  EXPECT_EQ(count_warm_requests([&] { stat_path(path); }), (RequestCounts{{"lookup", 1}}));
+  EXPECT_EQ(count_warm_requests([&] { stat_path("/work/task"); }), (RequestCounts{{"get_attributes", 1}}));
+  EXPECT_EQ(count_warm_requests([&] { rename(path, path + ".1"); }), (RequestCounts{{"lookup", 2}, {"rename", 1}}));
+  EXPECT_EQ(count_warm_requests([&] { link(path + ".1", path); }), (RequestCounts{{"lookup", 2}, {"link", 1}}));
+  EXPECT_EQ(count_warm_requests([&] { remove(path); }), (RequestCounts{{"lookup", 1}, {"remove", 1}}));
 }
 
 TEST_F(RoundTripTest, StatTakesOneRoundTrip) {
