@@ -40,3 +40,12 @@ Not tried: returning the holders with every lease, and collecting the indexes in
 
 Directory times in the linearizability model would make all operations in a directory conflict. `tests/history/directory_times.cc`
 instead compares each observation with the preceding one: equal if no change can lie between them, different if one must.
+
+## The home's own range
+
+Most directories are narrow, and their home is their only holder. Their `stat` still sent it three requests, or two once the client knew the holders. The home now reads its own
+change inside `GetAttributes`, with the same wait for intents and the same record of the access, so it takes one.
+
+A wide directory's `stat` still asks every other holder. The plan for it, which is not built: the home polls them, once for all waiting clients. After a few polls without a change,
+a holder logs that it must notify the home before its next change or intent, and the home then skips it. A holder without a range row needs no flag, because its
+`AcquireRange` notifies. The set of skipped holders is volatile, and is emptied by a change of the grants, the inode's generation or the cluster map.

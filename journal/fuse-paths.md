@@ -48,11 +48,12 @@ The mount reads each caller's system call anyway, and few calls can leave a refe
 | What the directory has | Renewals |
 |---|---|
 | Only ordinary calls (`kUsed`) | None. While the lookup's lease lasts, its recall still starts a repair, which covers calls in progress |
-| An open file or directory at or below it | Until the `RELEASE`. A file counts for the link through which it was opened, and for its latest name |
+| An open file or directory at or below it | Until the `RELEASE`. A file counts for the link through which it was opened, which this mount's renames move. After an open without a lookup, also for those of up to 7 other descriptors |
 | `O_PATH`, `openat2`, `chdir`, the open of a FIFO or device, or any call that is unknown or unreadable | For three scans, and while they find the reference |
 
 Open nodes are listed every 500 ms instead of being marked: a mark would outlast each short open by three scans. Leaving out open files was the first plan, and wrong:
 `/proc/PID/fd` then keeps a former path after a remote rename. It now follows for as long as the file is open, where it did for three scans.
+The first version used the file's latest name besides the opened one. A tester model found two sequences with a second link in which both were wrong.
 
 One case is later than before. A process that reopens an open descriptor through `/proc/self/fd` with `O_PATH`, and closes the original, sends no request for the new one.
 Its path in `/proc` follows a rename only from the next scan on. `..` and `fchdir` are still exact.

@@ -64,7 +64,6 @@ TEST_F(SlowClusterTest, PolledListingsNeedOneSnapshotAttemptEach) {
   ASSERT_TRUE(simulator_.run_until([&] { return listings.empty(); }, 5min));
   // Of about 85 shared snapshots. An attempt fails only while a leader of the home measures the holders.
   const uint64_t failure_count = get_event_counts()["listing.shared_snapshot_failed"] - initial_failure_count;
-  EXPECT_GE(failure_count, 1);
   EXPECT_LE(failure_count, 5);
   EXPECT_LT(to_seconds(total_latency_) / listing_count_, 2.5);
 }

@@ -158,8 +158,8 @@ class RoundTripTest : public testing::Test {
     add_counts(-1);
     call();
     add_counts(1);
-    const std::set<std::string> operations{"lookup", "get_attributes", "get_entry_change", "create",
-                                           "link",   "rename",         "remove"};
+    const std::set<std::string> operations{"lookup", "get_attributes", "get_entry_change", "create", "link",
+                                           "rename", "remove"};
     std::erase_if(counts, [&](const auto& item) { return item.second == 0 || !operations.contains(item.first); });
     return counts;
   }
@@ -239,6 +239,23 @@ TEST_F(RoundTripTest, OpenFileKeepsTheDirectoriesOfItsLinkLeased) {
   ASSERT_OK(cluster_.run_task(file_system_.get_open_files().release_file(*handle)));
   cluster_.get_simulator().run_for(2s);
   EXPECT_EQ(count_idle_renewals(), 0);
+}
+
+TEST_F(RoundTripTest, RenamedAndReopenedFileKeepsItsDirectoryLeased) {
+  const auto open_node = [this](NodeId node_id) {
+    return cluster_.run_task(file_system_.get_open_operations().open_file(caller_, node_id, O_RDONLY)).value();
+  };
+  begin_call({SYS_openat, {0, 0, O_RDONLY}}, {"/references/genome"});
+  const NodeId node_id = resolve_path("/references/genome").node_id;
+  FileHandle* first_handle = open_node(node_id);
+  rename("/references/genome", "/work/task/genome");
+  link("/work/task/genome", "/references/link");
+  begin_call({SYS_openat, {0, 1, O_RDONLY}}, {"/proc/self/fd/3"});
+  FileHandle* second_handle = open_node(node_id);
+  ASSERT_OK(cluster_.run_task(file_system_.get_open_files().release_file(*first_handle)));
+  cluster_.get_simulator().run_for(1min);
+  EXPECT_TRUE(has_lease("/work/task"));
+  ASSERT_OK(cluster_.run_task(file_system_.get_open_files().release_file(*second_handle)));
 }
 
 TEST_F(RoundTripTest, CallsBelowLeasedDirectoriesSendFewRequests) {

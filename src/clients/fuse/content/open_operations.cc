@@ -33,16 +33,17 @@ Task<Result<FileHandle*>> OpenOperations::open_file(Caller caller, NodeId node_i
   mount_.observe_request(caller, node);
   // Another thread may have looked up another link since.
   const auto& lookup = mount_.threads.get_recent_lookups(caller.thread_id).get_latest_lookup();
-  ScopeGuard path_reference =
-      mount_.references.register_open_file(node_id, lookup.node_id == node_id ? lookup.parent_id : node.parent_id);
+  const NodeId parent_id = lookup.node_id == node_id ? lookup.parent_id : node.parent_id;
   mount_.threads.take_state(caller.thread_id, node.file_id);
   mount_.refused_calls.remove_refusals(caller.thread_id);
   if (node.is_private) co_return mount_.refuse_private_node(caller, node);  // It would have a second page cache.
   const bool expects_read = (flags & O_ACCMODE) != O_WRONLY && (flags & O_TRUNC) == 0;
   if (expects_read) name_lookup_.expect_reads();
   std::unique_ptr<OpenFile> file;
-  if (const auto attributes =
-          co_await mount_.leased_paths.take_resolved_file(caller.thread_id, node.file_id, /*is_last_request=*/true)) {
+  const auto attributes =
+      co_await mount_.leased_paths.take_resolved_file(caller.thread_id, node.file_id, /*is_last_request=*/true);
+  ScopeGuard path_reference = mount_.references.register_open_file(node, parent_id, attributes.has_value());
+  if (attributes) {
     HLFS_CO_TRY_ASSIGN(file, co_await mount_.client.recall_and_open_file(*attributes));
   } else {
     HLFS_CO_TRY_ASSIGN(file, co_await mount_.client.open_file(node.file_id, expects_read));
@@ -79,7 +80,7 @@ Task<Result<CreatedFile>> OpenOperations::create_file(Caller caller, NodeId pare
   NodeEntry entry = mount_.add_entry(caller, parent, name, file->get_cached_attributes());
   Node& node = mount_.nodes.get_node(entry.node_id);
   FileHandle* handle = co_await open_files_.open_handle(node, std::move(file), flags, caller.thread_id);
-  handle->path_reference = mount_.references.register_open_file(node.id, parent_id);
+  handle->path_reference = mount_.references.register_open_file(node, parent_id, /*is_parent_certain=*/true);
   entry.attributes.set_size(node.content.size_bounds.get_expected_range().minimum);
   co_return CreatedFile{std::move(entry), handle};
 }

@@ -284,7 +284,11 @@ Task<Status> NameChanges::rename(Caller caller, NodeId parent_id, std::string na
     }
     if (Node* node = mount_.nodes.find_node(source_id); status && node != nullptr) {
       mount_.nodes.move_entry(*node, parent_id, name, new_parent, new_name);
-      if (node->is_directory()) mount_.references.observe_move(*node);
+      if (node->is_directory()) {
+        mount_.references.observe_move(*node);
+      } else {
+        mount_.references.observe_file_move(*node, parent_id);
+      }
     }
     if (!has_error(status, ErrorCode::kUnexpectedFile)) co_return status;
     HLFS_CO_TRY_ASSIGN(const bool is_source_reset, co_await reset_if_harmless(mount_, caller, preconditions.source_id));

@@ -14,6 +14,8 @@ constexpr Duration kMaximumScanInterval = 10s;
 constexpr uint32_t kScansPerMark = 3;
 // No scan finds the references of a process outside the mount's PID namespace.
 constexpr uint32_t kScansPerInvisibleRequest = 6;
+// A reference genome has a link for each task, and may be open without interruption.
+constexpr size_t kMaximumParentCount = 8;
 
 }  // namespace
 
@@ -29,12 +31,28 @@ void NodeReferences::observe_request(uint32_t thread_id, Node& node) {
   mark_node(node, ReferenceLevel::kUsed);
 }
 
-ScopeGuard NodeReferences::register_open_file(NodeId file_node_id, NodeId parent_id) {
-  const std::pair key(file_node_id, parent_id);
-  ++open_file_counts_[key];
-  return ScopeGuard([this, key] {
-    if (--open_file_counts_.at(key) == 0) open_file_counts_.erase(key);
-  });
+ScopeGuard NodeReferences::register_open_file(const Node& file, NodeId parent_id, bool is_parent_certain) {
+  ParentIds parent_ids{parent_id};
+  auto [other, end] = open_files_.equal_range(file.id);
+  for (; !is_parent_certain && other != end && parent_ids.size() < kMaximumParentCount; ++other) {
+    for (const NodeId other_id : other->second) {
+      if (parent_ids.size() < kMaximumParentCount && std::ranges::count(parent_ids, other_id) == 0)
+        parent_ids.push_back(other_id);
+    }
+  }
+  const auto position = open_files_.emplace(file.id, std::move(parent_ids));
+  return ScopeGuard([this, position] { open_files_.erase(position); });
+}
+
+// The former parent may have another link of the file, so it stays.
+void NodeReferences::observe_file_move(const Node& file, NodeId former_parent_id) {
+  for (auto [position, end] = open_files_.equal_range(file.id); position != end; ++position) {
+    ParentIds& parent_ids = position->second;
+    if (std::ranges::count(parent_ids, former_parent_id) == 0) continue;
+    parent_ids.erase(std::remove(parent_ids.begin(), parent_ids.end(), file.parent_id), parent_ids.end());
+    parent_ids.insert(parent_ids.begin(), file.parent_id);
+    if (parent_ids.size() > kMaximumParentCount) parent_ids.pop_back();
+  }
 }
 
 void NodeReferences::observe_release(NodeId directory_id) {
@@ -83,11 +101,7 @@ std::vector<Node*> NodeReferences::list_monitored_directories() {
     }
   };
   for (const auto& [node_id, open_count] : open_counts_) add_path(node_id);
-  for (const auto& [key, open_count] : open_file_counts_) {
-    add_path(key.second);
-    // This mount may have renamed the file.
-    if (const Node* file = nodes_.find_node(key.first)) add_path(file->parent_id);
-  }
+  for (const auto& [node_id, parent_ids] : open_files_) std::ranges::for_each(parent_ids, add_path);
   for (const NodeId node_id : marked_directory_ids_) {
     if (Node* node = nodes_.find_node(node_id); node != nullptr && !listed_ids.contains(node_id))
       directories.push_back(node);

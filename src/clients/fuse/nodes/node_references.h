@@ -5,7 +5,7 @@
 // not found it, and while it is open.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -27,12 +27,15 @@ class NodeReferences {
   void mark_node(Node& node, ReferenceLevel level);
   // For a request of `thread_id` that names or returns `node`.
   void observe_request(uint32_t thread_id, Node& node);
-  // For as long as a file is open that was found in the directory `parent_id`.
-  ScopeGuard register_open_file(NodeId file_node_id, NodeId parent_id);
+  // For as long as `file` is open through its link in `parent_id`. Unless `is_parent_certain`, the link may also be
+  // that of another of its descriptors, as after an open of /proc/self/fd/N.
+  ScopeGuard register_open_file(const Node& file, NodeId parent_id, bool is_parent_certain);
   void observe_open(NodeId directory_id) { ++open_counts_[directory_id]; }
   void observe_release(NodeId directory_id);
   // Passes the level of a directory on to its new ancestors.
   void observe_move(const Node& directory);
+  // For this mount's rename of a file, which may be open.
+  void observe_file_move(const Node& file, NodeId former_parent_id);
 
   ReferenceLevel get_level(const Node& node) const;
   // Returns the directories whose names must stay current: those from kPossible up, and those on the paths of open
@@ -47,6 +50,9 @@ class NodeReferences {
   std::function<void(Node&)> on_reference_found;
 
  private:
+  // The directories that may have the link of an open file, the likeliest first.
+  using ParentIds = boost::container::small_vector<NodeId, 1>;
+
   void extend_levels(Node& node, ReferenceLevel level, uint32_t scan_count);
   Task<> scan_periodically();
   Task<> scan_processes();
@@ -56,9 +62,9 @@ class NodeReferences {
   ProcessInspector& processes_;
   uint32_t finished_scan_count_ = 0;  // A level applies while this is below its element of Node::reference_expiries.
   uint32_t latest_expiry_ = 0;
-  std::set<NodeId> marked_directory_ids_;                                            // From kPossible up.
-  std::map<NodeId, uint32_t> open_counts_;                                           // Of directories.
-  boost::unordered_flat_map<std::pair<NodeId, NodeId>, uint32_t> open_file_counts_;  // By node and parent.
+  std::set<NodeId> marked_directory_ids_;   // From kPossible up.
+  std::map<NodeId, uint32_t> open_counts_;  // Of directories.
+  std::multimap<NodeId, ParentIds> open_files_;
   TaskScope tasks_;
 };
 
