@@ -40,6 +40,11 @@ or 1 s if a machine does not answer. A stored slew was rejected for the reason i
 
 The leader also applied the last 50 us of a slew at once, as it does with any negligible offset, while the followers completed the course. They differed by 27 us. It now completes it too.
 
+## One poll for each server
+
+Each of a server's 32 partitions has a hybrid clock, and each polled shard 0: 39 to 42 requests per second for each server. Now the partition of shard 0 polls, and passes the
+reading to the others outside of a parallel phase. It also exchanges their latest timestamps, as the separate polls did. Six idle servers went from 43.2 to 1.3 polls per second each (one run each).
+
 ## Tests
 
 `HybridClockTest`, `FileTimeTest` and `test_wall_clock_step.py`.

@@ -63,6 +63,30 @@ Task<> ClockSynchronizer::wait_for_initial_time(Follower& follower) {
   co_await follower.query_finished.wait();
 }
 
+Task<> ClockSynchronizer::poll_reference(Router& router) {
+  MapCache& maps = router.get_maps();
+  while (maps.get_map()->tables().empty()) co_await maps.wait_for_change();
+  while (true) {
+    const Instant send_time = router.get_runtime().get_time();
+    ShardCall call = router.make_call(kMinimumInterval);
+    call.request.mutable_ping()->set_requests_wall_clock(true);
+    const ShardResult reply = co_await router.call_shard(kReferenceShard, call);
+    co_await leave_parallel_phase();
+    if (reply) observe_reference(*reply, send_time);
+    co_await sleep_for(router.get_runtime(), runtime_.add_jitter(compute_poll_interval(maps)));
+  }
+}
+
+void ClockSynchronizer::observe_reference(const proto::ShardReply& reply, Instant send_time) {
+  Timestamp latest_time = reply.time();
+  for (Follower& follower : followers_) {
+    if (observe_wall_clock(runtime_, follower.clock, reply, send_time))
+      latest_time = std::max(latest_time, follower.clock.generate_timestamp());
+  }
+  // The next poll passes a lead of any partition on to the other servers.
+  for (Follower& follower : followers_) follower.clock.observe_timestamp(latest_time);
+}
+
 void ClockSynchronizer::handle_time_request(IncomingCall call) const {
   const HybridClock& clock = followers_.front().clock;
   if (!clock.is_synchronized()) return call.send_error({ErrorCode::kNotFound, "the server has no cluster time yet"});
@@ -105,20 +129,6 @@ void report_wall_time(Router& router, proto::ShardReply& reply) {
 
 void report_reference_clock(Router& router, proto::ShardReply& reply) {
   encode_wall_clock(router.get_clock().publish_wall_clock(), reply);
-}
-
-Task<> synchronize_clock(Router& router) {
-  Runtime& runtime = router.get_runtime();
-  MapCache& maps = router.get_maps();
-  while (maps.get_map()->tables().empty()) co_await maps.wait_for_change();
-  while (true) {
-    const Instant send_time = runtime.get_time();
-    ShardCall call = router.make_call(kMinimumInterval);
-    call.request.mutable_ping()->set_requests_wall_clock(true);
-    if (const ShardResult reply = co_await router.call_shard(kReferenceShard, call))
-      observe_wall_clock(runtime, router.get_clock(), *reply, send_time);
-    co_await sleep_for(runtime, runtime.add_jitter(compute_poll_interval(maps)));
-  }
 }
 
 }  // namespace hlfs

@@ -22,9 +22,12 @@ class ClockSynchronizer {
   // Returns once follower.clock has the cluster's time, or no other server has provided it. Until then, its timestamps
   // come from the local wall clock, and would step a slewing time. Safe in a parallel phase.
   Task<> wait_for_initial_time(Follower& follower);
+  // Polls the leader of shard 0 for all followers. `router` belongs to the partition of that shard. Never ends.
+  Task<> poll_reference(Router& router);
 
  private:
   void handle_time_request(IncomingCall call) const;
+  void observe_reference(const proto::ShardReply& reply, Instant send_time);
   Task<> query_servers();
   Task<> query_server(Address address);
   void notify_followers();
@@ -36,11 +39,9 @@ class ClockSynchronizer {
   TaskScope query_task_;
 };
 
-// Polls the leader of shard 0 for the clock of `router`. Never ends.
-Task<> synchronize_clock(Router& router);
 // Adds the cluster's wall time to a reply to a client.
 void report_wall_time(Router& router, proto::ShardReply& reply);
-// Answers a poll of synchronize_clock().
+// Answers a poll of ClockSynchronizer::poll_reference().
 void report_reference_clock(Router& router, proto::ShardReply& reply);
 
 }  // namespace hlfs

@@ -55,7 +55,7 @@ ShardDispatcher::ShardDispatcher(PartitionScheduler& partitions, ShardId shard, 
   if (partitions.get_partition_count() > 1) {
     router_.set_reply_hook(std::bind_front(&PartitionScheduler::enter_partition, &partitions, shard));
   }
-  tasks_.spawn(synchronize_clock(router_));
+  if (partitions.get_partition_index(shard) == 0) tasks_.spawn(context.clock_synchronizer.poll_reference(router_));
 }
 
 std::unique_ptr<LeaderService> ShardDispatcher::create_service(Leadership& leadership) {

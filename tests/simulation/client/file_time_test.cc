@@ -239,5 +239,38 @@ TEST_P(FileTimeTest, TimesOfAFileIncreaseAfterACorrectionAndARestart) {
   first_machine_.get_process().resume();
 }
 
+class PartitionedClockTest : public ClientFixture {
+ protected:
+  PartitionedClockTest() : ClientFixture(make_options()) {}
+
+  static SimulatedClusterOptions make_options() {
+    SimulatedClusterOptions options{.shards_per_server = 4};
+    options.server.partitions = {.partition_count = 32, .minimum_parallel_event_count = SIZE_MAX};
+    options.server.partitions.run_jobs = [](size_t /*job_count*/, const auto& /*job*/) { FAIL(); };
+    return options;
+  }
+
+  uint64_t count_pings() {
+    uint64_t ping_count = 0;
+    for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
+      const proto::ServerMetrics metrics = cluster_.get_server(index).find_server()->get_metrics();
+      for (const auto& latency : metrics.latencies()) ping_count += latency.operation() == "ping" ? latency.count() : 0;
+    }
+    return ping_count;
+  }
+};
+
+TEST_F(PartitionedClockTest, OnePollPerServerSynchronizesAllPartitions) {
+  for (uint32_t index = 0; index < cluster_.get_server_count(); ++index)
+    cluster_.get_server(index).get_process().step_wall_clock(index == 0 ? 10s : 1min);
+  const uint64_t initial_count = count_pings();
+  simulator_.run_for(15min);
+  EXPECT_LT(count_pings() - initial_count, cluster_.get_server_count() * 2 * 900);
+  for (int index = 0; index < 64; ++index) {
+    ASSERT_OK_AND_ASSIGN(const Attributes file, run_task(first_.create_file(fmt::format("/{}", index))));
+    EXPECT_NEAR(to_seconds(Duration(file.modify_time() - simulator_.get_wall_time())), 10, 0.5) << index;
+  }
+}
+
 }  // namespace
 }  // namespace hlfs
