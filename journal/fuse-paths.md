@@ -55,6 +55,14 @@ Open nodes are listed every 500 ms instead of being marked: a mark would outlast
 `/proc/PID/fd` then keeps a former path after a remote rename. It now follows for as long as the file is open, where it did for three scans.
 The first version used the file's latest name besides the opened one. A tester model found two sequences with a second link in which both were wrong.
 
+One run each, on an overloaded machine, so only counts:
+
+| | Before | After |
+|---|---|---|
+| Attribute requests per directory that one `find` visits, beside 15,000 descriptors | 81.8 | 4.6 |
+| Seconds of renewals after it | 39 | 5 |
+| Requests per second of an idle mount that has used 3,000 directories | 651 | 119 |
+
 One case is later than before. A process that reopens an open descriptor through `/proc/self/fd` with `O_PATH`, and closes the original, sends no request for the new one.
 Its path in `/proc` follows a rename only from the next scan on. `..` and `fchdir` are still exact.
 
