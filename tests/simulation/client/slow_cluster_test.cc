@@ -34,7 +34,10 @@ class SlowClusterTest : public ClientFixture {
       co_await sleep_for(simulator_, simulator_.generate_duration(0s, 5s));
       const Instant start_time = simulator_.get_time();
       EXPECT_OK(co_await first_.list_directory("/"));
-      total_latency_ += simulator_.get_time() - start_time;
+      const Duration latency = simulator_.get_time() - start_time;
+      // The home measures the holders during the first round, and a slow one transfers its leadership by the fourth.
+      if (round >= 4) EXPECT_LT(to_seconds(latency), 3.5) << round;
+      total_latency_ += latency;
       ++listing_count_;
     }
   }
