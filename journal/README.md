@@ -31,6 +31,7 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 |---|---|---|
 | [raft-recovery](raft-recovery.md) | A restarted replica asks every voter, because its disk may be old | The wait for a member that is down, by [member-exclusion](member-exclusion.md) |
 | [member-exclusion](member-exclusion.md) | A member that is down loses its vote | |
+| [five-voters](five-voters.md) | Five voters, three of which hold blobs | |
 | [history-id](history-id.md) | One history id and an explicit restore | |
 | [rebuild-of-derived-rows](rebuild-of-derived-rows.md) | Derived rows are rebuilt after an accepted data loss | |
 | [failover](failover.md) | A new leader waits only for the leases that outlast the election | |
@@ -78,6 +79,7 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [file-locks](file-locks.md) | Locks end with `close`, and waiters are served in order | |
 | [client-interfaces](client-interfaces.md) | The commands, Python and tree copies use blocking threads | |
 | [one-copy-implementation](one-copy-implementation.md) | The commands and fsspec share one copy implementation | |
+| [incremental-import](incremental-import.md) | `hlfs sync` compares and copies trees in parallel | |
 
 ## The mount
 

@@ -25,7 +25,11 @@ took 26 MB (one run each).
 
 When level 0 has seven files, the flush merges the newest ones into one file of that level, as a damaged database already did. It takes at most
 16 MiB, which bounds the flush's delay to a second at the lowest compaction rate. It also takes at most an eighth of the store, since a compaction
-of a smaller store is as cheap. Level 0 thus reaches its eighth file only with about 100 MiB of new rows, or three quarters of a small store.
+of a smaller store is as cheap. Level 0 thus reaches its eighth file with about 100 MiB of new rows.
+
+The merges also end once an eighth of the store has been flushed since the first of them. The first version lacked that rule: under overwrites of the
+same rows the merged file never grew, so no compaction ever came, and deleted rows kept their space. `test_known_row_damage.py` found that. The figures
+above are from the first version; with the rule, the third column should be higher, since its flushes exceed an eighth of that store.
 
 On a disk with less free space than four reserves nothing is merged, because only a compaction returns the space of deleted rows.
 

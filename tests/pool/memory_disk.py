@@ -28,14 +28,14 @@ def mount_memory_disk(directory: str) -> None:
 
 @contextlib.contextmanager
 def create_temporary_directory() -> Iterator[str]:
-    """Moves this process to a new mount namespace. Without that privilege, the directory is on the shared disk."""
+    """Moves this process to a new mount namespace. Without privileges, the directory is on the shared disk."""
     with tempfile.TemporaryDirectory(prefix="hlfs-", ignore_cleanup_errors=True) as directory:
-        has_namespace = ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0
-        if has_namespace:
+        is_mountable = os.access("/dev/loop-control", os.W_OK) and ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0
+        if is_mountable:
             mount_memory_disk(directory)
         os.chmod(directory, 0o1777)
         try:
             yield directory
         finally:
-            if has_namespace:
+            if is_mountable:
                 subprocess.run(["umount", "--lazy", directory, directory], check=True)

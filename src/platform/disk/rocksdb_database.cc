@@ -385,15 +385,19 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
     rocksdb::FlushOptions options;
     options.allow_write_stall = true;
     HLFS_TRY(convert_status(instance_->database->Flush(options)));
+    const std::vector<rocksdb::SstFileMetaData> files = list_level0_files();
+    const bool is_compaction_near = files.size() >= kLevel0CompactionTrigger - 1;
+    if (files.size() <= 1) postponed_bytes_ = 0;
+    if (is_compaction_near || postponed_bytes_ > 0) postponed_bytes_ += files.front().size;
     const DiskSpace space = read_disk_space(instance_->directory);
     if (!space.has_space_for(kMaximumMergeBytes)) return {};
+    const uint64_t small_share_bytes = estimate_size() / kStoreBytesPerMergedByte;
     if (get_damage()) {
       // Without compactions, every flush would add a file and a descriptor.
-      merge_newest_table_files(kLevel0CompactionTrigger, kMaximumMergeBytes);
-    } else if (!is_space_low(space)) {
+      merge_newest_table_files(files, kLevel0CompactionTrigger, kMaximumMergeBytes);
+    } else if (is_compaction_near && postponed_bytes_ < small_share_bytes && !is_space_low(space)) {
       // Otherwise a few small flushes would start a compaction, which rewrites the whole next level.
-      merge_newest_table_files(kLevel0CompactionTrigger - 1,
-                               std::min(kMaximumMergeBytes, estimate_size() / kStoreBytesPerMergedByte));
+      merge_newest_table_files(files, /*minimum_count=*/2, std::min(kMaximumMergeBytes, small_share_bytes));
     }
     return {};
   }
@@ -470,18 +474,23 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
     }
   }
 
-  // Does nothing while level 0 has fewer than `level0_file_count` files. `maximum_bytes` bounds the flush's delay.
-  void merge_newest_table_files(size_t level0_file_count, uint64_t maximum_bytes) {
+  // The newest file comes first.
+  std::vector<rocksdb::SstFileMetaData> list_level0_files() const {
     rocksdb::ColumnFamilyMetaData metadata;
     instance_->database->GetColumnFamilyMetaData(&metadata);
-    const std::vector<rocksdb::SstFileMetaData>& files = metadata.levels.front().files;  // The newest comes first.
+    return metadata.levels.front().files;
+  }
+
+  // `files` are those of level 0. `maximum_bytes` bounds the flush's delay.
+  void merge_newest_table_files(const std::vector<rocksdb::SstFileMetaData>& files, size_t minimum_count,
+                                uint64_t maximum_bytes) {
     std::vector<std::string> names;
     for (uint64_t byte_count = 0; const rocksdb::SstFileMetaData& file : files) {
       byte_count += file.size;
       if (byte_count > maximum_bytes || file.being_compacted || file.largest_seqno <= damaged_sequence_) break;
       names.push_back(file.relative_filename);
     }
-    if (files.size() < level0_file_count || names.size() < 2) return;
+    if (names.size() < minimum_count) return;
     rocksdb::CompactionOptions options;
     options.compression = rocksdb::kDisableCompressionOption;
     const Status status = convert_status(instance_->database->CompactFiles(options, names, /*output_level=*/0));
@@ -530,6 +539,7 @@ class RocksDbDatabase final : public RocksDbReader<Database> {
   }
 
   CompactionPacer pacer_;
+  uint64_t postponed_bytes_ = 0;  // Flushed since level 0 came near a compaction that has not happened yet.
   std::atomic<uint64_t> estimated_bytes_ = 0;
   std::shared_ptr<rocksdb::CompactOnDeletionCollectorFactory> deletion_trigger_;
   std::shared_ptr<rocksdb::SstFileManager> file_manager_ = instance_->database->GetDBOptions().sst_file_manager;

@@ -1,9 +1,11 @@
 """The division of the tests into ctest entries, and of the processors into groups."""
+import os
 import subprocess
 import sys
 
 import pytest
 
+from local_cluster import REPOSITORY
 from pool_entries import MAXIMUM_ENTRY_SECONDS, VARIANTS, Case, plan_entries
 from processor_groups import ProcessorGroups
 from recorded_costs import Cost, CostKey
@@ -36,3 +38,14 @@ def test_case_indexes_select_from_the_sorted_node_ids():
 def test_exclusive_request_fits_any_machine(processors, expected_group_ids, expected_request):
     groups = ProcessorGroups(processors)
     assert (groups.group_ids, groups.add_request(2, True, 1, 1)) == (expected_group_ids, expected_request)
+
+
+def test_entry_keeps_its_exit_status_and_leaves_no_process_or_file(tmp_path):
+    """The output would not end before `sleep` does."""
+    allocation = {"CTEST_RESOURCE_GROUP_0": "even",
+                  "CTEST_RESOURCE_GROUP_0_EVEN": f"id:{min(os.sched_getaffinity(0))},slots:10"}
+    command = [sys.executable, "-B", REPOSITORY / "tests/pool/run_entry.py", tmp_path, "sh", "-c",
+               'setsid sleep 600 & touch "$TMPDIR/file" && echo "$TMPDIR" && exit 3']
+    result = subprocess.run(command, env=os.environ | allocation, stdout=subprocess.PIPE, text=True, timeout=120)
+    assert result.returncode == 3 and (tmp_path / "cost.json").exists()
+    assert not os.path.exists(result.stdout.strip())
