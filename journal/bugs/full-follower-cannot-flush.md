@@ -6,5 +6,5 @@ Status: open
 - **Cause:** Unknown. Its three replicas held 26 MB of unflushed rows when 2.9 MB were free, so `ReserveGuard` had paused them too late or not at all.
   One shard then loaded a snapshot, and two did not. See [small-files-exhaust-reserve](small-files-exhaust-reserve.md).
 - **Not ruled out:** That it is new. The failing run had the retention of deleted blobs until a flush, as did the four that passed, and was the first with
-  five voters in the code. This cluster has three.
+  five voters and the [scheduler](../background-scheduler.md) in the code. This cluster has three voters and no rebalance.
 - **Test:** That one, marked as intermittent.

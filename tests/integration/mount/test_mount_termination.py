@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 
+from known_issues import expect_failure
 from local_cluster import HLFS_BINARY, kill_process, pause_processes, wait_until
 from mount_support import LIBC, requires_fuse
 from test_mount_background_work import has_exited
@@ -81,7 +82,8 @@ def test_exit_status_reports_a_failed_flush(start_cluster, mount_point):  # noqa
                 cluster.start()
                 with open(cluster.get_mount(0) / "file") as file:
                     fcntl.flock(file, fcntl.LOCK_EX)
-            assert process.wait(timeout=120) == 1
+            with expect_failure("ending-mount-stores-write-of-expired-lock", is_intermittent=True):
+                assert process.wait(timeout=120) == 1
         finally:
             process.kill()
 

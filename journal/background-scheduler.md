@@ -1,0 +1,50 @@
+# One scheduler for each server
+
+**Not adopted yet.** Commit `629e0a5` in the history and its two parents have it. It passed the simulations and one run of the integration tests, except two that
+another change had broken and [one failure of unknown cause](bugs/full-follower-cannot-flush.md).
+
+## Problem
+
+Each shard had one throttle for handoffs and one for moves, and used an eighth of their windows. They began at duty cycles of 0.25% and 0.5% and grew by at
+most 5% in 100 ms, from the few mutations of one shard. So a short growth consisted mostly of pauses of up to 2 s, after a random start delay of up to 1.6 s.
+One reader made a growth 9 times slower, and a shard could not use the share of one that had finished.
+
+## Design
+
+| | Throttles | `BackgroundScheduler` |
+|---|---|---|
+| Feedback | The mutations of one shard | Those of all shards that the server leads |
+| Window of a server: minimum, start, maximum | 0.06, 0.06, 5 | 0.05, 0.5, 4 |
+| Change in 100 ms: no slow mutation, only slow ones | 1.05, 0.55 | 1.16, 0.26; less with under 10 mutations |
+| With reads alone | 1.05 | 2 |
+| Longest pause; timeout of a stalled batch | 2 s; 1 s, for one shard | 100 ms; 250 ms, for all shards |
+| A batch | Any 16 moves of a shard | Up to 16 with the same presumed destination |
+
+The threshold of a slow mutation is unchanged. The constants come from this reasoning and were not tuned. Batches start in the order of arrival. A priority for the
+longest backlog was not built, because the others get the share of a shard that has finished. Blobs remain with the schedulers of the link and the disk, so
+faster moves can raise the latency on a shared disk.
+
+## Measurement
+
+The main job as in [five-voter-figures](five-voter-figures.md), with five voters, in three alternating runs.
+
+| | Throttles | `BackgroundScheduler` |
+|---|---|---|
+| Mutation p50 in the growth, ms | 10.8, 9.0, 8.2 | 21.0, 24.3, 9.6 |
+| Mutation p99 in the growth, ms | 64, 54, 102 | 459, 520, 61 |
+| Mutation p99 before it, ms | 55, 13, 14 | 647, 19, 13 |
+| Duration, s | 9.4, 9.3, 9.2 | 17.9, 15.6, 5.0 |
+| Moved files per new server, MB/s | 20.8, 21.1, 21.3 | 10.2, 12.4, 42.1 |
+| The last 5% of the bytes, share of the duration | 0.23, 0.27, 0.25 | 0.11, 0.11, 0.09 |
+
+One run doubled the rate at the same p99. In two, the rate halved and the p99 was half a second. The first of those was already slow before the growth.
+All 16 servers share one disk, and the guess is that a faster start saturates it; nothing recorded the disk's latency. Repeat this with the data in memory,
+and then with a smaller initial window.
+
+`DeposedHandoffScenario` needed a new setup for it. That showed that five voters had disarmed the scenario: on five servers, every server is a member.
+
+## Open
+
+- Rebuilds, scrubs, blob removal and orphan deletion do not use it, and `rebalance status` does not name the limit.
+- A small file still has its own lookup, staging request and repair. One `StageRows` could carry several files, of which the destination accepts those with
+  a local entry. A repair of local entries could share one log entry with the removal of its item.
