@@ -19,7 +19,7 @@ The small first level is one line (`max_bytes_for_level_base`) and is best for t
 the writes of a load, such as an import or a growth. The merge costs a load nothing.
 
 On three real servers with 300,000 files, 20 creates per second for 10 minutes wrote 3.2 MB of table files, against 23.6 MB in 0.2.0. The rows
-took 26 MB (one run each).
+took 26 MB (one run each; 3.3 MB with the final rule below).
 
 ## The merge
 

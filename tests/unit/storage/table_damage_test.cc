@@ -66,6 +66,8 @@ TEST(TableDamageTest, FlippedBitsOfAManifestWithSeveralBlocksAreCorruption) {
 }
 
 TEST(TableDamageTest, ScanDoesNotEndSilentlyAtTheDamagedFirstBlockOfAFile) {
+  // After a plain fork(), the child would wait forever for a mutex that a background thread of RocksDB held.
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
   const PosixMachine machine;
   const std::filesystem::path directory = machine.directory / "database";
   std::filesystem::create_directory(directory);
