@@ -141,3 +141,4 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [figures-scale](figures-scale.md) | 0.1.0: up to 1,000 servers, faults on separate machines, and 7.5 million files per shard |
 | [one-machine-figures](one-machine-figures.md) | Every run beside 0.1.0 and GlusterFS on one machine, and the losses of the mounts and the library with small files |
 | [main-job-figures](main-job-figures.md) | Every run of the workflow benchmark on up to 250 machines, with each target and its limit |
+| [five-voter-figures](five-voter-figures.md) | The main job on one machine, before and with five voters |

@@ -58,4 +58,4 @@ One run each, with 16 or 20 servers on three processors of a heavily loaded mach
 | Two servers down; a restart 2 s after a crash; a crash during a reboot; consecutive pauses; a restart 2 s after the loss of one of five domains | 0 in each |
 | All servers crash, and one stays down | 1.05%, the longest 3.6 s; no error and no operator |
 
-The CPU time and the latency against three voters are not measured.
+[five-voter-figures](five-voter-figures.md) has the CPU time and the latency.
