@@ -9,13 +9,6 @@
 namespace hlfs {
 namespace {
 
-Failure refuse_stale_layout(ShardId holder, const proto::Attributes& directory) {
-  count_event<"race.stale_layout_refused">();
-  const auto narrow_bucket_count = static_cast<uint32_t>(BucketSet(directory.narrow_buckets()).get_bucket_count());
-  return make_redirect(ErrorCode::kStaleLayout,
-                       {holder, directory.layout_epoch(), narrow_bucket_count, get_anchor_bucket(directory)});
-}
-
 Status grant_buckets(Shard& shard, Request& request, Inode& directory) {
   const proto::AcquireRange& message = request.message.acquire_range();
   const ShardId caller{message.shard()};
@@ -52,6 +45,13 @@ Status grant_buckets(Shard& shard, Request& request, Inode& directory) {
 }
 
 }  // namespace
+
+Failure refuse_stale_layout(ShardId holder, const proto::Attributes& directory) {
+  count_event<"race.stale_layout_refused">();
+  const auto narrow_bucket_count = static_cast<uint32_t>(BucketSet(directory.narrow_buckets()).get_bucket_count());
+  return make_redirect(ErrorCode::kStaleLayout,
+                       {holder, directory.layout_epoch(), narrow_bucket_count, get_anchor_bucket(directory)});
+}
 
 Grants read_grants(Batch& rows, FileId directory_id) {
   Grants grants;
