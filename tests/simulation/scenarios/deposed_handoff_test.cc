@@ -10,6 +10,9 @@ class DeposedHandoffScenario : public Scenario {
 
   // Creates directories that move to the new shard, each with an entry that each old shard hands off to it.
   std::vector<EntryName> create_moving_entries() {
+    // Their handoffs come first, so the later directories move while their layouts are still outdated.
+    for (int index = 0; index < 600; ++index)
+      create_directory(find_name_on(ShardId{index % uint32_t{kNewShard}}, fmt::format("earlier{}-", index)));
     std::vector<EntryName> names;
     for (int index = 0; index < 8; ++index) {
       const FileId directory_id = create_directory(find_name_on(kNewShard, fmt::format("directory{}-", index)));
