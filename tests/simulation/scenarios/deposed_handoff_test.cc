@@ -1,4 +1,5 @@
 // A deposed leader finishes a handoff that its successor has already repeated.
+#include "simulation/cluster/three_voters.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace hlfs::history {
@@ -32,6 +33,7 @@ class DeposedHandoffScenario : public Scenario {
 INSTANTIATE_TEST_SUITE_P(, DeposedHandoffScenario, testing::Values(Timing{.step = "forced"}), get_timing_name);
 
 TEST_P(DeposedHandoffScenario, LookupFindsTheEntriesThatTheSuccessorHasAdopted) {
+  use_three_voters(cluster_);  // Step 1 needs servers without a replica.
   network_.get_options().reset_after_partition_probability = 0;
   const std::vector<EntryName> names = create_moving_entries();
   SimulatedClient& reader = cluster_.add_client();
