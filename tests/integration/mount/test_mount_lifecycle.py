@@ -1,5 +1,4 @@
 """Mounting, unmounting, and the mount's behavior under faults."""
-import contextlib
 import errno
 import fcntl
 import os
@@ -115,8 +114,10 @@ def test_write_fails_after_a_paused_mount_has_lost_its_lock(mounted_cluster, dir
         expect_errno(errno.EIO, os.write, descriptor, b"unprotected")
         assert file.read() == b""
     # If the mount has sent the write before it noticed the loss, each close repeats the error until an fsync has.
-    with contextlib.suppress(OSError):
+    try:
         os.fsync(descriptor)
+    except OSError as error:
+        assert error.errno == errno.EIO
     os.close(descriptor)
 
 

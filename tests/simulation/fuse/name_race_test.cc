@@ -490,6 +490,16 @@ TEST_F(RenameTargetTest, TargetBesideAnUnchangedSourceIsFound) {
   EXPECT_EQ(lookup_target(), 0);
 }
 
+// The lookup may miss a target that appears during the call, and then the servers must refuse the rename.
+TEST_F(RenameTargetTest, TargetThatAppearsBesideAnUnchangedSourceIsNotReplaced) {
+  start_rename(RENAME_NOREPLACE);
+  create_remotely("target");
+  lookup_target();
+  EXPECT_EQ(get_error_number(cluster_.run_task(file_system_.get_name_changes().rename(
+                make_caller(), kRootNodeId, "source", kRootNodeId, "target", RENAME_NOREPLACE))),
+            EEXIST);
+}
+
 TEST_F(RenameTargetTest, SourceOfALaterCallWithTheSameRegistersIsFound) {
   start_rename(RENAME_NOREPLACE);
   rename_remotely("source", "target");

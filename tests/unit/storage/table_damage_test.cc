@@ -83,7 +83,8 @@ TEST(TableDamageTest, ScanDoesNotEndSilentlyAtTheDamagedFirstBlockOfAFile) {
   database.reset();
   flip_bit(directory / names.at(1), 5, 0);
   ASSERT_OK_AND_ASSIGN(database, open_rocksdb_database(directory, /*may_create=*/false));
-  EXPECT_DEATH(database->scan("a", "z", [](std::string_view, std::string_view) { return true; }), "");
+  EXPECT_EXIT(database->scan("a", "z", [](std::string_view, std::string_view) { return true; }),
+              testing::ExitedWithCode(EXIT_FAILURE), "");
 }
 
 TEST(TableDamageTest, EmptyFileIsCorruption) {
