@@ -25,6 +25,8 @@ add_custom_target(installed_files ALL DEPENDS hlfs.bash hlfs hlfs_python hlfs_sh
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/hlfs.bash DESTINATION share/bash-completion/completions RENAME hlfs)
 install(TARGETS hlfs)
 install(PROGRAMS mount.hlfs DESTINATION sbin)
+# A remount without an fstab entry selects the helper by the type in the mount table.
+install(PROGRAMS mount.hlfs DESTINATION sbin RENAME mount.fuse.hlfs)
 install(FILES hlfs-server@.service DESTINATION lib/systemd/system)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME hlfs.conf)
 install(FILES prometheus-alerts.yml DESTINATION share/hlfs)

@@ -7,10 +7,13 @@ import sys
 
 import pytest
 
+from fault_support import skip_unless_command_succeeds
 from local_cluster import HLFS_BINARY
 from mount_support import requires_fuse
 
 BUILD_DIRECTORY = pathlib.Path(HLFS_BINARY).parents[1]
+# mount(8) searches for helpers only in /sbin. $1 is the prefix.
+OVERLAY_COMMAND = 'mount -t overlay -o "lowerdir=$1/sbin:/sbin/" overlay /sbin/'
 
 
 def run_command(*command, **environment):
@@ -55,6 +58,26 @@ def test_mount_helper_mounts(prefix, shared_cluster, tmp_path):
         assert (tmp_path / "mounted").is_dir()
     finally:
         run_command("fusermount3", "-u", tmp_path)
+
+
+@requires_fuse
+@pytest.mark.parametrize("has_fstab_entry", [False, True])
+def test_remount_changes_only_the_given_flags(prefix, shared_cluster, tmp_path, has_fstab_entry):
+    skip_unless_command_succeeds("unshare", "--mount", "sh", "-c", OVERLAY_COMMAND, "sh", prefix)
+    mount_point, fstab = tmp_path / "mount", tmp_path / "fstab"
+    mount_point.mkdir()
+    fstab.write_text(f"{shared_cluster.client_config} {mount_point} hlfs _netdev,wait=5 0 0\n" * has_fstab_entry)
+    script = OVERLAY_COMMAND + """
+        "$1/bin/hlfs" mount --config "$2" "$3"
+        trap 'umount "$3"' EXIT
+        for mode in ro rw; do
+          mount --fstab "$4" -o "remount,$mode" "$3"
+          findmnt --noheadings --output VFS-OPTIONS "$3"
+          if touch "$3/remounted" 2>/dev/null; then echo writable; fi
+        done"""
+    output = run_command("unshare", "--mount", "sh", "-ec", script, "sh", prefix, shared_cluster.client_config,
+                         mount_point, fstab)
+    assert output.split() == ["ro,nosuid,nodev,noatime", "rw,nosuid,nodev,noatime", "writable"]
 
 
 @pytest.mark.parametrize("command_line, expected_words", [
