@@ -27,6 +27,7 @@ Each move costs one more deferred log entry and one to three small requests, out
 
 ## Limits
 
+- A replica [without space for a flush](bugs/full-follower-cannot-flush.md) does not retain deleted blobs.
 - A rename that replaces a file of another shard can survive only on that file's home. The replaced file then stays deleted, as the client asked, and the
   replacing file is lost if its creation is.
 - Two lost disks still lose the files that moved to their shard over 10 minutes earlier, if its third member has been down since. They then had no other copy.

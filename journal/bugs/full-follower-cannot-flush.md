@@ -1,10 +1,11 @@
-# A full follower could not flush its rows after all files were deleted
-Status: open
+# A full server could not flush its rows after all files were deleted
+Status: fixed
 
 - **Found by:** `test_full_follower_receives_deletions_that_follow_many_small_files`, in one of five runs of the whole suite.
-- **Symptom:** The follower with the small disk stayed `REPLICA_BLOCKED` for 120 s, with 1.8 MB free and 2.9 MB needed for a flush. The other members served, and nothing was lost.
-- **Cause:** Unknown. Its three replicas held 26 MB of unflushed rows when 2.9 MB were free, so `ReserveGuard` had paused them too late or not at all.
-  One shard then loaded a snapshot, and two did not. See [small-files-exhaust-reserve](small-files-exhaust-reserve.md).
-- **Not ruled out:** That it is new. The failing run had the retention of deleted blobs until a flush, as did the four that passed, and was the first with
-  five voters and the [scheduler](../background-scheduler.md) in the code. This cluster has three voters and no rebalance.
-- **Test:** That one, marked as intermittent.
+- **Symptom:** The follower with the small disk stayed `REPLICA_BLOCKED` for 120 s, with 1.8 MB free and 2.9 MB needed for a flush. Nothing was lost.
+- **Cause:** A deleted blob's file [waited for the flush](../retention-until-flush.md) of its deletion, and the flush for that file's space. A follower that lags
+  escapes by a snapshot, which removes deleted blobs; in the log, one shard's snapshot freed the space with which the two others caught up.
+  A single server whose disk another program had filled never recovered, while 0.2.0 did.
+- **Fix:** After a flush has failed for lack of space, a file waits only until the log records the commitment of its deletion.
+- **Cost:** If all replicas of a shard are in that state and then lose their logs, its flushed rows can reference removed blobs, as in 0.2.0.
+- **Test:** `test_deletions_return_their_space_to_a_server_that_cannot_flush`, which timed out before. The follower's case was not reproduced.

@@ -198,7 +198,7 @@ void Replica::tick(const DiskCondition& disk) {
     sweeper_.tick();
   }
   if (is_log_blocked) blobs_.reclaim_released_files();
-  if (blobs_.remove_released_files()) node_.request_commit_write();
+  if (blobs_.remove_released_files(checkpoint_error_)) node_.request_commit_write();
   compact_log();
   if (checkpoint_task_.empty() && is_checkpoint_due(now, disk)) checkpoint_task_.spawn(write_checkpoint());
   flush_output();

@@ -83,10 +83,12 @@ void ReplicaBlobs::reclaim_released_files() {
   for (const ReleasedFile& file : std::exchange(released_files_, {})) remover_.add_file(file.id);
 }
 
-bool ReplicaBlobs::remove_released_files() {
+bool ReplicaBlobs::remove_released_files(const std::optional<Error>& flush_error) {
   space_trend_.add_sample(context_.disks.get_blob_space(), context_.runtime.get_time());
   const LogIndex commit_index = node_.get_durable_commit_index();
-  const LogIndex removable_index = std::min(commit_index, state_.get_store().get_durable_index());
+  const bool is_flush_blocked = flush_error && flush_error->code == ErrorCode::kNoSpace;
+  const LogIndex removable_index =
+      is_flush_blocked ? commit_index : std::min(commit_index, state_.get_store().get_durable_index());
   while (!released_files_.empty() && released_files_.front().applied_index <= removable_index) {
     remover_.add_file(released_files_.front().id);
     released_files_.pop_front();

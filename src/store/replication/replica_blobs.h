@@ -71,8 +71,8 @@ class ReplicaBlobs {
   // Passes the files that applied entries have released to the BlobRemover, as far as the log durably records their
   // commitment. A peer that lags needs either the file or that record. Returns whether other files still wait for it.
   // A file also waits for the flush of its release: after the loss of the log, the flushed rows reference it again.
-  // Call it on every tick.
-  bool remove_released_files();
+  // It does not if `flush_error` is a lack of space, which only its removal may end. Call this on every tick.
+  bool remove_released_files(const std::optional<Error>& flush_error);
   bool is_short_of_space() const { return space_trend_.is_short_of_space(); }
   // See Leadership::request_flush().
   void request_flush() { requested_flush_index_ = state_.get_applied().index; }

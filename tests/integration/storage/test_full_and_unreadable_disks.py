@@ -8,7 +8,7 @@ import subprocess
 import pytest
 
 from known_issues import expect_failure
-from local_cluster import import_hlfs, wait_until
+from local_cluster import import_hlfs, pause_processes, wait_until
 from separate_servers import SeparateServers
 
 hlfs = import_hlfs()
@@ -77,8 +77,23 @@ def test_full_follower_receives_deletions_that_follow_many_small_files(tmp_path)
         follower = overfill_follower_and_delete_files(cluster, [2 << 20] * 90 + [ROW_CONTENT_BYTES] * 2300)
         status = cluster.run("status", "--wait", 120, check=False)
         assert follower.poll() is None, cluster.read_log(1)[-2000:]
-        with expect_failure("full-follower-cannot-flush", is_intermittent=True):
-            assert status.returncode == 0, status.stderr
+        assert status.returncode == 0, status.stderr
+
+
+def test_deletions_return_their_space_to_a_server_that_cannot_flush(tmp_path):
+    with SeparateServers(tmp_path, 1) as cluster:
+        cluster.create_cluster(["size=256m"], create_options=["--shards-per-server", 1])
+        directory = cluster.get_data_directory(0)
+        with hlfs.Client(cluster.client_config) as client:
+            for index in range(20):
+                client.write_bytes(f"/{index}", os.urandom(2 << 20))
+            # The remainder suffices for a running flush, but not for the start of another one.
+            with pause_processes(cluster.get_server_pid(0)):
+                (directory / "filler").write_bytes(bytes(shutil.disk_usage(directory).free - (1 << 19)))
+            for index in range(20):
+                client.unlink(f"/{index}")
+        wait_until(lambda: shutil.disk_usage(directory).free > 30 << 20)
+        cluster.wait_until_healthy()
 
 
 def test_follower_with_no_space_for_a_snapshot_recovers_after_deletions(tmp_path):
