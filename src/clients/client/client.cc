@@ -371,6 +371,8 @@ Task<Status> Client::flush_file(FileId file_id) { return state_->files.flush_fil
 
 Task<Status> Client::flush_files() { return state_->files.flush_files(); }
 
+Status Client::take_unreported_write_error() { return state_->files.take_unreported_write_error(); }
+
 bool Client::is_write_buffer_full() const { return state_->files.is_write_buffer_full(); }
 
 ScopeGuard Client::suspend_write_limit() { return state_->files.suspend_write_limit(); }

@@ -125,6 +125,8 @@ class Client {
   Task<Status> flush_file(FileId file_id);
   // The same for every file.
   Task<Status> flush_files();
+  // Fails if a write to an open file has failed, and no flush or close of a writer has returned that error.
+  Status take_unreported_write_error();
   bool is_write_buffer_full() const;
   // Writes do not wait for buffer space until the result is destroyed.
   ScopeGuard suspend_write_limit();

@@ -127,6 +127,11 @@ Task<Status> FileTable::flush_files() {
   co_return Status();
 }
 
+Status FileTable::take_unreported_write_error() {
+  for (const auto& [file_id, file] : files_) HLFS_TRY(file->take_unreported_error());
+  return {};
+}
+
 ScopeGuard FileTable::suspend_write_limit() {
   is_write_limit_suspended_ = true;
   write_finished_.notify_all();

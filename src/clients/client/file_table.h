@@ -30,6 +30,7 @@ class FileTable {
   // Waits for the file's buffered writes, and fails if one of them does.
   Task<Status> flush_file(FileId file_id);
   Task<Status> flush_files();
+  Status take_unreported_write_error();
   // Also waits for the handles that close in the background.
   Task<Status> flush_all();
   // Passes the attributes from a reply on to the open file, so that its reads are at least as new.

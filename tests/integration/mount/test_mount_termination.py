@@ -7,8 +7,8 @@ import signal
 import subprocess
 import sys
 import time
+from typing import Iterator
 
-from known_issues import expect_failure
 from local_cluster import HLFS_BINARY, kill_process, pause_processes, wait_until
 from mount_support import LIBC, requires_fuse
 from test_mount_background_work import has_exited
@@ -64,28 +64,50 @@ def test_sigterm_stores_the_acknowledged_parts_of_a_write(start_cluster):
             assert os.stat(cluster.get_mount(1) / name).st_size >= byte_count
 
 
+@contextlib.contextmanager
+def buffer_write_in_outage(cluster, path) -> Iterator[subprocess.Popen]:
+    """Yields the process of a mount at `path`, with a lock and a buffered write. The server is down."""
+    # The kernel sends SIGCONT to a process group when its parent exits, so the mount gets a session of its own.
+    with subprocess.Popen([HLFS_BINARY, "mount", "-f", "--config", cluster.client_config, path],
+                          start_new_session=True) as process, contextlib.ExitStack() as stack:
+        stack.callback(process.kill)
+        wait_until(lambda: is_mounted(path))
+        writer = stack.enter_context(subprocess.Popen([sys.executable, "-c", LOCKING_WRITER_SCRIPT, path / "file"],
+                                                      bufsize=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        stack.callback(process.kill)  # The writer's close waits for it.
+        assert writer.stdout.readline() == b"\n"
+        cluster.kill_server(0)
+        writer.stdin.write(b"\n")
+        assert writer.stdout.readline() == b"\n"
+        yield process
+
+
+def take_lock_from_paused_mount(cluster, pid: int) -> None:
+    with pause_processes(pid):
+        cluster.start()
+        with open(cluster.get_mount(0) / "file") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            assert file.read() == "", f"the mount with {pid=} has run before its lock expired"
+
+
 def test_exit_status_reports_a_failed_flush(start_cluster, mount_point):  # noqa: F811
     """The mount's lock expires before its write reaches the server."""
     cluster = start_cluster(1, 1)
-    with subprocess.Popen([HLFS_BINARY, "mount", "-f", "--config", cluster.client_config, mount_point]) as process:
-        try:
-            wait_until(lambda: is_mounted(mount_point))
-            with subprocess.Popen([sys.executable, "-c", LOCKING_WRITER_SCRIPT, mount_point / "file"], bufsize=0,
-                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:
-                assert writer.stdout.readline() == b"\n"
-                cluster.kill_server(0)
-                writer.stdin.write(b"\n")
-                assert writer.stdout.readline() == b"\n"
-                process.terminate()
-                wait_until(lambda: not is_mounted(mount_point))
-            with pause_processes(process.pid):
-                cluster.start()
-                with open(cluster.get_mount(0) / "file") as file:
-                    fcntl.flock(file, fcntl.LOCK_EX)
-            with expect_failure("ending-mount-stores-write-of-expired-lock", is_intermittent=True):
-                assert process.wait(timeout=120) == 1
-        finally:
-            process.kill()
+    with buffer_write_in_outage(cluster, mount_point) as process:
+        process.terminate()
+        wait_until(lambda: not is_mounted(mount_point))
+        take_lock_from_paused_mount(cluster, process.pid)
+        assert process.wait(timeout=120) == 1
+    assert (cluster.get_mount(0) / "file").read_bytes() == b""
+
+
+def test_exit_status_reports_a_write_that_failed_before_sigterm(start_cluster, mount_point):  # noqa: F811
+    cluster = start_cluster(1, 1)
+    with buffer_write_in_outage(cluster, mount_point) as process:
+        take_lock_from_paused_mount(cluster, process.pid)
+        assert (mount_point / "file").read_bytes() == b""  # Waits for the write.
+        process.terminate()
+        assert process.wait(timeout=120) == 1
 
 
 def terminate_during_read(cluster, stack: contextlib.ExitStack, stored_text: str) -> contextlib.ExitStack:

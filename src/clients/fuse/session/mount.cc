@@ -189,15 +189,16 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
     co_return make_error(ErrorCode::kInvalidArgument, "cannot mount on {}: FUSE_INIT failed with the options '{}'",
                          options.mount_point, options.kernel_options);
   }
-  co_return {};
+  co_return client.take_unreported_write_error();  // No later close can report them.
 } catch (const std::system_error& error) {
   co_return make_system_error(error.code().value(), "cannot start the mount's threads");
 }
 
 // The flush follows the unmount, because it may wait for an unreachable cluster.
 Task<Status> flush_after_mount(Task<Status> mount, Client& client) {
-  HLFS_CO_TRY(co_await mount);
-  co_return co_await client.flush_files();
+  const Status mount_status = co_await mount;
+  const Status flush_status = co_await client.flush_files();
+  co_return mount_status ? flush_status : mount_status;
 }
 
 }  // namespace
