@@ -1,10 +1,9 @@
-# A replaced blob disk had 50 blobs before the sweep restored one
-Status: open
+# A test's failed blob disk held no blob that had to be restored
+Status: fixed
 
 - **Found by:** `test_hung_failed_unmounted_and_replaced_disk_causes_no_error`, in one of six runs of the whole suite.
-- **Symptom:** The test waits until the replacement disk has over 50 blobs, and then requires `replication.missing_blob_restored` to be positive. It was 0.
-  The server was running, the status was healthy, and the load had no error.
-- **Cause:** Not confirmed. The load's new blobs count towards the 50, so the test may have read the counter before the sweep began. The log ends under a
-  second after the disk became available.
-- **Next step:** Measure when the sweep starts. If it is only late, replace the assertion with a wait for the counter.
-- **Test:** That one, with this assertion marked as intermittent.
+- **Symptom:** The test cuts the power of a blob disk, replaces it, and requires `replication.missing_blob_restored` to be positive. It was 0.
+- **Cause:** In the test. While that disk hung, the server had restored all its blobs on the other disk. It removes those copies after the disk's return, and
+  the power failed at that same moment. In three runs, only 1, 7 and 25 of over 300 blobs had no second copy then. With none, nothing is missing.
+- **Wrong guess:** That the test read the counter before the sweep. The counter is final before the replacement is mounted, so a wait for it would have timed out.
+- **Fix:** The power fails once over 50 blobs are only on that disk. The assertions are unchanged.

@@ -79,6 +79,8 @@ def test_hung_failed_unmounted_and_replaced_disk_causes_no_error(start_cluster, 
         process = cluster.start_server(0)
         cluster.wait_until_healthy()
         load.wait_until(lambda: not get_disk_failures(cluster))
+        # The other directory has received a copy of each blob. Until it removes them, a failure loses no blob.
+        load.wait_until(lambda: len(set(list_blobs(directories[1])) - set(list_blobs(directories[0]))) > 50)
 
         disk.cut_power()
         load.wait_until(lambda: str(directories[1]) in get_disk_failures(cluster))
@@ -90,9 +92,7 @@ def test_hung_failed_unmounted_and_replaced_disk_causes_no_error(start_cluster, 
 
         mount_tmpfs(stack, directories[1], "size=1g")
         load.wait_until(lambda: len(list_blobs(directories[1])) > 50)
-        assert process.poll() is None
-        with expect_failure("replaced-disk-restores-no-blob-yet", is_intermittent=True):
-            assert count_events(cluster, "replication.missing_blob_restored") > 0
+        assert process.poll() is None and count_events(cluster, "replication.missing_blob_restored") > 0
 
 
 def test_killed_server_starts_while_a_blob_disk_hangs(start_cluster, tmp_path):

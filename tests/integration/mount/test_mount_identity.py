@@ -72,7 +72,7 @@ def test_inode_numbers_stay_distinct_in_32_bits_and_in_a_double(directories):
 
 def test_inode_numbers_stay_distinct_after_a_recovery(start_cluster):
     cluster = start_cluster(3, 1)
-    cluster.wait_until_healthy()
+    cluster.wait_for_replication()
     for server_id in range(3):
         cluster.kill_server(server_id)
     for server_id in (1, 2):
