@@ -30,6 +30,29 @@ void RaftNode::update_metadata_members(proto::Configuration& configuration) cons
   configuration.mutable_metadata_members()->Assign(members.begin(), members.end());
 }
 
+// `configuration` follows the latest one, and has its final members and roles.
+void RaftNode::update_new_blob_holders(proto::Configuration& configuration, Instant now) const {
+  const proto::Configuration& current = get_configuration();
+  const auto is_holder_in = [](const proto::Configuration& candidate, ServerId server) {
+    return is_member(candidate, server) && !contains_id(candidate.metadata_members(), server);
+  };
+  const bool has_roles = !current.metadata_members().empty() || !configuration.metadata_members().empty();
+  configuration.clear_new_blob_holders();
+  for (const uint32_t holder : current.new_blob_holders()) {
+    if (is_holder_in(configuration, ServerId{holder}) && !has_all_blobs(ServerId{holder}, now))
+      configuration.add_new_blob_holders(holder);
+  }
+  for (const ServerId member : placement_.members) {
+    if (has_roles && is_holder_in(configuration, member) && !is_holder_in(current, member))
+      configuration.add_new_blob_holders(member);
+  }
+}
+
+bool RaftNode::is_new_blob_holder_complete(Instant now) const {
+  return std::ranges::any_of(get_configuration().new_blob_holders(),
+                             [&](uint32_t holder) { return has_all_blobs(ServerId{holder}, now); });
+}
+
 bool RaftNode::accepts_uploads(ServerId follower, Instant now) const {
   if (!is_replicating_to(follower, now) || has_exited(follower)) return false;
   const FollowerProgress& progress = get_progress(follower);

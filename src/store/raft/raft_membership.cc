@@ -56,10 +56,12 @@ void RaftNode::advance_membership(Instant now) {
   if (placement_.members.empty() || placement_.version < get_configuration().placement_version()) return;
   if (is_sole_leader() && !sole_voter_may_grow_) return;
   std::optional<proto::Configuration> configuration = plan_configuration(now);
-  if (!configuration && needs_confirmation()) configuration = confirm_removal(get_configuration());
+  if (!configuration && (needs_confirmation() || is_new_blob_holder_complete(now)))
+    configuration = confirm_removal(get_configuration());
   if (configuration) {
     configuration->set_placement_version(placement_.version);
     update_metadata_members(*configuration);
+    update_new_blob_holders(*configuration, now);
     const auto is_leaving = [this](uint32_t member) { return !contains_id(placement_.members, member); };
     configuration->set_has_leaving_member(std::ranges::any_of(configuration->voters(), is_leaving) ||
                                           std::ranges::any_of(configuration->learners(), is_leaving));

@@ -274,6 +274,8 @@ class RaftNode {
   bool are_blobs_replicated_in(const proto::Configuration& configuration, Instant now) const;
   LogIndex compute_blob_release_index(ServerId member, Instant now) const;
   void update_metadata_members(proto::Configuration& configuration) const;
+  void update_new_blob_holders(proto::Configuration& configuration, Instant now) const;
+  bool is_new_blob_holder_complete(Instant now) const;
 
   // raft_membership.cc
   void advance_membership(Instant now);

@@ -155,6 +155,7 @@ Task<Result<Buffer>> ReplicaBlobs::fetch_blob(RequiredBlob required, bool may_re
   *request.mutable_blob() = required.blob;
   request.set_added_index(required.added_index);
   request.set_may_repair(may_repair);
+  request.set_term(node_.get_term());
   // A responder that repairs its copy fetches in turn, which needs an earlier class.
   const TrafficClass traffic_class = may_repair ? TrafficClass::kBackground : TrafficClass::kReplication;
   const std::optional<ServerId> initial_leader = node_.get_leader();
@@ -342,7 +343,8 @@ Task<> ReplicaBlobs::serve_fetch(proto::FetchBlobRequest request, IncomingCall c
   }
   proto::FetchBlobResponse response;
   if (content) co_return call.send_reply(response, *content);
-  response.set_is_deleted(state_.get_applied().index >= request.added_index() &&
+  response.set_is_deleted(node_.get_log().get_last().term >= request.term() &&
+                          state_.get_applied().index >= request.added_index() &&
                           !state_.has_blob_row(request.blob().id()));
   // A transient error must not make the requester conclude that the blob is lost.
   if (!response.is_deleted() && (is_local_error_transient || has_error(content, ErrorCode::kUnreachable))) {

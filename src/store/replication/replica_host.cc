@@ -302,6 +302,7 @@ std::vector<proto::LogSummary> LocalReplicaHost::summarize_logs() const {
     summary.set_shard(shard);
     summary.set_term(std::max(state.term, context_.get_recovery_term()));
     summary.set_is_metadata_member(state.log.lists_metadata_member_from(state.log.get_last_index(), context_.self));
+    summary.set_is_new_blob_holder(contains_id(state.log.get_latest_configuration().new_blob_holders(), context_.self));
     *summary.mutable_last() = encode_position(state.log.get_last());
     for (LogIndex index = state.log.get_last_index();
          shard == kMapShard && index > state.log.get_base().index && summary.last_command().empty(); --index) {

@@ -9,20 +9,27 @@
 namespace hlfs {
 namespace {
 
-// A blob holder outranks every metadata member, whose log can reference blobs that no copy has.
-using LogRank = std::tuple<bool, Term, LogIndex>;
+// The log of a metadata member or of a new blob holder can reference blobs that no copy has.
+enum class BlobCoverage : uint8_t { kNone, kPartial, kComplete };
+using LogRank = std::tuple<BlobCoverage, Term, LogIndex>;
 
 struct LongestLog {
   LogRank rank;
   std::vector<ServerId> servers;
 };
 
+BlobCoverage get_blob_coverage(const proto::LogSummary& log) {
+  if (log.shard() == kMapShard) return BlobCoverage::kComplete;
+  if (log.is_metadata_member()) return BlobCoverage::kNone;
+  return log.is_new_blob_holder() ? BlobCoverage::kPartial : BlobCoverage::kComplete;
+}
+
 std::map<uint32_t, LongestLog> find_longest_logs(const std::map<ServerId, proto::RestoreReply>& replies) {
   std::map<uint32_t, LongestLog> logs;
   for (const auto& [server, reply] : replies) {
     for (const proto::LogSummary& log : reply.logs()) {
       if (log.last().index() == 0) continue;
-      const LogRank rank{log.shard() == kMapShard || !log.is_metadata_member(), log.last().term(), log.last().index()};
+      const LogRank rank{get_blob_coverage(log), log.last().term(), log.last().index()};
       LongestLog& longest = logs[log.shard()];
       if (rank > longest.rank) longest = {rank, {}};
       if (rank == longest.rank) longest.servers.push_back(server);
@@ -47,11 +54,16 @@ void start_history(proto::ClusterMap& map, const std::map<ServerId, proto::Resto
 }
 
 // Makes `group` a move from `voters` to its members, so that no server deletes a copy before they have caught up.
-proto::Configuration start_move(proto::ShardRecord& group, const std::vector<ServerId>& voters, uint64_t map_version) {
+// A blob holder keeps its role, which a later map may have changed, so that a repeated restore selects its log again.
+proto::Configuration start_move(proto::ShardRecord& group, const std::vector<ServerId>& voters, BlobCoverage coverage,
+                                uint64_t map_version) {
   proto::Configuration configuration;
-  *configuration.mutable_metadata_members() = group.metadata_members();
+  for (const uint32_t member : group.metadata_members()) {
+    if (coverage == BlobCoverage::kNone || !contains_id(voters, member)) configuration.add_metadata_members(member);
+  }
   for (const ServerId voter : voters) {
     configuration.add_voters(voter);
+    if (coverage == BlobCoverage::kPartial) configuration.add_new_blob_holders(voter);
     if (has_voter(group, voter)) continue;
     configuration.set_has_leaving_member(true);
     if (!contains_id(group.leaving_members(), voter)) group.add_leaving_members(voter);
@@ -88,9 +100,9 @@ ClusterRestorePlan plan_restore(proto::ClusterMap newest_map, const std::map<Ser
       const auto member = std::ranges::find_if(group->members(), takes_part);
       voters.push_back(member != group->members().end() ? ServerId{*member} : plan.server_plans.begin()->first);
     }
-    const bool has_blobs = std::get<bool>(logs[group->id()].rank);
-    if (!has_blobs && group->id() != kMapShard) plan.empty_shards.emplace_back(group->id());
-    const proto::Configuration configuration = start_move(*group, voters, plan.map.version());
+    const auto coverage = std::get<BlobCoverage>(logs[group->id()].rank);
+    if (coverage == BlobCoverage::kNone && group->id() != kMapShard) plan.empty_shards.emplace_back(group->id());
+    const proto::Configuration configuration = start_move(*group, voters, coverage, plan.map.version());
     for (const ServerId voter : voters) {
       proto::RestorePlan::Group& planned_group = *plan.server_plans.at(voter).add_groups();
       planned_group.set_shard(group->id());

@@ -3,7 +3,10 @@
 
 #include "admin/cluster_restore.h"
 #include "client/path_client.h"
+#include "fsck/rebuild.h"
+#include "fsck/view_transaction.h"
 #include "history/workload/operations.h"
+#include "replication/replica_context.h"
 #include "routing/map_identity.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
@@ -126,6 +129,73 @@ TEST_F(RestoreTest, NewerCopyOfMetadataMemberDoesNotReferenceMissingBlobs) {
   PathClient new_paths(cluster_->add_client().get_client());
   ASSERT_OK_AND_ASSIGN(const Buffer content, cluster_->run_task(new_paths.read_file("/file")));
   EXPECT_EQ(content.get_view(), old_content);
+}
+
+// Its answer would make a blob holder skip the blob, and a reader repeat its read until the timeout.
+TEST_F(RestoreTest, AbandonedLogOfMetadataMemberProvesNoDeletion) {
+  create_cluster(5);
+  PathClient paths(cluster_->add_client().get_client());
+  ASSERT_OK_AND_ASSIGN(const Attributes file,
+                       cluster_->run_task(paths.write_file("/file", Buffer(std::string(2000, 'a')))));
+  const ShardId shard = get_birth_shard(FileId{file.file_id()});
+  run_for(1s);
+  Images images = save_images();
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_OK(cluster_->run_task(paths.write_file("/file", Buffer(std::string(2000, 'b')))));
+  }
+  run_for(1s);
+  ASSERT_OK_AND_ASSIGN(const ClusterMapHandle map, cluster_->fetch_map());
+  for (const uint32_t id : map->shards(shard).metadata_members()) images[id] = get_server(id).get_drive().save_image();
+  restore_images(images);
+  ASSERT_OK(cluster_->run_task(start_command()));
+  for (const uint32_t id : map->shards(shard).members()) {
+    SimulatedDrive& drive = get_server(id).get_drive();
+    for (const std::string& path : drive.list_paths(get_replica_directory(shard) + "/blobs/"))
+      drive.corrupt_file(path, 100);
+  }
+  Router& router = admins_.back().get_router();
+  ShardCall call = fsck::make_fsck_call(router);
+  call.request.mutable_read()->set_file_id(file.file_id());
+  call.request.mutable_read()->set_length(2000);
+  const ShardResult reply = cluster_->run_task(router.call_shard(shard, call));
+  ASSERT_FALSE(reply);
+  EXPECT_EQ(reply.error().code, ErrorCode::kCorruption) << describe_error(reply.error());
+}
+
+// The copy of one server is from just after it became a blob holder, and the others predate the shard's last blobs.
+TEST_F(RestoreTest, NewerCopyOfNewBlobHolderDoesNotReferenceMissingBlobs) {
+  create_cluster(6);
+  run_for(1s);
+  Images images = save_images();
+  PathClient paths(cluster_->add_client().get_client());
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_OK(cluster_->run_task(paths.write_file(fmt::format("/x{}", index), Buffer(std::string(2000, 'x')))));
+  }
+  for (size_t index = 0; index < 6; ++index) get_server(index).get_drive().get_options().job_latency = 100ms;
+  ASSERT_OK_AND_ASSIGN(const ClusterMapHandle map, cluster_->fetch_map());
+  proto::ChangeClusterRequest change;
+  change.set_is_paused(true);
+  change.mutable_server_change()->set_server_id(0);
+  change.mutable_server_change()->set_weight(3);
+  ASSERT_OK(cluster_->run_task(cluster_->get_admin().change_cluster(change)));
+  const auto has_become_holder = [&](const proto::ShardRecord& shard) {
+    if (!contains_id(shard.metadata_members(), 0)) return false;
+    const auto status = get_server(0).find_server()->find_replica_host()->get_status(ShardId{shard.id()});
+    return status && !contains_id(status->metadata_members(), 0);
+  };
+  ASSERT_TRUE(
+      cluster_->get_simulator().run_until([&] { return std::ranges::any_of(map->shards(), has_become_holder); }, 5min));
+  run_for(20ms);
+  images[0] = get_server(0).get_drive().save_image();
+  for (size_t index = 0; index < 6; ++index) get_server(index).get_drive().get_options() = {};
+  restore_images(images);
+  ASSERT_OK(cluster_->run_task(start_command()));
+  ASSERT_OK(cluster_->run_task(
+      rebuild_derived_rows(admins_.back(), {.accepts_missing_files = true}, [](const std::string& /*line*/) {})));
+  change.Clear();
+  change.set_is_paused(false);
+  ASSERT_OK(cluster_->run_task(admins_.back().change_cluster(change)));
+  EXPECT_OK(cluster_->check_convergence());
 }
 
 TEST_F(RestoreTest, InterruptedCommandLosesNothing) {

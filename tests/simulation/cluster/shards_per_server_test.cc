@@ -1,10 +1,12 @@
 // Several shards per server: layouts, growth, a lost server, and a change of their number.
 #include <gmock/gmock.h>
 
+#include <array>
 #include <set>
 
 #include "cluster_map/map_queries.h"
 #include "history/workload/operations.h"
+#include "replication/replica_context.h"
 #include "simulation/background_load.h"
 #include "support/assertions.h"
 #include "support/expected_events.h"
@@ -89,22 +91,29 @@ TEST_F(ShardsPerServerTest, EachShardOfALostServerGetsAnotherLeaderAndDrains) {
 TEST_F(ShardsPerServerTest, ShardOfALostServerDrainsOnlyAfterItsRebuild) {
   create_cluster(6, 2);
   const ExpectedEvents events({"move.postponed_for_rebuild"});
+  const auto list_blobs = [&](size_t server_index, ShardId shard) {
+    return cluster_->get_server(server_index).get_drive().list_paths(get_replica_directory(shard) + "/blobs/");
+  };
+  cluster_->get_simulator().run_for(1s);
+  const std::array lost_blobs{list_blobs(5, ShardId{10}), list_blobs(5, ShardId{11})};
+  ASSERT_THAT(lost_blobs, testing::Each(testing::Not(testing::IsEmpty())));
   cluster_->destroy_server(5);
   for (size_t index = 0; index < 5; ++index) cluster_->get_server(index).get_drive().get_options().job_latency = 100ms;
-  std::vector<int> voter_counts;
+  std::set<ShardId> draining_shards;
   cluster_->set_step_hook([&](ProtocolStep step) {
-    if (step.name == "move.selected" && step.shard / 2 == 5) {
+    if (step.name == "move.selected" && step.shard / 2 == 5 && draining_shards.insert(step.shard).second) {
       Server& leader = *cluster_->get_server(step.server_index).find_server();
       const proto::ReplicaStatus status = leader.find_replica_host()->get_status(step.shard).value();
-      // The lost server stays a member until its successor has the blobs.
-      EXPECT_FALSE(contains_id(status.voters(), 5) || contains_id(status.learners(), 5)) << status.ShortDebugString();
-      voter_counts.push_back(status.voters_size());
+      EXPECT_THAT(status.voters(), testing::UnorderedElementsAre(0, 1, 2, 3, 4));
+      const proto::ShardRecord& record = leader.get_maps().get_map()->shards(step.shard);
+      EXPECT_THAT(record.members(), testing::AllOf(testing::SizeIs(3), testing::Not(testing::Contains(5))));
+      for (const uint32_t holder : record.members())
+        EXPECT_THAT(list_blobs(holder, step.shard), testing::IsSupersetOf(lost_blobs.at(step.shard % 2))) << holder;
     }
     return sleep_for(cluster_->get_simulator(), 0s);
   });
-  EXPECT_TRUE(cluster_->get_simulator().run_until([&] { return !voter_counts.empty(); }, 2min));
+  EXPECT_TRUE(cluster_->get_simulator().run_until([&] { return draining_shards.size() == 2; }, 2min));
   cluster_->set_step_hook({});
-  EXPECT_THAT(voter_counts, testing::Each(5));
 }
 
 TEST_F(ShardsPerServerTest, FurtherShardsTakeFilesOnlyFromTheirOwnServer) {
