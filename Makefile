@@ -47,7 +47,7 @@ lint: build-all
 # They start after a failure too, so that one run shows all failures.
 test: current-fsspec
 	$(MAKE) --no-print-directory --keep-going --jobs 3 --output-sync lint test-programs test-sanitized-programs; \
-	  status=$$?; tests/pool/run_pool.py --exclude-regex '^narrow/' && exit $$status
+	  status=$$?; tests/pool/run_pool.py --exclude-regex '^narrow_extended/' && exit $$status
 
 # The unit tests, fuzzers and simulations.
 test-programs: build-all

@@ -48,9 +48,13 @@ class Variant:
                 "HLFS_WIDE_DIRECTORIES": str(int(self.has_wide_directories))}
 
 
+# The files that `make test` also runs in the default layout.
+NARROW_FILE_PATTERN = ("/test_(file_commands|fsck_repairs|history|mount_(content|directory_times|hard_links|locks|"
+                       "posix|reference)|python|python_moves|upgrade_during_rebalance)$")
 VARIANTS = {variant.name: variant for variant in (
     Variant("wide", "release", True, ""),
-    Variant("narrow", "release", False, ""),
+    Variant("narrow", "release", False, NARROW_FILE_PATTERN),
+    Variant("narrow_extended", "release", False, f"^(?!.*{NARROW_FILE_PATTERN})"),
     Variant("sanitize", "sanitize", True, "/test_(?!.*(pipelines|stopped_clocks|file_commands_races))"
                                           "(mount_|file_commands|history|operator_commands)"),
 )}

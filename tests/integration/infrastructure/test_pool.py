@@ -24,6 +24,12 @@ def test_each_case_is_in_one_entry():
         assert len({case.is_exclusive for case in entry.cases}) == 1
 
 
+@pytest.mark.parametrize("file_name", ["faults/test_history", "faults/test_history_limits", "mount/test_mount_posix"])
+def test_each_file_is_in_one_narrow_variant(file_name):
+    case = Case(file_name, "test_a", 0)
+    assert VARIANTS["narrow"].includes_case(case) != VARIANTS["narrow_extended"].includes_case(case)
+
+
 def test_case_indexes_select_from_the_sorted_node_ids():
     def list_node_ids(*options):
         command = [sys.executable, "-B", "-m", "pytest", "-q", "-p", "no:cacheprovider", "--collect-only", __file__]
