@@ -64,3 +64,10 @@ A [shortage of descriptors](bugs/files-hide-descriptor-shortage.md) was a bug of
 
 **Not a cause.** The pool and the other work had at most 13,500 threads, with `pid_max` at 32,768, and 372 of 65,536 AIO events. 400 loop devices that were created 48 at a time all
 mounted. The 80 unit tests with real clocks, sockets or disks passed 15 to 30 times each with the sanitizers, at low priority on the overloaded machine.
+
+**Measured margins.** `test_renames_and_mode_changes_do_not_stall` took 2.13 s once without its own processors, in a run that was nine times slower than usual.
+With six copies on four processors, the longest call of 36 runs took 0.60 s. The unmount tests paused the mount with its directory open in 72 of 74 attempts
+at a load average of 200, and each has 10 attempts.
+
+**The default layout.** `make test` runs 12 files in it, chosen because they compare results with a model or with ext4 and need no race. Their 17 entries
+have a recorded cost of 317 s, which is about 15 s of the pool, and passed 142 runs in all.
