@@ -16,6 +16,6 @@ In the opposite order, the write replaced the time in every trial.
 **Rejected, not built.** Comparing the write's own timestamp. That is only a lower bound, so after a delayed reply or a stopped clock a
 later write would leave the explicit time, and `rsync` would skip a changed file.
 
-**Tests.** `test_mount_foreign_changes.py::test_slow_flush_keeps_a_later_mtime_of_another_mount` and `FileTimeTest.SlowFlushKeepsALaterExplicitTime`.
+**Tests.** `test_mount_foreign_changes.py::test_slow_flush_keeps_a_later_mtime_of_another_mount` and `WriteAgeTest.SlowFlushKeepsALaterExplicitTime`.
 
 **Cost.** One new RPC method, which only such a write uses. Its latency was not measured.

@@ -62,12 +62,17 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
   require_success(run_task(admin_->create_cluster(std::move(servers), options_.shards_per_server)), "create_cluster");
 }
 
+SimulatedProcess& SimulatedCluster::add_process(std::string name, Role role) {
+  ProcessOptions options = simulator_.generate_process_options(role);
+  if (!options_.has_clock_drift) options.clock_drift_ppm = 0;
+  return simulator_.add_process(std::move(name), options);
+}
+
 std::vector<ServerSpecification> SimulatedCluster::start_servers(size_t count) {
   std::vector<ServerSpecification> specifications;
   while (specifications.size() < count) {
     const size_t index = servers_.size();
-    SimulatedProcess& process =
-        simulator_.add_process(fmt::format("server{}", index), simulator_.generate_process_options(Role::kServer));
+    SimulatedProcess& process = add_process(fmt::format("server{}", index), Role::kServer);
     ServerOptions options = options_.server;
     options.shard.creates_wide_directories = options_.creates_wide_directories;
     options.shard.step_hook = [this, index](std::string_view step, ShardId shard, FileId file_id) {
@@ -134,8 +139,7 @@ void SimulatedCluster::corrupt_files(size_t index, std::string_view substring, s
 }
 
 SimulatedClient& SimulatedCluster::start_client(ClientOptions options) {
-  SimulatedProcess& process = simulator_.add_process(fmt::format("client{}", clients_.size()),
-                                                     simulator_.generate_process_options(Role::kClient));
+  SimulatedProcess& process = add_process(fmt::format("client{}", clients_.size()), Role::kClient);
   return clients_.emplace_back(process, get_addresses(), std::move(options), recorder_);
 }
 

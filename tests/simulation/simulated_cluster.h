@@ -36,6 +36,7 @@ struct SimulatedClusterOptions {
   history::WorkloadOptions workload;  // Tells the final check which parts of the files to read.
   // Replaces ShardOptions::creates_wide_directories. Tests have small directories, and need them to span shards.
   bool creates_wide_directories = true;
+  bool has_clock_drift = true;
 };
 
 struct ProtocolStep {
@@ -106,6 +107,7 @@ class SimulatedCluster {
   std::string describe_state();
 
  private:
+  SimulatedProcess& add_process(std::string name, Role role);
   std::vector<ServerSpecification> start_servers(size_t count);
   std::vector<Address> get_addresses();
   Task<> run_step_hook(ProtocolStep step);

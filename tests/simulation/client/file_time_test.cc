@@ -7,6 +7,8 @@ namespace {
 // The parameter is the index of the server whose clock is wrong.
 class FileTimeTest : public ClientFixture, public testing::WithParamInterface<uint32_t> {
  protected:
+  explicit FileTimeTest(SimulatedClusterOptions options = {}) : ClientFixture(std::move(options)) {}
+
   SimulatedProcess& get_wrong_server() { return cluster_.get_server(GetParam()).get_process(); }
 
   // Returns a path on the shard that is `shard_offset` after that of the wrong server.
@@ -64,7 +66,14 @@ class FileTimeTest : public ClientFixture, public testing::WithParamInterface<ui
 };
 
 // Server 0 leads the shard whose clock the others follow.
+// The age of a buffered write orders it with another client's call only to within the drift during that age.
+class WriteAgeTest : public FileTimeTest {
+ protected:
+  WriteAgeTest() : FileTimeTest({.has_clock_drift = false}) {}
+};
+
 INSTANTIATE_TEST_SUITE_P(, FileTimeTest, testing::Values(0, 2));
+INSTANTIATE_TEST_SUITE_P(, WriteAgeTest, testing::Values(0, 2));
 
 TEST_P(FileTimeTest, FastClientClockChangesNoFileTime) {
   first_machine_.get_process().step_wall_clock(10min);
@@ -191,7 +200,7 @@ TEST_P(FileTimeTest, ExplicitTimeIsOrderedWithABufferedWriteDespiteSkew) {
   }
 }
 
-TEST_P(FileTimeTest, SlowFlushKeepsALaterExplicitTime) {
+TEST_P(WriteAgeTest, SlowFlushKeepsALaterExplicitTime) {
   ASSERT_OK(run_task(first_.write_file("/file", Buffer("x"))));
   ASSERT_OK_AND_ASSIGN(const auto file, run_task(first_.open_file("/file")));
   simulator_.get_network().limit_bandwidth(first_machine_.get_process(), 10 << 20);
@@ -202,7 +211,7 @@ TEST_P(FileTimeTest, SlowFlushKeepsALaterExplicitTime) {
   EXPECT_EQ(run_task(second_.get_attributes("/file")).value().modify_time(), 1);
 }
 
-TEST_P(FileTimeTest, WriterThatHasNotObservedALeadReplacesAnExplicitTime) {
+TEST_P(WriteAgeTest, WriterThatHasNotObservedALeadReplacesAnExplicitTime) {
   ASSERT_OK(run_task(first_.write_file("/file", Buffer("x"))));
   ASSERT_OK_AND_ASSIGN(const auto file, run_task(first_.open_file("/file")));
   first_machine_.get_process().pause();

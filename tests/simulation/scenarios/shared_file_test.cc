@@ -9,10 +9,11 @@ namespace {
 
 class SharedFileScenario : public ClientFixture {
  protected:
-  SharedFileScenario() : ClientFixture(make_options()) {}
+  explicit SharedFileScenario(bool has_clock_drift = true) : ClientFixture(make_options(has_clock_drift)) {}
 
-  static SimulatedClusterOptions make_options() {
-    SimulatedClusterOptions options{.client = {.operation_timeout = 4s, .write_back_delay = 1min}};
+  static SimulatedClusterOptions make_options(bool has_clock_drift) {
+    SimulatedClusterOptions options{.client = {.operation_timeout = 4s, .write_back_delay = 1min},
+                                    .has_clock_drift = has_clock_drift};
     options.server.shard.handle_timeout = ShardOptions().handle_timeout;
     return options;
   }
@@ -126,7 +127,13 @@ TEST_F(SharedFileScenario, ModifyTimeFollowsTheOrderOfWritesDespiteASlowClock) {
   EXPECT_LT(get_modify_time("/file"), get_modify_time("/later"));
 }
 
-TEST_F(SharedFileScenario, OnlyALaterWriteReplacesAnExplicitModifyTime) {
+// The age of a buffered write orders it with another client's call only to within the drift during that age.
+class WriteAgeScenario : public SharedFileScenario {
+ protected:
+  WriteAgeScenario() : SharedFileScenario(/*has_clock_drift=*/false) {}
+};
+
+TEST_F(WriteAgeScenario, OnlyALaterWriteReplacesAnExplicitModifyTime) {
   for (const bool writes_again : {false, true}) {
     ASSERT_OK(run_task(first_file_->write(0, Buffer("x"))));
     simulator_.run_for(100ms);
