@@ -298,8 +298,7 @@ void update_layout_table(proto::ClusterMap& map) {
 bool is_table_space_scarce(const proto::ClusterMap& map) { return count_table_bytes(map) > kScarceTableBytes; }
 
 // The shards' reports are not simultaneous, so a directory that moves meanwhile can still have an older epoch. Its
-// update needs only the newest table, and until then its first entry on another shard waits. The first table shows
-// whether the cluster began with one server.
+// update and its grants need only the newest table. The first table shows whether the cluster began with one server.
 bool drop_unused_tables(proto::ClusterMap& map, int oldest_used_epoch) {
   bool has_changed = false;
   for (int index = 1; index < oldest_used_epoch - 2; ++index) {

@@ -16,9 +16,19 @@ Failure refuse_stale_layout(ShardId holder, const proto::Attributes& directory) 
                        {holder, directory.layout_epoch(), narrow_bucket_count, get_anchor_bucket(directory)});
 }
 
+// Switches a directory whose table the map has dropped to the newest one. Its grants remain until its handoff, which
+// a paused rebalance or the rebuild after a restore postpones.
+void replace_dropped_table(const MapCache& maps, Inode& directory) {
+  const LayoutEpoch epoch{directory.row.attributes().layout_epoch()};
+  if (epoch >= maps.get_newest_epoch() || maps.find_table(epoch) != nullptr) return;
+  count_event<"range.dropped_table_replaced">();
+  directory.get_attributes().set_layout_epoch(maps.get_newest_epoch());
+}
+
 Status grant_buckets(Shard& shard, Request& request, Inode& directory) {
   const proto::AcquireRange& message = request.message.acquire_range();
   const ShardId caller{message.shard()};
+  replace_dropped_table(shard.router.get_maps(), directory);
   const proto::Attributes& attributes = directory.get_attributes();
   const LayoutEpoch epoch{attributes.layout_epoch()};
   BucketSet buckets(request.rows.get_or_default<proto::BucketRuns>(make_grant_key(directory.get_id(), caller)));

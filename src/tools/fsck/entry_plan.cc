@@ -97,7 +97,8 @@ class EntryPlan {
   bool is_entry_current(const proto::Entry& entry) const {
     const proto::Inode& inode = home_.get_inode();
     if (entry.file_id() != file_id_ || entry.type() != inode.attributes().type()) return false;
-    if (entry.generation() < inode.generation()) return home_.view->is_repairing();
+    if (entry.generation() < inode.generation())
+      return home_.view->is_repairing() && !router_.get_maps().get_map()->shards(home_.shard).awaits_rebuild();
     return entry.generation() == inode.generation() && entry.home() == home_.shard;
   }
 

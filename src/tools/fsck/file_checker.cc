@@ -139,6 +139,9 @@ void FileChecker::check_entry(uint32_t shard, const proto::Entry& entry) {
   if (entry.home() != home_ || entry.generation() != inode_->generation()) {
     if (entry.generation() < inode_->generation() && shards_[home_].is_queued(kRepairQueue)) {
       is_misplaced_ = true;
+      // The running repair may have updated a surplus copy of the entry, which the rebuild has erased since.
+      if (std::cmp_less(home_, map_.shards_size()) && map_.shards(static_cast<int>(home_)).awaits_rebuild())
+        name_.has_wrong_entry = is_suspect_ = true;
     } else {
       add_violation("pointer", "shard={} {} has home={} generation={}, expected home={} generation={}", shard,
                     describe_name(name_detail), entry.home(), entry.generation(), home_, inode_->generation());
@@ -166,7 +169,7 @@ void FileChecker::finish() {
   check_grants();
   // Those checks need one name set and one home.
   if (inode_count_ <= 1) check_file();
-  if (has_violation_) record_suspect();
+  if (is_suspect_) record_suspect();
 }
 
 void FileChecker::check_retained_copies() {

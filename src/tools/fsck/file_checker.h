@@ -74,7 +74,7 @@ class FileChecker {
 
   template <class... Arguments>
   void add_violation(const char* kind, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    has_violation_ = true;
+    is_suspect_ = true;
     report_.add_violation(kind, "file={:#x} {}", file_id_, fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
@@ -88,7 +88,7 @@ class FileChecker {
   std::map<uint32_t, ShardFacts> shards_;
   NameFacts name_;
   SuspectFile suspect_;
-  bool has_violation_ = false;
+  bool is_suspect_ = false;
   bool is_misplaced_ = false;
 };
 

@@ -111,6 +111,7 @@ class FileImporter {
   Task<Status> import_latest_copy(FileId file_id, std::vector<OlderCopy> copies, ShardId home) {
     std::string cause = "it was moved or deleted between the copies, and none has it";
     for (const OlderCopy& copy : copies) {
+      if (copy.inode.attributes().link_count() == 0) continue;  // From before the link of an anonymous file.
       const Status status = co_await import_copy(file_id, copy, home);
       if (status) {
         report_line_(fmt::format("import file={:#x} from server={} shard={}: done", file_id, copy.server, copy.shard));

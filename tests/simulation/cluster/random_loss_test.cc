@@ -11,6 +11,7 @@
 #include "simulation/cluster/three_voters.h"
 #include "support/assertions.h"
 #include "support/expected_events.h"
+#include "support/seed_range.h"
 
 namespace hlfs::history {
 namespace {
@@ -295,7 +296,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RandomLossTest, testing::Range(0, get_seed_count
 
 // Saves the servers' drives one after the other under load and moves, and restores them. Returns the old files that
 // were in the first image.
-std::set<FileId> restore_staggered_images(SimulatedCluster& cluster, LossWorkload& workload) {
+std::set<FileId> restore_staggered_images(SimulatedCluster& cluster, LossWorkload& workload,
+                                          bool changes_layout_often) {
   Simulator& simulator = cluster.get_simulator();
   Router& router = cluster.get_admin().get_router();
   const size_t server_count = cluster.get_server_count();
@@ -315,8 +317,14 @@ std::set<FileId> restore_staggered_images(SimulatedCluster& cluster, LossWorkloa
   change.mutable_server_change()->set_server_id(simulator.generate_integer(0, static_cast<int64_t>(server_count) - 1));
   change.mutable_server_change()->set_weight(3);
   for (size_t offset = 1; offset < server_count; ++offset) {
-    if (offset == 1 + cluster.get_options().seed % 4)
+    if (changes_layout_often) {
+      change.mutable_server_change()->set_server_id(
+          simulator.generate_integer(0, static_cast<int64_t>(server_count) - 1));
+      change.mutable_server_change()->set_weight(1 + offset);
+    }
+    if (changes_layout_often || offset == 1 + cluster.get_options().seed % 4)
       EXPECT_OK(cluster.run_task(cluster.get_admin().change_cluster(change)));
+    if (changes_layout_often) simulator.run_for(simulator.generate_duration(0s, 6s));
     simulator.run_for(simulator.generate_duration(0s, offset + 1 < server_count ? 1s : 20s));
     const size_t index = (first_server + offset) % server_count;
     images[index] = cluster.get_server(index).get_drive().save_image();
@@ -329,7 +337,7 @@ std::set<FileId> restore_staggered_images(SimulatedCluster& cluster, LossWorkloa
   return saved_ids;
 }
 
-void check_staggered_restore(uint64_t seed) {
+void check_staggered_restore(uint64_t seed, bool changes_layout_often) {
   SimulatedClusterOptions options = make_options(seed);
   options.server_count = 4 + seed % 4;
   options.server.shard.retention_interval = 500ms;
@@ -338,7 +346,7 @@ void check_staggered_restore(uint64_t seed) {
   Simulator& simulator = cluster.get_simulator();
   LossWorkload workload(cluster);
   workload.create_old_files();
-  const std::set<FileId> saved_ids = restore_staggered_images(cluster, workload);
+  const std::set<FileId> saved_ids = restore_staggered_images(cluster, workload, changes_layout_often);
 
   std::string report;
   const auto restore_and_rebuild = [&](bool accepts_missing_files) -> Task<Status> {
@@ -384,7 +392,14 @@ TEST(RebuildTest, RestoreImportsMovedFilesFromOlderCopies) {
   const ExpectedEvents events{"restore.file_imported"};
   for (int seed = 0; seed < get_seed_count() / 4; ++seed) {
     SCOPED_TRACE(seed);
-    check_staggered_restore(seed);
+    check_staggered_restore(seed, /*changes_layout_often=*/false);
+  }
+}
+
+TEST(RebuildTest, RestoreSpansSeveralLayoutChanges) {
+  for (const uint64_t seed : list_seeds(4)) {
+    SCOPED_TRACE(seed);
+    check_staggered_restore(seed, /*changes_layout_often=*/true);
   }
 }
 

@@ -309,6 +309,77 @@ TEST_F(RestoreTest, ImportedFilesKeepTheirBlocksHolesAndAttributes) {
   }
 }
 
+TEST_F(RestoreTest, OlderCopyWithDroppedLayoutTableIsRebuilt) {
+  const ExpectedEvents events{"range.dropped_table_replaced"};
+  constexpr int kDirectoryCount = 40;
+  SimulatedClusterOptions options;
+  options.server.shard.grant_all_shard_count = 0;
+  cluster_.emplace(options);
+  const auto set_weight = [this](uint64_t weight) {
+    proto::ChangeClusterRequest change;
+    change.mutable_server_change()->set_server_id(0);
+    change.mutable_server_change()->set_weight(weight);
+    ASSERT_OK(cluster_->run_task(cluster_->get_admin().change_cluster(change)));
+    ASSERT_OK(cluster_->check_convergence());
+  };
+  set_weight(2);  // The first table is never dropped.
+  PathClient writer(cluster_->add_client().get_client());
+  for (int index = 0; index < kDirectoryCount; ++index)
+    ASSERT_OK(cluster_->run_task(writer.create_directory(fmt::format("/directory{}", index))));
+  ASSERT_OK(cluster_->check_convergence());
+  Images images = save_images();
+  for (const uint64_t weight : {1, 2, 1, 2}) set_weight(weight);
+  std::map<std::string, ShardId> homes;
+  for (int index = 0; index < 4 * kDirectoryCount; ++index) {
+    const std::string path = fmt::format("/directory{}/{}", index % kDirectoryCount, index);
+    homes[path] = get_birth_shard(FileId{cluster_->run_task(writer.write_file(path, Buffer(path))).value().file_id()});
+  }
+  run_for(1s);
+  images[3] = save_images()[3];
+  ASSERT_OK_AND_ASSIGN(const ClusterMapHandle map, cluster_->fetch_map());
+  restore_images(images);
+  ASSERT_OK(cluster_->run_task(start_command()));
+  ASSERT_OK(cluster_->run_task(
+      rebuild_derived_rows(admins_.back(), {.accepts_missing_files = true}, [](const std::string& /*line*/) {})));
+  ASSERT_OK(cluster_->check_convergence());
+  PathClient reader(cluster_->add_client().get_client());
+  for (const auto& [path, home] : homes) {
+    if (!contains_id(map->shards(home).members(), 3)) continue;
+    ASSERT_OK_AND_ASSIGN(const Buffer content, cluster_->run_task(reader.read_file(path)));
+    EXPECT_EQ(content.get_view(), path);
+  }
+}
+
+// A repair that has begun before the rebuild may already have passed an entry that is still outdated.
+TEST_F(RestoreTest, RebuildReliesOnNoRunningRepair) {
+  create_cluster(4);
+  bool is_repair_held = false;
+  cluster_->set_step_hook([&](ProtocolStep step) {
+    is_repair_held |= step.name == "repair.started";
+    return sleep_for(cluster_->get_simulator(), step.name == "repair.started" ? 30s : 0s);
+  });
+  PathClient paths(cluster_->add_client().get_client());
+  ASSERT_OK(cluster_->run_task(paths.write_file("/file", Buffer("content"))));
+  Router& router = cluster_->get_admin().get_router();
+  const auto get_holder = [&](const std::string& name) {
+    return router.make_name_reference(kRootId, name).holder_hint();
+  };
+  for (int index = 0; index < 20; ++index) {
+    const std::string name = fmt::format("link{}", index);
+    if (get_holder(name) != get_holder("file")) ASSERT_OK(cluster_->run_task(paths.link("/file", "/" + name)));
+  }
+  ASSERT_OK(cluster_->run_task(paths.unlink("/file")));
+  ASSERT_TRUE(cluster_->get_simulator().run_until([&] { return is_repair_held; }, 1min));
+  run_for(1s);
+  EXPECT_EQ(cluster_->run_task(cluster_->rebuild_rows()).value(), 0);
+  proto::ChangeClusterRequest change;
+  for (uint32_t shard = 0; shard < 4; ++shard) change.add_shards_to_rebuild(shard);
+  ASSERT_OK(cluster_->run_task(cluster_->get_admin().change_cluster(change)));
+  EXPECT_GT(cluster_->run_task(cluster_->rebuild_rows()).value(), 0);
+  cluster_->set_step_hook({});
+  EXPECT_OK(cluster_->check_convergence());
+}
+
 // The survivor's stored map may still be one from before the creation of the shards.
 TEST_F(RestoreTest, LossOfTwoDisksSoonAfterTheCreationIsReported) {
   for (uint64_t seed = 1; seed <= 60; ++seed) {
