@@ -9,6 +9,7 @@ constructor and running all directed tests.
 |---|---|---|---|
 | `ShardOfALostServerDrainsOnlyAfterItsRebuild` | 1 of 40 | It took the removal of the lost server as the end of the rebuild. The same condition permits that removal and the first move, and the leader proposes the removal at its next tick | At the first move of each shard, the disks of all three holders must have every blob that the lost server had |
 | `LookupFindsTheEntriesThatTheSuccessorHasAdopted` | 13 of 30 | It needed a directory to move before its handoff, which random start delays decide | The directories are created on the new shard, whose weight then rises. It passes with 31 of 31 offsets, and detects its bug with all of them |
+| Three cases of `RequestExpiryTest` | 1 of 4 | The expiry is promised for clock rates within 0.1%, and simulated ones differ by up to 5% | Their clocks do not drift |
 | `SlowFlushKeepsALaterExplicitTime`, `WriterThatHasNotObservedALeadReplacesAnExplicitTime`, `OnlyALaterWriteReplacesAnExplicitModifyTime` | 2, 2 and 1 of 3 | Simulated clocks differ in rate by up to 5%, which over a write's age exceeds the tests' distance between the two calls | Their clocks do not drift |
 
 The last row is a limit of the library, whose files have no [write delegation](../write-delegations.md). If a buffered write and another client's `utime` are closer than the

@@ -7,7 +7,7 @@ namespace {
 
 class RequestExpiryTest : public ClientFixture {
  protected:
-  RequestExpiryTest() : ClientFixture({.server = {.cluster_id = 1}}) {}
+  RequestExpiryTest() : ClientFixture({.server = {.cluster_id = 1}, .has_clock_drift = false}) {}
 
   void SetUp() override {
     ASSERT_OK(run_task(first_.write_file("/file", large_content_)));
