@@ -11,7 +11,8 @@ WINDOW_SECONDS = 30
 QUANTILES = {"p50": 0.5, "p99": 0.99, "p999": 0.999}
 MUTATION_TYPES = {"create", "mkdir", "rmdir", "unlink", "link", "symlink", "rename", "rename_between",
                   "rename_directory", "close_small", "fsync_small"}
-QUERY_TYPES = {"stat", "stat_missing", "fstat", "readlink", "open", "opendir", "getdents", "close"}
+QUERY_TYPES = {"stat", "stat_missing", "fstat", "readlink", "open", "opendir", "getdents", "close", "mkdir_existing",
+               "readlink_nonlink"}
 DATA_WRITE_TYPES = {"write", "close_large", "fsync_large"}
 CLASSES = {"mutations": MUTATION_TYPES, "mutations_with_data": MUTATION_TYPES | DATA_WRITE_TYPES,
            "metadata": MUTATION_TYPES | QUERY_TYPES, "data": DATA_WRITE_TYPES | {"read"},

@@ -25,10 +25,34 @@ bool describes_namespace(int error_number) {
          error_number == ENOTDIR || error_number == EISDIR;
 }
 
+// `path` is empty or starts with '/'.
+std::vector<std::string> list_prefixes(const std::string& root, const std::string& path) {
+  std::vector<std::string> prefixes;
+  for (size_t size = 0; size <= path.size(); ++size) {
+    if (size == path.size() || path[size] == '/') prefixes.push_back(root + path.substr(0, size));
+  }
+  return prefixes;
+}
+
+int create_directory(const char* path) { return ::mkdir(path, 0755); }
+
 }  // namespace
 
-void CallQueue::add_mkdir(const std::string& path) {
-  calls_.push_back({"mkdir", path, [](const char* path) { return ::mkdir(path, 0755); }});
+void CallQueue::add_mkdir(const std::string& path) { calls_.push_back({"mkdir", path, create_directory}); }
+
+void CallQueue::add_existing_mkdirs(const std::string& root, const std::string& path) {
+  for (const std::string& prefix : list_prefixes(root, path)) {
+    calls_.push_back({.type = "mkdir_existing", .path = prefix, .invoke = create_directory, .expected_errno = EEXIST});
+  }
+}
+
+void CallQueue::add_nonlink_readlinks(const std::string& root, const std::string& path) {
+  for (const std::string& prefix : list_prefixes(root, path)) {
+    calls_.push_back({.type = "readlink_nonlink",
+                      .path = prefix,
+                      .invoke = [this](const char* path) { return ::readlink(path, buffer_.get(), kTransferBytes); },
+                      .expected_errno = EINVAL});
+  }
 }
 
 void CallQueue::add_rmdir(const std::string& path) { calls_.push_back({"rmdir", path, ::rmdir}); }

@@ -53,6 +53,10 @@ class CallQueue {
   ~CallQueue() { close_descriptor(); }
 
   void add_mkdir(const std::string& path);
+  // These two add a call for `root` and for each longer prefix of `root + path`. All must exist, and none be a symbolic
+  // link. The first are the calls of `mkdir -p`, and the second those of realpath(3).
+  void add_existing_mkdirs(const std::string& root, const std::string& path);
+  void add_nonlink_readlinks(const std::string& root, const std::string& path);
   void add_rmdir(const std::string& path);
   void add_unlink(const std::string& path);
   void add_link(const std::string& source, const std::string& path);

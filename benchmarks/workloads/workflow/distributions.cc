@@ -43,6 +43,12 @@ size_t draw_reference_index(Random& random) {
   return distribution(random);
 }
 
+size_t draw_sample_index(Random& random, size_t sample_count) {
+  constexpr size_t kPrime = 2'654'435'761;  // Above `sample_count`, so the multiplication permutes the indexes.
+  static_assert(kPrime > kMaximumSampleCount);
+  return draw_log_uniform(random, 1, sample_count) * kPrime % sample_count;
+}
+
 std::string_view draw_content(Random& random, SizeProfile profile) {
   static const std::vector<uint64_t> kWords = [] {
     std::vector<uint64_t> words(2 * kMaxFileBytes / sizeof(uint64_t));

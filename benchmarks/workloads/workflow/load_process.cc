@@ -7,6 +7,8 @@
 #include <thread>
 #include <utility>
 
+#include "sample_tree.h"
+
 namespace hlfs::workflow {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReferenceLinks, certain_counts, uncertain_counts)
@@ -74,6 +76,11 @@ void LoadProcess::prepare_files() {
     if (!problem_log_.issue_all_calls(queue)) archive_[index].files.clear();
   });
   std::erase_if(archive_, [](const ArchiveDirectory& directory) { return directory.files.empty(); });
+  visit_own_runs([&](size_t index, size_t run_index) {
+    CallQueue queue;
+    add_run_creation(queue, get_root(index), options_.sample_count, run_index);
+    issue_setup_calls(queue);
+  });
   control_directory_.pass_barrier("preloaded");
 
   run_in_parallel(workers_.size(), kSetupThreadsPerMount * options_.mounts.size(),
@@ -106,6 +113,11 @@ void LoadProcess::verify_files() {
     add_archive_verification(queue, get_root(index + 1), archive_[index]);
     problem_log_.issue_all_calls(queue);
   });
+  visit_own_runs([&](size_t index, size_t run_index) {
+    CallQueue queue;
+    add_run_verification(queue, get_root(index + 1), options_.sample_count, run_index);
+    problem_log_.issue_all_calls(queue);
+  });
   ReferenceLinks total;
   for (const ReferenceLinks& links : links_by_worker) add_links(total, links);
   const std::vector<nlohmann::json> links_by_process = control_directory_.pass_barrier("counted", total);
@@ -123,11 +135,20 @@ size_t LoadProcess::get_worker_id(size_t worker_index) const {
   return options_.process_index * options_.worker_count + worker_index;
 }
 
+void LoadProcess::visit_own_runs(const std::function<void(size_t, size_t)>& visit) const {
+  const size_t process_count = options_.process_count;
+  const size_t run_count =
+      (count_runs(options_.sample_count) + process_count - 1 - options_.process_index) / process_count;
+  run_in_parallel(run_count, kSetupThreadsPerMount * options_.mounts.size(),
+                  [&](size_t index) { visit(index, index * process_count + options_.process_index); });
+}
+
 void LoadProcess::create_shared_tree() {
   CallQueue root_queue;
   root_queue.add_mkdir(get_root(0));
   root_queue.add_mkdir(get_root(0) + "/control");
   add_reference_creation(root_queue, get_root(0), references_);
+  add_study_creation(root_queue, get_root(0), options_.sample_count);
   issue_setup_calls(root_queue);
   run_in_parallel(kProjectCount, kProjectCount, [&](size_t index) {
     CallQueue queue;

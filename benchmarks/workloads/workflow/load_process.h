@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
@@ -33,6 +34,8 @@ class LoadProcess {
  private:
   std::string get_root(size_t mount_index) const;
   size_t get_worker_id(size_t worker_index) const;
+  // Calls `visit` in parallel for this process's runs of the sample tree, with the index among these and among all.
+  void visit_own_runs(const std::function<void(size_t, size_t)>& visit) const;
   void create_shared_tree();
   void run_open_loop(size_t worker_index, Clock::time_point start_time);
   void verify_reference_links(const std::vector<nlohmann::json>& links_by_process);

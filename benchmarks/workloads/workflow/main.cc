@@ -35,6 +35,9 @@ void add_options(CLI::App& app, Options& options) {
       ->check(CLI::Range(0.0, 1e6));
   app.add_option("--preload-mb", options.preload_mb, "Megabytes of archived files that this process writes first")
       ->check(CLI::Range(0, 10'000'000));
+  app.add_option("--archive-directories", options.sample_count,
+                 "Of all processes. Unless 0, each task also reads 4 of them, and calls realpath and mkdir -p")
+      ->check(CLI::Range(size_t{0}, kMaximumSampleCount));
   app.add_option("--seed", options.seed);
   add_enum_option(app, "--sizes", options.size_profile,
                   {{"mixed", SizeProfile::kMixed}, {"large", SizeProfile::kLarge}},

@@ -24,6 +24,7 @@ struct Options {
   bool renames_directories = true;
   bool reads_content = true;
   uint64_t preload_mb = 0;
+  size_t sample_count = 0;
   uint32_t seed = 1;
 };
 

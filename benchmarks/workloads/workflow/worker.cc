@@ -6,6 +6,8 @@
 #include <limits>
 #include <utility>
 
+#include "sample_tree.h"
+
 namespace hlfs::workflow {
 namespace {
 
@@ -15,6 +17,7 @@ constexpr size_t kSymlinkCount = 2;
 constexpr size_t kOutputCount = 8;
 constexpr size_t kPollsPerOutput = 3;
 constexpr size_t kResultsPerDeletion = 4;
+constexpr size_t kSamplesPerTask = 4;
 constexpr size_t kReferenceReadBytes = 64 << 10;
 
 std::string get_link_name(size_t index) { return fmt::format("input-{}.fa", index); }
@@ -111,11 +114,13 @@ Worker::Task Worker::plan_production(bool renames_directory) {
   const std::string result_path = draw_parent_path(random_, worker_id_ % kProjectCount, "results") + name;
   Task task{.path = renames_directory ? work_path : result_path};
   queue_.add_missing_stat(reader_root_ + result_path);
+  if (options_.sample_count > 0) queue_.add_existing_mkdirs(root_, task.path.substr(0, task.path.rfind('/')));
   queue_.add_mkdir(root_ + task.path);
   queue_.add_mkdir(join_path(root_, task.path, "scratch"));
   plan_inputs(task);
   plan_input_checks(root_, task);
   if (options_.reads_content) plan_reference_read(task);
+  if (options_.sample_count > 0) plan_archive_reads(task);
   while (task.outputs.size() < kOutputCount) plan_output(task);
 
   // Unlike a reference's link count, that of the task's own file is known exactly.
@@ -164,6 +169,17 @@ void Worker::plan_reference_read(const Task& task) {
   const size_t offset = draw_below(random_, content.size() - kReferenceReadBytes);
   queue_.add_file_read(join_path(root_, task.path, get_link_name(0)), content.substr(offset, kReferenceReadBytes),
                        offset);
+}
+
+void Worker::plan_archive_reads(const Task& task) {
+  // The realpath of a symbolic link to a reference.
+  const size_t reference_index = task.symlinked_references[0];
+  queue_.add_nonlink_readlinks(root_, task.path);
+  queue_.add_readlink(join_path(root_, task.path, get_symlink_name(0)), get_symlink_target(task.path, reference_index));
+  queue_.add_nonlink_readlinks(root_, get_reference_path(reference_index));
+  for (size_t count = 0; count < kSamplesPerTask; ++count) {
+    add_sample_read(queue_, reader_root_, draw_sample_index(random_, options_.sample_count), options_.reads_content);
+  }
 }
 
 void Worker::plan_output(Task& task) {

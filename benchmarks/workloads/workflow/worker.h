@@ -53,6 +53,7 @@ class Worker {
   std::string allocate_task_name();
   void plan_inputs(Task& task);
   void plan_reference_read(const Task& task);
+  void plan_archive_reads(const Task& task);
   void plan_output(Task& task);
   void plan_consumption(const Task& task, size_t read_count);
   void plan_deletion(const Task& task);

@@ -75,6 +75,17 @@ def test_link_count_of_shared_reference_is_exact(directory):
     assert "genome-0.fa: st_nlink=" in report["examples"][0]
 
 
+def test_archive_profile_checks_every_directory(directory):
+    with run_loads(directory, 2, "--archive-directories", 1030, "--seconds", 600):
+        paths = list(directory.glob("workflow/samples/*/*/*/metadata.json"))
+        assert len(paths) == 1030
+        paths[0].parent.with_name("extra").mkdir()
+        (directory / "workflow/control/stop").touch()
+    problems = [json.loads(path.read_text().splitlines()[-1])["problems"] for path in directory.glob("*.jsonl")]
+    (example,) = [example for problem in problems for example in problem["examples"]]
+    assert '"extra"' in example
+
+
 def test_stall_counts_from_the_scheduled_start(directory):
     with run_loads(directory, 1, "--rate", 200, "--seconds", 6) as (process,):
         time.sleep(1)

@@ -103,6 +103,18 @@ TEST_F(CallQueueTest, DetectsWrongSymlinkTarget) {
   EXPECT_THAT(collect_wrong_answers(), HasSubstr("target=file, expected other"));
 }
 
+TEST_F(CallQueueTest, DetectsMissingAncestorAndUnexpectedSymlink) {
+  queue_.add_existing_mkdirs(root_, "/directory");
+  EXPECT_THAT(collect_wrong_answers(), HasSubstr("directory: Success, expected File exists"));
+  queue_.add_existing_mkdirs(root_, "/directory");
+  queue_.add_nonlink_readlinks(root_, "/directory");
+  EXPECT_EQ(queue_.get_call_count(), 4);
+  EXPECT_EQ(collect_wrong_answers(), "");
+  queue_.add_symlink("file", root_ + "/symlink");
+  queue_.add_nonlink_readlinks(root_, "/symlink");
+  EXPECT_THAT(collect_wrong_answers(), HasSubstr("symlink: Success, expected Invalid argument"));
+}
+
 TEST_F(CallQueueTest, RefusedCallIsAnErrorAndItsDependentsAreUnissued) {
   queue_.add_file_write(root_ + "/" + std::string(300, 'x'), file_, /*calls_fsync=*/false);
   ProblemLog problem_log;

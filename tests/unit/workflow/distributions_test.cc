@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <numeric>
 #include <set>
+#include <vector>
 
 #include "workflow/shared_tree.h"
 
@@ -34,6 +36,17 @@ TEST(DistributionsTest, LargeProfileHasOneToFourMebibytes) {
     ASSERT_GE(size, 1 << 20);
     ASSERT_LE(size, 4 << 20);
   }
+}
+
+TEST(DistributionsTest, ArchiveReadsAreUnevenAndWidespread) {
+  constexpr size_t kDirectoryCount = 50'000;
+  Random random;
+  std::vector<size_t> counts(kDirectoryCount);
+  for (size_t index = 0; index < 2 * kDirectoryCount; ++index) ++counts.at(draw_sample_index(random, kDirectoryCount));
+  EXPECT_LT(std::ranges::count(counts, 0), kDirectoryCount * 3 / 4);
+  std::ranges::sort(counts);
+  // Half of the reads are in the most frequent 1%.
+  EXPECT_GT(std::accumulate(counts.end() - kDirectoryCount / 100, counts.end(), size_t{0}), kDirectoryCount);
 }
 
 TEST(DistributionsTest, TasksHaveDepthsSixToTen) {
