@@ -72,7 +72,11 @@ class RoundTripTest : public testing::Test {
     return std::lround(to_seconds(cluster_.get_simulator().get_time() - start_time_) / to_seconds(kRoundTrip));
   }
   void check_permission(NodeId node_id) {
-    EXPECT_OK(cluster_.run_task(file_system_.get_attribute_operations().get_attributes(caller_, node_id)));
+    EXPECT_OK(get_attributes(node_id));
+    cluster_.get_simulator().run_for(request_interval_);
+  }
+  Result<Attributes> get_attributes(NodeId node_id) {
+    return cluster_.run_task(file_system_.get_attribute_operations().get_attributes(caller_, node_id));
   }
   Operand resolve_parent(const std::string& path) {
     Operand operand;
@@ -107,6 +111,7 @@ class RoundTripTest : public testing::Test {
     check_permission(file.parent_id);
     const Result<CreatedFile> created = cluster_.run_task(
         file_system_.get_open_operations().create_file(caller_, file.parent_id, file.name, {}, O_WRONLY));
+    check_permission(created.value().entry.node_id);
     const int64_t round_trip_count = count_round_trips();
     EXPECT_OK(cluster_.run_task(file_system_.get_open_files().release_file(*created.value().handle)));
     return round_trip_count;
@@ -123,7 +128,7 @@ class RoundTripTest : public testing::Test {
     begin_call({SYS_linkat}, {source_path, target_path});
     const Operand source = resolve_path(source_path);
     const Operand target = resolve_path(target_path);
-    check_permission(target.parent_id);
+    for (const NodeId node_id : {source.node_id, target.parent_id}) check_permission(node_id);
     EXPECT_OK(cluster_.run_task(changes_.link(caller_, source.node_id, target.parent_id, target.name)));
     return count_round_trips();
   }
@@ -173,6 +178,7 @@ class RoundTripTest : public testing::Test {
   }
 
   const Caller caller_{.user_id = 1000, .thread_id = 100};
+  Duration request_interval_{};  // The time that the kernel needs after each GETATTR.
   Instant start_time_;
   MountedFileSystem* active_file_system_ = nullptr;
   SimulatedCluster cluster_{make_options()};
@@ -405,6 +411,212 @@ TEST_F(RoundTripTest, RenameOfAReplacedSourceIsNotRefused) {
   ASSERT_OK_AND_ASSIGN(const Attributes file, cluster_.run_task(other_.create(get_entry_name("/work/task/first"), {})));
   rename("/work/task/first", "/work/task/second");
   EXPECT_EQ(cluster_.run_task(other_.lookup(get_entry_name("/work/task/second"))).value().file_id(), file.file_id());
+}
+
+TEST_F(RoundTripTest, CreatedFileAnswersOnlyOneRequestOfItsOwnCall) {
+  for (const bool is_same_call : {true, false}) {
+    const std::string path = is_same_call ? "/work/task/first" : "/work/task/second";
+    begin_call({SYS_openat, {0, 0, O_CREAT | O_WRONLY}}, {path});
+    const Operand file = resolve_path(path);
+    ASSERT_OK_AND_ASSIGN(const CreatedFile created, cluster_.run_task(file_system_.get_open_operations().create_file(
+                                                        caller_, file.parent_id, file.name, {.mode = 0644}, O_WRONLY)));
+    ASSERT_OK(cluster_.run_task(other_.set_attributes(get_file_id(created.entry.attributes), {.mode = 0600})));
+    if (is_same_call) {
+      EXPECT_EQ(get_attributes(created.entry.node_id).value().mode(), 0644);
+    } else {
+      begin_call({SYS_fstat}, {});
+    }
+    EXPECT_EQ(get_attributes(created.entry.node_id).value().mode(), 0600);
+    ASSERT_OK(cluster_.run_task(file_system_.get_open_files().release_file(*created.handle)));
+  }
+}
+
+TEST_F(RoundTripTest, LinkChecksItsSourceAgainAfterALocalChange) {
+  create_file("/work/task/source");
+  link("/work/task/source", "/work/task/other");
+  begin_call({SYS_linkat}, {"/work/task/source", "/work/task/target"});
+  const Operand source = resolve_path("/work/task/source");
+  resolve_path("/work/task/target");
+  ASSERT_OK(cluster_.run_task(changes_.unlink({.user_id = 1000, .thread_id = 101}, source.parent_id, "other")));
+  EXPECT_EQ(get_attributes(source.node_id).value().link_count(), 1);
+}
+
+// The kernel needs a round trip to resolve kDirectory.
+class DeepPathTest : public RoundTripTest {
+ protected:
+  static inline const std::string kDirectory = "/work/task/a/b";
+
+  void SetUp() override {
+    RoundTripTest::SetUp();
+    for (const char* path : {"/work/task/a", "/work/task/a/b"}) create_node(path, proto::FILE_TYPE_DIRECTORY);
+    create_file(kDirectory + "/file");
+    request_interval_ = kRoundTrip / 4;
+  }
+
+  // Returns after the servers have answered the early lookup.
+  Operand begin_stat(const std::string& path) {
+    begin_call({SYS_newfstatat}, {path});
+    const Operand operand = resolve_parent(path);
+    cluster_.get_simulator().run_for(2 * kRoundTrip);
+    return operand;
+  }
+  // Returns the duration of the lookup of the last name.
+  Duration measure_last_lookup(SystemCall call, const std::vector<std::string>& paths) {
+    begin_call(call, paths);
+    std::vector<Operand> operands;
+    operands.reserve(paths.size());
+    for (const std::string& path : paths) operands.push_back(resolve_parent(path));
+    if (call.may_create_file()) check_permission(operands[0].parent_id);
+    cluster_.get_simulator().run_for(kRoundTrip / 4);
+    const Instant start_time = cluster_.get_simulator().get_time();
+    for (const Operand& operand : operands) resolve_name(operand);
+    return cluster_.get_simulator().get_time() - start_time;
+  }
+  // Plays a stat of a symbolic link to `target` in kDirectory, up to its READLINK. Returns the path's directories.
+  std::vector<NodeId> follow_symlink(const std::string& name, const std::string& target) {
+    const std::string path = kDirectory + "/" + name;
+    EXPECT_OK(cluster_.run_task(
+        other_.create(get_entry_name(path), {.type = proto::FILE_TYPE_SYMLINK, .symlink_target = target})));
+    begin_call({SYS_newfstatat}, {path});
+    const Operand symlink = resolve_path(path);
+    EXPECT_OK(cluster_.run_task(file_system_.get_attribute_operations().read_symlink(caller_, symlink.node_id)));
+    std::vector<NodeId> directory_ids;
+    for (const Node* node : file_system_.get_state().nodes.get_path_to_root(symlink.parent_id))
+      directory_ids.push_back(node->id);
+    request_interval_ = {};
+    start_time_ = cluster_.get_simulator().get_time();
+    return directory_ids;
+  }
+  // Whether the GETATTR of /work/task/a has the time of a change that another client makes first.
+  bool has_current_times(NodeId directory_id, const std::string& name) {
+    const EntryName entry = get_entry_name("/work/task/a/" + name);
+    EXPECT_OK(cluster_.run_task(other_.create(entry, {})));
+    return get_attributes(directory_id).value().modify_time() ==
+           cluster_.run_task(other_.get_attributes(entry.directory_id)).value().modify_time();
+  }
+
+  const Caller other_caller_{.user_id = 1000, .thread_id = 101};
+};
+
+TEST_F(DeepPathTest, LastLookupOverlapsTheResolutionOfItsDirectory) {
+  const ExpectedEvents events{"fuse.operand_looked_up_early"};
+  const std::string file = kDirectory + "/file";
+  const std::string missing = kDirectory + "/missing";
+  const std::vector<std::pair<SystemCall, std::vector<std::string>>> calls{
+      {{SYS_newfstatat}, {missing}},
+      {{SYS_unlinkat}, {file}},
+      {{SYS_openat, {0, 0, O_CREAT | O_WRONLY}}, {missing}},
+      {{SYS_renameat2}, {file, missing}}};
+  for (const auto& [call, paths] : calls) {
+    int overlap_count = 0;
+    for (int round = 0; round < 10; ++round) overlap_count += measure_last_lookup(call, paths) == 0ns ? 1 : 0;
+    EXPECT_GE(overlap_count, 8) << call.number;
+  }
+}
+
+TEST_F(DeepPathTest, EarlyLookupsAddNoRequest) {
+  const std::string path = kDirectory + "/output";
+  const auto count_lookups = [&](const std::function<void()>& call) { return count_requests(call)["lookup"]; };
+  EXPECT_EQ(count_lookups([&] { create_file(path); }), 1);
+  EXPECT_EQ(count_lookups([&] { stat_path(path); }), 1);
+  EXPECT_EQ(count_lookups([&] { rename(path, path + ".1"); }), 2);
+  EXPECT_EQ(count_lookups([&] { link(path + ".1", path); }), 2);
+  EXPECT_EQ(count_lookups([&] { remove(path); }), 1);
+}
+
+// The first call ends before its last lookup, as after the denial of a security module.
+TEST_F(DeepPathTest, EarlyLookupDoesNotAnswerALaterCall) {
+  for (const bool starts_in_parent : {false, true}) {
+    const std::string path = kDirectory + (starts_in_parent ? "/first" : "/second");
+    Operand operand = begin_stat(path);
+    ASSERT_OK(cluster_.run_task(other_.create(get_entry_name(path), {})));
+    if (starts_in_parent) {
+      processes_.paths = {operand.name};
+      processes_.references = {{operand.parent_id}};
+      check_permission(operand.parent_id);
+    } else {
+      operand = resolve_parent(path);
+    }
+    EXPECT_NE(resolve_name(operand).node_id, 0) << path;
+  }
+}
+
+// The first call leaves the mount at /work/task/a, and the second one starts in the covered directory.
+TEST_F(DeepPathTest, EarlyLookupDoesNotAnswerACallBelowAMountPoint) {
+  const std::string path = kDirectory + "/new";
+  begin_call({SYS_newfstatat}, {path});
+  const NodeId covered_id = resolve_path("/work/task/a").node_id;
+  cluster_.get_simulator().run_for(2 * kRoundTrip);
+  ASSERT_OK(cluster_.run_task(other_.create(get_entry_name(path), {})));
+  processes_.paths = {"b/new"};
+  check_permission(covered_id);
+  const NodeId parent_id = resolve_name({covered_id, "b"}).node_id;
+  check_permission(parent_id);
+  EXPECT_NE(resolve_name({parent_id, "new"}).node_id, 0);
+}
+
+TEST_F(DeepPathTest, EarlyLookupYieldsToChangesOfThisMount) {
+  const ExpectedEvents events{"fuse.early_operand_overtaken"};
+  const std::string path = kDirectory + "/new";
+  const auto lookup_attributes = [&](const Operand& operand) {
+    return cluster_.run_task(file_system_.get_name_lookup().lookup(caller_, operand.parent_id, operand.name))
+        .value()
+        .attributes;
+  };
+  Operand operand = begin_stat(path);
+  ASSERT_OK(cluster_.run_task(changes_.create_node(other_caller_, operand.parent_id, operand.name, {.mode = 0644})));
+  const NodeId node_id = resolve_name(operand).node_id;
+  ASSERT_NE(node_id, 0);
+
+  operand = begin_stat(path);
+  ASSERT_OK(cluster_.run_task(changes_.link(other_caller_, node_id, operand.parent_id, "link")));
+  EXPECT_EQ(lookup_attributes(operand).link_count(), 2);
+
+  operand = begin_stat(path);
+  ASSERT_OK(cluster_.run_task(changes_.unlink(other_caller_, operand.parent_id, "link")));
+  EXPECT_EQ(lookup_attributes(operand).link_count(), 1);
+
+  operand = begin_stat(path);
+  ASSERT_OK(cluster_.run_task(
+      file_system_.get_attribute_operations().set_attributes(other_caller_, node_id, {.mode = 0600}, false)));
+  EXPECT_EQ(lookup_attributes(operand).mode(), 0600);
+
+  operand = begin_stat(path);
+  ASSERT_OK(cluster_.run_task(changes_.unlink(other_caller_, operand.parent_id, operand.name)));
+  EXPECT_EQ(resolve_name(operand).node_id, 0);
+}
+
+TEST_F(DeepPathTest, RenameFindsATargetThatThisMountHasCreatedBeforeItsLock) {
+  begin_call({SYS_renameat2}, {kDirectory + "/file", kDirectory + "/target"});
+  const Operand source = resolve_parent(kDirectory + "/file");
+  const Operand target = resolve_parent(kDirectory + "/target");
+  ASSERT_OK(cluster_.run_task(changes_.create_node(other_caller_, target.parent_id, target.name, {})));
+  resolve_name(source);
+  EXPECT_NE(resolve_name(target).node_id, 0);
+}
+
+TEST_F(DeepPathTest, AscentOfASymbolicLinkTakesNoRoundTrip) {
+  const ExpectedEvents events{"fuse.ascent_predicted"};
+  for (const NodeId directory_id : follow_symlink("link", "../../../../references/genome"))
+    check_permission(directory_id);
+  EXPECT_EQ(count_round_trips(), 0);
+}
+
+TEST_F(DeepPathTest, DirectoryAtTheEndOfAnAscentHasCurrentTimes) {
+  int index = 0;
+  for (const char* target : {"..", "../", "../.", "..//"}) {
+    const std::string name = std::to_string(index++);
+    const std::vector<NodeId> directory_ids = follow_symlink(name, target);
+    check_permission(directory_ids[0]);
+    EXPECT_TRUE(has_current_times(directory_ids[1], name)) << target;
+  }
+}
+
+TEST_F(DeepPathTest, AscentDoesNotAnswerALaterCall) {
+  const std::vector<NodeId> directory_ids = follow_symlink("link", "../b/file");
+  check_permission(directory_ids[0]);
+  begin_call({SYS_fstat}, {});
+  EXPECT_TRUE(has_current_times(directory_ids[1], "new"));
 }
 
 }  // namespace

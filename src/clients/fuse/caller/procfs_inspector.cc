@@ -114,8 +114,8 @@ Task<std::vector<AioWrite>> ProcfsInspector::read_aio_writes(uint32_t thread_id,
 }
 
 Task<NodeId> ProcfsInspector::find_first_directory(uint32_t thread_id, std::string path) {
-  return executor_.run([device = device_, thread_id, path = std::move(path)] {
-    return find_first_node_id(device, fmt::format("/proc/{}/root", thread_id), path);
+  return executor_.run([device = device_, depth_hint = depth_hint_, thread_id, path = std::move(path)] {
+    return find_first_node_id(device, fmt::format("/proc/{}/root", thread_id), path, *depth_hint);
   });
 }
 

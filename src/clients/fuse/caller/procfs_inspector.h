@@ -2,6 +2,9 @@
 
 #include <sys/types.h>
 
+#include <atomic>
+#include <memory>
+
 #include "fuse/caller/process_inspector.h"
 #include "fuse/caller/system_call_reader.h"
 #include "fuse/session/helper_threads.h"
@@ -35,6 +38,7 @@ class ProcfsInspector final : public ProcessInspector {
  private:
   EventLoop& loop_;
   dev_t device_ = 0;
+  std::shared_ptr<std::atomic<size_t>> depth_hint_ = std::make_shared<std::atomic<size_t>>();  // Shared with threads.
   SystemCallReader calls_;
   HelperThreads threads_;
   InlineExecutor executor_{loop_, threads_};

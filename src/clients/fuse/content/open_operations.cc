@@ -61,12 +61,15 @@ Task<Result<CreatedFile>> OpenOperations::create_file(Caller caller, NodeId pare
   Node& parent = mount_.nodes.get_node(parent_id);
   std::unique_ptr<OpenFile> file;
   new_file.delegation_mode = get_delegation_mode(flags);
+  LeasedPaths::CheckedFile checked_file{.call = mount_.leased_paths.get_call(caller.thread_id),
+                                        .removal_count = mount_.nodes.get_removal_count()};
   while (!file) {
     const Result<Attributes> created = co_await name_changes_.create_entry(caller, parent, name, new_file);
     if (created) {
       HLFS_CO_TRY_ASSIGN(file, mount_.client.open_file(*created));
       file->require_delegation(new_file.delegation_mode);
       file->adopt_delegation(*created);
+      checked_file.attributes = *created;
       break;
     }
     if (!has_error(created, ErrorCode::kExists) || (flags & O_EXCL) != 0) co_return Failure(created.error());
@@ -82,6 +85,7 @@ Task<Result<CreatedFile>> OpenOperations::create_file(Caller caller, NodeId pare
   FileHandle* handle = co_await open_files_.open_handle(node, std::move(file), flags, caller.thread_id);
   handle->path_reference = mount_.references.register_open_file(node, parent_id, /*is_parent_certain=*/true);
   entry.attributes.set_size(node.content.size_bounds.get_expected_range().minimum);
+  mount_.leased_paths.expect_permission_check(caller.thread_id, std::move(checked_file));
   co_return CreatedFile{std::move(entry), handle};
 }
 

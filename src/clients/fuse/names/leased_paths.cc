@@ -34,16 +34,10 @@ size_t count_relative_starts(const std::vector<std::string>& paths, const std::v
 
 }  // namespace
 
-LeasedPaths::Step::Step(EntryName entry_name, const Attributes& directory)
-    : name(std::move(entry_name)),
-      directory_id(get_file_id(directory)),
-      mode(directory.mode()),
-      user_id(directory.user_id()),
-      group_id(directory.group_id()) {}
-
-bool LeasedPaths::Step::matches(const Attributes& directory) const {
-  return directory.file_id() == directory_id && directory.mode() == mode && directory.user_id() == user_id &&
-         directory.group_id() == group_id;
+void LeasedPaths::Walk::begin_request() {
+  resolved_file.reset();
+  checked_file.reset();
+  found_symlink_id = {};
 }
 
 void LeasedPaths::Walk::add_confirmed_directory(Attributes directory) {
@@ -100,6 +94,7 @@ Task<> LeasedPaths::identify_call(uint32_t thread_id, Walk& walk) {
   // This may be another call with the same registers.
   walk.paths.reset();
   walk.walked_names.clear();
+  walk.descent_ids.clear();
 }
 
 Task<> LeasedPaths::read_paths(uint32_t thread_id, Walk& walk) {
@@ -195,8 +190,9 @@ Task<Result<Attributes>> LeasedPaths::lookup(uint32_t thread_id, const Node& par
                                              LookupOptions options) {
   const bool had_entry = nodes_.find_entry(parent.id, name.name) != nullptr;
   const std::shared_ptr<Walk> walk = get_walk(thread_id);
-  walk->resolved_file.reset();
+  walk->begin_request();
   walk->found_directory_id = {};
+  walk->pending_search_count = 0;
   if (std::exchange(walk->searched_directory_id, {}) != parent.file_id) co_await identify_call(thread_id, *walk);
   // The kernel repeats a creation only if the request for the creation itself fails with ESTALE.
   const auto make_refusal = [&] {
@@ -244,6 +240,7 @@ Task<Result<Attributes>> LeasedPaths::lookup(uint32_t thread_id, const Node& par
     walk->resolved_file = *file;
   }
   if (is_symlink(*file)) {
+    walk->found_symlink_id = get_file_id(*file);
     std::erase(walk->symlink_targets, file->symlink_target());
     if (walk->symlink_targets.size() == kMaximumSymlinkCount)
       walk->symlink_targets.erase(walk->symlink_targets.begin());
@@ -260,7 +257,7 @@ Task<bool> LeasedPaths::is_missing_target(uint32_t thread_id, Walk& walk, const 
   // A resolution that has restarted, in this call or in a later one, does not only descend.
   const std::vector<DirectoryLease>& leases = target->get_leases();
   auto lease = leases.begin();
-  for (const Step& step : walk.steps) {
+  for (const PathStep& step : walk.steps) {
     const bool is_lookup = !step.name.name.empty();
     lease = std::find_if(lease, leases.end(), [&](const DirectoryLease& candidate) {
       return step.matches(candidate.attributes) && (!is_lookup || step.name == candidate.name);
@@ -271,6 +268,32 @@ Task<bool> LeasedPaths::is_missing_target(uint32_t thread_id, Walk& walk, const 
   co_return walk.paths == target->get_paths() && co_await target->is_missing();
 }
 
+Task<> LeasedPaths::start_operand_lookup(uint32_t thread_id, Walk& walk, NodeId parent_id, LookupOptions options) {
+  co_await read_paths(thread_id, walk);
+  const Node* directory = nodes_.find_entry(parent_id, walk.steps.back().name.name);
+  walk.operand_lookup.reset();
+  if (directory == nullptr || directory->file_id != walk.steps.back().directory_id) co_return;
+  walk.operand_lookup = EarlyOperandLookup::start_lookup(client_, nodes_, *directory, walk.call, *walk.paths,
+                                                         walk.steps, walk.use, options);
+}
+
+Task<std::optional<Result<Attributes>>> LeasedPaths::take_operand(uint32_t thread_id, Walk& walk, const Node& parent,
+                                                                  const std::string& name) {
+  const std::shared_ptr<EarlyOperandLookup> operand = std::exchange(walk.operand_lookup, {});
+  if (!operand || !operand->matches(parent, name, walk.steps)) co_return std::nullopt;
+  // The call may have left the mount at a mount point, and a later one may have started in the covered directory.
+  if (co_await processes_.read_call(thread_id) != walk.call) co_return std::nullopt;
+  walk.paths.reset();
+  co_await read_paths(thread_id, walk);
+  if (walk.paths != operand->get_paths()) co_return std::nullopt;
+  std::optional<Result<Attributes>> file = co_await operand->take_result();
+  if (!file) co_return file;
+  walk.use = {};
+  walk.steps.clear();
+  walk.target_lookup = *file ? operand->take_target_lookup() : nullptr;
+  co_return file;
+}
+
 Task<Result<Attributes>> LeasedPaths::lookup_with_leases(uint32_t thread_id, Walk& walk, const Node& parent,
                                                          const EntryName& name, LookupOptions options) {
   LeaseUse ignored_use;
@@ -279,13 +302,17 @@ Task<Result<Attributes>> LeasedPaths::lookup_with_leases(uint32_t thread_id, Wal
     if (const DirectoryLease* lease = client_.use_lease(name, walk.use)) {
       count_event<"fuse.lookup_from_lease">();
       walk.steps.emplace_back(lease->name, lease->attributes);
-      co_return lease->attributes;
+      Result<Attributes> directory = lease->attributes;
+      if (walk.walked_names.empty()) co_await start_operand_lookup(thread_id, walk, parent.id, options);
+      co_return directory;
     }
   }
+  if (auto operand = co_await take_operand(thread_id, walk, parent, name.name)) co_return std::move(*operand);
   if (co_await is_missing_target(thread_id, walk, name)) {
     count_event<"fuse.target_looked_up_early">();
     walk.use = {};
     walk.steps.clear();
+    walk.checked_file = std::exchange(walk.link_source, {});
     co_return make_error(ErrorCode::kNotFound);
   }
   std::shared_ptr<EarlyTargetLookup> target;
@@ -293,24 +320,35 @@ Task<Result<Attributes>> LeasedPaths::lookup_with_leases(uint32_t thread_id, Wal
     co_await read_paths(thread_id, walk);
     target = EarlyTargetLookup::start_lookup(client_, nodes_, parent, name.name, walk.call, *walk.paths, walk.use);
   }
+  const uint64_t removal_count = nodes_.get_removal_count();
   Result<Attributes> file = co_await client_.lookup(name, options, &walk.use);
   if (has_error(file, ErrorCode::kLeaseUnconfirmed)) co_return file;
   HLFS_CO_TRY(co_await client_.confirm_leases(walk.use));
   walk.steps.clear();
+  walk.link_source.reset();
+  if (file && target && walk.call.is_link()) walk.link_source = {walk.call, *file, removal_count};
   if (file) walk.target_lookup = std::move(target);
   co_return file;
 }
 
 Task<Result<Attributes>> LeasedPaths::get_directory_attributes(const Caller& caller, Node& directory) {
   const std::shared_ptr<Walk> walk = get_walk(caller.thread_id);
-  walk->resolved_file.reset();
+  walk->begin_request();
   if (walk->refused_name && !(walk->expects_creation_check && walk->refused_name->directory_id == directory.file_id)) {
     walk->refused_name.reset();
   }
   if (!walk->call.is_link()) walk->target_lookup.reset();  // No GETATTR separates the lookups of a rename.
   const FileId found_id = std::exchange(walk->found_directory_id, {});
   bool is_search = std::exchange(walk->searched_directory_id, {}) == directory.file_id && found_id == directory.file_id;
+  const size_t search_count = std::exchange(walk->pending_search_count, 0);
+  const bool is_ascent = search_count > 0 && walk->descent_ids.back() == directory.id &&
+                         co_await processes_.read_call(caller.thread_id) == walk->call;
+  is_search |= is_ascent;
   if (!is_search) {
+    // This may begin another call, unless it is the check of may_o_create.
+    if (walk->operand_lookup &&
+        !(walk->call.may_create_file() && walk->operand_lookup->get_parent_id() == directory.id))
+      walk->operand_lookup.reset();
     walk->may_have_crossed_mount |= found_id != 0 && found_id != directory.file_id && !walk->call.changes_name();
     co_await identify_call(caller.thread_id, *walk);
     co_await read_paths(caller.thread_id, *walk);
@@ -345,6 +383,13 @@ Task<Result<Attributes>> LeasedPaths::get_directory_attributes(const Caller& cal
   }
   if (is_search) {
     walk->searched_directory_id = directory.file_id;
+    if (!is_ascent) {
+      walk->descent_ids.push_back(directory.id);
+    } else if (search_count > 1 && check_access(caller.without_kernel_checks(), attributes, X_OK)) {
+      count_event<"fuse.ascent_predicted">();
+      walk->descent_ids.pop_back();
+      walk->pending_search_count = search_count - 1;
+    }
   } else {
     if (walk->call.changes_directory()) co_await monitor_.enter_directory(directory);
     if (walk->call.is_unreadable()) monitor_.mark_held(directory);
@@ -356,6 +401,7 @@ Task<Result<Attributes>> LeasedPaths::get_directory_attributes(const Caller& cal
 
 Task<Result<Attributes>> LeasedPaths::read_confirmed_directory(Walk& walk, FileId directory_id, bool needs_times) {
   walk.target_lookup.reset();
+  walk.operand_lookup.reset();
   std::optional<Attributes> leased;
   if (const DirectoryLease* lease = needs_times ? nullptr : client_.use_lease(directory_id, walk.use))
     leased = lease->attributes;
@@ -371,14 +417,15 @@ Task<Result<Attributes>> LeasedPaths::read_confirmed_directory(Walk& walk, FileI
   if (leased && is_confirmed) co_return std::move(*leased);
   Result<Attributes> directory = co_await client_.get_directory_attributes(directory_id);
   // The check of the write permission must not find this lease.
-  if (leased && directory && !Step({}, *leased).matches(*directory)) client_.expire_leases();
+  if (leased && directory && !PathStep({}, *leased).matches(*directory)) client_.expire_leases();
   co_return directory;
 }
 
 Task<> LeasedPaths::verify_steps(Walk& walk) {
   walk.target_lookup.reset();
+  walk.operand_lookup.reset();
   walk.use = {};
-  const auto verify_step = [this](Step step) -> Task<bool> {
+  const auto verify_step = [this](PathStep step) -> Task<bool> {
     Task<Result<Attributes>> request =
         step.name.name.empty() ? client_.get_directory_attributes(step.directory_id) : client_.lookup(step.name);
     const Result<Attributes> directory = co_await request;
@@ -386,7 +433,7 @@ Task<> LeasedPaths::verify_steps(Walk& walk) {
   };
   // In parallel, because a rename whose leases have expired while it waited for the kernel's mutex now holds it.
   std::vector<Task<bool>> verifications;
-  for (Step& step : std::exchange(walk.steps, {})) verifications.push_back(verify_step(std::move(step)));
+  for (PathStep& step : std::exchange(walk.steps, {})) verifications.push_back(verify_step(std::move(step)));
   if (std::ranges::count(co_await wait_for_all(std::move(verifications)), false) == 0) co_return;
   count_event<"fuse.outdated_lease_found">();
   walk.is_outdated = true;
@@ -394,6 +441,37 @@ Task<> LeasedPaths::verify_steps(Walk& walk) {
   // The kernel repeats a resolution only once.
   client_.expire_leases();
   monitor_.start_checks();
+}
+
+// The kernel searches the directory of each component, also of "..". The call has confirmed the directories through
+// which it has descended, and has found no mount point among them.
+void LeasedPaths::follow_symlink(uint32_t thread_id, const Node& symlink) {
+  Walk* walk = find_walk(thread_id);
+  if (walk == nullptr || std::exchange(walk->found_symlink_id, {}) != symlink.file_id) return;
+  if (!walk->call.is_stat() && !walk->call.opens_file()) return;
+  size_t parent_count = 0;
+  std::string_view rest = symlink.symlink_target;
+  for (; rest.starts_with("../"); rest.remove_prefix(3)) ++parent_count;
+  const std::string_view name = rest.substr(0, rest.find('/'));
+  if (parent_count > 0 && parent_count < walk->descent_ids.size() && !name.empty() && name != "." && name != "..") {
+    walk->pending_search_count = parent_count + 1;
+  }
+}
+
+void LeasedPaths::expect_permission_check(uint32_t thread_id, CheckedFile file) {
+  if (file.call.may_create_file()) get_walk(thread_id)->checked_file = std::move(file);
+}
+
+Task<std::optional<Attributes>> LeasedPaths::take_checked_file(uint32_t thread_id, FileId file_id) {
+  Walk* walk = find_walk(thread_id);
+  if (walk == nullptr) co_return std::nullopt;
+  std::optional<CheckedFile> file = std::exchange(walk->checked_file, {});
+  if (!file || file->attributes.file_id() != file_id || co_await processes_.read_call(thread_id) != file->call ||
+      nodes_.may_be_overtaken(file->attributes, file->removal_count)) {
+    co_return std::nullopt;
+  }
+  count_event<"fuse.permission_check_answered">();
+  co_return std::move(file->attributes);
 }
 
 Status LeasedPaths::admit_change(uint32_t thread_id) {

@@ -18,14 +18,23 @@
 #include "fuse/caller/caller.h"
 #include "fuse/caller/path_arguments.h"
 #include "fuse/caller/process_inspector.h"
+#include "fuse/names/early_operand_lookup.h"
 #include "fuse/names/early_target_lookup.h"
 #include "fuse/names/lease_prefetcher.h"
 #include "fuse/names/path_monitor.h"
+#include "fuse/names/path_step.h"
 
 namespace hlfs {
 
 class LeasedPaths {
  public:
+  // A file whose permissions the kernel checks with the next request of `call`, in may_open or may_linkat.
+  struct CheckedFile {
+    SystemCall call;
+    Attributes attributes;
+    uint64_t removal_count = 0;  // NodeTable::get_removal_count() before the request for `attributes`.
+  };
+
   LeasedPaths(Client& client, NodeTable& nodes, PathMonitor& monitor, ProcessInspector& processes)
       : client_(client), nodes_(nodes), monitor_(monitor), processes_(processes) {}
 
@@ -33,6 +42,12 @@ class LeasedPaths {
   Task<Result<Attributes>> lookup(uint32_t thread_id, const Node& parent, EntryName name, LookupOptions options);
   // Serves the GETATTR of a directory. One precedes each "..", so this fails if the kernel may follow a former parent.
   Task<Result<Attributes>> get_directory_attributes(const Caller& caller, Node& directory);
+  // Precedes the reply to READLINK.
+  void follow_symlink(uint32_t thread_id, const Node& symlink);
+  // Precedes the reply to CREATE.
+  void expect_permission_check(uint32_t thread_id, CheckedFile file);
+  // For the GETATTR of a file: returns what the thread's current call knows of it, if this is that check.
+  Task<std::optional<Attributes>> take_checked_file(uint32_t thread_id, FileId file_id);
   // Must precede the change of a name. Its lookup has confirmed the path, or has left the refusal to this.
   Status admit_change(uint32_t thread_id);
 
@@ -48,20 +63,10 @@ class LeasedPaths {
   Task<std::optional<Attributes>> take_resolved_file(uint32_t thread_id, FileId file_id, bool is_last_request);
 
  private:
-  // What a lease has told the kernel.
-  struct Step {
-    Step(EntryName entry_name, const Attributes& directory);
-    bool matches(const Attributes& directory) const;
-
-    EntryName name;  // Empty if only the mode and the owner were used.
-    FileId directory_id;
-    uint32_t mode;
-    uint32_t user_id;
-    uint32_t group_id;
-  };
-
   // The path resolutions of one thread's latest system call.
   struct Walk {
+    // Discards what only the thread's next request could have used.
+    void begin_request();
     void add_confirmed_directory(Attributes directory);
     // These require `paths`, and include the targets of symbolic links.
     std::vector<std::string> list_all_paths() const;
@@ -75,13 +80,19 @@ class LeasedPaths {
     std::vector<std::string> symlink_targets;
     std::set<NodeId> symlink_directory_ids;
     LeaseUse use;
-    std::vector<Step> steps;                // Not confirmed yet.
+    std::vector<PathStep> steps;            // Not confirmed yet.
     FileId found_directory_id;              // If the latest request was a lookup of a directory.
     FileId searched_directory_id;           // If the call's next lookup, if any, is in this directory.
     std::vector<std::string> walked_names;  // Of the consecutive lookups that have led there.
     std::vector<Attributes> confirmed_directories;
     std::optional<Attributes> resolved_file;
-    std::shared_ptr<EarlyTargetLookup> target_lookup;  // Only leases have answered a request since it was sent.
+    std::optional<CheckedFile> checked_file;
+    std::optional<CheckedFile> link_source;  // Of the link that has sent `target_lookup`.
+    FileId found_symlink_id;                 // If the latest request was its lookup.
+    std::vector<NodeId> descent_ids;         // The directories that the consecutive lookups have searched.
+    size_t pending_search_count = 0;         // This many of those are searched next, from the last one upward.
+    std::shared_ptr<EarlyTargetLookup> target_lookup;    // Only leases have answered a request since it was sent.
+    std::shared_ptr<EarlyOperandLookup> operand_lookup;  // Likewise, and the call has only descended.
     bool has_found_link_target = false;
     bool may_have_crossed_mount = false;
     bool is_outdated = false;
@@ -110,6 +121,11 @@ class LeasedPaths {
   bool is_start_directory(uint32_t thread_id, const Walk& walk, NodeId node_id);
   // Whether walk.target_lookup, which it resets, has found `name` missing and has confirmed walk.steps.
   Task<bool> is_missing_target(uint32_t thread_id, Walk& walk, const EntryName& name);
+  // Replaces walk.operand_lookup. The last step is the first lookup of a path, in `parent_id`.
+  Task<> start_operand_lookup(uint32_t thread_id, Walk& walk, NodeId parent_id, LookupOptions options);
+  // Resets walk.operand_lookup. Returns its result if it answers this lookup and has confirmed walk.steps.
+  Task<std::optional<Result<Attributes>>> take_operand(uint32_t thread_id, Walk& walk, const Node& parent,
+                                                       const std::string& name);
   Task<Result<Attributes>> lookup_with_leases(uint32_t thread_id, Walk& walk, const Node& parent, const EntryName& name,
                                               LookupOptions options);
   Task<Result<Attributes>> read_confirmed_directory(Walk& walk, FileId directory_id, bool needs_times);

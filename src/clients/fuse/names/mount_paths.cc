@@ -58,10 +58,9 @@ int open_detached_tree_as_user(const char* path) {
 }
 
 // EAGAIN means either that an entry is not cached, or that a mount table of any namespace changed during the call.
-FileDescriptor open_cached_directory(int root_directory, const std::string& path) {
-  constexpr int kMaximumAttemptCount = 128;
+FileDescriptor open_cached_directory(int root_directory, const std::string& path, int maximum_attempt_count) {
   const open_how how{.flags = O_PATH | O_DIRECTORY | O_CLOEXEC, .resolve = RESOLVE_CACHED | RESOLVE_IN_ROOT};
-  for (int attempt_count = 0; attempt_count < kMaximumAttemptCount; ++attempt_count) {
+  for (int attempt_count = 0; attempt_count < maximum_attempt_count; ++attempt_count) {
     FileDescriptor directory(syscall(SYS_openat2, root_directory, path.c_str(), &how, sizeof how));
     if (directory.is_open() || errno != EAGAIN) return directory;
   }
@@ -105,13 +104,26 @@ NodeId find_node_id(dev_t device, int directory, const char* path) {
   return NodeId{handle.node_id_high} << 32 | handle.node_id_low;
 }
 
-NodeId find_first_node_id(dev_t device, const std::string& root, const std::string& path) {
+NodeId find_first_node_id(dev_t device, const std::string& root, const std::string& path,
+                          std::atomic<size_t>& depth_hint) {
+  constexpr int kMaximumAttemptCount = 128;
   const FileDescriptor root_directory(open(root.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
-  for (const std::string_view component : split_path(path)) {
-    const std::string prefix(std::string_view(path).begin(), component.begin());
-    const FileDescriptor directory = open_cached_directory(root_directory.get_value(), prefix);
-    if (!directory.is_open()) break;
-    if (const NodeId node_id = find_node_id(device, directory.get_value(), ""); node_id != 0) return node_id;
+  const std::vector<std::string_view> components = split_path(path);
+  const auto find_prefix_node = [&](size_t depth, int attempt_count) -> std::optional<NodeId> {
+    const std::string prefix(std::string_view(path).begin(), components[depth].begin());
+    const FileDescriptor directory = open_cached_directory(root_directory.get_value(), prefix, attempt_count);
+    if (!directory.is_open()) return std::nullopt;
+    return find_node_id(device, directory.get_value(), "");
+  };
+  // The search of a directory on `device` needs a request, so a prefix that resolves has passed through none.
+  if (const size_t depth = depth_hint; depth < components.size()) {
+    if (const NodeId node_id = find_prefix_node(depth, 1).value_or(0); node_id != 0) return node_id;
+  }
+  for (size_t depth = 0; depth < components.size(); ++depth) {
+    const std::optional<NodeId> node_id = find_prefix_node(depth, kMaximumAttemptCount);
+    if (node_id == 0U) continue;
+    if (node_id) depth_hint = depth;
+    return node_id.value_or(0);
   }
   return 0;
 }

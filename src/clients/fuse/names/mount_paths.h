@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <optional>
 #include <string>
 #include <vector>
@@ -40,7 +41,8 @@ FileDescriptor reopen_node(dev_t device, NodeId node_id, uint32_t thread_id);
 FileDescriptor reopen_node(dev_t device, NodeId node_id);
 
 // Resolves the directories of the absolute `path` from `root`, with only the kernel's cached entries, and returns the
-// first one on `device`, or 0. Sends no request.
-NodeId find_first_node_id(dev_t device, const std::string& root, const std::string& path);
+// first one on `device`, or 0. Sends no request. `depth_hint` is its depth in the previous path, which is tried first.
+NodeId find_first_node_id(dev_t device, const std::string& root, const std::string& path,
+                          std::atomic<size_t>& depth_hint);
 
 }  // namespace hlfs

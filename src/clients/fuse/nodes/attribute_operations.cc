@@ -69,6 +69,7 @@ Task<Result<Attributes>> AttributeOperations::read_attributes(const Caller& call
     if (auto lease = mount_.client.find_lease(node.file_id, mount_.get_time())) co_return std::move(lease->attributes);
     co_return co_await mount_.client.get_directory_attributes(node.file_id);
   }
+  if (auto file = co_await paths.take_checked_file(caller.thread_id, node.file_id)) co_return std::move(*file);
   // The kernel protects this reply only against changes since its own request, not since the lookup.
   if (auto file = co_await paths.take_resolved_file(caller.thread_id, node.file_id, /*is_last_request=*/false);
       file && file->change_time() >= node.change_time) {
@@ -119,6 +120,7 @@ Task<Result<Attributes>> AttributeOperations::change_attributes(const Caller& ca
 Task<Result<std::string>> AttributeOperations::read_symlink(Caller caller, NodeId node_id) {
   Node& node = mount_.nodes.get_node(node_id);
   mount_.observe_request(caller, node);
+  mount_.leased_paths.follow_symlink(caller.thread_id, node);
   co_return node.symlink_target;
 }
 

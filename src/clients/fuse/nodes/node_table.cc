@@ -93,6 +93,12 @@ bool NodeTable::is_within(NodeId id, NodeId ancestor_id) {
   return node != nullptr;
 }
 
+bool NodeTable::may_be_overtaken(const Attributes& file, uint64_t removal_count) {
+  const Node* node = find_file(get_file_id(file));
+  return node != nullptr && (node->latest_removal_number > removal_count || node->change_time > file.change_time() ||
+                             !node->permissions.has_reported_values(file));
+}
+
 Node& NodeTable::add_lookup(const Node& parent, const std::string& name, const Attributes& file,
                             NodeVisibility visibility) {
   Node* node = nullptr;
@@ -151,7 +157,12 @@ void NodeTable::add_entry(Node& node, NodeId parent_id, const std::string& name)
 }
 
 void NodeTable::remove_entry(NodeId parent_id, const std::string& name) {
-  entry_count_ -= select_table(parent_id, name).erase({parent_id, name});
+  EntryTable& table = select_table(parent_id, name);
+  const auto position = table.find({parent_id, name});
+  if (position == table.end()) return;
+  position->second->node->latest_removal_number = ++removal_count_;
+  table.erase(position);
+  --entry_count_;
 }
 
 void NodeTable::remove_from_index(const Node& node) {

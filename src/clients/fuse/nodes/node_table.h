@@ -63,7 +63,8 @@ struct Node {
   // As of the latest lookup or rename.
   NodeId parent_id = 0;  // 0 for the root.
   EntryName name;
-  int64_t change_time = 0;  // The highest one in a reply with an entry or with changed permissions.
+  int64_t change_time = 0;             // The highest one in a reply with an entry or with changed permissions.
+  uint64_t latest_removal_number = 0;  // NodeTable::get_removal_count() after the latest removal of one of its entries.
 
   ReportedPermissions permissions;
   NodeContentState content;
@@ -105,6 +106,11 @@ class NodeTable {
   // Whether `id` is `ancestor_id` or below it.
   bool is_within(NodeId id, NodeId ancestor_id);
   size_t get_entry_count() const { return entry_count_; }
+  // Returns the number of entries that have been removed so far.
+  uint64_t get_removal_count() const { return removal_count_; }
+  // Whether the kernel may have newer attributes than `file`, which is no directory, and was requested at
+  // `removal_count`. It discards a reply only if it has changed the inode since its own request.
+  bool may_be_overtaken(const Attributes& file, uint64_t removal_count);
 
   // Returns the node for a reply with `file` under this name, and counts one lookup.
   Node& add_lookup(const Node& parent, const std::string& name, const Attributes& file,
@@ -138,6 +144,7 @@ class NodeTable {
   // By the hash of the key. One table with all names would stall the mount for 55 ms when it doubles.
   std::array<EntryTable, 64> entries_;
   size_t entry_count_ = 0;
+  uint64_t removal_count_ = 0;
 };
 
 }  // namespace hlfs

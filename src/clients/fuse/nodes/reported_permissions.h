@@ -26,6 +26,8 @@ class ReportedPermissions {
   bool has_changed() const { return has_changed_; }
   // Whether the kernel is known to have stored `user_id` as the owner.
   bool is_stored_owner(uint32_t user_id) const { return !has_changed_ && latest_ && (*latest_)[1] == user_id; }
+  // Whether the latest reply had the mode, the owner and the group of `file`.
+  bool has_reported_values(const Attributes& file) const { return latest_ == to_values(file); }
   // Whether the latest reply had the owner and the group of `file`.
   bool has_reported_ownership(const Attributes& file) const {
     return latest_ && (*latest_)[1] == file.user_id() && (*latest_)[2] == file.group_id();
