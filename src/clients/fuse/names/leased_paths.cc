@@ -275,6 +275,8 @@ Task<> LeasedPaths::start_operand_lookup(uint32_t thread_id, Walk& walk, NodeId 
   if (directory == nullptr || directory->file_id != walk.steps.back().directory_id) co_return;
   walk.operand_lookup = EarlyOperandLookup::start_lookup(client_, nodes_, *directory, walk.call, *walk.paths,
                                                          walk.steps, walk.use, options);
+  // The loop sends its messages only when no request is queued, and a caller on its processor always has the next one.
+  if (walk.operand_lookup) co_await sleep_for(client_.get_runtime(), 0s);
 }
 
 Task<std::optional<Result<Attributes>>> LeasedPaths::take_operand(uint32_t thread_id, Walk& walk, const Node& parent,
