@@ -62,4 +62,4 @@ therefore runs the loop while such a read is blocked. It looks once in 50 ms, so
   the shared directories, about 85 of a mount's 140, need a stored flag and a clock limit for each duration.
 - **Renewals without the follower's attestation.** The lease would have to count from the previous request, which saves only about a quarter of the packets.
 - **A second thread that answers leased lookups** from a plan made at the path's first lookup. It would take an estimated third of the loop's work.
-- **Sending a `stat`'s last lookup at its first,** to hide the others behind the round trip. The kernel would apply attributes that are older than its request.
+- **Sending a `stat`'s last lookup at its first,** to hide the others behind the round trip. The kernel would apply attributes that are older than its request. It was [built later](early-operand-lookup.md).
