@@ -64,7 +64,7 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
 
 SimulatedProcess& SimulatedCluster::add_process(std::string name, Role role) {
   ProcessOptions options = simulator_.generate_process_options(role);
-  if (!options_.has_clock_drift) options.clock_drift_ppm = 0;
+  options.clock_drift_ppm = options.clock_drift_ppm * options_.maximum_clock_drift_ppm / kMaximumClockDriftPpm;
   return simulator_.add_process(std::move(name), options);
 }
 

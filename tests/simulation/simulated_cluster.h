@@ -24,6 +24,9 @@ namespace hlfs {
 // Returns options with limits and timeouts so small that a short simulation reaches every path.
 ServerOptions make_simulation_server_options();
 
+// The most by which NTP changes the rate of a clock.
+inline constexpr int64_t kNtpClockDriftPpm = 500;
+
 struct SimulatedClusterOptions {
   uint64_t seed = 1;
   size_t server_count = 4;
@@ -36,7 +39,7 @@ struct SimulatedClusterOptions {
   history::WorkloadOptions workload;  // Tells the final check which parts of the files to read.
   // Replaces ShardOptions::creates_wide_directories. Tests have small directories, and need them to span shards.
   bool creates_wide_directories = true;
-  bool has_clock_drift = true;
+  int64_t maximum_clock_drift_ppm = kMaximumClockDriftPpm;  // Of each server and client, in either direction.
 };
 
 struct ProtocolStep {

@@ -69,7 +69,7 @@ class FileTimeTest : public ClientFixture, public testing::WithParamInterface<ui
 // The age of a buffered write orders it with another client's call only to within the drift during that age.
 class WriteAgeTest : public FileTimeTest {
  protected:
-  WriteAgeTest() : FileTimeTest({.has_clock_drift = false}) {}
+  WriteAgeTest() : FileTimeTest({.maximum_clock_drift_ppm = kNtpClockDriftPpm}) {}
 };
 
 INSTANTIATE_TEST_SUITE_P(, FileTimeTest, testing::Values(0, 2));

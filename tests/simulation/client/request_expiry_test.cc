@@ -7,7 +7,8 @@ namespace {
 
 class RequestExpiryTest : public ClientFixture {
  protected:
-  RequestExpiryTest() : ClientFixture({.server = {.cluster_id = 1}, .has_clock_drift = false}) {}
+  explicit RequestExpiryTest(int64_t drift_ppm = kNtpClockDriftPpm)
+      : ClientFixture({.server = {.cluster_id = 1}, .maximum_clock_drift_ppm = drift_ppm}) {}
 
   void SetUp() override {
     ASSERT_OK(run_task(first_.write_file("/file", large_content_)));
@@ -83,7 +84,12 @@ TEST_F(RequestExpiryTest, TimedOutLargeWriteExpiresWithoutAForeignChange) {
   EXPECT_EQ(attributes.size(), large_content_.size());
 }
 
-TEST_F(RequestExpiryTest, SlowWriteSucceedsBesideTheWritesOfAnotherClient) {
+class RequestRenewalTest : public RequestExpiryTest {
+ protected:
+  RequestRenewalTest() : RequestExpiryTest(kMaximumClockDriftPpm) {}
+};
+
+TEST_F(RequestRenewalTest, SlowWriteSucceedsBesideTheWritesOfAnotherClient) {
   ASSERT_OK_AND_ASSIGN(const auto other_file, run_task(second_.open_file("/file")));
   cluster_.get_network().limit_bandwidth(first_machine_.get_process(), 200'000);
   ASSERT_OK(run_task(file_->write(kTransferBlockBytes, Buffer(std::string(kTransferBlockBytes, 's')))));

@@ -2,6 +2,7 @@
 #include "history/content.h"
 #include "cluster_map/map_queries.h"
 
+#include "shard/shard.h"
 #include "simulation/scenarios/scenario.h"
 #include "support/expected_events.h"
 
@@ -202,7 +203,12 @@ TEST_P(MigrationScenario, FullDestinationBlocksOnlyItsMovesUntilSpaceReturns) {
 
   EXPECT_EQ(expect_success(make_read(file_id, 0, 1 << 20)).length(), 1 << 20);
   expect_success(make_unlink(deleted_name));
-  ASSERT_OK_AND_ASSIGN(const RebalanceStatus status, cluster_.run_task(cluster_.get_admin().get_rebalance_status()));
+  RebalanceStatus status;
+  // The first attempt of a move that has begun late may still be running.
+  for (const Instant deadline = simulator_.get_time() + (is_forced() ? 0s : kPeerTimeout);; simulator_.run_for(100ms)) {
+    ASSERT_OK_AND_ASSIGN(status, cluster_.run_task(cluster_.get_admin().get_rebalance_status()));
+    if (!status.blocked_reasons.empty() || simulator_.get_time() >= deadline) break;
+  }
   if (is_step_one_of({"handoff.switched", "handoff.released", "handoff.committed", "move.selected"})) {
     EXPECT_NE(locate_file(name).home, kNewShard);
   }

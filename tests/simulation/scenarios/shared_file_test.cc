@@ -9,11 +9,11 @@ namespace {
 
 class SharedFileScenario : public ClientFixture {
  protected:
-  explicit SharedFileScenario(bool has_clock_drift = true) : ClientFixture(make_options(has_clock_drift)) {}
+  explicit SharedFileScenario(int64_t drift_ppm = kMaximumClockDriftPpm) : ClientFixture(make_options(drift_ppm)) {}
 
-  static SimulatedClusterOptions make_options(bool has_clock_drift) {
+  static SimulatedClusterOptions make_options(int64_t drift_ppm) {
     SimulatedClusterOptions options{.client = {.operation_timeout = 4s, .write_back_delay = 1min},
-                                    .has_clock_drift = has_clock_drift};
+                                    .maximum_clock_drift_ppm = drift_ppm};
     options.server.shard.handle_timeout = ShardOptions().handle_timeout;
     return options;
   }
@@ -130,7 +130,7 @@ TEST_F(SharedFileScenario, ModifyTimeFollowsTheOrderOfWritesDespiteASlowClock) {
 // The age of a buffered write orders it with another client's call only to within the drift during that age.
 class WriteAgeScenario : public SharedFileScenario {
  protected:
-  WriteAgeScenario() : SharedFileScenario(/*has_clock_drift=*/false) {}
+  WriteAgeScenario() : SharedFileScenario(kNtpClockDriftPpm) {}
 };
 
 TEST_F(WriteAgeScenario, OnlyALaterWriteReplacesAnExplicitModifyTime) {
