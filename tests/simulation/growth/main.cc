@@ -32,19 +32,30 @@ struct GrowthOptions {
                             .preload_count = 160'000};
 };
 
-struct CpuUsage {
+struct ProcessUsage {
   Duration total{};
   Duration longest_event{};
+  uint64_t received_message_count = 0;
 };
 
 struct Checkpoint {
   int64_t unix_second = 0;
   std::map<std::string, uint64_t> event_counts;
-  std::vector<CpuUsage> server_usages;  // Since the previous checkpoint.
+  std::vector<ProcessUsage> server_usages;  // Since the previous checkpoint.
+  std::vector<ProcessUsage> client_usages;
   uint64_t map_version = 0;
   uint64_t sent_bytes = 0;
   size_t connection_count = 0;
 };
+
+std::string describe_message_rates(std::vector<ProcessUsage> usages, double seconds) {
+  constexpr auto kCount = &ProcessUsage::received_message_count;
+  const auto busiest_index = std::ranges::max_element(usages, {}, kCount) - usages.begin();
+  std::ranges::sort(usages, {}, kCount);
+  const ProcessUsage& median = usages[usages.size() / 2];
+  return fmt::format("median {:.0f}, maximum {:.0f} (index {})", static_cast<double>(median.*kCount) / seconds,
+                     static_cast<double>(usages.back().*kCount) / seconds, busiest_index);
+}
 
 class GrowthRun {
  public:
@@ -59,8 +70,10 @@ class GrowthRun {
 
   Status execute() {
     cluster_.get_simulator().set_cpu_observer([this](const SimulatedProcess& process, Duration duration) {
-      CpuUsage& usage = cpu_usages_[&process];
-      usage = {usage.total + duration, std::max(usage.longest_event, duration)};
+      ProcessUsage& usage = usages_[&process];
+      const uint64_t message_count = cluster_.get_network().get_message_count();
+      usage = {usage.total + duration, std::max(usage.longest_event, duration),
+               usage.received_message_count + message_count - std::exchange(observed_message_count_, message_count)};
     });
     HLFS_TRY_ASSIGN(bench_, bench::Bench::create(options_.bench, options_.client_count));
     for (size_t index = 0; index < options_.client_count; ++index) start_generator(index);
@@ -88,6 +101,7 @@ class GrowthRun {
   void start_generator(size_t index) {
     SimulatedProcess& process =
         cluster_.get_simulator().add_process(fmt::format("generator{}", index), {.role = Role::kClient});
+    client_processes_.push_back(&process);
     const Address seed_address = cluster_.get_server(index % options_.server_count).get_process().get_address();
     Client& client = clients_.emplace_back(process, process.get_network(), std::vector{seed_address}, ClientOptions{});
     tasks_.spawn(bench_->run_generator(index, {&client}));
@@ -102,8 +116,10 @@ class GrowthRun {
                           .sent_bytes = cluster_.get_network().get_sent_bytes(),
                           .connection_count = cluster_.get_network().get_connection_count()};
     for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
-      checkpoint.server_usages.push_back(std::exchange(cpu_usages_[&cluster_.get_server(index).get_process()], {}));
+      checkpoint.server_usages.push_back(std::exchange(usages_[&cluster_.get_server(index).get_process()], {}));
     }
+    for (const SimulatedProcess* process : client_processes_)
+      checkpoint.client_usages.push_back(std::exchange(usages_[process], {}));
     co_return checkpoint;
   }
 
@@ -140,16 +156,19 @@ class GrowthRun {
   }
 
   static void print_costs(const Checkpoint& begin, const Checkpoint& end) {
-    std::vector<CpuUsage> usages = end.server_usages;
+    std::vector<ProcessUsage> usages = end.server_usages;
     const auto seconds = static_cast<double>(end.unix_second - begin.unix_second);
     const auto server_count = static_cast<double>(usages.size());
-    const auto describe_servers = [&usages](Duration CpuUsage::* field, double factor) {
+    const auto describe_servers = [&usages](Duration ProcessUsage::* field, double factor) {
       std::ranges::sort(usages, {}, field);
       return fmt::format("median {:.1f}, maximum {:.1f}", to_seconds(usages[usages.size() / 2].*field) * factor,
                          to_seconds(usages.back().*field) * factor);
     };
     fmt::print("a server's CPU time, % of a core: {}; its longest event, ms: {}\n",
-               describe_servers(&CpuUsage::total, 100 / seconds), describe_servers(&CpuUsage::longest_event, 1000));
+               describe_servers(&ProcessUsage::total, 100 / seconds),
+               describe_servers(&ProcessUsage::longest_event, 1000));
+    fmt::print("received messages per second, of a server: {}; of a client: {}\n",
+               describe_message_rates(end.server_usages, seconds), describe_message_rates(end.client_usages, seconds));
     fmt::print("{:.0f} kB/s and {:.0f} connections per server; {} map versions; {} elections\n\n",
                static_cast<double>(end.sent_bytes - begin.sent_bytes) / 1000 / seconds / server_count,
                static_cast<double>(end.connection_count) / server_count, end.map_version - begin.map_version,
@@ -158,7 +177,9 @@ class GrowthRun {
   }
 
   GrowthOptions options_;
-  std::unordered_map<const SimulatedProcess*, CpuUsage> cpu_usages_;
+  std::unordered_map<const SimulatedProcess*, ProcessUsage> usages_;
+  uint64_t observed_message_count_ = 0;
+  std::vector<const SimulatedProcess*> client_processes_;
   SimulatedCluster cluster_;
   SimulatedProcess& coordinator_;
   std::deque<Client> clients_;
