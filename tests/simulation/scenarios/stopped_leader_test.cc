@@ -47,6 +47,29 @@ TEST_P(StoppedLeaderScenario, LookupDoesNotFindTheOldName) {
   EXPECT_TRUE(has_error(execute(make_lookup(old_name_)), ErrorCode::kNotFound));
 }
 
+// Each reader avoids one follower, so one of them asks the follower that has not become the successor.
+TEST_P(StoppedLeaderScenario, FollowerOfTheSuccessorDoesNotConfirmTheOldName) {
+  const ClusterMapHandle map = cluster_.fetch_map().value();
+  std::vector<SimulatedClient*> readers;
+  for (const uint32_t follower : map->shards(kShard).members()) {
+    if (follower == kShard) continue;
+    SimulatedClient& reader = *readers.emplace_back(&cluster_.add_client());
+    ASSERT_OK(cluster_.execute(reader, make_lookup(old_name_)));
+    get_process(follower).pause(PauseMode::kStoppedClocks);
+    for (int count = 0; count < 3; ++count) ASSERT_OK(cluster_.execute(reader, make_lookup(old_name_)));
+    reader.get_process().pause(PauseMode::kStoppedClocks);
+    get_process(follower).resume();
+    simulator_.run_for(1s);
+  }
+  rename_at_successor();
+  std::vector<PendingOutcome> lookups;
+  for (SimulatedClient* reader : readers) {
+    reader->get_process().resume();
+    lookups.push_back(start_operation(*reader, make_lookup(old_name_)));
+  }
+  for (const PendingOutcome& lookup : lookups) EXPECT_ERROR(wait_for_outcome(lookup), ErrorCode::kNotFound);
+}
+
 TEST_P(StoppedLeaderScenario, LookupFindsTheNewName) {
   rename_at_successor();
   expect_name(new_name_, file_id_, 1);
