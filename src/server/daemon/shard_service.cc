@@ -87,7 +87,7 @@ Error make_definite_error(Error error) {
 // What a reply still needs as proof that no later leader existed when its request was sent.
 enum class TermProof : uint8_t { kNone, kAttestation, kHeartbeatRound };
 
-// Whether a deposed leader's reply does no harm: it only causes another attempt, has no content, or is immutable.
+// Whether a deposed leader's reply does no harm: it only causes another attempt, has no content, or stays true.
 bool may_be_outdated(const Request& request) {
   const auto code = static_cast<ErrorCode>(request.reply.error().code());
   if (request.reply.has_error()) {
@@ -95,6 +95,11 @@ bool may_be_outdated(const Request& request) {
            code == ErrorCode::kOverloaded;
   }
   if (request.message.has_ping()) return !request.message.ping().confirms_term();
+  // A marker proves that the provisional record has committed. Every leader since then has that record, or runs the
+  // transaction, until the decision is durable.
+  if (request.message.has_query_outcome()) return request.message.query_outcome().has_only_marker();
+  // The next page continues at the applied index of this one, and so includes what a successor has added.
+  if (request.message.has_list_orphans()) return true;
   return request.message.has_release_lease() || request.message.has_fetch_blob();
 }
 

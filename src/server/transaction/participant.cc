@@ -144,21 +144,26 @@ void Participant::resolve_intents(const proto::TransactionId& transaction_id, bo
 
 void Participant::query_overdue_intents() {
   const Instant now = shard_.runtime.get_time();
-  std::vector<proto::TransactionId> overdue_ids;
+  std::vector<proto::QueryOutcome> queries;
   for (auto& [key, transaction] : transactions_) {
     if (transaction.query_time > now || std::exchange(transaction.is_querying, true)) continue;
-    overdue_ids.push_back(transaction.id);
+    proto::QueryOutcome& query = queries.emplace_back();
+    *query.mutable_transaction_id() = transaction.id;
+    query.set_has_only_marker(transaction.intents.empty());
   }
-  for (proto::TransactionId& transaction_id : overdue_ids) tasks_.spawn(query_outcome(std::move(transaction_id)));
+  for (proto::QueryOutcome& query : queries) tasks_.spawn(query_outcome(std::move(query)));
   if (!transactions_.empty()) query_timer_.start(kQueryInterval, [this] { query_overdue_intents(); });
 }
 
-Task<> Participant::query_outcome(proto::TransactionId transaction_id) {
+Task<> Participant::query_outcome(proto::QueryOutcome query) {
+  const proto::TransactionId& transaction_id = query.transaction_id();
   ShardCall call = shard_.router.make_call(kPeerTimeout, Delivery::kAtMostOnce);
-  *call.request.mutable_query_outcome()->mutable_transaction_id() = transaction_id;
+  *call.request.mutable_query_outcome() = query;
   const ShardResult reply = co_await shard_.router.call_shard(ShardId{transaction_id.coordinator()}, call);
-  // A commit is also reported as an abort once a successor of this leader has resolved it.
-  if (reply && !reply->query_outcome().is_committed()) co_await shard_.leadership.confirm_term();
+  // A commit is also reported as an abort once a successor of this leader has resolved it. Both outcomes erase a
+  // marker.
+  const bool may_abort = reply && !reply->query_outcome().is_committed() && !query.has_only_marker();
+  if (may_abort) co_await shard_.leadership.confirm_term();
   const auto found = transactions_.find(make_commit_key(transaction_id));
   if (found == transactions_.end()) co_return;
   found->second.is_querying = false;
@@ -168,7 +173,7 @@ Task<> Participant::query_outcome(proto::TransactionId transaction_id) {
     delay = std::clamp(2 * delay, 2 * kQueryInterval, kMaximumQueryDelay);
     found->second.query_time = shard_.runtime.get_time() + delay;
   }
-  if (!reply) co_return;
+  if (!reply || (query.has_only_marker() && !found->second.intents.empty())) co_return;
   if (found->second.intents.empty()) {
     count_event<"transaction.query_released_marker">();
   } else {

@@ -43,7 +43,7 @@ class Participant {
   void erase_obsolete_markers(const proto::Prepare& message, Batch& rows);
   void resolve_intents(const proto::TransactionId& transaction_id, bool is_committed, bool needs_marker);
   void query_overdue_intents();
-  Task<> query_outcome(proto::TransactionId transaction_id);
+  Task<> query_outcome(proto::QueryOutcome query);
 
   Shard& shard_;
   ActionHandler& actions_;

@@ -1,6 +1,9 @@
 // What a cluster with five voters for each group tolerates without an operator.
 #include <gmock/gmock.h>
 
+#include <set>
+
+#include "client/orphan_feed.h"
 #include "client/path_client.h"
 #include "cluster_map/map_queries.h"
 #include "history/workload/operations.h"
@@ -84,6 +87,28 @@ TEST(FiveVoterTest, ReadsNeedNoRoundOfHeartbeats) {
   const uint64_t round_count = get_event_counts().at("raft.confirmation_round_started");
   for (int count = 0; count < 10; ++count) test.read_files(1s);
   EXPECT_EQ(get_event_counts().at("raft.confirmation_round_started"), round_count);
+}
+
+TEST(FiveVoterTest, CommitMarkersAndOrphanListsNeedNoRoundOfHeartbeats) {
+  FiveVoterCluster test(7, 1);
+  SimulatedClient& client = test.cluster.add_client();
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_OK(test.cluster.execute(
+        client, history::make_link({kRootId, std::to_string(index)}, {kRootId, fmt::format("link{}", index)})));
+  }
+  for (const char* name : {"link0", "0"})
+    ASSERT_OK(test.cluster.execute(client, history::make_unlink({kRootId, name})));
+  const ExpectedEvents events{"transaction.query_released_marker"};
+  const uint64_t round_count = get_event_counts().at("raft.confirmation_round_started");
+  OrphanFeed feed(client.get_client().get_router());
+  std::set<FileId> orphan_ids;
+  for (int count = 0; count < 50; ++count) {
+    for (const FileId file_id : test.cluster.run_task(feed.fetch_orphans())) orphan_ids.insert(file_id);
+    test.simulator.run_for(100ms);
+  }
+  EXPECT_EQ(orphan_ids.size(), 1);
+  EXPECT_EQ(get_event_counts().at("raft.confirmation_round_started"), round_count);
+  EXPECT_OK(test.cluster.check_final_state());
 }
 
 TEST(FiveVoterTest, AnyTwoOfSevenServersFail) {
