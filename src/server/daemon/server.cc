@@ -60,9 +60,8 @@ class Server::Implementation {
         clock_synchronizer_(runtime, rpc_, maps_),
         distributor_(rpc_, maps_, options_.cluster) {
     for (ShardId shard; shard < partitions_.get_partition_count(); ++shard.value) {
-      dispatchers_.emplace_back(
-          partitions_, shard, maps_,
-          ServiceContext{rpc_, options_.shard, client_channels_, bandwidth_users_, clock_synchronizer_});
+      dispatchers_.emplace_back(partitions_, shard, maps_,
+                                ServiceContext{rpc_, options_.shard, client_channels_, limits_, clock_synchronizer_});
     }
     register_handlers();
     tasks_.spawn(start_and_report());
@@ -434,7 +433,7 @@ class Server::Implementation {
   Future<Status> start_status_;
   Semaphore join_mutex_{1};
   ClientChannels client_channels_{kClientChannelCount};
-  BandwidthUsers bandwidth_users_;
+  ServerLimits limits_{runtime_};
   RpcEndpoint rpc_;
   MapCache maps_;
   PartitionScheduler partitions_;

@@ -35,7 +35,7 @@ class ShardLeader : public LeaderService {
                        RequestStatistics& statistics, ServiceContext context) {
     while (router.get_maps().get_map()->tables().empty()) co_await router.get_maps().wait_for_change();
     co_await context.clock_synchronizer.wait_for_initial_time(clock_follower);
-    service_.emplace(leadership, context.rpc, channels_, router, context.options, statistics, context.bandwidth_users);
+    service_.emplace(leadership, context.rpc, channels_, router, context.options, statistics, context.server_limits);
   }
 
   ClientChannels& channels_;

@@ -15,7 +15,7 @@ struct ServiceContext {
   RpcEndpoint& rpc;
   const ShardOptions& options;
   ClientChannels& client_channels;
-  BandwidthUsers& bandwidth_users;
+  ServerLimits& server_limits;
   ClockSynchronizer& clock_synchronizer;
 };
 

@@ -108,11 +108,11 @@ bool may_be_outdated(const Request& request) {
 class ShardService::Implementation {
  public:
   Implementation(Leadership& leadership, RpcEndpoint& rpc, ClientChannels& channels, Router& router,
-                 const ShardOptions& options, RequestStatistics& statistics, BandwidthUsers& bandwidth_users)
+                 const ShardOptions& options, RequestStatistics& statistics, ServerLimits& server_limits)
       : rpc_(rpc),
         statistics_(statistics),
         shard_(leadership, rpc, channels, router, options),
-        rebalancer_(shard_, coordinator_, bandwidth_users) {
+        rebalancer_(shard_, coordinator_, server_limits) {
     create_root(shard_);
     requests_.spawn(shard_.store.shrink_idle_cache(shard_.runtime));
   }
@@ -191,9 +191,9 @@ class ShardService::Implementation {
     request.reply.set_term(shard_.leadership.get_term());
     const Duration latency = shard_.runtime.get_time() - start_time;
     RebalanceLimits& limits = rebalancer_.get_limits();
-    if (rpc_.is_overloaded()) limits.monitor.record_overload();
+    if (rpc_.is_overloaded()) limits.scheduler.record_overload();
     if (is_measured) limits.record_mutation(latency);
-    if (is_foreground_request(request)) limits.monitor.record_request(start_time + latency);
+    if (is_foreground_request(request)) limits.record_request(start_time + latency);
     statistics_.record_latency(request.message.operation_case(), latency);
     if (request.reply.has_error()) statistics_.record_error(static_cast<ErrorCode>(request.reply.error().code()));
     if (const FileId file_id = get_renamed_or_removed_id(request); shard_.leases.has_observers(file_id)) {
@@ -412,9 +412,9 @@ class ShardService::Implementation {
 };
 
 ShardService::ShardService(Leadership& leadership, RpcEndpoint& rpc, ClientChannels& channels, Router& router,
-                           const ShardOptions& options, RequestStatistics& statistics, BandwidthUsers& bandwidth_users)
+                           const ShardOptions& options, RequestStatistics& statistics, ServerLimits& server_limits)
     : implementation_(
-          std::make_unique<Implementation>(leadership, rpc, channels, router, options, statistics, bandwidth_users)) {}
+          std::make_unique<Implementation>(leadership, rpc, channels, router, options, statistics, server_limits)) {}
 
 ShardService::~ShardService() = default;
 

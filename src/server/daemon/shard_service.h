@@ -4,7 +4,7 @@
 
 #include "daemon/request_statistics.h"
 #include "proto/shard.pb.h"
-#include "rebalance/bandwidth_limiter.h"
+#include "rebalance/rebalance_limits.h"
 #include "replication/leadership.h"
 #include "routing/router.h"
 #include "rpc/rpc.h"
@@ -19,7 +19,7 @@ namespace hlfs {
 class ShardService : public LeaderService {
  public:
   ShardService(Leadership& leadership, RpcEndpoint& rpc, ClientChannels& channels, Router& router,
-               const ShardOptions& options, RequestStatistics& statistics, BandwidthUsers& bandwidth_users);
+               const ShardOptions& options, RequestStatistics& statistics, ServerLimits& server_limits);
   ~ShardService() override;
 
   // Handles one call of kShardMethod for this shard.

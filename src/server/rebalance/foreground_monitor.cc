@@ -4,8 +4,6 @@
 #include <utility>
 #include <vector>
 
-#include "cluster_map/map_queries.h"
-
 namespace hlfs {
 namespace {
 
@@ -18,9 +16,8 @@ constexpr Duration kSampleInterval = 5ms;
 constexpr int kThrottledSampleWeight = 5;
 constexpr Duration kFreezeDuration = 1s;
 constexpr Duration kIdleTimeout = 2s;
-// Under a load of large files, a shard of a large cluster gets only a few small mutations per second.
+// Under a load of large files, a server of a large cluster gets only a few small mutations per second.
 constexpr Duration kFeedbackTimeout = 5s;
-constexpr uint32_t kMaximumShardCount = 8;
 // Probes start at the multiples of this interval on the wall clock, while the median latency exceeds the next value.
 constexpr Duration kProbeInterval = 15s;
 constexpr Duration kMaximumTrustedLatency = 6ms;
@@ -36,13 +33,10 @@ Duration compute_percentile(std::vector<Duration> latencies, int percent) {
 
 }  // namespace
 
-ForegroundMonitor::ForegroundMonitor(Shard& shard)
-    : shard_(shard),
-      shard_count_(std::min(get_shards_per_server(*shard.router.get_maps().get_map()), kMaximumShardCount)),
-      samples_(kSampleCount / shard_count_) {}
+ForegroundMonitor::ForegroundMonitor(Runtime& runtime) : runtime_(runtime), samples_(kSampleCount) {}
 
-void ForegroundMonitor::record_mutation(Duration latency) {
-  const Instant now = shard_.runtime.get_time();
+void ForegroundMonitor::record_mutation(Duration latency, const std::function<bool()>& has_layout_work) {
+  const Instant now = runtime_.get_time();
   last_request_time_ = last_mutation_time_ = now;
   latest_latency_ = latency;
   if (const Duration delay = get_probe_delay(); delay == 0s) {
@@ -51,8 +45,8 @@ void ForegroundMonitor::record_mutation(Duration latency) {
     probe_latencies_.push_back(latency);
   }
   if (samples_.empty() || now >= next_sample_time_) {
-    next_sample_time_ = std::max(next_sample_time_, now + kSampleInterval * shard_count_);
-    if (samples_.empty() || shard_.read_state().layout_misplaced_count() == 0) sample_latest_latency();
+    next_sample_time_ = std::max(next_sample_time_, now + kSampleInterval);
+    if (samples_.empty() || !has_layout_work()) sample_latest_latency();
   }
 }
 
@@ -64,7 +58,7 @@ void ForegroundMonitor::sample_latest_latency() {
 
 void ForegroundMonitor::update_baseline() {
   new_sample_count_ = 0;
-  const size_t block_count = std::max<size_t>(samples_.size() * shard_count_ / kBlockSampleCount, 1);
+  const size_t block_count = std::max<size_t>(samples_.size() / kBlockSampleCount, 1);
   const auto get_block_start = [&](size_t index) {
     return samples_.begin() + static_cast<ptrdiff_t>(index * samples_.size() / block_count);
   };
@@ -82,7 +76,7 @@ void ForegroundMonitor::sample_throttled_latency() {
 
 Duration ForegroundMonitor::get_probe_delay() const {
   if (median_ <= kMaximumTrustedLatency) return 0s;
-  const Duration elapsed = std::chrono::abs(Duration(shard_.runtime.get_wall_time()) % kProbeInterval);
+  const Duration elapsed = std::chrono::abs(Duration(runtime_.get_wall_time()) % kProbeInterval);
   return std::max<Duration>(kProbeDuration - elapsed, 0s);
 }
 
@@ -93,12 +87,12 @@ void ForegroundMonitor::evaluate_probe() {
   update_baseline();
 }
 
-void ForegroundMonitor::freeze_baseline() { next_sample_time_ = shard_.runtime.get_time() + kFreezeDuration; }
+void ForegroundMonitor::freeze_baseline() { next_sample_time_ = runtime_.get_time() + kFreezeDuration; }
 
-bool ForegroundMonitor::is_idle() const { return last_request_time_ + kIdleTimeout <= shard_.runtime.get_time(); }
+bool ForegroundMonitor::is_idle() const { return last_request_time_ + kIdleTimeout <= runtime_.get_time(); }
 
 bool ForegroundMonitor::has_recent_mutations() const {
-  return last_mutation_time_ + kFeedbackTimeout > shard_.runtime.get_time();
+  return last_mutation_time_ + kFeedbackTimeout > runtime_.get_time();
 }
 
 }  // namespace hlfs

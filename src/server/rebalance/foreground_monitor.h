@@ -1,38 +1,41 @@
 #pragma once
 
 #include <boost/circular_buffer.hpp>
+#include <functional>
 #include <vector>
 
-#include "shard/shard.h"
+#include "runtime/runtime.h"
 
 namespace hlfs {
 
-// Observes the clients' requests on one shard, and estimates a baseline for the latency of their mutations: the 90th
+// Observes the clients' requests on one server, and estimates a baseline for the latency of their mutations: the 90th
 // percentile of a typical second without rebalance work.
 class ForegroundMonitor {
  public:
-  explicit ForegroundMonitor(Shard& shard);
+  explicit ForegroundMonitor(Runtime& runtime);
 
   // Records a client's request of any kind.
-  void record_request(Instant time) { last_request_time_ = time; }
-  // Records the latency of a client's mutation without a data transfer.
-  void record_mutation(Duration latency);
+  void record_request() { last_request_time_ = runtime_.get_time(); }
+  // Records the latency of a client's mutation without a data transfer. It stays out of the baseline if its shard
+  // `has_layout_work`.
+  void record_mutation(Duration latency, const std::function<bool()>& has_layout_work);
   // Records that requests wait for admission. The latencies of the next second never enter the baseline: a backlog of
   // moves keeps the baseline frozen, so they would run at the maximum window long after the overload.
-  void record_overload() { last_overload_time_ = shard_.runtime.get_time(); }
+  void record_overload() { last_overload_time_ = runtime_.get_time(); }
 
   Duration get_baseline() const { return percentile_; }
   Duration get_median_latency() const { return median_; }
-  // Whether this shard has had no request recently.
+  // Whether this server has had no request recently.
   bool is_idle() const;
   bool has_recent_mutations() const;
 
   // Excludes the latencies of the next second from the baseline.
   void freeze_baseline();
-  // Adds the latest latency to the baseline, even if that is frozen. Call it while a throttle is at its minimum window.
+  // Adds the latest latency to the baseline, even if that is frozen. Call it while the scheduler is at its minimum
+  // window.
   void sample_throttled_latency();
   // A high baseline may stem from a load that has ended, and the rebalance would then sustain that latency by itself.
-  // So all shards with one pause at the same times, and measure again. Returns the rest of the current pause, or 0.
+  // So all servers with one pause at the same times, and measure again. Returns the rest of the current pause, or 0.
   Duration get_probe_delay() const;
 
  private:
@@ -40,8 +43,7 @@ class ForegroundMonitor {
   void update_baseline();
   void evaluate_probe();
 
-  Shard& shard_;
-  const uint32_t shard_count_;  // Of a server, but limited. Each shard sees that fraction of its mutations.
+  Runtime& runtime_;
   boost::circular_buffer<Duration> samples_;
   std::vector<Duration> probe_latencies_;
   Duration percentile_ = 0s;

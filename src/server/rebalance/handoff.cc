@@ -254,14 +254,14 @@ Task<Status> LayoutUpdater::update_layout(FileId directory_id, LayoutEpoch epoch
   HLFS_CO_TRY_ASSIGN(const proto::LayoutTable* table, get_table(shard_, epoch));
   const ClusterMapHandle map = shard_.router.get_maps().get_map();  // Owns the table.
   const Target target{directory_id, table};
-  ScopeGuard admission = co_await limits_.handoffs.admit_step();
+  ScopeGuard admission = co_await limits_.admit_step(WorkKind::kHandoff);
   // That settles most directories. A large or busy one, and each member of a batch that failed, continues alone.
   if (!limits_.is_paused()) std::ignore = co_await batcher_.submit_item(target);
   admission = {};
   size_t source_count = kMaximumSourceCount;
   std::set<ShardId> full_shards;  // They may get space only through the handoffs to the other shards.
   while (is_outdated(target)) {
-    admission = co_await limits_.handoffs.admit_step(kUnbatchedCost, /*is_continuation=*/true);
+    admission = co_await limits_.admit_step(WorkKind::kHandoff, kUnbatchedCost, /*is_continuation=*/true);
     if (limits_.is_paused()) break;
     const Instant start_time = shard_.runtime.get_time();
     const size_t full_shard_count = full_shards.size();

@@ -37,7 +37,7 @@ class LayoutUpdater {
   Coordinator& coordinator_;
   Shard& shard_;
   RebalanceLimits& limits_;
-  // A transaction has intents on many shards. The throttle stops counting a stalled one, and this limit does not.
+  // A transaction has intents on many shards. The scheduler stops counting a stalled one, and this limit does not.
   Semaphore transaction_slots_{4};
   Batcher<Target> batcher_;
 };

@@ -43,6 +43,15 @@ Task<ShardResult> call_with_pings(Shard& shard, ShardId destination, ShardCall& 
   co_return std::move(*result);
 }
 
+std::optional<NameInDirectory> find_first_name(Batch& rows, FileId file_id) {
+  std::optional<NameInDirectory> name;
+  rows.scan_prefix(make_file_key(file_id, FileRow::kName), [&](std::string_view key, std::string_view /*value*/) {
+    name = parse_name_key(key);
+    return false;
+  });
+  return name;
+}
+
 }  // namespace
 
 Move::Move(NamespaceShard& shard, Coordinator& coordinator, RebalanceLimits& limits, FileId file_id,
@@ -79,12 +88,13 @@ std::optional<NameInDirectory> Move::select_name(const proto::Placement& placeme
              ++name_count < kMaximumSearchedNameCount;
     });
   }
-  if (name) return name;
-  rows_.scan_prefix(make_file_key(file_id_, FileRow::kName), [&](std::string_view key, std::string_view /*value*/) {
-    name = parse_name_key(key);
-    return false;
-  });
-  return name;
+  return name ? name : find_first_name(rows_, file_id_);
+}
+
+ShardId Move::guess_destination(Shard& shard, FileId file_id) {
+  Batch rows(shard.store);
+  const std::optional<NameInDirectory> name = find_first_name(rows, file_id);
+  return name ? ShardId{shard.router.make_name_reference(name->directory_id, name->name).holder_hint()} : shard.id;
 }
 
 Task<Result<ShardId>> Move::select_destination() {
@@ -206,7 +216,7 @@ Task<Status> Move::send_staged_rows(bool is_locked) {
   transfer = {};
   // No transfer has paced this move.
   if (precopied_bytes == blob_bytes && !is_locked)
-    admission_ = co_await limits_.moves.admit_step(1, /*is_continuation=*/true);
+    admission_ = co_await limits_.admit_move(destination_, 1, /*is_continuation=*/true);
   co_return Status{};
 }
 
@@ -221,7 +231,7 @@ Task<Status> Move::copy_rows() {
   for (std::string cursor = make_file_prefix(file_id_); !cursor.empty();) {
     if (next_sequence_ > 0) {
       admission_ = {};
-      admission_ = co_await limits_.moves.admit_step(kStagingRequestCost, /*is_continuation=*/true);
+      admission_ = co_await limits_.admit_move(destination_, kStagingRequestCost, /*is_continuation=*/true);
     }
     rows_.scan(std::exchange(cursor, {}), end, [&](std::string_view key, std::string_view value) {
       // A later round copies a changed row. The scan would otherwise follow a growing file without end.

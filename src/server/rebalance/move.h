@@ -17,9 +17,11 @@ namespace hlfs {
 // destination.
 class Move {
  public:
-  // `admission` is from limits.moves.
+  // `admission` is from limits.admit_move().
   Move(NamespaceShard& shard, Coordinator& coordinator, RebalanceLimits& limits, FileId file_id, ScopeGuard admission);
 
+  // Returns the shard that the cached layouts give the first name of the file.
+  static ShardId guess_destination(Shard& shard, FileId file_id);
   // Runs one transaction for `moves`, whose rows are staged.
   static Task<Status> commit_moves(std::vector<Move*> moves, Timestamp priority);
 

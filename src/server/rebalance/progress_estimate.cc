@@ -45,7 +45,7 @@ void ProgressMeter::decay_rates() {
 
 double ProgressMeter::get_relative_age() const { return to_seconds(update_time_ - start_time_) / kTimeConstantSeconds; }
 
-// The first samples count less, because the throttles are still opening.
+// The first samples count less, because the windows are still growing.
 double ProgressMeter::get_sample_weight() const { return -std::expm1(-get_relative_age()) / kTimeConstantSeconds; }
 
 void ProgressMeter::record_move(uint64_t byte_count) {

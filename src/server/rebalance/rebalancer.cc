@@ -10,9 +10,9 @@ namespace {
 
 // Moves to a destination that has failed are skipped for this long, so that they do not hold up the others.
 constexpr Duration kDestinationRetryDelay = 2s;
-// All shards adopt a table at the same instant, while clients connect to the new servers. A random delay of about one
-// pause between handoff batches keeps their first batches apart.
-constexpr Duration kMaximumStartDelay = 400ms;
+// All servers adopt a table at the same instant, while clients connect to the new ones. A random delay keeps their
+// first batches apart.
+constexpr Duration kMaximumStartDelay = 200ms;
 constexpr Duration kRebuildPollInterval = 500ms;
 constexpr Duration kProbeLifetime = 2s;
 // The staging requests of one batch may finish with consecutive log writes.
@@ -29,11 +29,11 @@ bool is_rebuilding(const Shard& shard) {
 
 }  // namespace
 
-Rebalancer::Rebalancer(NamespaceShard& shard, Coordinator& coordinator, BandwidthUsers& bandwidth_users)
+Rebalancer::Rebalancer(NamespaceShard& shard, Coordinator& coordinator, ServerLimits& server_limits)
     : coordinator_(coordinator),
       shard_(shard),
       adopted_epoch_(shard_.read_state().adopted_epoch()),
-      limits_(shard_, bandwidth_users),
+      limits_(shard_, server_limits),
       directories_(shard_, {.queue = Queue::kDirectory,
                             .concurrency = handoff_concurrency_,
                             .process = [this](QueueItem item) { return update_directory(item.file_id); },
@@ -42,7 +42,7 @@ Rebalancer::Rebalancer(NamespaceShard& shard, Coordinator& coordinator, Bandwidt
       layout_moves_(shard_, make_move_settings(Queue::kLayoutMisplaced, 0s)),
       rename_moves_(shard_, make_move_settings(Queue::kRenameMisplaced, shard_.options.move_delay)),
       repairs_(shard_, {.queue = Queue::kRepair, .concurrency = repair_concurrency_, .process = [this](QueueItem item) {
-                          return repair_entries(shard_, limits_.moves, item);
+                          return repair_entries(shard_, limits_, item);
                         }}) {
   tasks_.spawn(follow_map());
   tasks_.spawn(delete_unclaimed_blobs(shard_));
@@ -61,7 +61,7 @@ void Rebalancer::adopt_newest_table() {
   if (epoch <= adopted_epoch_) return;
   adopted_epoch_ = epoch;
   progress_.restart_measurement();
-  limits_.handoffs.delay_batches(shard_.runtime.generate_delay(kMaximumStartDelay * std::min(limits_.shard_count, 4U)));
+  limits_.scheduler.delay_batches(shard_.runtime.generate_delay(kMaximumStartDelay));
   Batch rows(shard_.store);
   update_shard_state(rows, [&](proto::ShardState& state) {
     const MapCache& maps = shard_.router.get_maps();
@@ -135,7 +135,7 @@ Task<Status> Rebalancer::move_file(FileId file_id) {
   }
   co_await limits_.bandwidth.charge_bytes(0, Duration::max());
   HLFS_CO_TRY(co_await check_birth_shard(file_id));
-  ScopeGuard admission = co_await limits_.moves.admit_step();
+  ScopeGuard admission = co_await limits_.admit_move(Move::guess_destination(shard_, file_id));
   if (limits_.is_paused() || shard_.active_moves.contains(file_id)) co_return Status{};
   Move move(shard_, coordinator_, limits_, file_id, std::move(admission));
   HLFS_CO_TRY_ASSIGN(const ShardId destination, co_await move.select_destination());

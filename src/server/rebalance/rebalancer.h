@@ -16,7 +16,7 @@ namespace hlfs {
 class Rebalancer {
  public:
   // Adopts the newest table before it returns.
-  Rebalancer(NamespaceShard& shard, Coordinator& coordinator, BandwidthUsers& bandwidth_users);
+  Rebalancer(NamespaceShard& shard, Coordinator& coordinator, ServerLimits& server_limits);
 
   RebalanceLimits& get_limits() { return limits_; }
   void expedite_moves() { rename_moves_.expedite_items(); }
@@ -54,7 +54,7 @@ class Rebalancer {
   std::map<ShardId, Batcher<Move*>> move_batchers_;  // By destination.
   std::map<ShardId, DestinationState> destinations_;
   std::map<ShardId, BirthShardProbe> birth_shard_probes_;
-  // Enough for the largest window of the throttle, and for a full batch that waits.
+  // Enough for the largest window of the scheduler, and for a full batch that waits.
   Semaphore handoff_concurrency_{3 * kRebalanceBatchSize};
   Semaphore move_concurrency_{4 * kRebalanceBatchSize};
   Semaphore repair_concurrency_{64};

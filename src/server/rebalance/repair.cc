@@ -62,14 +62,14 @@ Task<Status> repair_remote_entries(Shard& shard, std::map<ShardId, Names> names_
 
 }  // namespace
 
-Task<Status> repair_entries(Shard& shard, Throttle& throttle, QueueItem item) {
+Task<Status> repair_entries(Shard& shard, RebalanceLimits& limits, QueueItem item) {
   co_await shard.reach_step("repair.started", item.file_id);
   Batch rows(shard.store);
   std::string cursor = make_file_key(item.file_id, FileRow::kName);
   const std::string end = make_prefix_end(cursor);
   for (bool is_first_page = true; !cursor.empty(); is_first_page = false) {
     ScopeGuard admission;
-    if (!is_first_page) admission = co_await throttle.admit_step(kPageCost);
+    if (!is_first_page) admission = co_await limits.admit_step(WorkKind::kRepair, kPageCost);
     // The item goes when the inode leaves or is deleted.
     if (!rows.contains(make_queue_key(Queue::kRepair, item))) co_return Status{};
     const proto::Entry entry = Inode::find(rows, item.file_id).value().make_entry(shard.id);

@@ -13,12 +13,13 @@ constexpr size_t kBatchSize = 4;
 constexpr double kMinimumWindow = 0.1;
 constexpr double kMaximumWindow = 4;
 
-class ThrottleTest : public testing::Test {
+class BackgroundSchedulerTest : public testing::Test {
  protected:
-  Task<> run_steps(Duration step_duration) {
+  Task<> run_steps(Duration step_duration, ShardId shard = {}) {
     while (true) {
-      const ScopeGuard admission = co_await throttle_.admit_step();
+      const ScopeGuard admission = co_await scheduler_.admit_step({shard, WorkKind::kMove});
       ++step_count_;
+      started_shards_.push_back(shard);
       co_await sleep_for(process_, step_duration);
     }
   }
@@ -28,13 +29,12 @@ class ThrottleTest : public testing::Test {
   Task<> run_mutations(Duration interval) {
     while (true) {
       co_await sleep_for(process_, interval);
-      monitor_.record_mutation(foreground_latency_);
-      throttle_.record_mutation(foreground_latency_);
+      scheduler_.record_mutation(foreground_latency_, [] { return false; });
     }
   }
   Task<> run_reads() {
     while (true) {
-      monitor_.record_request(simulator_.get_time());
+      scheduler_.record_request();
       co_await sleep_for(process_, 100ms);
     }
   }
@@ -64,15 +64,16 @@ class ThrottleTest : public testing::Test {
   MemoryLeadership leadership_;
   ShardOptions options_;
   Shard shard_{leadership_, router_, options_};
-  ForegroundMonitor monitor_{shard_};
-  Throttle throttle_{process_,
-                     monitor_,
-                     {.batch_size = kBatchSize,
-                      .minimum_window = kMinimumWindow,
-                      .maximum_window = kMaximumWindow,
-                      .batch_timeout = 1s,
-                      .latency_factor = 1.25,
-                      .minimum_slow_latency = 3ms}};
+  BackgroundScheduler scheduler_{process_,
+                                 {.batch_size = kBatchSize,
+                                  .minimum_window = kMinimumWindow,
+                                  .initial_window = kMinimumWindow,
+                                  .maximum_window = kMaximumWindow,
+                                  .idle_window = kMaximumWindow,
+                                  .batch_timeout = 1s,
+                                  .latency_factor = 1.25,
+                                  .minimum_slow_latency = 3ms}};
+  std::vector<ShardId> started_shards_;
   BandwidthUsers bandwidth_users_;
   BandwidthLimiter bandwidth_{shard_, bandwidth_users_};
   Duration foreground_latency_ = 1ms;
@@ -80,12 +81,12 @@ class ThrottleTest : public testing::Test {
   TaskScope tasks_;
 };
 
-TEST_F(ThrottleTest, WindowIsMaximalWithoutForegroundRequests) {
+TEST_F(BackgroundSchedulerTest, WindowIsMaximalWithoutForegroundRequests) {
   start_steps();
   EXPECT_NEAR(measure_window(), kMaximumWindow, 0.1);
 }
 
-TEST_F(ThrottleTest, WindowShrinksWhileLatencyIsHighButNeverToZero) {
+TEST_F(BackgroundSchedulerTest, WindowShrinksWhileLatencyIsHighButNeverToZero) {
   tasks_.spawn(run_mutations(500us));
   simulator_.run_for(6s);
   start_steps();
@@ -101,7 +102,7 @@ TEST_F(ThrottleTest, WindowShrinksWhileLatencyIsHighButNeverToZero) {
   EXPECT_NEAR(measure_window(), kMaximumWindow, 0.1);
 }
 
-TEST_F(ThrottleTest, LastingLatencyIncreaseBecomesNewBaseline) {
+TEST_F(BackgroundSchedulerTest, LastingLatencyIncreaseBecomesNewBaseline) {
   tasks_.spawn(run_mutations(500us));
   simulator_.run_for(6s);
   foreground_latency_ = 5ms;
@@ -110,7 +111,7 @@ TEST_F(ThrottleTest, LastingLatencyIncreaseBecomesNewBaseline) {
   EXPECT_NEAR(measure_window(), kMaximumWindow, 0.1);
 }
 
-TEST_F(ThrottleTest, NetworkLatencyDoesNotLengthenThePauses) {
+TEST_F(BackgroundSchedulerTest, NetworkLatencyDoesNotLengthenThePauses) {
   foreground_latency_ = 4500us;
   tasks_.spawn(run_mutations(500us));
   simulator_.run_for(6s);
@@ -120,7 +121,7 @@ TEST_F(ThrottleTest, NetworkLatencyDoesNotLengthenThePauses) {
   EXPECT_NEAR(measure_window(), 0.25, 0.01);
 }
 
-TEST_F(ThrottleTest, BaselineOfAnEndedLoadIsReplacedDuringTheRebalance) {
+TEST_F(BackgroundSchedulerTest, BaselineOfAnEndedLoadIsReplacedDuringTheRebalance) {
   foreground_latency_ = 50ms;
   tasks_.spawn(run_mutations(500us));
   simulator_.run_for(6s);
@@ -134,35 +135,35 @@ TEST_F(ThrottleTest, BaselineOfAnEndedLoadIsReplacedDuringTheRebalance) {
     foreground_latency_ = is_slow ? 50ms : 1ms;
     slow_count += is_slow && index >= 300;
   }
-  EXPECT_EQ(monitor_.get_baseline(), 1ms);
+  EXPECT_EQ(scheduler_.get_baseline(), 1ms);
   EXPECT_LT(slow_count, 50);
 }
 
-TEST_F(ThrottleTest, BurstDoesNotRaiseBaseline) {
+TEST_F(BackgroundSchedulerTest, BurstDoesNotRaiseBaseline) {
   tasks_.spawn(run_mutations(500us));
   simulator_.run_for(5s);
   foreground_latency_ = 50ms;
   simulator_.run_for(1s);
   foreground_latency_ = 1ms;
   simulator_.run_for(1s);
-  EXPECT_EQ(monitor_.get_baseline(), 1ms);
+  EXPECT_EQ(scheduler_.get_baseline(), 1ms);
 }
 
-TEST_F(ThrottleTest, OverloadKeepsWindowAtMinimumAndLeavesBaselineUnchanged) {
+TEST_F(BackgroundSchedulerTest, OverloadKeepsWindowAtMinimumAndLeavesBaselineUnchanged) {
   tasks_.spawn(run_mutations(500us));
   simulator_.run_for(6s);
   foreground_latency_ = 50ms;
   start_steps();
   for (int index = 0; index < 400; ++index) {
-    monitor_.record_overload();
+    scheduler_.record_overload();
     simulator_.run_for(100ms);
   }
-  EXPECT_EQ(monitor_.get_baseline(), 1ms);
+  EXPECT_EQ(scheduler_.get_baseline(), 1ms);
   foreground_latency_ = 5ms;
   EXPECT_NEAR(measure_window(), kMinimumWindow, 0.01);
 }
 
-TEST_F(ThrottleTest, LatencyBelowAbsoluteThresholdIsNeverSlow) {
+TEST_F(BackgroundSchedulerTest, LatencyBelowAbsoluteThresholdIsNeverSlow) {
   tasks_.spawn(run_mutations(500us));
   simulator_.run_for(6s);
   foreground_latency_ = 2ms;
@@ -171,7 +172,7 @@ TEST_F(ThrottleTest, LatencyBelowAbsoluteThresholdIsNeverSlow) {
   EXPECT_NEAR(measure_window(), kMaximumWindow, 0.1);
 }
 
-TEST_F(ThrottleTest, RareSlowMutationsKeepWindowAtMinimum) {
+TEST_F(BackgroundSchedulerTest, RareSlowMutationsKeepWindowAtMinimum) {
   tasks_.spawn(run_mutations(1500ms));
   simulator_.run_for(1min);
   foreground_latency_ = 50ms;
@@ -179,15 +180,22 @@ TEST_F(ThrottleTest, RareSlowMutationsKeepWindowAtMinimum) {
   EXPECT_NEAR(measure_window(), kMinimumWindow, 0.01);
 }
 
-TEST_F(ThrottleTest, WindowGrowsGraduallyUnderReadsAlone) {
+TEST_F(BackgroundSchedulerTest, ReadsAloneKeepTheWindowSmallForLessThanASecond) {
   tasks_.spawn(run_reads());
   start_steps();
-  EXPECT_LT(measure_window(), 0.5);
-  simulator_.run_for(10s);
+  simulator_.run_for(1s);
   EXPECT_NEAR(measure_window(), kMaximumWindow, 0.1);
 }
 
-TEST_F(ThrottleTest, StalledBatchLeavesWindowAfterTimeout) {
+TEST_F(BackgroundSchedulerTest, ShardsShareOneWindowInFullBatches) {
+  for (uint32_t index = 0; index < 8 * kBatchSize; ++index) tasks_.spawn(run_steps(10ms, ShardId{index % 8}));
+  EXPECT_NEAR(measure_window(), kMaximumWindow, 0.1);
+  for (size_t index = 0; index < started_shards_.size(); ++index) {
+    ASSERT_EQ(started_shards_[index], index / kBatchSize % 8) << "index=" << index;
+  }
+}
+
+TEST_F(BackgroundSchedulerTest, StalledBatchLeavesWindowAfterTimeout) {
   start_steps(1h);
   simulator_.run_for(500ms);
   EXPECT_EQ(step_count_, 4 * kBatchSize);
@@ -195,12 +203,14 @@ TEST_F(ThrottleTest, StalledBatchLeavesWindowAfterTimeout) {
   EXPECT_EQ(step_count_, 5 * kBatchSize);
 }
 
-TEST_F(ThrottleTest, UnusedWindowDecaysToMinimumWindow) {
-  tasks_.spawn(run_reads());
+TEST_F(BackgroundSchedulerTest, UnusedWindowDecaysToInitialWindow) {
+  tasks_.spawn(run_mutations(500us));
   for (int round = 0; round < 2; ++round) {
     TaskScope steps;
+    step_count_ = 0;
     for (size_t index = 0; index < 5 * kBatchSize; ++index) steps.spawn(run_steps(10ms));
-    EXPECT_LT(measure_window(), 0.5);
+    simulator_.run_for(50ms);
+    EXPECT_EQ(step_count_, kBatchSize);
     simulator_.run_for(10s);
     EXPECT_NEAR(measure_window(), kMaximumWindow, 0.1);
     steps.cancel_all();
@@ -208,7 +218,7 @@ TEST_F(ThrottleTest, UnusedWindowDecaysToMinimumWindow) {
   }
 }
 
-TEST_F(ThrottleTest, BatcherLimitsBatchSizeAndSharesResult) {
+TEST_F(BackgroundSchedulerTest, BatcherLimitsBatchSizeAndSharesResult) {
   std::vector<std::vector<int>> batches;
   const auto process = [&](std::vector<int> items) -> Task<Status> {
     batches.push_back(items);
@@ -225,14 +235,14 @@ TEST_F(ThrottleTest, BatcherLimitsBatchSizeAndSharesResult) {
   EXPECT_ERROR(results[2], ErrorCode::kConflict);
 }
 
-TEST_F(ThrottleTest, ChargeWaitsForEarlierBytesUpToTimeout) {
+TEST_F(BackgroundSchedulerTest, ChargeWaitsForEarlierBytesUpToTimeout) {
   set_bandwidth_limit(1000);
   EXPECT_EQ(measure_charge_seconds(3000), 0);
   EXPECT_NEAR(measure_charge_seconds(100'000), 3, 0.01);
   EXPECT_NEAR(measure_charge_seconds(0, 2s), 2, 0.11);
 }
 
-TEST_F(ThrottleTest, RemovalOfBandwidthLimitEndsWait) {
+TEST_F(BackgroundSchedulerTest, RemovalOfBandwidthLimitEndsWait) {
   set_bandwidth_limit(1000);
   measure_charge_seconds(100'000);
   Timer timer(process_);
