@@ -205,6 +205,7 @@ TEST_F(BackgroundSchedulerTest, StalledBatchLeavesWindowAfterTimeout) {
 
 TEST_F(BackgroundSchedulerTest, UnusedWindowDecaysToInitialWindow) {
   tasks_.spawn(run_mutations(500us));
+  simulator_.run_for(1ms);  // A server is idle before its first request.
   for (int round = 0; round < 2; ++round) {
     TaskScope steps;
     step_count_ = 0;
