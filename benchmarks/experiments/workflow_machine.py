@@ -19,6 +19,7 @@ from harness import gluster_peer
 from harness.limited_network import get_interface_bytes
 from harness.processes import (DEFAULT_PROGRAM, MOUNT_TIMEOUT_SECONDS, ExperimentError, Json, get_cpu_seconds,
                                get_peak_memory_bytes, list_server_addresses, start_mount, start_process)
+from harness.sync_probe import start_sync_probe
 from local_cluster import wait_until
 
 ECHO_PEER_COUNT = 4
@@ -89,6 +90,7 @@ def run_processes(arguments: argparse.Namespace, directory: Path) -> None:
             start_role("load", arguments.tool_directory / "workflow_load", *arguments.load_options, *mounts)
         fault_time = math.inf
         samples = stack.enter_context(open(directory / "samples.jsonl", "w"))
+        take_sync_latencies = stack.enter_context(start_sync_probe(directory)) if arguments.server_config else list
         while True:
             for role, role_processes in processes.items():
                 for process in role_processes:
@@ -99,8 +101,8 @@ def run_processes(arguments: argparse.Namespace, directory: Path) -> None:
                     fault_time = time.time() + arguments.fault_delay
                 if time.time() >= fault_time:
                     inject_fault(arguments.fault, directory, processes, lambda: start_server("restarted_server"))
-            samples.write(json.dumps({"address": arguments.address,
-                                      "sample": sample_counters(arguments.interface, processes)}) + "\n")
+            sample = sample_counters(arguments.interface, processes) | {"sync_ms": take_sync_latencies()}
+            samples.write(json.dumps({"address": arguments.address, "sample": sample}) + "\n")
             time.sleep(1 - time.time() % 1)
 
 

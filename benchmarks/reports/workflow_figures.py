@@ -53,6 +53,14 @@ def summarize_latencies(histograms: dict[str, Histogram], round_trip_ms: float |
     return summaries
 
 
+def summarize_sync_latencies(results: Results, begin_time: int, end_time: int) -> Json | None:
+    """A sample has the writes of the preceding second. A stalled disk completes few, so only max_ms shows a stall."""
+    latencies = sorted(latency for samples in results.samples.values() for sample in samples
+                       if begin_time < int(sample["unix_time"]) <= end_time for latency in sample.get("sync_ms", []))
+    return {f"{label}_ms": latencies[int(quantile * (len(latencies) - 1))]
+            for label, quantile in (("p50", 0.5), ("p99", 0.99), ("max", 1))} if latencies else None
+
+
 def summarize_window(results: Results, begin_time: int, end_time: int) -> Json:
     def get_counter_rate(name: str) -> float:
         return results.timeline.sum_counter(name, begin_time, end_time) / (end_time - begin_time)
@@ -69,6 +77,7 @@ def summarize_window(results: Results, begin_time: int, end_time: int) -> Json:
             "latency": summarize_latencies(histograms, round_trip_ms),
             "service_time": summarize_latencies(results.service_timeline.merge_histograms(begin_time, end_time),
                                                 round_trip_ms),
+            "disk_sync": summarize_sync_latencies(results, begin_time, end_time),
             "completed_per_second": get_counter_rate("completed"),
             "write_mb_per_second": get_counter_rate("write") / 1e6,
             "read_mb_per_second": get_counter_rate("read") / 1e6,

@@ -36,7 +36,7 @@ def print_table(rows: Sequence[Sequence[object]]) -> None:
 def print_windows(windows: dict[str, Json]) -> None:
     rows: list[Sequence[object]] = [
         ["window", "offered/s", "completed/s", "echo ms", "mutations ms", "in round trips", "p99/steady",
-         "worst metadata p99, round trips", "overall p99.9, round trips"]]
+         "worst metadata p99, round trips", "overall p99.9, round trips", "disk sync p50/p99/max ms"]]
     steady_p99_ms = windows.get("steady", {}).get("latency", {}).get("mutations", {}).get("p99_ms")
     for name, window in windows.items():
         latency = window["latency"]
@@ -48,7 +48,8 @@ def print_windows(windows: dict[str, Json]) -> None:
                      format_quantiles(latency.get("mutations"), "round_trips"),
                      compute_ratio(latency.get("mutations", {}).get("p99_ms"), steady_p99_ms),
                      f"{worst_type} {format_quantiles(latency.get(worst_type), 'round_trips', ['p99'])}",
-                     format_quantiles(latency.get("overall"), "round_trips", ["p999"])])
+                     format_quantiles(latency.get("overall"), "round_trips", ["p999"]),
+                     format_quantiles(window["disk_sync"], "ms", ["p50", "p99", "max"])])
     print_table(rows)
 
 
