@@ -92,6 +92,11 @@ void BackgroundScheduler::delay_batches(Duration delay) {
   if (!monitor_.is_idle()) earliest_start_time_ = runtime_.get_time() + delay;
 }
 
+bool BackgroundScheduler::has_maximum_window() const {
+  const SharedStateLock lock;
+  return get_window() >= settings_.maximum_window;
+}
+
 // The timer also lets the steps that arrive during this iteration of the event loop join the batch.
 void BackgroundScheduler::schedule_batches() {
   if (!waiting_steps_.empty()) start_timer_.start(0s, [this] { start_batches(); });

@@ -57,6 +57,7 @@ class BackgroundScheduler {
   void delay_batches(Duration delay);
 
   Duration get_baseline() const { return monitor_.get_baseline(); }
+  bool has_maximum_window() const;
 
  private:
   class ActiveBatch;

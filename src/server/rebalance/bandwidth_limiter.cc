@@ -41,6 +41,7 @@ Task<> BandwidthLimiter::charge_bytes(uint64_t byte_count, Duration timeout) {
     publish_usage();
     // The limit may change meanwhile.
     const std::chrono::duration<double> delay(std::min(bucket_bytes_ / rate, 0.1));
+    const ScopeGuard wait = waits_.register_wait(proto::BOTTLENECK_BANDWIDTH_LIMIT);
     co_await wait_with_timeout(shard_.runtime, refunded_, std::chrono::ceil<Duration>(delay));
   }
   bucket_bytes_ += static_cast<double>(byte_count);

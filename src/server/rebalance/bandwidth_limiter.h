@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "rebalance/wait_counter.h"
 #include "shard/shard.h"
 
 namespace hlfs {
@@ -13,7 +14,8 @@ using BandwidthUsers = std::map<ShardId, Instant>;
 // sending get equal parts of their server's limit.
 class BandwidthLimiter {
  public:
-  BandwidthLimiter(Shard& shard, BandwidthUsers& users) : shard_(shard), users_(users) {}
+  BandwidthLimiter(Shard& shard, BandwidthUsers& users, WaitCounter& waits)
+      : shard_(shard), users_(users), waits_(waits) {}
   BandwidthLimiter(const BandwidthLimiter&) = delete;
   ~BandwidthLimiter();
 
@@ -28,6 +30,7 @@ class BandwidthLimiter {
 
   Shard& shard_;
   BandwidthUsers& users_;
+  WaitCounter& waits_;
   double bucket_bytes_ = 0;
   Instant update_time_;
   Notifier refunded_;

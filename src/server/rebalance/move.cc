@@ -176,7 +176,7 @@ Task<Status> Move::send_staged_rows(bool is_locked) {
   co_await limits_.bandwidth.charge_bytes(row_bytes + blob_bytes, is_locked || is_urgent_ ? 0s : Duration::max());
   if (next_sequence_ == 0 && limits_.is_paused()) co_return make_error(ErrorCode::kConflict, "the rebalance is paused");
   if (!is_locked) {
-    if (blob_bytes > 0 && !is_urgent_) transfer = co_await limits_.outgoing_blob_bytes.acquire(blob_bytes);
+    if (blob_bytes > 0 && !is_urgent_) transfer = co_await limits_.admit_outgoing_blobs(blob_bytes);
     HLFS_CO_TRY(check_misplaced());
   }
   co_await rows_.wait_until_committed();  // The destination can fetch only committed blobs.
@@ -200,7 +200,9 @@ Task<Status> Move::send_staged_rows(bool is_locked) {
       delays_writers ? call_with_pings(shard_, destination_, call, kPingInterval, kPeerTimeout)
                      : call_with_pings(shard_, destination_, call, kBlobStagingTimeout / 2, kBlobStagingTimeout / 2);
   const Instant start_time = shard_.runtime.get_time();
+  ScopeGuard wait = blob_bytes > 0 ? limits_.waits.register_wait(proto::BOTTLENECK_TRANSFERS) : ScopeGuard();
   HLFS_CO_TRY_ASSIGN(const proto::ShardReply reply, co_await task);
+  wait = {};
   is_link_slow_ |= shard_.runtime.get_time() - start_time > kBlobStagingTimeout / 2;
   for (const uint32_t index : reply.stage_rows().skipped_indexes()) {
     const std::string& key = request.rows().at(static_cast<int>(index)).key();

@@ -85,9 +85,10 @@ Task<> Precopier::run_scan(ClusterMapHandle map) {
     cursor = make_next_key(block->key);
     const uint64_t byte_count = count_blob_bytes(block->blobs);
     co_await limits_.bandwidth.charge_bytes(byte_count, Duration::max());
-    ScopeGuard transfer = co_await limits_.outgoing_blob_bytes.acquire(std::max(byte_count, kMinimumTransferBytes));
+    ScopeGuard transfer = co_await limits_.admit_outgoing_blobs(std::max(byte_count, kMinimumTransferBytes));
     transfers.spawn(send_block(*destination, std::move(*block), std::move(transfer)));
   }
+  const ScopeGuard wait = limits_.waits.register_wait(proto::BOTTLENECK_TRANSFERS);
   co_await transfers.wait_until_empty();
   save_progress("");
 }

@@ -30,7 +30,7 @@ struct RebalanceLimits {
   RebalanceLimits(Shard& limited_shard, ServerLimits& server_limits)
       : shard(limited_shard),
         scheduler(server_limits.scheduler),
-        bandwidth(limited_shard, server_limits.bandwidth_users) {}
+        bandwidth(limited_shard, server_limits.bandwidth_users, waits) {}
 
   bool is_paused() const {
     return shard.router.get_maps().get_map()->rebalance().is_paused() || shard.awaits_rebuild();
@@ -48,15 +48,27 @@ struct RebalanceLimits {
   }
 
   Task<ScopeGuard> admit_step(WorkKind kind, size_t cost = 1, bool is_continuation = false) {
-    return scheduler.admit_step({shard.id, kind}, cost, is_continuation);
+    return wait_for_scheduler({shard.id, kind}, cost, is_continuation);
   }
   // Admits a step of a move, except its blobs.
   Task<ScopeGuard> admit_move(ShardId destination, size_t cost = 1, bool is_continuation = false) {
-    return scheduler.admit_step({shard.id, WorkKind::kMove, destination}, cost, is_continuation);
+    return wait_for_scheduler({shard.id, WorkKind::kMove, destination}, cost, is_continuation);
+  }
+  // Admits the transfer of blobs from this shard.
+  Task<ScopeGuard> admit_outgoing_blobs(uint64_t byte_count) {
+    const ScopeGuard wait = waits.register_wait(proto::BOTTLENECK_TRANSFERS);
+    co_return co_await outgoing_blob_bytes.acquire(byte_count);
+  }
+
+  proto::Bottleneck find_bottleneck() const {
+    const proto::Bottleneck cause = waits.find_bottleneck();
+    const bool is_window_reduced = cause == proto::BOTTLENECK_CONCURRENCY && !scheduler.has_maximum_window();
+    return is_window_reduced ? proto::BOTTLENECK_CLIENT_LATENCY : cause;
   }
 
   Shard& shard;
   BackgroundScheduler& scheduler;
+  WaitCounter waits;
   Instant next_request_record_time = Instant::min();
   const uint32_t shard_count = get_shards_per_server(*shard.router.get_maps().get_map());
   const size_t transit_bytes = std::max<size_t>((32 << 20) / shard_count, 2 * kBlockBytes);
@@ -65,6 +77,12 @@ struct RebalanceLimits {
   Semaphore incoming_blob_bytes{transit_bytes};
   Semaphore outgoing_blob_bytes{transit_bytes};
   BandwidthLimiter bandwidth;
+
+ private:
+  Task<ScopeGuard> wait_for_scheduler(BatchKey key, size_t cost, bool is_continuation) {
+    const ScopeGuard wait = waits.register_wait(proto::BOTTLENECK_CONCURRENCY);
+    co_return co_await scheduler.admit_step(key, cost, is_continuation);
+  }
 };
 
 }  // namespace hlfs

@@ -131,6 +131,7 @@ Task<Status> Rebalancer::move_file(FileId file_id) {
   // third replica.
   while (is_rebuilding(shard_)) {
     count_event<"move.postponed_for_rebuild">();
+    const ScopeGuard wait = limits_.waits.register_wait(proto::BOTTLENECK_REBUILD);
     co_await sleep_for(shard_.runtime, kRebuildPollInterval);
   }
   co_await limits_.bandwidth.charge_bytes(0, Duration::max());
@@ -177,6 +178,7 @@ void Rebalancer::add_to_report(Batch& rows, proto::ShardReport& report) {
   report.set_oldest_misplaced_index(has_both ? std::min(layout_index, rename_index) : layout_index + rename_index);
   report.set_oldest_repair_index(get_first_order(rows, Queue::kRepair));
   *report.mutable_layout_work_rates() = progress_.get_rates();
+  report.set_bottleneck(limits_.find_bottleneck());
   report.set_copying_count(shard_.active_moves.size());
   const bool has_layout_repairs =
       report.oldest_repair_index() != 0 && report.oldest_repair_index() <= report.state().layout_arrival_index();

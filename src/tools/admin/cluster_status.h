@@ -65,6 +65,7 @@ struct RebalanceStatus {
   double bytes_per_second = 0;
   std::optional<double> eta_seconds;  // Absent while there is no rate.
   uint64_t limit_bytes_per_second = 0;
+  proto::Bottleneck bottleneck = proto::BOTTLENECK_NONE;  // That of the most shards, while the state is "running".
   std::vector<std::string> blocked_reasons;
 };
 

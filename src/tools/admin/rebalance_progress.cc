@@ -1,6 +1,7 @@
 #include "admin/rebalance_progress.h"
 
 #include <algorithm>
+#include <array>
 
 #include "layout/layout_table.h"
 
@@ -49,11 +50,21 @@ void summarize_precopy(const proto::ClusterMap& map, const std::vector<const pro
                        estimate_step_seconds(*map.tables().rbegin(), inode_count + directory_count);
 }
 
+proto::Bottleneck find_main_bottleneck(const std::vector<const proto::ShardReport*>& reports) {
+  std::array<size_t, proto::Bottleneck_ARRAYSIZE> shard_counts{};
+  for (const proto::ShardReport* report : reports) {
+    const proto::Bottleneck bottleneck = report->bottleneck();
+    if (bottleneck != proto::BOTTLENECK_NONE && proto::Bottleneck_IsValid(bottleneck)) ++shard_counts[bottleneck];
+  }
+  return static_cast<proto::Bottleneck>(std::ranges::max_element(shard_counts) - shard_counts.begin());
+}
+
 }  // namespace
 
 void summarize_progress(const proto::ClusterMap& map, const std::vector<const proto::ShardReport*>& reports,
                         RebalanceStatus& status) {
   for (const proto::ShardReport* report : reports) status.precopied_bytes += report->state().precopied_bytes();
+  if (status.state == "running") status.bottleneck = find_main_bottleneck(reports);
   status.is_precopying = map.has_planned_table();
   if (status.is_precopying) return summarize_precopy(map, reports, status);
   // The handoff of a directory misplaces inodes on other shards than its home.
@@ -89,7 +100,7 @@ void summarize_progress(const proto::ClusterMap& map, const std::vector<const pr
   // The measured rates omit these bytes, so eta_seconds must omit them too.
   for (const proto::ShardReport* report : reports) status.remaining_bytes += estimate_unrecorded_bytes(report->state());
   if (status.state != "running" || inode_count + directory_count == 0) return;
-  // Directly after a precopy, the throttles are at their minimum and the rates would mislead.
+  // Directly after a precopy, the rates cover too few moves.
   if (status.precopied_bytes > status.remaining_bytes / 4 * 3 &&
       status.moved_file_count < kMinimumMovesPerServer * map.servers_size()) {
     status.eta_seconds =

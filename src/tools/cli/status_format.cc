@@ -67,6 +67,21 @@ std::string format_totals(const std::vector<ServerSummary>& servers) {
                             format_bytes(total.capacity_bytes));
 }
 
+struct BottleneckText {
+  const char* name;
+  const char* description;
+};
+
+// Indexed by proto::Bottleneck.
+constexpr std::array<BottleneckText, proto::Bottleneck_ARRAYSIZE> kBottleneckTexts{{
+    {"none", ""},
+    {"client_latency", "the latency of the clients' mutations"},
+    {"concurrency", "the duration of its transactions, at the maximum concurrency"},
+    {"transfers", "the share of the links, disks and processors that the clients leave for transfers"},
+    {"bandwidth_limit", "`hlfs rebalance limit`"},
+    {"rebuild", "the rebuild of replicas, which has priority"},
+}};
+
 Json convert_to_json(const RebalanceStatus& status) {
   return {{"state", status.state},
           {"epoch", status.epoch.value},
@@ -82,6 +97,7 @@ Json convert_to_json(const RebalanceStatus& status) {
           {"limit_bytes_per_second", status.limit_bytes_per_second},
           {"unfinished_shard_count", status.unfinished_shard_count},
           {"moving_group_count", status.moving_group_count},
+          {"bottleneck", kBottleneckTexts.at(status.bottleneck).name},
           {"blocked_reasons", status.blocked_reasons}};
 }
 
@@ -127,6 +143,9 @@ std::string format_text(const RebalanceStatus& status) {
   std::string text = format_progress(status) + "\n";
   if (status.limit_bytes_per_second != 0) {
     text += fmt::format("limit: {}/s from each server\n", format_bytes(status.limit_bytes_per_second));
+  }
+  if (status.bottleneck != proto::BOTTLENECK_NONE) {
+    text += fmt::format("limited by: {}\n", kBottleneckTexts.at(status.bottleneck).description);
   }
   for (const std::string& reason : status.blocked_reasons) text += fmt::format("blocked: {}\n", reason);
   return text;

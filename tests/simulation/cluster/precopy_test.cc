@@ -84,7 +84,6 @@ class PrecopyTest : public testing::Test {
   std::map<std::string, std::string> contents_;  // By path.
   int next_content_id_ = 0;
 
- private:
   Task<> hold_step(ProtocolStep step) {
     while (holds_claims_ && step.name == "precopy.found") {
       ++held_claim_count_;
@@ -164,6 +163,22 @@ TEST_F(PrecopyTest, BandwidthLimitCountsEachBlobOnce) {
   wait_for_status([](const RebalanceStatus& status) { return status.state == "idle"; },
                   (cluster_.get_simulator().get_time() - start_time) / 4);
   check_final_state();
+}
+
+TEST_F(PrecopyTest, StatusNamesTheBottleneck) {
+  set_limit(kFileBytes / 5);
+  ASSERT_OK(cluster_.run_task(cluster_.add_servers(kNewServerCount)));
+  cluster_.get_simulator().run_for(10s);
+  EXPECT_EQ(get_status().bottleneck, proto::BOTTLENECK_BANDWIDTH_LIMIT);
+  set_limit(kFileBytes / 5, /*is_paused=*/true);
+  EXPECT_EQ(get_status().bottleneck, proto::BOTTLENECK_NONE);
+  cluster_.set_step_hook([this](ProtocolStep step) { return hold_step(step); });
+  set_limit(0);
+  cluster_.get_simulator().run_for(10s);
+  EXPECT_EQ(get_status().bottleneck, proto::BOTTLENECK_TRANSFERS);
+  release_blocks();
+  check_final_state();
+  EXPECT_EQ(get_status().bottleneck, proto::BOTTLENECK_NONE);
 }
 
 TEST_F(PrecopyTest, SecondJoinReplacesThePlannedTable) {

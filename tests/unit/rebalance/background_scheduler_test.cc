@@ -75,7 +75,8 @@ class BackgroundSchedulerTest : public testing::Test {
                                   .minimum_slow_latency = 3ms}};
   std::vector<ShardId> started_shards_;
   BandwidthUsers bandwidth_users_;
-  BandwidthLimiter bandwidth_{shard_, bandwidth_users_};
+  WaitCounter waits_;
+  BandwidthLimiter bandwidth_{shard_, bandwidth_users_, waits_};
   Duration foreground_latency_ = 1ms;
   size_t step_count_ = 0;
   TaskScope tasks_;
@@ -217,6 +218,32 @@ TEST_F(BackgroundSchedulerTest, UnusedWindowDecaysToInitialWindow) {
     steps.cancel_all();
     simulator_.run_for(1min);
   }
+}
+
+TEST_F(BackgroundSchedulerTest, BottleneckIsTheCauseOfMostWaits) {
+  set_bandwidth_limit(0);  // Installs a map.
+  ServerLimits server_limits(process_);
+  RebalanceLimits limits(shard_, server_limits);
+  const auto hold_admission = [&](Task<ScopeGuard> admission) -> Task<> {
+    const ScopeGuard guard = co_await admission;
+    co_await sleep_for(process_, 1h);
+  };
+  TaskScope steps;
+  const auto start_moves = [&] {
+    for (int index = 0; index < 50; ++index)
+      steps.spawn(hold_admission(limits.admit_move(ShardId{1}, kRebalanceBatchSize)));
+    simulator_.run_for(10ms);
+  };
+  EXPECT_EQ(limits.find_bottleneck(), proto::BOTTLENECK_NONE);
+  start_moves();
+  EXPECT_EQ(limits.find_bottleneck(), proto::BOTTLENECK_CONCURRENCY);
+  limits.record_mutation(1ms);
+  EXPECT_EQ(limits.find_bottleneck(), proto::BOTTLENECK_CLIENT_LATENCY);
+  for (int index = 0; index < 50; ++index) steps.spawn(hold_admission(limits.admit_outgoing_blobs(kBlockBytes)));
+  simulator_.run_for(10ms);
+  EXPECT_EQ(limits.find_bottleneck(), proto::BOTTLENECK_TRANSFERS);
+  steps.cancel_all();
+  EXPECT_EQ(limits.find_bottleneck(), proto::BOTTLENECK_NONE);
 }
 
 TEST_F(BackgroundSchedulerTest, BatcherLimitsBatchSizeAndSharesResult) {
