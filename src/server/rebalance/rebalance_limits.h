@@ -3,6 +3,7 @@
 #include "cluster_map/map_queries.h"
 #include "rebalance/background_scheduler.h"
 #include "rebalance/bandwidth_limiter.h"
+#include "rebalance/transit_limiter.h"
 
 namespace hlfs {
 
@@ -22,6 +23,9 @@ struct ServerLimits {
 
   BackgroundScheduler scheduler;
   BandwidthUsers bandwidth_users;
+  // See TransitLimiter.
+  size_t receiving_shard_count = 0;
+  size_t sending_shard_count = 0;
 };
 
 // Limits the rebalance work of one shard to its part of a server's. The schedulers of its server's link and disk pace
@@ -30,6 +34,8 @@ struct RebalanceLimits {
   RebalanceLimits(Shard& limited_shard, ServerLimits& server_limits)
       : shard(limited_shard),
         scheduler(server_limits.scheduler),
+        incoming_blobs(server_limits.receiving_shard_count),
+        outgoing_blobs(server_limits.sending_shard_count),
         bandwidth(limited_shard, server_limits.bandwidth_users, waits) {}
 
   bool is_paused() const {
@@ -57,7 +63,7 @@ struct RebalanceLimits {
   // Admits the transfer of blobs from this shard.
   Task<ScopeGuard> admit_outgoing_blobs(uint64_t byte_count) {
     const ScopeGuard wait = waits.register_wait(proto::BOTTLENECK_TRANSFERS);
-    co_return co_await outgoing_blob_bytes.acquire(byte_count);
+    co_return co_await outgoing_blobs.acquire_bytes(byte_count);
   }
 
   proto::Bottleneck find_bottleneck() const {
@@ -71,11 +77,10 @@ struct RebalanceLimits {
   WaitCounter waits;
   Instant next_request_record_time = Instant::min();
   const uint32_t shard_count = get_shards_per_server(*shard.router.get_maps().get_map());
-  const size_t transit_bytes = std::max<size_t>((32 << 20) / shard_count, 2 * kBlockBytes);
-  // The blobs in transit to and from this shard. Requests wait for incoming_blob_bytes in the order of incoming_queue.
+  // The blobs in transit to and from this shard. Requests wait for incoming_blobs in the order of incoming_queue.
   Semaphore incoming_queue{1};
-  Semaphore incoming_blob_bytes{transit_bytes};
-  Semaphore outgoing_blob_bytes{transit_bytes};
+  TransitLimiter incoming_blobs;
+  TransitLimiter outgoing_blobs;
   BandwidthLimiter bandwidth;
 
  private:

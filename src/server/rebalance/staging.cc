@@ -35,7 +35,7 @@ uint64_t count_staged_blob_bytes(const proto::StageRows& request) {
 Task<ScopeGuard> wait_for_admission(RebalanceLimits& limits, uint64_t byte_count, bool is_continuation) {
   ScopeGuard queue_lock;
   if (!is_continuation) queue_lock = co_await limits.incoming_queue.acquire();
-  co_return co_await limits.incoming_blob_bytes.acquire(std::max(byte_count, kMinimumTransferBytes));
+  co_return co_await limits.incoming_blobs.acquire_bytes(std::max(byte_count, kMinimumTransferBytes));
 }
 
 // Waits until blobs of `byte_count` may be copied. If the wait is long, the first request of a move fails, and the
