@@ -102,8 +102,8 @@ Task<> stop_on_request(Future<bool> request, Server& server, EventLoop& loop) {
   loop.stop();
 }
 
-// jemalloc returns a free range of 8 MiB to the kernel at once, so the reassembly of each large blob would fault its pages
-// in again. Above this threshold it still does; smaller ranges decay within 10 s. See journal/precopy-rate.md.
+// jemalloc returns a free range of 8 MiB to the kernel at once, so the reassembly of each large blob would fault its
+// pages in again. Above this threshold it still does; smaller ranges decay within 10 s. See journal/precopy-rate.md.
 void keep_free_blob_buffers() {
   size_t threshold_bytes = 64 << 20;
   // Arena 0 is that of the main thread, and ignores the option in malloc_conf. A failure only costs time.

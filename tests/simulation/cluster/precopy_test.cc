@@ -1,9 +1,12 @@
 // A growth whose blobs reach the new servers before its layout table is published.
 #include <map>
+#include <ranges>
 #include <set>
 #include <string>
 
 #include "client/path_client.h"
+#include "rebalance/transit_limiter.h"
+#include "shard/keys.h"
 #include "simulation/cluster/three_voters.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
@@ -238,6 +241,41 @@ TEST_F(PrecopyTest, FullDestinationDeletesCopiesThatMovesAreAboutToClaim) {
   holds_claims_ = false;
   released_.notify_all();
   check_final_state();
+}
+
+// Only the shards of the few files that move have work, as at the end of any precopy.
+TEST(SkewedPrecopyTest, LastShardsUseTheTransitLimitOfTheirServer) {
+  SimulatedClusterOptions options{.server_count = 3, .shards_per_server = 8, .server = {.cluster_id = 1}};
+  options.server.cluster.minimum_precopy_bytes = 0;
+  SimulatedCluster cluster(options);
+  PathClient client(cluster.add_client().get_client());
+  const std::string content(16 * kBlockBytes, 'x');
+  for (const char* path : {"/a", "/b", "/c"})
+    ASSERT_OK(cluster.run_task(client.write_file(path, Buffer(std::string(content)))));
+
+  std::map<size_t, std::map<ShardId, size_t>> held_block_counts;  // By server index.
+  bool is_holding = true;
+  Notifier released;
+  const auto hold_block = [&](ProtocolStep step) -> Task<> {
+    if (step.name != "precopy.selected" || !is_holding) co_return;
+    ++held_block_counts[step.server_index][step.shard];
+    co_await released.wait();
+  };
+  cluster.set_step_hook(hold_block);
+  ASSERT_OK(cluster.run_task(cluster.add_servers(3)));
+  cluster.get_simulator().run_for(10s);
+  EXPECT_FALSE(held_block_counts.empty());
+  for (const auto& [server_index, counts] : held_block_counts) {
+    EXPECT_EQ(std::ranges::max(counts | std::views::values), TransitLimiter::kServerBytes / kBlockBytes);
+  }
+  is_holding = false;
+  released.notify_all();
+  cluster.set_step_hook({});
+  ASSERT_OK(cluster.check_convergence());
+  for (const char* path : {"/a", "/b", "/c"}) {
+    ASSERT_OK_AND_ASSIGN(const Buffer stored, cluster.run_task(client.read_file(path)));
+    EXPECT_TRUE(stored.get_view() == content) << path;
+  }
 }
 
 }  // namespace
