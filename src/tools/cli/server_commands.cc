@@ -16,9 +16,6 @@
 #include "monitoring/metrics_format.h"
 #include "storage/blob_disk.h"
 
-// Null in a build without jemalloc.
-extern "C" [[gnu::weak]] int mallctl(const char* name, void* old_value, size_t* old_size, void* value, size_t size);
-
 namespace hlfs {
 namespace {
 
@@ -102,21 +99,12 @@ Task<> stop_on_request(Future<bool> request, Server& server, EventLoop& loop) {
   loop.stop();
 }
 
-// jemalloc returns a free range of 8 MiB to the kernel at once, so the reassembly of each large blob would fault its
-// pages in again. Above this threshold it still does; smaller ranges decay within 10 s. See journal/precopy-rate.md.
-void keep_free_blob_buffers() {
-  size_t threshold_bytes = 64 << 20;
-  // Arena 0 is that of the main thread, and ignores the option in malloc_conf. A failure only costs time.
-  if (mallctl != nullptr) mallctl("arena.0.oversize_threshold", nullptr, nullptr, &threshold_bytes, sizeof(size_t));
-}
-
 Status run_server(const std::string& config_path, const RunOptions& options) {
   HLFS_TRY_ASSIGN(const Config config, read_server_config(config_path, options));
   const size_t thread_count = options.protocol_thread_count.value_or(get_default_protocol_thread_count());
   if (thread_count == 0 || thread_count > kPartitionCount) {
     return make_usage_error("--protocol-threads {} is not between 1 and {}", thread_count, kPartitionCount);
   }
-  keep_free_blob_buffers();
   EventLoop loop;
   if (!options.disables_busy_polling) loop.enable_busy_polling();
   Future<bool> termination_request;
