@@ -5,7 +5,7 @@
 #include <string>
 
 #include "client/path_client.h"
-#include "rebalance/transit_limiter.h"
+#include "rebalance/rebalance_limits.h"
 #include "shard/keys.h"
 #include "simulation/cluster/three_voters.h"
 #include "simulation/simulated_cluster.h"
@@ -249,9 +249,16 @@ TEST(SkewedPrecopyTest, LastShardsUseTheTransitLimitOfTheirServer) {
   options.server.cluster.minimum_precopy_bytes = 0;
   SimulatedCluster cluster(options);
   PathClient client(cluster.add_client().get_client());
-  const std::string content(16 * kBlockBytes, 'x');
-  for (const char* path : {"/a", "/b", "/c"})
-    ASSERT_OK(cluster.run_task(client.write_file(path, Buffer(std::string(content)))));
+  // Each block has one small blob.
+  constexpr size_t kBlockCount = 40;
+  const std::string content(kFileBytes, 'x');
+  for (const char* path : {"/a", "/b", "/c"}) {
+    ASSERT_OK(cluster.run_task(client.create_file(path, Buffer())));
+    ASSERT_OK_AND_ASSIGN(const auto file, cluster.run_task(client.open_file(path)));
+    for (size_t index = 0; index < kBlockCount; ++index)
+      ASSERT_OK(cluster.run_task(file->write(index * kBlockBytes, Buffer(std::string(content)))));
+    ASSERT_OK(cluster.run_task(file->close()));
+  }
 
   std::map<size_t, std::map<ShardId, size_t>> held_block_counts;  // By server index.
   bool is_holding = true;
@@ -266,15 +273,18 @@ TEST(SkewedPrecopyTest, LastShardsUseTheTransitLimitOfTheirServer) {
   cluster.get_simulator().run_for(10s);
   EXPECT_FALSE(held_block_counts.empty());
   for (const auto& [server_index, counts] : held_block_counts) {
-    EXPECT_EQ(std::ranges::max(counts | std::views::values), TransitLimiter::kServerBytes / kBlockBytes);
+    EXPECT_EQ(std::ranges::max(counts | std::views::values), TransitLimiter::kServerBytes / kMinimumTransferBytes);
   }
   is_holding = false;
   released.notify_all();
   cluster.set_step_hook({});
   ASSERT_OK(cluster.check_convergence());
   for (const char* path : {"/a", "/b", "/c"}) {
-    ASSERT_OK_AND_ASSIGN(const Buffer stored, cluster.run_task(client.read_file(path)));
-    EXPECT_TRUE(stored.get_view() == content) << path;
+    ASSERT_OK_AND_ASSIGN(const auto file, cluster.run_task(client.open_file(path)));
+    for (size_t index = 0; index < kBlockCount; ++index) {
+      ASSERT_OK_AND_ASSIGN(const Buffer stored, cluster.run_task(file->read(index * kBlockBytes, kFileBytes)));
+      EXPECT_TRUE(stored.get_view() == content) << path << " index=" << index;
+    }
   }
 }
 
