@@ -1,8 +1,5 @@
 # One scheduler for each server
 
-**Not adopted yet.** Commit `629e0a5` in the history and its two parents have it. It passed the simulations and one run of the integration tests, except two that
-another change had broken and [one failure of unknown cause](bugs/full-follower-cannot-flush.md).
-
 ## Problem
 
 Each shard had one throttle for handoffs and one for moves, and used an eighth of their windows. They began at duty cycles of 0.25% and 0.5% and grew by at
@@ -26,6 +23,8 @@ faster moves can raise the latency on a shared disk.
 
 ## Measurement
 
+### One machine
+
 The main job as in [five-voter-figures](five-voter-figures.md), with five voters, in three alternating runs.
 
 | | Throttles | `BackgroundScheduler` |
@@ -38,13 +37,35 @@ The main job as in [five-voter-figures](five-voter-figures.md), with five voters
 | The last 5% of the bytes, share of the duration | 0.23, 0.27, 0.25 | 0.11, 0.11, 0.09 |
 
 One run doubled the rate at the same p99. In two, the rate halved and the p99 was half a second. The first of those was already slow before the growth.
-All 16 servers share one disk, and the guess is that a faster start saturates it; nothing recorded the disk's latency. Repeat this with the data in memory,
-and then with a smaller initial window.
+All 16 servers share one disk, and the guess is that a faster start saturates it; nothing recorded the disk's latency. The workflow benchmark now
+reports it as `disk_sync`, but this series was not repeated.
+
+### Separate machines
+
+12 → 16 servers on machines with 2 cores and their own disks, whose hosts took 9-19% of the processors. These are single runs, without an error.
+
+| `--preload-mb` | Build | Moved files per new server, MB/s | The last 5% of the bytes, share of the duration | Mutation p99, steady → growth, ms |
+|---|---|---|---|---|
+| 1000 | Throttles | 21.4 | 0.42-0.46 | 344 → 524 |
+| 1000 | Scheduler | 28.5 | 0.29 | 162 → 244 |
+| 2600 | Throttles | 39.0 | 0.31 | 426 → 512 |
+| 2600 | Scheduler, and the three changes of [precopy-rate](precopy-rate.md) | 42.9 | 0.19 | 303 → 397 |
+
+The scheduler shortens the tail, and the ratio of the p99s is about the same, so it was adopted. The steady p99s differ between the runs by as much as a growth adds.
+
+With 6,000 empty files, a growth took 2.2 s without a client and 3.0 s beside one reader (one run).
+
+### A scenario
 
 `DeposedHandoffScenario` needed a new setup for it. That showed that five voters had disarmed the scenario: on five servers, every server is a member.
 
+## The bottleneck in the status
+
+Each shard counts its waiting steps by cause, and reports the cause with the most; the status shows that of the most shards. A queue forms in front of the bottleneck,
+so one sample suffices and no time needs to be accumulated. `transfers` does not distinguish a link from a disk or a processor, because the source sees only one request.
+
 ## Open
 
-- Rebuilds, scrubs, blob removal and orphan deletion do not use it, and `rebalance status` does not name the limit.
+- Rebuilds, scrubs, blob removal and orphan deletion do not use it. The removal of many blobs still delays the writes of a hard disk.
 - A small file still has its own lookup, staging request and repair. One `StageRows` could carry several files, of which the destination accepts those with
   a local entry. A repair of local entries could share one log entry with the removal of its item.

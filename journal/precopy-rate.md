@@ -47,6 +47,8 @@ The new servers handle 39% fewer segments. Their CPU time was lower in all three
 **Mapped buffers, not adopted** (`f588eb3`). jemalloc 5.3 purges a coalesced free range of 8 MiB at once, so the buffer of each blob is faulted in again.
 A threshold of 64 MiB for the main thread's arena removed a quarter of the faults and no measurable time, and needs an undocumented `mallctl`.
 
+On separate machines the three changes were timed only together with the [scheduler](background-scheduler.md#separate-machines), in one pair of runs.
+
 ## Not built
 
 - **Each holder fetches from the source.** A new server would handle 3 bytes instead of 5, which saves about a quarter of its time. The old servers would read and send

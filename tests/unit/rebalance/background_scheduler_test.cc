@@ -181,7 +181,7 @@ TEST_F(BackgroundSchedulerTest, RareSlowMutationsKeepWindowAtMinimum) {
   EXPECT_NEAR(measure_window(), kMinimumWindow, 0.01);
 }
 
-TEST_F(BackgroundSchedulerTest, ReadsAloneKeepTheWindowSmallForLessThanASecond) {
+TEST_F(BackgroundSchedulerTest, WindowIsMaximalAfterOneSecondOfReadsAlone) {
   tasks_.spawn(run_reads());
   start_steps();
   simulator_.run_for(1s);
