@@ -66,6 +66,9 @@ so one sample suffices and no time needs to be accumulated. `transfers` does not
 
 ## Open
 
+- Only mutations give feedback. Under reads alone the window reaches its maximum within a second, so only that maximum protects their latency, which was not measured.
+- With two destinations stopped, the other moves kept their rate. After their return, the last 1,800 files took 9 s, and 2 s with the throttles
+  (one run each, on an overloaded machine). The cause is unknown.
 - Rebuilds, scrubs, blob removal and orphan deletion do not use it. The removal of many blobs still delays the writes of a hard disk.
 - A small file still has its own lookup, staging request and repair. One `StageRows` could carry several files, of which the destination accepts those with
   a local entry. A repair of local entries could share one log entry with the removal of its item.
