@@ -42,14 +42,15 @@ reports it as `disk_sync`, but this series was not repeated.
 
 ### Separate machines
 
-12 → 16 servers on machines with 2 cores and their own disks, whose hosts took 9-19% of the processors. These are single runs, without an error.
+12 → 16 servers on machines with 2 cores and their own disks, whose hosts took 9-19% of the processors. No run had an error.
 
 | `--preload-mb` | Build | Moved files per new server, MB/s | The last 5% of the bytes, share of the duration | Mutation p99, steady → growth, ms |
 |---|---|---|---|---|
 | 1000 | Throttles | 21.4 | 0.42-0.46 | 344 → 524 |
 | 1000 | Scheduler | 28.5 | 0.29 | 162 → 244 |
-| 2600 | Throttles | 39.0 | 0.31 | 426 → 512 |
-| 2600 | Scheduler, and the three changes of [precopy-rate](precopy-rate.md) | 42.9 | 0.19 | 303 → 397 |
+| 2600 | Throttles | 39.0, 35.0 | 0.31, 0.31 | 426 → 512; 231 in the second growth |
+| 2600 | Scheduler | 46.3 | 0.17 | 174 in the growth |
+| 2600 | Scheduler, and the three changes of [precopy-rate](precopy-rate.md) | 42.9, 39.2, 40.1 | 0.19, 0.15, 0.25 | 303 → 397; 492 and 397 in the other growths |
 
 The scheduler shortens the tail, and the ratio of the p99s is about the same, so it was adopted. The steady p99s differ between the runs by as much as a growth adds.
 

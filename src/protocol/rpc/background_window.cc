@@ -6,8 +6,6 @@ namespace hlfs {
 namespace {
 
 constexpr size_t kSegmentsPerWindow = 8;
-// For LinkRole::kPrecopySource. The processors of the destinations limit a precopy, and each segment costs them time.
-constexpr size_t kSourceSegmentsPerWindow = 2;
 // A segment costs three messages and their wakeups, whatever its size. This size fits one offloaded TCP packet.
 constexpr size_t kMinimumSegmentBytes = 56 << 10;
 constexpr size_t kMaximumSegmentBytes = 512 << 10;
@@ -25,8 +23,7 @@ constexpr Duration kReservationInterval = 500ms;
 }  // namespace
 
 size_t BackgroundWindow::get_segment_bytes() const {
-  const size_t segment_count = role_ == LinkRole::kPrecopySource ? kSourceSegmentsPerWindow : kSegmentsPerWindow;
-  return std::clamp(get_bytes() / segment_count, kMinimumSegmentBytes, kMaximumSegmentBytes);
+  return std::clamp(get_bytes() / kSegmentsPerWindow, kMinimumSegmentBytes, kMaximumSegmentBytes);
 }
 
 void BackgroundWindow::set_role(LinkRole role) {
