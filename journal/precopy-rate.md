@@ -41,10 +41,10 @@ an idle growth from 3 to 6 servers that moves 1.2 GB in files of 1-4 MiB, in thr
 shard, so it travelled two blocks at a time. `TransitLimiter` divides the 32 MiB of a server among the shards that are transferring. That halves the time
 of few large files, and gains nothing while the links are full. The CPU time may be up to a tenth higher, which these runs cannot separate from noise.
 
-**Larger segments, not adopted** (`SEGMENTS`). A source sends its window of 512 KiB in 8 segments, each with an acknowledgment, and then sent 2. The queue on its link has the same bound.
+**Larger segments, not adopted** (`57cc6fd`). A source sends its window of 512 KiB in 8 segments, each with an acknowledgment, and then sent 2. The queue on its link has the same bound.
 The new servers handled 39% fewer segments. Their CPU time was lower in all three runs, but no lower than before both changes, and the p99 below may have risen.
 
-**Mapped buffers, not adopted** (`BUFFERS`). jemalloc 5.3 purges a coalesced free range of 8 MiB at once, so the buffer of each blob is faulted in again.
+**Mapped buffers, not adopted** (`375631c`). jemalloc 5.3 purges a coalesced free range of 8 MiB at once, so the buffer of each blob is faulted in again.
 A threshold of 64 MiB for the main thread's arena removed a quarter of the faults and no measurable time, and needs an undocumented `mallctl`.
 
 On [separate machines](background-scheduler.md#separate-machines) the three changes were timed only together, with files of 1-4 MiB. They showed no gain over the scheduler
