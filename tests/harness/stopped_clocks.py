@@ -11,10 +11,10 @@ from local_cluster import HLFS_BINARY, pause_processes
 PRELOAD_LIBRARY = pathlib.Path(HLFS_BINARY).with_name("libstopped_clocks.so")
 
 
-@pytest.fixture
-def pause_machine(monkeypatch, tmp_path_factory):
-    """Returns a context manager (*pids) that pauses processes of this test together, and stops their clocks.
+def make_machine_pauser(directory):
+    """Returns a context manager (*pids) that pauses processes together, and stops their clocks.
 
+    They must have PRELOAD_LIBRARY, and `directory` as $HLFS_LOST_TIME_DIRECTORY.
     The kernel's timers, such as FUSE entry timeouts and TCP retransmissions, keep running.
     """
     @contextlib.contextmanager
@@ -30,7 +30,13 @@ def pause_machine(monkeypatch, tmp_path_factory):
                     file.write(struct.pack("q", lost_time_ns + duration_ns))
 
     assert PRELOAD_LIBRARY.exists()
+    return pause_with_stopped_clocks
+
+
+@pytest.fixture
+def pause_machine(monkeypatch, tmp_path_factory):
+    """Returns the result of make_machine_pauser for the processes of this test."""
     directory = tmp_path_factory.mktemp("lost-time")
     monkeypatch.setenv("HLFS_LOST_TIME_DIRECTORY", str(directory))
     monkeypatch.setenv("LD_PRELOAD", str(PRELOAD_LIBRARY), prepend=":")
-    return pause_with_stopped_clocks
+    return make_machine_pauser(directory)
