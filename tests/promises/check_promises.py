@@ -34,6 +34,7 @@ from snapshot_recorder import SnapshotRecorder  # noqa: E402
 from stopped_clocks import PRELOAD_LIBRARY, make_machine_pauser  # noqa: E402
 
 MOUNT_COUNT = 2
+SNAPSHOT_THREAD_COUNT = 4
 
 
 class PromiseCheck:
@@ -88,12 +89,14 @@ class PromiseCheck:
     def take_snapshots(self):
         stop_event = threading.Event()
         with concurrent.futures.ThreadPoolExecutor() as executor:
-            future = executor.submit(self.snapshots.take_snapshots if self.options.snapshots else id, stop_event)
+            futures = [executor.submit(self.snapshots.take_snapshots, f"thread{index}", stop_event)
+                       for index in range(SNAPSHOT_THREAD_COUNT if self.options.snapshots else 0)]
             try:
                 yield
             finally:
                 stop_event.set()
-        future.result()
+        for future in futures:
+            future.result()
 
     def record_load(self):
         """Ends with copies of the data directories from different times, which are taken under load."""

@@ -1,12 +1,14 @@
 """Takes snapshots beside the jobs, and records what each contains as reads within the time of its creation."""
 import collections
+import concurrent.futures
+import itertools
 import random
 import stat
 
 from job_recorder import ARCHIVE_FILE_COUNT, REWRITTEN_FILE_COUNT, describe_file, describe_modeled_trees, hlfs
 from job_recorder import read_version
 
-KEPT_SNAPSHOT_COUNT = 6
+KEPT_SNAPSHOT_COUNT = 3  # By each thread.
 
 
 def list_link_counts(client, root_path):
@@ -41,20 +43,22 @@ class SnapshotRecorder:
             record_read("describe_archive_file", index, lambda: describe_file(client, f"/jobs/archive/a/{index}"))
 
     def read_all_snapshots(self):
-        for creation in self.creations:
-            self.read_snapshot(creation)
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            list(executor.map(self.read_snapshot, self.creations))
 
-    def take_snapshots(self, stop_event):
+    def take_snapshots(self, name_prefix, stop_event):
         """Reads each snapshot again before its deletion. A creation may fail while a shard has no leader."""
-        number = 0
-        while not stop_event.wait(random.random()):
-            number += 1
-            creation = self.record_file.record_call("create_snapshot", f"s{number}", lambda: self.cluster.run(
-                "snapshot", "create", f"s{number}", check=False).returncode)
+        creations = []
+        for name in (f"{name_prefix}-{number}" for number in itertools.count()):
+            if stop_event.wait(random.uniform(0, 2)):
+                break
+            creation = self.record_file.record_call("create_snapshot", name, lambda: self.cluster.run(
+                "snapshot", "create", name, check=False).returncode)
             if creation.value == 0:
-                self.creations.append(creation)
+                creations.append(creation)
                 self.read_snapshot(creation)
-            if len(self.creations) > KEPT_SNAPSHOT_COUNT:
-                creation = self.creations.pop(random.randrange(1, len(self.creations)))
+            if len(creations) > KEPT_SNAPSHOT_COUNT:
+                creation = creations.pop(random.randrange(1, len(creations)))
                 self.read_snapshot(creation)
                 self.cluster.run("snapshot", "delete", creation.key)
+        self.creations += creations
