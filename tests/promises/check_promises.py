@@ -28,13 +28,14 @@ from fault_support import run_checked_load  # noqa: E402
 from job_checker import JobChecker  # noqa: E402
 from job_recorder import hlfs, record_archive, record_final_state  # noqa: E402
 from job_records import RecordFile, read_records  # noqa: E402
-from local_cluster import create_local_cluster, run_hlfs  # noqa: E402
+from local_cluster import create_local_cluster, run_hlfs, wait_until  # noqa: E402
 from planted_violations import plant_history_violations, plant_job_violations  # noqa: E402
 from snapshot_recorder import SnapshotRecorder  # noqa: E402
 from stopped_clocks import PRELOAD_LIBRARY, make_machine_pauser  # noqa: E402
 
 MOUNT_COUNT = 2
 SNAPSHOT_THREAD_COUNT = 4
+LIMITED_FAULT_COUNT = 3  # A bandwidth limit makes the growth outlast the first faults.
 
 
 class PromiseCheck:
@@ -54,20 +55,30 @@ class PromiseCheck:
     def change_membership(self, round_index):
         """Joins servers in the first round. Later rounds change weights, so that files move during each fault."""
         if round_index == 0:
+            self.cluster.run("rebalance", "limit", 3)
             self.cluster.add_servers(self.options.new_servers)
             self.injector.server_ids = list(range(self.options.servers + self.options.new_servers))
-        elif self.cluster.query_rebalance()["state"] != "running" or random.random() < 0.3:
+        elif round_index == LIMITED_FAULT_COUNT:
+            self.cluster.run("rebalance", "limit", 0)
+        elif self.cluster.query_rebalance()["state"] != "running" or round_index % 5 == 0:
             self.cluster.run("server", "set", *self.injector.select_servers(1), "--weight", random.choice([40, 400]))
+
+    def poll_health(self):
+        is_healthy = self.cluster.run("status", "--wait", 20, check=False).returncode == 0
+        if not is_healthy:
+            print("problems after 20 s:", dict(collections.Counter(self.cluster.get_problem_codes())))
+        return is_healthy
 
     def inject_faults(self):
         names = [name for _ in range(self.options.rounds)
                  for name in random.sample(self.options.faults, len(self.options.faults))]
         for round_index, name in enumerate(names):
             self.change_membership(round_index)
-            state, start_time = self.cluster.query_rebalance()["state"], time.time()
+            progress, start_time = self.cluster.query_rebalance(), time.time()
+            state = "precopying" if progress["is_precopying"] else progress["state"]
             getattr(self.injector, f"inject_{name}")()
             heal_time = time.time()
-            self.cluster.wait_until_healthy()
+            wait_until(self.poll_health, 600, "a healthy cluster")
             self.injector.wait_for_progress()
             print(f"{start_time:.1f} fault={name} rebalance={state} seconds={heal_time - start_time:.1f} "
                   f"recovery_seconds={time.time() - heal_time:.1f}", flush=True)
@@ -84,6 +95,22 @@ class PromiseCheck:
         load.processes.remove(process)
         process.terminate()
         assert process.wait(300) == 0, "job_recorder.py has failed"
+
+    @contextlib.contextmanager
+    def keep_preloaded_files(self):
+        """`hlfs bench` writes files of 4 MiB before the block, and verifies them after it."""
+        ready_path, verify_path = self.directory / "preload-ready", self.directory / "preload-verify"
+        process = subprocess.Popen([
+            *self.cluster.get_command_prefix(), "bench", "--preload", str(self.options.preload_mib // 4),
+            "--preload-size", "4M", "--operations", "1", "--workers", "4", "--threads", "1", "--timeout", "300",
+            "--ready-file", ready_path, "--verify-file", verify_path], stdout=subprocess.DEVNULL)
+        try:
+            wait_until(ready_path.exists, 600, "the preloaded files")
+            yield
+            verify_path.touch()
+            self.record_call("compare", "preloaded_files_are_intact", lambda: [0, process.wait(600)])
+        finally:
+            process.kill()
 
     @contextlib.contextmanager
     def take_snapshots(self):
@@ -155,7 +182,8 @@ class PromiseCheck:
         self.cluster.wait_until_healthy()
         self.start_mounts()
         try:
-            self.record_load()
+            with self.keep_preloaded_files():
+                self.record_load()
             self.record_restores()
         finally:
             (self.directory / "events.json").write_text(json.dumps(self.event_counts, indent=0, sort_keys=True))
@@ -187,6 +215,7 @@ def parse_options():
     parser.add_argument("--faults", nargs="+", choices=fault_injection.FAULT_NAMES, default=fault_injection.FAULT_NAMES,
                         metavar="FAULT", help="the faults of a round")
     parser.add_argument("--snapshots", action="store_true", help="take and read snapshots during the faults")
+    parser.add_argument("--preload-mib", type=int, default=0, help="further data; 3000 cause a precopy")
     parser.add_argument("--rounds", type=int, default=1, help="how often each fault occurs")
     parser.add_argument("--seed", type=int, default=1, help="selects the order and the servers of the faults")
     return parser.parse_args()
