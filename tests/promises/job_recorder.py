@@ -2,6 +2,7 @@
 
 They cover the promises that the model of `history_tool` cannot express. job_checker.py has the rule for each kind.
 """
+import concurrent.futures
 import ctypes
 import fcntl
 import itertools
@@ -68,18 +69,23 @@ class Jobs:
             self.library.write_bytes(f"/jobs/shared/{name}", encode_version(0))
             self.record_call("write_version", name, lambda: 0)
         self.record_call("write_version", "moved", lambda: 0)
-        for index in range(ARCHIVE_FILE_COUNT):
-            path = f"/jobs/archive/a/{index}"
-            with self.library.open(path, "xb", 0) as file:
-                file.write(random.randbytes(random.choice([4096, 24576, MIB, 3 * MIB])))
-                file.seek(5 * MIB)
-                file.write(b"end")
-            self.library.setxattr(path, "user.index", b"%d" % index)
-            self.library.link(path, f"/jobs/archive/b/{index}")
-            self.record_call("describe_archive_file", index, lambda: describe_file(self.library, path))
-        for index in range(REWRITTEN_FILE_COUNT):
-            self.library.write_bytes(f"/jobs/rewritten/{index}", encode_version(0) * (MIB // 8) * 5)
-            self.record_call("write_version", f"rewritten{index}", lambda: 0)
+        with concurrent.futures.ThreadPoolExecutor(16) as executor:
+            list(executor.map(self.create_archive_file, range(ARCHIVE_FILE_COUNT)))
+            list(executor.map(self.create_large_file, range(REWRITTEN_FILE_COUNT)))
+
+    def create_archive_file(self, index):
+        path = f"/jobs/archive/a/{index}"
+        with self.library.open(path, "xb", 0) as file:
+            file.write(random.randbytes(random.choice([4096, 24576, MIB, 3 * MIB])))
+            file.seek(5 * MIB)
+            file.write(b"end")
+        self.library.setxattr(path, "user.index", b"%d" % index)
+        self.library.link(path, f"/jobs/archive/b/{index}")
+        self.record_call("describe_archive_file", index, lambda: describe_file(self.library, path))
+
+    def create_large_file(self, index):
+        self.library.write_bytes(f"/jobs/rewritten/{index}", encode_version(0) * (MIB // 8) * 5)
+        self.record_call("write_version", f"rewritten{index}", lambda: 0)
 
     def read_archive(self):
         for _ in iterate_until_stop(0.2):
@@ -238,9 +244,11 @@ def get_moved_path(version):
 
 
 def record_archive(record_call, client):
-    for index in range(ARCHIVE_FILE_COUNT):
+    def record_file(index):
         for side in "ab":
             record_call("describe_archive_file", index, lambda: describe_file(client, f"/jobs/archive/{side}/{index}"))
+    with concurrent.futures.ThreadPoolExecutor(8) as executor:
+        list(executor.map(record_file, range(ARCHIVE_FILE_COUNT)))
 
 
 def record_final_state(record_call, client):

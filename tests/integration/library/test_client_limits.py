@@ -1,4 +1,4 @@
-"""Limits of open files without names, and of temporary names."""
+"""Limits of open files without names, of temporary names, and of the times of buffered writes."""
 import errno
 import os
 import time
@@ -39,3 +39,20 @@ def test_temporary_file_of_a_long_name_is_born_on_the_final_server(start_cluster
             misplaced_count += len({cluster.run_json("info", path)["hashed_server"] for path in paths}) - 1
     with expect_failure("long-temporary-name-moves-data"):
         assert misplaced_count == 0
+
+
+def test_buffered_write_changes_the_mtime_of_a_later_write(start_cluster):
+    cluster = start_cluster(1)
+    with hlfs.Client(cluster.client_config) as writer, hlfs.Client(cluster.client_config) as other_client:
+        other_client.write_bytes("/file", b"00")
+        with writer.open("/file", "r+b") as buffered_file:
+            buffered_file.raw.write(b"A")
+            time.sleep(0.1)  # The age of the write must exceed the transit time of its request.
+            other_client.utime("/file", ns=(5, 5))
+            with other_client.open("/file", "r+b", 0) as file:
+                file.seek(1)
+                file.write(b"B")
+            modify_time_ns, content = other_client.stat("/file").st_mtime_ns, other_client.read_bytes("/file")
+        assert other_client.read_bytes("/file") == b"AB"
+        with expect_failure("buffered-write-keeps-mtime-of-later-write", is_intermittent=True):
+            assert content == b"AB" or other_client.stat("/file").st_mtime_ns > modify_time_ns
