@@ -14,6 +14,7 @@ import os
 import pathlib
 import random
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -66,7 +67,9 @@ class PromiseCheck:
     def poll_health(self):
         is_healthy = self.cluster.run("status", "--wait", 20, check=False).returncode == 0
         if not is_healthy:
-            print("problems after 20 s:", dict(collections.Counter(self.cluster.get_problem_codes())))
+            problem_codes = self.cluster.get_problem_codes()
+            print(f"after 20 s: {problem_codes=}")
+            assert "SERVER_DOWN" not in problem_codes, "a server has exited"
         return is_healthy
 
     def inject_faults(self):
@@ -227,6 +230,7 @@ def main():
         os.execvpe("unshare", ["unshare", "--net", "--mount", sys.executable, "-B", "-u", *sys.argv],
                    {**os.environ, "HLFS_IN_PRIVATE_NAMESPACES": "1"})
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     random.seed(options.seed)
     options.output_directory = options.output_directory.resolve()
     lost_time_directory = options.output_directory / "lost-time"
