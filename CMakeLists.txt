@@ -30,7 +30,8 @@ foreach(component
     store/storage store/raft store/replication
     platform/event_loop platform/network platform/disk platform/config
     clients/client clients/library clients/transfer clients/fuse clients/python
-    server/shard server/transaction server/namespace server/rebalance server/map_service server/identity server/daemon
+    server/shard server/transaction server/namespace server/rebalance server/snapshot
+    server/map_service server/identity server/daemon
     tools/admin tools/fsck tools/bench tools/monitoring tools/cli)
   add_subdirectory(src/${component})
 endforeach()

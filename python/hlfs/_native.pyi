@@ -33,7 +33,9 @@ class Connection:
         sets_access_time_to_now: bool
         sets_modify_time_to_now: bool
 
-    def __init__(self, config_path: StrOrBytesPath, timeout_seconds: float, is_reconnection: bool, /) -> None: ...
+    def __init__(
+        self, config_path: StrOrBytesPath, timeout_seconds: float, snapshot_name: str | None, is_reconnection: bool, /
+    ) -> None: ...
     def is_inherited(self) -> bool: ...
     def open(
         self,

@@ -43,14 +43,20 @@ def _select_file_mode(permissions: int | None) -> int:
 class Client:
     """Thread-safe. Reconnects in a forked or unpickled copy. Failures raise the OSError subclass of their errno."""
 
-    def __init__(self, config: StrOrBytesPath | None = None, *, timeout: float = 300) -> None:
-        """Connects with the file `config`, or else $HLFS_CONFIG. An operation is retried for `timeout` seconds."""
+    def __init__(
+        self, config: StrOrBytesPath | None = None, *, timeout: float = 300, snapshot: str | None = None
+    ) -> None:
+        """Connects with the file `config`, or else $HLFS_CONFIG. An operation is retried for `timeout` seconds.
+
+        With the name of a `snapshot`, the client reads that, and every change fails with EROFS.
+        """
         if not 0 < timeout <= _MAXIMUM_TIMEOUT_SECONDS:
             raise ValueError(f"timeout={timeout}, expected more than 0 and at most {_MAXIMUM_TIMEOUT_SECONDS} seconds")
         config = config or os.environ.get("HLFS_CONFIG")
         self._config = os.path.abspath(os.fsdecode(config)) if config else ""
         self._timeout = timeout
-        self._connection: _native.Connection | None = _native.Connection(self._config, timeout, False)
+        self._snapshot = snapshot
+        self._connection: _native.Connection | None = _native.Connection(self._config, timeout, snapshot, False)
 
     def close(self) -> None:
         """Ends the connection, once the files that it opened are gone too."""
@@ -62,19 +68,19 @@ class Client:
     def __exit__(self, *exception_details: object) -> None:
         self.close()
 
-    def __getstate__(self) -> tuple[str, float]:
-        return self._config, self._timeout
+    def __getstate__(self) -> tuple[str, float, str | None]:
+        return self._config, self._timeout, self._snapshot
 
-    def __setstate__(self, state: tuple[str, float]) -> None:
-        self._config, self._timeout = state
-        self._connection = _native.Connection(self._config, self._timeout, True)
+    def __setstate__(self, state: tuple[str, float, str | None]) -> None:
+        self._config, self._timeout, self._snapshot = state
+        self._connection = _native.Connection(self._config, self._timeout, self._snapshot, True)
 
     def _get_connection(self) -> _native.Connection:
         connection = self._connection
         if connection is None:
             raise ValueError("the client is closed")
         if connection.is_inherited():
-            connection = self._connection = _native.Connection(self._config, self._timeout, True)
+            connection = self._connection = _native.Connection(self._config, self._timeout, self._snapshot, True)
         return connection
 
     def open(

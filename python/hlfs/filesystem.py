@@ -34,7 +34,7 @@ _THREAD_COUNT = 32
 _MAXIMUM_BATCH_SIZE = 1024
 
 # fsspec keeps one instance per thread. They share a connection, and so its caches.
-_clients: weakref.WeakValueDictionary[tuple[str, float], Client] = weakref.WeakValueDictionary()
+_clients: weakref.WeakValueDictionary[tuple[str, float, str | None], Client] = weakref.WeakValueDictionary()
 
 
 def _call_concurrently(function: Callable[[str], Any], paths: Any) -> list[concurrent.futures.Future[Any]]:
@@ -102,14 +102,19 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
     blocksize = _BLOCK_BYTES
 
     def __init__(
-        self, config: str | None = None, timeout: float = 300, auto_mkdir: bool = False, **options: Any
+        self,
+        config: str | None = None,
+        timeout: float = 300,
+        auto_mkdir: bool = False,
+        snapshot: str | None = None,
+        **options: Any,
     ) -> None:
-        """`config` and `timeout` are those of hlfs.Client. With `auto_mkdir`, writing a file creates its parents."""
+        """With `auto_mkdir`, writing a file creates its parents. The other parameters are those of hlfs.Client."""
         super().__init__(**options)
         self._reused_transaction = Transaction(self)  # fsspec resets _transaction, even inside a `with` block.
         self.auto_mkdir = auto_mkdir
-        key = (config or "", timeout)
-        self.client = _clients.get(key) or _clients.setdefault(key, Client(config, timeout=timeout))
+        key = (config or "", timeout, snapshot)
+        self.client = _clients.get(key) or _clients.setdefault(key, Client(config, timeout=timeout, snapshot=snapshot))
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:

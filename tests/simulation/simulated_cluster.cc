@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
 #include "cluster_map/map_queries.h"
 #include "cluster_map/status_queries.h"
 #include "fsck/fsck.h"
@@ -77,6 +78,10 @@ std::vector<ServerSpecification> SimulatedCluster::start_servers(size_t count) {
     options.shard.creates_wide_directories = options_.creates_wide_directories;
     options.shard.step_hook = [this, index](std::string_view step, ShardId shard, FileId file_id) {
       return run_step_hook({step, shard, file_id, index});
+    };
+    options.cluster.snapshot_hook = [this](uint64_t snapshot_id) {
+      snapshot_instants_[snapshot_id] = recorder_.reserve_instant();
+      if (options_.server.cluster.snapshot_hook) options_.server.cluster.snapshot_hook(snapshot_id);
     };
     servers_.emplace_back(process, std::move(options), options_.drive, options_.blob_drives);
     specifications.push_back({.address = process.get_address(), .weight = 1});
@@ -181,6 +186,43 @@ Result<FsckReport> SimulatedCluster::run_fsck(bool verify_content) {
 
 Task<Result<uint64_t>> SimulatedCluster::rebuild_rows() {
   return rebuild_derived_rows(*admin_, {}, [](const std::string& line) { spdlog::info("fsck: {}", line); });
+}
+
+Task<Status> SimulatedCluster::record_snapshot(std::string name, std::vector<std::string> unrecorded_names) {
+  SimulatedClient& machine = start_client({.snapshot_name = name, .connect_timeout = 1min, .operation_timeout = 1min});
+  const ScopeGuard exit([&machine] { machine.crash(); });
+  Client& client = machine.get_client();
+  HLFS_CO_TRY(co_await client.connect());
+  history::Recorder recorder(simulator_);
+  history::RecordingClient reader(client, recorder);
+  const Status status = co_await history::read_tree(reader, kRootId, options_.workload);
+  HLFS_CO_TRY(add_context(status, "reading snapshot " + name));
+  history::History reads;
+  std::set<uint64_t> unrecorded_ids;
+  for (const history::Operation& read : recorder.get_history()) {
+    const bool is_recorded =
+        !unrecorded_ids.contains(read.file_id()) && !unrecorded_ids.contains(read.name().directory_id());
+    if (is_recorded) reads.push_back(read);
+    const bool is_unrecorded_root =
+        read.name().directory_id() == kRootId && std::ranges::count(unrecorded_names, read.name().name()) > 0;
+    if (read.outcome().has_file() && (!is_recorded || is_unrecorded_root))
+      unrecorded_ids.insert(read.outcome().file().file_id());
+  }
+  recorder_.add_simultaneous_reads(snapshot_instants_.at(client.get_router().get_snapshot_id()), reads);
+  co_return Status();
+}
+
+Status SimulatedCluster::wait_for_snapshot_cleanup() {
+  const Instant deadline = simulator_.get_time() + kConvergenceTimeout;
+  for (;; simulator_.run_for(1s)) {
+    HLFS_TRY_ASSIGN(const ClusterSnapshot snapshot, run_task(admin_->collect_snapshot()));
+    const auto is_clean = [](const proto::ClusterMap& /*map*/, const LeaderView& leader) {
+      return leader.report != nullptr && leader.report->state().saved_row_bytes() == 0 &&
+             leader.report->state().retained_blob_count() == 0;
+    };
+    if (holds_for_all_shards(*snapshot.map, index_statuses(snapshot), is_clean)) return check_convergence();
+    if (simulator_.get_time() > deadline) return make_error(ErrorCode::kTimeout, "deleted snapshots still have rows");
+  }
 }
 
 // Once the wait for the rebalance has ended, only cleanup may remain: orphans that expire, blobs that the scrub

@@ -100,6 +100,11 @@ class SimulatedCluster {
   Result<FsckReport> run_fsck(bool verify_content = true);
   // Runs rebuild_derived_rows(), and returns the number of its changes.
   Task<Result<uint64_t>> rebuild_rows();
+  // Reads a whole snapshot, and adds the reads to the history at its instant. Omits the trees of `unrecorded_names` in
+  // the root, whose changes the history lacks.
+  Task<Status> record_snapshot(std::string name, std::vector<std::string> unrecorded_names = {});
+  // Requires that the shards come to keep nothing for snapshots, and then calls check_convergence().
+  Status wait_for_snapshot_cleanup();
   // Heals, and requires that the rebalance and all cleanup finish, that fsck finds nothing, that every name can be
   // read, and that the history is linearizable. No client may be active or hold a file open.
   Status check_final_state();
@@ -122,6 +127,7 @@ class SimulatedCluster {
   ScopeGuard log_attachment_;
   history::Recorder recorder_;
   StepHook step_hook_;
+  std::map<uint64_t, int64_t> snapshot_instants_;  // By snapshot id.
   std::deque<SimulatedServer> servers_;
   std::vector<size_t> destroyed_indexes_;
   bool has_corrupted_files_ = false;

@@ -28,6 +28,7 @@ ErrorDescription find_description(ErrorCode code) {
 ErrorCode find_error_code(int error_number) {
   if (error_number == EDQUOT) return ErrorCode::kNoSpace;
   if (error_number == ENOMEM) return ErrorCode::kIoError;  // Callers retry it like any other failure of a device.
+  if (error_number == EROFS) return ErrorCode::kIoError;   // The kernel remounts a failed disk read-only.
   for (const ErrorDescription& description : kDescriptions) {
     if (description.error_number == error_number && error_number != EIO && is_permanent(description.code)) {
       return description.code;

@@ -42,6 +42,8 @@
   X(kSnapshotExpired, 26, ESTALE) /* The snapshot of a listing is gone. */                           \
   X(kCanceled, 27, EINTR)                                                                            \
   X(kUnexpectedFile, 28, ESTALE) /* A name does not refer to the file id that the caller expects. */ \
+  X(kReadOnly, 50, EROFS)                                                                            \
+  X(kSnapshotDeleted, 51, ESTALE) /* The snapshot of the file system that the client reads. */       \
   /* Retryable refusals: the request was not executed. */                                            \
   X(kUnreachable, 64, EHOSTUNREACH) /* The request was never sent. */                                \
   X(kNotLeader, 65, EAGAIN)         /* redirect.target: the leader's server, if known. */            \

@@ -4,8 +4,10 @@
 #include "client/name_resolver.h"
 #include "client/space_usage.h"
 #include "client/xattr_names.h"
+#include "cluster_map/snapshot_queries.h"
 #include "layout/name_hash.h"
 #include "layout/narrow_layout.h"
+#include "routing/snapshot_catalog.h"
 
 namespace hlfs {
 namespace {
@@ -109,7 +111,15 @@ void Client::set_seed_source(std::function<std::vector<Address>()> source) {
 }
 
 Task<Status> Client::connect() {
-  return state_->router.get_maps().wait_for_map(state_->session.get_options().connect_timeout);
+  const ClientOptions& options = state_->session.get_options();
+  Router& router = state_->router;
+  HLFS_CO_TRY(co_await router.get_maps().wait_for_map(options.connect_timeout));
+  if (!options.snapshot_name || router.get_snapshot_id() != 0) co_return Status();
+  HLFS_CO_TRY_ASSIGN(const proto::SnapshotCatalog catalog,
+                     co_await fetch_snapshot_catalog(state_->session.get_rpc(), router, options.connect_timeout));
+  HLFS_CO_TRY_ASSIGN(const uint64_t snapshot_id, find_snapshot_id(catalog, *options.snapshot_name));
+  router.set_snapshot_id(snapshot_id);
+  co_return Status();
 }
 
 Task<Status> Client::shut_down() {

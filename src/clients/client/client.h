@@ -49,6 +49,7 @@ class Client {
   ~Client();
 
   // Fetches the cluster map. Fails with kUnauthenticated, or with kUnreachable after options.connect_timeout.
+  // Fails with kNotFound if no snapshot has options.snapshot_name.
   Task<Status> connect();
   // While servers do not answer, the result of `source` replaces the seed addresses. It must not block.
   void set_seed_source(std::function<std::vector<Address>()> source);

@@ -15,7 +15,8 @@ inline constexpr const char* kMountIdentityXattr = "system.hlfs.identity";
 inline Result<std::string> get_mount_identity(Client& client) {
   const uint64_t creation_id = client.get_router().get_maps().get_map()->creation_id();
   if (creation_id == 0) return make_error(ErrorCode::kNotSupported, "the cluster has no creation_id yet");
-  return fmt::format("{:016x}", creation_id);
+  const uint64_t snapshot_id = client.get_router().get_snapshot_id();
+  return fmt::format("{:016x}{}", creation_id, snapshot_id == 0 ? "" : fmt::format("@{}", snapshot_id));
 }
 
 }  // namespace hlfs

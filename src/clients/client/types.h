@@ -113,6 +113,8 @@ struct SpaceUsage {
 };
 
 struct ClientOptions {
+  // If set, the client reads the snapshot with this name, and every change fails with kReadOnly.
+  std::optional<std::string> snapshot_name;
   Duration connect_timeout = 5s;
   // How long a request is retried through failures.
   Duration operation_timeout = 5min;

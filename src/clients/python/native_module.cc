@@ -100,8 +100,10 @@ py::object to_stat_result(const Attributes& attributes) {
                      (attributes.allocated_bytes() + S_BLKSIZE - 1) / S_BLKSIZE, attributes.device()));
 }
 
-ClientConnection connect_to_cluster(py::handle config_path, double timeout_seconds, bool is_reconnection) {
+ClientConnection connect_to_cluster(py::handle config_path, double timeout_seconds, py::handle snapshot_name,
+                                    bool is_reconnection) {
   ClientOptions options;
+  if (!snapshot_name.is_none()) options.snapshot_name = encode_path(snapshot_name);
   options.operation_timeout = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(timeout_seconds));
   if (is_reconnection) options.connect_timeout = std::max(options.connect_timeout, options.operation_timeout);
   const std::string path = encode_path(config_path);

@@ -26,6 +26,9 @@ inline constexpr Method<proto::RestoreRequest, proto::RestoreReply> kRestoreMeth
 // Has an effect only if the map has abandoned the receiver's history.
 inline constexpr Method<proto::ClusterMap, proto::EmptyReply> kAnnounceHistoryMethod{49, Role::kServer,
                                                                                      /*allows_other_history=*/true};
+// To the map leader.
+inline constexpr Method<proto::GetSnapshotCatalogRequest, proto::SnapshotCatalog> kGetSnapshotCatalogMethod{
+    70, Role::kClient};
 inline constexpr Method<proto::GetLatenciesRequest, proto::ServerLatencies> kGetLatenciesMethod{50, Role::kServer};
 inline constexpr Method<proto::GetMetricsRequest, proto::ServerMetrics> kGetMetricsMethod{
     60, Role::kClient, /*allows_other_history=*/true};

@@ -35,12 +35,13 @@ bool may_have_effect(const ShardCall& call) {
 }
 
 uint32_t get_reply_payload_bytes(const proto::ShardRequest& request) {
+  if (request.has_read_retained_blob()) return request.read_retained_blob().length();
   return request.has_fetch_blob() ? request.fetch_blob().blob().size() : request.read().length();
 }
 
 TrafficClass select_traffic_class(const ShardCall& call) {
   const proto::ShardRequest& request = call.request;
-  if (request.has_fetch_blob()) return TrafficClass::kBackground;
+  if (request.has_fetch_blob() || request.has_read_retained_blob()) return TrafficClass::kBackground;
   // A server's request continues work that holds locks, and a late renewal would lose a client's file locks.
   if (is_from_server(request) || request.has_renew_handle() || request.has_ping() || request.has_get_report())
     return TrafficClass::kControl;
@@ -345,6 +346,7 @@ Task<Status> Router::refresh_known_index(ShardId shard, Instant deadline) {
 Task<Status> Router::run_attempts(ShardId shard, ShardCall& call, proto::ShardReply& reply) {
   call.request.set_shard(shard);
   call.request.set_client_id(client_id_);
+  if (snapshot_id_ != 0) call.request.set_snapshot_id(snapshot_id_);
   if (call.request.priority() == 0) call.request.set_priority(clock_.generate_request_time());
   ScopeGuard slot;
   if (call.delivery == Delivery::kExactlyOnce) slot = acquire_slot(*call.request.mutable_request_id());

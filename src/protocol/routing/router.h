@@ -78,6 +78,9 @@ class Router {
   // Every call then fails once `history` does, or a restore abandons the map. It must outlive the router.
   void set_known_history(KnownHistory& history) { history_ = &history; }
   Status check_history() const;
+  // Every later call reads that snapshot of the file system; 0 stands for none.
+  void set_snapshot_id(uint64_t snapshot_id) { snapshot_id_ = snapshot_id; }
+  uint64_t get_snapshot_id() const { return snapshot_id_; }
   uint64_t get_client_id() const { return client_id_; }
   RequestExpiry& get_request_expiry() { return request_expiry_; }
   HybridClock& get_clock() { return clock_; }
@@ -121,6 +124,7 @@ class Router {
   Semaphore serial_attempt_slots_{1};
   Instant serial_stall_time_ = Instant::min();  // When an attempt last lost its slot for lack of an answer.
   uint64_t client_id_;
+  uint64_t snapshot_id_ = 0;
   uint64_t next_sequence_ = 1;
   uint32_t slot_count_ = 0;
   std::vector<uint32_t> free_slots_;

@@ -1,1 +1,1 @@
-hlfs_add_library(daemon hlfs_identity hlfs_map_service hlfs_rebalance xxhash)
+hlfs_add_library(daemon hlfs_identity hlfs_map_service hlfs_snapshot xxhash)

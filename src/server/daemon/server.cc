@@ -234,6 +234,11 @@ class Server::Implementation {
     });
     rpc_.register_handler(kGetMapMethod, std::bind_front(&Implementation::handle_get_map, this));
     rpc_.register_handler(kChangeClusterMethod, std::bind_front(&Implementation::handle_change, this));
+    rpc_.register_handler(kGetSnapshotCatalogMethod, [this](const auto& /*request*/, IncomingCall call) {
+      const Result<LeaderService*> service = find_service(kMapShard);
+      if (!service) return call.send_error(service.error());
+      static_cast<MapService*>(*service)->handle_get_snapshot_catalog(std::move(call));
+    });
     rpc_.register_handler(kForceRecoveryMethod, std::bind_front(&Implementation::handle_force_recovery, this));
     rpc_.register_handler(kGetServerStatusMethod, [this](const auto& request, IncomingCall call) {
       if (!request.probes_disks()) return call.send_reply(get_status(request.includes_reports()));

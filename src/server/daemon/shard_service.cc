@@ -29,6 +29,7 @@
 #include "shard/client_records.h"
 #include "shard/retry_schedule.h"
 #include "shard/shard_history.h"
+#include "snapshot/snapshot_service.h"
 #include "transaction/participant.h"
 
 namespace hlfs {
@@ -70,6 +71,11 @@ bool is_allowed_before_rebuild(const proto::ShardRequest& message, Role role) {
   }
 }
 
+// The client of a snapshot sets snapshot_id in all requests.
+bool reads_snapshot(const proto::ShardRequest& message) {
+  return message.snapshot_id() != 0 && !message.has_ping() && !message.has_get_report() && !message.has_release_lease();
+}
+
 // Returns 0 for every other request.
 FileId get_renamed_or_removed_id(const Request& request) {
   if (request.reply.has_error()) return {};
@@ -100,7 +106,10 @@ bool may_be_outdated(const Request& request) {
   if (request.message.has_query_outcome()) return request.message.query_outcome().has_only_marker();
   // The next page continues at the applied index of this one, and so includes what a successor has added.
   if (request.message.has_list_orphans()) return true;
-  return request.message.has_release_lease() || request.message.has_fetch_blob();
+  if (request.message.has_cut_snapshot())
+    return request.message.cut_snapshot().step() != proto::CutSnapshot::STEP_RELEASE;
+  return request.message.has_release_lease() || request.message.has_fetch_blob() ||
+         request.message.has_read_retained_blob();
 }
 
 }  // namespace
@@ -128,6 +137,7 @@ class ShardService::Implementation {
       return call.send_error(
           {ErrorCode::kOverloaded, fmt::format("shard {} waits for `hlfs fsck --repair-names`", shard_.id)});
     }
+    if (message.snapshot_id() != 0) message.clear_request_id();  // It changes nothing.
     if (message.has_request_id() && shard_.leadership.is_overloaded()) {
       count_event<"shard.refused_when_overloaded">();
       statistics_.record_error(ErrorCode::kOverloaded);
@@ -148,6 +158,7 @@ class ShardService::Implementation {
     participant_.add_to_report(report);
     coordinator_.add_to_report(report);
     rebalancer_.add_to_report(rows, report);
+    snapshots_.add_to_report(rows, report);
     for (const Queue queue : {Queue::kOrphan, Queue::kResidue, Queue::kTombstone, Queue::kTruncated}) {
       if (!report.has_cleanup_work() && rows.find_first_item(queue)) report.set_has_cleanup_work(true);
     }
@@ -187,6 +198,8 @@ class ShardService::Implementation {
     }
     const TermProof proof = select_term_proof(request, arrival_index);
     if (proof == TermProof::kHeartbeatRound) co_await shard_.leadership.confirm_term();
+    if (snapshots_.get_cut().withholds_replies() && !request.message.has_cut_snapshot())
+      co_await snapshots_.get_cut().wait_until_resumed();
     request.reply.set_needs_attestation(proof == TermProof::kAttestation);
     request.reply.set_term(shard_.leadership.get_term());
     const Duration latency = shard_.runtime.get_time() - start_time;
@@ -280,6 +293,7 @@ class ShardService::Implementation {
     if (!request.message.has_prepare() && has_expired(shard_, request.message)) {
       return make_ready_task<Status>(make_error(ErrorCode::kRequestExpired));
     }
+    if (reads_snapshot(request.message)) return snapshots_.handle_request(request);
     const AccessSubjects subjects = list_accessed_subjects(request.message);
     return begin_access(shard_, request, subjects) ? call_handler(request) : call_handler_later(request, subjects);
   }
@@ -287,6 +301,12 @@ class ShardService::Implementation {
   Task<Status> call_handler_later(Request& request, AccessSubjects subjects) {
     HLFS_CO_TRY(co_await wait_for_reservations(shard_, std::move(subjects)));
     co_return co_await call_handler(request);
+  }
+
+  // The snapshot that is being cut may still have the inode, whose deletion the sender has logged after its marker.
+  Task<Status> drop_forward_after_cut(Request& request) {
+    co_await snapshots_.get_cut().wait_until_resumed();
+    co_return co_await reclaimer_.handle_drop_forward(request);
   }
 
   Task<Status> call_handler(Request& request) {
@@ -380,7 +400,11 @@ class ShardService::Implementation {
       case Operation::kRepairEntry:
         return handle_repair_entry(shard_, request);
       case Operation::kDropForward:
-        return reclaimer_.handle_drop_forward(request);
+        return drop_forward_after_cut(request);
+      case Operation::kCutSnapshot:
+      case Operation::kAdoptBlobs:
+      case Operation::kReadRetainedBlob:
+        return snapshots_.handle_request(request);
       case Operation::kGetEntryChange:
         return handle_get_entry_change(shard_, request);
       case Operation::OPERATION_NOT_SET:
@@ -394,6 +418,7 @@ class ShardService::Implementation {
   RequestStatistics& statistics_;
   NamespaceShard shard_;
   ShardHistory history_{shard_};
+  SnapshotService::Preserver snapshot_preserver_{shard_};
   ClientRecords records_{shard_};
   RetrySchedule retries_;
   Reclaimer reclaimer_{shard_};
@@ -408,6 +433,7 @@ class ShardService::Implementation {
   ListingCoordinator listing_coordinator_{shard_};
   StagingSpace staging_space_{shard_, rpc_};
   Rebalancer rebalancer_;
+  SnapshotService snapshots_{shard_, snapshot_preserver_, coordinator_.get_decision_gate(), rebalancer_.get_limits()};
   TaskScope requests_;
 };
 

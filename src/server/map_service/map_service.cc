@@ -48,6 +48,7 @@ MapService::MapService(Runtime& runtime, Leadership& leadership, RpcEndpoint& rp
   for (const proto::ServerRecord& server : maps.get_map()->servers()) {
     servers_.emplace_back().downtime_correction = std::chrono::milliseconds(server.downtime_ms());
   }
+  snapshots_.emplace(runtime, rpc, maps, options, std::bind_front(&MapService::update_map, this));
   tasks_.spawn(supervise_servers());
 }
 
@@ -187,8 +188,11 @@ void MapService::handle_change(proto::ChangeClusterRequest request, IncomingCall
 Task<> MapService::commit_change(proto::ChangeClusterRequest request, IncomingCall call) {
   // A refusal and a change without effect are not logged.
   co_await leadership_.confirm_term();
-  const Status status = co_await update_map(
-      [&](proto::ClusterMap& map) { return apply_change(map, request, get_observations().statuses); });
+  Task<Status> change =
+      request.has_snapshot_change()
+          ? snapshots_->apply_change(request.snapshot_change())
+          : update_map([&](proto::ClusterMap& map) { return apply_change(map, request, get_observations().statuses); });
+  const Status status = co_await change;
   if (!status) {
     call.send_error(status.error());
     co_return;
@@ -196,6 +200,11 @@ Task<> MapService::commit_change(proto::ChangeClusterRequest request, IncomingCa
   proto::ChangeClusterReply reply;
   *reply.mutable_map() = *maps_.get_map();
   call.send_reply(reply);
+}
+
+Task<> MapService::send_snapshot_catalog(IncomingCall call) {
+  co_await leadership_.confirm_term();
+  call.send_reply(maps_.get_map()->snapshot_catalog());
 }
 
 // The cached map is the base. It is newer than the row only at the creation of the cluster, and after a forced recovery

@@ -7,6 +7,7 @@
 
 #include "map_service/map_distributor.h"
 #include "map_service/map_progress.h"
+#include "map_service/snapshot_coordinator.h"
 #include "replication/leadership.h"
 
 namespace hlfs {
@@ -21,6 +22,7 @@ class MapService : public LeaderService {
              const ClusterOptions& options);
 
   void handle_change(proto::ChangeClusterRequest request, IncomingCall call);
+  void handle_get_snapshot_catalog(IncomingCall call) { tasks_.spawn(send_snapshot_catalog(std::move(call))); }
 
  private:
   struct ServerState {
@@ -40,6 +42,7 @@ class MapService : public LeaderService {
   Observations get_observations();
 
   Task<> commit_change(proto::ChangeClusterRequest request, IncomingCall call);
+  Task<> send_snapshot_catalog(IncomingCall call);
   // Commits and broadcasts the result of `change`, unless it equals the current map.
   Task<Status> update_map(std::function<Status(proto::ClusterMap&)> change);
 
@@ -57,6 +60,7 @@ class MapService : public LeaderService {
   Notifier polls_finished_;
   Notifier map_changed_;
   Semaphore update_mutex_{1};
+  std::optional<SnapshotCoordinator> snapshots_;  // Needs the replicated map.
   TaskScope tasks_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include <functional>
 #include "common/time.h"
 
 namespace hlfs {
@@ -19,6 +20,8 @@ struct ClusterOptions {
   Duration request_timeout = 3s;
   // A growth that moves less than this to each new server publishes its layout table without a precopy.
   uint64_t minimum_precopy_bytes = 256 << 20;
+  // Called at the instant of each attempt of a snapshot, with its id. For tests.
+  std::function<void(uint64_t snapshot_id)> snapshot_hook;
 };
 
 }  // namespace hlfs

@@ -187,7 +187,7 @@ Task<Result<Buffer>> read_extent(Shard& shard, proto::Extent extent) {
   co_return co_await read_current_blob(shard, extent.blob(), extent.blob_offset(), extent.length());
 }
 
-Task<Status> handle_read(Shard& shard, Request& request, bool has_read_backlog) {
+Task<Status> handle_read(Shard& shard, Request& request, bool has_read_backlog, BlobReader read_blob) {
   const proto::Read& message = request.message.read();
   HLFS_CO_TRY(validate_write(0, message.length()));
   HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_readable_inode(shard, request.rows, FileId{message.file_id()}));
@@ -205,7 +205,7 @@ Task<Status> handle_read(Shard& shard, Request& request, bool has_read_backlog) 
     request.reply.mutable_delegated_read()->set_server(*follower);
     request.reply.mutable_delegated_read()->mutable_request()->Swap(&extents);
   } else {
-    const BlobReader read_blob = std::bind_front(read_current_blob, std::ref(shard));
+    if (!read_blob) read_blob = std::bind_front(read_current_blob, std::ref(shard));
     HLFS_CO_TRY_ASSIGN(GatheredPayload payload, co_await read_extents(std::move(extents), read_blob));
     request.reply_payload = std::move(payload.head);
     request.reply_payload_tail = std::move(payload.tail);

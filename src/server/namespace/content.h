@@ -3,6 +3,7 @@
 
 #include <limits>
 
+#include "namespace/extent_reader.h"
 #include "namespace/inode.h"
 #include "shard/request.h"
 
@@ -50,7 +51,8 @@ Task<Result<Buffer>> read_extent(Shard& shard, proto::Extent extent);
 Result<Buffer> convert_blob_deletion(Result<Buffer> data);
 
 // With `has_read_backlog` (see RpcEndpoint), the replicas take turns to send the content of blobs.
-Task<Status> handle_read(Shard& shard, Request& request, bool has_read_backlog);
+// Without `read_blob`, they are the shard's own.
+Task<Status> handle_read(Shard& shard, Request& request, bool has_read_backlog, BlobReader read_blob = {});
 Task<Status> handle_seek(Shard& shard, Request& request);
 
 }  // namespace hlfs

@@ -9,13 +9,6 @@
 namespace hlfs {
 namespace {
 
-Failure refuse_stale_layout(ShardId holder, const proto::Attributes& directory) {
-  count_event<"race.stale_layout_refused">();
-  const auto narrow_bucket_count = static_cast<uint32_t>(BucketSet(directory.narrow_buckets()).get_bucket_count());
-  return make_redirect(ErrorCode::kStaleLayout,
-                       {holder, directory.layout_epoch(), narrow_bucket_count, get_anchor_bucket(directory)});
-}
-
 // Switches a directory whose table the map has dropped to the newest one. Its grants remain until its handoff, which
 // a paused rebalance or the rebuild after a restore postpones.
 void replace_dropped_table(const MapCache& maps, Inode& directory) {
@@ -62,6 +55,13 @@ Status grant_buckets(Shard& shard, Request& request, Inode& directory) {
 }
 
 }  // namespace
+
+Failure refuse_stale_layout(ShardId holder, const proto::Attributes& directory) {
+  count_event<"race.stale_layout_refused">();
+  const auto narrow_bucket_count = static_cast<uint32_t>(BucketSet(directory.narrow_buckets()).get_bucket_count());
+  return make_redirect(ErrorCode::kStaleLayout,
+                       {holder, directory.layout_epoch(), narrow_bucket_count, get_anchor_bucket(directory)});
+}
 
 Grants read_grants(Batch& rows, FileId directory_id) {
   Grants grants;

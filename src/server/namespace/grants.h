@@ -11,6 +11,8 @@ namespace hlfs {
 
 using Grants = std::map<ShardId, BucketSet>;
 
+// Returns kStaleLayout with a redirect to `holder`.
+Failure refuse_stale_layout(ShardId holder, const proto::Attributes& directory);
 Grants read_grants(Batch& rows, FileId directory_id);
 void encode_grants(const Grants& grants, google::protobuf::RepeatedPtrField<proto::Grant>& encoded);
 // Erases the grant if `buckets` is empty. The caller increments the directory's grant_version.

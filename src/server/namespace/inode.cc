@@ -117,7 +117,7 @@ Result<Inode> locate_inode(const Shard& shard, Batch& rows, FileId file_id) {
 }
 
 Task<Result<Inode>> wait_for_readable_inode(Shard& shard, Batch& rows, FileId file_id) {
-  HLFS_CO_TRY(co_await shard.locks.wait_until_readable(make_inode_lock(file_id)));
+  if (!rows.has_view()) HLFS_CO_TRY(co_await shard.locks.wait_until_readable(make_inode_lock(file_id)));
   co_return locate_inode(shard, rows, file_id);
 }
 

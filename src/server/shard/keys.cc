@@ -85,6 +85,13 @@ std::string make_precopied_blob_key(ShardId source_shard, const proto::BlobId& o
   return join_fields(kPrecopiedBlobPrefix, source_shard.value, original_id.term(), original_id.sequence());
 }
 
+std::string make_saved_row_key(uint64_t snapshot_id, std::string_view key) {
+  return join_fields('U', snapshot_id, key);
+}
+std::string make_retained_blob_prefix(FileId file_id) { return join_fields(kRetainedBlobPrefix, file_id.value); }
+std::string make_retained_blob_key(FileId file_id, const proto::BlobId& blob_id) {
+  return join_fields(kRetainedBlobPrefix, file_id.value, blob_id.term(), blob_id.sequence());
+}
 std::string make_queue_prefix(Queue queue) { return join_fields('Q', static_cast<uint8_t>(queue)); }
 
 std::string make_queue_key(Queue queue, QueueItem item) {
@@ -140,6 +147,7 @@ uint64_t parse_block_key(std::string_view key) { return parse_field<uint64_t>(ke
 std::string_view parse_xattr_key(std::string_view key) { return key.substr(kFileSuffixOffset); }
 uint64_t parse_shared_locks_key(std::string_view key) { return parse_field<uint64_t>(key, kFileSuffixOffset); }
 
+std::string_view parse_saved_row_key(std::string_view key) { return key.substr(1 + sizeof(uint64_t)); }
 QueueItem parse_queue_key(std::string_view key) {
   return {parse_field<uint64_t>(key, 2), FileId{parse_field<uint64_t>(key, 10)}};
 }

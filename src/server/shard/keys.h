@@ -25,6 +25,9 @@
 //   'M'                                   ShardState
 //   'V'                                   HistoryPosition: the latest one
 //   'V' term_id:8                         HistoryPosition: the last one of an earlier term
+//   'N'                                   SnapshotLayers (proto/snapshot.proto)
+//   'U' snapshot_id:8 key                 a saved row: empty if `key` was absent, else one byte and its value
+//   'Y' file_id:8 term:8 sequence:8       RetainedBlob
 //
 // The 'F' rows of a file move together.
 #pragma once
@@ -55,6 +58,7 @@ enum class Queue : uint8_t {
   kUnpublishedTime = 8,  // Ranges of disk format 1 with is_time_unpublished. The order is 0.
   kTruncated = 9,        // Inodes with has_truncated_blocks. The order is 0.
   kRetained = 10,        // Files with a retained copy.
+  kRetainedBlobs = 15,   // Files whose retained blobs may move. The order is a RelocationReason.
 };
 
 struct QueueItem {
@@ -77,6 +81,8 @@ inline constexpr std::string_view kMarkerPrefix = "A";
 inline constexpr std::string_view kProvisionalPrefix = "H";
 inline constexpr std::string_view kCommitPrefix = "C";
 inline constexpr std::string_view kClientRecordPrefix = "X";
+inline constexpr std::string_view kSnapshotLayersKey = "N";
+inline constexpr std::string_view kRetainedBlobPrefix = "Y";
 
 std::string make_entry_key(FileId directory_id, std::string_view name);
 // Returns a key at or before every entry of `bucket`, which may be kBucketCount, and after those of earlier buckets.
@@ -94,6 +100,10 @@ std::string make_placement_key(FileId file_id);
 std::string make_forward_key(FileId file_id);
 std::string make_residue_key(FileId file_id);
 std::string make_precopied_blob_key(ShardId source_shard, const proto::BlobId& original_id);
+// With an empty `key`, returns the prefix of the layer.
+std::string make_saved_row_key(uint64_t snapshot_id, std::string_view key);
+std::string make_retained_blob_prefix(FileId file_id);
+std::string make_retained_blob_key(FileId file_id, const proto::BlobId& blob_id);
 std::string make_queue_prefix(Queue queue);
 std::string make_queue_key(Queue queue, QueueItem item);
 std::string make_intent_key(const proto::TransactionId& transaction_id, uint32_t step);
@@ -125,6 +135,7 @@ ShardId parse_grant_key(std::string_view key);
 uint64_t parse_block_key(std::string_view key);
 std::string_view parse_xattr_key(std::string_view key);
 uint64_t parse_shared_locks_key(std::string_view key);
+std::string_view parse_saved_row_key(std::string_view key);
 QueueItem parse_queue_key(std::string_view key);
 
 }  // namespace hlfs

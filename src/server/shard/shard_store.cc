@@ -55,6 +55,7 @@ void ShardStore::add_pending_write(std::string key, RowVersion version) {
 }
 
 const std::optional<std::string>& Batch::read_row(std::string_view key, LogIndex& dependency) {
+  if (view_ != nullptr) return store_.uncached_row_ = view_->get_row(key);
   if (const auto written = writes_.find(key); written != writes_.end()) return written->second;
   if (const RowVersion* row = store_.cache_.find_row(key)) {
     dependency = std::max(dependency, row->dependency);
@@ -66,6 +67,7 @@ const std::optional<std::string>& Batch::read_row(std::string_view key, LogIndex
 }
 
 void Batch::scan(std::string_view begin, std::string_view end, const RowVisitor& visitor) {
+  if (view_ != nullptr) return view_->scan_rows(begin, end, visitor);
   const RowCache::SortedRows& pending_rows = store_.cache_.sort_pending_rows(begin, end);
   scan_merged(pending_rows.lower_bound(begin), pending_rows.end(), store_.leadership_.get_rows(), begin, end, visitor,
               dependency_);
@@ -98,6 +100,7 @@ void Batch::propose_command(Urgency urgency, bool is_determined) {
   HLFS_CHECK(!writes_.empty() || command_.added_blobs_size() + command_.deleted_blobs_size() == 0,
              "blobs change without a row");
   if (writes_.empty()) return;
+  if (store_.snapshot_hook_) store_.snapshot_hook_(*this);
   if (store_.proposal_hook_) store_.proposal_hook_(*this);
   store_.cache_.release_applied_writes(store_.leadership_.get_applied_index());
   command_.mutable_writes()->Swap(&store_.spare_writes_);

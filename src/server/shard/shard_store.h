@@ -35,6 +35,14 @@ Message parse_row(std::string_view value) {
 
 class Batch;
 
+// The rows of a shard at an earlier time.
+class RowView {
+ public:
+  virtual ~RowView() = default;
+  virtual std::optional<std::string> get_row(std::string_view key) const = 0;
+  virtual void scan_rows(std::string_view begin, std::string_view end, const RowVisitor& visitor) const = 0;
+};
+
 class ShardStore {
  public:
   ShardStore(Leadership& leadership, size_t cache_bytes) : leadership_(leadership), cache_(cache_bytes) {}
@@ -45,6 +53,8 @@ class ShardStore {
   ScopeGuard track_file_writes(FileId file_id, std::set<std::string>& changed_keys);
   // `hook` may add writes to each batch that is proposed.
   void set_proposal_hook(std::function<void(Batch&)> hook) { proposal_hook_ = std::move(hook); }
+  // Runs before that one, and may also propose other batches.
+  void set_snapshot_hook(std::function<void(Batch&)> hook) { snapshot_hook_ = std::move(hook); }
   // Is notified when an item is added to `queue`.
   Notifier& get_queue_notifier(Queue queue) { return queue_notifiers_.at(static_cast<size_t>(queue)); }
 
@@ -57,6 +67,7 @@ class ShardStore {
   Leadership& leadership_;
   RowCache cache_;
   std::function<void(Batch&)> proposal_hook_;
+  std::function<void(Batch&)> snapshot_hook_;
   std::optional<std::string> uncached_row_;
   google::protobuf::RepeatedPtrField<proto::RowWrite> spare_writes_;  // Cleared messages, which a batch reuses.
   boost::unordered_flat_map<FileId, std::set<std::string>*> tracked_files_;
@@ -67,6 +78,10 @@ class ShardStore {
 class Batch {
  public:
   explicit Batch(ShardStore& store) : store_(store) {}
+
+  // Until it is reset to null, all reads use `view`, add no dependency, and need no locks.
+  void set_view(const RowView* view) { view_ = view; }
+  bool has_view() const { return view_ != nullptr; }
 
   // Sees this batch's own writes.
   std::optional<std::string> get_bytes(std::string_view key) { return read_row(key, dependency_); }
@@ -110,6 +125,9 @@ class Batch {
   void add_blob(const proto::BlobReference& blob) { *command_.add_added_blobs() = blob; }
   void delete_blob(const proto::BlobId& blob_id) { *command_.add_deleted_blobs() = blob_id; }
 
+  using Writes = std::map<std::string, std::optional<std::string>, std::less<>>;
+  const Writes& get_writes() const { return writes_; }
+  google::protobuf::RepeatedPtrField<proto::BlobId>& get_deleted_blobs() { return *command_.mutable_deleted_blobs(); }
   bool has_writes() const { return !writes_.empty(); }
   // The index that propose_writes() will assign.
   LogIndex get_next_index() const { return store_.leadership_.get_next_index(); }
@@ -145,7 +163,8 @@ class Batch {
 
   ShardStore& store_;
   LogIndex dependency_ = 0;
-  std::map<std::string, std::optional<std::string>, std::less<>> writes_;
+  const RowView* view_ = nullptr;
+  Writes writes_;
   proto::Command command_;
 };
 

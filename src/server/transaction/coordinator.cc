@@ -72,6 +72,7 @@ Task<> Coordinator::recover_transaction(proto::ProvisionalRecord provisional) {
   const proto::TransactionId& transaction_id = provisional.transaction_id();
   HLFS_CHECK(transaction_id.coordinator() == shard_.id && transaction_id.term() < shard_.leadership.get_term(),
              "coordinator={}, term={} is no predecessor", transaction_id.coordinator(), transaction_id.term());
+  const ScopeGuard permit = decision_gate_.take_permit();
   const FileId file_id{provisional.file_id()};
   LockSet locks{{LockDomain::kInode, file_id}};
   for (const proto::Action& action : provisional.actions())
@@ -167,6 +168,7 @@ Task<> Coordinator::retire_sequence(uint64_t sequence, LogIndex index) {
 }
 
 Task<> Coordinator::finish_commit(proto::CommitRecord record, LogIndex index, bool needs_markers) {
+  const ScopeGuard permit = decision_gate_.take_permit();
   co_await shard_.leadership.wait_until_applied(index);
   while (true) {
     std::vector<Task<bool>> resolves;

@@ -16,6 +16,7 @@
 
 #include "shard/client_records.h"
 #include "transaction/action_handler.h"
+#include "transaction/decision_gate.h"
 #include "transaction/decision_order.h"
 
 namespace hlfs {
@@ -32,6 +33,7 @@ class Coordinator {
   void add_to_report(proto::ShardReport& report) const;
   Shard& get_shard() { return shard_; }
   const DecisionOrder& get_decision_order() const { return decision_order_; }
+  DecisionGate& get_decision_gate() { return decision_gate_; }
 
  private:
   friend class Transaction;
@@ -55,6 +57,7 @@ class Coordinator {
   uint64_t next_sequence_ = 1;
   std::set<uint64_t> running_sequences_;  // Includes the revealed decisions that are not durable yet.
   DecisionOrder decision_order_;
+  DecisionGate decision_gate_;
   std::set<ShardId> unresponsive_shards_;  // From an unanswered prepare until the next successful one.
   std::vector<std::string> finished_keys_;
   Timer deletion_timer_{shard_.runtime};

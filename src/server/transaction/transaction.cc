@@ -84,7 +84,24 @@ Task<Result<proto::ActionResult>> Transaction::prepare_remotely(ShardId shard, c
   co_return Failure(std::move(reply.error()));
 }
 
+template <class T>
+Task<T> Transaction::run_without_permit(Task<T> step) {
+  permit_.reset();
+  ++running_step_count_;
+  T result = co_await step;
+  if (--running_step_count_ > 0 || intents_.empty() || has_failed_ || !result) co_return result;
+  DecisionGate& gate = coordinator_.decision_gate_;
+  if (gate.is_closed()) count_event<"snapshot.decision_delayed">();
+  while (gate.is_closed()) co_await gate.wait_for_change();
+  permit_ = gate.take_permit();
+  co_return result;
+}
+
 Task<Result<PrepareResult>> Transaction::prepare(ShardId shard, proto::Action action) {
+  return run_without_permit(follow_redirects(shard, std::move(action)));
+}
+
+Task<Result<PrepareResult>> Transaction::follow_redirects(ShardId shard, proto::Action action) {
   HLFS_CHECK(!provisional_key_ || needs_serial_commit_, "sequence={} has a provisional record", id_.sequence());
   for (int redirect_count = 0; redirect_count <= kMaximumRedirectCount; ++redirect_count) {
     Task<Result<proto::ActionResult>> attempt =
@@ -174,7 +191,7 @@ void Transaction::propose_provisional_record(const Request& request, FileId file
 }
 
 Task<Status> Transaction::acquire_locks(LockSet locks) {
-  HLFS_CO_TRY_ASSIGN(LockGuard guard, co_await shard_.locks.acquire(std::move(locks), owner_));
+  HLFS_CO_TRY_ASSIGN(LockGuard guard, co_await run_without_permit(shard_.locks.acquire(std::move(locks), owner_)));
   locks_.push_back(std::move(guard));
   co_return Status{};
 }
@@ -205,9 +222,11 @@ void Transaction::apply_local_actions() {
 }
 
 void Transaction::propose_decision(bool is_determined) {
+  HLFS_CHECK(permit_ || intents_.empty(), "sequence={} has no permit of the decision gate", id_.sequence());
   if (provisional_key_) rows_.erase(make_provisional_key(id_));
   const LogIndex dependency = rows_.get_dependency();
   coordinator_.propose_commit(id_, intents_, rows_, is_determined);
+  permit_.reset();
   // Whoever takes these locks next reads the proposed rows.
   local_actions_.clear();
   locks_.clear();

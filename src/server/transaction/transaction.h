@@ -52,6 +52,10 @@ class Transaction {
   Task<> commit_request(Request& request, FileId file_id);
 
  private:
+  Task<Result<PrepareResult>> follow_redirects(ShardId shard, proto::Action action);
+  // Awaits `step`, which may wait for another transaction's lock, without a permit of the DecisionGate.
+  template <class T>
+  Task<T> run_without_permit(Task<T> step);
   Task<Result<proto::ActionResult>> prepare_remotely(ShardId shard, const proto::Action& action);
   Task<Status> wait_until_responsive(ShardId shard);
   void propose_provisional_record(const Request& request, FileId file_id);
@@ -73,6 +77,8 @@ class Transaction {
   bool needs_serial_commit_ = false;
   std::optional<DecisionOrder::Key> provisional_key_;
   ScopeGuard order_membership_;
+  size_t running_step_count_ = 0;
+  std::optional<ScopeGuard> permit_;
   std::vector<proto::IntentReference> intents_;  // Those that may exist.
   LocalActions local_actions_;
   std::vector<LockGuard> locks_;

@@ -145,12 +145,16 @@ ClusterStatus summarize_cluster(const ClusterSnapshot& snapshot) {
     const std::vector<ServerId> voters = list_voters(shard);
     status.shards.push_back(
         {ShardId{shard.id()}, {voters.begin(), voters.end()}, {shard.members().begin(), shard.members().end()}});
+    if (leader.report != nullptr)
+      status.snapshot_bytes += leader.report->state().saved_row_bytes() + leader.report->state().retained_blob_bytes();
   }
   const std::vector<std::vector<ShardId>> shards = list_shards_by_server(map);
   for (const proto::ServerRecord& server : map.servers()) {
     if (!is_removed(server)) status.servers.push_back(summarize_server(map, statuses, server, shards[server.id()]));
   }
   count_exclusions(map, statuses, status.servers);
+  status.snapshot_count =
+      std::ranges::count_if(map.snapshot_catalog().snapshots(), &proto::SnapshotRecord::is_complete);
   status.problems = find_problems(snapshot);
   status.is_healthy = status.is_serving && std::ranges::all_of(status.problems, &Problem::is_warning);
   return status;

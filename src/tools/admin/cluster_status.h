@@ -77,6 +77,8 @@ struct ClusterStatus {
   std::vector<ShardSummary> shards;
   std::vector<Problem> problems;
   RebalanceStatus rebalance;  // Without rates.
+  uint64_t snapshot_count = 0;
+  uint64_t snapshot_bytes = 0;  // What only snapshots keep, before replication, on the shards that have a leader.
 };
 
 StatusIndex index_statuses(const ClusterSnapshot& snapshot);

@@ -62,6 +62,7 @@ constexpr ProblemType kProblemTypes[] = {
     {"DESCRIPTORS_EXHAUSTED", "Raise its limit of open files: LimitNOFILE, or prlimit --pid PID --nofile=COUNT", true},
     {"REBALANCE_BLOCKED", "Correct the cause; moves are repeated automatically.", true},
     {"REBALANCE_PAUSED", "hlfs rebalance resume", true},
+    {"SNAPSHOT_FAILED", "Correct the cause; the snapshot is repeated automatically.", true},
     {"LOW_REDUNDANCY", "Add servers; every group grows to three replicas by itself.", true},
     {"SHARED_FAILURE_DOMAIN", "Add servers in a third failure domain, or: hlfs server set ID --domain NAME", true},
 };
@@ -292,6 +293,8 @@ class HealthCheck {
         add_group_cause("SHARD_AWAITS_REBUILD", shard, "clients wait until fsck has repaired the lost transactions");
     }
     if (map_.rebalance().is_paused()) add_cause("REBALANCE_PAUSED", "an administrator has paused all moves");
+    if (const std::string& error = map_.snapshot_catalog().schedule_error(); !error.empty())
+      add_cause("SNAPSHOT_FAILED", "the scheduled snapshot is overdue: {}", error);
   }
 
   const ClusterSnapshot& snapshot_;

@@ -26,6 +26,7 @@ std::string_view find_remaining_work(const proto::ShardReport& report, Stage sta
   if (stage == Stage::kIntents && is_earlier(report.oldest_intent_index())) return "unresolved intents";
   if (stage == Stage::kMoves && is_earlier(report.oldest_misplaced_index())) return "misplaced files";
   if (stage == Stage::kRepairs && is_earlier(report.oldest_repair_index())) return "pointer entries to repair";
+  if (stage == Stage::kRepairs && report.has_misplaced_retained_blobs()) return "misplaced content of snapshots";
   return {};
 }
 

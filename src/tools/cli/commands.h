@@ -17,6 +17,7 @@ void register_name_commands(Command root);
 void register_rebalance_commands(Command root);
 void register_restore_command(Command cluster);
 void register_server_commands(Command root);
+void register_snapshot_commands(Command root);
 void register_status_command(Command root);
 void register_sync_command(Command root);
 void register_transfer_commands(Command root);

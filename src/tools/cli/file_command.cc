@@ -67,6 +67,14 @@ void set_client_action(Command command, std::function<Status(const BlockingClien
   });
 }
 
+void set_reading_action(Command command, std::function<Status(const BlockingClient&)> action) {
+  auto& options = command.create_state<ClientOptions>();
+  command.add_option("--snapshot", options.snapshot_name, "Read the snapshot with this name");
+  command.set_action([command, &options, action = std::move(action)] {
+    return BlockingClient::connect(command.get_config_path(), options).and_then(action);
+  });
+}
+
 Error add_path_to_error(std::string_view path, const Error& error) {
   return {error.code, fmt::format("{}: {}", escape_name(path), escape_name(describe_error(error)))};
 }

@@ -14,6 +14,8 @@ namespace hlfs {
 
 // Sets an action that runs with a connected client.
 void set_client_action(Command command, std::function<Status(const BlockingClient&)> action);
+// The same, and adds the option --snapshot.
+void set_reading_action(Command command, std::function<Status(const BlockingClient&)> action);
 
 // Prefixes the message of `error` with `path`.
 Error add_path_to_error(std::string_view path, const Error& error);

@@ -203,7 +203,9 @@ InspectionArguments& add_inspection_arguments(Command command, SymlinkRule rule,
   command.add_option("PATH", arguments.operand,
                      "A path inside the file system or on a mount [default: the working directory on a mount, or /]");
   command.add_json_flag(arguments.prints_json);
-  set_client_action(command, [&arguments, rule, action](const BlockingClient& client) -> Status {
+  const auto set_action =
+      action == print_layout ? set_client_action : set_reading_action;  // A snapshot keeps no table.
+  set_action(command, [&arguments, rule, action](const BlockingClient& client) -> Status {
     const PathOperands operands(client);
     const std::string operand = arguments.operand ? *arguments.operand : operands.get_default_operand();
     HLFS_TRY_ASSIGN(arguments.path, add_path(operand, operands.resolve_path(operand, rule)));

@@ -63,6 +63,7 @@ void register_commands(hlfs::Command root) {
   hlfs::register_server_commands(root);
   hlfs::register_status_command(root);
   hlfs::register_rebalance_commands(root);
+  hlfs::register_snapshot_commands(root);
   hlfs::register_monitoring_commands(root);
   hlfs::register_mount_command(root);
   hlfs::register_fsck_commands(root);

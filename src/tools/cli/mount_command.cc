@@ -50,6 +50,7 @@ void register_mount_command(Command root) {
   auto& is_foreground = command.create_state<bool>();
   auto& wait_seconds = command.create_state<std::optional<double>>();
   command.add_required("MOUNTPOINT", options.mount_point, "An existing directory");
+  command.add_option("--snapshot", options.snapshot_name, "Mount the snapshot with this name, read-only");
   command.add_flag("-f,--foreground", is_foreground, "Serve in this process; SIGTERM unmounts");
   command.add_option("-o,--options", options.kernel_options, "Comma-separated FUSE mount options, such as ro,noexec");
   command.add_option("--wait", wait_seconds, "Fail unless a server answers within this many seconds; default 5");

@@ -169,6 +169,10 @@ Status PathOperands::check_same_file_system(const std::string& local_path, const
                       std::generic_category().message(errno));
   }
   if (std::string_view(identity.data(), size) == expected_identity) return {};
+  if (std::string_view(identity.data(), size).starts_with(expected_identity.substr(0, expected_identity.find('@')))) {
+    return make_error(kInvalid, "the mount at {} and this command do not show the same snapshot; see --snapshot",
+                      mount.mount_point);
+  }
   return make_error(kInvalid, "{} is a mount of another cluster than that of the configuration", mount.mount_point);
 }
 

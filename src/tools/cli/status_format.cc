@@ -130,6 +130,8 @@ std::string format_text(const ClusterStatus& status, bool lists_servers) {
   const char* health = status.is_serving ? "degraded; every shard serves" : "unavailable; some shards do not serve";
   std::string text = fmt::format("health:     {}\n{}rebalance:  {}\n", status.is_healthy ? "healthy" : health,
                                  format_totals(status.servers), format_progress(status.rebalance));
+  if (status.snapshot_count > 0 || status.snapshot_bytes > 0)
+    text += fmt::format("snapshots:  {}, holding {}\n", status.snapshot_count, format_bytes(status.snapshot_bytes));
   for (const Problem& problem : status.problems) {
     text += fmt::format("\n{}: {}\n  {}\n", problem.code, problem.cause, problem.remedy);
   }
@@ -199,6 +201,8 @@ std::string format_json(const ClusterStatus& status) {
                          {"serving", status.is_serving},
                          {"map_version", status.map_version},
                          {"problems", problems},
+                         {"snapshot_count", status.snapshot_count},
+                         {"snapshot_bytes", status.snapshot_bytes},
                          {"rebalance_state", status.rebalance.state},
                          {"servers", servers},
                          {"shards", shards}});

@@ -113,8 +113,8 @@ void add_transfer_arguments(Command command, const std::string& paths_descriptio
   command.add_flag("-r,--recursive", arguments.is_recursive, "Copy directories, with hard links, symlinks and holes");
   command.add_flag("--force", arguments.may_replace_file_with_symlink, "Let a symlink replace a regular file");
   command.add_option("-j,--jobs", arguments.job_count, "Files to copy at a time");
-  set_client_action(command,
-                    [&arguments, transfer](const BlockingClient& client) { return transfer(client, arguments); });
+  const auto set_action = transfer == get_files ? set_reading_action : set_client_action;
+  set_action(command, [&arguments, transfer](const BlockingClient& client) { return transfer(client, arguments); });
 }
 
 }  // namespace

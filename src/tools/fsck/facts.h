@@ -38,6 +38,7 @@ enum QueueNumber : uint8_t {
   kUnpublishedTimeQueue,
   kTruncatedQueue,
   kRetainedQueue,
+  kRetainedBlobQueue = 15,
 };
 
 // The key of a blob fact is shard:4 term:8 sequence:8 BlobSource:1 file_id:8, and its value is size:4 checksum:4.

@@ -60,6 +60,8 @@ bool ShardChecker::add_typed_row(std::string_view key, std::string_view value) {
       return true;
     case 'M':
       return key.size() == 1 && parse_message(value, stored_state_);
+    case 'N':
+      return key.size() == 1 && parse_message(value, snapshot_layers_);
     case 'P':
       return add_keyed_row<proto::Placement>(FactKind::kPlacement, key, value);
     case 'Q':
@@ -70,6 +72,8 @@ bool ShardChecker::add_typed_row(std::string_view key, std::string_view value) {
       return add_keyed_row<proto::Residue>(FactKind::kResidue, key, value);
     case 'T':
       return key.size() == 5;
+    case 'U':
+      return add_saved_row(key, value);
     case 'V': {
       proto::HistoryPosition position;
       return (key.size() == 1 || key.size() == 9) && parse_message(value, position);
@@ -78,6 +82,8 @@ bool ShardChecker::add_typed_row(std::string_view key, std::string_view value) {
       return add_keyed_row<proto::Forward>(FactKind::kForward, key, value);
     case 'X':
       return key.size() == 13;
+    case 'Y':
+      return add_retained_blob(key, value);
     default:
       return false;
   }
@@ -108,6 +114,25 @@ bool ShardChecker::add_precopied_blob(std::string_view key, std::string_view val
   ++report_.pending_counts["precopied_blob"];
   counted_state_.set_precopied_bytes(counted_state_.precopied_bytes() + blob.size());
   emit_blob_fact(blob, BlobSource::kExtent, 0);
+  return true;
+}
+
+bool ShardChecker::add_saved_row(std::string_view key, std::string_view value) {
+  if (key.size() < 18) return false;
+  counted_state_.set_saved_row_bytes(counted_state_.saved_row_bytes() + std::ssize(key) + std::ssize(value));
+  const auto& layers = snapshot_layers_.layers();
+  const auto layer = std::ranges::find(layers, decode_integer(key, 1, 8), &proto::SnapshotLayers::Layer::id);
+  if (layer != layers.end() && layer->is_deleted()) ++report_.pending_counts["deleted_snapshot_row"];
+  return layer != layers.end();
+}
+
+bool ShardChecker::add_retained_blob(std::string_view key, std::string_view value) {
+  proto::RetainedBlob row;
+  if (key.size() != 25 || !parse_message(value, row)) return false;
+  counted_state_.set_retained_blob_count(counted_state_.retained_blob_count() + 1);
+  if (row.is_live() || row.has_forward()) return true;
+  counted_state_.set_retained_blob_bytes(counted_state_.retained_blob_bytes() + row.blob().size());
+  emit_blob_fact(row.blob(), BlobSource::kExtent, decode_integer(key, 1, 8));
   return true;
 }
 
@@ -249,6 +274,10 @@ void ShardChecker::finish_file() {
 }
 
 bool ShardChecker::add_queue_item(std::string_view key) {
+  if (key.size() == 18 && key[1] == kRetainedBlobQueue) {
+    ++report_.pending_counts["retained_blob_move"];
+    return true;
+  }
   if (key.size() != 18 || key[1] < kLayoutMisplacedQueue || key[1] > kRetainedQueue) return false;
   if (key[1] == kLayoutMisplacedQueue) {
     counted_state_.set_layout_misplaced_count(counted_state_.layout_misplaced_count() + 1);
@@ -272,6 +301,9 @@ void ShardChecker::finish() {
   check_counter("directory_count", &proto::ShardState::directory_count);
   check_counter("data_bytes", &proto::ShardState::data_bytes);
   check_counter("precopied_bytes", &proto::ShardState::precopied_bytes);
+  check_counter("saved_row_bytes", &proto::ShardState::saved_row_bytes);
+  check_counter("retained_blob_count", &proto::ShardState::retained_blob_count);
+  check_counter("retained_blob_bytes", &proto::ShardState::retained_blob_bytes);
   check_counter("layout_misplaced_count", &proto::ShardState::layout_misplaced_count);
   check_counter("rename_misplaced_count", &proto::ShardState::rename_misplaced_count);
   report_.file_count += counted_state_.file_count();

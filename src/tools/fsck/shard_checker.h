@@ -8,6 +8,7 @@
 #include "fsck/facts.h"
 #include "fsck/fsck_report.h"
 #include "proto/rows.pb.h"
+#include "proto/snapshot.pb.h"
 
 namespace hlfs::fsck {
 
@@ -45,6 +46,8 @@ class ShardChecker {
   bool add_typed_row(std::string_view key, std::string_view value);
   bool add_blob_row(std::string_view key, std::string_view value);
   bool add_precopied_blob(std::string_view key, std::string_view value);
+  bool add_saved_row(std::string_view key, std::string_view value);
+  bool add_retained_blob(std::string_view key, std::string_view value);
   bool add_entry(std::string_view key, std::string_view value);
   bool add_file_row(std::string_view key, std::string_view value);
   bool add_inode(std::string_view value);
@@ -64,6 +67,7 @@ class ShardChecker {
   uint64_t directory_id_ = 0;
   proto::Range entry_summary_;
   std::optional<FileRows> file_;
+  proto::SnapshotLayers snapshot_layers_;
   proto::ShardState stored_state_;
   proto::ShardState counted_state_;
 };

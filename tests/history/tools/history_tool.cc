@@ -3,10 +3,12 @@
 #include <fstream>
 #include <iostream>
 
+#include "cluster_map/snapshot_queries.h"
 #include "history/checker.h"
 #include "history/workload/operations.h"
 #include "history/workload/random_workload.h"
 #include "library/client_thread.h"
+#include "routing/router.h"
 
 namespace hlfs::history {
 namespace {
@@ -21,6 +23,7 @@ struct RecordOptions {
   int delay_us = 1000;
   int timeout_seconds = 60;
   bool reads_tree = false;
+  std::optional<std::string> snapshot_name;
   WorkloadOptions workload{.maximum_write_bytes = 24 << 10};
 };
 
@@ -79,11 +82,33 @@ Task<Status> run_groups(Client& client, std::ostream& output, const RecordOption
   co_return Status();
 }
 
+// Dates the reads at the snapshot's instant, for which the map leader and the recorders must share a clock.
+Task<Status> read_snapshot(Client& client, std::ostream& output, const RecordOptions& options) {
+  Router& router = client.get_router();
+  const proto::SnapshotRecord* snapshot = nullptr;
+  while (snapshot == nullptr || !snapshot->is_complete()) {
+    HLFS_CO_TRY(co_await router.get_maps().refresh_map());
+    snapshot = find_snapshot(router.get_maps().get_map()->snapshot_catalog(), router.get_snapshot_id());
+  }
+  const Timestamp instant = snapshot->create_time();
+  Recorder reads(client.get_runtime());
+  RecordingClient reader(client, reads);
+  HLFS_CO_TRY(co_await read_tree(reader, kRootId, options.workload));
+  Recorder recorder(client.get_runtime());
+  recorder.add_simultaneous_reads(instant, reads.get_history());
+  output << kHistoryHeader << '\n';
+  for (const Operation& operation : recorder.get_history()) output << format_operation(operation) << '\n';
+  if (!output.flush()) co_return make_error(ErrorCode::kIoError, "cannot write {}", options.output_path);
+  co_return Status();
+}
+
 Status record_history(const RecordOptions& options) {
   std::ofstream output(options.output_path);
   if (!output) return make_system_error(errno, options.output_path);
-  const ClientOptions client_options{.operation_timeout = std::chrono::seconds(options.timeout_seconds)};
+  const ClientOptions client_options{.snapshot_name = options.snapshot_name,
+                                     .operation_timeout = std::chrono::seconds(options.timeout_seconds)};
   HLFS_TRY_ASSIGN(const auto thread, ClientThread::connect(options.config_path, client_options));
+  if (options.snapshot_name) return thread->run([&] { return read_snapshot(thread->get_client(), output, options); });
   return thread->run([&] { return run_groups(thread->get_client(), output, options); });
 }
 
@@ -121,6 +146,7 @@ int run_tool(int argument_count, char** arguments) {
   record->add_option("--delay-us", options.delay_us, "Between a worker's operations")->check(CLI::NonNegativeNumber);
   record->add_option("--timeout", options.timeout_seconds, "Seconds for one operation")->check(CLI::PositiveNumber);
   record->add_flag("--read-tree", options.reads_tree, "Only read every name and file; for the end of a test");
+  record->add_option("--snapshot", options.snapshot_name, "Only read this snapshot, all of which must be recorded");
   std::vector<std::string> paths;
   int64_t clock_error_us = 0;
   CLI::App* check = application.add_subcommand("check", "Check all history files of one prefix for linearizability");

@@ -1,11 +1,14 @@
 #include "history/workload/recording_client.h"
 
+#include "common/check.h"
 #include "common/checksum.h"
 #include "history/content.h"
 #include "history/workload/operations.h"
 
 namespace hlfs::history {
 namespace {
+
+constexpr int64_t kReservedTimeCount = 100'000;
 
 Result<Outcome> make_outcome(const Status& status) {
   return status.map([] { return Outcome(); });
@@ -70,6 +73,25 @@ void Recorder::record_outcome(size_t index, Outcome outcome) {
   operation.set_return_time(get_next_time());
   *operation.mutable_outcome() = std::move(outcome);
   if (on_record_) on_record_(operation);
+}
+
+int64_t Recorder::reserve_instant() {
+  const int64_t instant = get_next_time();
+  last_time_ += kReservedTimeCount;
+  return instant;
+}
+
+// A pending change can be linearized between two reads. One of them then fails when it is repeated.
+void Recorder::add_simultaneous_reads(int64_t instant, const History& reads) {
+  HLFS_CHECK(2 * std::ssize(reads) < kReservedTimeCount, "there are {} reads", reads.size());
+  for (int pass = 0; pass < 2; ++pass) {
+    for (const Operation& read : reads) {
+      Operation& operation = history_.emplace_back(read);
+      operation.set_sequence(history_.size() - 1);
+      operation.set_invoke_time(++instant);
+      operation.set_return_time(instant);
+    }
+  }
 }
 
 Task<Result<Outcome>> RecordingClient::execute(Operation operation) {

@@ -21,6 +21,10 @@ class Recorder {
   size_t record_invocation(Operation operation);
   void record_outcome(size_t index, Outcome outcome);
   const History& get_history() const { return history_; }
+  // Returns the present time, and assigns the following ones to no operation, for add_simultaneous_reads().
+  int64_t reserve_instant();
+  // Adds finished reads that must all describe the state at `instant`.
+  void add_simultaneous_reads(int64_t instant, const History& reads);
 
  private:
   int64_t get_next_time();

@@ -8,6 +8,7 @@
 #include "simulation/campaign/delegated_file.h"
 #include "simulation/campaign/fault_injector.h"
 #include "simulation/campaign/locked_counter.h"
+#include "simulation/campaign/snapshot_workload.h"
 
 namespace hlfs {
 namespace {
@@ -29,13 +30,17 @@ class SeedRun {
       status = std::move(history_status);
     }
     if (status) status = check_errors();
+    if (status && has_snapshots()) status = snapshots_.check_snapshots();
     if (status && configuration_.cluster.seed % 8 == 0) status = restore_during_growth();
+    if (status && has_snapshots()) status = snapshots_.delete_snapshots();
     if (has_error(status, ErrorCode::kTimeout)) status.error().message += "\n" + cluster_.describe_state();
     return {std::move(status), simulator_.get_trace_hash(), simulator_.get_event_count(),
             simulator_.get_time() - start_time, cluster_.get_history()};
   }
 
  private:
+  bool has_snapshots() const { return configuration_.cluster.seed % 3 == 1; }
+
   Status run_load_and_faults() {
     SimulatedClient& client = cluster_.add_client();
     HLFS_TRY(create_archive(client));
@@ -47,6 +52,7 @@ class SeedRun {
 
     FaultInjector injector(cluster_, load, configuration_);
     cluster_.set_step_hook([&](ProtocolStep step) { return handle_step(step, load, injector); });
+    if (has_snapshots()) snapshots_.start_operator();
     simulator_.run_for(configuration_.duration);
     load.request_stop();
     counter_.request_stop();
@@ -54,6 +60,7 @@ class SeedRun {
     const Status heal_status = injector.heal_faults();
     has_injected_disk_faults_ = injector.has_injected_disk_faults();
     HLFS_TRY(heal_status ? load.stop() : heal_status);
+    if (has_snapshots()) HLFS_TRY(snapshots_.stop_operator());
     if (configuration_.has_locked_counter) HLFS_TRY(check_workload(counter_));
     return configuration_.has_delegated_file ? check_workload(delegated_file_) : Status();
   }
@@ -76,6 +83,7 @@ class SeedRun {
     cluster_.heal_faults();
     HLFS_TRY(cluster_.run_task(restore_cluster(simulator_, cluster_.get_admin(), {.accepts_data_loss = true})));
     HLFS_TRY(cluster_.run_task(cluster_.rebuild_rows()));
+    if (has_snapshots()) HLFS_TRY(snapshots_.check_snapshots());
     return cluster_.check_final_state();
   }
 
@@ -148,6 +156,7 @@ class SeedRun {
   DelegatedFile delegated_file_;
   SimulatedCluster cluster_;
   Simulator& simulator_;
+  SnapshotWorkload snapshots_{cluster_, {"locks", "delegations"}};
 };
 
 }  // namespace

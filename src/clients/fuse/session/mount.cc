@@ -73,6 +73,7 @@ Status KernelSession::mount(EventLoop& loop, const MountOptions& options) {
   std::string option_list = "-ofsname=hlfs,subtype=hlfs,noatime,default_permissions";
   if (geteuid() == 0) option_list += ",allow_other";
   if (!options.kernel_options.empty()) option_list += "," + options.kernel_options;
+  if (options.snapshot_name) option_list += ",ro";
   if (("," + options.kernel_options).find(",subtype=") != std::string::npos) {
     return make_error(ErrorCode::kInvalidArgument,
                       "invalid mount option subtype: commands recognize a mount by its type");
@@ -217,6 +218,7 @@ Status run_mount(const MountOptions& options, const Callback& on_mounted) {
 
   MountedFileSystem* file_system = nullptr;
   ClientOptions client_options{.connect_timeout = options.connect_timeout, .retains_read_content = false};
+  client_options.snapshot_name = options.snapshot_name;
   client_options.uses_socket_thread = !options.disables_busy_polling && has_spare_processors();
   MountedFileSystem::set_client_hooks(client_options, file_system);
   HLFS_TRY_ASSIGN(const auto thread, ClientThread::connect(options.config_path, client_options));

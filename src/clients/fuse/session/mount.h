@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include <optional>
 #include "client/types.h"
 #include "common/result.h"
 #include "fuse/session/file_system_options.h"
@@ -12,6 +13,7 @@ namespace hlfs {
 struct MountOptions {
   std::string config_path;  // Empty: $HLFS_CONFIG.
   std::string mount_point;
+  std::optional<std::string> snapshot_name;
   std::string kernel_options;  // Comma-separated, as for mount.fuse3.
   bool disables_busy_polling = false;
   Duration connect_timeout = ClientOptions{}.connect_timeout;

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <atomic>
+#include <string>
+
+#include "client/path_client.h"
+
+namespace hlfs {
+
+// Copies the file or the tree at `source_path` of a snapshot to `target_path` of the live file system, which must not
+// exist. Keeps owners, modes, times, extended attributes, holes and hard links. A file that had several names becomes
+// a link to the live file if that still exists with the same content.
+//
+// The copy is built under a temporary name, so it appears whole or not at all. Both clients must share a Runtime.
+Task<Status> restore_from_snapshot(PathClient& snapshot, PathClient& live, std::string source_path,
+                                   std::string target_path, std::atomic<uint64_t>& name_count,
+                                   std::atomic<uint64_t>& byte_count);
+
+}  // namespace hlfs

@@ -1,0 +1,1 @@
+hlfs_add_library(snapshot hlfs_rebalance)
