@@ -24,9 +24,9 @@ std::string_view find_remaining_work(const proto::ShardReport& report, Stage sta
   if (stage == Stage::kAdoption && report.state().adopted_epoch() < epoch) return "an older layout table";
   if (stage == Stage::kDirectories && report.has_outdated_directories()) return "directories with an older layout";
   if (stage == Stage::kIntents && is_earlier(report.oldest_intent_index())) return "unresolved intents";
+  if (stage == Stage::kRepairs && report.has_misplaced_retained_blobs()) return "misplaced content of snapshots";
   if (stage == Stage::kMoves && is_earlier(report.oldest_misplaced_index())) return "misplaced files";
   if (stage == Stage::kRepairs && is_earlier(report.oldest_repair_index())) return "pointer entries to repair";
-  if (stage == Stage::kRepairs && report.has_misplaced_retained_blobs()) return "misplaced content of snapshots";
   return {};
 }
 

@@ -1,4 +1,5 @@
 """Each snapshot that is taken under load, during a growth and around a fault equals the state at one instant."""
+import itertools
 import subprocess
 
 import pytest
@@ -12,9 +13,10 @@ def test_snapshots_are_linearizable(start_cluster, tmp_path, inject_fault):
     cluster = start_cluster(4)
     load = Load(cluster, tmp_path)
     names = []
+    indexes = itertools.count()
 
     def create_snapshot():
-        names.append(f"snapshot{len(names)}")
+        names.append(f"snapshot{next(indexes)}")
         cluster.run("snapshot", "create", names[-1])
 
     try:
@@ -32,8 +34,7 @@ def test_snapshots_are_linearizable(start_cluster, tmp_path, inject_fault):
         cluster.start()
         load.wait_for_progress()
         cluster.run("snapshot", "delete", names.pop(1))
-        names.append("last")
-        cluster.run("snapshot", "create", "last")
+        create_snapshot()
         cluster.wait_for_rebalance()
         assert all(process.poll() is None for process in load.processes)
     finally:

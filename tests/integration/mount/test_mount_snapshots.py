@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 
-from local_cluster import HLFS_BINARY
+from local_cluster import HLFS_BINARY, wait_until
 from mount_support import expect_errno
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="umount and chown require root")
@@ -72,6 +72,14 @@ def list_differences(left, right):
     return [path for path in left.keys() | right.keys() if left.get(path) != right.get(path)]
 
 
+def get_listing_errno(directory):
+    try:
+        os.listdir(directory)
+    except OSError as error:
+        return error.errno
+    return None
+
+
 def test_deleted_run_is_readable_and_returns_with_its_hard_links(mounted_cluster, directories, mount_snapshot):
     run = create_run(directories[0])
     expected = describe_tree(run)
@@ -88,8 +96,7 @@ def test_deleted_run_is_readable_and_returns_with_its_hard_links(mounted_cluster
 
 
 def test_mount_refuses_changes_and_reports_the_deletion(mounted_cluster, directories, mount_snapshot):
-    for name in ("file", "unread"):
-        (directories[0] / name).write_text("content")
+    (directories[0] / "file").write_text("content")
     snapshot = mount_snapshot()
     expect_errno(errno.EROFS, os.unlink, snapshot / "file")
     expect_errno(errno.EROFS, os.open, snapshot / "file", os.O_WRONLY)
@@ -104,5 +111,5 @@ def test_mount_refuses_changes_and_reports_the_deletion(mounted_cluster, directo
     assert mounted_cluster.run("get", "--snapshot", snapshot.name, snapshot / "file", "-").stdout == "content"
 
     mounted_cluster.run("snapshot", "delete", snapshot.name)
-    mounted_cluster.run("snapshot", "create", snapshot.name)  # Every shard then has the deletion.
-    expect_errno(errno.ESTALE, os.stat, snapshot / "unread")
+    wait_until(lambda: get_listing_errno(snapshot) is not None)
+    assert get_listing_errno(snapshot) == errno.ESTALE
