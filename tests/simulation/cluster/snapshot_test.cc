@@ -98,6 +98,33 @@ TEST_F(SnapshotTest, DeletionsInEveryOrderKeepTheOtherVersions) {
   EXPECT_OK(cluster_.wait_for_snapshot_cleanup());
 }
 
+Task<> create_files_in_order(PathClient& client, std::string prefix) {
+  for (size_t index = 0;; ++index) EXPECT_OK(co_await client.create_file(fmt::format("{}/{}", prefix, index)));
+}
+
+// Each create involves one shard, so only the withheld replies order it with the markers, which arrive at varying
+// times.
+TEST_F(SnapshotTest, HasNoChangeWithoutItsPredecessors) {
+  constexpr int kWriterCount = 8;
+  TaskScope writers;
+  for (int writer = 0; writer < kWriterCount; ++writer) {
+    ASSERT_OK(cluster_.run_task(live_.create_directory(fmt::format("/{}", writer))));
+    writers.spawn(create_files_in_order(live_, fmt::format("/{}", writer)));
+  }
+  cluster_.get_network().get_options().long_delay_probability = 0.01;
+  cluster_.get_network().get_options().maximum_long_delay = 50ms;
+  for (int index = 0; index < kMaximumSnapshotCount; ++index) ASSERT_OK(create(std::to_string(index)));
+  writers.cancel_all();
+  cluster_.heal_faults();
+  for (int index = 0; index < kMaximumSnapshotCount; ++index) {
+    PathClient snapshot = open_snapshot(std::to_string(index));
+    for (int writer = 0; writer < kWriterCount; ++writer) {
+      const auto entries = cluster_.run_task(snapshot.list_directory(fmt::format("/{}", writer))).value();
+      for (const DirectoryEntry& entry : entries) ASSERT_LT(std::stoul(entry.name), entries.size());
+    }
+  }
+}
+
 TEST_F(SnapshotTest, RefusesChangesAndReportsItsDeletion) {
   write_files(1);
   ASSERT_OK(create("first"));
