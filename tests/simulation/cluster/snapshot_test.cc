@@ -105,13 +105,13 @@ Task<> create_files_in_order(PathClient& client, std::string prefix) {
 // Each create involves one shard, so only the withheld replies order it with the markers, which arrive at varying
 // times.
 TEST_F(SnapshotTest, HasNoChangeWithoutItsPredecessors) {
-  constexpr int kWriterCount = 8;
+  constexpr int kWriterCount = 16;
   TaskScope writers;
   for (int writer = 0; writer < kWriterCount; ++writer) {
     ASSERT_OK(cluster_.run_task(live_.create_directory(fmt::format("/{}", writer))));
     writers.spawn(create_files_in_order(live_, fmt::format("/{}", writer)));
   }
-  cluster_.get_network().get_options().long_delay_probability = 0.01;
+  cluster_.get_network().get_options().long_delay_probability = 0.05;
   cluster_.get_network().get_options().maximum_long_delay = 50ms;
   for (int index = 0; index < kMaximumSnapshotCount; ++index) ASSERT_OK(create(std::to_string(index)));
   writers.cancel_all();
