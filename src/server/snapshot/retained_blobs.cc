@@ -37,6 +37,7 @@ void find_reading_snapshots(ShardStore& store, const SavedRows& saved_rows, cons
   const std::string inode_key = make_file_key(parse_file_id(block_key), FileRow::kInode);
   std::optional<uint64_t> data_version = parse_data_version(Batch(store).get_bytes(inode_key));
   std::vector<proto::RetainedBlob*> referenced_blobs;
+  referenced_blobs.reserve(blobs.size());
   for (proto::RetainedBlob& blob : blobs) referenced_blobs.push_back(&blob);
   for (const auto& layer : std::ranges::subrange(saved_rows.get_layers().rbegin(), saved_rows.get_layers().rend())) {
     if (const std::optional<RowValue> saved = find_saved_row(store, layer.id(), block_key)) {
