@@ -35,6 +35,9 @@ A move erases its source's rows, so without further work a growth would free no 
 A forwarded read first called the next shard recursively, as `kClientData`. That handler then awaited a call of its own traffic class, and 4 of the first 150 campaign seeds
 deadlocked on the transfer budget. The first shard now follows the chain itself, as `kBackground`.
 
+`HasNoChangeWithoutItsPredecessors` detects the mutation `reply-during-cut`; with half the writers and 1% of delayed messages it did not. The campaign detects
+`cut-ignores-unresolved-commits` in 3 of 60 seeds. No test detects a shard that confirms the cut after its timeout (60 seeds tried).
+
 ## Measurements
 
 Server CPU seconds for 30,000 operations: `hlfs bench --rate 2000 --seconds 15 --threads 1 --workers 64 --no-verify`, four servers with three voters on 3 processors of a busy
@@ -50,7 +53,15 @@ The runs without snapshots differ by 10%, so these show only the order of the co
 
 ## Remaining steps
 
-1. Nobody but its author has tested this. Try it on real processes with kills, pauses, partitions, full disks and a growth. Run `make lint` and `make test`, the sanitized
+**Two tests of `cluster_simulation_test` fail with this change.** Neither takes a snapshot. The coordinator's `Router` draws one random number, which changes what each seed does:
+both still fail without the shards' snapshot code, and pass without the coordinator. Fix their causes first; removing the draw would only hide them.
+
+| Test | Failure |
+|---|---|
+| `RebuildTest.RestoreImportsMovedFilesFromOlderCopies`, seed 6 | After a staggered restore, `lost_found.cc` reads a duplicate whose blob gives `kNotFound`. That becomes `kConflict`, which is repeated until the rebuild times out. Without this change, `HLFS_LOSS_SEED_COUNT=800` fails at the same line in seed 95, and an earlier seed leaves a violation for fsck |
+| `ShardsPerServerTest.ShardOfALostServerDrainsOnlyAfterItsRebuild` | A move starts while the lost server is still a learner, although five others vote. Not analyzed further |
+
+1. Nobody but its author has tested this. Try it on real processes with kills, pauses, partitions, full disks and a growth. Add a test of the timeout during a cut. Run `make lint` and `make test`, the sanitized
    programs, the campaign under ThreadSanitizer, and each new integration test repeatedly. Record their costs in `tests/pool/recorded_costs.tsv`.
 2. Measure the delay of calls with 120 servers as processes (target: 250 ms), and the main job with 24 snapshots (target: 10%). The 200 ms of a first attempt are a guess for 960 shards.
    If the cost is too high, save no absence for the rows of files and directories that were born on the shard after the marker.
