@@ -55,8 +55,15 @@ class Client:
         config = config or os.environ.get("HLFS_CONFIG")
         self._config = os.path.abspath(os.fsdecode(config)) if config else ""
         self._timeout = timeout
-        self._snapshot = snapshot
-        self._connection: _native.Connection | None = _native.Connection(self._config, timeout, snapshot, False)
+        connection = _native.Connection(self._config, timeout, snapshot, False)
+        self._connection: _native.Connection | None = connection
+        # A copy must read the same snapshot, even if a later one has taken its name.
+        self._snapshot = None if snapshot is None else f"@{connection.get_snapshot_id()}"
+
+    @property
+    def snapshot(self) -> str | None:
+        """The snapshot that this client reads, as "@" and its id."""
+        return self._snapshot
 
     def close(self) -> None:
         """Ends the connection, once the files that it opened are gone too."""
@@ -95,6 +102,8 @@ class Client:
         permissions: int | None = None,
     ) -> IO[Any]:
         """Like the built-in open(). The innermost layer, which `buffering=0` returns, is an hlfs.File."""
+        if self._snapshot is not None and not set(mode).isdisjoint("wax+"):
+            raise OSError(errno.EROFS, "a snapshot is read-only", os.fspath(path))
         text_options = {"encoding": encoding, "errors": errors, "newline": newline}
         return open_file(self._get_connection(), path, mode, buffering, _select_file_mode(permissions), text_options)
 

@@ -89,8 +89,13 @@ class _InstanceCache(fsspec.spec._Cached):
     def __call__(cls, *arguments: Any, **options: Any) -> Any:
         """fsspec reuses an instance with equal arguments, so `config` must not depend on the state of the process."""
         options = fsspec.config.apply_config(cls, options)
-        options.update(zip(("config", "timeout", "auto_mkdir"), arguments))
+        options.update(zip(("config", "timeout", "auto_mkdir", "snapshot"), arguments))
         config = options.pop("config", None) or os.environ.get("HLFS_CONFIG")
+        snapshot = options.get("snapshot")
+        if isinstance(snapshot, str) and not snapshot.startswith("@"):
+            # A later snapshot can take the name, so the cache and the pickles use the id.
+            with Client(config, snapshot=snapshot) as client:
+                options["snapshot"] = client.snapshot
         return super().__call__(config=config and os.path.abspath(config), **options)
 
 

@@ -27,6 +27,8 @@ CONTENTS = {
     b"not-utf-8-\xff\xfe": b"binary name",
     **{b"file%d" % index: b"content %d" % index for index in range(24)},
 }
+SNAPSHOT_NAME = "daily"  # Since format 3.
+SNAPSHOT_ROOT = b"/snapshot"  # Exists only in that snapshot.
 LINKS = {b"link%d" % index: b"file%d" % index for index in range(8)}
 
 
@@ -73,6 +75,9 @@ def generate_fixture(archive_path):
     os.environ["HLFS_WIDE_DIRECTORIES"] = "1"
     with create_local_cluster(SERVER_COUNT - 1) as cluster, hlfs.Client(cluster.client_config) as client:
         write_tree(client, FLUSHED_ROOT)
+        write_tree(client, SNAPSHOT_ROOT)
+        cluster.run("snapshot", "create", SNAPSHOT_NAME)
+        client.rmtree(SNAPSHOT_ROOT)
         del os.environ["HLFS_WIDE_DIRECTORIES"]
         cluster.add_servers(1)
         cluster.wait_for_rebalance()
@@ -104,7 +109,14 @@ def double_shard_count(cluster):
     assert cluster.run_json("status")["servers"][1]["shards"][:-len(old_shards)] == old_shards
 
 
-def verify_fixture(directory):
+def verify_snapshot(cluster):
+    with hlfs.Client(cluster.client_config, snapshot=SNAPSHOT_NAME) as client:
+        assert set(client.listdir(b"/")) == {FLUSHED_ROOT[1:], SNAPSHOT_ROOT[1:]}
+        verify_tree(client, FLUSHED_ROOT)
+        verify_tree(client, SNAPSHOT_ROOT)
+
+
+def verify_fixture(directory, has_snapshot):
     cluster = LocalCluster(directory)
     try:
         cluster.start()
@@ -123,6 +135,8 @@ def verify_fixture(directory):
             double_shard_count(cluster)
             for root in (FLUSHED_ROOT, LOGGED_ROOT, b"/new"):
                 verify_tree(client, root)
+        if has_snapshot:
+            verify_snapshot(cluster)
         assert cluster.run_json("fsck")["file_count"] == 3 * (len(CONTENTS) + 2)
     finally:
         cluster.stop()
@@ -131,9 +145,10 @@ def verify_fixture(directory):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--verify", metavar="DIRECTORY", type=pathlib.Path, help="verify an extracted archive")
+    parser.add_argument("--has-snapshot", action="store_true", help="also verify the snapshot of that archive")
     parser.add_argument("--output", type=pathlib.Path, default=NEWEST_ARCHIVE, help="the archive to generate")
     arguments = parser.parse_args()
     if arguments.verify:
-        verify_fixture(arguments.verify)
+        verify_fixture(arguments.verify, arguments.has_snapshot)
     else:
         generate_fixture(arguments.output)

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <set>
+
 #include "cluster_map/map_queries.h"
 #include "cluster_map/status_queries.h"
 #include "fsck/fsck.h"

@@ -306,6 +306,10 @@ PYBIND11_MODULE(_native, module) {
   py::class_<ClientConnection> connection(module, "Connection");
   connection.def(py::init(&connect_to_cluster));
   connection.def("is_inherited", &ClientConnection::is_inherited);
+  // The id is constant once the client is connected.
+  connection.def("get_snapshot_id", [](const ClientConnection& self) {
+    return self.get_value().get_thread().get_client().get_router().get_snapshot_id();
+  });
   define_content_methods(connection);
   define_attribute_methods(connection);
   define_name_methods(connection);

@@ -11,8 +11,11 @@ const proto::SnapshotRecord* find_snapshot(const proto::SnapshotCatalog& catalog
 
 Result<uint64_t> find_snapshot_id(const proto::SnapshotCatalog& catalog, std::string_view name) {
   for (const proto::SnapshotRecord& snapshot : catalog.snapshots()) {
-    if (snapshot.is_complete() && snapshot.name() == name) return snapshot.id();
+    if (snapshot.is_complete() && (snapshot.name() == name || fmt::format("@{}", snapshot.id()) == name))
+      return snapshot.id();
   }
+  if (name.starts_with('@'))
+    return make_error(ErrorCode::kSnapshotDeleted, "the snapshot {:?} has been deleted, or never existed", name);
   return make_error(ErrorCode::kNotFound, "no snapshot has the name {:?}; see `hlfs snapshot list`", name);
 }
 

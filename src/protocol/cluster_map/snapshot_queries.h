@@ -26,7 +26,7 @@ inline Duration get_snapshot_retry_delay(uint32_t attempt_index) {
 }
 
 const proto::SnapshotRecord* find_snapshot(const proto::SnapshotCatalog& catalog, uint64_t snapshot_id);
-// Fails with kNotFound unless a complete snapshot has this name.
+// Finds a complete snapshot by its name, or fails with kNotFound. For "@" and an id, fails with kSnapshotDeleted.
 Result<uint64_t> find_snapshot_id(const proto::SnapshotCatalog& catalog, std::string_view name);
 // Whether all snapshots from first_id to last_id are deleted. An outdated catalog gives false, never a wrong true.
 bool are_snapshots_deleted(const proto::SnapshotCatalog& catalog, uint64_t first_id, uint64_t last_id);

@@ -27,11 +27,11 @@ Status validate_snapshot_name(std::string_view name) {
     return (character < 128 && std::isalnum(character) != 0) ||
            std::string_view("._-:").find(character) != std::string_view::npos;
   };
-  if (name.empty() || name.size() > kMaximumNameBytes || name.starts_with('-') ||
+  if (name.empty() || name.size() > kMaximumNameBytes || name.starts_with('-') || name.starts_with('.') ||
       !std::ranges::all_of(name, is_allowed)) {
     return make_error(
         ErrorCode::kInvalidArgument,
-        "a snapshot's name has 1 to {} ASCII letters, digits and characters of \"._-:\", and no leading \"-\"",
+        "a snapshot's name has 1 to {} ASCII letters, digits and characters of \"._-:\", and no leading \"-\" or \".\"",
         kMaximumNameBytes);
   }
   if (!name.starts_with(kScheduledNamePrefix)) return {};

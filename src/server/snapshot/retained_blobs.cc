@@ -21,9 +21,8 @@ int64_t count_owned_bytes(const proto::RetainedBlob* row) {
   return row != nullptr && owns_blob(*row) ? row->blob().size() : 0;
 }
 
-std::optional<proto::BlobLocation> find_forward(Shard& shard, FileId file_id, const proto::BlobReference& blob) {
-  const auto row = Batch(shard.store).get<proto::RetainedBlob>(make_retained_blob_key(file_id, blob.id()));
-  return row && row->has_forward() ? std::optional(row->forward()) : std::nullopt;
+std::optional<proto::RetainedBlob> find_retained_blob(Shard& shard, FileId file_id, const proto::BlobReference& blob) {
+  return Batch(shard.store).get<proto::RetainedBlob>(make_retained_blob_key(file_id, blob.id()));
 }
 
 std::optional<uint64_t> parse_data_version(const RowValue& inode) {
@@ -135,8 +134,10 @@ void retain_deleted_blobs(Shard& shard, const SavedRows& saved_rows, Batch& rows
 
 Task<Result<Buffer>> read_retained_blob(Shard& shard, FileId file_id, proto::BlobReference blob, uint32_t offset,
                                         uint32_t length) {
-  std::optional<proto::BlobLocation> location = find_forward(shard, file_id, blob);
-  if (!location) co_return convert_blob_deletion(co_await shard.leadership.read_blob(std::move(blob), offset, length));
+  const auto row = find_retained_blob(shard, file_id, blob);
+  if (!row || !row->has_forward())
+    co_return convert_blob_deletion(co_await shard.leadership.read_blob(std::move(blob), offset, length));
+  proto::BlobLocation location = row->forward();
   // This shard follows the whole chain, because a handler may await no call of its own TrafficClass.
   while (true) {
     count_event<"snapshot.blob_read_forwarded">();
@@ -144,11 +145,11 @@ Task<Result<Buffer>> read_retained_blob(Shard& shard, FileId file_id, proto::Blo
     call.lane = Lane::kBulk;
     proto::ReadRetainedBlob& request = *call.request.mutable_read_retained_blob();
     request.set_file_id(file_id);
-    *request.mutable_blob() = location->blob();
+    *request.mutable_blob() = location.blob();
     request.set_offset(offset);
     request.set_length(length);
     HLFS_CO_TRY_ASSIGN(const proto::ShardReply reply,
-                       co_await shard.router.call_shard(ShardId{location->shard()}, call));
+                       co_await shard.router.call_shard(ShardId{location.shard()}, call));
     if (!reply.has_blob_forward()) co_return std::move(call.reply_payload);
     location = reply.blob_forward();
   }
@@ -156,8 +157,15 @@ Task<Result<Buffer>> read_retained_blob(Shard& shard, FileId file_id, proto::Blo
 
 Task<Status> handle_read_retained_blob(Shard& shard, Request& request) {
   const proto::ReadRetainedBlob& message = request.message.read_retained_blob();
-  if (const auto location = find_forward(shard, FileId{message.file_id()}, message.blob())) {
-    *request.reply.mutable_blob_forward() = *location;
+  const auto row = find_retained_blob(shard, FileId{message.file_id()}, message.blob());
+  // The row was committed before the sender's forward, so no repetition would find it.
+  if (!row) {
+    co_return make_error(ErrorCode::kSnapshotDeleted,
+                         "the snapshot has been deleted, or shard {} has lost its content in a restore or a recovery",
+                         shard.id);
+  }
+  if (row->has_forward()) {
+    *request.reply.mutable_blob_forward() = row->forward();
     co_return Status{};
   }
   Result<Buffer> content = co_await shard.leadership.read_blob(message.blob(), message.offset(), message.length());

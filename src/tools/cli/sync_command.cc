@@ -21,6 +21,7 @@ constexpr std::array<std::string_view, 4> kActionNames = {"keep", "copy", "updat
 struct SyncArguments {
   std::string source;
   std::string target;
+  std::optional<std::string> snapshot_name;
   std::string part = "1/1";
   uint32_t job_count = SyncOptions().thread_count;
   bool is_verbose = false;
@@ -57,6 +58,8 @@ Result<SyncOptions> validate_arguments(const SyncArguments& arguments) {
   for (const std::string& operand : {arguments.source, arguments.target}) {
     if (operand.empty() || operand == kClusterPrefix) return make_usage_error("a path is empty; the root is hlfs:/");
   }
+  if (arguments.snapshot_name && !arguments.source.starts_with(kClusterPrefix))
+    return make_usage_error("a snapshot is read-only, so --snapshot needs a SOURCE that starts with {}", kClusterPrefix);
   if (arguments.is_verbose && arguments.prints_json) return make_usage_error("--verbose excludes --json");
   HLFS_TRY(check_job_count(arguments.job_count));
   SyncOptions options = arguments.options;
@@ -143,6 +146,7 @@ void register_sync_command(Command root) {
   SyncOptions& options = arguments.options;
   command.add_required("SOURCE", arguments.source, "A local directory, or hlfs:PATH");
   command.add_required("TARGET", arguments.target, "The other of the two kinds; it is created if it is missing");
+  command.add_option("--snapshot", arguments.snapshot_name, "Export SOURCE from the snapshot with this name");
   command.add_flag("--delete", options.deletes_extra_entries, "Remove what the source lacks");
   command.add_flag("-n,--dry-run", options.is_dry_run, "Print the changes instead of making them");
   command.add_flag("--verify", options.compares_content, "Compare the content of the files that seem unchanged");
@@ -152,7 +156,7 @@ void register_sync_command(Command root) {
   command.add_json_flag(arguments.prints_json);
   command.set_action([command, &arguments]() -> Status {
     HLFS_TRY_ASSIGN(SyncOptions validated, validate_arguments(arguments));
-    HLFS_TRY_ASSIGN(const BlockingClient client, BlockingClient::connect(command.get_config_path()));
+    HLFS_TRY_ASSIGN(const BlockingClient client, BlockingClient::connect(command.get_config_path(), {.snapshot_name = arguments.snapshot_name}));
     return run_sync(client, arguments, std::move(validated));
   });
 }

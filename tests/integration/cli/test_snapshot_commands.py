@@ -37,6 +37,44 @@ def test_snapshot_keeps_a_deleted_tree_until_its_own_deletion(start_cluster, tmp
     cluster.check_file_system("--verify-content")
 
 
+def test_sync_exports_each_snapshot_incrementally(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    source, target = tmp_path / "source", tmp_path / "target"
+    source.mkdir()
+    contents = {name: os.urandom(50_000) for name in ("kept", "changed", "deleted")}
+    for name, content in contents.items():
+        (source / name).write_bytes(content)
+    os.link(source / "kept", source / "link")
+    cluster.run("sync", source, "hlfs:/run")
+    cluster.run("snapshot", "create", "first")
+    (source / "changed").write_bytes(b"later")
+    (source / "deleted").unlink()
+    cluster.run("sync", "--delete", source, "hlfs:/run")
+    cluster.run("snapshot", "create", "second")
+    cluster.run("rm", "-r", "/run")
+
+    def export_snapshot(name, *options):
+        return cluster.run_json("sync", "--snapshot", name, "--delete", *options, "hlfs:/run", target)
+
+    def read_files():
+        return {path.name: path.read_bytes() for path in target.iterdir()}
+
+    assert cluster.run_json("du", "--snapshot", "first", "/run")[0]["size_bytes"] == 150_000
+    export_snapshot("first")
+    assert read_files() == {**contents, "link": contents["kept"]}
+    summary = export_snapshot("second")
+    assert (summary["copied_count"], summary["copied_bytes"], summary["deleted_count"]) == (1, 5, 1)
+    expected = {"kept": contents["kept"], "link": contents["kept"], "changed": b"later"}
+    assert read_files() == expected and (target / "kept").samefile(target / "link")
+
+    modify_time_ns = (target / "changed").stat().st_mtime_ns
+    (target / "changed").write_bytes(b"wrong")
+    os.utime(target / "changed", ns=(modify_time_ns, modify_time_ns))
+    assert export_snapshot("second", "--verify", "--dry-run")["copied_count"] == 1
+    export_snapshot("second", "--verify")
+    assert read_files() == expected
+
+
 def test_schedule_deletes_only_its_own_snapshots(start_cluster):
     cluster = start_cluster(1)
     cluster.run("snapshot", "create", "manual")
@@ -62,6 +100,7 @@ def cluster_with_snapshot(shared_cluster):
     ("snapshot delete missing", 1, "no snapshot has the name"),
     ("ls --snapshot missing /", 1, "no snapshot has the name"),
     ("ls --snapshot first /missing", 1, "No such file"),
+    ("sync --snapshot first /missing hlfs:/directory", 2, "a snapshot is read-only"),
     ("snapshot restore first /missing", 1, "the source in the snapshot"),
     ("snapshot restore first /directory", 1, "the target exists"),
     ("snapshot restore first /directory /missing/target", 1, "the target's directory"),

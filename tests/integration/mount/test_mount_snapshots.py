@@ -8,8 +8,9 @@ import subprocess
 
 import pytest
 
-from local_cluster import HLFS_BINARY, wait_until
+from local_cluster import REPOSITORY, wait_until
 from mount_support import expect_errno
+from test_mount_lifecycle import HELPER_ENVIRONMENT
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="umount and chown require root")
 
@@ -21,8 +22,8 @@ def mount_snapshot(mounted_cluster, directories, tmp_path):
 
     def create_and_mount():
         mounted_cluster.run("snapshot", "create", name)
-        command = [HLFS_BINARY, "--config", mounted_cluster.client_config, "mount", "--snapshot", name, tmp_path]
-        subprocess.run(command, check=True)
+        command = [REPOSITORY / "packaging/mount.hlfs", mounted_cluster.client_config, tmp_path]
+        subprocess.run([*command, "-o", f"snapshot={name}"], env=HELPER_ENVIRONMENT, check=True)
         return tmp_path / name
 
     yield create_and_mount
@@ -93,6 +94,20 @@ def test_deleted_run_is_readable_and_returns_with_its_hard_links(mounted_cluster
     assert not list_differences(describe_tree(restored), expected)
     assert (restored / "reference").samefile(directories[1] / "reference")
     assert (restored / "out.bam").samefile(restored / "logs" / "out.link")
+
+
+def test_sync_onto_the_live_mount_reverts_a_tree(mounted_cluster, directories):
+    run = create_run(directories[0])
+    (run / "reference").unlink()  # A sync keeps only the hard links within its source.
+    expected = describe_tree(run)
+    name = directories[0].name
+    mounted_cluster.run("snapshot", "create", name)
+    (run / "logs" / "out.link").unlink()
+    (run / "logs" / "9").write_bytes(b"overwritten")
+    (run / "sparse").unlink()
+    (run / "extra").write_bytes(b"extra")
+    mounted_cluster.run("sync", "--snapshot", name, "--delete", f"hlfs:/{name}/run", run)
+    assert not list_differences(describe_tree(directories[1] / "run"), expected)
 
 
 def test_mount_refuses_changes_and_reports_the_deletion(mounted_cluster, directories, mount_snapshot):

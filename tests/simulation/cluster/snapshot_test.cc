@@ -1,16 +1,19 @@
 // Snapshots of the whole file system.
 #include <gmock/gmock.h>
 
+#include "admin/cluster_restore.h"
 #include "admin/snapshot_admin.h"
 #include "client/snapshot_restore.h"
 #include "client/tree_removal.h"
 #include "cluster_map/snapshot_queries.h"
 #include "common/event_counter.h"
+#include "fsck/rebuild.h"
 #include "history/content.h"
 #include "history/workload/operations.h"
 #include "simulation/background_load.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
+#include "support/expected_events.h"
 
 namespace hlfs {
 namespace {
@@ -141,7 +144,7 @@ TEST_F(SnapshotTest, RefusesChangesAndReportsItsDeletion) {
 }
 
 TEST_F(SnapshotTest, RefusesInvalidRequests) {
-  for (const std::string& name : {std::string(), std::string(65, 'a'), std::string("a/b"), std::string("auto-1")})
+  for (const std::string& name : std::vector<std::string>{"", std::string(65, 'a'), "a/b", "auto-1", "..", "@1"})
     EXPECT_ERROR(create(name), ErrorCode::kInvalidArgument);
   EXPECT_ERROR(remove("missing"), ErrorCode::kNotFound);
   EXPECT_ERROR(cluster_.run_task(cluster_.start_client({.snapshot_name = "missing"}).get_client().connect()),
@@ -319,6 +322,136 @@ TEST_F(SnapshotTest, FailedRestoreLeavesNothing) {
   EXPECT_EQ(cluster_.run_task(live_.list_directory("/")).value().size(), 1);
   expect_files(live_, 0);
 }
+
+class CutTimeoutTest : public SnapshotTest {
+ protected:
+  CutTimeoutTest()
+      : SnapshotTest(make_options([this](uint64_t snapshot_id) { marked_ids_.push_back(snapshot_id); })) {}
+
+  static SimulatedClusterOptions make_options(std::function<void(uint64_t)> snapshot_hook) {
+    SimulatedClusterOptions options;
+    options.server.cluster.snapshot_hook = std::move(snapshot_hook);
+    return options;
+  }
+
+  std::vector<uint64_t> marked_ids_;  // Of the attempts in which every shard has proposed its marker.
+};
+
+// The coordinator cannot tell whether such a shard has resumed before another shard's marker.
+TEST_F(CutTimeoutTest, ShardThatResumesByItsTimeoutFailsTheAttempt) {
+  const ExpectedEvents events{"snapshot.pause_timed_out", "snapshot.attempt_failed"};
+  write_files(8);
+  const ClusterSnapshot status = cluster_.run_task(admin_.collect_snapshot()).value();
+  SimulatedProcess& coordinator =
+      cluster_.get_server(find_leader(status.map->map_group(), index_statuses(status)).server->server_id()).get_process();
+  std::optional<Status> result;
+  TaskScope tasks;
+  tasks.spawn(store_result(create_snapshot(admin_, "first"), result));
+  ASSERT_TRUE(simulator_.run_until([&] { return !marked_ids_.empty(); }, 1min));
+  // The requests of the last round are delayed by more than the timeout, and by less than that of an election.
+  coordinator.pause();
+  simulator_.run_for(get_snapshot_pause_timeout(0) + 20ms);
+  coordinator.resume();
+  ASSERT_TRUE(simulator_.run_until([&] { return result.has_value(); }, 1min));
+  ASSERT_OK(*result);
+  ASSERT_EQ(marked_ids_.size(), 2);
+  const proto::SnapshotCatalog catalog = list_catalog();
+  ASSERT_EQ(catalog.snapshots_size(), 1);
+  EXPECT_EQ(catalog.snapshots(0).id(), marked_ids_[1]);
+  remove_run();
+  expect_files(open_snapshot("first"), 8);
+  ASSERT_OK(remove("first"));
+  EXPECT_OK(cluster_.wait_for_snapshot_cleanup());
+}
+
+// Each server's image is from another time, between which files move, and snapshots are created and deleted.
+class SnapshotAfterRestoreTest : public SnapshotTest, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr size_t kFileCount = 12;
+  static constexpr int kVersionCount = 6;
+
+  SnapshotAfterRestoreTest() : SnapshotTest(make_options()) {}
+
+  static SimulatedClusterOptions make_options() {
+    SimulatedClusterOptions options{.seed = static_cast<uint64_t>(GetParam()), .server_count = 6};
+    options.server.shard.retention_interval = 500ms;
+    options.server.replication.flush_interval = 1s;
+    return options;
+  }
+  static std::string make_content(size_t index, int version) {
+    // Two thirds of the files keep their content in each version.
+    return history::generate_content(index * 100 + (version + index) / 3, kFileBytes);
+  }
+  void write_version(int version) {
+    for (size_t index = 0; index < kFileCount; ++index) {
+      if (version == 0 || (version + index) % 3 == 0) write_file(fmt::format("/{}", index), make_content(index, version));
+    }
+  }
+  void restore_staggered_images() {
+    std::vector<std::shared_ptr<const DriveImage>> images(cluster_.get_server_count());
+    for (int version = 0; version < kVersionCount; ++version) {
+      write_version(version);
+      ASSERT_OK(create(std::to_string(version)));
+      if (version == 3) ASSERT_OK(remove("1"));
+      if (version == GetParam() / kVersionCount % kVersionCount) {
+        proto::ChangeClusterRequest change;
+        change.mutable_server_change()->set_server_id(simulator_.generate_integer(0, std::ssize(images) - 1));
+        change.mutable_server_change()->set_weight(6);
+        ASSERT_OK(cluster_.run_task(admin_.change_cluster(change)));
+      }
+      simulator_.run_for(simulator_.generate_duration(1s, 8s));
+      const size_t index = (GetParam() + version) % images.size();
+      images[index] = cluster_.get_server(index).get_drive().save_image();
+    }
+    for (size_t index = 0; index < images.size(); ++index) cluster_.get_server(index).crash();
+    for (size_t index = 0; index < images.size(); ++index)
+      cluster_.get_server(index).get_drive().restore_image(*images[index]);
+    cluster_.heal_faults();
+  }
+};
+
+TEST_P(SnapshotAfterRestoreTest, ReadsAreRightOrFail) {
+  ASSERT_NO_FATAL_FAILURE(restore_staggered_images());
+  SimulatedProcess& process = simulator_.add_process("restore");
+  AdminClient admin(process, process.get_network(), {cluster_.get_server(0).get_process().get_address()});
+  ASSERT_OK(cluster_.run_task(restore_cluster(process, admin)));
+  ASSERT_OK(cluster_.run_task(rebuild_derived_rows(admin, {.accepts_missing_files = true}, [](const std::string&) {})));
+  ASSERT_OK(cluster_.check_convergence());
+  // No forward to a lost blob may lead to a new one.
+  PathClient live(cluster_.add_client().get_client());
+  for (int index = 0; index < 50; ++index)
+    ASSERT_OK(cluster_.run_task(live.write_file(fmt::format("/new{}", index), Buffer(std::string(kFileBytes, 'x')))));
+
+  size_t read_count = 0;
+  const proto::SnapshotCatalog catalog = cluster_.run_task(list_snapshots(admin)).value();
+  for (const proto::SnapshotRecord& record : catalog.snapshots()) {
+    PathClient snapshot(cluster_.add_client({.snapshot_name = record.name(), .operation_timeout = 2s}).get_client());
+    if (const auto entries = cluster_.run_task(snapshot.list_directory("/"))) EXPECT_EQ(entries->size(), kFileCount);
+    for (size_t index = 0; index < kFileCount; ++index) {
+      SCOPED_TRACE(fmt::format("snapshot {}, file {}", record.name(), index));
+      const Result<Buffer> content = cluster_.run_task(snapshot.read_file(fmt::format("/{}", index)));
+      if (content) {
+        EXPECT_TRUE(content->get_view() == make_content(index, std::stoi(record.name())));
+        ++read_count;
+      } else {
+        EXPECT_THAT(content.error().code, testing::AnyOf(ErrorCode::kCorruption, ErrorCode::kSnapshotDeleted))
+            << describe_error(content.error());
+      }
+    }
+  }
+  EXPECT_GT(read_count, 0);
+
+  ASSERT_OK(cluster_.run_task(create_snapshot(admin, "after")));
+  ASSERT_OK(cluster_.run_task(live.unlink("/new0")));
+  PathClient snapshot = open_snapshot("after");
+  EXPECT_EQ(read_file(snapshot, "/new0"), std::string(kFileBytes, 'x'));
+  ASSERT_OK(cluster_.run_task(delete_snapshot(admin, "after")));
+  for (const proto::SnapshotRecord& record : catalog.snapshots())
+    ASSERT_OK(cluster_.run_task(delete_snapshot(admin, record.name())));
+  EXPECT_OK(cluster_.wait_for_snapshot_cleanup());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotAfterRestoreTest, testing::Range(0, 36));
 
 class FullDiskSnapshotTest : public SnapshotTest {
  protected:

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
-#include <optional>
 #include "client/types.h"
 #include "common/result.h"
 #include "fuse/session/file_system_options.h"
