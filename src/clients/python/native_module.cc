@@ -14,6 +14,7 @@
 #include "library/temporary_path.h"
 #include "network/openssl_guard.h"
 #include "positioned_file.h"
+#include "routing/router.h"
 #include "transfer/copy_metadata.h"
 
 namespace hlfs {

@@ -128,7 +128,7 @@ void register_disk_usage_command(Command root) {
                      "Paths inside the file system or on a mount [default: the working directory on a mount, or /]");
   command.add_json_flag(arguments.prints_json);
   set_reading_action(command,
-                    [&arguments](const BlockingClient& client) { return print_disk_usage(client, arguments); });
+                     [&arguments](const BlockingClient& client) { return print_disk_usage(client, arguments); });
 }
 
 }  // namespace hlfs

@@ -59,7 +59,8 @@ Result<SyncOptions> validate_arguments(const SyncArguments& arguments) {
     if (operand.empty() || operand == kClusterPrefix) return make_usage_error("a path is empty; the root is hlfs:/");
   }
   if (arguments.snapshot_name && !arguments.source.starts_with(kClusterPrefix))
-    return make_usage_error("a snapshot is read-only, so --snapshot needs a SOURCE that starts with {}", kClusterPrefix);
+    return make_usage_error("a snapshot is read-only, so --snapshot needs a SOURCE that starts with {}",
+                            kClusterPrefix);
   if (arguments.is_verbose && arguments.prints_json) return make_usage_error("--verbose excludes --json");
   HLFS_TRY(check_job_count(arguments.job_count));
   SyncOptions options = arguments.options;
@@ -156,7 +157,8 @@ void register_sync_command(Command root) {
   command.add_json_flag(arguments.prints_json);
   command.set_action([command, &arguments]() -> Status {
     HLFS_TRY_ASSIGN(SyncOptions validated, validate_arguments(arguments));
-    HLFS_TRY_ASSIGN(const BlockingClient client, BlockingClient::connect(command.get_config_path(), {.snapshot_name = arguments.snapshot_name}));
+    HLFS_TRY_ASSIGN(const BlockingClient client,
+                    BlockingClient::connect(command.get_config_path(), {.snapshot_name = arguments.snapshot_name}));
     return run_sync(client, arguments, std::move(validated));
   });
 }

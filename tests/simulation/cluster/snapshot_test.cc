@@ -325,8 +325,7 @@ TEST_F(SnapshotTest, FailedRestoreLeavesNothing) {
 
 class CutTimeoutTest : public SnapshotTest {
  protected:
-  CutTimeoutTest()
-      : SnapshotTest(make_options([this](uint64_t snapshot_id) { marked_ids_.push_back(snapshot_id); })) {}
+  CutTimeoutTest() : SnapshotTest(make_options([this](uint64_t snapshot_id) { marked_ids_.push_back(snapshot_id); })) {}
 
   static SimulatedClusterOptions make_options(std::function<void(uint64_t)> snapshot_hook) {
     SimulatedClusterOptions options;
@@ -343,7 +342,8 @@ TEST_F(CutTimeoutTest, ShardThatResumesByItsTimeoutFailsTheAttempt) {
   write_files(8);
   const ClusterSnapshot status = cluster_.run_task(admin_.collect_snapshot()).value();
   SimulatedProcess& coordinator =
-      cluster_.get_server(find_leader(status.map->map_group(), index_statuses(status)).server->server_id()).get_process();
+      cluster_.get_server(find_leader(status.map->map_group(), index_statuses(status)).server->server_id())
+          .get_process();
   std::optional<Status> result;
   TaskScope tasks;
   tasks.spawn(store_result(create_snapshot(admin_, "first"), result));
@@ -384,7 +384,8 @@ class SnapshotAfterRestoreTest : public SnapshotTest, public testing::WithParamI
   }
   void write_version(int version) {
     for (size_t index = 0; index < kFileCount; ++index) {
-      if (version == 0 || (version + index) % 3 == 0) write_file(fmt::format("/{}", index), make_content(index, version));
+      if (version == 0 || (version + index) % 3 == 0)
+        write_file(fmt::format("/{}", index), make_content(index, version));
     }
   }
   void restore_staggered_images() {
