@@ -10,8 +10,8 @@
 #include "cli/file_command.h"
 #include "cli/output.h"
 #include "cli/path_operands.h"
-#include "client/snapshot_restore.h"
 #include "config/config.h"
+#include "transfer/snapshot_restore.h"
 
 namespace hlfs {
 namespace {
@@ -120,8 +120,7 @@ Task<Status> run_restore(ClientThread& thread, const Config& config, const std::
   Client client(thread.get_loop(), network, config.addresses, {.snapshot_name = name});
   HLFS_CO_TRY(co_await client.connect());
   PathClient snapshot(client);
-  co_return co_await restore_from_snapshot(snapshot, thread.get_paths(), paths.source, paths.target,
-                                           progress.name_count, progress.byte_count);
+  co_return co_await restore_from_snapshot(snapshot, thread.get_paths(), paths.source, paths.target, progress);
 }
 
 Status restore_path(const std::string& config_path, const BlockingClient& client, const RestoreArguments& arguments) {
@@ -134,6 +133,7 @@ Status restore_path(const std::string& config_path, const BlockingClient& client
   HLFS_TRY_ASSIGN(paths.target, resolve_path(arguments.target.value_or(arguments.source)));
   HLFS_TRY_ASSIGN(const Config config, read_client_config(config_path));
   TransferProgress progress;
+  const ScopeGuard signal_guard = cancel_on_termination_signal(progress);
   const ProgressLine line(progress);
   ClientThread& thread = client.get_thread();
   return add_path(arguments.source,

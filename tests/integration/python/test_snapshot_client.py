@@ -56,7 +56,8 @@ def test_copies_of_a_client_never_read_a_later_snapshot_with_its_name(shared_clu
     child_pid = os.fork()
     if child_pid == 0:
         try:
-            errnos = {get_errno(client.read_bytes, "/rotated"), get_errno(pickle.loads, file_system_pickle)}
+            errnos = {get_errno(client.read_bytes, "/rotated"),
+                      get_errno(lambda: pickle.loads(file_system_pickle).cat("/rotated"))}
             os._exit(0 if errnos == {errno.ESTALE} else 1)
         finally:
             os._exit(2)

@@ -1,1 +1,1 @@
-hlfs_add_test(cluster_simulation hlfs_simulated_cluster)
+hlfs_add_test(cluster_simulation hlfs_simulated_cluster hlfs_transfer)

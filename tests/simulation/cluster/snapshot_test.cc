@@ -3,7 +3,6 @@
 
 #include "admin/cluster_restore.h"
 #include "admin/snapshot_admin.h"
-#include "client/snapshot_restore.h"
 #include "client/tree_removal.h"
 #include "cluster_map/snapshot_queries.h"
 #include "common/event_counter.h"
@@ -14,6 +13,7 @@
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
 #include "support/expected_events.h"
+#include "transfer/snapshot_restore.h"
 
 namespace hlfs {
 namespace {
@@ -53,9 +53,9 @@ class SnapshotTest : public testing::Test {
       ASSERT_TRUE(read_file(client, fmt::format("/run/{}", index)) == history::generate_content(index, kFileBytes))
           << index;
   }
-  void remove_run() { ASSERT_OK(cluster_.run_task(remove_tree(live_, "/run", name_count_))); }
+  void remove_run() { ASSERT_OK(cluster_.run_task(remove_tree(live_, "/run", progress_.name_count))); }
   Status restore_path(PathClient snapshot, const std::string& source, const std::string& target) {
-    return cluster_.run_task(restore_from_snapshot(snapshot, live_, source, target, name_count_, byte_count_));
+    return cluster_.run_task(restore_from_snapshot(snapshot, live_, source, target, progress_));
   }
   int64_t count_retained_bytes(std::vector<uint32_t> shards) {
     const ClusterSnapshot status = cluster_.run_task(admin_.collect_snapshot()).value();
@@ -70,8 +70,7 @@ class SnapshotTest : public testing::Test {
   Simulator& simulator_ = cluster_.get_simulator();
   AdminClient& admin_ = cluster_.get_admin();
   PathClient live_{cluster_.add_client().get_client()};
-  std::atomic<uint64_t> name_count_ = 0;
-  std::atomic<uint64_t> byte_count_ = 0;
+  TransferProgress progress_;
 };
 
 TEST_F(SnapshotTest, DeletionsInEveryOrderKeepTheOtherVersions) {
@@ -311,16 +310,30 @@ TEST_F(SnapshotTest, FailedRestoreLeavesNothing) {
   ASSERT_OK(create("before"));
   remove_run();
   PathClient snapshot = open_snapshot("before");
-  name_count_ = 0;
+  progress_.name_count = 0;
   std::optional<Status> status;
   TaskScope tasks;
-  tasks.spawn(store_result(restore_from_snapshot(snapshot, live_, "/run", "/run", name_count_, byte_count_), status));
-  while (name_count_ == 0) simulator_.run_for(100us);
+  tasks.spawn(store_result(restore_from_snapshot(snapshot, live_, "/run", "/run", progress_), status));
+  while (progress_.name_count == 0) simulator_.run_for(100us);
   ASSERT_OK(cluster_.run_task(live_.create_directory("/run")));
   while (!status) simulator_.run_for(100ms);
   EXPECT_ERROR(*status, ErrorCode::kExists);
   EXPECT_EQ(cluster_.run_task(live_.list_directory("/")).value().size(), 1);
   expect_files(live_, 0);
+}
+
+TEST_F(SnapshotTest, CanceledRestoreLeavesNothing) {
+  write_files(300);
+  ASSERT_OK(create("before"));
+  PathClient snapshot = open_snapshot("before");
+  std::optional<Status> status;
+  TaskScope tasks;
+  tasks.spawn(store_result(restore_from_snapshot(snapshot, live_, "/run", "/copy", progress_), status));
+  ASSERT_TRUE(simulator_.run_until([&] { return progress_.name_count > 0; }, 1min));
+  progress_.is_canceled = true;
+  ASSERT_TRUE(simulator_.run_until([&] { return status.has_value(); }, 1min));
+  EXPECT_ERROR(*status, ErrorCode::kCanceled);
+  EXPECT_EQ(cluster_.run_task(live_.list_directory("/")).value().size(), 1);
 }
 
 class CutTimeoutTest : public SnapshotTest {

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <atomic>
 #include <string>
 
 #include "client/path_client.h"
+#include "transfer/copy_options.h"
 
 namespace hlfs {
 
@@ -13,7 +13,6 @@ namespace hlfs {
 //
 // The copy is built under a temporary name, so it appears whole or not at all. Both clients must share a Runtime.
 Task<Status> restore_from_snapshot(PathClient& snapshot, PathClient& live, std::string source_path,
-                                   std::string target_path, std::atomic<uint64_t>& name_count,
-                                   std::atomic<uint64_t>& byte_count);
+                                   std::string target_path, TransferProgress& progress);
 
 }  // namespace hlfs

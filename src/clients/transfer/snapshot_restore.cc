@@ -1,4 +1,4 @@
-#include "client/snapshot_restore.h"
+#include "transfer/snapshot_restore.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
@@ -13,8 +13,8 @@ constexpr size_t kMaximumTemporaryStemBytes = 247;
 
 class TreeRestorer {
  public:
-  TreeRestorer(Client& snapshot, Client& live, std::atomic<uint64_t>& name_count, std::atomic<uint64_t>& byte_count)
-      : snapshot_(snapshot), live_(live), name_count_(name_count), byte_count_(byte_count) {}
+  TreeRestorer(Client& snapshot, Client& live, TransferProgress& progress)
+      : snapshot_(snapshot), live_(live), progress_(progress) {}
 
   // Returns after all its requests have ended.
   Task<Status> restore_tree(FileId file_id, EntryName target) {
@@ -25,9 +25,11 @@ class TreeRestorer {
   }
 
  private:
+  Status check_running() const { return progress_.is_canceled ? make_error(ErrorCode::kCanceled) : status_; }
+
   Task<> run_entry(FileId file_id, EntryName target, ScopeGuard slot) {
     const Status status = co_await restore_entry(file_id, target, std::move(slot));
-    ++name_count_;
+    ++progress_.name_count;
     if (!status && status_)
       status_ = make_error(status.error().code, "{:?}: {}", target.name, describe_error(status.error()));
   }
@@ -85,7 +87,7 @@ class TreeRestorer {
     HLFS_CO_TRY_ASSIGN(const std::unique_ptr<OpenFile> input, snapshot_.open_file(source));
     if (source.size() <= kTransferBlockBytes && source.allocated_bytes() == source.size()) {
       HLFS_CO_TRY_ASSIGN(Buffer content, co_await input->read(0, source.size()));
-      byte_count_ += content.size();
+      progress_.byte_count += content.size();
       co_return co_await create_file(source, target, std::move(content));
     }
     HLFS_CO_TRY_ASSIGN(const FileId copy_id, co_await create_file(source, target, {}));
@@ -106,12 +108,12 @@ class TreeRestorer {
       HLFS_CO_TRY_ASSIGN(uint64_t offset, begin);
       HLFS_CO_TRY_ASSIGN(end, co_await input.seek(offset, SeekTarget::kHole));
       while (offset < end) {
-        HLFS_CO_TRY(status_);
+        HLFS_CO_TRY(check_running());
         const uint64_t length = std::min(end - offset, kTransferBlockBytes - offset % kTransferBlockBytes);
         HLFS_CO_TRY_ASSIGN(Buffer data, co_await input.read(offset, length));
         HLFS_CO_TRY(co_await output.write(offset, std::move(data)));
         offset += length;
-        byte_count_ += length;
+        progress_.byte_count += length;
       }
     }
     co_return Status();
@@ -135,7 +137,7 @@ class TreeRestorer {
       if (page.empty()) co_return Status();
       for (DirectoryEntry& entry : page) {
         ScopeGuard slot = co_await entry_slots_.acquire();
-        HLFS_CO_TRY(status_);
+        HLFS_CO_TRY(check_running());
         children.spawn(run_entry(entry.file_id, {copy_id, std::move(entry.name)}, std::move(slot)));
       }
     }
@@ -143,8 +145,7 @@ class TreeRestorer {
 
   Client& snapshot_;
   Client& live_;
-  std::atomic<uint64_t>& name_count_;
-  std::atomic<uint64_t>& byte_count_;
+  TransferProgress& progress_;
   Status status_;  // The first error, which stops all work.
   Semaphore entry_slots_{kMaximumEntryCount};
   Semaphore listing_slots_{kMaximumListingCount};
@@ -165,8 +166,7 @@ Failure add_context(std::string_view context, const Error& error) {
 }  // namespace
 
 Task<Status> restore_from_snapshot(PathClient& snapshot, PathClient& live, std::string source_path,
-                                   std::string target_path, std::atomic<uint64_t>& name_count,
-                                   std::atomic<uint64_t>& byte_count) {
+                                   std::string target_path, TransferProgress& progress) {
   const Result<Attributes> source = co_await snapshot.get_attributes(source_path, FinalSymlink::kNoFollow);
   if (!source) co_return add_context("the source in the snapshot", source.error());
   target_path.erase(std::max<size_t>(target_path.find_last_not_of('/') + 1, std::min<size_t>(target_path.size(), 1)));
@@ -182,7 +182,7 @@ Task<Status> restore_from_snapshot(PathClient& snapshot, PathClient& live, std::
   const EntryName target{*parent_id, target_path.substr(name_offset)};
   const EntryName temporary{*parent_id, make_temporary_name(client.get_runtime(), target.name)};
 
-  TreeRestorer restorer(snapshot.get_client(), client, name_count, byte_count);
+  TreeRestorer restorer(snapshot.get_client(), client, progress);
   Status status = co_await restorer.restore_tree(get_file_id(*source), temporary);
   if (status)
     status = (co_await client.rename(temporary, target, RenameMode::kNoReplace)).map([](const Attributes&) {});
