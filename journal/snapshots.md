@@ -36,7 +36,16 @@ A forwarded read first called the next shard recursively, as `kClientData`. That
 deadlocked on the transfer budget. The first shard now follows the chain itself, as `kBackground`.
 
 `HasNoChangeWithoutItsPredecessors` detects the mutation `reply-during-cut`; with half the writers and 1% of delayed messages it did not. The campaign detects
-`cut-ignores-unresolved-commits` in 3 of 60 seeds. No test detects a shard that confirms the cut after its timeout (60 seeds tried).
+`cut-ignores-unresolved-commits` in 3 of 60 seeds. It did not detect `cut-confirmed-after-timeout` in 60 seeds, so `CutTimeoutTest` does.
+
+| Found by a second reader and a tester | Change |
+|---|---|
+| A forked or unpickled Python client resolved the name again. After `nightly` was rotated, its workers read another instant than their parent, without an error | Copies use `@ID`. fsspec resolves the name before its instance cache, which had also kept a deleted snapshot for good |
+| After a staggered `cluster restore`, a forward can name a blob that its target has lost. The read was repeated until the client's timeout, in 12 of 60 seeds | The target's row precedes the forward, so its absence is final: `ESTALE` |
+| SIGINT left the temporary tree of a restore, with its links to live files | The command cancels and removes it |
+
+A wrong guess: a batch whose saved rows go into earlier entries gets a later index than `get_next_index()` has told it. Only an adoption of buckets is that large
+and uses the index, as proof that the leader was not deposed. The earlier entry proves the same.
 
 ## Measurements
 
@@ -51,24 +60,30 @@ machine, in alternating runs.
 
 The runs without snapshots differ by 10%, so these show only the order of the cost. The rows fit in memory, and no rebalance ran.
 
+Seconds for reading a tree, live and after its deletion from the oldest of three snapshots, as the range of three runs. Four servers on tmpfs and the client shared 4 processors
+of a machine with a load average of 150 to 220. The live runs all came first, so the differences are rough.
+
+| | 1 file of 4 KiB | 10,000 files of 4 KiB | 4 files of 128 MiB |
+|---|---|---|---|
+| `hlfs sync`, live | 0.06-0.07 | 1.4-1.7 | 0.7-1.2 |
+| `hlfs sync --snapshot` | 0.05-0.07 | 2.0-2.4 | 1.2-1.4 |
+| Python, one thread, live | 0.02 | 1.7-2.8 | 1.1-1.2 |
+| Python, snapshot | 0.01-0.02 | 1.9-2.4 | 1.5-2.5 |
+| `tar` on a new mount, live | 0.01-0.02 | 9.7-13.0 | 0.9-1.3 |
+| `tar`, snapshot | 0.02-0.03 | 15.9-17.0 | 1.5-1.8 |
+| `hlfs snapshot restore` | 0.08-0.10 | 4.1-4.7 | 2.6-3.3 |
+
+`snapshot create` took 0.05-0.07 s on the empty cluster and 0.06-0.09 s with these trees, and `snapshot list` 0.05-0.06 s.
+
 ## Remaining steps
 
-**Two tests of `cluster_simulation_test` fail with this change.** Neither takes a snapshot. The coordinator's `Router` draws one random number, which changes what each seed does:
-both still fail without the shards' snapshot code, and pass without the coordinator. Fix their causes first; removing the draw would only hide them.
-
-| Test | Failure |
-|---|---|
-| `RebuildTest.RestoreImportsMovedFilesFromOlderCopies`, seed 6 | After a staggered restore, `lost_found.cc` reads a duplicate whose blob gives `kNotFound`. That becomes `kConflict`, which is repeated until the rebuild times out. Without this change, `HLFS_LOSS_SEED_COUNT=800` fails at the same line in seed 95, and an earlier seed leaves a violation for fsck |
-| `ShardsPerServerTest.ShardOfALostServerDrainsOnlyAfterItsRebuild` | A move starts while the lost server is still a learner, although five others vote. Not analyzed further |
-
-1. Nobody but its author has tested this. Try it on real processes with kills, pauses, partitions, full disks and a growth. Add a test of the timeout during a cut. Run `make lint` and `make test`, the sanitized
-   programs, the campaign under ThreadSanitizer, and each new integration test repeatedly. Record their costs in `tests/pool/recorded_costs.tsv`.
-2. Measure the delay of calls with 120 servers as processes (target: 250 ms), and the main job with 24 snapshots (target: 10%). The 200 ms of a first attempt are a guess for 960 shards.
+1. Measure the delay of calls with 120 servers on idle processors (target: 250 ms), and the main job with 24 snapshots (target: 10%). The 200 ms of a first attempt are a guess for 960 shards.
    If the cost is too high, save no absence for the rows of files and directories that were born on the shard after the marker.
+2. The campaign has not run with snapshots under ThreadSanitizer.
 3. A drained shard's remaining saved rows, and inline content, move only with its replicas, without a check of the space.
 4. A forwarded read is background work, and a snapshot's lookup takes three requests when the client guesses the wrong holder. Cache a directory's grants in the client.
 5. Each deletion of a snapshot scans all `RetainedBlob` rows of each shard. Skip that if no interval has ended.
-6. `hlfs sync`, `hlfs du` and `mount.hlfs` have no option for a snapshot. `README.md` still says that there are no snapshots; `docs/guarantees.md` and `CHANGELOG.md` lack them.
-7. Add a snapshot to the fixture of disk format 3. A server of that format without this change would ignore the layers, so release both together or raise the format.
-8. fsck on a snapshot is not started. It can scan a `SnapshotView` for I1 to I6, but placements, queues and counters are not saved.
-9. The backup is not started. The layers between two snapshots list the changed rows, so it needs no walk. Key content by creation id, file id and `data_version`.
+6. `snapshot list` does not mark a snapshot that a restore or a recovery has damaged; only its reads fail.
+7. fsck on a snapshot is not started. It can scan a `SnapshotView` for I1 to I6, but placements, queues and counters are not saved.
+8. `hlfs sync --snapshot` is a mirror that compares every name, and has no record of its completion. For a backup without a walk, the layers between two snapshots list the changed rows.
+   Key content by creation id, file id and `data_version`.
