@@ -191,7 +191,7 @@ class RoundTripTest : public testing::Test {
 };
 
 TEST_F(RoundTripTest, MutationsOfATaskTakeAtMostFourRoundTrips) {
-  const ExpectedEvents events{"fuse.target_looked_up_early"};
+  const ExpectedEvents events{"fuse.permission_check_answered", "fuse.target_looked_up_early"};
   EXPECT_EQ(create_node("/work/task/scratch", proto::FILE_TYPE_DIRECTORY), 3);
   EXPECT_EQ(link("/references/genome", "/work/task/input"), 4);
   EXPECT_EQ(create_node("/work/task/index", proto::FILE_TYPE_SYMLINK), 3);
