@@ -72,6 +72,28 @@ class ParallelCommitScenario : public Scenario {
 
 INSTANTIATE_TEST_SUITE_P(, ParallelCommitScenario, testing::Values(Timing{.step = "forced"}), get_timing_name);
 
+TEST_P(ParallelCommitScenario, DecisionOutlastsThePartitionOfOneOfTwoParticipants) {
+  uint32_t other_holder = 0;
+  while (other_holder == kHome || other_holder == holder_) ++other_holder;
+  const EntryName link = find_name_on(ShardId{other_holder}, "link");
+  expect_success(make_link(source_, link));
+  simulator_.run_for(1s);
+  bool is_partitioned = false;
+  on_step_ = [&](const ProtocolStep& step) {
+    if (step.name != "operation.committed" || std::exchange(is_partitioned, true)) return;
+    EXPECT_EQ(step.shard, kHome);
+    cluster_.get_network().partition(get_process(kHome), get_process(holder_));
+    cluster_.get_network().reset_connections(get_process(holder_));
+  };
+  const PendingOutcome rename = start_operation(client_, make_rename(link, target_));
+  simulator_.run_for(3 * kPeerTimeout);
+  ASSERT_TRUE(is_partitioned);
+  cluster_.get_network().reset_connections(get_process(holder_));  // Discards the delayed decision.
+  cluster_.get_network().heal_all();
+  EXPECT_OK(wait_for_outcome(rename));
+  expect_name(target_, file_id_, 2);
+}
+
 TEST_P(ParallelCommitScenario, AcknowledgedLinkSurvivesTheLossOfItsDecision) {
   const ExpectedEvents events{"transaction.committed_in_parallel", "transaction.recovery_committed"};
   expect_success(make_link(source_, target_));
