@@ -51,6 +51,7 @@ void record_content_change(NamespaceShard& shard, Request& request, Inode& inode
   if (!time) time = shard.router.get_clock().generate_timestamp();
   proto::Attributes& attributes = inode.get_attributes();
   attributes.set_modify_time(compute_modify_time(shard.router.get_clock(), attributes, *time));
+  inode.row.clear_modify_time_set_at();  // No explicit time remains for an earlier write to keep.
   inode.record_change(attributes.modify_time());
   if (inode.row.writer_id() != request.message.client_id())
     inode.row.set_writer_base_version(attributes.data_version());
@@ -153,9 +154,8 @@ void apply_attributes(const proto::SetAttributes& message, Inode& inode) {
   if (!message.has_modify_time() && !message.sets_modify_time_to_now()) return;
   attributes.set_modify_time(message.sets_modify_time_to_now() ? now : message.modify_time());
   if (inode.is_directory()) inode.row.set_times_set_at(now);
-  if (attributes.type() == proto::FILE_TYPE_REGULAR && message.has_modify_time()) {
-    inode.row.set_modify_time_set_at(now);
-  }
+  if (attributes.type() == proto::FILE_TYPE_REGULAR)
+    inode.row.set_modify_time_set_at(message.has_modify_time() ? now : 0);
 }
 
 // The writes that other mounts have answered must precede `changes` if those replace their data or their time.
@@ -280,8 +280,13 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
     }
     if (masked_write) record_mapped_write(request, inode.get_id(), message.offset(), message.byte_mask());
     const Timestamp modify_time = inode.get_attributes().modify_time();
+    const Timestamp set_at = inode.row.modify_time_set_at();
     record_content_change(shard, request, inode, get_write_time(shard, message));
-    if (keeps_modify_time) inode.get_attributes().set_modify_time(modify_time);
+    // Another change may have replaced the explicit time while this write was suspended.
+    if (keeps_modify_time && set_at != 0) {
+      inode.get_attributes().set_modify_time(modify_time);
+      inode.row.set_modify_time_set_at(set_at);
+    }
     if (message.has_later_changes()) inode.record_change(shard.router.get_clock().generate_timestamp());
     remove_privileges(message.privilege_removal(), inode);
     if (!needs_recall_for_later_changes(request.message, inode)) apply_attributes(message.later_changes(), inode);

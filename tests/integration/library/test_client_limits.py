@@ -54,5 +54,4 @@ def test_buffered_write_changes_the_mtime_of_a_later_write(start_cluster):
                 file.write(b"B")
             modify_time_ns, content = other_client.stat("/file").st_mtime_ns, other_client.read_bytes("/file")
         assert other_client.read_bytes("/file") == b"AB"
-        with expect_failure("buffered-write-keeps-mtime-of-later-write", is_intermittent=True):
-            assert content == b"AB" or other_client.stat("/file").st_mtime_ns > modify_time_ns
+        assert content == b"AB" or other_client.stat("/file").st_mtime_ns > modify_time_ns

@@ -145,6 +145,26 @@ TEST_F(WriteAgeScenario, OnlyALaterWriteReplacesAnExplicitModifyTime) {
   }
 }
 
+TEST_F(WriteAgeScenario, EarlierWritesKeepAnExplicitModifyTimeOnlyUntilItIsReplaced) {
+  const auto change_attributes = [this](const AttributeChanges& changes) {
+    ASSERT_OK(run_task(second_.get_client().set_attributes(first_file_->get_file_id(), changes)));
+  };
+  const std::vector<std::function<void()>> replacements{{},
+                                                        [&] { write_and_flush(*second_file_, "y"); },
+                                                        [&] { change_attributes({.size = 7}); },
+                                                        [&] { change_attributes({.sets_modify_time_to_now = true}); }};
+  for (const std::function<void()>& replace_time : replacements) {
+    for (const uint64_t offset : {2, 4}) ASSERT_OK(run_task(first_file_->write(offset, Buffer("x"))));
+    simulator_.run_for(100ms);
+    change_attributes({.modify_time = 1});
+    if (replace_time) replace_time();
+    const Timestamp time = get_modify_time("/file");
+    ASSERT_OK(run_task(first_file_->flush()));
+    EXPECT_EQ(get_modify_time("/file") > time, replace_time != nullptr);
+    EXPECT_GE(get_modify_time("/file"), time);
+  }
+}
+
 TEST_F(SharedFileScenario, LateFlushAdvancesModifyTimeUnlessThatIsInTheFuture) {
   ASSERT_OK(run_task(first_file_->write(0, Buffer("first"))));
   write_and_flush(*second_file_, "second");
