@@ -30,6 +30,9 @@ class EntryPlan {
       } else if (!is_entry_current(slot.view->entry())) {
         put_entry(slot);
         transaction_.describe_change("restore file={:#x} {}", file_id_, describe_name(name));
+      } else if (file_.suspect.distrusts_repair) {
+        // An undescribed change causes no further scan. Otherwise a rebuild would never end during a rebalance.
+        put_entry(slot);
       }
     }
     HLFS_CO_TRY(co_await replace_names(unusable_names, surplus_entries));

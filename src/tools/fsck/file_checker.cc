@@ -140,7 +140,8 @@ void FileChecker::check_entry(uint32_t shard, const proto::Entry& entry) {
     if (entry.generation() < inode_->generation() && shards_[home_].is_queued(kRepairQueue)) {
       is_misplaced_ = true;
       // The running repair may have updated a surplus copy of the entry, which the rebuild has erased since.
-      if (std::cmp_less(home_, map_.shards_size()) && map_.shards(static_cast<int>(home_)).awaits_rebuild())
+      if (suspect_.distrusts_repair ||
+          (std::cmp_less(home_, map_.shards_size()) && map_.shards(static_cast<int>(home_)).awaits_rebuild()))
         name_.has_wrong_entry = is_suspect_ = true;
     } else {
       add_violation("pointer", "shard={} {} has home={} generation={}, expected home={} generation={}", shard,

@@ -19,8 +19,11 @@ namespace hlfs::fsck {
 // with the number of shards, not with the number of consistent names.
 class FileChecker {
  public:
-  FileChecker(uint64_t file_id, const proto::ClusterMap& map, FsckReport& report, ReachabilityChecker& reachability)
-      : file_id_(file_id), map_(map), report_(report), reachability_(reachability) {}
+  FileChecker(uint64_t file_id, const proto::ClusterMap& map, FsckReport& report, ReachabilityChecker& reachability,
+              bool distrusts_repair)
+      : file_id_(file_id), map_(map), report_(report), reachability_(reachability) {
+    suspect_.distrusts_repair = distrusts_repair;
+  }
 
   uint64_t get_file_id() const { return file_id_; }
   // Facts must arrive in key order.

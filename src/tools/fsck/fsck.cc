@@ -98,7 +98,7 @@ class ClusterCheck {
     if (options_.verify_content) HLFS_CO_TRY(co_await run_on_all_shards(&ClusterCheck::verify_row_copies));
     HLFS_CO_TRY(co_await run_on_all_shards(&ClusterCheck::scan_shard));
     renewal.cancel_all();
-    HLFS_CO_TRY(row_checker_.finish());
+    HLFS_CO_TRY(row_checker_.finish(options_.distrusts_repairs));
     if (report_.get_violation_count() > 0 && !options_.finds_suspects) HLFS_CO_TRY(quiet_status);
     co_return report_;
   }

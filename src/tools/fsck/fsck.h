@@ -21,6 +21,8 @@ struct FsckOptions {
   bool compare_replicas = false;
   // For a rebuild: checks no blob file, and reports the violations of a cluster that is not quiet, which may be false.
   bool finds_suspects = false;
+  // With finds_suspects: an outdated entry makes its file a suspect even if a repair is queued.
+  bool distrusts_repairs = false;
   // For the rebuild after a restore: removes the names of the files that no replica has, instead of failing.
   bool accepts_missing_files = false;
   // How long to repeat the check while a shard has no leader or transactions are in progress.

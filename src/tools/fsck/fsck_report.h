@@ -25,6 +25,7 @@ struct SuspectFile {
   std::set<uint32_t> range_shards;
   std::set<ReportedName> names;  // Those whose name-set rows and entries do not match.
   bool has_named_inode = false;
+  bool distrusts_repair = false;  // See FsckOptions::distrusts_repairs.
 };
 
 struct FsckReport {

@@ -148,6 +148,8 @@ Task<Result<uint64_t>> rebuild_derived_rows(AdminClient& admin, FsckOptions opti
     RebuildPass pass(router, std::move(report.suspects), report_change);
     HLFS_CO_TRY(co_await pass.run_rounds());
     change_count += pass.get_change_count();
+    // The former inconsistencies may have misdirected a repair that is still running.
+    options.distrusts_repairs = change_count > 0;
     if (pass.needs_next_scan()) continue;
     proto::ChangeClusterRequest request;
     for (const proto::ShardRecord& shard : snapshot.map->shards()) {

@@ -44,7 +44,7 @@ Status RowChecker::check_blob_references() {
   return {};
 }
 
-Status RowChecker::finish() {
+Status RowChecker::finish(bool distrusts_repairs) {
   HLFS_TRY(check_blob_references());
   ReachabilityChecker reachability(options_);
   std::optional<FileChecker> file;
@@ -52,7 +52,7 @@ Status RowChecker::finish() {
     const uint64_t file_id = decode_integer(key, 0, 8);
     if (!file || file->get_file_id() != file_id) {
       if (file) file->finish();
-      file.emplace(file_id, map_, report_, reachability);
+      file.emplace(file_id, map_, report_, reachability, distrusts_repairs);
     }
     file->add_fact(key, value);
   }));

@@ -18,7 +18,7 @@ class RowChecker {
   // The checkers of different shards may be used in any interleaving.
   ShardChecker create_shard_checker(uint32_t shard) { return {shard, report_, file_facts_, blob_facts_}; }
   // Runs the second pass, after every shard's checker has finished. Fails only if a sort does.
-  Status finish();
+  Status finish(bool distrusts_repairs = false);
 
  private:
   Status check_blob_references();

@@ -351,31 +351,62 @@ TEST_F(RestoreTest, OlderCopyWithDroppedLayoutTableIsRebuilt) {
 }
 
 // A repair that has begun before the rebuild may already have passed an entry that is still outdated.
-TEST_F(RestoreTest, RebuildReliesOnNoRunningRepair) {
-  create_cluster(4);
-  bool is_repair_held = false;
-  cluster_->set_step_hook([&](ProtocolStep step) {
-    is_repair_held |= step.name == "repair.started";
-    return sleep_for(cluster_->get_simulator(), step.name == "repair.started" ? 30s : 0s);
-  });
-  PathClient paths(cluster_->add_client().get_client());
-  ASSERT_OK(cluster_->run_task(paths.write_file("/file", Buffer("content"))));
-  Router& router = cluster_->get_admin().get_router();
-  const auto get_holder = [&](const std::string& name) {
-    return router.make_name_reference(kRootId, name).holder_hint();
-  };
-  for (int index = 0; index < 20; ++index) {
-    const std::string name = fmt::format("link{}", index);
-    if (get_holder(name) != get_holder("file")) ASSERT_OK(cluster_->run_task(paths.link("/file", "/" + name)));
+class RunningRepairTest : public RestoreTest {
+ protected:
+  // Moves a file with many names, and delays its repair.
+  void SetUp() override {
+    create_cluster(4);
+    cluster_->set_step_hook([&](ProtocolStep step) {
+      is_repair_held_ |= step.name == "repair.started";
+      return sleep_for(cluster_->get_simulator(), step.name == "repair.started" ? 30s : 0s);
+    });
+    PathClient paths(cluster_->add_client().get_client());
+    ASSERT_OK(cluster_->run_task(paths.write_file("/file", Buffer("content"))));
+    Router& router = cluster_->get_admin().get_router();
+    const auto get_holder = [&](const std::string& name) {
+      return router.make_name_reference(kRootId, name).holder_hint();
+    };
+    for (int index = 0; index < 20; ++index) {
+      const std::string name = fmt::format("link{}", index);
+      if (get_holder(name) != get_holder("file")) ASSERT_OK(cluster_->run_task(paths.link("/file", "/" + name)));
+    }
+    ASSERT_OK(cluster_->run_task(paths.unlink("/file")));
+    ASSERT_TRUE(cluster_->get_simulator().run_until([&] { return is_repair_held_; }, 1min));
+    run_for(1s);
   }
-  ASSERT_OK(cluster_->run_task(paths.unlink("/file")));
-  ASSERT_TRUE(cluster_->get_simulator().run_until([&] { return is_repair_held; }, 1min));
-  run_for(1s);
+
+  // Returns the number of changes of a rebuild that all shards await.
+  uint64_t force_rebuild() {
+    proto::ChangeClusterRequest change;
+    for (uint32_t shard = 0; shard < 4; ++shard) change.add_shards_to_rebuild(shard);
+    EXPECT_OK(cluster_->run_task(cluster_->get_admin().change_cluster(change)));
+    return cluster_->run_task(cluster_->rebuild_rows()).value();
+  }
+
+  bool is_repair_held_ = false;
+};
+
+TEST_F(RunningRepairTest, RebuildReliesOnNoRunningRepair) {
   EXPECT_EQ(cluster_->run_task(cluster_->rebuild_rows()).value(), 0);
-  proto::ChangeClusterRequest change;
-  for (uint32_t shard = 0; shard < 4; ++shard) change.add_shards_to_rebuild(shard);
-  ASSERT_OK(cluster_->run_task(cluster_->get_admin().change_cluster(change)));
-  EXPECT_GT(cluster_->run_task(cluster_->rebuild_rows()).value(), 0);
+  EXPECT_GT(force_rebuild(), 0);
+  cluster_->set_step_hook({});
+  EXPECT_OK(cluster_->check_convergence());
+}
+
+TEST_F(RunningRepairTest, RebuildOfServingShardsReliesOnNoRepairAfterItsFirstChange) {
+  const ReportedName name{kRootId, "other"};
+  PathClient paths(cluster_->add_client().get_client());
+  ASSERT_OK(cluster_->run_task(paths.write_file("/other", Buffer("content"))));
+  Router& router = cluster_->get_admin().get_router();
+  const ShardId holder{router.make_name_reference(kRootId, name.name).holder_hint()};
+  fsck::ViewTransaction damage(router);
+  ASSERT_OK_AND_ASSIGN(const fsck::LocatedView entries,
+                       cluster_->run_task(damage.read_view(holder, fsck::make_query(FileId{}, {&name, 1}))));
+  entries.view->mutable_names(0)->clear_entry();
+  ASSERT_OK(cluster_->run_task(damage.commit_changes()));
+
+  EXPECT_EQ(cluster_->run_task(cluster_->rebuild_rows()).value(), 1);
+  EXPECT_EQ(force_rebuild(), 0);  // No outdated entry is left.
   cluster_->set_step_hook({});
   EXPECT_OK(cluster_->check_convergence());
 }
