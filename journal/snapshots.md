@@ -75,11 +75,22 @@ of a machine with a load average of 150 to 220. The live runs all came first, so
 
 `snapshot create` took 0.05-0.07 s on the empty cluster and 0.06-0.09 s with these trees, and `snapshot list` 0.05-0.06 s.
 
+The longest call of each second, in ms, under `hlfs bench --rate 300 --workers 128 --threads 2 --seconds 50` with 10 snapshots. All servers, on tmpfs, and the load shared 4 processors
+of a machine with a load average of 300. One run each; every first attempt succeeded.
+
+| Servers (shards) | Seconds with a snapshot | Other seconds | `snapshot create`, ms |
+|---|---|---|---|
+| 16 (128) | 31-92 | 11-87, median 19 | 119-243 |
+| 40 (320) | 112-182 | 19-113, median 44 | 280-373 |
+
+A run with 120 servers at low priority, at a load average of up to 600, gave no figure. Leaders changed throughout it, also that of the map group.
+One snapshot was created, and the next three commands ended after 30 s without a confirmation.
+
 ## Remaining steps
 
 1. Measure the delay of calls with 120 servers on idle processors (target: 250 ms), and the main job with 24 snapshots (target: 10%). The 200 ms of a first attempt are a guess for 960 shards.
    If the cost is too high, save no absence for the rows of files and directories that were born on the shard after the marker.
-2. The campaign has not run with snapshots under ThreadSanitizer.
+2. `snapshot create` waits 2 s for each reply. It misses the failure of a longer attempt, and repeats that with the same pause timeout. The campaign has not run with snapshots under ThreadSanitizer.
 3. A drained shard's remaining saved rows, and inline content, move only with its replicas, without a check of the space.
 4. A forwarded read is background work, and a snapshot's lookup takes three requests when the client guesses the wrong holder. Cache a directory's grants in the client.
 5. Each deletion of a snapshot scans all `RetainedBlob` rows of each shard. Skip that if no interval has ended.

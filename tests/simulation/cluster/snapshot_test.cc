@@ -10,6 +10,7 @@
 #include "history/content.h"
 #include "history/workload/operations.h"
 #include "simulation/background_load.h"
+#include "simulation/cluster/three_voters.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
 #include "support/expected_events.h"
@@ -377,16 +378,16 @@ TEST_F(CutTimeoutTest, ShardThatResumesByItsTimeoutFailsTheAttempt) {
   EXPECT_OK(cluster_.wait_for_snapshot_cleanup());
 }
 
-// Each server's image is from another time, between which files move, and snapshots are created and deleted.
-class SnapshotAfterRestoreTest : public SnapshotTest, public testing::WithParamInterface<int> {
+// Shards return to different earlier times, between which files move, and snapshots are created and deleted.
+class SnapshotAfterLossTest : public SnapshotTest, public testing::WithParamInterface<int> {
  protected:
   static constexpr size_t kFileCount = 12;
-  static constexpr int kVersionCount = 6;
+  static constexpr int kServerCount = 6;
 
-  SnapshotAfterRestoreTest() : SnapshotTest(make_options()) {}
+  SnapshotAfterLossTest() : SnapshotTest(make_options()) {}
 
   static SimulatedClusterOptions make_options() {
-    SimulatedClusterOptions options{.seed = static_cast<uint64_t>(GetParam()), .server_count = 6};
+    SimulatedClusterOptions options{.seed = static_cast<uint64_t>(GetParam()), .server_count = kServerCount};
     options.server.shard.retention_interval = 500ms;
     options.server.replication.flush_interval = 1s;
     return options;
@@ -401,71 +402,97 @@ class SnapshotAfterRestoreTest : public SnapshotTest, public testing::WithParamI
         write_file(fmt::format("/{}", index), make_content(index, version));
     }
   }
-  void restore_staggered_images() {
-    std::vector<std::shared_ptr<const DriveImage>> images(cluster_.get_server_count());
-    for (int version = 0; version < kVersionCount; ++version) {
-      write_version(version);
-      ASSERT_OK(create(std::to_string(version)));
-      if (version == 3) ASSERT_OK(remove("1"));
-      if (version == GetParam() / kVersionCount % kVersionCount) {
-        proto::ChangeClusterRequest change;
-        change.mutable_server_change()->set_server_id(simulator_.generate_integer(0, std::ssize(images) - 1));
-        change.mutable_server_change()->set_weight(6);
-        ASSERT_OK(cluster_.run_task(admin_.change_cluster(change)));
+  void create_version(int version) {
+    write_version(version);
+    ASSERT_OK(create(std::to_string(version)));
+    if (version == 3) ASSERT_OK(remove("1"));
+    proto::ChangeClusterRequest change;
+    change.mutable_server_change()->set_server_id(simulator_.generate_integer(0, kServerCount - 1));
+    change.mutable_server_change()->set_weight(2 + version);
+    ASSERT_OK(cluster_.run_task(admin_.change_cluster(change)));
+    simulator_.run_for(simulator_.generate_duration(1s, 8s));
+  }
+  void repair_and_check_snapshots(AdminClient& admin) {
+    ASSERT_OK(
+        cluster_.run_task(rebuild_derived_rows(admin, {.accepts_missing_files = true}, [](const std::string&) {})));
+    ASSERT_OK(cluster_.check_convergence());
+    // No forward to a lost blob may lead to a new one.
+    PathClient live(cluster_.add_client().get_client());
+    for (int index = 0; index < 50; ++index)
+      ASSERT_OK(cluster_.run_task(live.write_file(fmt::format("/new{}", index), Buffer(std::string(kFileBytes, 'x')))));
+
+    size_t read_count = 0;
+    const proto::SnapshotCatalog catalog = cluster_.run_task(list_snapshots(admin)).value();
+    for (const proto::SnapshotRecord& record : catalog.snapshots()) {
+      PathClient snapshot(cluster_.add_client({.snapshot_name = record.name(), .operation_timeout = 2s}).get_client());
+      if (const auto entries = cluster_.run_task(snapshot.list_directory("/"))) EXPECT_EQ(entries->size(), kFileCount);
+      for (size_t index = 0; index < kFileCount; ++index) {
+        SCOPED_TRACE(fmt::format("snapshot {}, file {}", record.name(), index));
+        const Result<Buffer> content = cluster_.run_task(snapshot.read_file(fmt::format("/{}", index)));
+        if (content) {
+          EXPECT_TRUE(content->get_view() == make_content(index, std::stoi(record.name())));
+          ++read_count;
+        } else {
+          EXPECT_THAT(content.error().code, testing::AnyOf(ErrorCode::kCorruption, ErrorCode::kSnapshotDeleted))
+              << describe_error(content.error());
+        }
       }
-      simulator_.run_for(simulator_.generate_duration(1s, 8s));
-      const size_t index = (GetParam() + version) % images.size();
-      images[index] = cluster_.get_server(index).get_drive().save_image();
     }
-    for (size_t index = 0; index < images.size(); ++index) cluster_.get_server(index).crash();
-    for (size_t index = 0; index < images.size(); ++index)
-      cluster_.get_server(index).get_drive().restore_image(*images[index]);
-    cluster_.heal_faults();
+    EXPECT_GT(read_count, 0);
+
+    ASSERT_OK(cluster_.run_task(create_snapshot(admin, "after")));
+    ASSERT_OK(cluster_.run_task(live.unlink("/new0")));
+    PathClient snapshot = open_snapshot("after");
+    EXPECT_EQ(read_file(snapshot, "/new0"), std::string(kFileBytes, 'x'));
+    ASSERT_OK(cluster_.run_task(delete_snapshot(admin, "after")));
+    for (const proto::SnapshotRecord& record : catalog.snapshots())
+      ASSERT_OK(cluster_.run_task(delete_snapshot(admin, record.name())));
+    EXPECT_OK(cluster_.wait_for_snapshot_cleanup());
   }
 };
 
-TEST_P(SnapshotAfterRestoreTest, ReadsAreRightOrFail) {
-  ASSERT_NO_FATAL_FAILURE(restore_staggered_images());
+// Each server's image is from another time.
+TEST_P(SnapshotAfterLossTest, ReadsAfterARestoreAreRightOrFail) {
+  std::array<std::shared_ptr<const DriveImage>, kServerCount> images;
+  for (int version = 0; version < kServerCount; ++version) {
+    ASSERT_NO_FATAL_FAILURE(create_version(version));
+    const size_t index = (GetParam() + version) % kServerCount;
+    images[index] = cluster_.get_server(index).get_drive().save_image();
+  }
+  for (size_t index = 0; index < kServerCount; ++index) cluster_.get_server(index).crash();
+  for (size_t index = 0; index < kServerCount; ++index)
+    cluster_.get_server(index).get_drive().restore_image(*images[index]);
+  cluster_.heal_faults();
   SimulatedProcess& process = simulator_.add_process("restore");
   AdminClient admin(process, process.get_network(), {cluster_.get_server(0).get_process().get_address()});
   ASSERT_OK(cluster_.run_task(restore_cluster(process, admin)));
-  ASSERT_OK(cluster_.run_task(rebuild_derived_rows(admin, {.accepts_missing_files = true}, [](const std::string&) {})));
-  ASSERT_OK(cluster_.check_convergence());
-  // No forward to a lost blob may lead to a new one.
-  PathClient live(cluster_.add_client().get_client());
-  for (int index = 0; index < 50; ++index)
-    ASSERT_OK(cluster_.run_task(live.write_file(fmt::format("/new{}", index), Buffer(std::string(kFileBytes, 'x')))));
-
-  size_t read_count = 0;
-  const proto::SnapshotCatalog catalog = cluster_.run_task(list_snapshots(admin)).value();
-  for (const proto::SnapshotRecord& record : catalog.snapshots()) {
-    PathClient snapshot(cluster_.add_client({.snapshot_name = record.name(), .operation_timeout = 2s}).get_client());
-    if (const auto entries = cluster_.run_task(snapshot.list_directory("/"))) EXPECT_EQ(entries->size(), kFileCount);
-    for (size_t index = 0; index < kFileCount; ++index) {
-      SCOPED_TRACE(fmt::format("snapshot {}, file {}", record.name(), index));
-      const Result<Buffer> content = cluster_.run_task(snapshot.read_file(fmt::format("/{}", index)));
-      if (content) {
-        EXPECT_TRUE(content->get_view() == make_content(index, std::stoi(record.name())));
-        ++read_count;
-      } else {
-        EXPECT_THAT(content.error().code, testing::AnyOf(ErrorCode::kCorruption, ErrorCode::kSnapshotDeleted))
-            << describe_error(content.error());
-      }
-    }
-  }
-  EXPECT_GT(read_count, 0);
-
-  ASSERT_OK(cluster_.run_task(create_snapshot(admin, "after")));
-  ASSERT_OK(cluster_.run_task(live.unlink("/new0")));
-  PathClient snapshot = open_snapshot("after");
-  EXPECT_EQ(read_file(snapshot, "/new0"), std::string(kFileBytes, 'x'));
-  ASSERT_OK(cluster_.run_task(delete_snapshot(admin, "after")));
-  for (const proto::SnapshotRecord& record : catalog.snapshots())
-    ASSERT_OK(cluster_.run_task(delete_snapshot(admin, record.name())));
-  EXPECT_OK(cluster_.wait_for_snapshot_cleanup());
+  repair_and_check_snapshots(admin);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotAfterRestoreTest, testing::Range(0, 36));
+// One member of a shard lags, and the other two lose their disks.
+TEST_P(SnapshotAfterLossTest, ReadsAfterARecoveryAreRightOrFail) {
+  use_three_voters(cluster_);
+  const ClusterMapHandle map = cluster_.fetch_map().value();
+  const auto& members = map->shards(GetParam() % kServerCount).members();
+  const int lag_version = 2 + GetParam() / kServerCount % 3;
+  for (int version = 0; version <= lag_version; ++version) {
+    if (version == lag_version) cluster_.get_server(members[0]).crash();
+    ASSERT_NO_FATAL_FAILURE(create_version(version));
+  }
+  const std::vector lost_ids{ServerId{members[1]}, ServerId{members[2]}};
+  for (const ServerId id : lost_ids) {
+    cluster_.get_server(id).crash();
+    cluster_.get_server(id).get_drive().wipe();
+  }
+  cluster_.heal_faults();
+  simulator_.run_for(5s);
+  // In some seeds an empty server catches up by itself, and the command refuses it.
+  const auto shards = cluster_.run_task(admin_.recover_without(lost_ids));
+  if (!shards) ASSERT_THAT(shards.error().message, testing::HasSubstr("is up, not lost"));
+  repair_and_check_snapshots(admin_);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotAfterLossTest, testing::Range(0, 18));
 
 class FullDiskSnapshotTest : public SnapshotTest {
  protected:
