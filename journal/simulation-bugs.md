@@ -99,6 +99,21 @@ lost blobs and the stalled client. Run the full campaign after a change of the p
 After the repairs were batched, `repair-ignores-generation` survived the scenarios and 5,000 seeds; the other 36 mutations were
 caught. It had only ever been caught by chance, so `RepairThatArrivesAfterTheNextMoveChangesNoEntry` now delivers the outdated repair directly.
 
+### With five voters
+
+62 of the 122 mutations ran again, among them all of replication, handoffs, moves and transactions that rely on the scenarios or the campaign. The others, mostly of clients or with a unit test, did not run.
+Each ran against 24 seeds and the scenarios first. Six survived that, and one no longer compiled.
+
+| Mutation | Result |
+|---|---|
+| `ignore-reported-logs`, `restart-ignores-learners`, `promote-excluded-learner` | They now name `raft_test`, whose directed tests detect them. The longer campaign was not tried |
+| `accept-later-attested-term` | A reader asks the first follower, which also becomes the successor and then attests nothing. `FollowerOfTheSuccessorDoesNotConfirmTheOldName` detects it with 12 of 12 seeds |
+| `drop-commit-record-early` | Detected at seed 624. `DecisionOutlastsThePartitionOfOneOfTwoParticipants` now detects it with 12 of 12 seeds |
+| `keep-outdated-grant` | Detected at seed 371 |
+| `report-uncommitted-entry-change` | It left a variable unused, and is detected since its repair |
+
+Three mutations first seemed to be detected by a test that [depended on its seed](bugs/simulation-tests-depend-on-seeds.md). Other scenarios detect all three.
+
 ## Cost
 
 A profile of 100 seeds is flat: no function has more than 4%, and the allocator has about 15% in total. Nothing was
