@@ -9,4 +9,4 @@ Status: open
   What it learns about one shard changes no other guess, so each pair of a router and a shard pays once. In 16 s of the second run, the servers' routers counted 48 such interruptions
   (`routing.request_interrupted_by_new_leader`) beside 6,400 operations. After the silent loss of two servers, 200 ms was also the p99 of several later seconds.
 - **Possible fix, not built:** after an interruption, probe at once for each other shard whose guess is that server.
-- **Test:** none. `SlowServerTest` passes; its slow servers answer within 100 ms, before the probes start.
+- **Test:** none. `SlowServerTest` passes with delays of up to 100 ms.

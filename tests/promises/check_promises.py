@@ -217,7 +217,8 @@ def parse_options():
                         help="that join before the first fault")
     parser.add_argument("--faults", nargs="+", choices=fault_injection.FAULT_NAMES, default=fault_injection.FAULT_NAMES,
                         metavar="FAULT", help="the faults of a round")
-    parser.add_argument("--snapshots", action="store_true", help="take and read snapshots during the faults")
+    parser.add_argument("--snapshots", action=argparse.BooleanOptionalAction, default=True,
+                        help="take and read snapshots during the faults")
     parser.add_argument("--preload-mib", type=int, default=0, help="further data; 3000 cause a precopy")
     parser.add_argument("--rounds", type=int, default=1, help="how often each fault occurs")
     parser.add_argument("--seed", type=int, default=1, help="selects the order and the servers of the faults")
