@@ -1,0 +1,82 @@
+# The promises, checked against a record of the clients
+
+A model that wrote no product code listed the promises, recorded what clients sent and received while servers failed under load, and checked the record.
+[independent-check.md](independent-check.md) has the earlier checks.
+
+```sh
+TMPDIR=/dev/shm tests/promises/check_promises.py /tmp/run1 --seed 1 [--preload-mib 3000]
+```
+
+## Method
+
+Seven servers with default settings (five voters, narrow directories) grow to nine. Changes of weights then keep files moving. The clients are two mounts, two library recorders,
+`hlfs.Client`, `hlfs sync`, `hlfs bench` and readers of snapshots. A seed fixes the order of the faults, but not the timing of the processes.
+
+| Faults | Required while they last |
+|---|---|
+| Kill, pause or isolation of two servers; kill of all, after which one stays down; three restarts beside a dead server | Every recorder of a history completes about 200 further operations, without an operator |
+| An old or an empty disk beside a dead server; a partition into halves; a one-way partition; stopped clocks of a server, also of an isolated one; a paused or isolated mount; TCP resets; kill of one | No error and no wrong answer |
+
+A second checker, which an earlier model wrote and which is not in this repository, has its own recorder and its own model of the file system. Its runs add removals, replacements,
+corrupt blobs, packet loss, overlapping faults, a client with a timeout of 700 ms, open files without names and listings of 9,003 names.
+
+All runs had 4 processors of a 32-core machine at load averages of 60 to 300, and their data on a tmpfs. **No latency on this page is a measurement of the product alone.**
+
+@RESULTS@
+
+## The checkers detect violations
+
+| Planted | Result |
+|---|---|
+| In each run, 15 single records are falsified: a link count, content, a listing, a lookup, outdated versions, a former parent, a repeated increment, a lost append, an outdated tree, an error | All rejected in every run that reached this step |
+| A server that recalls no directory lease | Failed after 7 s: an old path resolved after its rename |
+| A server that recalls no write delegation | 580 of 983 opens missed a buffered write, and 958 of 1,031 a mapped store |
+| A move that omits its last changes | The product's own check ended three servers, so this shows nothing about the checker |
+
+## Findings
+
+| Finding | Result |
+|---|---|
+| [A buffered write changed the content and kept the `mtime` of a later write](bugs/buffered-write-keeps-mtime-of-later-write.md). Only the second checker compares these times | @MTIME@ |
+| [Two slow servers raise the p99 five times](bugs/slow-server-stays-guessed-leader.md) | Open |
+| After a growth with 3 GB, `REPLICA_MOVING` lasted 84 and 153 s under this load | No promise. Not analyzed; the processors were saturated |
+| One of the first 65 round trips through `hlfs sync` differed | Probably the test's error: it created files of one size within one tick of the clock, which `sync` is documented to take for equal. That record kept only a digest. The test now waits 20 ms between changes and records the differences, and none has recurred |
+
+## Two failures without an operator
+
+The reproductions ran at `eb74236`. Each has 16 or 20 servers, four mounts and 100 calls per second. None needed an operator, lost a change or had a call fail or take 3 s.
+
+| Scenario | Calls | Longest, s |
+|---|---|---|
+| All servers crash, and one stays dead | 2,035 | 2.5 |
+| One of five domains is lost, and another server restarts 2 s later | 2,442 | 1.2 |
+| Two fail, and one returns | 3,223 | 1.3 |
+| A restart 2 s after a crash | 2,444 | 0.8 |
+| A crash during a reboot | 3,250 | 1.5 |
+| Two consecutive pauses of 8 s | 2,115 | 1.4 |
+
+**Two of the servers die while 8 grow to 11, and stay dead.** `hlfs bench` ran at 600 operations per second beside 1 GB of files; that is not the peak load. The replacement timeout was 20 s instead of 300.
+No call failed, every name was verified, and `fsck --verify-content` was clean.
+
+| Commit | Fault | Longest call, s | p99 before, ms | p99 from 5 to 20 s, ms | p99 in the rebuild, ms | Growth and both rebuilds, s |
+|---|---|---|---|---|---|---|
+| `eb74236` | SIGKILL | 1.46 | 20 | 211 | Not awaited | |
+| `ba25dc8` | SIGSTOP | 1.77 | 5.9 | 69 | 73 | 54 |
+| `ba25dc8` | SIGKILL | 2.00 | 19 | 21 | 168 | 37 |
+
+The limit of 2 s held, once by 1 ms. Twice the steady p99 was **missed** in two of three runs. The moves share the four processors with all servers, and in the first run the p99 of the growth was 162 ms
+in a window that includes the start of the fault, so these runs do not separate the causes.
+
+**Two slow servers of nine:** the p99 after 10 s was 4.9 times the healthy one in both runs at `eb74236`. The target of 1.5 is **missed**.
+
+**Each of seven servers is killed during `cluster set --voters 5`**, at `eb74236`: `REPLICA_MOVING` was reported after each kill, and the change finished 3 to 11 s after it. The 40,008 recorded
+operations were linearizable, no client got an error, and fsck was clean. A first attempt proved nothing: the status lists the intended voters, so it never waited for the change.
+
+## Not checked
+
+- Power loss and real disks: a tmpfs keeps everything through `kill -9`. Full, hung and failing disks, corrupt logs and stores, killed mounts, wall-clock steps, `cluster recover` and upgrades are left to the integration tests.
+- More than 13 servers in a history, separate machines, failure domains other than in one reproduction, and the user's size and rate.
+- Two damaged disks of one shard, which the assumptions exclude. Outages of a mount above 15 s. Users other than root.
+- Files that change between the copies of a rolling backup: only the unchanged archive and fsck are checked. `hlfs sync` with a changing source, a kill or `--part`. `hlfs snapshot restore`, schedules and snapshot mounts.
+- Thousands of workers on one lock, and the expiry of a dead client's lock. The time limits of the documents, except as above.
+- The promises about commands, status, metrics, security, formats and installation, which no record of file operations decides.
