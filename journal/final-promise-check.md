@@ -22,7 +22,42 @@ corrupt blobs, packet loss, overlapping faults, a client with a timeout of 700 m
 
 All runs had 4 processors of a 32-core machine at load averages of 60 to 300, and their data on a tmpfs. **No latency on this page is a measurement of the product alone.**
 
-@RESULTS@
+## The promises
+
+The counts are of the run at `7933a25`.
+
+| Promise | Check | Count | Violations |
+|---|---|---|---|
+| P1 to P4: acknowledged changes survive, link counts are exact, renames are atomic, no answer is wrong, each mutation executes once | The history of the library and both mounts is linearizable, including a final read of everything | 519,156 | 0 |
+| No link is lost, and no file through the unlink of its first name in a move | Files that get a new link and lose their oldest name keep their id, link count and content | 6,141 | 0 |
+| P5: the rebalance finishes, and nothing is misplaced | `rebalance wait`, then `fsck --verify-content --compare-replicas` | 1 | 0 |
+| Every operation is served in a growth, and through two failed servers | No call of a job fails; progress during the faults | 83,736 | 0 |
+| A move keeps `stat`, content, holes and extended attributes | Both links of 160 files are compared with their first description | 3,687 | 0 |
+| Closed content is visible to every later open | Versions of 24 files of 5 MiB | 8,619 | 0 |
+| Write delegations: an open sees another mount's unflushed write; and its mapped store | Versions | 3,659; 3,534 | 0 |
+| Write delegations: an `mtime` that is set after a write stays | | 1,969 | 0 |
+| Leases on demand: a path follows a directory's move; so does `..` of a held directory | Also after 4 s without use | 9,148; 1,752 | 0 |
+| Locks exclude | A counter under `flock` on both mounts and the library | 6,433 | 0 |
+| Appends occur once and in order | The final log | 7,192 | 0 |
+| `hlfs sync` keeps content, hard links, modes, times and extended attributes | Import and export of a changed tree | 236 | 0 |
+| A snapshot equals one state between its request and its reply, and keeps it | Four modeled trees have their states of one common instant; read at once, and again later | 212 | 0 |
+| A snapshot's link counts are exact | Names are counted in the trees of the random workloads | 636 | 0 |
+| `cluster restore`: copies wait for it; the state equals the backup; former clients fail; no id repeats; a rolling backup keeps unchanged files | In the six other runs | 12 restores | 0 |
+
+## Earlier runs
+
+No history was rejected, and no job saw a violation, except as under [Findings](#findings).
+
+| Code | Faults | Operations in the history | Checks of the jobs | Remark |
+|---|---|---|---|---|
+| `eb74236` | 15 | 187,391 | 35,224 | |
+| Snapshots, before their merge | 15 | 219,203 | 51,526 | 19 snapshots |
+| Delayed appends, not adopted | 15 | 159,098 | 31,232 | |
+| One scheduler for each server, before its merge | 15 | 216,322 | 47,412 | |
+| The same | 6 | 251,901 | 56,988 | 3 GB more; four faults during the precopy |
+| Marker queries without heartbeats, before their merge | 15 | 188,553 | 36,185 | |
+| `7933a25` | 15 | 519,156 | 136,958 | 3 GB more; five faults during the precopy; 106 snapshots. Ended before the restores, to save memory |
+| `ba25dc8`, second checker | 19 | 173,502 | 88,118 | 5 joins and 3 removals; one violation |
 
 ## The checkers detect violations
 
@@ -37,9 +72,10 @@ All runs had 4 processors of a 32-core machine at load averages of 60 to 300, an
 
 | Finding | Result |
 |---|---|
-| [A buffered write changed the content and kept the `mtime` of a later write](bugs/buffered-write-keeps-mtime-of-later-write.md). Only the second checker compares these times | @MTIME@ |
+| [A buffered write changed the content and kept the `mtime` of a later write](bugs/buffered-write-keeps-mtime-of-later-write.md). Only the second checker compares these times | Fixed in `3123f4d` |
 | [Two slow servers raise the p99 five times](bugs/slow-server-stays-guessed-leader.md) | Open |
-| After a growth with 3 GB, `REPLICA_MOVING` lasted 84 and 153 s under this load | No promise. Not analyzed; the processors were saturated |
+| After a growth with 3 GB, the cluster took up to 219 s after a fault to become healthy | No promise. Changes of weights were moving replicas, at about 30 MB/s on saturated processors |
+| `..` of a held directory failed with `ESTALE` in 77 of 1,829 calls at `7933a25`, at a load average of 300 | Documented for a late mount, so the checker permits it. It never named the former parent |
 | One of the first 65 round trips through `hlfs sync` differed | Probably the test's error: it created files of one size within one tick of the clock, which `sync` is documented to take for equal. That record kept only a digest. The test now waits 20 ms between changes and records the differences, and none has recurred |
 
 ## Two failures without an operator
