@@ -32,6 +32,8 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [raft-recovery](raft-recovery.md) | A restarted replica asks every voter, because its disk may be old | The wait for a member that is down, by [member-exclusion](member-exclusion.md) |
 | [member-exclusion](member-exclusion.md) | A member that is down loses its vote | |
 | [five-voters](five-voters.md) | Five voters, three of which hold blobs | |
+| [cheaper-followers](cheaper-followers.md) | What five voters cost, and why appends to metadata members are not delayed | |
+| [unconfirmed-cleanup-replies](unconfirmed-cleanup-replies.md) | Marker queries and orphan lists need no round of heartbeats | |
 | [history-id](history-id.md) | One history id and an explicit restore | |
 | [rebuild-of-derived-rows](rebuild-of-derived-rows.md) | Derived rows are rebuilt after an accepted data loss | |
 | [failover](failover.md) | A new leader waits only for the leases that outlast the election | |
@@ -52,6 +54,7 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [rebalance-pacing](rebalance-pacing.md) | The queue delay of links and disks paces blobs, and the clients' latency paces batches of metadata | The blob throttles and fixed rates of parts 2 and 4, by part 1. The CPU affinity of part 3 was deleted |
 | [background-scheduler](background-scheduler.md) | Not adopted yet: one scheduler for all shards of a server | |
 | [precopy](precopy.md) | New servers receive the blobs of a growth before they own a name | |
+| [precopy-rate](precopy-rate.md) | The shards of a server share one transit limit | |
 | [flow-control](flow-control.md) | The receiver admits requests and transfers | An upload's wait for every replica, by [write-latency](write-latency.md) |
 
 ## Storage
@@ -67,6 +70,7 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [retention-until-flush](retention-until-flush.md) | Deleted blobs and moved files stay until a flush | |
 | [data-path](data-path.md) | The disk's latency paces large writes | |
 | [resource-exhaustion](resource-exhaustion.md) | Servers reserve inodes and descriptors | |
+| [snapshots](snapshots.md) | A snapshot is a cut in three rounds, and its saved rows are ordinary rows | |
 
 ## Clients and their caches
 
@@ -99,6 +103,9 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [mount-request-cost](mount-request-cost.md) | The profile of a mount without kernel caches, and what made it cheaper | |
 | [mount-throughput](mount-throughput.md) | Tuning for peak throughput through mounts | Its entry timeouts and its polling, as above |
 | [mutation-round-trips](mutation-round-trips.md) | Fewer serial requests for a mutation through a mount | Its predictions, by [the kernel's checks](bugs/mount-skips-permission-checks.md) |
+| [reads-within-a-call](reads-within-a-call.md) | A system call repeats none of its own reads | |
+| [early-operand-lookup](early-operand-lookup.md) | The lookup of a path's last name overlaps the kernel's walk | |
+| [call-roofline](call-roofline.md) | Each kind of call in kernel requests, round trips, syncs and CPU time | |
 
 ## Network and CPU time
 
@@ -142,3 +149,6 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [one-machine-figures](one-machine-figures.md) | Every run beside 0.1.0 and GlusterFS on one machine, and the losses of the mounts and the library with small files |
 | [main-job-figures](main-job-figures.md) | Every run of the workflow benchmark on up to 250 machines, with each target and its limit |
 | [five-voter-figures](five-voter-figures.md) | The main job on one machine, before and with five voters |
+| [scale-runs](scale-runs.md) | The main job on separate machines with five voters |
+| [newcomer-check](newcomer-check.md) | Installing, growing and repairing a cluster from the manual alone |
+| [compatibility-check](compatibility-check.md) | The data and the examples of earlier releases |
