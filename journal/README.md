@@ -51,8 +51,8 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 
 | Entry | Decision | Superseded |
 |---|---|---|
-| [rebalance-pacing](rebalance-pacing.md) | The queue delay of links and disks paces blobs, and the clients' latency paces batches of metadata | The blob throttles and fixed rates of parts 2 and 4, by part 1. The CPU affinity of part 3 was deleted |
-| [background-scheduler](background-scheduler.md) | Not adopted yet: one scheduler for all shards of a server | |
+| [rebalance-pacing](rebalance-pacing.md) | The queue delay of links and disks paces blobs, and the clients' latency paces batches of metadata | The blob throttles and fixed rates of parts 2 and 4, by part 1; the shards' throttles, by [background-scheduler](background-scheduler.md). The CPU affinity of part 3 was deleted |
+| [background-scheduler](background-scheduler.md) | One scheduler paces the handoffs, moves and repairs of all shards of a server | |
 | [precopy](precopy.md) | New servers receive the blobs of a growth before they own a name | |
 | [precopy-rate](precopy-rate.md) | The shards of a server share one transit limit | |
 | [flow-control](flow-control.md) | The receiver admits requests and transfers | An upload's wait for every replica, by [write-latency](write-latency.md) |
