@@ -98,6 +98,8 @@ Task<Status> recall_holders(NamespaceShard& shard, Request& request, FileId file
   co_await request.rows.wait_until_committed();  // The holders observe the attributes.
   const std::vector<Status> statuses = co_await wait_for_all(std::move(recalls));
   for (const Status& status : statuses) HLFS_CO_TRY(status);
+  // The holders may have sent their writes to a successor, which the attestations at the request's start cannot show.
+  co_await shard.leadership.confirm_term();
   co_return Status{};
 }
 

@@ -85,6 +85,35 @@ TEST_P(StoppedLeaderScenario, ReadSeesAnAppend) {
   EXPECT_EQ(expect_success(make_read(file_id_, 0, 2000)).length(), 1010);
 }
 
+// The followers attest the open before the election, and the recalled write goes to the successor.
+TEST_P(StoppedLeaderScenario, OpenSeesAWriteThatItsRecallHasSentToTheSuccessor) {
+  has_complete_history_ = false;
+  SimulatedClient& writer = cluster_.add_client({.write_back_delay = 1min});
+  ASSERT_OK_AND_ASSIGN(const auto written_file, cluster_.run_task(writer.get_client().open_file(file_id_)));
+  written_file->require_delegation(proto::DELEGATION_MODE_BUFFERING);
+  ASSERT_OK(cluster_.run_task(written_file->acquire_delegation()));
+  ASSERT_OK_AND_ASSIGN(const auto cached_file, cluster_.run_task(client_.get_client().open_file(file_id_)));
+  ASSERT_OK(cluster_.run_task(cached_file->read(0, 7)));
+  ASSERT_OK(cluster_.run_task(written_file->write(0, Buffer("written"))));
+  writer.get_process().pause();
+  std::optional<Result<std::unique_ptr<OpenFile>>> file;
+  TaskScope scope;
+  scope.spawn(store_result(client_.get_client().open_file(file_id_), file));
+  simulator_.run_for(50ms);
+  ASSERT_FALSE(file);
+
+  disconnect_leader_from_servers();
+  for (SimulatedProcess* process : {&leader_, &client_.get_process()}) process->pause(PauseMode::kStoppedClocks);
+  simulator_.run_for(2s);
+  writer.get_process().resume();
+  ASSERT_OK(cluster_.run_task(written_file->flush()));
+  simulator_.run_for(10ms);
+  for (SimulatedProcess* process : {&leader_, &client_.get_process()}) process->resume();
+  ASSERT_TRUE(simulator_.run_until([&] { return file.has_value(); }, 1min));
+  ASSERT_OK(*file);
+  EXPECT_EQ(cluster_.run_task(file->value()->read(0, 7)).value().get_view(), "written");
+}
+
 TEST_P(StoppedLeaderScenario, CreateOfTheOldNameGetsNoUnloggedError) {
   rename_at_successor();
   EXPECT_NE(create_file(old_name_), file_id_);
