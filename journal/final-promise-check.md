@@ -20,29 +20,33 @@ Seven servers with default settings (five voters, narrow directories) grow to ni
 A second checker, which an earlier model wrote and which is not in this repository, has its own recorder and its own model of the file system. Its runs add removals, replacements,
 corrupt blobs, packet loss, overlapping faults, a client with a timeout of 700 ms, open files without names and listings of 9,003 names.
 
-All runs had 4 processors of a 32-core machine at load averages of 60 to 300, and their data on a tmpfs. **No latency on this page is a measurement of the product alone.**
+All runs had 4 processors of a 32-core machine at load averages of 60 to 390, and their data on a tmpfs. **No latency on this page is a measurement of the product alone.**
 
 ## The promises
 
-The counts are of the run at `7933a25`.
+The counts are the sums of seeds 9 and 10 on the final product code, that of `e1bf95a`. They had 30 faults, 21 of which began during a rebalance, and 119 snapshots. The servers counted at least
+6,212 moves, 209 links during a move (151 on a third server), 53 renames during a move and 553 just after one, and 5,584 refusals of an outdated layout.
 
 | Promise | Check | Count | Violations |
 |---|---|---|---|
-| P1 to P4: acknowledged changes survive, link counts are exact, renames are atomic, no answer is wrong, each mutation executes once | The history of the library and both mounts is linearizable, including a final read of everything | 519,156 | 0 |
-| No link is lost, and no file through the unlink of its first name in a move | Files that get a new link and lose their oldest name keep their id, link count and content | 6,141 | 0 |
-| P5: the rebalance finishes, and nothing is misplaced | `rebalance wait`, then `fsck --verify-content --compare-replicas` | 1 | 0 |
-| Every operation is served in a growth, and through two failed servers | No call of a job fails; progress during the faults | 83,736 | 0 |
-| A move keeps `stat`, content, holes and extended attributes | Both links of 160 files are compared with their first description | 3,687 | 0 |
-| Closed content is visible to every later open | Versions of 24 files of 5 MiB | 8,619 | 0 |
-| Write delegations: an open sees another mount's unflushed write; and its mapped store | Versions | 3,659; 3,534 | 0 |
-| Write delegations: an `mtime` that is set after a write stays | | 1,969 | 0 |
-| Leases on demand: a path follows a directory's move; so does `..` of a held directory | Also after 4 s without use | 9,148; 1,752 | 0 |
-| Locks exclude | A counter under `flock` on both mounts and the library | 6,433 | 0 |
-| Appends occur once and in order | The final log | 7,192 | 0 |
-| `hlfs sync` keeps content, hard links, modes, times and extended attributes | Import and export of a changed tree | 236 | 0 |
-| A snapshot equals one state between its request and its reply, and keeps it | Four modeled trees have their states of one common instant; read at once, and again later | 212 | 0 |
-| A snapshot's link counts are exact | Names are counted in the trees of the random workloads | 636 | 0 |
-| `cluster restore`: copies wait for it; the state equals the backup; former clients fail; no id repeats; a rolling backup keeps unchanged files | In the six other runs | 12 restores | 0 |
+| P1 to P4: acknowledged changes survive, link counts are exact, renames are atomic, no answer is wrong, each mutation executes once | The history of the library and both mounts is linearizable, including a final read of everything | 353,873 | 0 |
+| No link is lost, and no file through the unlink of its first name in a move | Files that get a new link and lose their oldest name keep their id, link count and content | 4,251 | 0 |
+| P5: the rebalance finishes, and nothing is misplaced | `rebalance wait`, then `fsck --verify-content --compare-replicas` | 2 | 0 |
+| Every operation is served in a growth, and through two failed servers | No call of a job fails, except `..` (see below); progress during the faults | 60,461 | 0 |
+| A move keeps `stat`, content, holes and extended attributes | Both links of 160 files are compared with their first description | 4,181 | 0 |
+| Closed content is visible to every later open | Versions of 24 files of 5 MiB | 6,232 | 0 |
+| Write delegations: an open sees another mount's unflushed write; and its mapped store | Versions | 2,405; 2,287 | 0 |
+| Write delegations: an `mtime` that is set after a write stays | | 1,317 | 0 |
+| Leases on demand: a path follows a directory's move; so does `..` of a held directory | Also after 4 s without use | 7,400; 1,349 | 0 |
+| Locks exclude | A counter under `flock` on both mounts and the library | 4,040 | 0 |
+| Appends occur once and in order | The final log, before and after the restore | 9,760 | 0 |
+| `hlfs sync` keeps content, hard links, modes, times and extended attributes | Import and export of a changed tree | 150 | 0 |
+| A snapshot equals one state between its request and its reply, and keeps it | Four modeled trees have their states of one common instant; read at once, and again later | 262 | 0 |
+| A snapshot's link counts are exact | Names are counted in the trees of the random workloads | 786 | 0 |
+| `cluster restore`: copies wait for it; the state equals the backup; former clients fail; no id repeats; a rolling backup keeps unchanged files | The final reads of the jobs and the snapshots are repeated; fsck | 4 restores | 0 |
+
+The second checker ran on the same code, with 16 faults, one join, two removals and 13 changes of weights. It found no violation in 179,048 library calls and 84,845 checks of paths,
+which include 47 open files without names, 456 large listings and 2,525 comparisons of `mtime` order.
 
 ## Earlier runs
 
@@ -74,22 +78,22 @@ No history was rejected, and no job saw a violation, except as under [Findings](
 |---|---|
 | [A buffered write changed the content and kept the `mtime` of a later write](bugs/buffered-write-keeps-mtime-of-later-write.md). Only the second checker compares these times | Fixed in `3123f4d` |
 | [Two slow servers raise the p99 five times](bugs/slow-server-stays-guessed-leader.md) | Open |
-| After a growth with 3 GB, the cluster took up to 219 s after a fault to become healthy | No promise. Changes of weights were moving replicas, at about 30 MB/s on saturated processors |
-| `..` of a held directory failed with `ESTALE` in 77 of 1,829 calls at `7933a25`, at a load average of 300 | Documented for a late mount, so the checker permits it. It never named the former parent |
+| After a growth with 3 GB, the cluster took up to 219 s after a fault to become healthy | No promise. Changes of weights were moving replicas, at about 30 MB/s on saturated processors. Without the 3 GB it took up to 121 s at a load average of 390, with a passing `REPLICA_BLOCKED` whose cause was not captured |
+| `..` of a held directory failed with `ESTALE` in 103 of 1,452 calls on the final code, whose directory moves about once a second | Documented for a late mount, so the checker permits it. It never named the former parent |
 | One of the first 65 round trips through `hlfs sync` differed | Probably the test's error: it created files of one size within one tick of the clock, which `sync` is documented to take for equal. That record kept only a digest. The test now waits 20 ms between changes and records the differences, and none has recurred |
 
 ## Two failures without an operator
 
-The reproductions ran at `eb74236`. Each has 16 or 20 servers, four mounts and 100 calls per second. None needed an operator, lost a change or had a call fail or take 3 s.
+The six reproductions passed at `eb74236` and at `e1bf95a`; the table has the latter. Each has 16 or 20 servers, four mounts and 100 calls per second. None needed an operator, lost a change or had a call fail or take 3 s.
 
 | Scenario | Calls | Longest, s |
 |---|---|---|
-| All servers crash, and one stays dead | 2,035 | 2.5 |
-| One of five domains is lost, and another server restarts 2 s later | 2,442 | 1.2 |
-| Two fail, and one returns | 3,223 | 1.3 |
-| A restart 2 s after a crash | 2,444 | 0.8 |
-| A crash during a reboot | 3,250 | 1.5 |
-| Two consecutive pauses of 8 s | 2,115 | 1.4 |
+| All servers crash, and one stays dead | 2,047 | 2.7 |
+| One of five domains is lost, and another server restarts 2 s later | 2,473 | 1.3 |
+| Two fail, and one returns | 3,233 | 1.5 |
+| A restart 2 s after a crash | 2,447 | 0.6 |
+| A crash during a reboot | 3,251 | 1.5 |
+| Two consecutive pauses of 8 s | 2,113 | 1.4 |
 
 **Two of the servers die while 8 grow to 11, and stay dead.** `hlfs bench` ran at 600 operations per second beside 1 GB of files; that is not the peak load. The replacement timeout was 20 s instead of 300.
 No call failed, every name was verified, and `fsck --verify-content` was clean.
@@ -103,6 +107,8 @@ No call failed, every name was verified, and `fsck --verify-content` was clean.
 The limit of 2 s held, once by 1 ms. Twice the steady p99 was **missed** in two of three runs. The moves share the four processors with all servers, and in the first run the p99 of the growth was 162 ms
 in a window that includes the start of the fault, so these runs do not separate the causes.
 
+In the histories, whose load is heavier, the longest library call around the loss of two servers took 1.1 to 5.2 s, and the longest call of a mount 6.6 s.
+
 **Two slow servers of nine:** the p99 after 10 s was 4.9 times the healthy one in both runs at `eb74236`. The target of 1.5 is **missed**.
 
 **Each of seven servers is killed during `cluster set --voters 5`**, at `eb74236`: `REPLICA_MOVING` was reported after each kill, and the change finished 3 to 11 s after it. The 40,008 recorded
@@ -114,5 +120,6 @@ operations were linearizable, no client got an error, and fsck was clean. A firs
 - More than 13 servers in a history, separate machines, failure domains other than in one reproduction, and the user's size and rate.
 - Two damaged disks of one shard, which the assumptions exclude. Outages of a mount above 15 s. Users other than root.
 - Files that change between the copies of a rolling backup: only the unchanged archive and fsck are checked. `hlfs sync` with a changing source, a kill or `--part`. `hlfs snapshot restore`, schedules and snapshot mounts.
+- On the final code: a precopy, the two deaths in a growth, the slow servers and the change of the voter count. They ran on the commits named above.
 - Thousands of workers on one lock, and the expiry of a dead client's lock. The time limits of the documents, except as above.
 - The promises about commands, status, metrics, security, formats and installation, which no record of file operations decides.
