@@ -39,3 +39,14 @@ of its series. None occurred on the tmpfs, so the guess is that the disk stalls,
 the disk's latency. The tmpfs series followed the host's contention, and ranks neither build.
 
 Leases on demand were expected to remove most of the p99. No such gain is visible here. Next: the new build with three voters, and the syncs per mutation.
+
+## Three and five voters in one build
+
+`03e5bc6`, three alternating runs. The host was contended in three of the six. [round-figures.md](round-figures.md) has later builds.
+
+| | Three voters | Five |
+|---|---|---|
+| Mutation p99 before the growth, ms | 11, 11, 12 | 13, 119, 12 |
+| Mutation p99 in the growth, ms | 20, 22, 54 | 39, 37, 49 |
+| Moved files per new server, MB/s | 18.9, 28.8, 22.7 | 22.6, 16.4, 21.0 |
+| Cores of the servers | 3.9, 3.9, 4.4 | 7.0, 7.3, 6.2 |
