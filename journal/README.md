@@ -104,7 +104,7 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [mount-throughput](mount-throughput.md) | Tuning for peak throughput through mounts | Its entry timeouts and its polling, as above |
 | [mutation-round-trips](mutation-round-trips.md) | Fewer serial requests for a mutation through a mount | Its predictions, by [the kernel's checks](bugs/mount-skips-permission-checks.md) |
 | [reads-within-a-call](reads-within-a-call.md) | A system call repeats none of its own reads | |
-| [early-operand-lookup](early-operand-lookup.md) | The lookup of a path's last name overlaps the kernel's walk | |
+| [early-operand-lookup](early-operand-lookup.md) | Removed: the lookup of a path's last name during the kernel's walk | |
 | [call-roofline](call-roofline.md) | Each kind of call in kernel requests, round trips, syncs and CPU time | |
 
 ## Network and CPU time
@@ -149,6 +149,9 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [one-machine-figures](one-machine-figures.md) | Every run beside 0.1.0 and GlusterFS on one machine, and the losses of the mounts and the library with small files |
 | [main-job-figures](main-job-figures.md) | Every run of the workflow benchmark on up to 250 machines, with each target and its limit |
 | [five-voter-figures](five-voter-figures.md) | The main job on one machine, before and with five voters |
+| [round-figures](round-figures.md) | One machine: the main job and the pipeline mix beside 0.2.0, MooseFS and GlusterFS |
+| [client-count-scaling](client-count-scaling.md) | What grows with the number of clients, in the simulator |
+| [final-promise-check](final-promise-check.md) | The promises, checked again with five voters, delegations and snapshots |
 | [scale-runs](scale-runs.md) | The main job on separate machines with five voters |
 | [newcomer-check](newcomer-check.md) | Installing, growing and repairing a cluster from the manual alone |
 | [compatibility-check](compatibility-check.md) | The data and the examples of earlier releases |

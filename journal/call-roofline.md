@@ -54,7 +54,7 @@ The last column is computed from the steps above, with 15 µs of CPU time for K,
 
 ## What was changed
 
-[Repeated reads within a call](reads-within-a-call.md) are gone, and the [last lookup is sent early](early-operand-lookup.md). The directory at which an absolute path
+[Repeated reads within a call](reads-within-a-call.md) are gone. An [early last lookup](early-operand-lookup.md) was built and removed. The directory at which an absolute path
 enters the mount is first tried at the previous path's depth: 6 system calls instead of 18 for a mount point at depth 5. That search was 2.7% of the profile, and its gain was not timed.
 
 All together, in two alternating pairs of the run above on a tmpfs, at load averages over 150: the mount took 660 and 602 µs per call before and 611 and 565 after,

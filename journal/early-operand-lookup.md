@@ -1,5 +1,8 @@
 # The early lookup of a path's last name
 
+**Removed,** because of the outdated answer that [remains](#design). That case is contrived, but 0.2.0 lacks it, and busy processors gain nothing.
+Commits `939c600` and `03a8142` have the mechanism. The figures of `ba25dc8`, `e10db8b` and `17290f9` in other entries include it.
+
 ## Problem
 
 Leases answer a path's directories, but the kernel needs [two requests of 50 µs](call-roofline.md) for each. Only then did the mount send the lookup of the last name.

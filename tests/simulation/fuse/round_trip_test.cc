@@ -453,24 +453,12 @@ class DeepPathTest : public RoundTripTest {
     request_interval_ = kRoundTrip / 4;
   }
 
-  // Returns after the servers have answered the early lookup.
+  // Returns two round trips after the resolution of the last name's directory.
   Operand begin_stat(const std::string& path) {
     begin_call({SYS_newfstatat}, {path});
     const Operand operand = resolve_parent(path);
     cluster_.get_simulator().run_for(2 * kRoundTrip);
     return operand;
-  }
-  // Returns the duration of the lookup of the last name.
-  Duration measure_last_lookup(SystemCall call, const std::vector<std::string>& paths) {
-    begin_call(call, paths);
-    std::vector<Operand> operands;
-    operands.reserve(paths.size());
-    for (const std::string& path : paths) operands.push_back(resolve_parent(path));
-    if (call.may_create_file()) check_permission(operands[0].parent_id);
-    cluster_.get_simulator().run_for(kRoundTrip / 4);
-    const Instant start_time = cluster_.get_simulator().get_time();
-    for (const Operand& operand : operands) resolve_name(operand);
-    return cluster_.get_simulator().get_time() - start_time;
   }
   // Plays a stat of a symbolic link to `target` in kDirectory, up to its READLINK. Returns the path's directories.
   std::vector<NodeId> follow_symlink(const std::string& name, const std::string& target) {
@@ -498,23 +486,7 @@ class DeepPathTest : public RoundTripTest {
   const Caller other_caller_{.user_id = 1000, .thread_id = 101};
 };
 
-TEST_F(DeepPathTest, LastLookupOverlapsTheResolutionOfItsDirectory) {
-  const ExpectedEvents events{"fuse.operand_looked_up_early"};
-  const std::string file = kDirectory + "/file";
-  const std::string missing = kDirectory + "/missing";
-  const std::vector<std::pair<SystemCall, std::vector<std::string>>> calls{
-      {{SYS_newfstatat}, {missing}},
-      {{SYS_unlinkat}, {file}},
-      {{SYS_openat, {0, 0, O_CREAT | O_WRONLY}}, {missing}},
-      {{SYS_renameat2}, {file, missing}}};
-  for (const auto& [call, paths] : calls) {
-    int overlap_count = 0;
-    for (int round = 0; round < 10; ++round) overlap_count += measure_last_lookup(call, paths) == 0ns ? 1 : 0;
-    EXPECT_GE(overlap_count, 8) << call.number;
-  }
-}
-
-TEST_F(DeepPathTest, EarlyLookupsAddNoRequest) {
+TEST_F(DeepPathTest, EachOperandTakesOneLookup) {
   const std::string path = kDirectory + "/output";
   const auto count_lookups = [&](const std::function<void()>& call) { return count_requests(call)["lookup"]; };
   EXPECT_EQ(count_lookups([&] { create_file(path); }), 1);
@@ -525,7 +497,7 @@ TEST_F(DeepPathTest, EarlyLookupsAddNoRequest) {
 }
 
 // The first call ends before its last lookup, as after the denial of a security module.
-TEST_F(DeepPathTest, EarlyLookupDoesNotAnswerALaterCall) {
+TEST_F(DeepPathTest, LastLookupIsCurrentAfterAnUnfinishedCall) {
   for (const bool starts_in_parent : {false, true}) {
     const std::string path = kDirectory + (starts_in_parent ? "/first" : "/second");
     Operand operand = begin_stat(path);
@@ -542,7 +514,7 @@ TEST_F(DeepPathTest, EarlyLookupDoesNotAnswerALaterCall) {
 }
 
 // The first call leaves the mount at /work/task/a, and the second one starts in the covered directory.
-TEST_F(DeepPathTest, EarlyLookupDoesNotAnswerACallBelowAMountPoint) {
+TEST_F(DeepPathTest, LastLookupIsCurrentBelowAMountPoint) {
   const std::string path = kDirectory + "/new";
   begin_call({SYS_newfstatat}, {path});
   const NodeId covered_id = resolve_path("/work/task/a").node_id;
@@ -555,8 +527,7 @@ TEST_F(DeepPathTest, EarlyLookupDoesNotAnswerACallBelowAMountPoint) {
   EXPECT_NE(resolve_name({parent_id, "new"}).node_id, 0);
 }
 
-TEST_F(DeepPathTest, EarlyLookupYieldsToChangesOfThisMount) {
-  const ExpectedEvents events{"fuse.early_operand_overtaken"};
+TEST_F(DeepPathTest, LastLookupSeesChangesOfThisMount) {
   const std::string path = kDirectory + "/new";
   const auto lookup_attributes = [&](const Operand& operand) {
     return cluster_.run_task(file_system_.get_name_lookup().lookup(caller_, operand.parent_id, operand.name))

@@ -4,7 +4,6 @@
 
 #include <memory>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "client/client.h"
@@ -12,11 +11,6 @@
 #include "fuse/nodes/node_table.h"
 
 namespace hlfs {
-
-// Predicts the directory of the last component of `other_path` from `parent`, which is that of `path`. Ascends to the
-// end of their common prefix, and descends through the kernel's entries. Neither may be empty. May return null.
-const Node* find_other_parent(NodeTable& nodes, const Node& parent, std::vector<std::string_view> path,
-                              std::vector<std::string_view> other_path);
 
 // Destroying it cancels the request.
 class EarlyTargetLookup {
@@ -28,7 +22,6 @@ class EarlyTargetLookup {
                                                          const std::string& name, const SystemCall& call,
                                                          const std::vector<std::string>& paths, LeaseUse& use);
 
-  NodeId get_parent_id() const { return parent_id_; }
   const EntryName& get_name() const { return name_; }
   const std::vector<std::string>& get_paths() const { return paths_; }
   // The leases that were added to `use`, from the root downward.
@@ -39,7 +32,6 @@ class EarlyTargetLookup {
  private:
   Task<> send_lookup(Client& client, LookupOptions options);
 
-  NodeId parent_id_ = 0;
   EntryName name_;
   std::vector<std::string> paths_;
   std::vector<DirectoryLease> leases_;

@@ -268,34 +268,6 @@ Task<bool> LeasedPaths::is_missing_target(uint32_t thread_id, Walk& walk, const 
   co_return walk.paths == target->get_paths() && co_await target->is_missing();
 }
 
-Task<> LeasedPaths::start_operand_lookup(uint32_t thread_id, Walk& walk, NodeId parent_id, LookupOptions options) {
-  co_await read_paths(thread_id, walk);
-  const Node* directory = nodes_.find_entry(parent_id, walk.steps.back().name.name);
-  walk.operand_lookup.reset();
-  if (directory == nullptr || directory->file_id != walk.steps.back().directory_id) co_return;
-  walk.operand_lookup = EarlyOperandLookup::start_lookup(client_, nodes_, *directory, walk.call, *walk.paths,
-                                                         walk.steps, walk.use, options);
-  // The loop sends its messages only when no request is queued, and a caller on its processor always has the next one.
-  if (walk.operand_lookup) co_await sleep_for(client_.get_runtime(), 0s);
-}
-
-Task<std::optional<Result<Attributes>>> LeasedPaths::take_operand(uint32_t thread_id, Walk& walk, const Node& parent,
-                                                                  const std::string& name) {
-  const std::shared_ptr<EarlyOperandLookup> operand = std::exchange(walk.operand_lookup, {});
-  if (!operand || !operand->matches(parent, name, walk.steps)) co_return std::nullopt;
-  // The call may have left the mount at a mount point, and a later one may have started in the covered directory.
-  if (co_await processes_.read_call(thread_id) != walk.call) co_return std::nullopt;
-  walk.paths.reset();
-  co_await read_paths(thread_id, walk);
-  if (walk.paths != operand->get_paths()) co_return std::nullopt;
-  std::optional<Result<Attributes>> file = co_await operand->take_result();
-  if (!file) co_return file;
-  walk.use = {};
-  walk.steps.clear();
-  walk.target_lookup = *file ? operand->take_target_lookup() : nullptr;
-  co_return file;
-}
-
 Task<Result<Attributes>> LeasedPaths::lookup_with_leases(uint32_t thread_id, Walk& walk, const Node& parent,
                                                          const EntryName& name, LookupOptions options) {
   LeaseUse ignored_use;
@@ -304,12 +276,9 @@ Task<Result<Attributes>> LeasedPaths::lookup_with_leases(uint32_t thread_id, Wal
     if (const DirectoryLease* lease = client_.use_lease(name, walk.use)) {
       count_event<"fuse.lookup_from_lease">();
       walk.steps.emplace_back(lease->name, lease->attributes);
-      Result<Attributes> directory = lease->attributes;
-      if (walk.walked_names.empty()) co_await start_operand_lookup(thread_id, walk, parent.id, options);
-      co_return directory;
+      co_return lease->attributes;
     }
   }
-  if (auto operand = co_await take_operand(thread_id, walk, parent, name.name)) co_return std::move(*operand);
   if (co_await is_missing_target(thread_id, walk, name)) {
     count_event<"fuse.target_looked_up_early">();
     walk.use = {};
@@ -347,10 +316,6 @@ Task<Result<Attributes>> LeasedPaths::get_directory_attributes(const Caller& cal
                          co_await processes_.read_call(caller.thread_id) == walk->call;
   is_search |= is_ascent;
   if (!is_search) {
-    // This may begin another call, unless it is the check of may_o_create.
-    if (walk->operand_lookup &&
-        !(walk->call.may_create_file() && walk->operand_lookup->get_parent_id() == directory.id))
-      walk->operand_lookup.reset();
     walk->may_have_crossed_mount |= found_id != 0 && found_id != directory.file_id && !walk->call.changes_name();
     co_await identify_call(caller.thread_id, *walk);
     co_await read_paths(caller.thread_id, *walk);
@@ -403,7 +368,6 @@ Task<Result<Attributes>> LeasedPaths::get_directory_attributes(const Caller& cal
 
 Task<Result<Attributes>> LeasedPaths::read_confirmed_directory(Walk& walk, FileId directory_id, bool needs_times) {
   walk.target_lookup.reset();
-  walk.operand_lookup.reset();
   std::optional<Attributes> leased;
   if (const DirectoryLease* lease = needs_times ? nullptr : client_.use_lease(directory_id, walk.use))
     leased = lease->attributes;
@@ -425,7 +389,6 @@ Task<Result<Attributes>> LeasedPaths::read_confirmed_directory(Walk& walk, FileI
 
 Task<> LeasedPaths::verify_steps(Walk& walk) {
   walk.target_lookup.reset();
-  walk.operand_lookup.reset();
   walk.use = {};
   const auto verify_step = [this](PathStep step) -> Task<bool> {
     Task<Result<Attributes>> request =

@@ -18,7 +18,6 @@
 #include "fuse/caller/caller.h"
 #include "fuse/caller/path_arguments.h"
 #include "fuse/caller/process_inspector.h"
-#include "fuse/names/early_operand_lookup.h"
 #include "fuse/names/early_target_lookup.h"
 #include "fuse/names/lease_prefetcher.h"
 #include "fuse/names/path_monitor.h"
@@ -91,8 +90,7 @@ class LeasedPaths {
     FileId found_symlink_id;                 // If the latest request was its lookup.
     std::vector<NodeId> descent_ids;         // The directories that the consecutive lookups have searched.
     size_t pending_search_count = 0;         // This many of those are searched next, from the last one upward.
-    std::shared_ptr<EarlyTargetLookup> target_lookup;    // Only leases have answered a request since it was sent.
-    std::shared_ptr<EarlyOperandLookup> operand_lookup;  // Likewise, and the call has only descended.
+    std::shared_ptr<EarlyTargetLookup> target_lookup;  // Only leases have answered a request since it was sent.
     bool has_found_link_target = false;
     bool may_have_crossed_mount = false;
     bool is_outdated = false;
@@ -121,11 +119,6 @@ class LeasedPaths {
   bool is_start_directory(uint32_t thread_id, const Walk& walk, NodeId node_id);
   // Whether walk.target_lookup, which it resets, has found `name` missing and has confirmed walk.steps.
   Task<bool> is_missing_target(uint32_t thread_id, Walk& walk, const EntryName& name);
-  // Replaces walk.operand_lookup. The last step is the first lookup of a path, in `parent_id`.
-  Task<> start_operand_lookup(uint32_t thread_id, Walk& walk, NodeId parent_id, LookupOptions options);
-  // Resets walk.operand_lookup. Returns its result if it answers this lookup and has confirmed walk.steps.
-  Task<std::optional<Result<Attributes>>> take_operand(uint32_t thread_id, Walk& walk, const Node& parent,
-                                                       const std::string& name);
   Task<Result<Attributes>> lookup_with_leases(uint32_t thread_id, Walk& walk, const Node& parent, const EntryName& name,
                                               LookupOptions options);
   Task<Result<Attributes>> read_confirmed_directory(Walk& walk, FileId directory_id, bool needs_times);

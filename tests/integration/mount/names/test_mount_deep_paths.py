@@ -1,4 +1,4 @@
-"""Calls whose last lookup the mount sends early, and symbolic links whose ascent it predicts."""
+"""Calls below leased directories, and symbolic links whose ascent the mount predicts."""
 import errno
 import os
 import subprocess
