@@ -123,3 +123,14 @@ operations were linearizable, no client got an error, and fsck was clean. A firs
 - On the final code: a precopy, the two deaths in a growth, the slow servers and the change of the voter count. They ran on the commits named above.
 - Thousands of workers on one lock, and the expiry of a dead client's lock. The time limits of the documents, except as above.
 - The promises about commands, status, metrics, security, formats and installation, which no record of file operations decides.
+
+## Simulation seeds, and later changes
+
+| Commit | Failed of the campaign's fresh seeds |
+|---|---|
+| `eb74236`, `e10db8b` | 0 of 4,000 each |
+| `17290f9` | 1 of 46,000: [an open missed a recalled write](bugs/deposed-recall-misses-write.md) |
+| `eaa5f88`, with that fix | 0 of 36,000 |
+
+The target of 100,000 on the final code was not reached. The campaign damages the disks of one server at a time, also with five voters. 62 of the 122 mutations were run, and all are detected.
+Two changes of the product followed the records above: that fix, and the removal of the [early lookup](early-operand-lookup.md).

@@ -24,6 +24,25 @@ The move is twice as fast, and the servers need a fifth less CPU time than `eb74
 `e10db8b` always ran directly after the builds or after runs with 1-4 MiB files, so the disk may have been busy. That is a guess: the order was not varied, and a regression is not excluded.
 Its growth has only 3 to 5 s of calls.
 
+### Two further series
+
+`14411ca` against `eb74236`, on two other machines of the type. In the first series each build had its own benchmark scripts, and the old one ran first. The second used the new scripts for both,
+in the order new, old, old, new, new, old, old, new.
+
+| | First: `14411ca` | `eb74236` | Second: `14411ca` | `eb74236` |
+|---|---|---|---|---|
+| Mutation p99 before the growth, ms | 6,357, 1,147, 118 | 42, 42, 13 | 14, 27, 12, 13 | 11, 22, 10, 10 |
+| p99 of a sync then, ms | 72, 19, 13 | Not recorded | 3.0, 5.0, 2.6, 2.9 | 2.2, 4.4, 2.3, 2.2 |
+| Mutation p50 in the growth, ms | 672, 19, 8.6 | 11, 6.5, 8.6 | 11, 22, 16, 24 | 13, 5.4, 17, 13 |
+| Mutation p99 in the growth, ms | 7,602, 152, 116 | 868, 42, 152 | 139, 180, 340, 426 | 299, 33, 360, 307 |
+| p99 of a sync then, ms | 83, 11, 10 | Not recorded | 35, 14, 47, 33 | 28, 6.5, 77, 25 |
+| Moved files per new server, MB/s | 12, 27, 42 | 26, 24, 18 | 30, 27, 22, 25 | 19, 22, 22, 16 |
+| Cores of the servers before the growth | 5.5, 6.1, 5.7 | 6.2, 7.8, 7.0 | 5.4, 6.4, 5.0, 5.3 | 5.6, 6.2, 5.4, 5.1 |
+
+Every recorded window with a p99 above 100 ms had a sync p99 of 10 ms or more, and no other window had. So the tails go with the shared disk's latency, but these runs do not show whether hlfs or another tenant slows that disk.
+**The new build's steady p99 was worse in every pair of the first series, and 1 to 4 ms higher in the second.** The suspect is the scheduler, which moves renamed files sooner and does not
+observe the disk. Neither the doubled rate nor the lower CPU time of the table above recurred in the second series.
+
 ## The archive profile
 
 The same cluster without a preload or a growth: `--new-servers 0 --preload-mb 0 --warmup-seconds 8 --steady-seconds 15 -- --archive-directories 50000`.
