@@ -17,6 +17,7 @@ void RaftNode::become_leader(Instant now) {
   release_entries();
   synchronize_followers();
   for (auto& [follower, progress] : leader.followers) record_follower_start(progress, peer_nonces_[follower], now);
+  leader.broadcast_index = log_.get_last_index();
   leader.term_start_index = leader.sampled_commit_index = leader.catch_up_index = propose({});
   if (std::exchange(lost_voter_, {})) promote_elector(candidate);
   release_entries();
@@ -105,9 +106,11 @@ void RaftNode::tick_leader(Instant now) {
     leader.next_sample_time = now + options_.heartbeat_interval;
     leader.catch_up_index =
         std::exchange(leader.sampled_commit_index, std::max(commit_index_, leader.term_start_index));
+    // A delayed follower has the same time to store the sampled index as any other.
+    leader.broadcast_index = leader.released_index;
   }
   for (auto& [follower, progress] : leader.followers) {
-    progress.needs_heartbeat |= now + options_.tick_interval / 2 >= get_heartbeat_deadline(progress);
+    progress.needs_heartbeat |= now + options_.tick_interval / 2 >= get_heartbeat_deadline(follower, progress);
     progress.needs_heartbeat |= may_confirm(progress) && progress.unresponsive_duration == 0s;
     if (progress.needs_heartbeat || progress.acknowledged_send_time < progress.heartbeat_time) {
       progress.unresponsive_duration += options_.tick_interval;
@@ -118,8 +121,9 @@ void RaftNode::tick_leader(Instant now) {
   advance_membership(now);
 }
 
-Instant RaftNode::get_heartbeat_deadline(const FollowerProgress& progress) const {
-  const bool is_behind = progress.durable_index < get_leader_role().released_index;
+Instant RaftNode::get_heartbeat_deadline(ServerId follower, const FollowerProgress& progress) const {
+  const bool is_behind = progress.durable_index <
+                         (is_delayed(follower, progress) ? progress.next_index - 1 : get_leader_role().released_index);
   const Duration interval = is_behind ? options_.heartbeat_interval : options_.get_idle_heartbeat_interval();
   if (is_behind || progress.acknowledged_send_time != progress.heartbeat_time) {
     return std::max(progress.acknowledged_send_time + interval, progress.heartbeat_time + options_.heartbeat_interval);
@@ -140,7 +144,9 @@ void RaftNode::start_requested_round(Instant now) {
   if (leader.requested_round == leader.started_round) return;
   count_event<"raft.confirmation_round_started">();
   leader.started_round = leader.requested_round;
-  for (auto& [follower, progress] : leader.followers) progress.needs_heartbeat |= is_voter(follower);
+  for (auto& [follower, progress] : leader.followers) {
+    progress.needs_heartbeat |= is_voter(follower) && !is_delayed(follower, progress);
+  }
   update_quorum_state(now);
 }
 
@@ -153,6 +159,7 @@ proto::Append& RaftNode::add_append(ServerId follower, FollowerProgress& progres
   append.set_epoch(progress.epoch);
   append.set_sent_at_ns(now.time_since_epoch().count());
   append.set_round(get_leader_role().started_round);
+  count_event<"raft.append_sent">();
   if (progress.needs_heartbeat) progress.heartbeat_time = now;
   append.set_is_heartbeat(std::exchange(progress.needs_heartbeat, false));
   append.set_offers_snapshot(needs_snapshot(progress));
@@ -168,8 +175,9 @@ proto::Append& RaftNode::add_append(ServerId follower, FollowerProgress& progres
 
 void RaftNode::send_appends(ServerId follower, FollowerProgress& progress, Instant now) {
   LeaderRole& leader = get_leader_role();
-  const LogIndex last_index =
-      send_limit_ ? std::min(leader.released_index, send_limit_(follower)) : leader.released_index;
+  const bool may_wait = !progress.needs_heartbeat && is_delayed(follower, progress);
+  LogIndex last_index = may_wait ? leader.broadcast_index : leader.released_index;
+  if (send_limit_) last_index = std::min(last_index, send_limit_(follower));
   const auto can_send_entry = [&] {
     return !needs_snapshot(progress) && progress.next_index <= last_index &&
            log_.get_end_offset(progress.next_index - 1) <
@@ -257,6 +265,7 @@ void RaftNode::update_quorum_state(Instant now) {
   }
   leader.quorum_deadline =
       std::max(leader.quorum_deadline, contact_time_ + options_.lease_duration + options_.election_jitter);
+  record_holder_acknowledgments(now);
 }
 
 bool RaftNode::is_responsive(const FollowerProgress& progress, Instant now) const {

@@ -106,6 +106,7 @@ std::vector<proto::RaftMessage> RaftNode::take_messages(Instant now) {
   send_probes(now);
   if (is_leader()) {
     start_requested_round(now);
+    update_delayed_appends(now);
     for (auto& [follower, progress] : get_leader_role().followers) send_appends(follower, progress, now);
   } else if (has_leader()) {
     acknowledge_entries();
@@ -196,7 +197,8 @@ void RaftNode::confirm_write(Instant now) {
 }
 
 void RaftNode::compact_log(LogIndex applied_index, uint64_t maximum_bytes) {
-  const LogIndex limit = std::min(applied_index, durable_index_);
+  LogIndex limit = std::min(applied_index, durable_index_);
+  if (is_leader()) limit = std::min(limit, get_leader_role().broadcast_index);
   LogIndex index = std::max(log_.get_base().index, std::min(limit, replicated_index_));
   while (index < limit && log_.get_end_offset(limit) - log_.get_end_offset(index) > maximum_bytes) ++index;
   log_.compact(index);

@@ -100,6 +100,8 @@ class RaftNode {
   void confirm_write(Instant now);
   // The field `shard` is left to the caller.
   std::vector<proto::RaftMessage> take_messages(Instant now);
+  // Returns when take_messages() is due again, if no other input arrives. Valid until the next input.
+  std::optional<Instant> get_send_deadline() const;
 
   // Drops the applied entries that every member stores, and more if over `maximum_bytes` would remain.
   void compact_log(LogIndex applied_index, uint64_t maximum_bytes);
@@ -136,6 +138,8 @@ class RaftNode {
   // On a leader: returns a round whose heartbeats the next take_messages() sends. Once get_confirmed_round() has
   // reached it, no later leader was elected before this call, whatever the clocks show.
   uint64_t request_confirmation();
+  // Requires is_leader(). Makes the next take_messages() ask every follower for its status.
+  void request_heartbeats();
   uint64_t get_confirmed_round() const { return is_leader() ? get_leader_role().confirmed_round : 0; }
   // Returns the term if this is a confirmed voter that has just heard from its leader. That counts as a contact with
   // it.
@@ -258,7 +262,7 @@ class RaftNode {
   void record_follower_start(FollowerProgress& progress, uint64_t nonce, Instant now);
   void propose_confirming_entry();
   bool may_confirm(const FollowerProgress& progress) const;
-  Instant get_heartbeat_deadline(const FollowerProgress& progress) const;
+  Instant get_heartbeat_deadline(ServerId follower, const FollowerProgress& progress) const;
   void start_requested_round(Instant now);
   void send_appends(ServerId follower, FollowerProgress& progress, Instant now);
   proto::Append& add_append(ServerId follower, FollowerProgress& progress, Instant now);
@@ -266,6 +270,11 @@ class RaftNode {
   void update_quorum_state(Instant now);
   bool needs_snapshot(const FollowerProgress& progress) const { return progress.next_index <= log_.get_base().index; }
   bool is_responsive(const FollowerProgress& progress, Instant now) const;
+
+  // raft_delayed_appends.cc
+  bool is_delayed(ServerId follower, const FollowerProgress& progress) const;
+  void update_delayed_appends(Instant now);
+  void record_holder_acknowledgments(Instant now);
 
   // raft_blob_holders.cc
   bool has_all_blobs(ServerId member, Instant now) const;

@@ -9,6 +9,7 @@
 #include "common/ids.h"
 #include "common/time.h"
 #include "proto/raft.pb.h"
+#include "raft/holder_timing.h"
 #include "raft/quorum.h"
 
 namespace hlfs {
@@ -72,6 +73,8 @@ struct LeaderRole {
   uint64_t last_epoch = 0;
   LogIndex term_start_index = 0;
   LogIndex released_index = 0;
+  LogIndex broadcast_index = 0;  // The last entry that a delayed follower may be sent. At most released_index.
+  HolderTiming holder_timing;
   // Two samples of the commit index, heartbeat_interval apart. A follower that stores the older one has caught up.
   LogIndex sampled_commit_index = 0;
   LogIndex catch_up_index = 0;

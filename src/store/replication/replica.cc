@@ -76,6 +76,7 @@ Replica::Replica(const ReplicaContext& context, SharedLog& log, ShardId shard, S
       scrubber_(context, shard, state_, blobs_, sweeper_),
       snapshot_source_(context, state_),
       output_timer_(context.runtime),
+      send_timer_(context.runtime),
       deferral_timer_(context.runtime),
       apply_timer_(context.runtime),
       last_checkpoint_time_(context.runtime.get_time()) {
@@ -165,7 +166,7 @@ void Replica::tick(const DiskCondition& disk) {
   reserve_guard_.set_low(disk.is_reserve_low);
   low_reserve_tick_count_ = disk.is_reserve_low ? low_reserve_tick_count_ + 1 : 0;
   // Disks often fill together. The answers show whether a follower has more space, before the leader declines.
-  if (low_reserve_tick_count_ == 2 && node_.is_leader()) node_.request_confirmation();
+  if (low_reserve_tick_count_ == 2 && node_.is_leader()) node_.request_heartbeats();
   const bool lacks_reserve = low_reserve_tick_count_ > (node_.is_leader() ? 2 : 0);
   node_.set_full(disk.is_full || (gate_.get_error() && gate_.get_error()->code == ErrorCode::kNoSpace));
   const bool has_upload_failure = now < blobs_.get_upload_failure_time() + kUploadFailureLifetime;
@@ -258,6 +259,11 @@ void Replica::flush_output() {
       message.mutable_timeout_now()->set_service_state(std::exchange(service_state_, {})->bytes);
     }
     send_message(message);
+  }
+  if (const std::optional<Instant> deadline = node_.get_send_deadline()) {
+    send_timer_.start(std::max<Duration>(*deadline - context_.runtime.get_time(), 0s), [this] { flush_output(); });
+  } else {
+    send_timer_.cancel();
   }
 }
 

@@ -124,6 +124,7 @@ class Replica {
   bool is_store_stalled_ = false;
   Duration store_backlog_duration_{};  // Since an entry was last applied. Counted in ticks.
   Timer output_timer_;
+  Timer send_timer_;
   Timer deferral_timer_;
   Timer apply_timer_;
 
