@@ -48,7 +48,8 @@ class HolderTiming {
 
   // Returns true if this call has cleared is_timely().
   bool expire_batches(Instant now) {
-    if (unacknowledged_batches_.empty() || now < unacknowledged_batches_.front().send_time + get_timeout()) return false;
+    if (unacknowledged_batches_.empty() || now < unacknowledged_batches_.front().send_time + get_timeout())
+      return false;
     const bool was_timely = is_timely();
     // A sample that includes the timeout would raise the timeout.
     if (was_timely) sampled_batch_.reset();

@@ -1,7 +1,8 @@
 // While the three blob holders form a quorum in time, a leader sends its metadata members no confirmation round, and
 // their entries in one batch per heartbeat interval. That halves its messages, and saves two of five log writes.
 //
-// To the protocol this is a delay of messages: no quorum depends on it. journal/delayed-appends.md has the measurements.
+// To the protocol this is a delay of messages: no quorum depends on it. journal/delayed-appends.md has the
+// measurements.
 #include <algorithm>
 
 #include "common/event_counter.h"
@@ -18,8 +19,8 @@ constexpr uint64_t kMaximumDelayedBytes = 32 << 10;
 // A follower that reports a problem must report its end without a delay.
 bool RaftNode::is_delayed(ServerId follower, const FollowerProgress& progress) const {
   const LeaderRole& leader = get_leader_role();
-  return leader.holder_timing.is_timely() && !leader.transfer && !declines_leadership_ && is_metadata_member(follower) &&
-         is_voter(follower) && progress.status == QuorumStatus::kConfirmed &&
+  return leader.holder_timing.is_timely() && !leader.transfer && !declines_leadership_ &&
+         is_metadata_member(follower) && is_voter(follower) && progress.status == QuorumStatus::kConfirmed &&
          progress.durable_index >= leader.catch_up_index && !progress.is_full && !progress.declines_leadership;
 }
 
@@ -36,7 +37,8 @@ void RaftNode::update_delayed_appends(Instant now) {
     leader.holder_timing.record_send(leader.released_index, leader.started_round, now);
   }
   if (!leader.holder_timing.is_timely() || leader.broadcast_index < log_.get_latest_configuration_index() ||
-      log_.get_end_offset(leader.released_index) >= log_.get_end_offset(leader.broadcast_index) + kMaximumDelayedBytes) {
+      log_.get_end_offset(leader.released_index) >=
+          log_.get_end_offset(leader.broadcast_index) + kMaximumDelayedBytes) {
     leader.broadcast_index = leader.released_index;
   }
 }

@@ -23,6 +23,17 @@ class MetadataMemberTest : public testing::Test {
     }
   }
 
+  // Returns the longest latency.
+  Duration write_rows(int count) {
+    Duration longest_latency{};
+    while (count-- > 0) {
+      const Instant start_time = simulator_.get_time();
+      simulator_.run_task(get_service().write_row("key", "value"));
+      longest_latency = std::max(longest_latency, simulator_.get_time() - start_time);
+    }
+    return longest_latency;
+  }
+
   void expect_readable_blobs() {
     for (const proto::BlobReference& blob : blobs_) {
       EXPECT_OK(simulator_.run_task(get_service().get_leadership().read_blob(blob, 0, blob.size())));
@@ -56,6 +67,36 @@ TEST_F(MetadataMemberTest, HealthyGroupStoresAndReadsBlobsOnlyOnHolders) {
   for (int count = 0; count < 10; ++count) {
     EXPECT_LT(get_service().get_leadership().select_reading_follower().value_or(ServerId{0}), 3U);
   }
+}
+
+TEST_F(MetadataMemberTest, CommitNeedsFewerThanThreeAppendsAndFourSyncs) {
+  write_rows(50);
+  const std::map<std::string, uint64_t> counts = get_event_counts();
+  write_rows(1000);
+  EXPECT_LT(get_event_counts().at("raft.append_sent") - counts.at("raft.append_sent"), 2500);
+  EXPECT_LT(get_event_counts().at("log.synced") - counts.at("log.synced"), 3500);
+  EXPECT_EQ(cluster_.wait_for_convergence(), "");
+}
+
+TEST_F(MetadataMemberTest, PausedHoldersDelayCommitByLessThanTick) {
+  for (int count = 0; count < 5; ++count) {
+    write_rows(50);
+    for (const uint32_t id : {1, 2}) cluster_.get_server(id).process.pause();
+    EXPECT_LT(write_rows(50), 10ms);
+    for (const uint32_t id : {1, 2}) cluster_.get_server(id).process.resume();
+    ASSERT_EQ(cluster_.wait_for_convergence(), "");
+  }
+}
+
+TEST_F(MetadataMemberTest, DelayedEntriesSurviveLossOfTwoHolders) {
+  write_rows(50);
+  ASSERT_LT(cluster_.get_status(3)->last_index(), cluster_.get_status(0)->commit_index());
+  const uint64_t applied_count = cluster_.get_history().get_applied_count();
+  for (const uint32_t id : {0, 1}) cluster_.crash_server(id, CrashMode::kPowerLoss);
+  simulator_.run_for(1500ms);
+  ASSERT_EQ(cluster_.find_leader(), 2);
+  write_rows(1);
+  EXPECT_GT(cluster_.get_history().get_applied_count(), applied_count);
 }
 
 TEST_F(MetadataMemberTest, SubstituteKeepsCopiesAcrossRestartUntilHolderHasThem) {
