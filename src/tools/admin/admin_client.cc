@@ -164,6 +164,28 @@ bool has_leader_without_majority(const ClusterSnapshot& snapshot, const std::vec
   });
 }
 
+// No recovery revives a group while half of its voters are down. With two voters, a learner can replace one.
+Status check_surviving_majorities(const ClusterSnapshot& snapshot, const std::vector<ServerId>& lost_servers) {
+  const StatusIndex statuses = index_statuses(snapshot);
+  const auto is_lost = [&lost_servers](uint32_t id) { return contains_id(lost_servers, id); };
+  for (const proto::ShardRecord* group : list_groups(*snapshot.map)) {
+    std::vector<ServerId> survivors = list_hosts(*group);
+    std::erase_if(survivors, is_lost);
+    const auto lacks_majority = [&](ServerId id) {
+      const proto::ReplicaStatus* replica = find_replica(statuses[id], group->id());
+      return replica != nullptr && replica->voters_size() > 2 &&
+             2 * std::ranges::count_if(replica->voters(), is_lost) >= replica->voters_size();
+    };
+    if (group->needs_bootstrap() || survivors.empty() || !std::ranges::all_of(survivors, lacks_majority)) continue;
+    return make_error(ErrorCode::kUnreachable,
+                      "{} has no majority without servers {}. Start them, with empty data directories if their disks "
+                      "are lost, and then repeat this command",
+                      group->id() == kMapShard ? "the map group" : fmt::format("shard {}", group->id()),
+                      fmt::join(lost_servers, ", "));
+  }
+  return {};
+}
+
 std::string describe_joining_servers(const proto::ClusterMap& map, const std::vector<ServerId>& ids) {
   for (const ServerId id : ids) {
     if (map.servers(id).membership() == proto::MEMBERSHIP_JOINING) return fmt::format("server {} is joining", id);
@@ -518,6 +540,7 @@ Task<Result<std::vector<ShardId>>> AdminClient::recover_without(std::vector<Serv
     if (status.is_serving && has_map_leader && !awaits_server && !has_leader_without_majority(snapshot, lost_servers)) {
       break;
     }
+    if (runtime_.get_time() >= empty_server_deadline) HLFS_CO_TRY(check_surviving_majorities(snapshot, lost_servers));
     if (runtime_.get_time() >= deadline) co_return make_timeout_error(status);
   }
   proto::ChangeClusterRequest change;

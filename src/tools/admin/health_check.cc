@@ -37,7 +37,7 @@ constexpr ProblemType kProblemTypes[] = {
      "recover ID... --accept-data-loss. If all servers were restored from a backup: hlfs cluster restore"},
     {"SHARD_AWAITS_REBUILD",
      "Wait for the command that has accepted the loss. If it was interrupted: hlfs fsck --repair-names"},
-    {"SHARD_NO_LEADER", "Start the members that are down. With two of three up, an election takes about a second."},
+    {"SHARD_NO_LEADER", "Start the members that are down. With a majority up, an election takes about a second."},
     {"MAP_UNAVAILABLE", "Start the members of the map group. Files are served, but the cluster cannot change."},
     {"SHARD_NOT_CREATED", "Start its members, or remove one that is lost: hlfs server remove ID"},
     {"SERVER_DOWN", "Start the server, with an empty data directory if its disk is lost, or: hlfs server remove ID"},

@@ -1,4 +1,6 @@
 // What a cluster with five voters for each group tolerates without an operator.
+#include <gmock/gmock.h>
+
 #include "client/path_client.h"
 #include "cluster_map/map_queries.h"
 #include "history/workload/operations.h"
@@ -119,6 +121,57 @@ TEST(FiveVoterTest, GrowthAndRebuildsFinishAfterLossOfTwoServers) {
     test.simulator.run_for(15s);
     test.wait_for_voter_count(5);
     ASSERT_OK(test.cluster.check_final_state());
+  }
+}
+
+TEST(FiveVoterTest, RecoveryOfTwoServersSucceedsAfterPowerLoss) {
+  for (uint32_t index = 0; index < 6; ++index) {
+    SCOPED_TRACE(index);
+    FiveVoterCluster test(6, index);
+    const std::vector ids{ServerId{index}, ServerId{(index + 1 + index / 3) % 6}};
+    for (const ServerId id : ids) test.cluster.destroy_server(id);
+    for (uint32_t id = 0; id < 6; ++id) {
+      if (!contains_id(ids, id)) test.cluster.get_server(id).crash(CrashMode::kPowerLoss);
+    }
+    test.cluster.heal_faults();
+    ASSERT_OK(test.cluster.run_task(test.cluster.get_admin().recover_without(ids, 15s)));
+    test.create_and_read_files(5s);
+  }
+}
+
+TEST(FiveVoterTest, RecoveryOfMajorityThatIsDownFailsEarlyWithRemedy) {
+  for (const uint32_t server_count : {3, 5}) {
+    SCOPED_TRACE(server_count);
+    FiveVoterCluster test(server_count, 1);
+    test.simulator.run_for(1s);
+    std::vector<ServerId> ids;
+    while (2 * ids.size() < server_count) test.cluster.get_server(ids.emplace_back(ids.size())).crash();
+    const Instant start_time = test.simulator.get_time();
+    const auto result = test.cluster.run_task(test.cluster.get_admin().recover_without(ids));
+    ASSERT_FALSE(result);
+    EXPECT_THAT(result.error().message, testing::HasSubstr("has no majority without servers 0, 1"));
+    EXPECT_LT(test.simulator.get_time() - start_time, 20s);
+
+    for (const ServerId id : ids) test.cluster.get_server(id).get_drive().wipe();
+    test.cluster.heal_faults();
+    ASSERT_OK(test.cluster.run_task(test.cluster.get_admin().recover_without(ids)));
+    ASSERT_OK(test.cluster.run_task(test.cluster.rebuild_rows()));
+    EXPECT_OK(test.cluster.run_task(test.cluster.get_admin().wait_until_serving(10s)));
+  }
+}
+
+TEST(FiveVoterTest, ReturnedServerReportsNoMissingBlobsBesideDeadServer) {
+  for (size_t index = 0; index < 5; ++index) {
+    SCOPED_TRACE(index);
+    FiveVoterCluster test(5, index);
+    test.cluster.get_server(index).crash(CrashMode::kPowerLoss);
+    test.create_and_read_files(5s);
+    test.cluster.destroy_server((index + 1) % 5);
+    test.cluster.get_server(index).start();
+    test.create_and_read_files(5s);
+    test.simulator.run_for(5s);
+    ASSERT_OK_AND_ASSIGN(const ClusterStatus status, test.cluster.run_task(test.cluster.get_admin().get_status()));
+    for (const Problem& problem : status.problems) EXPECT_NE(problem.code, "BLOBS_MISSING") << problem.cause;
   }
 }
 
