@@ -228,6 +228,8 @@ TEST(FaultSimulationTest, GroupsStaySafeAndConverge) {
     if (name == "raft.obsolete_sole_voter_detected") continue;
     // MetadataMemberTest covers these.
     if (name.starts_with("replication.substitute_")) continue;
+    // GroupsWithMetadataMembersStaySafeAndConverge covers this.
+    if (name == "raft.holder_quorum_timed_out") continue;
     // BlobDiskTest covers this.
     if (name == "replication.orphaned_blobs_removed") continue;
     // test_damage_reports.py covers this.
@@ -237,12 +239,14 @@ TEST(FaultSimulationTest, GroupsStaySafeAndConverge) {
 }
 
 TEST(FaultSimulationTest, GroupsWithMetadataMembersStaySafeAndConverge) {
-  for (const uint64_t seed : list_seeds(100)) {
+  const std::vector<uint64_t> seeds = list_seeds(100);
+  for (const uint64_t seed : seeds) {
     std::printf("seed=%lu\n", seed);
     std::fflush(stdout);
     FaultSimulation(generate_five_voter_options(seed)).run_faults();
     ASSERT_FALSE(HasFailure()) << "seed=" << seed;
   }
+  if (seeds.size() >= 100) EXPECT_GT(get_event_counts().at("raft.holder_quorum_timed_out"), 0);
 }
 
 TEST(FaultSimulationTest, SeedDeterminesTheTrace) {
