@@ -142,10 +142,15 @@ TEST_P(NarrowScenario, ConcurrentCreatesKeepFewNarrowBucketsAndMoveNoFile) {
     // The background load moves files of its own.
     if (is_forced()) EXPECT_FALSE(step.name.starts_with("move.")) << step.name;
   };
-  create_files_concurrently(200);
-  EXPECT_LE(count_narrow_buckets(), 2 * kWideningEntryCount);
-  finish_rebalance();
-  EXPECT_EQ(count_holders(200), 8);
+  // In about one directory of 20, the widening precedes the create that would be refused.
+  const uint64_t refusal_count = get_event_count("widening.new_entry_refused");
+  for (int attempt = 0; attempt < 10 && get_event_count("widening.new_entry_refused") == refusal_count; ++attempt) {
+    if (attempt > 0) directory_id_ = create_directory({kRootId, fmt::format("scenario{}", attempt)});
+    create_files_concurrently(200);
+    EXPECT_LE(count_narrow_buckets(), 2 * kWideningEntryCount);
+    finish_rebalance();
+    EXPECT_EQ(count_holders(200), 8);
+  }
 }
 
 TEST_P(NarrowScenario, WideningSurvivesPowerLossAndGrowth) {
