@@ -90,7 +90,7 @@ struct EventLoop::State {
     const Duration work_duration = start_time - period_start_time;
     record_period(start_time, work_duration >= kLongIteration ? 1 : 0);
     if (saturation > kMaximumPollingSaturation ||
-        !poll_for_events(start_time, std::min(deadline, start_time + poll_policy.get_poll_duration(start_time)))) {
+        !poll_for_events(start_time, std::min(deadline, std::max(expected_until, start_time + poll_policy.get_poll_duration(start_time))))) {
       sleep_until_event(deadline);
     }
     const Instant end_time = read_time();
@@ -162,6 +162,7 @@ struct EventLoop::State {
   BusyPollPolicy poll_policy;
   Instant period_start_time = read_time();
   double saturation = 0;
+  Instant expected_until;
   std::mt19937_64 random_generator = create_random_generator();
   TimerQueue<Callback> timers;
   boost::intrusive::list<FlushHook, boost::intrusive::constant_time_size<false>> flush_hooks;
@@ -224,6 +225,8 @@ void EventLoop::post(Callback callback) {
 void EventLoop::enable_busy_polling() {
   if (has_spare_processors()) state_->poll_policy = BusyPollPolicy(kBusyPollLimit);
 }
+
+void EventLoop::expect_event(Duration duration) { state_->expected_until = read_time() + duration; }
 
 bool EventLoop::is_busy_polling() const {
   return state_->poll_policy.get_poll_duration(state_->period_start_time) > 0s;

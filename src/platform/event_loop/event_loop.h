@@ -49,6 +49,7 @@ class EventLoop final : public Runtime {
 
   // With spare processors and under a high load, the loop polls before it sleeps (BusyPollPolicy).
   void enable_busy_polling();
+  void expect_event(Duration duration);
   // Whether the current load is that high.
   bool is_busy_polling() const;
   // The share of the last few milliseconds, from 0 to 1, that the loop spent in long iterations. At half of its peak

@@ -14,6 +14,7 @@
 #include <set>
 #include <utility>
 
+#include "common/event_counter.h"
 #include "fuse/content/aio_writes.h"
 #include "fuse/names/mount_paths.h"
 #include "fuse/session/mount_table.h"
@@ -70,6 +71,7 @@ Task<SystemCall> ProcfsInspector::read_call(uint32_t thread_id) {
   const Instant start_time = loop_.get_time();
   for (Duration age{}; age < kCallerTimeout; age = loop_.get_time() - start_time) {
     if (const std::optional<SystemCall> call = calls_.read_call(thread_id)) co_return *call;
+    count_event<"x.running">();
     co_await sleep_for(loop_, kMinimumPollInterval + age / kAgePerPollInterval);
   }
   co_return SystemCall();

@@ -9,6 +9,9 @@
 #include <cstdlib>
 #include <filesystem>
 #include <memory>
+#include <fstream>
+#include <map>
+#include <unordered_map>
 #include <optional>
 #include <random>
 #include <system_error>
@@ -27,6 +30,46 @@ namespace {
 
 // Requests that are read before the loop handles other events and sends the batched messages.
 constexpr int kRequestsPerEvent = 32;
+
+int get_env(const char* name, int fallback) { const char* v = getenv(name); return v ? atoi(v) : fallback; }
+struct Probe {
+  struct Pending { Instant start; uint32_t op, tid; };
+  EventLoop* loop = nullptr;
+  int expect_us = get_env("X_EXPECT", 0);
+  std::unordered_map<uint64_t, Pending> pending;
+  std::unordered_map<uint32_t, Instant> replied;
+  std::map<std::string, std::vector<int>> samples;
+  std::map<std::string, uint64_t> counts;
+  Instant dump_time;
+  bool is_inline = false;
+  int phase = 0;
+  void request(const fuse_in_header& h) {
+    const Instant now = loop->get_time();
+    if (h.opcode == FUSE_FORGET || h.opcode == FUSE_BATCH_FORGET) return;
+    pending[h.unique] = {now, h.opcode, h.pid};
+    if (auto r = replied.extract(h.pid); r && now - r.mapped() < 5ms) samples["gap"].push_back((now - r.mapped()) / 1us);
+    if (phase == 0 && h.opcode == FUSE_LOOKUP && std::string_view((const char*)(&h + 1)) == "stop") { phase = 1; dump_time = now + 3s; }
+    if (phase == 1 && now > dump_time) { phase = 2; samples.clear(); counts = get_event_counts(); dump_time = now + 8s; }
+    if (phase == 2 && now > dump_time && getenv("X_OUT")) {
+      phase = 3;
+      std::ofstream out(getenv("X_OUT"));
+      for (auto& [name, v] : samples) { std::ranges::sort(v); long sum = 0; for (int x : v) sum += x; if (v.size() > 100) out << fmt::format("{} n{} {}/{}/{}; ", name, v.size(), v[v.size() / 2], sum / v.size(), v[v.size() * 99 / 100]); }
+      out << "\n";
+      for (auto& [name, c] : get_event_counts()) if (c > counts[name] + 20) out << name << " " << c - counts[name] << "; ";
+    }
+  }
+  void reply(const fuse_out_header& h, const iovec* parts, int n, Instant t) {
+    auto p = pending.extract(h.unique);
+    if (!p) return;
+    const uint32_t op = p.mapped().op;
+    const Instant now = loop->get_time();
+    bool continues = h.error == 0 && n == 2 && (op == FUSE_LOOKUP || (op == FUSE_GETATTR && S_ISDIR(((fuse_attr_out*)parts[1].iov_base)->attr.mode)));
+    if (continues) replied[p.mapped().tid] = now;
+    if (expect_us && (op == FUSE_LOOKUP || op == FUSE_GETATTR)) loop->expect_event(std::chrono::microseconds(expect_us));
+    samples[fmt::format("{}{}", op, is_inline ? "i" : "")].push_back((t - p.mapped().start) / 1us);
+    samples["write"].push_back((now - t) / 1us);
+  }
+} probe;
 
 // One connection to the kernel, served by the client's thread.
 class KernelSession : public RequestContext {
@@ -92,7 +135,7 @@ Status KernelSession::mount(EventLoop& loop, const MountOptions& options) {
   mount_point_ = options.mount_point;
   device_ = get_device(mount_point_.c_str());
   const int descriptor = fuse_session_fd(session_);
-  reply_writer_.emplace(loop, descriptor, !options.disables_busy_polling);
+  reply_writer_.emplace(loop, descriptor, get_env("X_THREAD", 1));
   const fuse_custom_io io{.writev = write_reply, .read = [](int descriptor, void* buffer, size_t size, void*) {
                             return read(descriptor, buffer, size);
                           }};
@@ -112,7 +155,10 @@ bool KernelSession::receive_requests(AbortWatchdog& watchdog) {
     if (header->opcode == FUSE_WRITE) {
       has_fsetid = (reinterpret_cast<const fuse_write_in*>(header + 1)->write_flags & FUSE_WRITE_KILL_SUIDGID) == 0;
     }
+    probe.request(*header);
+    probe.is_inline = true;
     fuse_session_process_buf(session_, &buffer_);
+    probe.is_inline = false;
     if (fuse_session_exited(session_) != 0) return false;  // libfuse has refused INIT.
     is_initialized_ = true;
   }
@@ -133,7 +179,9 @@ ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count,
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
     reply.flags |= request.flags & (FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_HANDLE_KILLPRIV_V2);
   }
+  const Instant t = probe.loop->get_time();
   session.reply_writer_->write_reply({parts, static_cast<size_t>(part_count)}, session.reply_content);
+  probe.reply(header, parts, part_count, t);
   return header.len;
 }
 
@@ -149,7 +197,8 @@ Task<> cancel_requests_periodically(Runtime& runtime, KernelSession& session) {
 Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, const Callback& on_mounted,
                          MountedFileSystem*& active_file_system) try {
   EventLoop& loop = thread.get_loop();
-  if (!options.disables_busy_polling) loop.enable_busy_polling();
+  probe.loop = &loop;
+  if (get_env("X_POLL", 1)) loop.enable_busy_polling();
   Client& client = thread.get_client();
   const Future<bool> is_stopping;
   loop.handle_termination_signals([is_stopping] { is_stopping.set_value(true); });
