@@ -169,7 +169,8 @@ GroupPlacement ReplicaSupervisor::get_placement(const proto::ShardRecord& group)
           .version = group.placement_version(),
           .settled_version = group.settled_version(),
           .sole_voter_may_grow = is_alone || group.placement_version() <= get_witnessed_version(),
-          .is_frozen = group.keeps_older_copies()};
+          .is_frozen = group.keeps_older_copies(),
+          .may_repeat_shard_id = !maps_.get_map()->abandoned_history_ids().empty()};
 }
 
 bool ReplicaSupervisor::is_sole_voter() const {

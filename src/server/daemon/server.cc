@@ -187,8 +187,8 @@ class Server::Implementation {
 
   // With a wildcard, only a request tells whether the address of the data directory is that of this process.
   Task<> verify_own_address(ServerId id) {
-    while (find_server(*maps_.get_map(), id) == nullptr) co_await maps_.wait_for_change();
-    const Address address = find_server(*maps_.get_map(), id)->address();
+    while (identity_.get_address(*maps_.get_map()).empty()) co_await maps_.wait_for_change();
+    const Address address = identity_.get_address(*maps_.get_map());
     if (address == options_.listen_address) co_return;
     for (Backoff backoff(runtime_, 100ms, kAddressCheckInterval);; co_await backoff.wait()) {
       const auto status = co_await rpc_.call(address, kGetServerStatusMethod, {});
@@ -329,6 +329,10 @@ class Server::Implementation {
   }
 
   void handle_force_recovery(const proto::ForceRecoveryRequest& request, IncomingCall call) {
+    for (const auto& promotion : request.promotions()) {
+      if (!host_ || promotion.replica().server() != *id_) continue;
+      host_->force_promotion(ShardId{promotion.replica().shard()}, promotion.last_written());
+    }
     proto::ForceRecoveryReply reply;
     for (const ShardId shard : host_ ? host_->list_replicas() : std::vector<ShardId>()) {
       std::vector<ServerId> lost_servers(request.lost_servers().begin(), request.lost_servers().end());

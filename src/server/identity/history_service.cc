@@ -39,8 +39,8 @@ Task<> HistoryService::follow_history() {
     if (maps_.get_successor_map() && !is_excluded_) co_await leave_abandoned_history();
     // The command may have ended after its commit.
     if (identity_.get_restore_plan().history_id() != 0) maps_.start_refresh(std::nullopt);
-    if (identity_.is_restored() && host_.knows_leader()) identity_.clear_restored();
-    co_await identity_.update_witness(host_.get_durable_log_sequence());
+    if (identity_.awaits_leader() && host_.knows_leader()) identity_.record_leader_contact();
+    co_await identity_.update_witness(host_.get_durable_log_sequence(), runtime_.get_wall_time());
   }
 }
 
@@ -127,6 +127,12 @@ Task<Result<proto::RestoreReply>> HistoryService::handle_restore(proto::RestoreR
   }
   if (request.history_id() != identity_.get_pending_history_id()) {
     co_return make_error(ErrorCode::kExists, "another `hlfs cluster restore` has started meanwhile");
+  }
+  if (request.has_blob_query()) {
+    co_await host_.suspend_replicas();
+    proto::RestoreReply reply;
+    HLFS_CO_TRY_ASSIGN(*reply.mutable_blob_query(), co_await host_.query_blobs(request.blob_query()));
+    co_return reply;
   }
   if (request.has_plan()) {
     HLFS_CO_TRY(co_await identity_.store_restore_plan(request.plan()));

@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint32_t kOldestFormatVersion = 1;
 constexpr const char* kMapPath = "cluster_map";
+constexpr uint64_t kSequencesPerMillisecond = 1 << 20;  // More records than a log appends.
 constexpr auto kInvalid = ErrorCode::kInvalidArgument;
 
 // Returns nullopt if the file is missing or corrupt: the peers have the same information.
@@ -37,6 +38,12 @@ Record ignore_read_error(const Result<Record>& record) {
 std::optional<ServerId> ServerIdentity::get_server_id() const {
   if (record_.format_version() == 0) return std::nullopt;
   return ServerId{record_.server_id()};
+}
+
+// A server that joins with a wildcard address learns its address from the map.
+Address ServerIdentity::get_address(const proto::ClusterMap& map) const {
+  const proto::ServerRecord* server = find_server(map, record_.server_id());
+  return record_.address().empty() && server != nullptr ? server->address() : record_.address();
 }
 
 Status ServerIdentity::check_record() const {
@@ -71,9 +78,7 @@ Status ServerIdentity::check_stored_map() {
                       map_history_id, kIdentityPath, get_history_id());
   }
   if (!get_server_id() || options_.advertised_address.empty()) return {};
-  // A server that joined with a wildcard address has its address only in the map.
-  const proto::ServerRecord* server = find_server(map, record_.server_id());
-  const Address& address = record_.address().empty() && server != nullptr ? server->address() : record_.address();
+  const Address address = get_address(map);
   if (address.empty() || address == options_.advertised_address) return {};
   return make_error(kInvalid, "the data directory belongs to server {} at {}, not to {}", record_.server_id(), address,
                     options_.advertised_address);
@@ -160,8 +165,11 @@ Task<Status> ServerIdentity::store_map(ClusterMapHandle map) {
 }
 
 Task<Status> ServerIdentity::store_creation_id() {
-  if (is_creation_id_stored_ || stored_map_->creation_id() == 0) co_return Status();
+  if (stored_map_->creation_id() == 0) co_return Status();
+  if (is_creation_id_stored_ && record_.address() == get_address(*stored_map_)) co_return Status();
   co_return co_await update_record([this](auto& next) {
+    next.set_address(get_address(*stored_map_));
+    if (is_creation_id_stored_) return;
     next.set_creation_id(stored_map_->creation_id());
     next.set_history_id(stored_map_->history_id());
   });
@@ -181,6 +189,8 @@ Status ServerIdentity::witness_stored_map() {
 Status ServerIdentity::check_witness_writable() { return witness_.write_version(*get_server_id(), minimum_map_); }
 
 void ServerIdentity::compare_with_witness(uint64_t log_sequence) {
+  needs_sequence_offset_ = log_sequence == 0;
+  is_log_unused_ = log_sequence == 0 || (record_.log_sequence_offset() != 0 && !record_.has_witness());
   // The replicas know by themselves that they have no log, or the operator has accepted that with "log/reset".
   if (log_sequence == 0) return;
   const MapIdentity stored = get_map_identity(*stored_map_);
@@ -191,7 +201,7 @@ void ServerIdentity::compare_with_witness(uint64_t log_sequence) {
   const char* evidence = nullptr;
   if (witnessed_history_id_ != get_history_id()) {
     evidence = "names another history";
-  } else if (has_progress && progress->log_sequence > log_sequence) {
+  } else if (has_progress && progress->log_sequence > record_.log_sequence_offset() + log_sequence) {
     evidence = "records a longer log";
   } else if (!progress && record_.has_witness()) {
     evidence = "lacks the .progress file that this server has written";
@@ -213,14 +223,32 @@ void ServerIdentity::record_abandonment(uint64_t history_id) {
   witnessed_history_id_ = history_id;
 }
 
-Task<> ServerIdentity::update_witness(uint64_t durable_log_sequence) {
+// A later backup of the log from before the restore must not look current.
+void ServerIdentity::record_leader_contact() {
+  needs_sequence_offset_ |= std::exchange(is_restored_, false);
+  is_log_unused_ = false;
+}
+
+Task<> ServerIdentity::update_witness(uint64_t durable_log_sequence, Timestamp wall_time) {
+  if (needs_sequence_offset_) {
+    const uint64_t offset = std::max(record_.log_sequence_offset() + durable_log_sequence,
+                                     static_cast<uint64_t>(Duration(wall_time) / 1ms) * kSequencesPerMillisecond);
+    const auto set_offset = [this, offset](auto& next) {
+      next.set_log_sequence_offset(offset);
+      if (is_log_unused_) next.clear_has_witness();
+    };
+    if (!co_await update_record(set_offset)) co_return;  // The next call repeats it.
+    needs_sequence_offset_ = false;
+  }
+  if (is_log_unused_ && !is_restored_) co_return;
   if (!is_creation_id_stored_ || hlfs::get_history_id(*stored_map_) != get_history_id()) co_return;
   if (!is_restored_) {
     last_map_ = get_map_identity(*stored_map_);
     witnessed_history_id_ = get_history_id();
   }
   // The log of a restored directory grows too, so only a sequence that it never reaches preserves the evidence.
-  const LogProgress progress{witnessed_history_id_, is_restored_ ? UINT64_MAX : durable_log_sequence};
+  const uint64_t sequence = is_restored_ ? UINT64_MAX : record_.log_sequence_offset() + durable_log_sequence;
+  const LogProgress progress{witnessed_history_id_, sequence};
   witness_.start_update({options_.listen_address, get_creation_id(), *get_server_id(), last_map_, progress});
   const bool has_witness = witness_.is_writable().value_or(record_.has_witness());
   if (has_witness == record_.has_witness()) co_return;
@@ -253,7 +281,7 @@ Task<Status> ServerIdentity::finish_history_change() {
     next.clear_restore_plan();
     next.clear_has_witness();
   }));
-  is_restored_ = false;
+  needs_sequence_offset_ |= std::exchange(is_restored_, false);
   co_return Status();
 }
 

@@ -42,13 +42,16 @@ class ServerIdentity {
   uint64_t get_history_id() const { return record_.history_id() != 0 ? record_.history_id() : get_creation_id(); }
   // Version 0 if the directory has no intact map.
   const ClusterMapHandle& get_stored_map() const { return stored_map_; }
+  // Returns the address of this server, or an empty one if neither the identity nor `map` has it.
+  Address get_address(const proto::ClusterMap& map) const;
 
   // Fails if a directory without an id must not take `id` from `map`.
   Status check_adoption(ServerId id, const proto::ClusterMap& map);
   Task<Status> adopt_server_id(ServerId id);
   // `map` must belong to get_history_id(), or have abandoned it.
   Task<Status> store_map(ClusterMapHandle map);
-  // Copies the first ids of the stored map into the identity, which then outlive damage to the map's file.
+  // Copies the first ids and the server's address from the stored map into the identity, where they outlive damage
+  // to the map's file.
   Task<Status> store_creation_id();
 
   // Returns the lowest version of the history of `map` by which this server's replicas may run.
@@ -63,12 +66,14 @@ class ServerIdentity {
   void compare_with_witness(uint64_t log_sequence);
   // Whether the data directory is known to be older than an earlier one of this server. Survives a restart.
   bool is_restored() const { return is_restored_; }
-  // A leader's contact ends that state. Each replica remembers by itself whether it has caught up.
-  void clear_restored() { is_restored_ = false; }
+  // Whether the witness keeps describing an earlier log, because this one is restored or new.
+  bool awaits_leader() const { return is_restored_ || is_log_unused_; }
+  // Ends that state. Each replica remembers by itself whether it has caught up.
+  void record_leader_contact();
   // Treats the directory as restored, because a restore without this server has started `history_id`.
   void record_abandonment(uint64_t history_id);
   // Records the stored map and `durable_log_sequence` in the witness, with a delay. Call it periodically.
-  Task<> update_witness(uint64_t durable_log_sequence);
+  Task<> update_witness(uint64_t durable_log_sequence, Timestamp wall_time);
 
   // The restore that has suspended the replicas, or 0.
   uint64_t get_pending_history_id() const { return record_.pending_history_id(); }
@@ -100,6 +105,8 @@ class ServerIdentity {
   uint64_t witnessed_history_id_ = 0;
 
   bool is_restored_ = false;
+  bool is_log_unused_ = false;  // No replica of a new log has had a leader, so the earlier log is still current.
+  bool needs_sequence_offset_ = false;
   uint64_t adoption_map_version_ = 0;
   bool has_logged_refusal_ = false;
 };

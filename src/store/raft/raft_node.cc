@@ -252,6 +252,7 @@ proto::ReplicaStatus RaftNode::get_status(Instant now) const {
                                         !needs_confirmation());
 
   status.set_last_index(recovery_.is_empty() ? 0 : log_.get_last_index());
+  *status.mutable_last_written() = encode_position(log_.get_position(written_index_));
   status.set_commit_index(commit_index_);
   if (is_leader()) {
     status.set_role(proto::REPLICA_LEADER);

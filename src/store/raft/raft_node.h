@@ -41,8 +41,9 @@ class RaftNode {
   RaftNode(const RaftNode&) = delete;
   RaftNode& operator=(const RaftNode&) = delete;
 
-  // Gives an empty log the group's first entry. Every caller must pass the same `voters`.
-  void bootstrap(const std::vector<ServerId>& voters, Instant now);
+  // Gives an empty log the group's first entry. Every caller must pass the same `voters`. The first leader's term
+  // exceeds `minimum_term`.
+  void bootstrap(const std::vector<ServerId>& voters, Instant now, Term minimum_term = 0);
   // Sets the members that a leader moves the group to. The first one is the preferred leader. The group is known to
   // have committed the placement of `settled_version`. Before the first call, a recovering node answers no probe, and
   // a sole voter does not finish its recovery.
@@ -63,6 +64,10 @@ class RaftNode {
   // if all of them are in `lost_servers`. If one of two voters is lost, a learner's vote replaces its vote in the next
   // election. Returns whether the call had an effect, which raises the term to at least `minimum_term`.
   bool force_recovery(const std::vector<ServerId>& lost_servers, Instant now, Term minimum_term = 0);
+  // Operator override for the longest log of a group that has lost a majority of its voters: appends a configuration in
+  // which this replica votes, so that force_recovery() can elect it. Call it on one replica only. Returns false if it
+  // votes already, knows a leader, or if its written log does not end at `last_written`.
+  bool force_promotion(LogPosition last_written, Term minimum_term = 0);
   // Asks the leader to exclude this replica, which is about to exit.
   void prepare_stop() { is_stopping_ = declines_leadership_ = acknowledgment_.is_due = true; }
   bool is_stopping() const { return is_stopping_; }
@@ -220,6 +225,7 @@ class RaftNode {
   void schedule_first_election(const std::optional<proto::RaftMessage>& request, Instant now);
   void block_vote() { vote_ = vote_.value_or(Vote{.candidate = self_}); }
   bool is_sole_leader() const { return is_leader() && get_configuration().voters_size() == 1; }
+  void raise_term(Term term);
   void abandon_obsolete_log(Instant now);
   bool accept_lost_voter(const std::vector<ServerId>& lost_servers);
 

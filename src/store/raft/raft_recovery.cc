@@ -48,7 +48,7 @@ RaftRecovery::RaftRecovery(ServerId self, const RaftOptions& options, const Raft
 
 LogPosition RaftRecovery::get_required_position() const {
   LogPosition position;
-  for (const auto& [server, report] : reports_) position = std::max(position, decode_position(report.required()));
+  for (const auto& [server, report] : reports_) position = std::max(position, get_required_position(report));
   return position;
 }
 
@@ -158,7 +158,7 @@ std::vector<ServerId> RaftRecovery::list_awaited_voters(LogPosition last, Instan
   std::vector<ServerId> voters;
   for (const auto& [server, report] : reports_) {
     const bool is_unresponsive = now - report_times_.at(server) > 3 * options_.lease_duration;
-    if (is_unresponsive && decode_position(report.required()) > last) voters.push_back(server);
+    if (is_unresponsive && get_required_position(report) > last) voters.push_back(server);
   }
   return voters;
 }
@@ -208,7 +208,16 @@ void RaftRecovery::confirm_by_entry() {
   discard_reports();
 }
 
-void RaftRecovery::force_confirmation(const std::vector<ServerId>& awaited_voters) {
+void RaftRecovery::force_confirmation(const std::vector<ServerId>& awaited_voters,
+                                      const std::vector<ServerId>& lost_servers) {
+  const auto is_lost = [&](uint32_t voter) {
+    if (contains_id(lost_servers, voter)) return true;
+    if (voter == self_) return is_empty();
+    const auto report = reports_.find(ServerId{voter});
+    return report != reports_.end() && (report->second.is_empty() || report->second.last().index() == 0);
+  };
+  const proto::Configuration configuration = get_best_report().configuration();
+  has_lost_majority_ |= 2 * std::ranges::count_if(configuration.voters(), is_lost) > configuration.voters_size();
   forced_settled_version_ = settled_version_;
   if (std::exchange(is_confirmed_, true)) {
     for (const ServerId voter : awaited_voters) reports_.erase(voter);

@@ -79,11 +79,15 @@ class RaftRecovery {
   // entries after `last`.
   std::vector<ServerId> list_awaited_voters(LogPosition last, Instant now) const;
   // Operator override: confirms the replica, and drops the reports of `awaited_voters` if it was confirmed already.
-  void force_confirmation(const std::vector<ServerId>& awaited_voters);
+  // If a majority of the voters is empty or in `lost_servers`, the longest reported log becomes the required one.
+  void force_confirmation(const std::vector<ServerId>& awaited_voters, const std::vector<ServerId>& lost_servers);
 
  private:
   proto::ProbeReply get_best_report() const;
   std::vector<ServerId> list_unanswered_voters() const;
+  LogPosition get_required_position(const proto::ProbeReply& report) const {
+    return decode_position(has_lost_majority_ ? report.last() : report.required());
+  }
 
   const ServerId self_;
   const RaftOptions& options_;
@@ -95,6 +99,7 @@ class RaftRecovery {
 
   bool has_log_;  // At the start, or by a bootstrap.
   bool is_confirmed_ = false;
+  bool has_lost_majority_ = false;  // A learner may then have the only copy of a committed entry.
   bool may_have_issued_lease_ = false;
   std::map<ServerId, proto::ProbeReply> reports_;  // Kept until the local log is as complete as all of them.
   std::map<ServerId, Instant> report_times_;

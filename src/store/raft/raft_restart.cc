@@ -15,9 +15,10 @@ constexpr Term kForcedTermIncrement = 1000;
 }  // namespace
 
 // The first entry equals the log of an old disk, so the recovery makes a repeated bootstrap harmless.
-void RaftNode::bootstrap(const std::vector<ServerId>& voters, Instant now) {
+void RaftNode::bootstrap(const std::vector<ServerId>& voters, Instant now, Term minimum_term) {
   recovery_.record_bootstrap();  // A new group has no acknowledged write.
   if (log_.get_last_index() > 0) return;
+  if (minimum_term > term_) raise_term(minimum_term);
   proto::LogEntry entry;
   entry.mutable_configuration()->mutable_voters()->Add(voters.begin(), voters.end());
   update_metadata_members(*entry.mutable_configuration());
@@ -46,7 +47,7 @@ bool RaftNode::force_recovery(const std::vector<ServerId>& lost_servers, Instant
     return false;
   }
   count_event<"raft.recovery_forced">();
-  recovery_.force_confirmation(awaited_voters);
+  recovery_.force_confirmation(awaited_voters, lost_servers);
   if (is_recovering()) {
     term_ = term;
     finish_recovery(now);
@@ -57,6 +58,33 @@ bool RaftNode::force_recovery(const std::vector<ServerId>& lost_servers, Instant
   return true;
 }
 
+bool RaftNode::force_promotion(LogPosition last_written, Term minimum_term) {
+  if (has_leader() || log_.get_position(written_index_) != last_written) return false;
+  proto::LogEntry entry;
+  proto::Configuration& configuration = *entry.mutable_configuration() = log_.get_configuration(written_index_);
+  if (configuration.voters().empty() || contains_id(configuration.voters(), self_)) return false;
+  count_event<"raft.longest_log_promoted">();
+  for (auto* servers : {configuration.mutable_learners(), configuration.mutable_excluded_learners()}) {
+    servers->erase(std::remove(servers->begin(), servers->end(), self_), servers->end());
+  }
+  if (configuration.removed_voter() == self_) configuration.clear_removed_voter();
+  configuration.add_voters(self_);
+  raise_term(std::max(term_ + kForcedTermIncrement, minimum_term));
+  entry.set_term(term_);
+  truncate_log_after(written_index_);
+  log_.append(std::move(entry));
+  return true;
+}
+
+// Unlike become_follower(), it does not end a recovery.
+void RaftNode::raise_term(Term term) {
+  if (is_recovering()) {
+    term_ = term;
+  } else {
+    become_follower(term, last_tick_time_);
+  }
+}
+
 // This takes an operator: the lost voter would not know of the promotion, and its answer alone ends a recovery.
 bool RaftNode::accept_lost_voter(const std::vector<ServerId>& lost_servers) {
   const proto::Configuration& configuration = get_configuration();
@@ -64,8 +92,7 @@ bool RaftNode::accept_lost_voter(const std::vector<ServerId>& lost_servers) {
   if (configuration.learners().empty() && !configuration.has_removed_voter()) return false;
   const bool is_first_lost = contains_id(lost_servers, configuration.voters(0));
   const bool is_second_lost = contains_id(lost_servers, configuration.voters(1));
-  // If both have lost their logs, a learner replaces the first one. It still needs the vote of the second, empty one.
-  if (is_first_lost == is_second_lost && (!is_first_lost || is_voter(self_))) return false;
+  if (is_first_lost == is_second_lost) return false;  // See force_promotion() for the loss of both.
   const ServerId lost_voter{configuration.voters(is_first_lost ? 0 : 1)};
   return std::exchange(lost_voter_, lost_voter) != lost_voter;
 }

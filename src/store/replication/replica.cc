@@ -28,8 +28,10 @@ constexpr int kSnapshotFailureLimit = 3;
 RaftNode::DurableState recover_durable_state(SharedLog& log, ShardId shard, const StateMachine& state) {
   RaftNode::DurableState durable = log.take_replayed_state(shard);
   // A sole voter starts without its log only after the operator has accepted that loss.
-  durable.has_lost_log |=
-      log.is_new() && durable.log.get_last_index() == 0 && state.get_state().configuration().voters_size() > 1;
+  if (log.is_new() && durable.log.get_last_index() == 0 && state.get_state().configuration().voters_size() > 1) {
+    durable.has_lost_log = true;
+    log.record_lost_entries(shard);
+  }
   log.set_lost_log(shard, durable.has_lost_log);
   // A log that does not contain the applied position predates a snapshot, or belongs to a discarded store.
   durable.log.rebase(state.get_applied(), state.get_state().configuration());
@@ -39,6 +41,14 @@ RaftNode::DurableState recover_durable_state(SharedLog& log, ShardId shard, cons
 Task<> store_and_reply(ReplicaBlobs& blobs, proto::StoreBlobRequest request, IncomingCall call) {
   const Status status = co_await blobs.store_upload(request.blob(), call.get_payload(), request.is_move());
   if (!status) co_return call.send_error(status.error());
+  call.send_reply(proto::ReplicationAcknowledgment());
+}
+
+Task<> import_and_reply(ReplicaBlobs& blobs, proto::BlobReference blob, IncomingCall call) {
+  const Status status = co_await blobs.get_store().put_blob(blob, call.get_payload());
+  if (!status) co_return call.send_error(status.error());
+  blobs.track_file(blob.id());
+  blobs.record_misplaced_file(blob.id());  // The sweep may have counted it as lost.
   call.send_reply(proto::ReplicationAcknowledgment());
 }
 
@@ -96,7 +106,10 @@ void Replica::set_placement(const GroupPlacement& placement, StartMode mode) {
   node_.set_placement(placement.members, placement.version, placement.settled_version, placement.metadata_members);
   node_.set_sole_voter_may_grow(placement.sole_voter_may_grow);
   node_.set_membership_frozen(placement.is_frozen);
-  if (mode == StartMode::kBootstrap) node_.bootstrap(placement.members, context_.runtime.get_time());
+  if (mode == StartMode::kBootstrap) {
+    node_.bootstrap(placement.members, context_.runtime.get_time(),
+                    placement.may_repeat_shard_id ? context_.get_recovery_term() : 0);
+  }
   schedule_output();
 }
 
@@ -105,6 +118,12 @@ bool Replica::force_recovery(const std::vector<ServerId>& lost_servers) {
   spdlog::warn("shard {}: continuing without the lost servers {}", shard_, fmt::join(lost_servers, ", "));
   schedule_output();
   return true;
+}
+
+void Replica::force_promotion(LogPosition last_written) {
+  if (!node_.force_promotion(last_written, context_.get_recovery_term())) return;
+  spdlog::warn("shard {}: becoming a voter, because this server has the longest remaining log", shard_);
+  schedule_output();
 }
 
 std::optional<RaftNode::DurableState> Replica::export_log() const {
@@ -437,6 +456,10 @@ void Replica::serve_store(proto::StoreBlobRequest request, IncomingCall call) {
   // Free space must go to the blob that the log waits for.
   if (gate_.get_error() && gate_.get_error()->code == ErrorCode::kNoSpace) return call.send_error(*gate_.get_error());
   blob_tasks_.spawn(store_and_reply(blobs_, std::move(request), std::move(call)));
+}
+
+void Replica::serve_import(const proto::StoreBlobRequest& request, IncomingCall call) {
+  blob_tasks_.spawn(import_and_reply(blobs_, request.blob(), std::move(call)));
 }
 
 void Replica::serve_fetch(proto::FetchBlobRequest request, IncomingCall call) {

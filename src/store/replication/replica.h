@@ -35,6 +35,7 @@ class Replica {
   // These run no handler of the host.
   void set_placement(const GroupPlacement& placement, StartMode mode);
   bool force_recovery(const std::vector<ServerId>& lost_servers);
+  void force_promotion(LogPosition last_written);
   void prepare_stop() { node_.prepare_stop(); }
   // A replica without the space that its service has required avoids the leadership like a slow one.
   void set_slow(bool is_slow) {
@@ -51,6 +52,7 @@ class Replica {
   void tick(const DiskCondition& disk);
 
   void serve_store(proto::StoreBlobRequest request, IncomingCall call);
+  void serve_import(const proto::StoreBlobRequest& request, IncomingCall call);
   void serve_fetch(proto::FetchBlobRequest request, IncomingCall call);
   void serve_snapshot(const proto::ReadSnapshotRequest& request, IncomingCall call);
 

@@ -19,6 +19,9 @@ inline constexpr Method<proto::RaftMessage, proto::ReplicationAcknowledgment> kR
 inline constexpr Method<proto::StoreBlobRequest, proto::ReplicationAcknowledgment> kStoreBlobMethod{2, Role::kServer};
 inline constexpr Method<proto::FetchBlobRequest, proto::FetchBlobResponse> kFetchBlobMethod{3, Role::kServer};
 inline constexpr Method<proto::ReadSnapshotRequest, proto::ReadSnapshotResponse> kReadSnapshotMethod{4, Role::kServer};
+// From a restore or a recovery that has found the content of a lost blob elsewhere.
+inline constexpr Method<proto::StoreBlobRequest, proto::ReplicationAcknowledgment> kImportBlobMethod{
+    19, Role::kAdministrator};
 
 inline constexpr const char* kReplicasDirectory = "replicas";
 

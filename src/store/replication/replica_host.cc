@@ -14,6 +14,7 @@
 #include "common/event_counter.h"
 #include "replication/disk_watchdog.h"
 #include "replication/replica.h"
+#include "replication/suspended_blobs.h"
 #include "storage/quarantine.h"
 
 namespace hlfs {
@@ -75,6 +76,7 @@ class LocalReplicaHost final : public ReplicaHost {
   void set_placement(ShardId shard, const GroupPlacement& placement) override;
   Status remove_replica(ShardId shard) override;
   bool force_recovery(ShardId shard, const std::vector<ServerId>& lost_servers) override;
+  void force_promotion(ShardId shard, const proto::LogPosition& last_written) override;
   Task<> prepare_stop() override;
   void set_slow(bool is_slow) override { is_slow_ = is_slow; }
   SyncStatistics get_sync_statistics() const override { return log_->get_file().get_sync_statistics(); }
@@ -84,6 +86,7 @@ class LocalReplicaHost final : public ReplicaHost {
   void resume_replicas() override;
   bool is_suspended() const override { return is_suspended_; }
   std::vector<proto::LogSummary> summarize_logs() const override;
+  Task<Result<proto::BlobQueryReply>> query_blobs(const proto::BlobQuery& query) const override;
   Task<Status> apply_restore_plan(proto::RestorePlan plan) override;
   Task<> discard_rows() override;
   bool knows_leader() const override;
@@ -303,6 +306,8 @@ std::vector<proto::LogSummary> LocalReplicaHost::summarize_logs() const {
     summary.set_term(std::max(state.term, context_.get_recovery_term()));
     summary.set_is_metadata_member(state.log.lists_metadata_member_from(state.log.get_last_index(), context_.self));
     summary.set_is_new_blob_holder(contains_id(state.log.get_latest_configuration().new_blob_holders(), context_.self));
+    summary.set_has_lost_entries(log_->has_lost_entries(shard));
+    *summary.mutable_configuration() = state.log.get_latest_configuration();
     *summary.mutable_last() = encode_position(state.log.get_last());
     for (LogIndex index = state.log.get_last_index();
          shard == kMapShard && index > state.log.get_base().index && summary.last_command().empty(); --index) {
@@ -310,6 +315,17 @@ std::vector<proto::LogSummary> LocalReplicaHost::summarize_logs() const {
     }
   }
   return summaries;
+}
+
+Task<Result<proto::BlobQueryReply>> LocalReplicaHost::query_blobs(const proto::BlobQuery& query) const {
+  HLFS_CHECK(is_suspended_);
+  std::optional<LoggedBlobRows> rows;
+  const auto slot = slots_.find(ShardId{query.shard()});
+  if (slot != slots_.end() && slot->second.suspended_rows &&
+      !slot->second.suspended_rows->get_store().has_damaged_tables()) {
+    rows.emplace(*slot->second.suspended_rows, log_->get_replayed_states().at(slot->first).log);
+  }
+  return answer_blob_query(context_.disks, query, rows);
 }
 
 Task<Status> LocalReplicaHost::apply_restore_plan(proto::RestorePlan plan) {
@@ -508,6 +524,7 @@ void LocalReplicaHost::register_methods() {
     });
   };
   register_replica_method(kStoreBlobMethod, &Replica::serve_store);
+  register_replica_method(kImportBlobMethod, &Replica::serve_import);
   register_replica_method(kFetchBlobMethod, &Replica::serve_fetch);
   register_replica_method(kReadSnapshotMethod, &Replica::serve_snapshot);
 }
@@ -624,6 +641,10 @@ Replica* LocalReplicaHost::find_replica(ShardId shard) const {
 bool LocalReplicaHost::force_recovery(ShardId shard, const std::vector<ServerId>& lost_servers) {
   Replica* replica = find_replica(shard);
   return replica != nullptr && replica->force_recovery(lost_servers);
+}
+
+void LocalReplicaHost::force_promotion(ShardId shard, const proto::LogPosition& last_written) {
+  if (Replica* replica = find_replica(shard)) replica->force_promotion(decode_position(last_written));
 }
 
 Task<> LocalReplicaHost::prepare_stop() {

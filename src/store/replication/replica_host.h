@@ -40,6 +40,8 @@ struct GroupPlacement {
   bool sole_voter_may_grow = true;
   // The leader adds and removes no member, so a replica outside its configuration keeps its rows, log and blobs.
   bool is_frozen = false;
+  // A history that a restore has abandoned may have had a group with this id, whose terms a bootstrap must exceed.
+  bool may_repeat_shard_id = false;
 };
 
 // Values by key; nullopt deletes the row.
@@ -90,6 +92,8 @@ class ReplicaHost {
   // Operator override: lets the local replica continue without `lost_servers`, and returns whether it was waiting for
   // them. Acknowledged writes are lost if this server's disk is old and only those servers have them.
   virtual bool force_recovery(ShardId shard, const std::vector<ServerId>& lost_servers) = 0;
+  // Operator override: see RaftNode::force_promotion().
+  virtual void force_promotion(ShardId shard, const proto::LogPosition& last_written) = 0;
   // Prepares the server's exit. Returns once other servers lead all of its groups and have excluded it, or after two
   // lease durations.
   virtual Task<> prepare_stop() = 0;
@@ -105,8 +109,9 @@ class ReplicaHost {
   // The replicas start as after open(), without a placement. Has no effect unless they are suspended.
   virtual void resume_replicas() = 0;
   virtual bool is_suspended() const = 0;
-  // The next three methods require suspended replicas.
+  // The next four methods require suspended replicas.
   virtual std::vector<proto::LogSummary> summarize_logs() const = 0;
+  virtual Task<Result<proto::BlobQueryReply>> query_blobs(const proto::BlobQuery& query) const = 0;
   // An empty plan makes every replica count as having lost its log, until it has caught up with a leader.
   virtual Task<Status> apply_restore_plan(proto::RestorePlan plan) = 0;
   // Quarantines all rows and voids their logs. The blobs stay.

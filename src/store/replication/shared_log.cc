@@ -24,6 +24,8 @@ void SharedLog::replay_record(LogSequence sequence, std::string_view bytes) {
   proto::ReplicaRecord record;
   has_malformed_record_ |= !record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
   const ShardId shard{record.shard()};
+  lost_entry_shards_.erase(shard);
+  if (record.has_lost_entries()) lost_entry_shards_.insert(shard);
   if (!record.has_write()) {
     replayed_states_.erase(shard);
     first_sequences_.erase(shard);
@@ -56,11 +58,13 @@ LogSequence SharedLog::append_write(ShardId shard, proto::LogWrite write) {
   record.set_shard(shard);
   *record.mutable_write() = std::move(write);
   record.set_has_lost_log(has_lost_log(shard));
+  record.set_has_lost_entries(record.has_lost_log() && has_lost_entries(shard));
   return append_record(record);
 }
 
 void SharedLog::set_lost_log(ShardId shard, bool has_lost_log) {
   const SharedStateLock lock;
+  if (!has_lost_log) lost_entry_shards_.erase(shard);
   const bool is_changed = has_lost_log ? lost_log_shards_.insert(shard).second : lost_log_shards_.erase(shard) > 0;
   if (is_changed) append_write(shard, {});
 }
@@ -68,6 +72,17 @@ void SharedLog::set_lost_log(ShardId shard, bool has_lost_log) {
 bool SharedLog::has_lost_log(ShardId shard) const {
   const SharedStateLock lock;
   return lost_log_shards_.contains(shard);
+}
+
+void SharedLog::record_lost_entries(ShardId shard) {
+  const SharedStateLock lock;
+  lost_log_shards_.insert(shard);
+  if (lost_entry_shards_.insert(shard).second) append_write(shard, {});
+}
+
+bool SharedLog::has_lost_entries(ShardId shard) const {
+  const SharedStateLock lock;
+  return lost_entry_shards_.contains(shard);
 }
 
 LogSequence SharedLog::raise_replayed_term(ShardId shard, Term minimum_term) {
@@ -138,6 +153,7 @@ LogSequence SharedLog::discard_shard(ShardId shard) {
   const LogSequence sequence = append_record(record);
   replayed_states_.erase(shard);
   lost_log_shards_.erase(shard);
+  lost_entry_shards_.erase(shard);
   first_sequences_.erase(shard);
   file_->release_before(get_first_required_sequence());
   return sequence;

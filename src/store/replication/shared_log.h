@@ -35,6 +35,9 @@ class SharedLog {
   // Appends a record if the value changes. Each later record of `shard` repeats it, so it survives checkpoints.
   void set_lost_log(ShardId shard, bool has_lost_log);
   bool has_lost_log(ShardId shard) const;
+  // Like set_lost_log(), and sets ReplicaRecord.has_lost_entries for as long.
+  void record_lost_entries(ShardId shard);
+  bool has_lost_entries(ShardId shard) const;
 
   // Appends `write` and requests a sync.
   LogSequence append_write(ShardId shard, proto::LogWrite write);
@@ -64,6 +67,7 @@ class SharedLog {
   std::map<ShardId, LogSequence> first_sequences_;  // Of the records that each shard needs.
   LogSequence rewrite_sequence_ = 0;                // Of the last record of rewrite_replayed_states().
   std::set<ShardId> lost_log_shards_;
+  std::set<ShardId> lost_entry_shards_;  // A subset of lost_log_shards_.
   LogSequence initial_sequence_ = 0;
   bool has_malformed_record_ = false;
 };

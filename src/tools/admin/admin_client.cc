@@ -5,6 +5,7 @@
 #include <map>
 
 #include "admin/cluster_restore.h"
+#include "admin/longest_log.h"
 #include "admin/rebalance_completion.h"
 #include "cluster_map/data_location.h"
 #include "cluster_map/map_changes.h"
@@ -92,8 +93,6 @@ bool is_empty_voter(const ClusterSnapshot& snapshot, uint32_t id) {
   });
 }
 
-bool may_have_log(const proto::ReplicaStatus& replica) { return replica.last_index() > 0 || replica.is_closed(); }
-
 bool is_server_starting(const ClusterSnapshot& snapshot, uint32_t id) {
   return id < snapshot.servers.size() && snapshot.servers[id] && snapshot.servers[id]->is_starting();
 }
@@ -112,19 +111,32 @@ void add_intact_replicas(proto::ForceRecoveryRequest& request, const ClusterSnap
   }
 }
 
-// Whether `request` accepts the loss of a log of `shard`, and no majority of the members is up with its logs.
-bool accepts_lost_majority(const proto::ForceRecoveryRequest& request, const ClusterSnapshot& snapshot,
-                           const proto::ShardRecord& shard) {
-  const auto is_up = [&](uint32_t id) { return snapshot.servers[id].has_value(); };
-  const auto has_lost_log = [&](uint32_t id) {
-    const auto is_intact = [&](const auto& replica) { return replica.server() == id && replica.shard() == shard.id(); };
-    return is_up(id) && contains_id(request.lost_servers(), id) &&
-           std::ranges::none_of(request.intact_replicas(), is_intact);
-  };
-  const std::vector<ServerId> hosts = list_hosts(shard);
-  const auto lost_count = std::ranges::count_if(hosts, has_lost_log);
-  return lost_count > 0 &&
-         2 * (lost_count + std::ranges::count_if(hosts, std::not_fn(is_up))) >= std::ssize(list_voters(shard));
+// Makes `request` change nothing in the group.
+void exempt_group(proto::ForceRecoveryRequest& request, uint32_t group) {
+  for (const uint32_t id : request.lost_servers()) {
+    proto::ForceRecoveryRequest::Replica& exempt_replica = *request.add_intact_replicas();
+    exempt_replica.set_server(id);
+    exempt_replica.set_shard(group);
+  }
+}
+
+// A group waits until its longest log is a voter's. The groups in `unmarked_shards` must not elect a leader yet.
+void add_promotions(proto::ForceRecoveryRequest& request, const ClusterSnapshot& snapshot,
+                    const std::set<uint32_t>& unmarked_shards) {
+  const StatusIndex statuses = index_statuses(snapshot);
+  const std::vector<ServerId> lost_servers(request.lost_servers().begin(), request.lost_servers().end());
+  for (const proto::ShardRecord* group : list_groups(*snapshot.map)) {
+    if (unmarked_shards.contains(group->id()) || find_leader(*group, statuses).replica != nullptr) continue;
+    const RemainingLogs logs(*group, statuses, lost_servers);
+    const std::optional<ServerId> server = logs.find_server_to_promote();
+    if (!server) continue;
+    exempt_group(request, group->id());
+    if (!logs.list_unknown_members().empty()) continue;
+    proto::ForceRecoveryRequest::Promotion& promotion = *request.add_promotions();
+    promotion.mutable_replica()->set_server(*server);
+    promotion.mutable_replica()->set_shard(group->id());
+    *promotion.mutable_last_written() = logs.get_longest_position();
+  }
 }
 
 Status check_lost_servers(const ClusterSnapshot& snapshot, const std::vector<ServerId>& ids) {
@@ -164,24 +176,23 @@ bool has_leader_without_majority(const ClusterSnapshot& snapshot, const std::vec
   });
 }
 
-// No recovery revives a group while half of its voters are down. With two voters, a learner can replace one.
+// Fails if no recovery without `lost_servers` revives a group.
 Status check_surviving_majorities(const ClusterSnapshot& snapshot, const std::vector<ServerId>& lost_servers) {
   const StatusIndex statuses = index_statuses(snapshot);
-  const auto is_lost = [&lost_servers](uint32_t id) { return contains_id(lost_servers, id); };
   for (const proto::ShardRecord* group : list_groups(*snapshot.map)) {
-    std::vector<ServerId> survivors = list_hosts(*group);
-    std::erase_if(survivors, is_lost);
-    const auto lacks_majority = [&](ServerId id) {
-      const proto::ReplicaStatus* replica = find_replica(statuses[id], group->id());
-      return replica != nullptr && replica->voters_size() > 2 &&
-             2 * std::ranges::count_if(replica->voters(), is_lost) >= replica->voters_size();
-    };
-    if (group->needs_bootstrap() || survivors.empty() || !std::ranges::all_of(survivors, lacks_majority)) continue;
+    if (group->needs_bootstrap()) continue;
+    const RemainingLogs logs(*group, statuses, lost_servers);
+    const std::string name = group->id() == kMapShard ? "the map group" : fmt::format("shard {}", group->id());
+    if (logs.lacks_majority()) {
+      return make_error(ErrorCode::kUnreachable,
+                        "{} has no majority without servers {}. Start them, with empty data directories if their disks "
+                        "are lost, and then repeat this command",
+                        name, fmt::join(lost_servers, ", "));
+    }
+    if (!logs.find_server_to_promote() || logs.list_unknown_members().empty()) continue;
     return make_error(ErrorCode::kUnreachable,
-                      "{} has no majority without servers {}. Start them, with empty data directories if their disks "
-                      "are lost, and then repeat this command",
-                      group->id() == kMapShard ? "the map group" : fmt::format("shard {}", group->id()),
-                      fmt::join(lost_servers, ", "));
+                      "servers {} may have the longest remaining log of {}. Start them, or name them as lost too",
+                      fmt::join(logs.list_unknown_members(), ", "), name);
   }
   return {};
 }
@@ -457,34 +468,37 @@ Task<Status> AdminClient::change_cluster(proto::ChangeClusterRequest request, Du
   }
 }
 
-Task<> AdminClient::mark_shards_for_rebuild(const ClusterSnapshot& snapshot, proto::ForceRecoveryRequest& request) {
+Task<std::set<uint32_t>> AdminClient::mark_shards_for_rebuild(const ClusterSnapshot& snapshot,
+                                                              std::vector<ServerId> lost_servers) {
+  std::set<uint32_t> unmarked_shards;
   const auto is_down = [&](uint32_t id) { return !snapshot.servers[id]; };
   const std::vector<ServerId> map_members = list_voters(snapshot.map->map_group());
   // No recovery revives such a map group, and the files must not depend on it.
-  if (2 * std::ranges::count_if(map_members, is_down) >= std::ssize(map_members)) co_return;
+  if (2 * std::ranges::count_if(map_members, is_down) >= std::ssize(map_members)) co_return unmarked_shards;
   const auto has_map = [&](uint32_t id) {
     return is_down(id) || snapshot.servers[id]->map_version() >= snapshot.map->version();
   };
   const StatusIndex statuses = index_statuses(snapshot);
   proto::ChangeClusterRequest change;
   for (const proto::ShardRecord& shard : snapshot.map->shards()) {
-    if (find_leader(shard, statuses).replica != nullptr || !accepts_lost_majority(request, snapshot, shard)) continue;
+    if (find_leader(shard, statuses).replica != nullptr || shard.needs_bootstrap()) continue;
+    if (!RemainingLogs(shard, statuses, lost_servers).may_lose_writes()) continue;
     if (shard.awaits_rebuild() && std::ranges::all_of(list_hosts(shard), has_map)) continue;
     if (!shard.awaits_rebuild()) change.add_shards_to_rebuild(shard.id());
-    for (const uint32_t id : request.lost_servers()) {
-      proto::ForceRecoveryRequest::Replica& exempt_replica = *request.add_intact_replicas();
-      exempt_replica.set_server(id);
-      exempt_replica.set_shard(shard.id());
-    }
+    unmarked_shards.insert(shard.id());
   }
   // This fails until the map group has recovered. The caller repeats it.
   if (!change.shards_to_rebuild().empty()) std::ignore = co_await send_change(change, kQueryTimeout);
+  co_return unmarked_shards;
 }
 
 Task<Status> AdminClient::force_recovery(const ClusterSnapshot& snapshot, proto::ForceRecoveryRequest request,
                                          std::set<ShardId>& unblocked_groups) {
   add_intact_replicas(request, snapshot);
-  co_await mark_shards_for_rebuild(snapshot, request);
+  const std::vector<ServerId> lost_servers(request.lost_servers().begin(), request.lost_servers().end());
+  const std::set<uint32_t> unmarked_shards = co_await mark_shards_for_rebuild(snapshot, lost_servers);
+  for (const uint32_t shard : unmarked_shards) exempt_group(request, shard);
+  add_promotions(request, snapshot, unmarked_shards);
   std::vector<Task<Result<proto::ForceRecoveryReply>>> calls;
   for (const proto::ServerRecord& server : snapshot.map->servers()) {
     if (snapshot.servers[server.id()]) calls.push_back(rpc_.call(server.address(), kForceRecoveryMethod, request));
@@ -519,6 +533,7 @@ Task<Result<ClusterSnapshot>> AdminClient::confirm_lost_servers(std::vector<Serv
 
 Task<Result<std::vector<ShardId>>> AdminClient::recover_without(std::vector<ServerId> lost_servers, Duration timeout) {
   const Instant deadline = runtime_.get_time() + timeout;
+  const std::vector<ServerId> named_servers = lost_servers;
   proto::ForceRecoveryRequest request;
   request.mutable_lost_servers()->Assign(lost_servers.begin(), lost_servers.end());
   const Instant empty_server_deadline = runtime_.get_time() + std::min(timeout, kEmptyServerTimeout);
@@ -540,7 +555,7 @@ Task<Result<std::vector<ShardId>>> AdminClient::recover_without(std::vector<Serv
     if (status.is_serving && has_map_leader && !awaits_server && !has_leader_without_majority(snapshot, lost_servers)) {
       break;
     }
-    if (runtime_.get_time() >= empty_server_deadline) HLFS_CO_TRY(check_surviving_majorities(snapshot, lost_servers));
+    if (runtime_.get_time() >= empty_server_deadline) HLFS_CO_TRY(check_surviving_majorities(snapshot, named_servers));
     if (runtime_.get_time() >= deadline) co_return make_timeout_error(status);
   }
   proto::ChangeClusterRequest change;

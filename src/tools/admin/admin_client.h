@@ -80,8 +80,8 @@ class AdminClient {
   Task<Result<proto::ChangeClusterReply>> send_change(const proto::ChangeClusterRequest& request, Duration timeout);
   // Fails if one of `ids` is up and has its logs. Waits while one is starting, or has a replica without a log.
   Task<Result<ClusterSnapshot>> confirm_lost_servers(std::vector<ServerId> ids, Instant deadline);
-  // Sets awaits_rebuild where it is due, and exempts those shards from `request` until their servers have that map.
-  Task<> mark_shards_for_rebuild(const ClusterSnapshot& snapshot, proto::ForceRecoveryRequest& request);
+  // Sets awaits_rebuild where it is due, and returns those shards until their servers have that map.
+  Task<std::set<uint32_t>> mark_shards_for_rebuild(const ClusterSnapshot& snapshot, std::vector<ServerId> lost_servers);
   Task<Status> force_recovery(const ClusterSnapshot& snapshot, proto::ForceRecoveryRequest request,
                               std::set<ShardId>& unblocked_groups);
   // Waits until `describe_work` returns an empty string.

@@ -4,6 +4,7 @@
 #include "cluster_map/map_queries.h"
 #include "cluster_map/methods.h"
 #include "routing/map_identity.h"
+#include "runtime/synchronization.h"
 
 namespace hlfs {
 namespace {
@@ -11,6 +12,8 @@ namespace {
 // For a server that was started just before the command to listen.
 constexpr Duration kAbsenceTimeout = 10s;
 constexpr Duration kRequestTimeout = 10s;
+constexpr Duration kBlobQueryTimeout = 30min;  // The queries of all concurrent shards may wait for one disk.
+constexpr size_t kConcurrentShardCount = 16;
 
 class RestoreCoordinator {
  public:
@@ -22,9 +25,8 @@ class RestoreCoordinator {
   Task<Result<RestoreSummary>> run_restore() {
     HLFS_CO_TRY(co_await wait_for_servers());
     HLFS_CO_TRY(co_await suspend_servers());
-    const ClusterRestorePlan plan = plan_restore(map_, replies_, summary_.history_id);
-    summary_.empty_shards = plan.empty_shards;
-    HLFS_CO_TRY(check_copies(plan.empty_shards));
+    HLFS_CO_TRY(co_await select_logs());
+    const ClusterRestorePlan plan = plan_restore(map_, replies_, selected_logs_, summary_.history_id);
     HLFS_CO_TRY(co_await commit_plan(plan));
     co_await distribute_map(plan.map);
     HLFS_CO_TRY(admin_.get_maps().replace_map(plan.map));
@@ -46,12 +48,87 @@ class RestoreCoordinator {
                       server, describe_error(cause));
   }
 
-  Status check_copies(const std::vector<ShardId>& empty_shards) const {
-    if (empty_shards.empty() || options_.accepts_data_loss) return {};
+  Status require_consent(const std::set<ServerId>& servers_without_log) const {
+    std::vector<std::string> losses;
+    if (!summary_.empty_shards.empty()) {
+      losses.push_back(fmt::format("no server has a copy of shards {}", fmt::join(summary_.empty_shards, ", ")));
+    }
+    if (!summary_.shards_with_lost_logs.empty()) {
+      losses.push_back(fmt::format(
+          "shards {} may lack writes from before the backup, because their logs on servers {} are missing or damaged",
+          fmt::join(summary_.shards_with_lost_logs, ", "), fmt::join(servers_without_log, ", ")));
+    }
+    if (losses.empty() || options_.accepts_data_loss) return {};
     return make_error(ErrorCode::kNotFound,
-                      "no server has a copy of shards {}. The servers are suspended: restore further data directories "
-                      "and repeat the command, or add --accept-data-loss to continue without those shards' files",
-                      fmt::join(empty_shards, ", "));
+                      "{}. The servers are suspended: restore further data directories, each into an empty directory, "
+                      "and repeat the command, or add --accept-data-loss to continue without those files",
+                      fmt::join(losses, "; "));
+  }
+
+  // Changes no log, so that a refusal discards nothing.
+  Task<Status> select_logs() {
+    std::set<ServerId> servers_without_log;
+    std::vector<Task<Status>> selections;
+    for (const proto::ShardRecord* group : list_groups(map_)) {
+      const ShardId shard{group->id()};
+      GroupCopies copies = find_group_copies(replies_, shard);
+      if (!copies.candidates.empty()) selected_logs_[shard] = copies.candidates.front();
+      if (shard == kMapShard || group->needs_bootstrap()) continue;
+      if (copies.candidates.empty()) summary_.empty_shards.push_back(shard);
+      if (copies.may_lack_writes) {
+        summary_.shards_with_lost_logs.push_back(shard);
+        servers_without_log.insert(copies.voters_without_log.begin(), copies.voters_without_log.end());
+      }
+      if (copies.candidates.size() > 1) selections.push_back(select_log(*group, std::move(copies.candidates)));
+    }
+    HLFS_CO_TRY(require_consent(servers_without_log));
+    const Instant start_time = runtime_.get_time();
+    for (const Status& status : co_await wait_for_all(std::move(selections))) HLFS_CO_TRY(status);
+    deadline_ += runtime_.get_time() - start_time;
+    std::ranges::sort(summary_.shards_with_older_logs);
+    co_return Status();
+  }
+
+  // Selects the longest of the logs with the fewest lost blobs. The rebuild reports the files of those that remain.
+  Task<Status> select_log(const proto::ShardRecord& group, std::vector<LogCandidate> candidates) {
+    const ScopeGuard permit = co_await scan_permits_.acquire();
+    uint64_t minimum_count = UINT64_MAX;
+    size_t selected_index = 0;
+    for (size_t index = 0; index < candidates.size() && minimum_count > 0; ++index) {
+      const Result<uint64_t> count = co_await count_lost_blobs(group, candidates[index].servers.front(), minimum_count);
+      if (has_error(count, ErrorCode::kCorruption)) continue;
+      HLFS_CO_TRY(count);
+      if (*count >= minimum_count) continue;
+      minimum_count = *count;
+      selected_index = index;
+    }
+    selected_logs_[ShardId{group.id()}] = std::move(candidates[selected_index]);
+    if (selected_index > 0) summary_.shards_with_older_logs.emplace_back(group.id());
+    co_return Status();
+  }
+
+  // Counts the blobs that the log of `server` references and that no server has, until the count reaches `limit`.
+  Task<Result<uint64_t>> count_lost_blobs(const proto::ShardRecord& group, ServerId server, uint64_t limit) {
+    std::vector<ServerId> peers;
+    for (const auto& [id, reply] : replies_) {
+      const bool has_replica = std::ranges::count(reply.logs(), group.id(), &proto::LogSummary::shard) > 0;
+      if (id != server && has_replica) peers.push_back(id);
+    }
+    proto::RestoreRequest scan;
+    scan.mutable_blob_query()->set_shard(group.id());
+    proto::RestoreRequest search = scan;
+    scan.mutable_blob_query()->set_begin("");
+    uint64_t count = 0;
+    do {
+      HLFS_CO_TRY_ASSIGN(proto::RestoreReply reply, co_await call_server(server, scan));
+      scan.mutable_blob_query()->set_begin(reply.blob_query().next_key());
+      for (size_t index = 0; index < peers.size() && !reply.blob_query().missing_blobs().empty(); ++index) {
+        *search.mutable_blob_query()->mutable_blobs() = reply.blob_query().missing_blobs();
+        HLFS_CO_TRY_ASSIGN(reply, co_await call_server(peers[index], search));
+      }
+      count += reply.blob_query().missing_blobs_size();
+    } while (!scan.blob_query().begin().empty() && count < limit);
+    co_return count;
   }
 
   // Changes nothing, so that a refusal leaves a running cluster as it was.
@@ -79,11 +156,13 @@ class RestoreCoordinator {
     request.set_creation_id(map_.creation_id());
     request.set_known_map_version(map_.version());
     const Address address = find_server(map_, server)->address();
+    const Duration timeout = request.has_blob_query() ? kBlobQueryTimeout : kRequestTimeout;
+    const Instant deadline = request.has_blob_query() ? runtime_.get_time() + options_.timeout : deadline_;
     for (Backoff backoff(runtime_, 10ms, 200ms);; co_await backoff.wait()) {
-      auto reply = co_await admin_.get_rpc().call(address, kRestoreMethod, request, {.timeout = kRequestTimeout});
+      auto reply = co_await admin_.get_rpc().call(address, kRestoreMethod, request, {.timeout = timeout});
       if (reply) co_return reply;
       if (has_error(reply, ErrorCode::kUnauthenticated)) co_return reply;
-      if (!is_permanent(reply.error().code) && runtime_.get_time() < deadline_) continue;
+      if (!is_permanent(reply.error().code) && runtime_.get_time() < deadline) continue;
       co_return make_error(reply.error().code, "server {}: {}. The restore is unfinished; repeat the command", server,
                            describe_error(reply.error()));
     }
@@ -140,9 +219,11 @@ class RestoreCoordinator {
   Runtime& runtime_;
   AdminClient& admin_;
   const RestoreOptions options_;
-  const Instant deadline_;
+  Instant deadline_;
   proto::ClusterMap map_;  // The newest one of the restored history.
-  std::map<ServerId, proto::RestoreReply> replies_;
+  RestoreReplies replies_;
+  std::map<ShardId, LogCandidate> selected_logs_;
+  Semaphore scan_permits_{kConcurrentShardCount};
   RestoreSummary summary_;
 };
 

@@ -6,7 +6,8 @@
 namespace hlfs {
 
 struct RestoreOptions {
-  // Continues without the servers that do not answer, and creates the shards of which no server has a copy empty.
+  // Continues without the servers that do not answer and without lost logs, and creates the shards of which no server
+  // has a copy empty.
   bool accepts_data_loss = false;
   Duration timeout = 2min;
 };
@@ -15,6 +16,9 @@ struct RestoreSummary {
   uint64_t history_id = 0;
   std::vector<ServerId> absent_servers;
   std::vector<ShardId> empty_shards;
+  std::vector<ShardId> shards_with_lost_logs;  // They may lack writes from before the first copy.
+  // Their longest logs reference blobs that no copy has, and were written after the first copy.
+  std::vector<ShardId> shards_with_older_logs;
 };
 
 // Whether a server has a restored data directory, and no other one that answers has a log.
@@ -22,9 +26,9 @@ bool has_only_restored_logs(const ClusterSnapshot& snapshot);
 // Fails if, in addition, every member has answered, so that nothing but a restore can make the cluster serve.
 Status check_no_restore_required(const ClusterSnapshot& snapshot);
 
-// Starts a new history from the newest copy of each shard, and returns once every shard has a leader. The shards may be
-// from different times, so they wait for rebuild_derived_rows(). On current data directories it loses nothing.
-// After a failure, the servers may stay suspended until a further call succeeds.
+// Starts a new history from each shard's newest copy whose blobs exist, and returns once every shard has a leader. The
+// shards may be from different times, so they wait for rebuild_derived_rows(). On current data directories it loses
+// nothing. After a failure, the servers may stay suspended until a further call succeeds.
 Task<Result<RestoreSummary>> restore_cluster(Runtime& runtime, AdminClient& admin, RestoreOptions options = {});
 
 }  // namespace hlfs

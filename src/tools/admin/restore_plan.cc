@@ -1,7 +1,7 @@
 #include "admin/restore_plan.h"
 
+#include <functional>
 #include <set>
-#include <tuple>
 
 #include "cluster_map/map_queries.h"
 #include "routing/map_identity.h"
@@ -9,37 +9,24 @@
 namespace hlfs {
 namespace {
 
-// The log of a metadata member or of a new blob holder can reference blobs that no copy has.
-enum class BlobCoverage : uint8_t { kNone, kPartial, kComplete };
-using LogRank = std::tuple<BlobCoverage, Term, LogIndex>;
-
-struct LongestLog {
-  LogRank rank;
-  std::vector<ServerId> servers;
-};
-
-BlobCoverage get_blob_coverage(const proto::LogSummary& log) {
-  if (log.shard() == kMapShard) return BlobCoverage::kComplete;
-  if (log.is_metadata_member()) return BlobCoverage::kNone;
-  return log.is_new_blob_holder() ? BlobCoverage::kPartial : BlobCoverage::kComplete;
+// The log of a metadata member or of a new blob holder can reference blobs that its server lacks.
+int rank_role(const proto::LogSummary& log) {
+  if (log.shard() == kMapShard) return 2;
+  if (log.is_metadata_member()) return 0;
+  return log.is_new_blob_holder() ? 1 : 2;
 }
 
-std::map<uint32_t, LongestLog> find_longest_logs(const std::map<ServerId, proto::RestoreReply>& replies) {
-  std::map<uint32_t, LongestLog> logs;
-  for (const auto& [server, reply] : replies) {
-    for (const proto::LogSummary& log : reply.logs()) {
-      if (log.last().index() == 0) continue;
-      const LogRank rank{get_blob_coverage(log), log.last().term(), log.last().index()};
-      LongestLog& longest = logs[log.shard()];
-      if (rank > longest.rank) longest = {rank, {}};
-      if (rank == longest.rank) longest.servers.push_back(server);
-    }
-  }
-  return logs;
+std::pair<Term, LogIndex> get_last(const proto::LogSummary& log) { return {log.last().term(), log.last().index()}; }
+
+// Whether the members for which `is_included` holds can have committed an entry after that of `configuration`. A change
+// of the voters takes effect before its commit, so half of them can suffice.
+bool can_commit(const proto::Configuration& configuration, const std::function<bool(uint32_t)>& is_included) {
+  const auto voter_count = std::ranges::count_if(configuration.voters(), is_included);
+  if (2 * voter_count != configuration.voters_size()) return 2 * voter_count > configuration.voters_size();
+  return voter_count > 1 || std::ranges::any_of(configuration.learners(), is_included);
 }
 
-void start_history(proto::ClusterMap& map, const std::map<ServerId, proto::RestoreReply>& replies,
-                   uint64_t history_id) {
+void start_history(proto::ClusterMap& map, const RestoreReplies& replies, uint64_t history_id) {
   std::set<uint64_t> abandoned_ids(map.abandoned_history_ids().begin(), map.abandoned_history_ids().end());
   abandoned_ids.insert(get_history_id(map));
   for (const auto& [server, reply] : replies) {
@@ -54,16 +41,17 @@ void start_history(proto::ClusterMap& map, const std::map<ServerId, proto::Resto
 }
 
 // Makes `group` a move from `voters` to its members, so that no server deletes a copy before they have caught up.
-// A blob holder keeps its role, which a later map may have changed, so that a repeated restore selects its log again.
-proto::Configuration start_move(proto::ShardRecord& group, const std::vector<ServerId>& voters, BlobCoverage coverage,
-                                uint64_t map_version) {
+// Each voter keeps its role, which a later map may have changed.
+proto::Configuration start_move(proto::ShardRecord& group, const std::vector<ServerId>& voters,
+                                const proto::LogSummary& log, uint64_t map_version) {
   proto::Configuration configuration;
   for (const uint32_t member : group.metadata_members()) {
-    if (coverage == BlobCoverage::kNone || !contains_id(voters, member)) configuration.add_metadata_members(member);
+    if (!contains_id(voters, member)) configuration.add_metadata_members(member);
   }
   for (const ServerId voter : voters) {
     configuration.add_voters(voter);
-    if (coverage == BlobCoverage::kPartial) configuration.add_new_blob_holders(voter);
+    if (log.is_metadata_member()) configuration.add_metadata_members(voter);
+    if (log.is_new_blob_holder() && !log.is_metadata_member()) configuration.add_new_blob_holders(voter);
     if (has_voter(group, voter)) continue;
     configuration.set_has_leaving_member(true);
     if (!contains_id(group.leaving_members(), voter)) group.add_leaving_members(voter);
@@ -81,8 +69,36 @@ proto::Configuration start_move(proto::ShardRecord& group, const std::vector<Ser
 
 }  // namespace
 
-ClusterRestorePlan plan_restore(proto::ClusterMap newest_map, const std::map<ServerId, proto::RestoreReply>& replies,
-                                uint64_t history_id) {
+GroupCopies find_group_copies(const RestoreReplies& replies, ShardId group) {
+  std::map<std::pair<Term, LogIndex>, LogCandidate, std::greater<>> candidates;
+  std::map<uint32_t, std::pair<Term, LogIndex>> intact_logs;
+  for (const auto& [server, reply] : replies) {
+    const auto log = std::ranges::find(reply.logs(), group.value, &proto::LogSummary::shard);
+    if (log == reply.logs().end() || log->last().index() == 0) continue;
+    if (!log->has_lost_entries()) intact_logs[server] = get_last(*log);
+    LogCandidate& candidate = candidates[get_last(*log)];
+    if (candidate.servers.empty() || rank_role(*log) > rank_role(candidate.log)) candidate = {*log, {}};
+    if (rank_role(*log) == rank_role(candidate.log)) candidate.servers.push_back(server);
+  }
+  GroupCopies copies;
+  if (candidates.empty()) return copies;
+  const proto::Configuration& newest_configuration = candidates.begin()->second.log.configuration();
+  const auto lacks_log = [&intact_logs](uint32_t server) { return !intact_logs.contains(server); };
+  for (const uint32_t voter : newest_configuration.voters()) {
+    if (lacks_log(voter)) copies.voters_without_log.emplace_back(voter);
+  }
+  copies.may_lack_writes = can_commit(newest_configuration, lacks_log);
+  // An entry that was acknowledged before the first copy is in the copies of a quorum.
+  for (const auto& item : candidates) {
+    copies.candidates.push_back(item.second);
+    const auto may_have_entry = [&](uint32_t server) { return lacks_log(server) || intact_logs[server] >= item.first; };
+    if (can_commit(item.second.log.configuration(), may_have_entry)) break;
+  }
+  return copies;
+}
+
+ClusterRestorePlan plan_restore(proto::ClusterMap newest_map, const RestoreReplies& replies,
+                                const std::map<ShardId, LogCandidate>& selected_logs, uint64_t history_id) {
   ClusterRestorePlan plan{.map = std::move(newest_map)};
   start_history(plan.map, replies, history_id);
   Term term = 0;
@@ -91,18 +107,17 @@ ClusterRestorePlan plan_restore(proto::ClusterMap newest_map, const std::map<Ser
     for (const proto::LogSummary& log : reply.logs()) term = std::max<Term>(term, log.term() + 1);
   }
   for (auto& [server, server_plan] : plan.server_plans) server_plan.set_term(term);
-  std::map<uint32_t, LongestLog> logs = find_longest_logs(replies);
   for (proto::ShardRecord* group : list_mutable_groups(plan.map)) {
-    std::vector<ServerId>& voters = logs[group->id()].servers;
+    const auto selected_log = selected_logs.find(ShardId{group->id()});
+    LogCandidate candidate = selected_log != selected_logs.end() ? selected_log->second : LogCandidate();
+    std::vector<ServerId>& voters = candidate.servers;
     if (is_abandoned(*group) || (voters.empty() && group->needs_bootstrap())) continue;
     if (voters.empty()) {
       const auto takes_part = [&plan](uint32_t server) { return plan.server_plans.contains(ServerId{server}); };
       const auto member = std::ranges::find_if(group->members(), takes_part);
       voters.push_back(member != group->members().end() ? ServerId{*member} : plan.server_plans.begin()->first);
     }
-    const auto coverage = std::get<BlobCoverage>(logs[group->id()].rank);
-    if (coverage == BlobCoverage::kNone && group->id() != kMapShard) plan.empty_shards.emplace_back(group->id());
-    const proto::Configuration configuration = start_move(*group, voters, coverage, plan.map.version());
+    const proto::Configuration configuration = start_move(*group, voters, candidate.log, plan.map.version());
     for (const ServerId voter : voters) {
       proto::RestorePlan::Group& planned_group = *plan.server_plans.at(voter).add_groups();
       planned_group.set_shard(group->id());

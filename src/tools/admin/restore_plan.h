@@ -9,16 +9,34 @@
 
 namespace hlfs {
 
+using RestoreReplies = std::map<ServerId, proto::RestoreReply>;
+
+// A log from which a group can continue.
+struct LogCandidate {
+  proto::LogSummary log;
+  std::vector<ServerId> servers;  // They have this log, and the same role. Blob holders are preferred.
+};
+
+struct GroupCopies {
+  // The longest first. The last one has every write that was acknowledged before the first copy was taken, unless
+  // `may_lack_writes`. Empty if no server has a log.
+  std::vector<LogCandidate> candidates;
+  // The voters of the longest log that have no copy, or a copy without its log.
+  std::vector<ServerId> voters_without_log;
+  bool may_lack_writes = false;  // Those voters could have committed entries by themselves.
+};
+
+GroupCopies find_group_copies(const RestoreReplies& replies, ShardId group);
+
 struct ClusterRestorePlan {
   proto::ClusterMap map;                                // The first one of the new history.
   std::map<ServerId, proto::RestorePlan> server_plans;  // One for each server that has an id.
-  std::vector<ShardId> empty_shards;                    // No server has a copy of them, so they start without rows.
 };
 
-// Each group continues from its longest log. Only the servers with that log are its first voters, so no other copy can
-// win an election; the leader adds the remaining members. `newest_map` must be the newest map in `replies`, of which
-// one at least must have a server id.
-ClusterRestorePlan plan_restore(proto::ClusterMap newest_map, const std::map<ServerId, proto::RestoreReply>& replies,
-                                uint64_t history_id);
+// Each group continues from its log in `selected_logs`, or else without rows. Only the servers with that log are its
+// first voters, so no other copy can win an election; the leader adds the remaining members. `newest_map` must be the
+// newest map in `replies`, of which one at least must have a server id.
+ClusterRestorePlan plan_restore(proto::ClusterMap newest_map, const RestoreReplies& replies,
+                                const std::map<ShardId, LogCandidate>& selected_logs, uint64_t history_id);
 
 }  // namespace hlfs

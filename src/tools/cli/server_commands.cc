@@ -89,6 +89,31 @@ Result<Config> read_server_config(const std::string& path, const RunOptions& opt
   return config;
 }
 
+// A backup of a data or blob directory must not contain the witness, which would then be restored with it.
+Result<std::filesystem::path> select_witness_directory(const std::string& config_path, const Config& config,
+                                                       const RunOptions& options) {
+  const std::filesystem::path directory = options.witness_directory.empty()
+                                              ? select_config_path(config_path).parent_path()
+                                              : std::filesystem::path(options.witness_directory);
+  // It ends with a separator. A path that cannot be resolved, as on a failed disk, stays as it is.
+  const auto resolve_path = [](const std::filesystem::path& path) {
+    std::error_code error;
+    const std::filesystem::path absolute_path = absolute(path / ".", error).lexically_normal();
+    const std::filesystem::path resolved_path = weakly_canonical(absolute_path, error);
+    return ((error ? absolute_path : resolved_path) / "").native();
+  };
+  std::vector<std::string> stored_directories = config.blob_directories;
+  stored_directories.push_back(config.data_directory);
+  for (const std::string& stored_directory : stored_directories) {
+    if (!resolve_path(directory).starts_with(resolve_path(stored_directory))) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the witness directory {} is inside {}, so a restored backup would not be recognized. Pass a "
+                      "--witness-directory on another disk, and move the .progress, .last-map and .witness files there",
+                      resolve_path(directory), stored_directory);
+  }
+  return directory;
+}
+
 Task<HttpResponse> serve_metrics(Server& server) {
   co_return HttpResponse{.content_type = kMetricsContentType, .body = format_metrics(server.get_metrics())};
 }
@@ -101,6 +126,7 @@ Task<> stop_on_request(Future<bool> request, Server& server, EventLoop& loop) {
 
 Status run_server(const std::string& config_path, const RunOptions& options) {
   HLFS_TRY_ASSIGN(const Config config, read_server_config(config_path, options));
+  HLFS_TRY_ASSIGN(const auto witness_directory, select_witness_directory(config_path, config, options));
   const size_t thread_count = options.protocol_thread_count.value_or(get_default_protocol_thread_count());
   if (thread_count == 0 || thread_count > kPartitionCount) {
     return make_usage_error("--protocol-threads {} is not between 1 and {}", thread_count, kPartitionCount);
@@ -134,9 +160,7 @@ Status run_server(const std::string& config_path, const RunOptions& options) {
     status = make_error(error.code, "server in {}: {}", config.data_directory, describe_error(error));
     loop.stop();
   };
-  WitnessDirectory witness(options.witness_directory.empty() ? select_config_path(config_path).parent_path()
-                                                             : std::filesystem::path(options.witness_directory),
-                           config.credentials.cluster_id);
+  WitnessDirectory witness(witness_directory, config.credentials.cluster_id);
   std::optional<Server> server(std::in_place, loop, network, disks->get_set(), witness, std::move(server_options));
   std::unique_ptr<HttpServer> metrics_server;
   if (!config.metrics_address.empty()) {

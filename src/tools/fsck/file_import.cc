@@ -6,6 +6,7 @@
 
 #include "cluster_map/inspection_methods.h"
 #include "cluster_map/map_queries.h"
+#include "fsck/blob_import.h"
 #include "fsck/facts.h"
 #include "fsck/view_transaction.h"
 #include "routing/methods.h"
@@ -25,6 +26,9 @@ struct OlderCopy {
   proto::Inode inode;
 };
 
+// The lost blobs of one file on one shard. Not empty.
+using LostContent = std::vector<LostBlob>;
+
 class FileImporter {
  public:
   FileImporter(AdminClient& admin, std::map<uint64_t, SuspectFile>& suspects,
@@ -39,16 +43,30 @@ class FileImporter {
     co_return Status{};
   }
 
+  Task<Status> import_contents(const ClusterSnapshot& snapshot, const std::vector<LostContent>& contents,
+                               ReportedFiles& reported_files) {
+    std::vector<FileId> file_ids;
+    file_ids.reserve(contents.size());
+    for (const LostContent& content : contents) file_ids.emplace_back(content.front().file_id);
+    std::map<FileId, std::vector<OlderCopy>> copies = co_await find_copies(file_ids);
+    std::vector<Task<Status>> tasks;
+    for (size_t index = 0; index < contents.size(); ++index)
+      tasks.push_back(import_content(snapshot, contents[index], copies[file_ids[index]], reported_files));
+    for (const Status& status : co_await wait_for_all(std::move(tasks))) HLFS_CO_TRY(status);
+    co_return Status{};
+  }
+
   Status check_completeness() const {
     if (missing_count_ == 0) return {};
     const std::string absence = absent_servers_.empty()
                                     ? ""
                                     : fmt::format(" Servers {} did not answer; start them and repeat the command.",
                                                   fmt::join(absent_servers_, ", "));
-    return make_error(ErrorCode::kNotFound,
-                      "{} files are missing, because the copies are from different times.{} The shards "
-                      "serve no client yet. To continue without these files: hlfs cluster restore --accept-data-loss",
-                      missing_count_, absence);
+    return make_error(
+        ErrorCode::kNotFound,
+        "{} files are missing or unreadable, because the copies are incomplete or from different times.{} The shards "
+        "serve no client yet. To continue without these files: hlfs cluster restore --accept-data-loss",
+        missing_count_, absence);
   }
 
  private:
@@ -105,7 +123,8 @@ class FileImporter {
       co_return co_await import_latest_copy(file_id, std::move(copies), home);
     if (suspect.names.empty()) co_return Status{};
     // The file that has replaced it under such a name may be lost too.
-    co_return co_await report_missing_file(file_id, "it was created, deleted or replaced between the copies");
+    co_return co_await report_missing_file(file_id, suspect.names,
+                                           "it was created, deleted or replaced between the copies");
   }
 
   Task<Status> import_latest_copy(FileId file_id, std::vector<OlderCopy> copies, ShardId home) {
@@ -120,13 +139,13 @@ class FileImporter {
       if (std::ranges::count(kErrorsOfOneCopy, status.error().code) == 0) co_return status;
       cause = fmt::format("its import from server {} failed: {}", copy.server, describe_error(status.error()));
     }
-    co_return co_await report_missing_file(file_id, std::move(cause));
+    co_return co_await report_missing_file(file_id, suspects_.at(file_id).names, std::move(cause));
   }
 
-  Task<Status> report_missing_file(FileId file_id, std::string cause) {
+  Task<Status> report_missing_file(FileId file_id, const std::set<ReportedName>& names, std::string cause) {
     ++missing_count_;
     std::string paths;
-    for (const ReportedName& name : suspects_.at(file_id).names) {
+    for (const ReportedName& name : names) {
       HLFS_CO_TRY_ASSIGN(const std::string path, co_await resolve_path(name));
       paths += " path=" + quote_bytes(path);
     }
@@ -143,7 +162,8 @@ class FileImporter {
       HLFS_CO_TRY_ASSIGN(
           proto::ReadOlderCopyReply page,
           co_await rpc_.call(get_address(copy.server), kReadOlderCopyMethod, request, {.timeout = kReadTimeout}));
-      HLFS_CO_TRY_ASSIGN(Buffer content, co_await read_blob_extents(copy, page.block()));
+      HLFS_CO_TRY_ASSIGN(Buffer content,
+                         co_await read_blob_extents(rpc_, get_address(copy.server), copy.shard, page.block()));
       ShardCall call = make_fsck_call(router_, Delivery::kExactlyOnce);
       call.lane = Lane::kBulk;
       call.payload = std::move(content);
@@ -159,24 +179,56 @@ class FileImporter {
     co_return Status{};
   }
 
-  // Returns the concatenated bytes of those extents that are not inline.
-  Task<Result<Buffer>> read_blob_extents(const OlderCopy& copy, const proto::Block& block) {
-    proto::ReadExtentsRequest request;
-    request.set_shard(copy.shard);
-    for (const proto::Extent& extent : block.extents()) {
-      if (!extent.has_blob()) continue;
-      (*request.add_extents() = extent).set_offset(request.length());
-      request.set_length(request.length() + extent.length());
+  // Returns the blobs of all `copies` of the file.
+  Task<std::vector<BlobOrigin>> list_origins(FileId file_id, const std::vector<OlderCopy>& copies) {
+    std::vector<BlobOrigin> origins;
+    for (const OlderCopy& copy : copies) {
+      proto::ReadOlderCopyRequest request;
+      request.set_shard(copy.shard);
+      request.set_file_id(file_id);
+      do {
+        const auto page =
+            co_await rpc_.call(get_address(copy.server), kReadOlderCopyMethod, request, {.timeout = kReadTimeout});
+        if (!page) break;
+        for (const proto::Extent& extent : page->block().extents()) {
+          if (extent.has_blob()) origins.push_back({copy.server, copy.shard, extent.blob()});
+        }
+        request.set_begin(page->next_key());
+      } while (!request.begin().empty());
     }
-    Buffer content;
-    if (request.length() == 0) co_return content;
-    HLFS_CO_TRY(co_await rpc_.call(get_address(copy.server), kReadExtentsMethod, request,
-                                   {.timeout = kReadTimeout,
-                                    .lane = Lane::kBulk,
-                                    .reply_payload = &content,
-                                    .traffic_class = TrafficClass::kClientData,
-                                    .reply_payload_bytes = request.length()}));
-    co_return content;
+    co_return origins;
+  }
+
+  Task<Status> import_content(const ClusterSnapshot& snapshot, const LostContent& content,
+                              std::vector<OlderCopy> copies, ReportedFiles& reported_files) {
+    const FileId file_id{content.front().file_id};
+    const ShardId shard{content.front().shard};
+    std::erase_if(copies, [shard](const OlderCopy& copy) { return copy.shard == shard; });
+    const std::vector<BlobOrigin> origins = co_await list_origins(file_id, copies);
+    Status live_status;
+    Status snapshot_status;
+    for (const LostBlob& lost : content) {
+      const Status status = co_await import_blob(rpc_, snapshot, lost, origins);
+      if (!status) (lost.is_only_in_snapshots ? snapshot_status : live_status) = status;
+    }
+    // Without its original, a precopied blob belongs to no file, or to one that is reported on its own shard.
+    if (file_id == 0) co_return has_error(live_status, ErrorCode::kNotFound) ? Status() : live_status;
+    if (live_status && snapshot_status) {
+      report_line_(fmt::format("import file={:#x} content shard={}: done", file_id, shard));
+      co_return Status{};
+    }
+    proto::ViewQuery query = make_query(file_id);
+    query.set_includes_content(true);
+    HLFS_CO_TRY_ASSIGN(proto::FileView view, co_await fetch_view(router_, shard, query));
+    // A retained copy counts once the rebuild has restored it, after which it scans again.
+    const bool is_live = !live_status && LocatedView{shard, &view}.has_name();
+    if (!is_live && snapshot_status) co_return Status{};
+    reported_files.emplace(shard, file_id);
+    std::set<ReportedName> names;
+    for (const proto::NameReference& name : view.copy().first_names()) names.insert({name.directory_id(), name.name()});
+    const std::string cause = describe_error((is_live ? live_status : snapshot_status).error());
+    co_return co_await report_missing_file(
+        file_id, names, fmt::format("{} is unreadable: {}", is_live ? "it" : "its version in a snapshot", cause));
   }
 
   // The result begins with a directory's id if that directory is missing too, or is part of a cycle.
@@ -206,14 +258,28 @@ class FileImporter {
 
 }  // namespace
 
-Task<Status> import_missing_files(AdminClient& admin, std::map<uint64_t, SuspectFile>& suspects,
-                                  bool accepts_missing_files,
+Task<Status> import_missing_files(AdminClient& admin, FsckReport& report, bool accepts_missing_files,
+                                  ReportedFiles& reported_files,
                                   const std::function<void(const std::string&)>& report_line) {
+  const bool is_restore =
+      std::ranges::any_of(admin.get_maps().get_map()->shards(), &proto::ShardRecord::keeps_older_copies);
+  FileImporter importer(admin, report.suspects, report_line);
+  std::map<std::pair<uint64_t, uint32_t>, LostContent> contents_by_file;
+  for (LostBlob& lost : report.lost_blobs) contents_by_file[{lost.file_id, lost.shard}].push_back(std::move(lost));
+  for (auto next = contents_by_file.begin(); next != contents_by_file.end();) {
+    std::vector<LostContent> batch;
+    while (next != contents_by_file.end() && batch.size() < kFilesPerBatch) {
+      if (!reported_files.contains({next->first.second, next->first.first})) batch.push_back(std::move(next->second));
+      ++next;
+    }
+    HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await admin.collect_snapshot());
+    HLFS_CO_TRY(co_await importer.import_contents(snapshot, batch, reported_files));
+  }
+  if (!is_restore) co_return Status();
   std::vector<FileId> file_ids;
-  for (const auto& [file_id, suspect] : suspects) {
+  for (const auto& [file_id, suspect] : report.suspects) {
     if (!suspect.has_named_inode) file_ids.emplace_back(file_id);
   }
-  FileImporter importer(admin, suspects, report_line);
   for (size_t offset = 0; offset < file_ids.size(); offset += kFilesPerBatch) {
     HLFS_CO_TRY(co_await importer.import_batch(
         std::span(file_ids).subspan(offset, std::min(kFilesPerBatch, file_ids.size() - offset))));

@@ -257,6 +257,10 @@ class ClusterCheck {
       for (int index = 0; checks_blobs && index < page.values_size(); index += blobs_per_request_) {
         HLFS_CO_TRY(co_await check_blob_copies(shard, page, index));
       }
+      if (begin == kBlobRowsBegin && options_.finds_lost_blobs &&
+          map_.shards(static_cast<int>(shard.id)).awaits_rebuild()) {
+        HLFS_CO_TRY(co_await find_lost_blobs(shard, page, checker));
+      }
       request.set_begin(page.next_key());
     }
     co_return Status{};
@@ -307,6 +311,32 @@ class ClusterCheck {
         ++report_.pending_counts["blob_copy"];
       }
     }
+    co_return Status{};
+  }
+
+  // Asks the leader, and then those replicas from which it fetches blobs.
+  Task<Status> find_lost_blobs(const Shard& shard, const proto::ScanRowsReply& page, fsck::ShardChecker& checker) {
+    std::vector<const Replica*> replicas{shard.leader};
+    for (const Replica& replica : shard.replicas) {
+      const bool is_member = has_voter(map_.shards(static_cast<int>(shard.id)), replica.server) ||
+                             contains_id(shard.members, replica.server);
+      if (replica.snapshot && is_member && &replica != shard.leader) replicas.push_back(&replica);
+    }
+    proto::CheckBlobsRequest request;
+    request.set_shard(shard.id);
+    request.set_snapshot_index(shard.leader->snapshot->snapshot_index());
+    for (const std::string& value : page.values()) {
+      if (const auto blob = decode_blob_row(value)) *request.add_blobs() = *blob;
+    }
+    for (size_t index = 0; index < replicas.size() && !request.blobs().empty(); ++index) {
+      HLFS_CO_TRY_ASSIGN(const proto::CheckBlobsReply reply,
+                         co_await rpc_.call(replicas[index]->address, kCheckBlobsMethod, request, kScanCallOptions));
+      const auto blobs = std::exchange(*request.mutable_blobs(), {});
+      for (const uint32_t missing_index : reply.missing_indexes())
+        *request.add_blobs() = blobs.at(static_cast<int>(missing_index));
+      request.set_snapshot_index(UINT64_MAX);  // A log that a restore has abandoned proves no deletion.
+    }
+    for (const proto::BlobReference& blob : request.blobs()) checker.record_lost_blob(blob.id());
     co_return Status{};
   }
 

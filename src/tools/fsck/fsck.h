@@ -19,11 +19,15 @@ struct FsckOptions {
   bool verify_content = false;
   // Compares the rows of each follower with those of its leader.
   bool compare_replicas = false;
-  // For a rebuild: checks no blob file, and reports the violations of a cluster that is not quiet, which may be false.
+  // For a rebuild: counts no blob copies, and reports the violations of a cluster that is not quiet, which may be
+  // false.
   bool finds_suspects = false;
   // With finds_suspects: an outdated entry makes its file a suspect even if a repair is queued.
   bool distrusts_repairs = false;
-  // For the rebuild after a restore: removes the names of the files that no replica has, instead of failing.
+  // With finds_suspects: fills FsckReport::lost_blobs for the shards with ShardRecord.awaits_rebuild.
+  bool finds_lost_blobs = false;
+  // For the rebuild after a restore: instead of failing, it removes the names of the files that no replica has, and
+  // keeps the files with lost blobs.
   bool accepts_missing_files = false;
   // How long to repeat the check while a shard has no leader or transactions are in progress.
   Duration quiet_timeout = 10s;

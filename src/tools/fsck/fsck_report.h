@@ -4,11 +4,14 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
+
+#include "proto/command.pb.h"
 
 namespace hlfs {
 
@@ -26,6 +29,15 @@ struct SuspectFile {
   std::set<ReportedName> names;  // Those whose name-set rows and entries do not match.
   bool has_named_inode = false;
   bool distrusts_repair = false;  // See FsckOptions::distrusts_repairs.
+};
+
+// A referenced blob of which no member of its shard has a file.
+struct LostBlob {
+  uint32_t shard = 0;
+  proto::BlobReference blob;
+  uint64_t file_id = 0;  // 0 for a precopied blob.
+  bool is_only_in_snapshots = false;
+  std::optional<std::pair<uint32_t, proto::BlobReference>> original;  // Of a precopied blob, with its shard.
 };
 
 struct FsckReport {
@@ -54,6 +66,7 @@ struct FsckReport {
   std::vector<std::string> violation_examples;
   // By file id. Beyond kMaximumSuspectCount only directories are added, on which the names of the others depend.
   std::map<uint64_t, SuspectFile> suspects;
+  std::vector<LostBlob> lost_blobs;  // See FsckOptions::finds_lost_blobs.
 
   uint64_t get_pending_count() const;
   uint64_t get_violation_count() const;

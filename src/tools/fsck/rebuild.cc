@@ -135,16 +135,15 @@ Task<Result<uint64_t>> rebuild_derived_rows(AdminClient& admin, FsckOptions opti
                                             std::function<void(const std::string&)> report_change) {
   Router& router = admin.get_router();
   options.verify_content = options.compare_replicas = false;
-  options.finds_suspects = true;
+  options.finds_suspects = options.finds_lost_blobs = true;
+  fsck::ReportedFiles reported_files;
   uint64_t change_count = 0;
   for (int scan_count = 0; scan_count < kMaximumScanCount; ++scan_count) {
     HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await admin.collect_snapshot());
     HLFS_CO_TRY_ASSIGN(FsckReport report,
                        co_await check_file_system(router.get_runtime(), admin.get_rpc(), *snapshot.map, options));
-    if (std::ranges::any_of(snapshot.map->shards(), &proto::ShardRecord::keeps_older_copies)) {
-      HLFS_CO_TRY(
-          co_await fsck::import_missing_files(admin, report.suspects, options.accepts_missing_files, report_change));
-    }
+    HLFS_CO_TRY(co_await fsck::import_missing_files(admin, report, options.accepts_missing_files, reported_files,
+                                                    report_change));
     RebuildPass pass(router, std::move(report.suspects), report_change);
     HLFS_CO_TRY(co_await pass.run_rounds());
     change_count += pass.get_change_count();

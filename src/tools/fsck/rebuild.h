@@ -16,7 +16,8 @@ namespace hlfs {
 // clears ShardRecord.awaits_rebuild. Calls `report_change` with a line of ASCII text for each change, and returns their
 // number.
 //
-// After a restore, it first imports the files that only older copies have, and can fail like import_missing_files().
+// It first imports the files and blobs that only older copies have. After a restore, it can fail like
+// import_missing_files().
 //
 // Clients and moves may be active: each change is a transaction that locks only its file and names. It changes nothing
 // in a consistent cluster, and an interrupted call can be repeated.

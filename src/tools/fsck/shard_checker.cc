@@ -114,6 +114,11 @@ bool ShardChecker::add_precopied_blob(std::string_view key, std::string_view val
   ++report_.pending_counts["precopied_blob"];
   counted_state_.set_precopied_bytes(counted_state_.precopied_bytes() + blob.size());
   emit_blob_fact(blob, BlobSource::kExtent, 0);
+  if (LostBlob* lost = report_if_lost(blob, 0)) {
+    blob.mutable_id()->set_term(decode_integer(key, 5, 8));
+    blob.mutable_id()->set_sequence(decode_integer(key, 13, 8));
+    lost->original.emplace(decode_integer(key, 1, 4), blob);
+  }
   return true;
 }
 
@@ -133,6 +138,7 @@ bool ShardChecker::add_retained_blob(std::string_view key, std::string_view valu
   if (row.is_live() || row.has_forward()) return true;
   counted_state_.set_retained_blob_bytes(counted_state_.retained_blob_bytes() + row.blob().size());
   emit_blob_fact(row.blob(), BlobSource::kExtent, decode_integer(key, 1, 8));
+  if (LostBlob* lost = report_if_lost(row.blob(), decode_integer(key, 1, 8))) lost->is_only_in_snapshots = true;
   return true;
 }
 
@@ -242,6 +248,7 @@ bool ShardChecker::add_block(uint64_t block_index, std::string_view value) {
     if (extent.has_blob() &&
         blobs.emplace(blob.id().term(), blob.id().sequence(), blob.size(), blob.checksum()).second) {
       emit_blob_fact(blob, BlobSource::kExtent, file_->file_id);
+      report_if_lost(blob, file_->file_id);
     }
   }
   return true;
@@ -316,6 +323,11 @@ void ShardChecker::emit_fact(uint64_t file_id, FactKind kind, std::string_view d
   std::string key = encode_integer(file_id, 8);
   key.push_back(static_cast<char>(kind));
   file_facts_.add_record(key.append(detail).append(encode_integer(shard, 4)), value);
+}
+
+LostBlob* ShardChecker::report_if_lost(const proto::BlobReference& blob, uint64_t file_id) {
+  if (!lost_blob_ids_.contains({blob.id().term(), blob.id().sequence()})) return nullptr;
+  return &report_.lost_blobs.emplace_back(LostBlob{.shard = shard_, .blob = blob, .file_id = file_id});
 }
 
 void ShardChecker::emit_blob_fact(const proto::BlobReference& blob, BlobSource source, uint64_t file_id) {

@@ -20,6 +20,8 @@ class ShardChecker {
 
   // Rows must arrive in key order.
   void add_row(std::string_view key, std::string_view value);
+  // Makes the rows that follow report their references to `id` in FsckReport::lost_blobs.
+  void record_lost_blob(const proto::BlobId& id) { lost_blob_ids_.emplace(id.term(), id.sequence()); }
   // Call once, after the last row.
   void finish();
 
@@ -59,8 +61,11 @@ class ShardChecker {
   void finish_file();
   void emit_fact(uint64_t file_id, FactKind kind, std::string_view detail, uint32_t shard, std::string_view value);
   void emit_blob_fact(const proto::BlobReference& blob, BlobSource source, uint64_t file_id);
+  // Returns the new element of FsckReport::lost_blobs, or null if `blob` is not lost.
+  LostBlob* report_if_lost(const proto::BlobReference& blob, uint64_t file_id);
 
   uint32_t shard_;
+  std::set<std::pair<uint64_t, uint64_t>> lost_blob_ids_;
   FsckReport& report_;
   ExternalSorter& file_facts_;
   ExternalSorter& blob_facts_;
