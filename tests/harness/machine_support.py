@@ -50,6 +50,18 @@ class Machines(LocalCluster, contextlib.ExitStack):
         for index in indexes:
             self.processes.pop(index).wait()
 
+    def exclude_machines(self, *indexes):
+        """Stops the servers, which must be members of all groups, and returns once every group has excluded them."""
+        def are_excluded():
+            status = self.run_json("status")
+            return all(status["servers"][index]["excluded_replica_count"] > len(status["shards"]) for index in indexes)
+
+        for index in indexes:
+            self.processes[index].terminate()
+        for index in indexes:
+            self.processes.pop(index).wait()
+        wait_until(are_excluded, description=f"the exclusion of servers {indexes}")
+
     def reinstall_machines(self, *indexes):
         for index in indexes:
             shutil.rmtree(self.get_data_directory(index))

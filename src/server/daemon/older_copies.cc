@@ -65,6 +65,7 @@ Result<proto::FindOlderCopiesReply> find_older_copies(const ReplicaHost& host,
       if (!inode) continue;
       proto::FindOlderCopiesReply::Copy& copy = *reply.add_copies();
       copy.set_shard(shard);
+      copy.set_is_retained(!rows->get_value(make_file_key(FileId{file_id}, FileRow::kInode)));
       *copy.mutable_inode() = std::move(*inode);
     }
   }

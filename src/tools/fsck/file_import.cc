@@ -24,7 +24,16 @@ struct OlderCopy {
   ServerId server;
   ShardId shard;
   proto::Inode inode;
+  bool is_retained = false;
 };
+
+// Whether the file has made a further move after the one that left its copies of `generation`. It may then have changed
+// on a shard of which no copy has it, even before the backup, unless a copy predates the first of these moves.
+bool may_lack_changes(const std::vector<OlderCopy>& copies, uint32_t generation, const proto::Forward& forward) {
+  return forward.generation() > generation + 1 && std::ranges::none_of(copies, [generation](const OlderCopy& copy) {
+           return copy.inode.generation() == generation && !copy.is_retained;
+         });
+}
 
 // The lost blobs of one file on one shard. Not empty.
 using LostContent = std::vector<LostBlob>;
@@ -91,7 +100,7 @@ class FileImporter {
       }
       for (const proto::FindOlderCopiesReply::Copy& copy : replies[index]->copies())
         copies[FileId{copy.inode().attributes().file_id()}].push_back(
-            {servers[index], ShardId{copy.shard()}, copy.inode()});
+            {servers[index], ShardId{copy.shard()}, copy.inode(), copy.is_retained()});
     }
     co_return copies;
   }
@@ -110,35 +119,54 @@ class FileImporter {
       return std::tuple(copy.inode.generation(), attributes.change_time(), attributes.data_version(), copy.server);
     });
     bool is_moved = birth.has_forward();
-    bool has_retained_copy = false;
+    std::optional<uint32_t> retained_generation;
+    std::set<uint32_t> retaining_shards;
     for (const uint32_t shard : suspect.copy_shards) {
       HLFS_CO_TRY_ASSIGN(proto::FileView view, co_await fetch_view(router_, ShardId{shard}, make_query(file_id)));
       const LocatedView located{ShardId{shard}, &view};
       if (located.has_name()) co_return Status{};
       is_moved &= !located.has_inode() && !view.has_tombstone();
-      has_retained_copy |= view.is_retained();
+      if (!view.is_retained()) continue;
+      retained_generation = std::max(retained_generation.value_or(0), located.get_inode().generation());
+      retaining_shards.insert(shard);
     }
-    if (is_moved && has_retained_copy) co_return Status{};
-    if (is_moved && (copies.empty() || copies.front().inode.attributes().link_count() > 0))
-      co_return co_await import_latest_copy(file_id, std::move(copies), home);
+    if (is_moved && (retained_generation || copies.empty() || copies.front().inode.attributes().link_count() > 0)) {
+      // An import replaces no retained copy, since it can fail. The file moves to its names later.
+      ShardId destination = home;
+      for (const proto::ShardRecord& shard : map_->shards()) {
+        if (retaining_shards.contains(destination) && !shard.needs_bootstrap()) destination = ShardId{shard.id()};
+      }
+      co_return co_await import_latest_copy(file_id, copies, destination, retained_generation, birth.forward());
+    }
     if (suspect.names.empty()) co_return Status{};
     // The file that has replaced it under such a name may be lost too.
     co_return co_await report_missing_file(file_id, suspect.names,
                                            "it was created, deleted or replaced between the copies");
   }
 
-  Task<Status> import_latest_copy(FileId file_id, std::vector<OlderCopy> copies, ShardId home) {
-    std::string cause = "it was moved or deleted between the copies, and none has it";
+  // `generation` is that of the latest retained copy of the continued logs.
+  Task<Status> import_latest_copy(FileId file_id, const std::vector<OlderCopy>& copies, ShardId destination,
+                                  std::optional<uint32_t> generation, const proto::Forward& forward) {
+    std::string cause;
     for (const OlderCopy& copy : copies) {
       if (copy.inode.attributes().link_count() == 0) continue;  // From before the link of an anonymous file.
-      const Status status = co_await import_copy(file_id, copy, home);
+      if (generation && copy.inode.generation() <= *generation) break;
+      const Status status = co_await import_copy(file_id, copy, destination);
       if (status) {
         report_line_(fmt::format("import file={:#x} from server={} shard={}: done", file_id, copy.server, copy.shard));
-        co_return Status{};
+        suspects_.at(file_id).copy_shards.insert(destination);
+        generation = copy.inode.generation();
+        if (generation == copies.front().inode.generation()) cause.clear();
+        break;
       }
       if (std::ranges::count(kErrorsOfOneCopy, status.error().code) == 0) co_return status;
       cause = fmt::format("its import from server {} failed: {}", copy.server, describe_error(status.error()));
     }
+    if (cause.empty() && !generation) cause = "it was moved or deleted between the copies, and none has it";
+    if (cause.empty() && may_lack_changes(copies, *generation, forward)) {
+      cause = "it has moved twice, and the copies have only its version from before the first move";
+    }
+    if (cause.empty()) co_return Status{};
     co_return co_await report_missing_file(file_id, suspects_.at(file_id).names, std::move(cause));
   }
 

@@ -45,14 +45,19 @@ def test_servers_on_a_wildcard_refuse_exchanged_disks(tmp_path):
         cluster.wait_until_healthy()
 
 
-def test_directory_of_a_wildcard_server_is_refused_at_another_address(machines):
+@pytest.mark.parametrize("has_map", [True, False])
+def test_directory_of_a_wildcard_server_is_refused_at_another_address(machines, tmp_path, has_map):
     machines.addresses[0] = "127.0.1.1:7461"  # The wildcard address needs a port of its own.
     machines.launch_machine(0, "--listen", "0.0.0.0:7461")
     machines.run("cluster", "create", machines.addresses[0])
     contents = machines.write_files("/data", 3)
+    wait_until(lambda: list(machines.get_witness_directory(0).glob("*.progress")))  # It follows the identity.
     machines.kill_machines(0)
+    shutil.copytree(machines.get_data_directory(0), tmp_path / "copy")
+    if not has_map:
+        (tmp_path / "copy/cluster_map").unlink()
     result = run_hlfs("--config", machines.directory / "server.conf", "server", "run", "--listen", "127.0.1.2:7462",
-                      "--data-directory", machines.get_data_directory(0), check=False, timeout=30)
+                      "--data-directory", tmp_path / "copy", check=False, timeout=30)
     assert result.returncode == 1 and "server 0 at 127.0.1.1:7461, not to 127.0.1.2:7462" in result.stderr
     machines.start_machines(0)
     machines.verify_files(contents)

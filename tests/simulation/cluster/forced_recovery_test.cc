@@ -4,6 +4,7 @@
 #include "history/workload/operations.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
+#include "support/expected_events.h"
 
 namespace hlfs {
 namespace {
@@ -39,6 +40,40 @@ TEST(ForcedRecoveryTest, ServerThatIsReadingItsLogIsNotLost) {
   EXPECT_ERROR(groups, ErrorCode::kInvalidArgument);
   server.get_drive().get_options().is_hung = false;
   EXPECT_OK(cluster.check_final_state());
+}
+
+// In odd seeds, servers 0 and 1 have logs in which they still vote. In every third one, one lost voter stays down.
+TEST(ForcedRecoveryTest, LongestLogOfExcludedMembersContinuesAndAwaitsRebuild) {
+  const ExpectedEvents events{"raft.longest_log_promoted"};
+  for (uint64_t seed = 1; seed <= 24; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedCluster cluster({.seed = seed, .server_count = 5});
+    const auto exclude_servers = [&cluster](std::initializer_list<size_t> indexes) {
+      for (const size_t index : indexes) cluster.get_server(index).crash();
+      cluster.get_simulator().run_for(15s);
+    };
+    exclude_servers({0, 1});
+    create_files(cluster);
+    for (SimulatedClient& client : cluster.get_clients()) client.crash();
+    cluster.get_simulator().run_for(5s);
+    exclude_servers({2});
+    if (seed % 2 == 0) {
+      for (const size_t index : {0, 1}) cluster.get_server(index).start();
+      cluster.get_simulator().run_for(cluster.get_simulator().generate_duration(0s, 500ms));
+    }
+    for (const size_t index : {3, 4}) {
+      cluster.get_server(index).crash();
+      cluster.get_server(index).get_drive().wipe();
+    }
+    for (size_t index = 0; index < (seed % 3 == 0 ? 4 : 5); ++index) cluster.get_server(index).start();
+    cluster.get_simulator().run_for(5s);
+    ASSERT_OK(cluster.run_task(cluster.get_admin().recover_without({ServerId{3}, ServerId{4}})));
+    if (seed % 2 == 1) {
+      EXPECT_TRUE(std::ranges::all_of(cluster.fetch_map().value()->shards(), &proto::ShardRecord::awaits_rebuild));
+    }
+    ASSERT_OK(cluster.run_task(cluster.rebuild_rows()));
+    ASSERT_OK(cluster.check_final_state());
+  }
 }
 
 TEST(ForcedRecoveryTest, ServerThatHasLostOneReplicaKeepsItsOtherLogs) {

@@ -8,6 +8,7 @@
 #include "history/workload/operations.h"
 #include "replication/replica_context.h"
 #include "routing/map_identity.h"
+#include "simulation/cluster/three_voters.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
 #include "support/expected_events.h"
@@ -306,6 +307,47 @@ TEST_F(RestoreTest, ImportedFilesKeepTheirBlocksHolesAndAttributes) {
     const FileId file_id{cluster_->run_task(reader.get_attributes(path))->file_id()};
     EXPECT_EQ(cluster_->run_task(reader.get_client().get_xattr(file_id, "user.path")).value(),
               fmt::format("/first{}", index));
+  }
+}
+
+// The files move before the first copy and again before the last one, which has released their second retained copies.
+TEST_F(RestoreTest, RetainedCopyOfAnEarlierMoveDoesNotReplaceALaterVersion) {
+  constexpr int kFileCount = 200;
+  SimulatedClusterOptions options{.server_count = 6};
+  options.server.shard.retention_interval = 1min;
+  cluster_.emplace(options);
+  use_three_voters(*cluster_);
+  PathClient writer(cluster_->add_client().get_client());
+  const auto get_path = [](int name, int index) { return fmt::format("/{}-{}", name, index); };
+  const auto unlink_and_move = [&](int name) {
+    for (int index = 0; index < kFileCount; ++index)
+      ASSERT_OK(cluster_->run_task(writer.unlink(get_path(name, index))));
+    ASSERT_OK(cluster_->run_task(cluster_->get_admin().wait_for_rebalance(1min)));
+  };
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_OK(cluster_->run_task(writer.write_file(get_path(0, index), Buffer(std::string(2000, 'a')))));
+    ASSERT_OK(cluster_->run_task(writer.link(get_path(0, index), get_path(1, index))));
+  }
+  unlink_and_move(0);
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_OK(cluster_->run_task(writer.link(get_path(1, index), get_path(2, index))));
+    const auto file = cluster_->run_task(writer.open_file(get_path(1, index), {})).value();
+    ASSERT_OK(cluster_->run_task(file->write(2000, Buffer("b"))));
+    ASSERT_OK(cluster_->run_task(file->close()));
+  }
+  run_for(1s);
+  Images images = save_images();
+  unlink_and_move(1);
+  run_for(5min);
+  images[5] = save_images()[5];
+  restore_images(images);
+  ASSERT_OK(cluster_->run_task(start_command()));
+  ASSERT_OK(cluster_->run_task(cluster_->rebuild_rows()));
+  ASSERT_OK(cluster_->check_convergence());
+  PathClient reader(cluster_->add_client().get_client());
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_OK_AND_ASSIGN(const Buffer content, cluster_->run_task(reader.read_file(get_path(2, index))));
+    EXPECT_EQ(content.size(), 2001) << index;
   }
 }
 
