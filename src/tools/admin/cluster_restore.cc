@@ -58,6 +58,11 @@ class RestoreCoordinator {
           "shards {} may lack writes from before the backup, because their logs on servers {} are missing or damaged",
           fmt::join(summary_.shards_with_lost_logs, ", "), fmt::join(servers_without_log, ", ")));
     }
+    if (!summary_.shards_with_outdated_logs.empty()) {
+      losses.push_back(fmt::format(
+          "shards {} may lack writes from before the backup, because only their older copies have all their content",
+          fmt::join(summary_.shards_with_outdated_logs, ", ")));
+    }
     if (losses.empty() || options_.accepts_data_loss) return {};
     return make_error(ErrorCode::kNotFound,
                       "{}. The servers are suspended: restore further data directories, each into an empty directory, "
@@ -81,27 +86,30 @@ class RestoreCoordinator {
       }
       if (copies.candidates.size() > 1) selections.push_back(select_log(*group, std::move(copies.candidates)));
     }
-    HLFS_CO_TRY(require_consent(servers_without_log));
     const Instant start_time = runtime_.get_time();
     for (const Status& status : co_await wait_for_all(std::move(selections))) HLFS_CO_TRY(status);
     deadline_ += runtime_.get_time() - start_time;
     std::ranges::sort(summary_.shards_with_older_logs);
-    co_return Status();
+    std::ranges::sort(summary_.shards_with_outdated_logs);
+    co_return require_consent(servers_without_log);
   }
 
-  // Selects the longest of the logs with the fewest lost blobs. The rebuild reports the files of those that remain.
+  // Selects the longest of the logs with the fewest lost blobs; one that may be outdated must have none.
+  // The rebuild reports the files of those that remain.
   Task<Status> select_log(const proto::ShardRecord& group, std::vector<LogCandidate> candidates) {
     const ScopeGuard permit = co_await scan_permits_.acquire();
     uint64_t minimum_count = UINT64_MAX;
     size_t selected_index = 0;
     for (size_t index = 0; index < candidates.size() && minimum_count > 0; ++index) {
-      const Result<uint64_t> count = co_await count_lost_blobs(group, candidates[index].servers.front(), minimum_count);
+      const uint64_t limit = candidates[index].may_be_outdated ? 1 : minimum_count;
+      const Result<uint64_t> count = co_await count_lost_blobs(group, candidates[index].servers.front(), limit);
       if (has_error(count, ErrorCode::kCorruption)) continue;
       HLFS_CO_TRY(count);
-      if (*count >= minimum_count) continue;
+      if (*count >= limit) continue;
       minimum_count = *count;
       selected_index = index;
     }
+    if (candidates[selected_index].may_be_outdated) summary_.shards_with_outdated_logs.emplace_back(group.id());
     selected_logs_[ShardId{group.id()}] = std::move(candidates[selected_index]);
     if (selected_index > 0) summary_.shards_with_older_logs.emplace_back(group.id());
     co_return Status();

@@ -17,8 +17,9 @@ struct RestoreSummary {
   std::vector<ServerId> absent_servers;
   std::vector<ShardId> empty_shards;
   std::vector<ShardId> shards_with_lost_logs;  // They may lack writes from before the first copy.
-  // Their longest logs reference blobs that no copy has, and were written after the first copy.
+  // Their longest logs reference blobs that no copy has.
   std::vector<ShardId> shards_with_older_logs;
+  std::vector<ShardId> shards_with_outdated_logs;  // Those of them that may lack writes from before the first copy.
 };
 
 // Whether a server has a restored data directory, and no other one that answers has a log.

@@ -89,10 +89,14 @@ GroupCopies find_group_copies(const RestoreReplies& replies, ShardId group) {
   }
   copies.may_lack_writes = can_commit(newest_configuration, lacks_log);
   // An entry that was acknowledged before the first copy is in the copies of a quorum.
+  bool has_passed_quorum = false;
   for (const auto& item : candidates) {
-    copies.candidates.push_back(item.second);
+    const proto::LogSummary& log = item.second.log;
+    copies.candidates.emplace_back(item.second).may_be_outdated = has_passed_quorum;
     const auto may_have_entry = [&](uint32_t server) { return lacks_log(server) || intact_logs[server] >= item.first; };
-    if (can_commit(item.second.log.configuration(), may_have_entry)) break;
+    has_passed_quorum |= can_commit(log.configuration(), may_have_entry);
+    // What a blob holder's log lacks is then due to damage, and an excluded member's log can be of any age.
+    if (has_passed_quorum && (rank_role(log) == 2 || !log.configuration().excluded_learners().empty())) break;
   }
   return copies;
 }

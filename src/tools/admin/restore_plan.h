@@ -15,11 +15,12 @@ using RestoreReplies = std::map<ServerId, proto::RestoreReply>;
 struct LogCandidate {
   proto::LogSummary log;
   std::vector<ServerId> servers;  // They have this log, and the same role. Blob holders are preferred.
+  // A quorum may have had a longer log, so this one can lack writes that were acknowledged before the first copy.
+  bool may_be_outdated = false;
 };
 
 struct GroupCopies {
-  // The longest first. The last one has every write that was acknowledged before the first copy was taken, unless
-  // `may_lack_writes`. Empty if no server has a log.
+  // The longest first. Empty if no server has a log.
   std::vector<LogCandidate> candidates;
   // The voters of the longest log that have no copy, or a copy without its log.
   std::vector<ServerId> voters_without_log;

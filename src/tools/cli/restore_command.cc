@@ -31,6 +31,10 @@ void register_restore_command(Command cluster) {
       print_text("Shards {} continue from an earlier copy, because no copy has the content of their later writes.\n",
                  fmt::join(summary.shards_with_older_logs, ", "));
     }
+    if (!summary.shards_with_outdated_logs.empty()) {
+      print_text("Of these, shards {} may lack writes from before the backup.\n",
+                 fmt::join(summary.shards_with_outdated_logs, ", "));
+    }
     HLFS_TRY(rebuild_and_print(session, {.accepts_missing_files = options.accepts_data_loss}));
     print_text("History {:016x} continues from the copies. Restart all mounts and programs.\n", summary.history_id);
     return {};

@@ -92,9 +92,9 @@ Result<Config> read_server_config(const std::string& path, const RunOptions& opt
 // A backup of a data or blob directory must not contain the witness, which would then be restored with it.
 Result<std::filesystem::path> select_witness_directory(const std::string& config_path, const Config& config,
                                                        const RunOptions& options) {
-  const std::filesystem::path directory = options.witness_directory.empty()
-                                              ? select_config_path(config_path).parent_path()
-                                              : std::filesystem::path(options.witness_directory);
+  std::filesystem::path directory = options.witness_directory.empty()
+                                        ? select_config_path(config_path).parent_path()
+                                        : std::filesystem::path(options.witness_directory);
   // It ends with a separator. A path that cannot be resolved, as on a failed disk, stays as it is.
   const auto resolve_path = [](const std::filesystem::path& path) {
     std::error_code error;

@@ -59,6 +59,7 @@ class FileImporter {
     for (const LostContent& content : contents) file_ids.emplace_back(content.front().file_id);
     std::map<FileId, std::vector<OlderCopy>> copies = co_await find_copies(file_ids);
     std::vector<Task<Status>> tasks;
+    tasks.reserve(contents.size());
     for (size_t index = 0; index < contents.size(); ++index)
       tasks.push_back(import_content(snapshot, contents[index], copies[file_ids[index]], reported_files));
     for (const Status& status : co_await wait_for_all(std::move(tasks))) HLFS_CO_TRY(status);

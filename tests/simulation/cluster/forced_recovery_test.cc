@@ -42,14 +42,17 @@ TEST(ForcedRecoveryTest, ServerThatIsReadingItsLogIsNotLost) {
   EXPECT_OK(cluster.check_final_state());
 }
 
-// In odd seeds, servers 0 and 1 have logs in which they still vote. In every third one, one lost voter stays down.
+// Servers 0 and 1 have shorter logs in which they still vote. In every third seed, one lost voter stays down.
 TEST(ForcedRecoveryTest, LongestLogOfExcludedMembersContinuesAndAwaitsRebuild) {
   const ExpectedEvents events{"raft.longest_log_promoted"};
   for (uint64_t seed = 1; seed <= 24; ++seed) {
     SCOPED_TRACE(seed);
     SimulatedCluster cluster({.seed = seed, .server_count = 5});
-    const auto exclude_servers = [&cluster](std::initializer_list<size_t> indexes) {
-      for (const size_t index : indexes) cluster.get_server(index).crash();
+    const auto exclude_servers = [&](std::initializer_list<size_t> indexes) {
+      for (const size_t index : indexes) {
+        // A server that stops learns of its exclusion.
+        seed % 4 == 0 ? cluster.get_server(index).crash() : cluster.get_server(index).request_stop();
+      }
       cluster.get_simulator().run_for(15s);
     };
     exclude_servers({0, 1});
@@ -57,10 +60,6 @@ TEST(ForcedRecoveryTest, LongestLogOfExcludedMembersContinuesAndAwaitsRebuild) {
     for (SimulatedClient& client : cluster.get_clients()) client.crash();
     cluster.get_simulator().run_for(5s);
     exclude_servers({2});
-    if (seed % 2 == 0) {
-      for (const size_t index : {0, 1}) cluster.get_server(index).start();
-      cluster.get_simulator().run_for(cluster.get_simulator().generate_duration(0s, 500ms));
-    }
     for (const size_t index : {3, 4}) {
       cluster.get_server(index).crash();
       cluster.get_server(index).get_drive().wipe();
@@ -68,9 +67,7 @@ TEST(ForcedRecoveryTest, LongestLogOfExcludedMembersContinuesAndAwaitsRebuild) {
     for (size_t index = 0; index < (seed % 3 == 0 ? 4 : 5); ++index) cluster.get_server(index).start();
     cluster.get_simulator().run_for(5s);
     ASSERT_OK(cluster.run_task(cluster.get_admin().recover_without({ServerId{3}, ServerId{4}})));
-    if (seed % 2 == 1) {
-      EXPECT_TRUE(std::ranges::all_of(cluster.fetch_map().value()->shards(), &proto::ShardRecord::awaits_rebuild));
-    }
+    EXPECT_TRUE(std::ranges::all_of(cluster.fetch_map().value()->shards(), &proto::ShardRecord::awaits_rebuild));
     ASSERT_OK(cluster.run_task(cluster.rebuild_rows()));
     ASSERT_OK(cluster.check_final_state());
   }

@@ -352,7 +352,7 @@ void check_staggered_restore(uint64_t seed, bool changes_layout_often) {
   const auto restore_and_rebuild = [&](bool accepts_missing_files) -> Task<Status> {
     SimulatedProcess& process = simulator.add_process(fmt::format("restore{}", simulator.get_event_count()));
     AdminClient admin(process, process.get_network(), {cluster.get_server(0).get_process().get_address()});
-    HLFS_CO_TRY(co_await restore_cluster(process, admin));
+    HLFS_CO_TRY(co_await restore_cluster(process, admin, {.accepts_data_loss = accepts_missing_files}));
     HLFS_CO_TRY(co_await rebuild_derived_rows(admin, {.accepts_missing_files = accepts_missing_files},
                                               [&report](const std::string& line) { report += line + "\n"; }));
     co_return Status{};
