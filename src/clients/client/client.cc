@@ -148,6 +148,11 @@ std::optional<DirectoryLease> Client::find_lease(FileId directory_id, Instant no
   return lease == nullptr ? std::nullopt : std::optional(*lease);
 }
 
+std::optional<Instant> Client::pin_lease(const EntryName& name, FileId directory_id, std::vector<ScopeGuard>& pins) {
+  if (state_->leases.find_directory_id(name) != directory_id) return std::nullopt;
+  return state_->leases.pin_lease(directory_id, pins);
+}
+
 std::optional<Attributes> Client::find_open_attributes(FileId file_id) {
   const std::shared_ptr<FileState> file = state_->files.find_file(file_id);
   return file ? std::optional(file->get_cached_attributes()) : std::nullopt;
@@ -209,14 +214,14 @@ Task<Result<Attributes>> Client::link(FileId file_id, EntryName target, LeaseUse
 }
 
 Task<Result<Attributes>> Client::remove_entry(EntryName name, bool is_directory, std::optional<FileId> expected_id,
-                                              LeaseUse* lease_use) {
+                                              LeaseUse* lease_use, std::optional<Instant> expiry_limit) {
   HLFS_CO_TRY(validate_name(name.name));
   proto::ShardRequest request;
   *request.mutable_remove()->mutable_name() = state_->session.make_reference(name);
   request.mutable_remove()->set_is_directory(is_directory);
   const auto set_file_id = [](proto::ShardRequest& remove, FileId id) { remove.mutable_remove()->set_file_id(id); };
   HLFS_CO_TRY_ASSIGN(auto reply, co_await state_->names.call_named_file(name, std::move(request), set_file_id,
-                                                                        expected_id, lease_use));
+                                                                        expected_id, lease_use, expiry_limit));
   state_->names.forget_entry(name);
   co_return std::move(*reply.mutable_attributes());
 }
@@ -427,6 +432,8 @@ Task<Result<DirectoryLayout>> Client::get_layout(FileId directory_id) {
                             make_directory_table(*maps.find_table(epoch), reply.attributes()),
                             {reply.get_layout().grants().begin(), reply.get_layout().grants().end()}};
 }
+
+const ClientOptions& Client::get_options() const { return state_->session.get_options(); }
 
 Runtime& Client::get_runtime() { return state_->session.get_runtime(); }
 

@@ -68,6 +68,9 @@ class Client {
   // Returns a lease as a hint, which is outdated if the client's clock has stopped, and keeps it renewed.
   std::optional<DirectoryLease> find_lease(const EntryName& name, Instant now);
   std::optional<DirectoryLease> find_lease(FileId directory_id, Instant now);
+  // If the lease of `name` refers to `directory_id`, returns its expiry and adds a guard to `pins`. No rename, removal
+  // or chmod of that directory completes before the earlier of that expiry and the destruction of the guard.
+  std::optional<Instant> pin_lease(const EntryName& name, FileId directory_id, std::vector<ScopeGuard>& pins);
   // Returns the latest attributes of an open file as a hint. Each renewal of its handle updates them.
   std::optional<Attributes> find_open_attributes(FileId file_id);
   // For a caller that has found a lease outdated: the others may be too.
@@ -88,9 +91,10 @@ class Client {
   // Both fail with kUnexpectedFile if `name` refers to a file other than `expected_id`.
   Task<Status> unlink(EntryName name, std::optional<FileId> expected_id = {}, LeaseUse* lease_use = nullptr);
   Task<Status> remove_directory(EntryName name, std::optional<FileId> expected_id = {}, LeaseUse* lease_use = nullptr);
-  // Either of them. Returns the attributes that the file has afterwards.
+  // Either of them. Returns the attributes that the file has afterwards. With `expiry_limit`, it has no effect after
+  // that time, and may fail with kRequestExpired.
   Task<Result<Attributes>> remove_entry(EntryName name, bool is_directory, std::optional<FileId> expected_id,
-                                        LeaseUse* lease_use);
+                                        LeaseUse* lease_use, std::optional<Instant> expiry_limit = {});
   // Returns the attributes of the renamed file. Fails with kUnexpectedFile if one of `preconditions` does not hold.
   Task<Result<Attributes>> rename(EntryName source, EntryName target, RenameMode mode = RenameMode::kReplace,
                                   RenamePreconditions preconditions = {}, LeaseUse* lease_use = nullptr);
@@ -142,6 +146,7 @@ class Client {
   Task<Result<FileLocation>> locate_file(EntryName name);
   Task<Result<DirectoryLayout>> get_layout(FileId directory_id);
 
+  const ClientOptions& get_options() const;
   Runtime& get_runtime();
   Router& get_router();
 

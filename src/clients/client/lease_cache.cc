@@ -72,6 +72,18 @@ const DirectoryLease* LeaseCache::use_lease(FileId directory_id, LeaseUse& use) 
   return &record->lease;
 }
 
+std::optional<Instant> LeaseCache::pin_lease(FileId directory_id, std::vector<ScopeGuard>& pins) {
+  const DirectoryLease* lease = find_lease(directory_id, runtime_.get_time());
+  if (lease == nullptr) return std::nullopt;
+  std::shared_ptr<PinCounter>& counter = records_.at(directory_id)->pins;
+  if (!counter) counter = std::make_shared<PinCounter>();
+  ++counter->count;
+  pins.emplace_back([counter] {
+    if (--counter->count == 0) counter->became_zero.notify_all();
+  });
+  return lease->expiry;
+}
+
 bool LeaseCache::requests_lease() const {
   const ClientOptions& options = session_.get_options();
   return options.uses_leases && !is_releasing_ && records_.size() < options.maximum_lease_count;
@@ -199,6 +211,8 @@ Task<Timestamp> LeaseCache::drop_lease(FileId directory_id) {
   if (const auto found = records_.find(directory_id); found != records_.end()) {
     const DirectoryLease lease = found->second->lease;
     found->second->is_recalled = true;
+    if (const std::shared_ptr<PinCounter> pins = found->second->pins; pins && pins->count > 0)
+      std::ignore = co_await wait_with_timeout(runtime_, pins->became_zero, std::max(lease.expiry - recall_time, 0ns));
     if (const auto& hook = session_.get_options().on_lease_recall) co_await hook(lease);
     // The lease may have expired during the hook, and a new one may have replaced it.
     if (const auto current = records_.find(directory_id);

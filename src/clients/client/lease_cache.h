@@ -19,6 +19,8 @@ class LeaseCache {
   const DirectoryLease* find_lease(FileId directory_id, Instant now);
   // Also adds the lease to `use`. Returns null if that use could not be confirmed.
   const DirectoryLease* use_lease(FileId directory_id, LeaseUse& use);
+  // See Client::pin_lease.
+  std::optional<Instant> pin_lease(FileId directory_id, std::vector<ScopeGuard>& pins);
   // Returns 0 if no lease has this name.
   FileId find_directory_id(const EntryName& name) const;
 
@@ -35,6 +37,10 @@ class LeaseCache {
   Task<> release_all();
 
  private:
+  struct PinCounter {
+    size_t count = 0;
+    Notifier became_zero;
+  };
   struct Record : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     explicit Record(Runtime& runtime) : timer(runtime) {}
     bool needs_renewal(Instant now) const;
@@ -47,6 +53,7 @@ class LeaseCache {
     Instant last_hint_time = Instant::min();
     bool is_recalled = false;
     bool is_renewing = false;
+    std::shared_ptr<PinCounter> pins;  // Null until the first pin. A guard can outlive the record.
     Timer timer;
   };
   using RenewalQueue = boost::intrusive::list<Record, boost::intrusive::constant_time_size<false>>;

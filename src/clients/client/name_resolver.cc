@@ -165,8 +165,10 @@ Task<ShardResult> NameResolver::lookup_entry(const EntryName& name, LeaseUse* le
 
 Task<ShardResult> NameResolver::call_named_file(const EntryName& source, proto::ShardRequest request,
                                                 void (*set_file_id)(proto::ShardRequest&, FileId),
-                                                std::optional<FileId> expected_id, LeaseUse* lease_use) {
+                                                std::optional<FileId> expected_id, LeaseUse* lease_use,
+                                                std::optional<Instant> expiry_limit) {
   ShardCall call = session_.make_call(Delivery::kExactlyOnce);
+  call.expiry_limit = expiry_limit;
   call.request = std::move(request);
   RestartLimit restarts(session_);
   std::optional<FileId> cached_id = expected_id;

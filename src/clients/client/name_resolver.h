@@ -24,7 +24,8 @@ class NameResolver {
   // kUnexpectedFile if `source` refers to a file other than `expected_id`.
   Task<ShardResult> call_named_file(const EntryName& source, proto::ShardRequest request,
                                     void (*set_file_id)(proto::ShardRequest&, FileId),
-                                    std::optional<FileId> expected_id, LeaseUse* lease_use);
+                                    std::optional<FileId> expected_id, LeaseUse* lease_use,
+                                    std::optional<Instant> expiry_limit = {});
   // Asks the holder of `name`.
   Task<ShardResult> lookup_entry(const EntryName& name, LeaseUse* lease_use = nullptr);
 

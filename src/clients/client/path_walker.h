@@ -25,6 +25,9 @@ struct ResolvedPath {
 // Resolves the paths of one operation. Its results may rest on leases that are not confirmed yet.
 class PathWalker {
  public:
+  // The second attempt finds another witness, or leases that have been renewed during a slow request.
+  static constexpr int kLeasedAttemptCount = 2;
+
   // Returns the result of `operation(PathWalker&)` once the leases that it used are confirmed, and otherwise repeats
   // it. `operation` must pass get_lease_use() to its change, and resolve nothing after that has succeeded.
   template <class Operation>
@@ -53,9 +56,6 @@ class PathWalker {
   Task<Status> confirm_leases() { return client_.confirm_leases(lease_use_); }
 
  private:
-  // The second attempt finds another witness, or leases that have been renewed during a slow request.
-  static constexpr int kLeasedAttemptCount = 2;
-
   PathWalker(Client& client, bool uses_leases) : client_(client), uses_leases_(uses_leases) {}
 
   template <class Key>

@@ -17,17 +17,48 @@ struct TreeDirectory {
   bool is_detached = false;  // `name` has stopped referring to `id`.
 };
 
-// Fails with kNotFound unless `directory` is still in the tree.
-Task<Status> check_ancestors(PathWalker& walker, TreeDirectory* directory) {
-  for (; directory != nullptr; directory = directory->parent) {
-    if (!directory->is_detached) {
-      HLFS_CO_TRY_ASSIGN(
-          const ResolvedPath resolved,
-          co_await walker.resolve_leaf({directory->name}, FinalSymlink::kNoFollow, {.expects_directory = true}));
-      directory->is_detached |= !resolved.attributes || get_file_id(*resolved.attributes) != directory->id;
-    }
+// Fails with kNotFound if the name of `directory` has stopped referring to it.
+Task<Status> renew_name(Client& client, TreeDirectory& directory, bool shares_lookup) {
+  LeaseUse use;  // verify_ancestors() uses the lease again.
+  const Result<Attributes> found =
+      co_await client.lookup(directory.name, {.expects_directory = true}, shares_lookup ? &use : nullptr);
+  if (!has_error(found, ErrorCode::kNotFound) && !has_error(found, ErrorCode::kFileDeleted)) HLFS_CO_TRY(found);
+  directory.is_detached |= !found || get_file_id(*found) != directory.id;
+  co_return directory.is_detached ? make_error(ErrorCode::kNotFound) : Status();
+}
+
+// Fails with kNotFound unless `parent` is still in the tree. Without `use`, it asks the servers for every name. The
+// lookups are concurrent, so that a deep tree's first lease is still valid after the last reply.
+Task<Status> verify_ancestors(Client& client, TreeDirectory* parent, LeaseUse* use) {
+  const auto try_use_lease = [&](const TreeDirectory& directory) {
+    const DirectoryLease* lease = use != nullptr ? client.use_lease(directory.name, *use) : nullptr;
+    return lease != nullptr && get_file_id(lease->attributes) == directory.id;
+  };
+  std::vector<Task<Status>> lookups;
+  for (TreeDirectory* directory = parent; directory != nullptr; directory = directory->parent) {
     if (directory->is_detached) co_return make_error(ErrorCode::kNotFound);
+    if (!try_use_lease(*directory)) lookups.push_back(renew_name(client, *directory, use != nullptr));
   }
+  if (lookups.empty()) co_return Status();
+  for (const Status& status : co_await wait_for_all(std::move(lookups))) HLFS_CO_TRY(status);
+  for (; parent != nullptr; parent = parent->parent) std::ignore = try_use_lease(*parent);
+  co_return Status();
+}
+
+// Removes `name` while `parent` is in the tree: the rename of an ancestor waits for the pin of its lease, and the
+// request expires with the leases. Fails with kRequestExpired or kLeaseUnconfirmed if it can be repeated.
+Task<Status> try_remove_name(Client& client, TreeDirectory* parent, const EntryName& name, const DirectoryEntry& entry,
+                             LeaseUse* use) {
+  HLFS_CO_TRY(co_await verify_ancestors(client, parent, use));
+  std::vector<ScopeGuard> pins;
+  std::optional<Instant> expiry_limit;
+  for (; parent != nullptr && client.get_options().uses_leases; parent = parent->parent) {
+    const std::optional<Instant> expiry = client.pin_lease(parent->name, parent->id, pins);
+    if (!expiry) co_return make_error(ErrorCode::kRequestExpired, "directory {:?} has no lease", parent->name.name);
+    expiry_limit = std::min(*expiry, expiry_limit.value_or(*expiry));
+  }
+  const bool is_directory = entry.type == proto::FILE_TYPE_DIRECTORY;
+  HLFS_CO_TRY(co_await client.remove_entry(name, is_directory, entry.file_id, use, expiry_limit));
   co_return Status();
 }
 
@@ -38,28 +69,44 @@ class TreeRemover {
   // `parent` is null for the root of the removal.
   Task<> remove_entry(TreeDirectory* parent, FileId parent_id, DirectoryEntry entry) {
     const EntryName name{parent_id, std::move(entry.name)};
-    const bool is_directory = entry.type == proto::FILE_TYPE_DIRECTORY;
     Status status;
-    if (is_directory) {
+    if (entry.type == proto::FILE_TYPE_DIRECTORY) {
       TreeDirectory directory{parent, name, entry.file_id};
       do {
         status = co_await remove_children(directory);
       } while (has_error(status, ErrorCode::kSnapshotExpired));
     }
-    if (status && status_) {
-      status = co_await PathWalker::run_operation(client_, [&](PathWalker& walker) -> Task<Status> {
-        HLFS_CO_TRY(co_await check_ancestors(walker, parent));
-        HLFS_CO_TRY(co_await client_.remove_entry(name, is_directory, {}, walker.get_lease_use()));
-        co_return Status();
-      });
-    }
+    if (status && status_) status = co_await remove_name(parent, name, entry);
     if (status && status_) removed_count_.fetch_add(1, std::memory_order_relaxed);
-    if (!has_error(status, ErrorCode::kNotFound) && status_) status_ = std::move(status);
+    const bool is_gone = has_error(status, ErrorCode::kNotFound) || has_error(status, ErrorCode::kUnexpectedFile);
+    if (!is_gone && status_) status_ = std::move(status);
   }
 
   const Status& get_status() const { return status_; }
 
  private:
+  Task<Status> remove_name(TreeDirectory* parent, const EntryName& name, const DirectoryEntry& entry) {
+    Runtime& runtime = client_.get_runtime();
+    const Instant start_time = runtime.get_time();
+    Backoff backoff(runtime, 1ms, 250ms);
+    for (int unconfirmed_count = 0;;) {
+      LeaseUse use;
+      const bool uses_leases = unconfirmed_count < PathWalker::kLeasedAttemptCount;
+      const Status status = co_await try_remove_name(client_, parent, name, entry, uses_leases ? &use : nullptr);
+      if (status) progress_time_ = runtime.get_time();
+      if (has_error(status, ErrorCode::kLeaseUnconfirmed)) {
+        ++unconfirmed_count;
+        continue;
+      }
+      if (!has_error(status, ErrorCode::kRequestExpired) || !status_) co_return status;
+      if (runtime.get_time() >= std::max(start_time, progress_time_) + client_.get_options().operation_timeout) {
+        co_return make_error(ErrorCode::kUnreachable, "no removal completes within the leases of its directories: {}",
+                             describe_error(status.error()));
+      }
+      co_await backoff.wait();
+    }
+  }
+
   Task<Status> remove_children(TreeDirectory& directory) {
     HLFS_CO_TRY_ASSIGN(const std::unique_ptr<DirectoryListing> listing, co_await client_.open_listing(directory.id));
     TaskScope children;
@@ -88,6 +135,7 @@ class TreeRemover {
   Client& client_;
   std::atomic<uint64_t>& removed_count_;
   size_t task_count_ = 0;
+  Instant progress_time_ = Instant::min();  // Of the latest removal.
   Status status_;
 };
 

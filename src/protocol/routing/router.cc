@@ -246,7 +246,7 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
     call.request.set_map_version(maps_.get_map()->version());
     const Instant send_time = copy_count == 1 ? start_time : runtime_.get_time();
     if (call.delivery == Delivery::kExactlyOnce) {
-      expiry = std::min(send_time + call.lifetime, call.deadline);
+      expiry = std::min({send_time + call.lifetime, call.deadline, call.expiry_limit.value_or(Instant::max())});
       request_expiry_.set_expiry(call.request, expiry);
     }
     Instant progress_time = send_time;
@@ -366,6 +366,7 @@ Task<Status> Router::run_attempts(ShardId shard, ShardCall& call, proto::ShardRe
     Status status = co_await attempt;
     if (status || !is_transient_refusal(status.error().code) || call.delivery == Delivery::kAtMostOnce)
       co_return status;
+    if (call.expiry_limit && has_error(status, ErrorCode::kRequestExpired)) co_return status;
     // With kOverloaded, the delay is a wait in an advancing queue.
     if (has_error(status, ErrorCode::kOverloaded))
       call.deadline += std::min(call.retry_delay, Instant::max() - call.deadline);

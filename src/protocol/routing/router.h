@@ -38,6 +38,8 @@ struct ShardCall {
   Buffer reply_payload;
   Duration retry_delay{};                // From the latest refusal.
   Duration lifetime = kRequestLifetime;  // Of each copy of an exactly-once request. Grows if a copy arrives too late.
+  // No copy of an exactly-once request executes after it. The call then returns kRequestExpired instead of retrying.
+  std::optional<Instant> expiry_limit;
 };
 
 using ShardResult = Result<proto::ShardReply>;
