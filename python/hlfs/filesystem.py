@@ -20,7 +20,7 @@ from .client import Client
 from .filesystem_copy import CopyRequest
 from .filesystem_file import FileSystemFile
 from .filesystem_mapper import register_mapper
-from .filesystem_operands import OperandPlanner, check_distinct_targets
+from .filesystem_operands import OperandPlanner, group_equal_targets, raise_shared_target
 from .filesystem_pattern import (
     Pattern, check_maxdepth, expand_arguments, find_existing_matches, has_trailing_slash, is_single_path)
 from .filesystem_progress import CopyProgress
@@ -384,7 +384,8 @@ class HlfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):
         if maxdepth is not None:
             raise ValueError(f"maxdepth={maxdepth} is not supported by mv")
         renames = self._plan_renames(path1, path2)
-        check_distinct_targets([target for _, target in renames])
+        for indexes in group_equal_targets(ClusterTree(self), [target for _, target in renames]):
+            raise_shared_target(renames[indexes[0]][1], len(indexes))
         for source, target in renames:
             self.transaction.check_independence(source)
             self.transaction.check_independence(target, removes_content=True)

@@ -5,8 +5,9 @@ from __future__ import annotations
 import collections
 import dataclasses
 import errno
+import functools
 import posixpath
-from typing import Any, Iterable, NamedTuple
+from typing import Any, Hashable, Iterable, NamedTuple, NoReturn
 
 from fsspec.utils import isfilelike
 
@@ -36,10 +37,31 @@ def add_ancestors(paths: Iterable[str]) -> set[str]:
     return result
 
 
-def check_distinct_targets(targets: list[str]) -> None:
-    for target, source_count in collections.Counter(targets).items():
-        if source_count > 1:
-            raise FileExistsError(errno.EEXIST, f"{source_count} sources have this target", target)
+def group_equal_targets(tree: Tree, targets: list[str]) -> list[list[int]]:
+    """Returns the indexes of each set of several `targets` that are one name, also through symlinks to directories.
+
+    Only a repeated last name costs a request, for each of its directories.
+    """
+    @functools.cache
+    def identify_directory(path: str) -> Hashable:
+        try:
+            return tree.identify_directory(path)
+        except (FileNotFoundError, NotADirectoryError):  # The copy creates the directory, or reports the error.
+            return path if posixpath.dirname(path) == path else identify_name(path)
+
+    def identify_name(path: str) -> Hashable:
+        return identify_directory(posixpath.dirname(path)), posixpath.basename(path)
+
+    name_counts = collections.Counter(posixpath.basename(target) for target in targets)
+    groups = collections.defaultdict(list)
+    for index, target in enumerate(targets):
+        if name_counts[posixpath.basename(target)] > 1:
+            groups[identify_name(target)].append(index)
+    return [indexes for indexes in groups.values() if len(indexes) > 1]
+
+
+def raise_shared_target(target: str, source_count: int) -> NoReturn:
+    raise FileExistsError(errno.EEXIST, f"{source_count} sources have this target", target)
 
 
 @dataclasses.dataclass
@@ -139,15 +161,15 @@ class OperandPlanner:
 
     def _check_targets(self, operands: list[Operand]) -> None:
         """Refuses different files with one target. Only a repeated target costs a stat."""
-        sources_by_target = collections.defaultdict(set)
-        for operand in operands:
-            if isinstance(operand.target_root, str):
-                sources_by_target[operand.target_root].add(operand.source_root)
+        operands = [operand for operand in operands if isinstance(operand.target_root, str)]
         predicates = self.target_tree.predicates
-        for target, sources in sources_by_target.items():
+        for indexes in group_equal_targets(self.target_tree, [operand.target_root for operand in operands]):
+            target = operands[indexes[0]].target_root
+            sources = {operands[index].source_root for index in indexes}
             # A write to a device such as /dev/null replaces nothing.
             if len(sources) > 1 and (predicates.isfile(target) or not predicates.exists(target)):
-                check_distinct_targets([target for source in sources if self.source_tree.predicates.isfile(source)])
+                if (file_count := sum(map(self.source_tree.predicates.isfile, sources))) > 1:
+                    raise_shared_target(target, file_count)
 
 
 def _join_name(directory: str, source: str) -> str:

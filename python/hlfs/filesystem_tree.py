@@ -5,7 +5,7 @@ from __future__ import annotations
 import os
 import posixpath
 import stat
-from typing import Any, NamedTuple
+from typing import Any, Hashable, NamedTuple
 
 from fsspec.implementations.local import LocalFileSystem
 
@@ -33,6 +33,10 @@ class LocalTree:
     def resolve_directory(self, path: str) -> int:
         return os.stat(path + "/").st_ino
 
+    def identify_directory(self, path: str) -> Hashable:
+        status = os.stat(path + "/")
+        return status.st_dev, status.st_ino
+
     def list_entries(self, path: str, directory_id: int) -> list[Entry]:
         def get_type_bits(entry: os.DirEntry[str]) -> int:
             return stat.S_IFLNK if entry.is_symlink() else stat.S_IFDIR if entry.is_dir() else stat.S_IFREG
@@ -57,6 +61,9 @@ class ClusterTree:
 
     def resolve_directory(self, path: str) -> int:
         return self.operations._get_connection().resolve_directory(path)
+
+    def identify_directory(self, path: str) -> Hashable:
+        return self.resolve_directory(path)
 
     def list_entries(self, path: str, directory_id: int) -> list[Entry]:
         return [Entry(*entry) for entry in self.operations._get_connection().list_entries(directory_id, path)]

@@ -193,3 +193,18 @@ def test_list_with_equal_base_names_loses_no_file(filesystem, tmp_path, method):
     with pytest.raises(FileExistsError, match="2 sources"):
         getattr(filesystem, method)([f"{tmp_path}/{name}/counts" for name in "ab"], f"{tmp_path}/archive/")
     assert target.find(f"{tmp_path}/archive") == []
+
+
+@pytest.mark.parametrize("name", ["counts", "new/counts"])
+@pytest.mark.parametrize("method", ["copy", "get", "put", "mv"])
+def test_targets_that_are_one_name_through_a_symlink_are_refused(filesystem, tmp_path, method, name):
+    source, target = select_file_systems(filesystem, method)
+    sources = [f"{tmp_path}/a", f"{tmp_path}/b"]
+    for path in sources:
+        source.pipe_file(path, path.encode())
+    target.makedirs(f"{tmp_path}/v2")
+    (os.symlink if method == "get" else filesystem.symlink)("v2", f"{tmp_path}/latest")
+    with pytest.raises(FileExistsError, match="2 sources"):
+        getattr(filesystem, method)(sources, [f"{tmp_path}/v2/{name}", f"{tmp_path}/latest/{name}"])
+    assert target.find(f"{tmp_path}/v2") == []
+    assert [source.cat_file(path).decode() for path in sources] == sources
