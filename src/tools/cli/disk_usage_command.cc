@@ -98,7 +98,8 @@ Status print_disk_usage(const BlockingClient& client, const DiskUsageArguments& 
   const PathOperands resolver(client);
   const std::unique_ptr<FileTree> tree = make_cluster_tree(client);
   auto json = nlohmann::ordered_json::array();
-  const auto operands = arguments.operands.empty() ? std::vector{resolver.get_default_operand()} : arguments.operands;
+  const auto operands =
+      arguments.operands.empty() ? std::vector{PathOperands::get_default_operand()} : arguments.operands;
   for (const std::string& operand : operands) {
     HLFS_TRY_ASSIGN(const std::string path,
                     add_path(operand, resolver.resolve_path(operand, SymlinkRule::kWithTrailingSlash)));

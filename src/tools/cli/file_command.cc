@@ -10,6 +10,7 @@
 
 #include "cli/name_escaping.h"
 #include "cli/output.h"
+#include "cli/path_operands.h"
 
 namespace hlfs {
 namespace {
@@ -21,18 +22,30 @@ constexpr std::array kTerminationSignals = {SIGINT, SIGTERM, SIGHUP};
 
 std::atomic<TransferProgress*> canceled_progress;
 std::atomic<int> received_signal;
+std::atomic<uint64_t> checked_name_count;
 
-void raise_received_signal(int /*alarm_signal*/) {
+void raise_received_signal() {
   if (const int number = received_signal) {
     std::ignore = signal(number, SIG_DFL);
     std::ignore = raise(number);
   }
 }
 
+// The removal of an incomplete tree continues while it advances.
+void check_cancellation_progress(int /*alarm_signal*/) {
+  const TransferProgress* progress = canceled_progress;
+  const uint64_t name_count = progress != nullptr ? progress->name_count.load() : checked_name_count.load();
+  if (checked_name_count.exchange(name_count) == name_count) return raise_received_signal();
+  alarm(kCancellationSeconds);
+}
+
 void cancel_copy(int signal_number) {
   if (received_signal.exchange(signal_number) != 0) return;
-  if (TransferProgress* progress = canceled_progress) progress->is_canceled = true;
-  std::ignore = signal(SIGALRM, raise_received_signal);
+  if (TransferProgress* progress = canceled_progress) {
+    progress->is_canceled = true;
+    checked_name_count = progress->name_count.load();
+  }
+  std::ignore = signal(SIGALRM, check_cancellation_progress);
   alarm(kCancellationSeconds);
 }
 
@@ -83,6 +96,13 @@ Error add_paths_to_error(const CopyPaths& paths, const Error& error) {
   return add_path_to_error(paths.source + " -> " + paths.target, error);
 }
 
+Status separate_source_prefixes(std::vector<std::string>& arguments) {
+  for (size_t index = 0; index + 1 < arguments.size(); ++index) {
+    HLFS_TRY_ASSIGN(arguments[index], add_path(arguments[index], separate_cluster_prefix(arguments[index])));
+  }
+  return {};
+}
+
 Result<std::vector<CopyPaths>> pair_with_target(std::vector<std::string> arguments, FileTree& target_tree) {
   if (arguments.size() < 2) return make_usage_error("expected a source and a target");
   const std::string target = std::move(arguments.back());
@@ -126,7 +146,7 @@ ScopeGuard cancel_on_termination_signal(TransferProgress& progress) {
   return ScopeGuard([set_handlers] {
     set_handlers(SIG_DFL);
     canceled_progress = nullptr;
-    raise_received_signal(0);
+    raise_received_signal();
   });
 }
 

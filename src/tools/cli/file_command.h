@@ -27,6 +27,9 @@ Result<T> add_path(std::string_view path, Result<T> result) {
   return std::move(result).map_error([&](const Error& error) { return add_path_to_error(path, error); });
 }
 
+// Applies separate_cluster_prefix to all `arguments` but the last.
+Status separate_source_prefixes(std::vector<std::string>& arguments);
+
 // Splits `arguments` into sources and a target, by the rule of cp: if the target is a directory, each source keeps its
 // name in it, and otherwise there must be one source.
 Result<std::vector<CopyPaths>> pair_with_target(std::vector<std::string> arguments, FileTree& target_tree);
@@ -35,7 +38,7 @@ Result<std::vector<CopyPaths>> pair_with_target(std::vector<std::string> argumen
 Status check_job_count(uint32_t job_count);
 
 // While the result lives, SIGINT, SIGTERM and SIGHUP cancel the copy, so that it removes its incomplete files. The
-// signal ends the process when the result is destroyed, or after 2 s.
+// signal ends the process when the result is destroyed, or after 2 s in which the name count does not change.
 ScopeGuard cancel_on_termination_signal(TransferProgress& progress);
 
 // Redraws one line of progress on stderr while it lives, if that is a terminal.

@@ -207,7 +207,7 @@ InspectionArguments& add_inspection_arguments(Command command, SymlinkRule rule,
       action == print_layout ? set_client_action : set_reading_action;  // A snapshot keeps no table.
   set_action(command, [&arguments, rule, action](const BlockingClient& client) -> Status {
     const PathOperands operands(client);
-    const std::string operand = arguments.operand ? *arguments.operand : operands.get_default_operand();
+    const std::string operand = arguments.operand ? *arguments.operand : PathOperands::get_default_operand();
     HLFS_TRY_ASSIGN(arguments.path, add_path(operand, operands.resolve_path(operand, rule)));
     // `info` needs the directory's name.
     if (arguments.path != operand && arguments.path.ends_with("/.")) arguments.path.pop_back();

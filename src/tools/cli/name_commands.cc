@@ -86,7 +86,7 @@ Status apply_to_pairs(const BlockingClient& client, const NameArguments& argumen
                       const std::function<Result<Attributes>(const CopyPaths&)>& operation) {
   const PathOperands operands(client);
   std::vector<std::string> paths = arguments.paths;
-  if (source_rule) std::ranges::transform(paths, paths.begin(), separate_cluster_prefix);
+  if (source_rule) HLFS_TRY(separate_source_prefixes(paths));
   HLFS_TRY_ASSIGN(paths.back(), add_path(paths.back(), operands.resolve_path(paths.back(), SymlinkRule::kToDirectory)));
   HLFS_TRY_ASSIGN(const std::vector<CopyPaths> pairs, pair_with_target(std::move(paths), *make_cluster_tree(client)));
   return apply_to_each(pairs, [&](const CopyPaths& pair) {

@@ -6,7 +6,9 @@
 
 #include <array>
 #include <cerrno>
+#include <deque>
 #include <filesystem>
+#include <functional>
 
 #include "client/inode_number.h"
 #include "client/mount_identity.h"
@@ -18,6 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr auto kInvalid = ErrorCode::kInvalidArgument;
+constexpr int kMaximumSymlinkCount = 40;  // As in Linux.
 
 // Returns zeros if the file does not exist. Uses cached attributes, because the type and the ids of a file are
 // constant.
@@ -39,49 +42,125 @@ Result<std::string> read_local_symlink(const std::string& path) {
 
 bool is_dot_name(std::string_view name) { return name == "." || name == ".."; }
 
+bool starts_with_dot_name(std::string_view path) { return is_dot_name(path.substr(0, path.find('/'))); }
+
+std::string remove_cluster_prefix(const std::string& operand) {
+  return operand.starts_with(kClusterPrefix) ? operand.substr(kClusterPrefix.size()) : operand;
+}
+
+// Returns the empty string for a directory.
+Result<std::string> read_directory_symlink(const BlockingClient& view, const std::string& path) {
+  HLFS_TRY_ASSIGN(const Attributes file, view.get_attributes(path, FinalSymlink::kNoFollow));
+  if (!is_symlink(file) && !is_directory(file)) return make_error(ErrorCode::kNotDirectory);
+  return file.symlink_target();
+}
+
+// Like realpath() in the working directory `directory`, except that an ordinary last name and its trailing slash stay.
+// `read_symlink` returns the empty string for a directory.
+Result<std::string> expand_symlinks(fs::path directory, const fs::path& path,
+                                    const std::function<Result<std::string>(const fs::path&)>& read_symlink) {
+  if (path.empty()) return make_error(ErrorCode::kNotFound);
+  std::deque<fs::path> names(path.begin(), path.end());
+  for (int symlink_count = 0; !names.empty();) {
+    const fs::path name = std::move(names.front());
+    names.pop_front();
+    if (name.is_absolute() || name == "..") {
+      directory = name == ".." ? directory.parent_path() : "/";
+    } else if (!name.empty() && name != ".") {
+      if (std::ranges::all_of(names, &fs::path::empty))
+        return (names.empty() ? directory / name : directory / name / "").native();
+      HLFS_TRY_ASSIGN(const fs::path text, read_symlink(directory / name));
+      if (text.empty()) directory /= name;
+      if (!text.empty() && ++symlink_count > kMaximumSymlinkCount) return make_error(ErrorCode::kSymlinkLoop);
+      names.insert(names.begin(), text.begin(), text.end());
+    }
+  }
+  return directory.native();
+}
+
 // Returns an absolute path without a trailing slash, "." and "..".
 std::string normalize_path(const fs::path& path) { return ("/" / path / "").lexically_normal().parent_path(); }
 
 }  // namespace
 
-std::string separate_cluster_prefix(std::string operand) {
+Result<std::string> separate_cluster_prefix(std::string operand) {
   const size_t size = kClusterPrefix.size();
-  if (operand.starts_with(kClusterPrefix) && operand.size() > size && operand[size] != '/') operand.insert(size, "/");
-  return operand;
+  if (!operand.starts_with(kClusterPrefix) || operand.size() == size || operand[size] == '/') return operand;
+  if (starts_with_dot_name(operand.substr(size)) && PathOperands::get_default_operand() == ".") {
+    return make_error(kInvalid, "{0} starts at the root, not in the working directory; write {0}/ and the whole path",
+                      kClusterPrefix);
+  }
+  return operand.insert(size, "/");
 }
+
+std::string PathOperands::get_default_operand() { return LocalMounts().is_on_mount("").value_or(true) ? "." : "/"; }
 
 Result<std::string> PathOperands::resolve_path(const std::string& operand, SymlinkRule rule) const {
-  if (operand.starts_with(kClusterPrefix)) return operand.substr(kClusterPrefix.size());
-  if (operand.empty()) return operand;
-  if (const std::optional<std::string> prefix = find_mounted_prefix(operand)) {
-    HLFS_TRY(check_unambiguous(*prefix));
-    return translate_path(operand, rule);
+  HLFS_TRY_ASSIGN(const std::optional<std::string> prefix, find_mounted_prefix(operand));
+  return prefix ? translate_path(operand, rule) : remove_cluster_prefix(operand);
+}
+
+Result<std::string> PathOperands::follow_entry(const std::string& directory_operand,
+                                               const std::string& entry_path) const {
+  if (directory_operand.starts_with(kClusterPrefix)) return entry_path;
+  HLFS_TRY_ASSIGN(const std::optional<std::string> prefix, mounts_.find_mounted_prefix(directory_operand));
+  if (!prefix) return entry_path;
+  const fs::path local_path = directory_operand / fs::path(entry_path).filename();
+  HLFS_TRY_ASSIGN(const struct statx entry, get_local_status(local_path, AT_SYMLINK_NOFOLLOW));
+  if (!S_ISLNK(entry.stx_mode)) return entry_path;
+  HLFS_TRY_ASSIGN(const struct statx file, get_local_status(local_path));
+  if (file.stx_mode == 0) return make_error(ErrorCode::kNotFound, "the target is a dangling symlink");
+  if (!S_ISREG(file.stx_mode)) return make_error(kInvalid, "the target is a symlink to a directory or a special file");
+  return translate_path(local_path, SymlinkRule::kAlways);
+}
+
+Result<std::string> PathOperands::resolve_path_in(const BlockingClient& view, const std::string& operand) const {
+  HLFS_TRY_ASSIGN(const std::optional<std::string> prefix, find_mounted_prefix(operand));
+  if (!prefix) {
+    return expand_symlinks("/", remove_cluster_prefix(operand),
+                           [&](const fs::path& path) { return read_directory_symlink(view, path); });
   }
-  if (!is_dot_name(operand.substr(0, operand.find('/')))) return operand;
+  fs::path start_directory = "/";
+  if (!operand.starts_with('/')) {
+    if (*prefix == ".") HLFS_TRY(translate_existing_path("."));
+    HLFS_TRY_ASSIGN(start_directory, read_local_symlink("/proc/self/cwd"));
+  }
+  const auto read_symlink = [&](const fs::path& local_path) -> Result<std::string> {
+    HLFS_TRY_ASSIGN(const std::optional<std::string> path, translate_mount_point(local_path));
+    if (path) return read_directory_symlink(view, *path);
+    HLFS_TRY_ASSIGN(const struct statx status, get_local_status(local_path, AT_SYMLINK_NOFOLLOW));
+    if (S_ISLNK(status.stx_mode)) return read_local_symlink(local_path);
+    if (S_ISDIR(status.stx_mode)) return std::string();
+    return make_error(kInvalid, "the path leads to {}, which is on no hlfs mount", local_path.native());
+  };
+  HLFS_TRY_ASSIGN(const std::string local_path, expand_symlinks(start_directory, operand, read_symlink));
+  HLFS_TRY_ASSIGN(const std::optional<std::string> path, translate_mount_point(local_path));
+  if (!path) return make_error(kInvalid, "the path leads to {}, which is on no hlfs mount", local_path);
+  // The working directory and the root of a bind mount have live paths, which can be symlinks in a snapshot.
+  return expand_symlinks("/", *path + (local_path.ends_with('/') ? "/" : ""),
+                         [&](const fs::path& ancestor) -> Result<std::string> {
+                           HLFS_TRY_ASSIGN(std::string text, read_directory_symlink(view, ancestor));
+                           if (text.starts_with('/'))
+                             return make_error(kInvalid, "{} is an absolute symlink there", ancestor.native());
+                           return text;
+                         });
+}
+
+Result<std::optional<std::string>> PathOperands::translate_mount_point(const std::string& local_path) const {
+  const std::string mount_point = mounts_.find_mount_point(local_path);
+  HLFS_TRY_ASSIGN(const bool is_mounted, mounts_.is_on_mount(mount_point));
+  if (!is_mounted) return std::nullopt;
+  HLFS_TRY_ASSIGN(const fs::path root, translate_existing_path(mount_point));
+  return normalize_path(root / fs::path(local_path).lexically_relative(mount_point));
+}
+
+Result<std::optional<std::string>> PathOperands::find_mounted_prefix(const std::string& operand) const {
+  HLFS_TRY(separate_cluster_prefix(operand));
+  if (operand.empty() || operand.starts_with(kClusterPrefix)) return std::nullopt;
+  HLFS_TRY_ASSIGN(std::optional<std::string> prefix, mounts_.find_mounted_prefix(operand));
+  if (prefix) HLFS_TRY(check_unambiguous(*prefix));
+  if (prefix || !starts_with_dot_name(operand)) return prefix;
   return make_error(kInvalid, "the working directory is on no hlfs mount; start a path inside the file system with /");
-}
-
-std::optional<MountInfo> PathOperands::find_hlfs_mount(uint64_t mount_id) const {
-  if (!mounts_.contains(mount_id)) mounts_ = read_mount_info();  // An operand can trigger an automount.
-  const MountInfo& mount = mounts_[mount_id];
-  return mount.is_hlfs() ? std::optional(mount) : std::nullopt;
-}
-
-bool PathOperands::is_on_mount(const std::string& local_path) const {
-  // With an empty mask, the call also succeeds on a FUSE mount that only another user may access.
-  struct statx status{};
-  return statx(AT_FDCWD, local_path.c_str(), AT_STATX_DONT_SYNC, 0, &status) == 0 && find_hlfs_mount(status.stx_mnt_id);
-}
-
-// Returns the shortest one, which is "." for a relative operand in a working directory on a mount.
-std::optional<std::string> PathOperands::find_mounted_prefix(const std::string& operand) const {
-  fs::path prefix = operand.starts_with('/') ? "/" : ".";
-  if (is_on_mount(prefix)) return prefix;
-  for (const fs::path& name : fs::path(operand).relative_path()) {
-    prefix /= name;
-    if (is_on_mount(prefix)) return prefix;
-  }
-  return std::nullopt;
 }
 
 // With a mount at /data, "/data/x" means "/x" to the kernel, but the file system may have its own "/data".
@@ -140,7 +219,7 @@ Result<std::string> PathOperands::translate_existing_path(const std::string& loc
   const std::string descriptor_path = fmt::format("/proc/self/fd/{}", file.get_value());
   HLFS_TRY_ASSIGN(const struct statx status, get_local_status(descriptor_path));
   HLFS_TRY_ASSIGN(const fs::path canonical_path, read_local_symlink(descriptor_path));
-  const std::optional<MountInfo> mount = find_hlfs_mount(status.stx_mnt_id);
+  const std::optional<MountInfo> mount = mounts_.find_hlfs_mount(status.stx_mnt_id);
   if (!mount) {
     return make_error(kInvalid, "the path leads to {}, which is on no hlfs mount", canonical_path.native());
   }

@@ -8,9 +8,11 @@
 #include "cli/admin_session.h"
 #include "cli/commands.h"
 #include "cli/file_command.h"
+#include "cli/name_escaping.h"
 #include "cli/output.h"
 #include "cli/path_operands.h"
 #include "config/config.h"
+#include "routing/router.h"
 #include "transfer/snapshot_restore.h"
 
 namespace hlfs {
@@ -120,24 +122,54 @@ Task<Status> run_restore(ClientThread& thread, const Config& config, const std::
   Client client(thread.get_loop(), network, config.addresses, {.snapshot_name = name});
   HLFS_CO_TRY(co_await client.connect());
   PathClient snapshot(client);
-  co_return co_await restore_from_snapshot(snapshot, thread.get_paths(), paths.source, paths.target, progress);
+  co_return co_await restore_from_snapshot(snapshot, thread.get_paths(), paths.source, paths.target, progress,
+                                           [](const std::string& path, const std::string& description) {
+                                             print_text(stderr, "hlfs: {}: {}\n", escape_name(path), description);
+                                           });
+}
+
+// Resolves the source in `snapshot`, whose symlinks may differ from the live ones.
+Result<CopyPaths> resolve_restore_paths(const BlockingClient& live, const BlockingClient& snapshot,
+                                        const RestoreArguments& arguments) {
+  const PathOperands operands(live);
+  const auto resolve_source = [&](const std::string& operand) {
+    return add_path("the source in the snapshot", operands.resolve_path_in(snapshot, operand));
+  };
+  HLFS_TRY_ASSIGN(const std::string source, resolve_source(arguments.source));
+  HLFS_TRY_ASSIGN(const std::string target,
+                  arguments.target
+                      ? add_path(*arguments.target, operands.resolve_path(*arguments.target, SymlinkRule::kNever))
+                      : add_path("the target's directory", operands.resolve_path_in(live, arguments.source)));
+  if (!arguments.target && target != source) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the path led to {} in the snapshot, but leads to {} now; name a TARGET", source, target);
+  }
+  // A trailing slash follows a symlink.
+  HLFS_TRY_ASSIGN(const std::string followed_source,
+                  source.ends_with('/') ? resolve_source(arguments.source + ".") : source);
+  return CopyPaths{followed_source, target};
+}
+
+// Returns "@ID", which stays the same snapshot if its name is reused.
+Result<std::string> get_snapshot_reference(const BlockingClient& snapshot) {
+  ClientThread& thread = snapshot.get_thread();
+  return thread.run([&]() -> Task<Result<std::string>> {
+    co_return fmt::format("@{}", thread.get_client().get_router().get_snapshot_id());
+  });
 }
 
 Status restore_path(const std::string& config_path, const BlockingClient& client, const RestoreArguments& arguments) {
-  const PathOperands operands(client);
-  const auto resolve_path = [&](const std::string& operand) {
-    return add_path(operand, operands.resolve_path(operand, SymlinkRule::kNever));
-  };
-  CopyPaths paths;
-  HLFS_TRY_ASSIGN(paths.source, resolve_path(arguments.source));
-  HLFS_TRY_ASSIGN(paths.target, resolve_path(arguments.target.value_or(arguments.source)));
+  HLFS_TRY_ASSIGN(const BlockingClient snapshot,
+                  BlockingClient::connect(config_path, {.snapshot_name = arguments.name}));
+  HLFS_TRY_ASSIGN(const CopyPaths paths,
+                  add_path(arguments.source, resolve_restore_paths(client, snapshot, arguments)));
+  HLFS_TRY_ASSIGN(const std::string name, get_snapshot_reference(snapshot));
   HLFS_TRY_ASSIGN(const Config config, read_client_config(config_path));
   TransferProgress progress;
   const ScopeGuard signal_guard = cancel_on_termination_signal(progress);
   const ProgressLine line(progress);
   ClientThread& thread = client.get_thread();
-  return add_path(arguments.source,
-                  thread.run([&] { return run_restore(thread, config, arguments.name, paths, progress); }));
+  return add_path(arguments.source, thread.run([&] { return run_restore(thread, config, name, paths, progress); }));
 }
 
 void register_path_restore_command(Command snapshot) {

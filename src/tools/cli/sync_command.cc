@@ -57,6 +57,7 @@ Result<SyncOptions> validate_arguments(const SyncArguments& arguments) {
   }
   for (const std::string& operand : {arguments.source, arguments.target}) {
     if (operand.empty() || operand == kClusterPrefix) return make_usage_error("a path is empty; the root is hlfs:/");
+    HLFS_TRY(add_path(operand, separate_cluster_prefix(operand)));
   }
   if (arguments.snapshot_name && !arguments.source.starts_with(kClusterPrefix))
     return make_usage_error("a snapshot is read-only, so --snapshot needs a SOURCE that starts with {}",
@@ -70,8 +71,9 @@ Result<SyncOptions> validate_arguments(const SyncArguments& arguments) {
 }
 
 std::string get_tree_path(const std::string& operand) {
-  const std::string path = separate_cluster_prefix(operand);
-  return path.starts_with(kClusterPrefix) ? path.substr(kClusterPrefix.size()) : path;
+  if (!operand.starts_with(kClusterPrefix)) return operand;
+  const std::string path = operand.substr(kClusterPrefix.size());
+  return path.starts_with('/') ? path : "/" + path;
 }
 
 Status create_target_parents(const BlockingClient& client, const std::string& operand) {

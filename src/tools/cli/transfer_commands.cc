@@ -18,11 +18,11 @@ struct TransferArguments {
   uint32_t job_count = CopyOptions().thread_count;
 };
 
-using PathResolver = std::function<Result<std::string>(const std::string& operand)>;
+using PairResolver = std::function<Result<CopyPaths>(CopyPaths pair)>;
 
 // `paths` has the sources and then the target.
 Status copy_paths(FileTree& source, FileTree& target, const std::vector<std::string>& paths,
-                  const TransferArguments& arguments, const PathResolver& resolve_source, TransferProgress& progress) {
+                  const TransferArguments& arguments, const PairResolver& resolve_pair, TransferProgress& progress) {
   HLFS_TRY(check_job_count(arguments.job_count));
   HLFS_TRY_ASSIGN(const std::vector<CopyPaths> pairs, pair_with_target(paths, target));
   std::atomic<uint64_t> error_count = 0;
@@ -38,12 +38,12 @@ Status copy_paths(FileTree& source, FileTree& target, const std::vector<std::str
   Status status;
   std::vector<CopyPaths> operands;
   for (const CopyPaths& pair : pairs) {
-    if (const Result<std::string> path = resolve_source(pair.source)) {
-      operands.push_back({*path, pair.target});
+    if (const Result<CopyPaths> resolved = resolve_pair(pair)) {
+      operands.push_back(*resolved);
     } else {
-      options.on_error(pair, path.error());
-      status = Failure(path.error());
-      if (!is_permanent(path.error().code)) return status;
+      options.on_error(pair, resolved.error());
+      status = Failure(resolved.error());
+      if (!is_permanent(resolved.error().code)) return status;
     }
   }
   const ScopeGuard signal_guard = cancel_on_termination_signal(progress);
@@ -58,9 +58,9 @@ bool is_descriptor_path(std::string_view path) {
 }
 
 // A symlink that is the target of one file's content is followed.
-SymlinkRule select_target_rule(FileTree& source, const TransferArguments& arguments) {
-  if (!arguments.is_recursive || is_descriptor_path(arguments.paths.front())) return SymlinkRule::kAlways;
-  const Result<TreeEntry> entry = source.get_entry(arguments.paths.front(), FinalSymlink::kNoFollow);
+SymlinkRule select_target_rule(FileTree& source, const std::string& source_path, bool is_recursive) {
+  if (!is_recursive || is_descriptor_path(source_path)) return SymlinkRule::kAlways;
+  const Result<TreeEntry> entry = source.get_entry(source_path, FinalSymlink::kNoFollow);
   return entry && is_regular_file(entry->attributes) ? SymlinkRule::kAlways : SymlinkRule::kToDirectory;
 }
 
@@ -68,8 +68,9 @@ Status put_files(const BlockingClient& client, const TransferArguments& argument
   const std::unique_ptr<FileTree> source = make_local_tree();
   const std::unique_ptr<FileTree> target = make_cluster_tree(client);
   std::vector<std::string> paths = arguments.paths;
-  const SymlinkRule rule = select_target_rule(*source, arguments);
-  HLFS_TRY_ASSIGN(paths.back(), add_path(paths.back(), PathOperands(client).resolve_path(paths.back(), rule)));
+  const SymlinkRule rule = select_target_rule(*source, paths.front(), arguments.is_recursive);
+  const PathOperands operands(client);
+  HLFS_TRY_ASSIGN(paths.back(), add_path(paths.back(), operands.resolve_path(paths.back(), rule)));
   TransferProgress progress;
   const ProgressLine line(progress);
   if (paths.size() == 2 && (!arguments.is_recursive || is_descriptor_path(paths[0]))) {
@@ -81,7 +82,14 @@ Status put_files(const BlockingClient& client, const TransferArguments& argument
       return add_path(paths[1], copier.copy_stream(stream.get_value(), {paths[0], paths[1]}));
     }
   }
-  return copy_paths(*source, *target, paths, arguments, [](const std::string& operand) { return operand; }, progress);
+  const auto resolve_target = [&](CopyPaths pair) -> Result<CopyPaths> {
+    if (pair.target != paths.back() &&
+        select_target_rule(*source, pair.source, arguments.is_recursive) == SymlinkRule::kAlways) {
+      HLFS_TRY_ASSIGN(pair.target, operands.follow_entry(arguments.paths.back(), pair.target));
+    }
+    return pair;
+  };
+  return copy_paths(*source, *target, paths, arguments, resolve_target, progress);
 }
 
 Status get_files(const BlockingClient& client, const TransferArguments& arguments) {
@@ -90,7 +98,7 @@ Status get_files(const BlockingClient& client, const TransferArguments& argument
   const PathOperands operands(client);
   TransferProgress progress;
   std::vector<std::string> paths = arguments.paths;
-  std::transform(paths.begin(), paths.end() - 1, paths.begin(), separate_cluster_prefix);
+  HLFS_TRY(separate_source_prefixes(paths));
   if (paths.size() >= 2) {
     HLFS_TRY_ASSIGN(const auto stream, add_path(paths.back(), open_output_stream(*target, paths.back())));
     for (size_t index = 0; stream.is_open() && index + 1 < paths.size(); ++index) {
@@ -102,7 +110,10 @@ Status get_files(const BlockingClient& client, const TransferArguments& argument
   }
   const ProgressLine line(progress);
   const SymlinkRule rule = arguments.is_recursive ? SymlinkRule::kWithTrailingSlash : SymlinkRule::kAlways;
-  const auto resolve_source = [&](const std::string& operand) { return operands.resolve_path(operand, rule); };
+  const auto resolve_source = [&](CopyPaths pair) -> Result<CopyPaths> {
+    HLFS_TRY_ASSIGN(pair.source, operands.resolve_path(pair.source, rule));
+    return pair;
+  };
   return copy_paths(*source, *target, paths, arguments, resolve_source, progress);
 }
 

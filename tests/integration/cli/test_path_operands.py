@@ -2,9 +2,13 @@
 import contextlib
 import json
 import os
+import shutil
+import signal
 import subprocess
 
 import pytest
+
+from local_cluster import kill_process, run_hlfs
 
 
 @pytest.fixture
@@ -114,6 +118,60 @@ def test_replaced_working_directory_is_not_confused_with_its_successor(mounted_c
     (remote / "run/result").touch()
     mounted_cluster.run("rm", "-f", "result", check=False)
     assert (remote / "run/result").exists()
+
+
+@pytest.mark.parametrize("ending", ["sigterm", "sigkill", "lazy_unmount"])
+def test_working_directory_on_an_ended_mount_is_not_the_root(start_cluster, monkeypatch, ending):
+    cluster = start_cluster(1, 1)
+    cluster.run("mkdir", "-p", "/runs", "/home/runs")
+    with monkeypatch.context() as context:
+        context.chdir(cluster.get_mount(0) / "home")
+        if ending == "lazy_unmount":
+            subprocess.run(["umount", "--lazy", cluster.get_mount(0)], check=True, cwd="/")
+        else:
+            kill_process(cluster.get_mount_pid(0), signal.SIGTERM if ending == "sigterm" else signal.SIGKILL)
+        for arguments in (["rm", "-rf", "runs"], ["mv", "runs", "old"], ["mkdir", "-p", "new"], ["ls"], ["du"]):
+            assert cluster.run(*arguments, check=False).returncode == 1, arguments
+        assert cluster.run("ls", "/").stdout.split() == cluster.run("ls", "hlfs:/").stdout.split() == ["home", "runs"]
+    assert cluster.run("ls", "/home").stdout == "runs\n"
+
+
+def test_unsearchable_working_directory_is_not_the_root(mounted_cluster, home):
+    config = shutil.copy(mounted_cluster.client_config, mounted_cluster.directory / "user.conf")
+    os.chown(config, 1234, 1234)
+    home.chmod(0o700)
+    result = run_hlfs("--config", config, "rm", "-rf", home.parent.name, check=False, cwd=home, user=1234, group=1234)
+    assert result.returncode == 1 and "Permission denied" in result.stderr, result.stderr
+
+
+@pytest.mark.parametrize("symlink_target", ["mount_point", "mount_point/home"])
+def test_symlink_to_an_absent_mount_is_not_the_root(mounted_cluster, home, tmp_path, symlink_target):
+    (tmp_path / "mount_point").mkdir()
+    (tmp_path / home.parent.name).symlink_to(symlink_target)
+    expect_refusal(mounted_cluster, "may be absent", "rm", "-f", f"{home.parent.name}/file", cwd=tmp_path)
+
+
+def test_prefix_with_a_dot_is_refused_on_a_mount(mounted_cluster, home, tmp_path):
+    path = f"hlfs:./{home.parent.name}/file"
+    for arguments in (["rm", path], ["mv", path, "/moved"], ["get", path, "-"], ["put", "/dev/null", path],
+                      ["sync", "--delete", tmp_path, "hlfs:."]):
+        expect_refusal(mounted_cluster, "starts at the root", *arguments, cwd=home)
+    assert mounted_cluster.run("get", path, "-", cwd=tmp_path).stdout == "published"
+
+
+@pytest.mark.parametrize("options", [[], ["-r"]])
+def test_put_into_a_directory_follows_a_symlink_as_the_kernel_does(mounted_cluster, home, tmp_path, options):
+    local_directory = tmp_path / "local"
+    local_directory.mkdir()
+    mounted_cluster.run("mkdir", "-p", f"hlfs:{local_directory}")
+    mounted_cluster.run("put", "-", f"hlfs:{local_directory}/outside", input="unrelated")
+    for name in ("inside", "outside"):
+        (local_directory / name).write_text("new")
+    (home / "inside").symlink_to(home / home.parent.name / "file")
+    (home / "outside").symlink_to(local_directory / "outside")
+    expect_refusal(mounted_cluster, "on no hlfs mount", "put", *options, *local_directory.iterdir(), home)
+    assert mounted_cluster.run("get", f"hlfs:{local_directory}/outside", "-").stdout == "unrelated"
+    assert (home / "inside").is_symlink() and (home / "inside").read_text() == "new"
 
 
 def test_mount_of_another_cluster_is_refused(start_cluster, home):
