@@ -15,6 +15,7 @@
 #include <mutex>
 #include <thread>
 
+#include "disk/device_errors.h"
 #include "disk/disk_space.h"
 #include "disk/mount_table.h"
 #include "disk/rocksdb_database.h"
@@ -37,7 +38,9 @@ size_t compute_chunk_bytes(size_t remaining_bytes, size_t maximum_bytes) {
 Status check_call(int64_t result, std::string_view operation, const std::filesystem::path& path) {
   if (result >= 0) return {};
   const int error_number = errno;
-  return make_system_error(error_number, fmt::format("cannot {} {}", operation, path.string()));
+  Failure failure = make_system_error(error_number, fmt::format("cannot {} {}", operation, path.string()));
+  if (is_unreadable_data_error(error_number)) failure.value().code = ErrorCode::kIoError;
+  return failure;
 }
 
 Result<FileDescriptor> open_descriptor(const std::filesystem::path& path, int flags) {
@@ -111,10 +114,11 @@ class PosixFile final : public File {
 
   Result<size_t> read_blocks(uint64_t offset, std::span<char> blocks) {
     ssize_t count = pread(descriptor_.get_value(), blocks.data(), blocks.size(), offset);
-    if (count < 0 && errno == EIO && (mode_ == OpenMode::kReadState || mode_ == OpenMode::kWriteLog)) {
+    if (count < 0 && is_unreadable_data_error(errno) &&
+        (mode_ == OpenMode::kReadState || mode_ == OpenMode::kWriteLog)) {
       std::this_thread::sleep_for(kReadRetryDelay);
       count = pread(descriptor_.get_value(), blocks.data(), blocks.size(), offset);
-      if (count < 0 && errno == EIO) {
+      if (count < 0 && is_unreadable_data_error(errno)) {
         return make_error(ErrorCode::kCorruption, "{} is unreadable after offset {}", path_.string(), offset);
       }
     }

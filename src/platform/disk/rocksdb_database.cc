@@ -25,6 +25,7 @@
 
 #include "common/event_counter.h"
 #include "disk/compaction_rate_limiter.h"
+#include "disk/device_errors.h"
 #include "disk/disk_space.h"
 #include "disk/rocksdb_environment.h"
 #include "disk/rocksdb_manifest.h"
@@ -74,7 +75,7 @@ bool has_unreadable_file(const std::filesystem::path& directory) {
   for (std::filesystem::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
     const FileDescriptor file(open(entry->path().c_str(), O_RDONLY | O_CLOEXEC));
     while (const ssize_t count = read(file.get_value(), buffer.data(), buffer.size())) {
-      if (count < 0 && errno == EIO) return true;
+      if (count < 0 && is_unreadable_data_error(errno)) return true;
       if (count < 0) break;
     }
   }

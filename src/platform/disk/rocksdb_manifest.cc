@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "common/checksum.h"
+#include "disk/device_errors.h"
 #include "event_loop/file_descriptor.h"
 #include "storage/fixed_layout.h"
 
@@ -26,7 +27,7 @@ constexpr uint32_t kChecksumDelta = 0xa282ead8;
 constexpr size_t kMaximumCurrentBytes = 64;
 
 Failure make_read_error(const std::filesystem::path& path, int error_number) {
-  const bool is_damage = error_number == ENOENT || error_number == EIO;
+  const bool is_damage = error_number == ENOENT || is_unreadable_data_error(error_number);
   return make_error(is_damage ? ErrorCode::kCorruption : ErrorCode::kIoError, "{}: {}", path.string(),
                     std::generic_category().message(error_number));
 }

@@ -39,9 +39,10 @@ def test_servers_start_and_serve_without_any_free_space(tmp_path):
             assert client.read_bytes("/file") == content
 
 
+@pytest.mark.parametrize("error_name", ["EIO", "ENODATA"])
 @pytest.mark.parametrize("pattern", ["log/000001.segment", "cluster_map", "replicas/0/rows/current",
                                      "replicas/0/rows/1/*.sst"])
-def test_server_with_an_unreadable_file_is_rebuilt(start_cluster, pattern):
+def test_server_with_an_unreadable_file_is_rebuilt(start_cluster, pattern, error_name):
     cluster = start_cluster(3, 0, 1)
     directory = cluster.get_data_directory(1)
     wait_until(lambda: list(directory.glob(pattern)))
@@ -54,7 +55,8 @@ def test_server_with_an_unreadable_file_is_rebuilt(start_cluster, pattern):
     path = sorted(directory.glob(pattern))[:2][-1]
     trace_path = cluster.directory / "trace"
     process = cluster.start_server(1, "strace", "--daemonize", "--follow-forks", f"--output={trace_path}",
-                                   "--trace=read,pread64", "--inject=read,pread64:error=EIO", f"--trace-path={path}")
+                                   "--trace=read,pread64", f"--inject=read,pread64:error={error_name}",
+                                   f"--trace-path={path}")
     wait_until(lambda: process.poll() is not None or cluster.run("status", "--wait", 1, check=False).returncode == 0)
     assert process.poll() is None
     assert "INJECTED" in trace_path.read_text()
