@@ -15,7 +15,7 @@ from . import _native
 from .layered_file import LayeredFile, add_text_layer
 
 if TYPE_CHECKING:
-    from _typeshed import StrOrBytesPath, WriteableBuffer
+    from _typeshed import StrOrBytesPath
 
 # The values of hlfs.proto.LockMode.
 _LOCK_MODES = {fcntl.LOCK_UN: 0, fcntl.LOCK_SH: 1, fcntl.LOCK_EX: 2}
@@ -50,20 +50,9 @@ class File(io.RawIOBase):
             raise io.UnsupportedOperation(f"not supported by a file with mode={self.mode!r}")
         return self._handle
 
-    def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
-        if whence not in (os.SEEK_SET, os.SEEK_CUR, os.SEEK_END, os.SEEK_DATA, os.SEEK_HOLE):
-            raise ValueError(f"whence={whence} is not supported")
-        return self._get_handle().seek(offset, whence)
-
-    def read(self, size: int | None = -1, /) -> bytes:
-        return self._get_handle(self.readable()).read(sys.maxsize if size is None or size < 0 else size)
-
-    def readall(self) -> bytes:
-        return self.read()
-
-    def readinto(self, buffer: WriteableBuffer, /) -> int:
-        return self._get_handle(self.readable()).read_into(buffer)
-
+    seek = _native.seek_raw_file
+    read = readall = _native.read_raw_file
+    readinto = _native.read_raw_file_into
     write = _native.write_raw_file
 
     def truncate(self, size: int | None = None, /) -> int:

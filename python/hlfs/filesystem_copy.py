@@ -14,7 +14,7 @@ from .file import BUFFER_BYTES
 from .filesystem_operands import CopyPaths, Operand, add_ancestors, is_within
 from .filesystem_pattern import Node
 from .filesystem_progress import CopyProgress
-from .filesystem_transaction import UncommittedCopy, trace_path
+from .filesystem_transaction import UncommittedCopy, complete_files, trace_path
 from .filesystem_tree import Entry, LocalTree, Tree
 
 
@@ -101,7 +101,8 @@ class CopyRequest:
         self.is_source_local = isinstance(self.source_tree, LocalTree)
         self.is_target_local = isinstance(self.target_tree, LocalTree)
         self.reports_progress, self.report_progress = self.progress.is_observed, self.progress.report_offset
-        self.defers_renames = not self.is_target_local and (self.filesystem._intrans or not self.may_replace)
+        self._began_in_transaction = self.filesystem._intrans
+        self.defers_renames = not self.is_target_local and (self._began_in_transaction or not self.may_replace)
         self.deferred_renames: list[tuple[str, str, str]] = []
         self._traversals: list[_OperandTraversal] = []
 
@@ -156,14 +157,21 @@ class CopyRequest:
         renames, self.deferred_renames = self.deferred_renames, []
         if not renames:
             return
-        client = self.filesystem.client
-        with self.filesystem.transaction as transaction:  # Commits at once, unless a transaction is in progress.
+        client, files = self.filesystem.client, []
+        try:
             for source, target, temporary_path in renames:
                 target_entries = trace_path(client, target, follow_symlinks=target in named_targets)
                 source_entries = [] if self.is_source_local else trace_path(client, source)
                 path = posixpath.join(posixpath.dirname(target_entries[-1]), posixpath.basename(temporary_path))
-                file = UncommittedCopy(client, path, target_entries, source_entries, self.may_replace)
-                transaction.files.append(file)
+                files.append(UncommittedCopy(client, path, target_entries, source_entries, self.may_replace))
+        except BaseException:
+            complete_files(files, commit=False)
+            raise
+        # A transaction of its own would capture the writes of other threads.
+        if self._began_in_transaction and self.filesystem._intrans:
+            self.filesystem.transaction.files += files
+        else:
+            complete_files(files)
 
     def _copy_to_stream(self, operand: Operand) -> bool:
         """Returns false unless the target is a file object, a pipe, a device or the path of a descriptor."""

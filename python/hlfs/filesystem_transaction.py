@@ -8,7 +8,7 @@ import errno
 import os
 import posixpath
 import stat
-from typing import Any, Iterator, NoReturn
+from typing import Any, Iterator, NoReturn, Sequence
 
 import fsspec.transaction
 
@@ -136,6 +136,21 @@ class UncommittedFile(FileSystemFile):
             self.fs.transaction.files.remove(self)
 
 
+def complete_files(files: Sequence[UncommittedFile | UncommittedCopy], commit: bool = True) -> None:
+    """Commits `files` in order, and discards those that it does not commit."""
+    pending_files = list(reversed(files))
+    try:
+        if commit:
+            for file in pending_files:
+                file.finish_writes()
+            while pending_files:
+                pending_files[-1].commit()
+                pending_files.pop()
+    finally:
+        for file in pending_files:
+            file.discard()
+
+
 class Transaction(fsspec.transaction.Transaction):
     """Also ends after an error. Otherwise the file system would never commit a later write."""
 
@@ -192,18 +207,9 @@ class Transaction(fsspec.transaction.Transaction):
         return {posixpath.basename(file.path): posixpath.basename(file.resolved_path) for file in self.files}
 
     def complete(self, commit: bool = True) -> None:
-        pending_files, self.files = list(reversed(self.files)), []
+        files, self.files = self.files, []
         self.fs._intrans = False
-        try:
-            if commit:
-                for file in pending_files:
-                    file.finish_writes()
-                while pending_files:
-                    pending_files[-1].commit()
-                    pending_files.pop()
-        finally:
-            for file in pending_files:
-                file.discard()
+        complete_files(files, commit)
 
 
 class StartedTransaction:

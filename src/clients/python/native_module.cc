@@ -151,31 +151,49 @@ void change_flock(const Handle& handle, int mode, bool may_wait) {
   if (is_canceled) throw py::error_already_set();
 }
 
-// hlfs.File.write. In Python code, a signal handler could raise after the write, and io.BufferedWriter would repeat it.
-size_t write_raw_file(py::handle file, py::handle data) {
-  const py::object handle = file.attr("_get_handle")(file.attr("writable")());
-  const ByteView view(data);
-  call_positioned_file(handle.cast<const Handle&>(), &PositionedFile::write, view.get_view());
-  return view.get_size();
+// The methods of hlfs.File that move its position. In Python code, a signal handler could raise after the move, and a
+// buffered file would repeat the write or lose track of the position.
+void define_raw_file_methods(py::module_& module) {
+  const auto define_method = [&](const char* name, auto function, auto... arguments) {
+    module.attr(name) = py::cpp_function(function, py::is_method(py::none()), arguments...);
+  };
+  define_method("write_raw_file", [](py::handle file, py::handle data) {
+    const py::object handle = file.attr("_get_handle")(file.attr("writable")());
+    const ByteView view(data);
+    call_positioned_file(handle.cast<const Handle&>(), &PositionedFile::write, view.get_view());
+    return view.get_size();
+  });
+  define_method(
+      "read_raw_file",
+      [](py::handle file, std::optional<int64_t> size) {
+        const py::object handle = file.attr("_get_handle")(file.attr("readable")());
+        const size_t length = size.value_or(-1) < 0 ? INT64_MAX : *size;
+        return to_bytes(call_positioned_file(handle.cast<const Handle&>(), &PositionedFile::read, length));
+      },
+      py::arg("size") = -1);
+  define_method("read_raw_file_into", [](py::handle file, py::handle buffer) {
+    const py::object handle = file.attr("_get_handle")(file.attr("readable")());
+    const ByteView view(buffer, PyBUF_WRITABLE);
+    return call_positioned_file(handle.cast<const Handle&>(), [&](PositionedFile& positioned_file) {
+      return positioned_file.read(view.get_size()).map([&](const BufferList& buffers) {
+        return copy_bytes(buffers, view.get_data());
+      });
+    });
+  });
+  define_method(
+      "seek_raw_file",
+      [](py::handle file, int64_t offset, int whence) {
+        if (whence < SEEK_SET || whence > SEEK_HOLE)
+          throw py::value_error(fmt::format("whence={} is not supported", whence));
+        const py::object handle = file.attr("_get_handle")();
+        return call_positioned_file(handle.cast<const Handle&>(), &PositionedFile::seek, offset, whence);
+      },
+      py::arg("offset"), py::arg("whence") = SEEK_SET);
 }
 
 void define_handle(py::class_<Handle> type) {
   type.def("is_inherited", &Handle::is_inherited);
   type.def("stat", [](const Handle& self) { return to_stat_result(call_file(self, &BlockingFile::get_attributes)); });
-  type.def("read", [](const Handle& self, size_t length) {
-    return to_bytes(call_positioned_file(self, &PositionedFile::read, length));
-  });
-  type.def("read_into", [](const Handle& self, py::handle buffer) {
-    const ByteView view(buffer, PyBUF_WRITABLE);
-    return call_positioned_file(self, [&](PositionedFile& file) {
-      return file.read(view.get_size()).map([&](const BufferList& buffers) {
-        return copy_bytes(buffers, view.get_data());
-      });
-    });
-  });
-  type.def("seek", [](const Handle& self, int64_t offset, int whence) {
-    return call_positioned_file(self, &PositionedFile::seek, offset, whence);
-  });
   type.def("truncate", [](const Handle& self, uint64_t size) { call_file(self, &BlockingFile::truncate, size); });
   type.def("change_flock", change_flock);
   type.def("flush", [](const Handle& self) { call_positioned_file(self, &PositionedFile::flush); });
@@ -302,7 +320,7 @@ PYBIND11_MODULE(_native, module) {
   stat_result_type = py::object(py::module_::import("os").attr("stat_result")).release();
   std::atexit(block_openssl_calls);
   pthread_atfork(nullptr, nullptr, [] { ++fork_generation; });
-  module.attr("write_raw_file") = py::cpp_function(write_raw_file, py::is_method(py::none()));
+  define_raw_file_methods(module);
   define_handle({module, "Handle"});
   py::class_<ClientConnection> connection(module, "Connection");
   connection.def(py::init(&connect_to_cluster));

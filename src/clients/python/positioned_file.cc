@@ -52,8 +52,11 @@ Result<uint64_t> PositionedFile::seek(int64_t offset, int whence) {
 
 Status PositionedFile::flush() {
   const std::lock_guard lock(*mutex_);
-  HLFS_TRY(std::exchange(append_status_, {}));
-  return file_.flush();
+  Status status = std::exchange(append_status_, {});
+  if (status) status = file_.flush();
+  if (is_unbuffered_) return status;
+  if (flush_status_) flush_status_ = std::move(status);
+  return flush_status_;
 }
 
 }  // namespace hlfs

@@ -20,6 +20,7 @@ class PositionedFile {
   Status write(std::string_view data);
   // The parameters are those of lseek.
   Result<uint64_t> seek(int64_t offset, int whence);
+  // Unless the file is unbuffered, an error is permanent: the lost write has returned, so its caller cannot repeat it.
   Status flush();
 
  private:
@@ -30,6 +31,7 @@ class PositionedFile {
   uint64_t position_ = 0;
   // Reported by the next call, because Python's buffered files repeat a failed write, and this one may have an effect.
   Status append_status_;
+  Status flush_status_;
 };
 
 }  // namespace hlfs
