@@ -28,6 +28,7 @@ void raise_received_signal() {
   if (const int number = received_signal) {
     std::ignore = signal(number, SIG_DFL);
     std::ignore = raise(number);
+    _exit(128 + number);  // Process 1 of a PID namespace ignores a signal without a handler.
   }
 }
 

@@ -114,6 +114,18 @@ Result<std::string> PathOperands::follow_entry(const std::string& directory_oper
   return translate_path(local_path, SymlinkRule::kAlways);
 }
 
+Status PathOperands::check_other_file(int descriptor, const std::string& path) const {
+  const std::string descriptor_path = fmt::format("/proc/self/fd/{}", descriptor);
+  const Result<struct statx> status = get_local_status(descriptor_path);
+  if (!status || !S_ISREG(status->stx_mode)) return {};
+  const std::optional<MountInfo> mount = mounts_.find_hlfs_mount(status->stx_mnt_id);
+  if (!mount) return {};
+  HLFS_TRY_ASSIGN(const Attributes file, client_.get_attributes(path));
+  if (to_inode_number(get_file_id(file)) != status->stx_ino || !check_same_file_system(descriptor_path, *mount))
+    return {};
+  return make_error(kInvalid, "the source and the output are the same file");
+}
+
 Result<std::string> PathOperands::resolve_path_in(const BlockingClient& view, const std::string& operand) const {
   HLFS_TRY_ASSIGN(const std::optional<std::string> prefix, find_mounted_prefix(operand));
   if (!prefix) {

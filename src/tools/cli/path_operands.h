@@ -42,6 +42,8 @@ class PathOperands {
   // Like resolve_path with SymlinkRule::kNever, but reads the file system's symlinks from `view`, which may be a
   // snapshot. The directories of the result exist there, and are no symlinks.
   Result<std::string> resolve_path_in(const BlockingClient& view, const std::string& operand) const;
+  // Fails if `descriptor` is the regular file at the resolved `path`, on a mount of the client's file system.
+  Status check_other_file(int descriptor, const std::string& path) const;
   // For a command without an operand: the root if the working directory is on no mount, and otherwise ".".
   static std::string get_default_operand();
 

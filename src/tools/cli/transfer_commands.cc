@@ -104,6 +104,7 @@ Status get_files(const BlockingClient& client, const TransferArguments& argument
     for (size_t index = 0; stream.is_open() && index + 1 < paths.size(); ++index) {
       HLFS_TRY_ASSIGN(const auto path,
                       add_path(paths[index], operands.resolve_path(paths[index], SymlinkRule::kAlways)));
+      HLFS_TRY(add_path(paths[index], operands.check_other_file(stream.get_value(), path)));
       HLFS_TRY(add_path(paths[index], copy_to_stream(*source, path, stream.get_value(), progress)));
     }
     if (stream.is_open()) return {};

@@ -2,13 +2,14 @@
 import concurrent.futures
 import contextlib
 import os
+import pathlib
 import signal
 import subprocess
 
 import pytest
 
 from background_calls import repeat_in_background
-from local_cluster import HLFS_BINARY, import_hlfs, pause_processes
+from local_cluster import HLFS_BINARY, import_hlfs, pause_processes, wait_until
 
 hlfs = import_hlfs()
 MIB = 1 << 20
@@ -165,3 +166,14 @@ def test_copy_of_a_replaced_directory_has_one_version(shared_cluster, client, tm
         with target_open(f"{target}/{name}", "r") as file:
             assert file.read() == "old"
     assert (process.returncode, len(list_copies())) == (0, file_count), error_text
+
+
+@pytest.mark.native_only
+def test_terminated_copy_fails_as_the_first_process_of_a_container(shared_cluster, client):
+    client.mkdir("/container")
+    command = ["unshare", "--pid", "--fork", "--kill-child", *shared_cluster.get_command_prefix(), "put", "-",
+               "/container/file"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE) as process:
+        wait_until(lambda: client.listdir("/container"))
+        os.kill(int(pathlib.Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text()), signal.SIGTERM)
+        assert process.wait(60) == 128 + signal.SIGTERM

@@ -174,6 +174,15 @@ def test_put_into_a_directory_follows_a_symlink_as_the_kernel_does(mounted_clust
     assert (home / "inside").is_symlink() and (home / "inside").read_text() == "new"
 
 
+def test_get_refuses_its_source_as_standard_output(mounted_cluster, home):
+    (home / "all").write_text("reads")
+    with open(home / "all", "ab") as output:
+        command = [*mounted_cluster.get_command_prefix(), "get", home.parent / "file", home / "all", "-"]
+        result = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True)
+    assert result.returncode == 1 and "same file" in result.stderr
+    assert (home / "all").read_text() == "readspublished"
+
+
 def test_mount_of_another_cluster_is_refused(start_cluster, home):
     other_cluster = start_cluster(1)
     other_cluster.run("mkdir", f"/{home.parent.name}")

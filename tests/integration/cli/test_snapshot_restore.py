@@ -1,7 +1,13 @@
 """Which file `hlfs snapshot restore` selects, and whether it links or copies it."""
+import concurrent.futures
 import os
+import signal
+import subprocess
+import time
 
 import pytest
+
+from local_cluster import import_hlfs, pause_processes, wait_until
 
 OLD_TIME_NS = 1_700_000_000 * 10**9
 
@@ -108,3 +114,28 @@ def test_changed_metadata_is_restored_or_reported(mounted_cluster, directories, 
     path = f"/{root.name}/restored/shared"
     assert message == f"hlfs: {path}: a hard link to the live file, which differs in its {difference}\n"
     assert [read_metadata(root / "run" / name) for name in ("result", "shared")] == live_metadata
+
+
+@pytest.mark.native_only
+@pytest.mark.exclusive_processors
+def test_interrupted_restore_removes_its_tree_however_long_that_takes(mounted_cluster, take_snapshot):
+    file_count = 8000
+    with import_hlfs().Client(mounted_cluster.client_config) as client:
+        client.makedirs("/interrupted/run")
+        client.write_bytes("/reference", b"ACGT")
+        with concurrent.futures.ThreadPoolExecutor(16) as executor:
+            list(executor.map(lambda index: client.link("/reference", f"/interrupted/run/{index}"), range(file_count)))
+        take_snapshot()
+
+        def count_restored_names():
+            return client.stat("/reference").st_nlink - 1 - file_count
+
+        command = ["snapshot", "restore", "daily", "/interrupted/run", "/interrupted/copy"]
+        with subprocess.Popen([*mounted_cluster.get_command_prefix(), *command]) as process:
+            wait_until(lambda: count_restored_names() > file_count // 4, poll_seconds=0.001)
+            process.terminate()
+            wait_until(lambda: count_restored_names() < file_count // 4, poll_seconds=0.001)
+            with pause_processes(process.pid):
+                time.sleep(2.5)
+        assert process.returncode == -signal.SIGTERM
+        assert client.listdir("/interrupted") == ["run"]
