@@ -13,7 +13,7 @@ from local_cluster import REPOSITORY, LocalCluster, create_local_cluster, import
 
 hlfs = import_hlfs()
 
-NEWEST_ARCHIVE = REPOSITORY / "tests/fixtures/format-3.tar.xz"
+NEWEST_ARCHIVE = REPOSITORY / "tests/fixtures/format-4.tar.xz"
 SERVER_COUNT = 4
 # The rows of the first tree are in RocksDB, and those of the second only in the log.
 FLUSHED_ROOT, LOGGED_ROOT = b"/flushed", b"/logged"

@@ -6,7 +6,7 @@
 namespace hlfs {
 namespace {
 
-constexpr uint8_t kRpcVersion = 3;
+constexpr uint8_t kRpcVersion = 4;
 constexpr size_t kMaximumErrorMessageBytes = 16 << 10;
 
 struct WireHeader {

@@ -11,7 +11,7 @@
 
 namespace hlfs {
 
-inline constexpr uint32_t kDiskFormatVersion = 3;
+inline constexpr uint32_t kDiskFormatVersion = 4;
 inline constexpr const char* kIdentityPath = "identity";
 
 struct DiskOwner {

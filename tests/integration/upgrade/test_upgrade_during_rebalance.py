@@ -24,7 +24,7 @@ def verify_files(cluster):
     return file_ids
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
 def test_cluster_that_was_killed_during_a_rebalance_opens_whole(tmp_path, version):
     with tarfile.open(get_archive_path(version)) as archive:
         archive.extractall(tmp_path)

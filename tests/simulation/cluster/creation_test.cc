@@ -139,7 +139,7 @@ TEST(CreationTest, DataDirectoryOfAnUnknownFormatIsRefused) {
   SimulatedDrive drive(1);
   const std::unique_ptr<Disk> disk = drive.open_disk(process);
   proto::ServerIdentity identity;
-  identity.set_format_version(4);
+  identity.set_format_version(5);
   ASSERT_OK(simulator.run_task(disk->write_state_file("identity", identity.SerializeAsString())));
   SimulatedWitness witness;
   DiskSet disks(process, *disk);
@@ -162,7 +162,7 @@ TEST(CreationTest, DataDirectoryOfFormatOneGetsTheCurrentVersion) {
   Server server(process, process.get_network(), disks, witness, {.listen_address = process.get_address()});
   ASSERT_OK(simulator.run_task(server.wait_until_started()));
   ASSERT_TRUE(identity.ParseFromString(simulator.run_task(disk->read_state_file("identity")).value()));
-  EXPECT_EQ(identity.format_version(), 3U);
+  EXPECT_EQ(identity.format_version(), 4U);
   EXPECT_EQ(identity.server_id(), 7U);
 }
 
