@@ -29,15 +29,16 @@ bool RemainingLogs::is_empty(uint32_t id) const {
 }
 
 bool RemainingLogs::may_lose_writes() const {
-  const auto has_lost_half = [this](const std::vector<ServerId>& servers, int64_t voter_count) {
-    const auto empty_count = std::ranges::count_if(servers, [this](ServerId id) { return is_empty(id); });
+  const auto has_lost_half = [this](const std::vector<ServerId>& servers, int64_t voter_count, bool counts_unnamed) {
+    const auto has_lost_log = [&](ServerId id) { return is_empty(id) && (counts_unnamed || is_named(id)); };
+    const auto empty_count = std::ranges::count_if(servers, has_lost_log);
     const auto down_count = std::ranges::count_if(servers, [this](ServerId id) { return is_down(id); });
     const auto is_lost = [this](ServerId id) { return is_named(id) && (is_empty(id) || is_down(id)); };
     return empty_count > 0 && std::ranges::any_of(servers, is_lost) && 2 * (empty_count + down_count) >= voter_count;
   };
-  // The longest log can be that of an old disk, so the placement counts too.
-  return has_lost_half(voters_, std::ssize(voters_)) ||
-         has_lost_half(list_hosts(group_), std::ssize(list_voters(group_)));
+  // The longest log can be that of an old disk, so the placement counts too. Its new members have no log to lose.
+  return (longest_ != nullptr && has_lost_half(voters_, std::ssize(voters_), /*counts_unnamed=*/true)) ||
+         has_lost_half(list_hosts(group_), std::ssize(list_voters(group_)), /*counts_unnamed=*/false);
 }
 
 std::optional<ServerId> RemainingLogs::find_server_to_promote() const {
