@@ -175,8 +175,9 @@ class Transaction(fsspec.transaction.Transaction):
         if earlier_files is None:
             self.complete(commit=exception_type is None)
         elif exception_type is not None:
-            for file in set(self.files) - earlier_files:
-                file.discard()
+            later_files = [file for file in self.files if file not in earlier_files]
+            self.files = [file for file in self.files if file in earlier_files]
+            complete_files(later_files, commit=False)
 
     def start(self) -> None:
         if self.fs._intrans and (self.files or self._savepoints):

@@ -151,7 +151,7 @@ Status execute_without_waiting(const Shard& shard, Request& request) {
       return reply_with_attributes(shard, request, message.renew_handle().file_id());
     case Operation::kChangeLock:
       // Without exclusive locks, no lock conflicts.
-      if (message.change_lock().lock().mode() == proto::LOCK_MODE_EXCLUSIVE) break;
+      if (message.change_lock().lock().mode() == proto::LOCK_MODE_EXCLUSIVE && !message.change_lock().is_test()) break;
       request.reply.mutable_change_lock();
       return reply_with_attributes(shard, request, message.change_lock().file_id());
     default:

@@ -4,6 +4,7 @@ import fcntl
 import os
 import shutil
 import stat
+import struct
 import subprocess
 
 import pytest
@@ -119,6 +120,8 @@ def test_mount_refuses_changes_and_reports_the_deletion(mounted_cluster, directo
         fcntl.flock(file, fcntl.LOCK_SH)
         assert file.read() == "content"
         expect_errno(errno.EROFS, fcntl.flock, file, fcntl.LOCK_EX)
+        tested_lock = fcntl.fcntl(file, fcntl.F_GETLK, struct.pack("hhqqi", fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0))
+        assert struct.unpack("hhqqi", tested_lock)[0] == fcntl.F_UNLCK
 
     result = mounted_cluster.run("rm", snapshot / "file", check=False)
     assert result.returncode == 1 and "do not show the same snapshot" in result.stderr

@@ -85,3 +85,16 @@ def test_exclusive_copy_starts_no_transaction_for_other_threads(shared_cluster, 
         filesystem.put_file(str(tmp_path / "source"), "/exclusive", mode="create")
     assert next(indexes) > 0 and missing_paths == []
     assert filesystem.cat_file("/exclusive") == b"copied"
+
+
+def test_copy_in_a_failed_nested_block_leaves_the_transaction(shared_cluster, tmp_path):
+    filesystem = fsspec.filesystem("hlfs", config=str(shared_cluster.client_config))
+    (tmp_path / "source").write_text("copied")
+    filesystem.mkdir("/nested")
+    with filesystem.transaction:
+        filesystem.pipe_file("/nested/before", b"")
+        with contextlib.suppress(KeyError), filesystem.transaction:
+            filesystem.put_file(str(tmp_path / "source"), "/nested/discarded")
+            raise KeyError
+        filesystem.pipe_file("/nested/after", b"")
+    assert sorted(filesystem.client.listdir("/nested")) == ["after", "before"]
