@@ -8,6 +8,10 @@
 namespace hlfs {
 namespace {
 
+// A followed name is a second copy that estimate_handoff_bytes omits, so only the first rows of a log entry get one.
+// The other files still move unless their shard has further entries for them.
+constexpr size_t kMaximumFollowingRowCount = 4096;
+
 void record_released_name(const Shard& shard, Batch& rows, FileId file_id, FileId directory_id, Bucket bucket) {
   const auto inode = rows.peek<proto::Inode>(make_file_key(file_id, FileRow::kInode));
   if (!inode || inode->attributes().link_count() <= 1) return;
@@ -167,7 +171,8 @@ void RebalanceActions::apply_release(const proto::Action::ReleaseBuckets& action
     rows.erase(std::string(key));
     const FileId file_id{parse_row<proto::Entry>(value).file_id()};
     record_released_name(shard_, rows, file_id, directory_id, get_bucket(parse_entry_hash(key)));
-    if (action.moves_files()) set_followed_name(shard_, rows, file_id, directory_id, parse_entry_name(key));
+    if (action.moves_files() && rows.get_writes().size() < kMaximumFollowingRowCount)
+      set_followed_name(shard_, rows, file_id, directory_id, parse_entry_name(key));
     update_placement(shard_, rows, file_id, -1, Queue::kLayoutMisplaced);
     range->set_entry_count(range->entry_count() - 1);
     return true;

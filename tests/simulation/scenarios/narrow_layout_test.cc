@@ -2,6 +2,7 @@
 #include <set>
 
 #include "layout/name_hash.h"
+#include "layout/narrow_layout.h"
 #include "simulation/scenarios/scenario.h"
 #include "support/expected_events.h"
 
@@ -279,6 +280,53 @@ TEST_P(SingleEntryHandoffScenario, HolderWithoutEmptyBucketTakesEntriesAfterTheW
   for (size_t index = 0; index < 2 * kWideningEntryCount; ++index) {
     create_file({directory_id_, fmt::format(".{}.a{:05}", name.name, index)});
   }
+}
+
+class LargeHotBucketScenario : public NarrowScenario {
+ protected:
+  static constexpr size_t kRequestCount = 20'000;
+
+  LargeHotBucketScenario() : NarrowScenario(ShardOptions().batch_row_count, kRequestCount) {
+    has_complete_history_ = false;
+  }
+
+  // rsync's temporary names of one file share a bucket.
+  static EntryName make_temporary_name(const EntryName& stem, size_t index) {
+    return {stem.directory_id, fmt::format(".{}.a{:05}", stem.name, index)};
+  }
+  void run_in_parallel(size_t call_count, const std::function<Task<Result<Attributes>>(size_t)>& start_call) {
+    constexpr size_t kTaskCount = 100;
+    const auto run_part = [&](size_t first_index) -> Task<Status> {
+      for (size_t index = first_index; index < call_count; index += kTaskCount) HLFS_CO_TRY(co_await start_call(index));
+      co_return Status();
+    };
+    std::vector<Task<Status>> tasks;
+    while (tasks.size() < kTaskCount) tasks.push_back(run_part(tasks.size()));
+    run_tasks(std::move(tasks));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, LargeHotBucketScenario, testing::Values(Timing{.step = "move.staged"}), get_timing_name);
+
+TEST_P(LargeHotBucketScenario, FullBucketOfLongNamesFitsOneLogEntry) {
+  const ExpectedEvents events{"widening.narrow_buckets_handed_off"};
+  create_file(get_name(0));
+  const ShardId holder = locate_file(get_name(0)).holder;
+  const MapCache& maps = client_.get_client().get_router().get_maps();
+  const EntryName stem = find_name(directory_id_, std::string(244, 'x'), [&](const EntryName& name) {
+    const Bucket bucket = get_bucket(hash_name(directory_id_, make_temporary_name(name, 0).name));
+    return find_wide_owner(*maps.find_table(maps.get_newest_epoch()), directory_id_, bucket) != holder;
+  });
+  const size_t file_count = ShardOptions().maximum_bucket_entry_count;
+  Client& client = client_.get_client();
+  run_in_parallel(file_count, [&](size_t index) { return client.create(make_temporary_name(stem, index), {}); });
+  simulator_.run_for(11s);
+  run_in_parallel(kRequestCount + 1000, [&](size_t) { return client.lookup(make_temporary_name(stem, 0)); });
+  simulator_.run_for(5s);
+  finish_rebalance();
+  const FileLocation location = locate_file(make_temporary_name(stem, file_count - 1));
+  EXPECT_NE(location.holder, holder);
+  EXPECT_EQ(location.home, location.holder);
 }
 
 }  // namespace
