@@ -19,6 +19,8 @@ class FileObserver {
   virtual Task<> collect_held_writes(FileId file_id) = 0;
   // Passes the stores through mappings of the file to the client.
   virtual Task<> collect_stores(FileId file_id) = 0;
+  // The same for [begin, end), which another client removes.
+  virtual Task<> collect_removed_stores(FileId file_id, uint64_t begin, uint64_t end) = 0;
   // Returns once no mapping lacks a change that the client has observed.
   virtual Task<> drop_outdated_pages(FileId file_id) = 0;
   // Another client has changed the file without waiting for drop_outdated_pages().

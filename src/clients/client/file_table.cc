@@ -62,6 +62,8 @@ Task<> FileTable::run_recall(proto::HolderRecallRequest request, RecallId recall
   } else {
     if (observer_ != nullptr) co_await observer_->collect_held_writes(file_id);
     if (request.kind() == proto::RECALL_KIND_ALL_WRITES) co_await collect_stores(file_id);
+    if (const proto::RemovedRange& range = request.removed_range(); observer_ != nullptr && range.begin() < range.end())
+      co_await observer_->collect_removed_stores(file_id, range.begin(), range.end());
     std::ignore = co_await flush_file(file_id);  // The handles of the file report its errors.
   }
   recalls_.at(recall_id).set_value(true);

@@ -156,7 +156,7 @@ Task<Status> OpenFile::truncate(uint64_t size) {
   request.set_sets_modify_time_to_now(true);
   request.set_requires_lock(file_->get_locks().holds_lock());
   HLFS_CO_TRY(co_await file_->send_change(call));
-  co_return Status();
+  co_return co_await recall_outdated_pages();
 }
 
 Task<Status> OpenFile::punch_hole(uint64_t offset, uint64_t length) {
@@ -171,7 +171,7 @@ Task<Status> OpenFile::punch_hole(uint64_t offset, uint64_t length) {
   request.set_requires_lock(file_->get_locks().holds_lock());
   // A large hole takes several log entries, and the file can move between them.
   HLFS_CO_TRY((co_await file_->send_change(call)).map_error(mark_partial_effect));
-  co_return Status();
+  co_return co_await recall_outdated_pages();
 }
 
 Task<Result<uint64_t>> OpenFile::seek(uint64_t offset, SeekTarget target) {

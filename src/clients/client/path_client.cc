@@ -151,6 +151,7 @@ Task<Status> fetch_attributes(Client& client, const std::vector<DirectoryEntry>&
       const FileId file_id = entries[next_index++].file_id;
       if (attributes_by_id.contains(file_id)) continue;
       Result<Attributes> attributes = co_await client.get_attributes(file_id);
+      if (attributes) attributes = co_await client.recall_buffered_writes(std::move(*attributes));
       if (has_error(attributes, ErrorCode::kFileDeleted)) continue;
       HLFS_CO_TRY(attributes);
       attributes_by_id.emplace(file_id, std::move(*attributes));
@@ -166,13 +167,21 @@ Task<Status> fetch_attributes(Client& client, const std::vector<DirectoryEntry>&
 }  // namespace
 
 Task<Result<Attributes>> PathClient::get_attributes(std::string path, FinalSymlink symlink) {
-  co_return co_await resolve_attributes(client_, path, symlink, {.needs_directory_times = true});
+  while (true) {
+    HLFS_CO_TRY_ASSIGN(Attributes file,
+                       co_await resolve_attributes(client_, path, symlink, {.needs_directory_times = true}));
+    if (!client_.has_foreign_writer(file)) co_return file;
+    Result<Attributes> current = co_await client_.recall_buffered_writes(std::move(file));
+    const bool has_lost_name = current ? current->link_count() == 0 : has_error(current, ErrorCode::kFileDeleted);
+    if (!has_lost_name) co_return current;
+  }
 }
 
 Task<Result<Attributes>> PathClient::set_attributes(std::string path, AttributeChanges changes, FinalSymlink symlink) {
   while (true) {
     HLFS_CO_TRY_ASSIGN(const Attributes file, co_await resolve_attributes(client_, path, symlink));
     Result<Attributes> attributes = co_await client_.set_attributes(get_file_id(file), changes);
+    if (attributes && changes.size) HLFS_CO_TRY(co_await client_.recall_outdated_pages(*attributes));
     if (!has_error(attributes, ErrorCode::kFileDeleted)) co_return attributes;
   }
 }

@@ -81,7 +81,8 @@ bool apply_delegation_change(const proto::WriteDelegation& change, Inode& inode)
   return true;
 }
 
-Task<Status> recall_holders(NamespaceShard& shard, Request& request, FileId file_id, proto::RecallKind kind) {
+Task<Status> recall_holders(NamespaceShard& shard, Request& request, FileId file_id, proto::RecallKind kind,
+                            std::optional<proto::RemovedRange> removed_range) {
   HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_readable_inode(shard, request.rows, file_id));
   proto::HolderRecallRequest recall;
   std::vector<Task<Status>> recalls;
@@ -93,6 +94,7 @@ Task<Status> recall_holders(NamespaceShard& shard, Request& request, FileId file
   if (recalls.empty()) co_return Status{};
   recall.mutable_attributes()->Swap(&inode.get_attributes());
   recall.set_kind(kind);
+  if (removed_range) *recall.mutable_removed_range() = std::move(*removed_range);
   recall.set_waiter_id(request.message.client_id());
   recall.set_waiter_priority(request.message.priority());
   co_await request.rows.wait_until_committed();  // The holders observe the attributes.
@@ -101,6 +103,14 @@ Task<Status> recall_holders(NamespaceShard& shard, Request& request, FileId file
   // The holders may have sent their writes to a successor, which the attestations at the request's start cannot show.
   co_await shard.leadership.confirm_term();
   co_return Status{};
+}
+
+Task<Status> recall_before_removal(NamespaceShard& shard, Request& request, FileId file_id, uint64_t begin,
+                                   uint64_t end) {
+  proto::RemovedRange range;
+  range.set_begin(begin);
+  range.set_end(end);
+  return recall_holders(shard, request, file_id, proto::RECALL_KIND_BUFFERED_WRITES, std::move(range));
 }
 
 Task<Status> handle_change_delegation(NamespaceShard& shard, Request& request) {

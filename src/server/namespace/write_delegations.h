@@ -17,7 +17,11 @@ proto::WriteDelegation get_delegation_change(const Request& request);
 bool apply_delegation_change(const proto::WriteDelegation& change, Inode& inode);
 
 // Returns once each other holder has answered or expired. Fails with kConflict if that takes over a second.
-Task<Status> recall_holders(NamespaceShard& shard, Request& request, FileId file_id, proto::RecallKind kind);
+Task<Status> recall_holders(NamespaceShard& shard, Request& request, FileId file_id, proto::RecallKind kind,
+                            std::optional<proto::RemovedRange> removed_range = {});
+// Recalls the buffered writes, and the stores in [begin, end).
+Task<Status> recall_before_removal(NamespaceShard& shard, Request& request, FileId file_id, uint64_t begin,
+                                   uint64_t end);
 
 Task<Status> handle_change_delegation(NamespaceShard& shard, Request& request);
 Task<Status> handle_recall(NamespaceShard& shard, Request& request);

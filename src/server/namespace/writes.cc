@@ -10,6 +10,7 @@
 #include "namespace/widening_triggers.h"
 #include "namespace/write_delegations.h"
 #include "routing/methods.h"
+#include "routing/recall_rules.h"
 
 namespace hlfs {
 namespace {
@@ -158,22 +159,20 @@ void apply_attributes(const proto::SetAttributes& message, Inode& inode) {
     inode.row.set_modify_time_set_at(message.has_modify_time() ? now : 0);
 }
 
-// The writes that other mounts have answered must precede `changes` if those replace their data or their time.
 Task<Status> recall_earlier_writes(NamespaceShard& shard, Request& request, FileId file_id,
                                    const proto::SetAttributes& changes) {
-  // A truncation blocks its kernel's writeback, so two of them would wait for each other's stores.
-  if (changes.has_size())
-    co_return co_await recall_holders(shard, request, file_id, proto::RECALL_KIND_BUFFERED_WRITES);
-  if (changes.has_modify_time() || changes.sets_modify_time_to_now())
-    co_return co_await recall_holders(shard, request, file_id, proto::RECALL_KIND_ALL_WRITES);
-  co_return Status{};
+  if (!depends_on_earlier_writes(changes)) return make_ready_task(Status{});
+  // A truncation blocks its kernel's writeback, so two that recalled all stores would wait for each other.
+  if (changes.has_size()) return recall_before_removal(shard, request, file_id, changes.size(), UINT64_MAX);
+  const bool sets_modify_time = changes.has_modify_time() || changes.sets_modify_time_to_now();
+  return recall_holders(shard, request, file_id,
+                        sets_modify_time ? proto::RECALL_KIND_ALL_WRITES : proto::RECALL_KIND_BUFFERED_WRITES);
 }
 
 // Recalls wait for writes, so a write must never wait for a recall. If this returns true, the write omits its
 // later_changes. The client infers that from the delegations in the reply, and sends a SetAttributes.
 bool needs_recall_for_later_changes(const proto::ShardRequest& message, Inode& inode) {
-  const proto::SetAttributes& changes = message.write().later_changes();
-  if (!changes.has_modify_time() && !changes.sets_modify_time_to_now()) return false;
+  if (!depends_on_earlier_writes(message.write().later_changes())) return false;
   return std::ranges::any_of(inode.get_attributes().write_delegations(), [&](const proto::WriteDelegation& delegation) {
     return delegation.client_id() != message.client_id();
   });
@@ -300,7 +299,7 @@ Task<Status> handle_punch_hole(NamespaceShard& shard, Compactor& compactor, Requ
   const proto::PunchHole& message = request.message.punch_hole();
   const uint64_t begin = std::min(message.offset(), kMaximumFileBytes);
   uint64_t end = begin + std::min(message.length(), kMaximumFileBytes);
-  HLFS_CO_TRY(co_await recall_holders(shard, request, FileId{message.file_id()}, proto::RECALL_KIND_BUFFERED_WRITES));
+  HLFS_CO_TRY(co_await recall_before_removal(shard, request, FileId{message.file_id()}, begin, end));
   Status compaction_status;
   while (true) {
     HLFS_CO_TRY_ASSIGN(Inode inode,

@@ -20,6 +20,7 @@ class WriteDelegationTest : public ClientFixture, public FileObserver {
   Task<> collect_stores(FileId) override {
     if (!stores_.empty()) EXPECT_OK(co_await file_->write_masked(0, Buffer(std::exchange(stores_, {})), "\xff"));
   }
+  Task<> collect_removed_stores(FileId, uint64_t, uint64_t) override { co_return; }
   Task<> drop_outdated_pages(FileId) override {
     co_await sleep_for(simulator_, drop_duration_);
     dropped_version_ = file_->get_cached_attributes().data_version();

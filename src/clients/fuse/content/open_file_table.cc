@@ -70,13 +70,21 @@ void OpenFileTable::handle_foreign_change(FileId file_id) {
 }
 
 Task<> OpenFileTable::collect_stores(FileId file_id) {
+  const ScopeGuard recall = truncations_.register_recall(file_id);
   if (const OpenNode* open_node = find_open_node(file_id)) co_await open_node->page_cache->collect_changed_pages({});
+}
+
+Task<> OpenFileTable::collect_removed_stores(FileId file_id, uint64_t begin, uint64_t end) {
+  const OpenNode* open_node = find_open_node(file_id);
+  if (open_node == nullptr) co_return;
+  co_await truncations_.collect_stores(file_id, begin, open_node->page_cache->collect_changed_pages({begin, end}));
 }
 
 Task<> OpenFileTable::drop_outdated_pages(FileId file_id) {
   const OpenNode* open_node = find_open_node(file_id);
   if (open_node == nullptr) co_return;
   const std::shared_ptr<PageCache> page_cache = open_node->page_cache;
+  const ScopeGuard recall = truncations_.register_recall(file_id);
   if (open_node->size_updater.get_file()->get_changes().has_unclassified_version()) co_await page_cache->drop_pages({});
   co_await page_cache->drop_outdated_pages();
 }
@@ -162,7 +170,7 @@ Task<Result<BufferList>> OpenFileTable::read(FileHandle& handle, uint64_t offset
   page_cache.begin_read(thread_id, {offset, offset + length});
   std::optional<uint64_t> write_count = page_cache.get_write_count();
   SizeUpdater& size_updater = handle.open_node.size_updater;
-  const uint64_t failure_limit = size_updater.get_failed_lowering_count() + kMaximumFailedLoweringCount;
+  uint64_t failure_limit = size_updater.get_failed_lowering_count() + kMaximumFailedLoweringCount;
   while (true) {
     HLFS_CO_TRY_ASSIGN(BufferList data, co_await read_content(handle, offset, length));
     if (handle.open_node.divided_append) handle.open_node.divided_append->extend_read(offset, length, data);
@@ -177,6 +185,8 @@ Task<Result<BufferList>> OpenFileTable::read(FileHandle& handle, uint64_t offset
     if (count_bytes(data) < length && co_await size_updater.has_unreachable_size(offset + count_bytes(data))) {
       co_return make_error(ErrorCode::kUnexpectedFile);
     }
+    if (truncations_.delays_truncation(handle.file->get_file_id()))
+      failure_limit = size_updater.get_failed_lowering_count() + kMaximumFailedLoweringCount;
     // The kernel repeats a failed readahead, and a program repeats a read after EINTR.
     if (size_updater.get_failed_lowering_count() >= failure_limit) co_return make_error(ErrorCode::kCanceled);
     // The call that blocks the check of the kernel's size may wait for these pages.

@@ -7,6 +7,7 @@
 
 #include "client/client.h"
 #include "fuse/content/file_handle.h"
+#include "fuse/content/truncation_tracker.h"
 #include "fuse/nodes/permissions.h"
 #include "fuse/session/kernel_cache.h"
 
@@ -30,6 +31,8 @@ class OpenFileTable : private FileObserver {
 
   // The minor version of the kernel's FUSE protocol.
   void set_protocol_version(uint32_t version) { protocol_version_ = version; }
+
+  TruncationTracker& get_truncations() { return truncations_; }
 
   // Checks the caller's permission, applies O_TRUNC, and acquires the write delegation.
   Task<Status> prepare_existing_file(const Caller& caller, OpenFile& file, int flags);
@@ -80,6 +83,7 @@ class OpenFileTable : private FileObserver {
   void finish_closes(FileId file_id, Callback on_finished) override;
   Task<> collect_held_writes(FileId file_id) override;
   Task<> collect_stores(FileId file_id) override;
+  Task<> collect_removed_stores(FileId file_id, uint64_t begin, uint64_t end) override;
   Task<> drop_outdated_pages(FileId file_id) override;
   void handle_missed_recall(FileId file_id) override;
   Task<> wait_for_closes(FileId file_id, Callback on_finished);
@@ -90,6 +94,9 @@ class OpenFileTable : private FileObserver {
   Task<Status> visit_databases(std::function<Task<Status>(FileId)> visit_file);
   Task<Status> revalidate_file(FileId file_id);
 
+  // serve_write() without the handling of its error.
+  Task<Status> accept_write(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags,
+                            TransferMode mode);
   // write() without the preparation of its reply.
   Task<Status> store_data(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags, TransferMode mode,
                           ScopeGuard* reservation);
@@ -110,6 +117,7 @@ class OpenFileTable : private FileObserver {
   Client& client_;
   KernelCache& kernel_cache_;
   PageCache::Context page_context_;
+  TruncationTracker truncations_{client_};
   Semaphore divided_append_bytes_{kDividedAppendBytes};
   Semaphore reservation_mutex_{1};
   uint32_t protocol_version_ = 0;

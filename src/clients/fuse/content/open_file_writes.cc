@@ -74,16 +74,20 @@ Task<ScopeGuard> acquire_in_order(Semaphore& mutex, Semaphore& bytes, size_t len
 
 Task<Status> OpenFileTable::serve_write(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags,
                                         TransferMode mode) {
+  const Status status = co_await accept_write(std::move(caller), handle, offset, data, flags, mode);
+  if (!status && mode == TransferMode::kPageCache) co_await handle.get_page_cache().drop_refused_write(offset, data);
+  co_return status;
+}
+
+Task<Status> OpenFileTable::accept_write(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags,
+                                         TransferMode mode) {
   OpenNode& open_node = handle.open_node;
   if (mode == TransferMode::kDirect) handle.failed_writer_thread_id = caller.thread_id;
   // Any request can be a part: the kernel also ends one at an absent source page, or a page that is not up to date.
   const SystemCall call = co_await page_context_.processes.read_call(caller.thread_id);
   flags = call.apply_write_flags(flags);
   if (call.number == SYS_io_submit) {
-    const Result<int> call_flags = co_await apply_aio_flags(caller.thread_id, call, handle, offset, data, flags);
-    // Linux 7.3 keeps the bytes of a refused write in its pages.
-    if (!call_flags) co_await handle.get_page_cache().drop_pages_unless_locked({offset, offset + data.size()});
-    HLFS_CO_TRY_ASSIGN(flags, call_flags);
+    HLFS_CO_TRY_ASSIGN(flags, co_await apply_aio_flags(caller.thread_id, call, handle, offset, data, flags));
   }
   if (protocol_version_ > kSynchronousDirectWriteVersion || (flags & O_DIRECT) != 0) {
     HLFS_CO_TRY(check_position(handle, caller.thread_id, call, offset, flags));

@@ -103,6 +103,12 @@ Task<Status> PageCache::write_through(uint32_t thread_id, OpenFile& file, uint64
   co_return status;
 }
 
+Task<> PageCache::drop_refused_write(uint64_t offset, Buffer data) {
+  // The writeback of a page with stores must not take `data` for further ones.
+  if (has_reader_and_writer()) bases_.record_write(offset, data, dropped_foreign_count_);
+  co_await drop_pages_unless_locked({offset, offset + data.size()});
+}
+
 Task<Status> PageCache::write_back(OpenFile& file, uint64_t offset, Buffer data) {
   const Status status = co_await write_stores(file, offset, std::move(data));
   has_failed_write_back_ |= !status;

@@ -55,6 +55,8 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   void record_read(ByteRange range, const BufferList& data);
   // A write(2) that the kernel has copied into its pages at `offset`.
   Task<Status> write_through(uint32_t thread_id, OpenFile& file, uint64_t offset, Buffer data, bool is_append);
+  // Precedes the error reply to such a write, after which the kernel would keep `data` in its pages.
+  Task<> drop_refused_write(uint64_t offset, Buffer data);
   // Pages that a mapping has modified.
   Task<Status> write_back(OpenFile& file, uint64_t offset, Buffer data);
   // The kernel zeroes the rest of the page at `size`, which may have stores.

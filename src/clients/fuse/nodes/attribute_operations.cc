@@ -49,6 +49,9 @@ Task<Result<Attributes>> AttributeOperations::get_attributes(Caller caller, Node
   if (thread.link_source) thread.link_source->precedes_search = true;
   co_await mount_.sizes.prepare_stat(caller.thread_id, node);
   HLFS_CO_TRY_ASSIGN(Attributes attributes, co_await read_attributes(caller, node));
+  if (attributes.write_delegations_size() != 0) {
+    HLFS_CO_TRY_ASSIGN(attributes, co_await include_foreign_writes(caller, std::move(attributes)));
+  }
   co_await mount_.store_permissions(caller, node, attributes);
   co_await mount_.sizes.prepare_stat_reply(caller.thread_id, node, attributes);
   mount_.link_counts.prepare_stat_reply(caller.thread_id, node, attributes);
@@ -78,10 +81,22 @@ Task<Result<Attributes>> AttributeOperations::read_attributes(const Caller& call
   co_return co_await mount_.client.get_attributes(node.file_id);
 }
 
+// The permission check of a link or a chmod must not wait for another mount, and an open recalls the writes itself.
+Task<Result<Attributes>> AttributeOperations::include_foreign_writes(const Caller& caller, Attributes file) {
+  if (!mount_.client.has_foreign_writer(file) || mount_.kernel_cache.is_own_thread(caller.thread_id) ||
+      !(co_await mount_.processes.read_call(caller.thread_id)).may_read_times()) {
+    co_return file;
+  }
+  co_return co_await mount_.client.recall_buffered_writes(std::move(file));
+}
+
 Task<Result<Attributes>> AttributeOperations::set_attributes(Caller caller, NodeId node_id, AttributeChanges changes,
                                                              bool is_open_for_writing) {
   Node& node = mount_.nodes.get_node(node_id);
+  const ScopeGuard truncation =
+      changes.size ? truncations_.register_truncation(node.file_id, *changes.size) : ScopeGuard();
   HLFS_CO_TRY_ASSIGN(Attributes file, co_await change_attributes(caller, node, changes, is_open_for_writing));
+  if (changes.size) HLFS_CO_TRY(co_await truncations_.recall_outdated_pages(file));
   co_await mount_.sizes.prepare_assigning_reply(caller.thread_id, node, file, changes.size.has_value());
   node.permissions.record_assignment(file);
   co_return file;

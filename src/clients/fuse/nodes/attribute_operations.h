@@ -3,13 +3,14 @@
 
 #include <string>
 
+#include "fuse/content/truncation_tracker.h"
 #include "fuse/session/mount_state.h"
 
 namespace hlfs {
 
 class AttributeOperations {
  public:
-  explicit AttributeOperations(MountState& mount) : mount_(mount) {}
+  AttributeOperations(MountState& mount, TruncationTracker& truncations) : mount_(mount), truncations_(truncations) {}
 
   Task<Result<Attributes>> get_attributes(Caller caller, NodeId node_id);
   Task<Result<Attributes>> set_attributes(Caller caller, NodeId node_id, AttributeChanges changes,
@@ -25,6 +26,8 @@ class AttributeOperations {
  private:
   Task<Status> store_owner_for_chown(const Caller& caller, Node& node);
   Task<Result<Attributes>> read_attributes(const Caller& caller, Node& node);
+  // Returns `file` with the writes that other mounts have buffered, if the caller's system call may report them.
+  Task<Result<Attributes>> include_foreign_writes(const Caller& caller, Attributes file);
   Task<Result<Attributes>> change_attributes(const Caller& caller, Node& node, AttributeChanges changes,
                                              bool is_open_for_writing);
   Task<Status> authorize_xattr(const Caller& caller, NodeId node_id, const std::string& name, int access_mask);
@@ -32,6 +35,7 @@ class AttributeOperations {
   Task<Result<Attributes>> get_permission_attributes(const Node& node);
 
   MountState& mount_;
+  TruncationTracker& truncations_;
 };
 
 }  // namespace hlfs

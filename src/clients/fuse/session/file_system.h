@@ -31,8 +31,8 @@ class MountedFileSystem {
   MountState state_;
   NameLookup name_lookup_{state_};
   NameChanges name_changes_{state_};
-  AttributeOperations attribute_operations_{state_};
   OpenFileTable open_files_{state_.client, state_.kernel_cache, state_.processes, state_.nodes};
+  AttributeOperations attribute_operations_{state_, open_files_.get_truncations()};
   OpenOperations open_operations_{state_, name_lookup_, name_changes_, open_files_};
   TaskScope change_waits_;  // Of the client's hook, which may outlive this object.
 };
