@@ -56,10 +56,12 @@ void ClockWitnesses::record_reply(ServerId server, Instant request_time, const p
   const Instant now = runtime_.get_time();
   Witness& witness = witnesses_[ShardId{reply.shard()}];
   std::deque<Reading>& readings = witness.readings;
-  if (std::exchange(witness.term, reply.term()) != reply.term()) readings.clear();
-  witness.request_time = request_time;
+  if (witness.term != reply.term()) witness = {.term = reply.term()};
   witness.reply_time = now;
-  witness.clock_ns = reply.clock_ns();
+  if (!reply.may_be_outdated()) {
+    witness.request_time = request_time;
+    witness.clock_ns = reply.clock_ns();
+  }
   if (!readings.empty() && now < readings.back().receive_time + kReadingInterval) return;
   readings.push_back({now, reply.clock_ns()});
   while (readings.front().receive_time + kReadingLifetime < now) readings.pop_front();
@@ -137,8 +139,7 @@ Task<Status> ClockWitnesses::confirm_leases(LeaseUse& use) {
   }
   if (!selected_shard) co_return make_unconfirmed_error();
   count_event<"client.clock_check_sent_alone">();
-  // Processes with one machine id can also be paused separately, as containers are.
-  call.request.mutable_ping()->set_confirms_term(!has_seen_other_machine_);
+  call.request.mutable_ping();
   if (!co_await router_.call_shard(*selected_shard, call)) {
     witnesses_.erase(*selected_shard);
     co_return make_unconfirmed_error();

@@ -1,9 +1,10 @@
 // Confirms directory leases against a second clock, because the client's own may have stopped.
 //
-// The clocks of two machines never stop together, so the time between two instants is at most the sum of what both
-// clocks measured. A witness is a shard's leader during one term. The client has readings of its clock from its
-// replies, and a request carries the reading at which that sum would reach a lease's duration. The leader refuses the
-// request from then on. journal/stopped-client-clocks.md has the argument.
+// Unless two clocks stop together, the time between two instants is at most the sum of what both measured. A witness is
+// a shard's leader during one term. The client has readings of its clock from its replies, and a request carries the
+// reading at which that sum would reach a lease's duration. The leader refuses the request from then on. It also proves
+// its term, so a witness that has stopped with the client counts only if its followers have not replaced it.
+// journal/stopped-client-clocks.md has the argument.
 #pragma once
 
 #include <deque>
@@ -41,9 +42,9 @@ class ClockWitnesses {
   };
   struct Witness {
     Term term = 0;
-    // Of the latest reply.
-    Instant request_time;
-    Instant reply_time;
+    Instant reply_time;  // Of the latest reply.
+    // Of the latest reply that has proved the term.
+    Instant request_time = Instant::min();
     int64_t clock_ns = 0;
     std::deque<Reading> readings;
 

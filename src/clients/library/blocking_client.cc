@@ -50,7 +50,11 @@ auto BlockingFile::run_on_file(Function start_task) const {
 }
 
 Result<Attributes> BlockingFile::get_attributes() const {
-  return run_on_file([&](OpenFile& file) { return thread_->get_client().get_attributes(file.get_file_id()); });
+  return run_on_file([&](OpenFile& file) -> Task<Result<Attributes>> {
+    Client& client = thread_->get_client();
+    HLFS_CO_TRY_ASSIGN(Attributes attributes, co_await client.get_attributes(file.get_file_id()));
+    co_return co_await client.recall_buffered_writes(std::move(attributes));
+  });
 }
 
 Result<uint64_t> BlockingFile::get_cached_size() const {

@@ -14,7 +14,7 @@ constexpr Duration kMapRefreshDelay = 1s;
 // The leader confirms the other replies itself, usually by the commitment of the request's log entry.
 bool is_read(const proto::ShardRequest& request) {
   return request.operation_case() <= proto::ShardRequest::kAcquireRange && !request.has_request_id() &&
-         !request.has_ping() && !request.has_release_lease();
+         (!request.has_ping() || request.has_clock_limit_ns()) && !request.has_release_lease();
 }
 
 bool has_server(const proto::ClusterMap& map, uint32_t server) {
@@ -60,15 +60,17 @@ Task<Status> LeaderTracker::send_request(proto::ShardRequest& request, proto::Sh
     record_failure(shard, attempt.server, result->error());
     co_return std::move(*result);
   }
-  if (observe_reply_) observe_reply_(attempt.server, attempt.start_time, reply);
   state.leader = state.replying_server = attempt.server;
   if (reply.map_version() > maps_.get_map()->version()) maps_.start_refresh(address);
   attempt.unlink();
   if (reply_hook_) co_await reply_hook_();
-  if (attestations.empty() || !reply.needs_attestation()) co_return Status{};
-  const Instant now = runtime_.get_time();
-  co_return co_await confirm_term(shard, reply.term(), std::move(attestations), now - attempt.start_time,
-                                  std::max<Duration>(options.timeout - (now - attempt.get_progress_time()), 1ms));
+  if (!attestations.empty() && reply.needs_attestation()) {
+    const Instant now = runtime_.get_time();
+    HLFS_CO_TRY(co_await confirm_term(shard, reply.term(), std::move(attestations), now - attempt.start_time,
+                                      std::max<Duration>(options.timeout - (now - attempt.get_progress_time()), 1ms)));
+  }
+  if (observe_reply_) observe_reply_(attempt.server, attempt.start_time, reply);
+  co_return Status{};
 }
 
 // Succeeds if `shard` had no leader after that of `term` when `attestations` were requested.

@@ -95,6 +95,8 @@ enum class TermProof : uint8_t { kNone, kAttestation, kHeartbeatRound };
 
 // Whether a deposed leader's reply does no harm: it only causes another attempt, has no content, or stays true.
 bool may_be_outdated(const Request& request) {
+  // Any reply confirms the sender's leases, and the clock of a deposed leader may have stopped with the sender's.
+  if (request.message.has_clock_limit_ns()) return false;
   const auto code = static_cast<ErrorCode>(request.reply.error().code());
   if (request.reply.has_error()) {
     return request.reply.error().has_redirect_target() || code == ErrorCode::kConflict ||
@@ -201,6 +203,7 @@ class ShardService::Implementation {
     if (snapshots_.get_cut().withholds_replies() && !request.message.has_cut_snapshot())
       co_await snapshots_.get_cut().wait_until_resumed();
     request.reply.set_needs_attestation(proof == TermProof::kAttestation);
+    request.reply.set_may_be_outdated(proof == TermProof::kNone && may_be_outdated(request));
     request.reply.set_term(shard_.leadership.get_term());
     const Duration latency = shard_.runtime.get_time() - start_time;
     RebalanceLimits& limits = rebalancer_.get_limits();

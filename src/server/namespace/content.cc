@@ -12,6 +12,15 @@ namespace {
 // What one log entry spends on the key and the blobs of a removed block is below this plus the row's size.
 constexpr size_t kBlockRemovalBytes = 32;
 constexpr size_t kRemovalBytesPerBatchRow = 8 << 10;
+// Programs assume that holes consist of a file system's blocks. GNU tar writes a corrupt archive otherwise.
+constexpr uint32_t kHoleAlignmentBytes = 4096;
+static_assert(kBlockBytes % kHoleAlignmentBytes == 0);
+
+// Returns the smallest range that contains `extent` and may adjoin a reported hole.
+std::pair<uint32_t, uint32_t> align_extent(const proto::Extent& extent) {
+  return {extent.offset() / kHoleAlignmentBytes * kHoleAlignmentBytes,
+          (get_end(extent) + kHoleAlignmentBytes - 1) / kHoleAlignmentBytes * kHoleAlignmentBytes};
+}
 
 // Returns the part of [begin, end) that lies in the block, relative to the block's start.
 std::pair<uint32_t, uint32_t> clip_to_block(uint64_t block_index, uint64_t begin, uint64_t end) {
@@ -232,15 +241,16 @@ Task<Status> handle_seek(Shard& shard, Request& request) {
                       const uint64_t start = parse_block_key(key) * kBlockBytes;
                       const auto block = parse_row<proto::Block>(value);
                       for (const proto::Extent& extent : block.extents()) {
-                        if (is_found || start + get_end(extent) <= offset) continue;
-                        is_found = !message.finds_hole() || start + extent.offset() > offset;
-                        if (!message.finds_hole()) offset = std::max(offset, start + extent.offset());
-                        if (!is_found) offset = start + get_end(extent);
+                        const auto [begin, end] = align_extent(extent);
+                        if (is_found || start + end <= offset) continue;
+                        is_found = !message.finds_hole() || start + begin > offset;
+                        if (!message.finds_hole()) offset = std::max(offset, start + begin);
+                        if (!is_found) offset = start + end;
                       }
                       return !is_found;
                     });
   if (!is_found && !message.finds_hole()) co_return make_error(ErrorCode::kPastEndOfFile);
-  request.reply.mutable_seek()->set_offset(offset);
+  request.reply.mutable_seek()->set_offset(std::min(offset, attributes.size()));
   co_return Status{};
 }
 

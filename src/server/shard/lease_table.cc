@@ -8,8 +8,11 @@
 namespace hlfs {
 namespace {
 
-// The change is durable by then, and an observer that misses the announcement polls.
-constexpr Duration kAnnouncementTimeout = 300ms;
+// The change is durable by then, and an observer that misses the announcement polls. A running observer may itself be
+// waiting for a failover. One that answers no probe is given up after the interval and the timeout of the first.
+constexpr Duration kAnnouncementTimeout = 6s;
+constexpr Duration kProbeInterval = 50ms;
+constexpr Duration kProbeTimeout = 250ms;
 // Keeps the export below 2 MiB.
 constexpr int kMaximumExportedLeaseCount = 65536;
 
@@ -97,7 +100,15 @@ Task<> LeaseTable::notify_observer(FileId directory_id, ChannelHandle channel) {
   proto::RecallLeaseRequest request;
   request.set_directory_id(directory_id);
   request.set_announces_change(true);
-  std::ignore = co_await rpc_.call(channel, kRecallLeaseMethod, request, {.timeout = kAnnouncementTimeout});
+  std::optional<Result<proto::RecallLeaseReply>> reply;
+  Notifier answered;
+  TaskScope scope;
+  scope.spawn(store_result(rpc_.call(channel, kRecallLeaseMethod, request, {.timeout = kAnnouncementTimeout}), reply,
+                           &answered));
+  const proto::SenderProbe probe;
+  while (!reply && !co_await wait_with_timeout(runtime_, answered, kProbeInterval)) {
+    if (!co_await rpc_.call(channel, kProbeSenderMethod, probe, {.timeout = kProbeTimeout})) co_return;
+  }
 }
 
 void LeaseTable::schedule_expiry() {

@@ -41,7 +41,7 @@ class LeaseTable {
   // For a client that has read the directory's name without a lease, and so expects it to change.
   void add_observer(FileId directory_id, uint64_t client_id, const ChannelHandle& channel);
   bool has_observers(FileId directory_id) const { return !observers_.empty() && observers_.contains(directory_id); }
-  // After the rename or removal by `client_id`: waits briefly until the other observers have reacted to it.
+  // After the rename or removal by `client_id`: waits until the other running observers have reacted to it.
   Task<> announce_change(FileId directory_id, uint64_t client_id);
 
  private:

@@ -133,6 +133,10 @@ Task<Result<Attributes>> OpenFileTable::get_handle_attributes(uint32_t thread_id
     HLFS_CO_TRY_ASSIGN(attributes, co_await client_.get_attributes(handle.file->get_file_id()));
     handle.validated_at = request_time;
   }
+  if (client_.has_foreign_writer(attributes) && (co_await page_context_.processes.read_call(thread_id)).is_seek()) {
+    HLFS_CO_TRY(co_await client_.recall_buffered_writes(attributes));
+    attributes = handle.file->get_cached_attributes();
+  }
   Node& node = handle.open_node.node;
   node.content.size_bounds.observe_request(thread_id);
   SizeUpdater& size_updater = handle.open_node.size_updater;

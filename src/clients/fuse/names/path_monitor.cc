@@ -20,7 +20,7 @@ constexpr Duration kRetryInterval = 1ms;
 constexpr Duration kAttemptTimeout = 250ms;
 constexpr Duration kParentTimeout = 1s;
 // A directory's rename through this mount may itself wait for the other mount's repair, and block this one's.
-constexpr Duration kMutualWaitTimeout = 20ms;
+constexpr Duration kMutualWaitInterval = 10ms;
 // Afterwards no request waits for the repair.
 constexpr Duration kRepairTimeout = 5s;
 
@@ -44,10 +44,10 @@ PathMonitor::PathMonitor(Client& client, NodeTable& nodes, NodeReferences& refer
 
 ScopeGuard PathMonitor::register_change(Node* node) {
   if (node == nullptr || !node->is_directory()) return {};
-  ++own_change_count_;
+  const auto change = own_changes_.emplace(++last_change_sequence_, node->id).first;
   node->is_being_changed = true;
-  return ScopeGuard([this, node_id = node->id] {
-    --own_change_count_;
+  return ScopeGuard([this, change, node_id = node->id] {
+    own_changes_.erase(change);
     if (Node* changed = nodes_.find_node(node_id)) {
       changed->is_being_changed = false;
       if (references_.get_level(*changed) > ReferenceLevel::kUsed) start_check(*changed);
@@ -136,14 +136,34 @@ Task<bool> PathMonitor::detect_move(NodeId node_id, Check& check) {
 }
 
 Task<bool> PathMonitor::attempt_repair(NodeId node_id, Check& check) {
+  check.is_refused = false;
   const RepairResult result = co_await repair_.move_entry(node_id);
   check.is_deferred = result == RepairResult::kDeferred;
+  check.is_refused = result == RepairResult::kRefused;
   if (result != RepairResult::kMoved) check.attempt_finished.notify_all();
   co_return result == RepairResult::kMoved;
 }
 
 bool PathMonitor::is_repair_expected(const Check& check) {
   return check.detected_at && !check.is_deferred && get_time() < *check.detected_at + kRepairTimeout;
+}
+
+Task<> PathMonitor::detect_mutual_wait(const std::vector<std::shared_ptr<Check>>& checks, bool& is_detected) {
+  std::vector<uint64_t> applied_sequences;
+  const auto is_running = [this](uint64_t sequence) { return own_changes_.contains(sequence); };
+  while (true) {
+    co_await sleep_for(runtime_, kMutualWaitInterval);
+    if (std::ranges::any_of(std::exchange(applied_sequences, {}), is_running)) break;
+    for (const auto& [sequence, node_id] : std::map(own_changes_)) {
+      const Node* node = nodes_.find_node(node_id);
+      if (node == nullptr || !is_running(sequence)) continue;
+      const EntryName former_name = node->name;
+      const Result<EntryName> name = co_await client_.get_directory_name(node->file_id);
+      if (name != former_name) applied_sequences.push_back(sequence);
+    }
+  }
+  is_detected = true;
+  for (const std::shared_ptr<Check>& check : checks) check->attempt_finished.notify_all();
 }
 
 Task<> PathMonitor::wait_for_change(FileId directory_id) {
@@ -155,11 +175,14 @@ Task<> PathMonitor::wait_for_change(FileId directory_id) {
       checks.push_back(std::move(check));
     }
   }
+  bool is_mutual_wait = false;
+  TaskScope detection;
+  detection.spawn(detect_mutual_wait(checks, is_mutual_wait));
   for (const std::shared_ptr<Check>& check : checks) {
     check->poll_requested.notify_all();
-    while (!check->is_finished && (!check->detected_at || is_repair_expected(*check)) &&
-           get_time() < start_time + (own_change_count_ == 0 ? kAttemptTimeout : kMutualWaitTimeout)) {
-      co_await wait_with_timeout(runtime_, check->attempt_finished, kMutualWaitTimeout);
+    while (!check->is_finished && !is_mutual_wait && (!check->detected_at || is_repair_expected(*check)) &&
+           get_time() < start_time + (check->detected_at && !check->is_refused ? kRepairTimeout : kAttemptTimeout)) {
+      co_await wait_with_timeout(runtime_, check->attempt_finished, kMutualWaitInterval);
     }
   }
 }

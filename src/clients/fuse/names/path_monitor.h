@@ -20,7 +20,8 @@ class PathMonitor {
   // Starts a check for every referenced directory that has no lease.
   void start_checks();
   void handle_recall(FileId directory_id);
-  // Waits briefly until the kernel's tree reflects the rename or removal of a directory.
+  // Waits until the kernel's tree reflects the rename or removal of a directory. The wait is brief unless the repair
+  // itself waits, for the cluster or for a kernel lock.
   Task<> wait_for_change(FileId directory_id);
   // For the duration of a rename or removal of `node`, which may be null, through this mount.
   ScopeGuard register_change(Node* node);
@@ -41,6 +42,7 @@ class PathMonitor {
     std::optional<Instant> detected_at;  // When the node was found to be outdated.
     bool is_held = false;
     bool is_deferred = false;  // The result of the latest attempt was RepairResult::kDeferred.
+    bool is_refused = false;   // It was RepairResult::kRefused, and no further attempt has started.
     bool is_finished = false;
     Notifier poll_requested;
     Notifier attempt_finished;
@@ -60,6 +62,9 @@ class PathMonitor {
   // Asks the directory's home, and returns whether the node is outdated.
   Task<bool> detect_move(NodeId node_id, Check& check);
   Task<bool> attempt_repair(NodeId node_id, Check& check);
+  // Sets `is_detected` and wakes the waiters of `checks` once a change through this mount has taken effect, but is not
+  // answered. It then waits for other mounts' repairs, which the change that waits for `checks` may block.
+  Task<> detect_mutual_wait(const std::vector<std::shared_ptr<Check>>& checks, bool& is_detected);
   // Whether a lease confirms the node's name. Schedules the checks for its expiry.
   bool is_confirmed(const Node& node);
   // Whether the repair of a detected move can still be expected to succeed.
@@ -72,7 +77,8 @@ class PathMonitor {
   NodeReferences& references_;
   PathRepair& repair_;
   std::map<NodeId, std::shared_ptr<Check>> checks_;
-  size_t own_change_count_ = 0;
+  std::map<uint64_t, NodeId> own_changes_;  // By a sequence number.
+  uint64_t last_change_sequence_ = 0;
   Instant confirmed_until_ = Instant::max();  // The earliest expiry of a lease that start_checks has relied on.
   TaskScope tasks_;
 };

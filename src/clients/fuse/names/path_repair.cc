@@ -21,7 +21,8 @@ Task<RepairResult> PathRepair::move_entry(NodeId node_id) {
   if (move.is_deferred) co_return RepairResult::kDeferred;
   Node* node = nodes_.find_node(node_id);
   const Node* parent = nodes_.find_node(move.parent_id);
-  if (!is_resolved || node == nullptr || parent == nullptr) co_return RepairResult::kRefused;
+  if (node == nullptr || parent == nullptr) co_return RepairResult::kRefused;
+  if (!is_resolved) co_return RepairResult::kBusy;
   // A rename through this mount has moved the entry after the lookup.
   if (node->name != move.former_name) co_return RepairResult::kRefused;
 

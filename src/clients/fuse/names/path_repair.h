@@ -16,7 +16,8 @@ namespace hlfs {
 
 enum class RepairResult : uint8_t {
   kMoved,
-  kRefused,   // The kernel refuses during a rename between directories, and while the former parent is locked.
+  kBusy,      // The kernel refuses during a rename between directories, and while the former parent is locked.
+  kRefused,   // The new path does not lead to the directory, or the mount cannot resolve it.
   kDeferred,  // Another node has the entry, and no process is known to hold this one.
 };
 
