@@ -277,6 +277,7 @@ void Channel::restart_timeouts(bool includes_metadata) {
 void Channel::close(const Error& cause) {
   if (is_closed()) return;
   close_cause_ = cause;
+  context_.closed_connection_count += is_established_;
   // The cluster has accepted this process's key and version, so a peer that rejects them is not one of its servers.
   if (context_.history_id != 0) close_cause_->code = ErrorCode::kUnreachable;
   close_time_ = context_.runtime.get_time();

@@ -71,6 +71,7 @@ struct ChannelContext {
   Network& network;
   RpcOptions options;
   uint64_t history_id = 0;
+  uint64_t closed_connection_count = 0;
   CallTable calls{runtime};
   std::map<uint16_t, Handler> handlers;
   Admission admission{runtime, options.flow};

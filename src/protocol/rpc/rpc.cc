@@ -154,6 +154,8 @@ size_t RpcEndpoint::get_admission_bytes() const {
   return byte_count;
 }
 
+uint64_t RpcEndpoint::get_closed_connection_count() const { return state_->context.closed_connection_count; }
+
 bool RpcEndpoint::is_overloaded() const {
   const SharedStateLock lock;
   return state_->context.admission.scheduler.is_overloaded();

@@ -174,6 +174,9 @@ class RpcEndpoint {
   // machine is up and its process has exited.
   bool is_refusing_connections(const Address& address) const;
 
+  // Counts those that had been established.
+  uint64_t get_closed_connection_count() const;
+
   // Returns the memory of the waiting requests, the admitted transfers and the backlog of other replies.
   size_t get_admission_bytes() const;
   // Whether metadata requests wait because every slot is taken.

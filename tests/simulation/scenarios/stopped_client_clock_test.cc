@@ -37,9 +37,9 @@ class StoppedClientClockScenario : public Scenario {
       ASSERT_OK(run_task(paths_.resolve_directory("/scenario/run/old-directory")));
     }
   }
-  void contact_shard(ShardId shard) {
+  void contact_shard(ShardId shard, bool confirms_term = true) {
     ShardCall call = client_.get_client().get_router().make_call(1s);
-    call.request.mutable_ping();
+    call.request.mutable_ping()->set_confirms_term(confirms_term);
     ASSERT_OK(run_task(client_.get_client().get_router().call_shard(shard, call)));
   }
   SimulatedProcess& get_server_process(uint32_t offset) {
@@ -66,6 +66,19 @@ class StoppedClientClockScenario : public Scenario {
     take_leases();
     pause_client();
     replace_directory();
+    resume_client();
+  }
+  // The server pauses together with the client, and does not learn that it has lost its leadership.
+  void replace_directory_during_pause_with(SimulatedProcess& server) {
+    server.pause(PauseMode::kStoppedClocks);
+    pause_client();
+    replace_directory();
+    simulator_.run_for(2s);
+    for (const uint32_t offset : {0, 2, 3}) {
+      cluster_.get_network().partition(server, get_server_process(offset));
+      cluster_.get_network().reset_connections(server, &get_server_process(offset));
+    }
+    server.resume();
     resume_client();
   }
   void expect_names(const std::string& path, const std::vector<std::string>& expected_names) {
@@ -157,6 +170,49 @@ TEST_P(StoppedClientClockScenario, ServerOnThePausedMachineIsNoWitness) {
   server.resume();
   resume_client();
   EXPECT_ERROR(run_task(paths_.resolve_directory("/scenario/run/old-directory")), ErrorCode::kNotFound);
+}
+
+TEST_P(StoppedClientClockScenario, DeposedLeaderThatHasStoppedWithTheClientConfirmsNoLease) {
+  const ShardId witness((get_birth_shard(run_id_) + 1) % kNewShard);
+  take_leases();
+  contact_shard(witness);
+  replace_directory_during_pause_with(get_server_process(1));
+  LeaseUse use;
+  client_.get_client().use_lease(run_id_, use);
+  EXPECT_ERROR(run_task(client_.get_client().confirm_leases(use)), ErrorCode::kLeaseUnconfirmed);
+}
+
+TEST_P(StoppedClientClockScenario, RedirectOfSuchALeaderConfirmsNoLease) {
+  const ShardId witness((get_birth_shard(run_id_) + 1) % kNewShard);
+  take_leases();
+  Router& router = client_.get_client().get_router();
+  ShardCall call = router.make_call(1min);
+  call.request.mutable_ping();
+  ASSERT_OK_AND_ASSIGN(const proto::ShardReply reply, run_task(router.call_shard(witness, call)));
+  replace_directory_during_pause_with(get_server_process(1));
+  call.request.mutable_get_attributes()->set_file_id(run_id_);
+  call.request.set_clock_limit_term(reply.term());
+  call.request.set_clock_limit_ns(std::numeric_limits<int64_t>::max());
+  EXPECT_ERROR(run_task(router.call_shard(witness, call)), ErrorCode::kLeaseUnconfirmed);
+}
+
+TEST_P(StoppedClientClockScenario, SecondWitnessDoesNotContinueTheMeasurementOfSuchALeader) {
+  const ShardId first_witness((get_birth_shard(run_id_) + 1) % kNewShard);
+  const EntryName name = find_name(run_id_, "missing", [&](const EntryName& candidate) {
+    return get_old_shard(candidate) != first_witness && get_old_shard(candidate) != get_birth_shard(run_id_);
+  });
+  Client& client = client_.get_client();
+  simulator_.run_for(10s);
+  contact_shard(first_witness);
+  simulator_.run_for(1ms);
+  ASSERT_OK(run_task(client.get_directory_attributes(run_id_)));
+  replace_directory_during_pause_with(get_server_process(1));
+  contact_shard(get_old_shard(name), /*confirms_term=*/false);
+  simulator_.run_for(1ms);
+  contact_shard(first_witness, /*confirms_term=*/false);
+  LeaseUse use;
+  ASSERT_NE(client.use_lease(run_id_, use), nullptr);
+  EXPECT_ERROR(run_task(client.lookup(name, {}, &use)), ErrorCode::kLeaseUnconfirmed);
 }
 
 TEST_P(StoppedClientClockScenario, ConsecutivePausesOfClientAndWitnessDoNotCancelOut) {

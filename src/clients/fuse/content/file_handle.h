@@ -41,6 +41,7 @@ struct OpenNode {
   bool may_be_database = false;
   // For shared memory: its number of foreign changes when those other files were last revalidated.
   std::optional<uint64_t> synchronized_foreign_count;
+  uint64_t highest_kernel_size = 0;  // Before a foreign change. Mappings may extend to it.
   uint64_t started_read_count = 0;
   uint64_t finished_read_count = 0;
   TaskScope append_tasks;

@@ -65,6 +65,8 @@ void OpenFileTable::handle_foreign_change(FileId file_id) {
   OpenNode* open_node = find_open_node(file_id);
   if (open_node == nullptr) return;
   open_node->node.content.cached_version.reset();
+  open_node->highest_kernel_size =
+      std::max(open_node->highest_kernel_size, open_node->node.content.size_bounds.get_expected_range().maximum);
   open_node->page_cache->handle_foreign_change();
   open_node->size_updater.start_update();
 }
@@ -87,6 +89,17 @@ Task<> OpenFileTable::drop_outdated_pages(FileId file_id) {
   const ScopeGuard recall = truncations_.register_recall(file_id);
   if (open_node->size_updater.get_file()->get_changes().has_unclassified_version()) co_await page_cache->drop_pages({});
   co_await page_cache->drop_outdated_pages();
+  co_await restore_mapped_size(file_id);
+}
+
+// A mapping gets SIGBUS beyond the kernel's size, which an earlier truncation may have lowered. Other growth is not
+// awaited: a raise needs the inode's lock, whose holder may be an fsync that waits for the other mount.
+Task<> OpenFileTable::restore_mapped_size(FileId file_id) {
+  OpenNode* open_node = find_open_node(file_id);
+  if (open_node == nullptr) co_return;
+  const uint64_t size = open_node->size_updater.get_file()->get_cached_attributes().size();
+  if (open_node->node.content.size_bounds.get_possible_range().minimum < std::min(size, open_node->highest_kernel_size))
+    co_await open_node->size_updater.update_size();
 }
 
 void OpenFileTable::handle_missed_recall(FileId file_id) {
