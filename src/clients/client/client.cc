@@ -7,6 +7,7 @@
 #include "cluster_map/snapshot_queries.h"
 #include "layout/name_hash.h"
 #include "layout/narrow_layout.h"
+#include "routing/recall_rules.h"
 #include "routing/snapshot_catalog.h"
 
 namespace hlfs {
@@ -305,8 +306,7 @@ Task<Result<Attributes>> Client::set_attributes(FileId file_id, AttributeChanges
   if (file && !changes_size && file->has_single_unsent_write()) {
     HLFS_CO_TRY_ASSIGN(Attributes attributes, co_await file->flush_with_changes(request));
     // A write omits changes that need a recall.
-    if (!sets_modify_time || !has_foreign_delegation(state_->session, attributes, proto::DELEGATION_MODE_BUFFERING))
-      co_return attributes;
+    if (!depends_on_earlier_writes(request) || !has_foreign_writer(attributes)) co_return attributes;
   }
   HLFS_CO_TRY(co_await state_->files.flush_file(file_id));
   request.set_file_id(file_id);
@@ -369,7 +369,7 @@ Task<Result<std::unique_ptr<OpenFile>>> Client::open_file(FileId file_id, bool e
 }
 
 Task<Result<std::unique_ptr<OpenFile>>> Client::recall_and_open_file(Attributes attributes) {
-  if (has_foreign_delegation(state_->session, attributes, proto::DELEGATION_MODE_BUFFERING)) {
+  if (has_foreign_writer(attributes)) {
     HLFS_CO_TRY_ASSIGN(attributes,
                        co_await send_recall(state_->session, get_file_id(attributes), proto::RECALL_KIND_ALL_WRITES));
   }
@@ -380,6 +380,23 @@ Result<std::unique_ptr<OpenFile>> Client::open_file(const Attributes& attributes
   if (is_directory(attributes)) return make_error(ErrorCode::kIsDirectory);
   if (!is_regular_file(attributes)) return make_error(ErrorCode::kInvalidArgument, "not a regular file");
   return std::make_unique<OpenFile>(state_->files.open_file(attributes));
+}
+
+bool Client::has_foreign_writer(const Attributes& file) {
+  return has_foreign_delegation(state_->session, file, proto::DELEGATION_MODE_BUFFERING);
+}
+
+Task<Result<Attributes>> Client::recall_buffered_writes(Attributes file) {
+  if (!has_foreign_writer(file)) co_return file;
+  HLFS_CO_TRY_ASSIGN(file,
+                     co_await send_recall(state_->session, get_file_id(file), proto::RECALL_KIND_BUFFERED_WRITES));
+  state_->files.observe_attributes(file);
+  co_return file;
+}
+
+Task<Status> Client::recall_outdated_pages(Attributes file) {
+  if (!has_foreign_delegation(state_->session, file, proto::DELEGATION_MODE_MAPPING)) co_return Status();
+  co_return co_await send_page_recall(state_->session, get_file_id(file));
 }
 
 Task<Status> Client::flush_file(FileId file_id) { return state_->files.flush_file(file_id); }

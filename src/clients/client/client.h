@@ -126,6 +126,12 @@ class Client {
   Result<std::unique_ptr<OpenFile>> open_file(const Attributes& attributes);
   // Opens like that, after the mounts that have the file open for writing have committed their writes and stores.
   Task<Result<std::unique_ptr<OpenFile>>> recall_and_open_file(Attributes attributes);
+  // Whether a mount other than this client has the file open for writing, and so may have writes that `file` lacks.
+  bool has_foreign_writer(const Attributes& file);
+  // Returns `file`, or else the attributes after those mounts have committed their writes. For a stat.
+  Task<Result<Attributes>> recall_buffered_writes(Attributes file);
+  // After a change with the result `file`: returns once no other mount's mapping has older pages.
+  Task<Status> recall_outdated_pages(Attributes file);
   // Waits for the file's buffered writes. Its handles still report their errors.
   Task<Status> flush_file(FileId file_id);
   // The same for every file.

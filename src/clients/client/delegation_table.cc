@@ -29,6 +29,12 @@ Task<Result<Attributes>> send_recall(Session& session, FileId file_id, proto::Re
   co_return std::move(*reply.mutable_attributes());
 }
 
+Task<Status> send_page_recall(Session& session, FileId file_id) {
+  const Result<Attributes> attributes = co_await send_recall(session, file_id, proto::RECALL_KIND_OUTDATED_PAGES);
+  if (!has_error(attributes, ErrorCode::kFileDeleted)) HLFS_CO_TRY(attributes.map_error(mark_partial_effect));
+  co_return Status();
+}
+
 uint64_t DelegationTable::add_acquisition(proto::ShardRequest& request, proto::DelegationMode mode) {
   request.mutable_delegation_change()->set_sequence(++last_sequence_);
   request.mutable_delegation_change()->set_mode(mode);

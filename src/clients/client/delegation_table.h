@@ -13,6 +13,8 @@ const proto::WriteDelegation* find_own_delegation(Session& session, const Attrib
 bool has_foreign_delegation(Session& session, const Attributes& attributes, proto::DelegationMode mode);
 // Sends a proto::Recall.
 Task<Result<Attributes>> send_recall(Session& session, FileId file_id, proto::RecallKind kind);
+// Sends one with RECALL_KIND_OUTDATED_PAGES, after a change. Succeeds if the file is deleted.
+Task<Status> send_page_recall(Session& session, FileId file_id);
 
 // The sequences of a client's write delegations, and the releases that wait for a request to carry them. A release may
 // be lost: the answer to the next recall replaces it.
