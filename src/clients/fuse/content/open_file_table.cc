@@ -15,6 +15,7 @@ namespace {
 constexpr int kExecuteFlag = 040;
 // The kernel cannot lower its size while an extending write waits for the page of a READ.
 constexpr uint64_t kMaximumFailedLoweringCount = 20;
+constexpr Duration kSizePollInterval = 10ms;
 
 proto::PrivilegeRemoval set_writer(const Caller& caller, OpenFile& file) {
   const proto::PrivilegeRemoval removal = get_removal_for_write(caller, file.get_cached_attributes());
@@ -65,8 +66,6 @@ void OpenFileTable::handle_foreign_change(FileId file_id) {
   OpenNode* open_node = find_open_node(file_id);
   if (open_node == nullptr) return;
   open_node->node.content.cached_version.reset();
-  open_node->highest_kernel_size =
-      std::max(open_node->highest_kernel_size, open_node->node.content.size_bounds.get_expected_range().maximum);
   open_node->page_cache->handle_foreign_change();
   open_node->size_updater.start_update();
 }
@@ -89,17 +88,20 @@ Task<> OpenFileTable::drop_outdated_pages(FileId file_id) {
   const ScopeGuard recall = truncations_.register_recall(file_id);
   if (open_node->size_updater.get_file()->get_changes().has_unclassified_version()) co_await page_cache->drop_pages({});
   co_await page_cache->drop_outdated_pages();
-  co_await restore_mapped_size(file_id);
+  co_await update_mapped_size(file_id);
 }
 
-// A mapping gets SIGBUS beyond the kernel's size, which an earlier truncation may have lowered. Other growth is not
-// awaited: a raise needs the inode's lock, whose holder may be an fsync that waits for the other mount.
-Task<> OpenFileTable::restore_mapped_size(FileId file_id) {
+// A mapping ends at the kernel's size, and so does the writeback of its stores. The update needs the inode's lock, whose
+// holder may be a synchronous write that waits for the recalling mount.
+Task<> OpenFileTable::update_mapped_size(FileId file_id) {
   OpenNode* open_node = find_open_node(file_id);
   if (open_node == nullptr) co_return;
-  const uint64_t size = open_node->size_updater.get_file()->get_cached_attributes().size();
-  if (open_node->node.content.size_bounds.get_possible_range().minimum < std::min(size, open_node->highest_kernel_size))
-    co_await open_node->size_updater.update_size();
+  const Instant deadline = get_time() + kDeadlockTimeout;
+  const Future<uint64_t> size = open_node->size_updater.request_update();
+  while (!co_await run_with_timeout(client_.get_runtime(), kSizePollInterval, size.get_value())) {
+    open_node = find_open_node(file_id);
+    if (open_node == nullptr || open_node->synchronous_write_count != 0 || get_time() >= deadline) co_return;
+  }
 }
 
 void OpenFileTable::handle_missed_recall(FileId file_id) {
@@ -243,6 +245,8 @@ Task<Status> OpenFileTable::store_data(Caller caller, FileHandle& handle, uint64
   }
   if (handle.needs_commit(flags)) {
     if (reservation != nullptr) *reservation = ScopeGuard();
+    ++handle.open_node.synchronous_write_count;
+    const ScopeGuard on_end([&handle] { --handle.open_node.synchronous_write_count; });
     HLFS_CO_TRY(co_await file.flush());
   }
   co_return {};
@@ -273,8 +277,8 @@ Task<Status> OpenFileTable::allocate(Caller caller, FileHandle& handle, int mode
   }
   const proto::PrivilegeRemoval removal = set_writer(caller, *handle.file);
   if (operation != 0) {
-    HLFS_CO_TRY(co_await handle.get_page_cache().change_directly({offset, offset + length},
-                                                                 handle.file->punch_hole(offset, length)));
+    HLFS_CO_TRY(co_await handle.open_node.size_updater.run_as_lock_holder(
+        handle.get_page_cache().change_directly({offset, offset + length}, handle.file->punch_hole(offset, length))));
   }
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0) {
     const Result<Attributes> extended = co_await client_.set_attributes(

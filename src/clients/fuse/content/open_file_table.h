@@ -86,7 +86,7 @@ class OpenFileTable : private FileObserver {
   Task<> collect_removed_stores(FileId file_id, uint64_t begin, uint64_t end) override;
   Task<> drop_outdated_pages(FileId file_id) override;
   void handle_missed_recall(FileId file_id) override;
-  Task<> restore_mapped_size(FileId file_id);
+  Task<> update_mapped_size(FileId file_id);
   Task<> wait_for_closes(FileId file_id, Callback on_finished);
   // Before an unlock: flushes what this mount's mappings have stored in the file.
   Task<> publish_mapped_writes(FileHandle& handle);

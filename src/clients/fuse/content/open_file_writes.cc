@@ -291,7 +291,7 @@ Task<bool> OpenFileTable::wait_for_divided_appends() {
 Task<Status> OpenFileTable::sync_file(FileHandle& handle) {
   co_await handle.open_node.finish_divided_append();
   handle.next_write_status = {};
-  HLFS_CO_TRY(co_await handle.file->flush());
+  HLFS_CO_TRY(co_await handle.open_node.size_updater.run_as_lock_holder(handle.file->flush()));
   HLFS_CO_TRY(co_await handle.get_page_cache().check_stores(*handle.file, /*clears_error=*/true));
   co_return std::exchange(handle.append_status, {});
 }

@@ -31,9 +31,27 @@ NodeAddress SizeUpdater::get_address() const {
 
 Task<> SizeUpdater::update_size() {
   if (is_size_current()) co_return;
-  const Future<uint64_t> result;
-  updates_.spawn(run_update({}, result));
+  const Future<uint64_t> result = request_update();
   co_await result.take_value();
+}
+
+Future<uint64_t> SizeUpdater::request_update() {
+  const Future<uint64_t> result;
+  if (is_size_current()) {
+    result.set_value(get_file_size());
+  } else {
+    updates_.spawn(run_update({}, result));
+  }
+  return result;
+}
+
+Task<Status> SizeUpdater::run_as_lock_holder(Task<Status> task) {
+  bounds_.confirm_reply();
+  ScopeGuard update;  // A running update relies on this holder until it has finished.
+  const ScopeGuard holder = inode_lock_.register_holder();
+  const Status status = co_await task;
+  update = co_await update_mutex_.acquire();
+  co_return status;
 }
 
 Task<> SizeUpdater::exclude_writes(uint32_t thread_id, SystemCall call) {

@@ -28,6 +28,8 @@ class SizeUpdater {
   bool is_size_current() const { return bounds_.get_exact_size() == get_file_size(); }
   // Returns once the kernel has a size that is at least as recent as the client's at the time of the call.
   Task<> update_size();
+  // The result is ready at that time, or once this object is destroyed.
+  Future<uint64_t> request_update();
   void start_update() { updates_.spawn(run_update({}, {})); }
   // Must precede the destruction, because a notification would otherwise change the size after a later request.
   Task<> wait_for_updates() { return updates_.wait_until_empty(); }
@@ -36,6 +38,10 @@ class SizeUpdater {
   // beyond the kernel's size. filemap_read could otherwise take the pages into which an append has just copied its
   // data, sleep on the last one, and return the others after the size has risen. The home may put that data elsewhere.
   Task<> exclude_writes(uint32_t thread_id, SystemCall call);
+
+  // Runs `task` for a request that holds the inode's lock. Updates proceed meanwhile, because another mount's recall may
+  // wait for one while `task` waits for that mount.
+  Task<Status> run_as_lock_holder(Task<Status> task);
 
   // Both return the size for a reply that assigns it: that of a truncation, or of any other SETATTR or LINK.
   Task<uint64_t> prepare_truncation(uint32_t thread_id);

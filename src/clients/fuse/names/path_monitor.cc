@@ -20,7 +20,9 @@ constexpr Duration kRetryInterval = 1ms;
 constexpr Duration kAttemptTimeout = 250ms;
 constexpr Duration kParentTimeout = 1s;
 // A directory's rename through this mount may itself wait for the other mount's repair, and block this one's.
-constexpr Duration kMutualWaitInterval = 10ms;
+constexpr Duration kMutualWaitTimeout = 20ms;
+// If a process holds the directory, the other mount should give up first.
+constexpr Duration kHeldMutualWaitTimeout = 60ms;
 // Afterwards no request waits for the repair.
 constexpr Duration kRepairTimeout = 5s;
 
@@ -148,11 +150,11 @@ bool PathMonitor::is_repair_expected(const Check& check) {
   return check.detected_at && !check.is_deferred && get_time() < *check.detected_at + kRepairTimeout;
 }
 
-Task<> PathMonitor::detect_mutual_wait(const std::vector<std::shared_ptr<Check>>& checks, bool& is_detected) {
+Task<> PathMonitor::detect_mutual_wait(bool& is_detected) {
   std::vector<uint64_t> applied_sequences;
   const auto is_running = [this](uint64_t sequence) { return own_changes_.contains(sequence); };
   while (true) {
-    co_await sleep_for(runtime_, kMutualWaitInterval);
+    co_await sleep_for(runtime_, applied_sequences.empty() ? kMutualWaitTimeout : kHeldMutualWaitTimeout);
     if (std::ranges::any_of(std::exchange(applied_sequences, {}), is_running)) break;
     for (const auto& [sequence, node_id] : std::map(own_changes_)) {
       const Node* node = nodes_.find_node(node_id);
@@ -163,7 +165,6 @@ Task<> PathMonitor::detect_mutual_wait(const std::vector<std::shared_ptr<Check>>
     }
   }
   is_detected = true;
-  for (const std::shared_ptr<Check>& check : checks) check->attempt_finished.notify_all();
 }
 
 Task<> PathMonitor::wait_for_change(FileId directory_id) {
@@ -177,12 +178,16 @@ Task<> PathMonitor::wait_for_change(FileId directory_id) {
   }
   bool is_mutual_wait = false;
   TaskScope detection;
-  detection.spawn(detect_mutual_wait(checks, is_mutual_wait));
+  detection.spawn(detect_mutual_wait(is_mutual_wait));
   for (const std::shared_ptr<Check>& check : checks) {
+    const auto get_timeout = [&] {
+      if (!check->is_held && !own_changes_.empty()) return kMutualWaitTimeout;
+      return check->detected_at && !check->is_refused ? kRepairTimeout : kAttemptTimeout;
+    };
     check->poll_requested.notify_all();
     while (!check->is_finished && !is_mutual_wait && (!check->detected_at || is_repair_expected(*check)) &&
-           get_time() < start_time + (check->detected_at && !check->is_refused ? kRepairTimeout : kAttemptTimeout)) {
-      co_await wait_with_timeout(runtime_, check->attempt_finished, kMutualWaitInterval);
+           get_time() < start_time + get_timeout()) {
+      co_await wait_with_timeout(runtime_, check->attempt_finished, kMutualWaitTimeout);
     }
   }
 }

@@ -62,9 +62,9 @@ class PathMonitor {
   // Asks the directory's home, and returns whether the node is outdated.
   Task<bool> detect_move(NodeId node_id, Check& check);
   Task<bool> attempt_repair(NodeId node_id, Check& check);
-  // Sets `is_detected` and wakes the waiters of `checks` once a change through this mount has taken effect, but is not
-  // answered. It then waits for other mounts' repairs, which the change that waits for `checks` may block.
-  Task<> detect_mutual_wait(const std::vector<std::shared_ptr<Check>>& checks, bool& is_detected);
+  // Sets `is_detected` once a change through this mount has taken effect, but is not answered. It then waits for the
+  // repair of another mount, whose own change may be the one that waits for this mount.
+  Task<> detect_mutual_wait(bool& is_detected);
   // Whether a lease confirms the node's name. Schedules the checks for its expiry.
   bool is_confirmed(const Node& node);
   // Whether the repair of a detected move can still be expected to succeed.

@@ -66,6 +66,44 @@ def test_concurrent_recalls_finish(start_cluster, call_names, uses_mapping):
     assert paths[0].read_bytes() == (mapped_page + written_page).ljust(FILE_BYTES, b"\0")
 
 
+def test_store_into_a_record_that_another_mount_has_appended_is_kept(directories):
+    local, remote = (directory / "file" for directory in directories)
+    local.write_bytes(bytes(mmap.PAGESIZE))
+    with open(local, "r+b") as file, mmap.mmap(file.fileno(), mmap.PAGESIZE) as mapping:
+        file.truncate(1)
+        with open(remote, "ab", buffering=0) as other_file:
+            for offset in range(1, 201, 2):
+                other_file.write(b"nn")
+                os.fsync(other_file)
+                mapping[offset] = ord("s")
+                mapping.flush()
+    assert remote.read_bytes() == b"\0" + b"sn" * 100
+
+
+def append_and_sync(path, flags, barrier):
+    with open(path, "r+b"), open(os.open(path, os.O_WRONLY | os.O_APPEND | flags), "wb", buffering=0) as file:
+        for _ in range(2 * ROUND_COUNT):
+            barrier.wait(TIMEOUT_SECONDS)
+            file.write(b"x")
+            os.fsync(file)
+
+
+@pytest.mark.parametrize("flags", [0, os.O_DSYNC], ids=["fsync", "O_DSYNC"])
+def test_appends_of_two_mounts_do_not_wait_for_each_other(directories, flags):
+    """A cycle between the recalls would delay each round by 2 s."""
+    (directories[0] / "file").touch()
+    barrier = CONTEXT.Barrier(2)
+    writers = [CONTEXT.Process(target=append_and_sync, args=(directory / "file", flags, barrier), daemon=True)
+               for directory in directories]
+    for writer in writers:
+        writer.start()
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    for writer in writers:
+        writer.join(max(0, deadline - time.monotonic()))
+    assert [writer.exitcode for writer in writers] == [0, 0]
+    assert (directories[0] / "file").read_bytes() == b"x" * 4 * ROUND_COUNT
+
+
 def test_mtime_follows_the_buffered_writes_of_both_mounts(directories):
     local, remote = (directory / "file" for directory in directories)
     with open(local, "wb", buffering=0) as file, open(remote, "r+b", buffering=0) as other_file:
