@@ -38,6 +38,8 @@ lease, so recalls need no clock. A refusal costs a resolution without leases, an
   Longer leases would restore that, and lengthen the wait for a dead client.
 - **A witness is on another machine**, by boot id. Servers of the client's own machine count only if it has seen no other
   machine and a majority of some shard's members are local, as in a cluster on one machine, which stops as a whole.
+- **A witness proves its term.** Two virtual machines of one host do stop together. Their server is then
+  [deposed, and confirms nothing](bugs/deposed-witness-confirms-lease.md), unless the pause was shorter than an election.
 - **A shard without a recent reading cannot check.** A `Ping` then goes to the witness that answered last: beside a read, and
   before a change. Older readings are useless under a rate bound of 5%. The first lease after an idle period has no reading
   before it, and is never used.

@@ -5,7 +5,7 @@ Found by a tester model. If a mount is paused, cut off or hidden while another o
 
 **Cause.** `getcwd` and `d_path` follow the entries' parents without calling the file system, so they can be neither delayed nor refused.
 The only other remedy is to withhold the rename's reply until every mount has answered, and then one dead client would block renames for good.
-The rename [waits 300 ms](../fuse-semantics.md#moved-working-directories). A call that uses the former path gets the right answer for that path.
+The rename [waits 300 ms](../fuse-semantics.md#moved-working-directories) for a mount that does not answer, and [up to 5 s](busy-mount-has-outdated-getcwd.md) for a busy one. A call that uses the former path gets the right answer for that path.
 
 **Test.** `test_mount_kernel_limits.py::test_getcwd_follows_a_move_while_the_mount_is_paused`.
 

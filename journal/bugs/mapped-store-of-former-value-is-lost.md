@@ -7,7 +7,7 @@ Status: fixed
 - **Cause:** the kernel reports a dirty page, not its stores. The mount [writes the bytes that differ from its copy](../page-cache.md#writing-only-the-stores),
   and it drops outdated pages at most every 500 ms. Until then such a store changes no byte of the page.
 - **Fix:** the other mount's `close` or `fsync` [waits until the page is dropped](../write-delegations.md). If the mapping's mount does not answer, its `msync` fails with `EIO`.
-  A `truncate` by path has no such call, so the pages of that file can still be outdated for 500 ms.
+  A truncation [waits itself](mapped-store-lost-after-truncation.md).
 - **Test:** `test_mount_foreign_changes.py::test_store_of_a_former_value_follows_a_synced_write_of_another_mount`.
 
 ## Attempts

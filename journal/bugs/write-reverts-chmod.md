@@ -11,4 +11,4 @@ If the mount cannot read the caller's system call, as on User Mode Linux, anothe
 
 **Tests.** `test_change_clears_the_privileges_of_the_current_mode`, `test_chown_without_ids_clears_privileges_only_for_the_owner`.
 
-**Cost.** A field in three requests. A buffered write also clears a bit that another mount has set since the `write` returned.
+**Cost.** A field in three requests. A `chmod` that sets one of these bits [first recalls the buffered writes](buffered-write-clears-later-chmod.md).

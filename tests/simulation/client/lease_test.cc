@@ -25,7 +25,8 @@ TEST_F(LeaseTest, LeasedDirectoryResolvesWithOneClockCheck) {
   ASSERT_OK(run_task(first_.resolve_directory("/run")));  // No reading of a clock precedes a client's first lease.
   const uint64_t old_request_count = count_new_events("rpc.client_request_received");
   ASSERT_OK(run_task(first_.resolve_directory("/run")));
-  EXPECT_EQ(count_new_events("rpc.client_request_received"), old_request_count + 1);
+  // The ping, and a follower's attestation of its term.
+  EXPECT_EQ(count_new_events("rpc.client_request_received"), old_request_count + 2);
   EXPECT_EQ(count_new_events("client.clock_check_sent_alone"), 1);
 }
 

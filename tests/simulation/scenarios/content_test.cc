@@ -86,7 +86,7 @@ class TruncationScenario : public Scenario {
  protected:
   static constexpr uint64_t kBlockCount = 8000;
   static constexpr uint64_t kOldSize = (kBlockCount - 1) * kTransferBlockBytes + 60;
-  static constexpr uint64_t kNewSize = kTransferBlockBytes + 1000;
+  static constexpr uint64_t kNewSize = kTransferBlockBytes + 5000;  // In a hole: those have whole blocks of 4 KiB.
 
   void SetUp() override {
     has_complete_history_ = false;
@@ -116,7 +116,7 @@ TEST_P(TruncationScenario, TruncatedBlocksAreNeverVisibleAgain) {
   const uint64_t step_count = get_event_count("content.truncated_blocks_deleted");
   ASSERT_OK(cluster_.run_task(write_and_flush(*file, kOldSize, "a")));
   EXPECT_GT(get_event_count("content.truncated_blocks_deleted"), step_count);
-  EXPECT_EQ(cluster_.run_task(file->seek(kNewSize, SeekTarget::kData)).value_or(0), kOldSize);
+  EXPECT_EQ(cluster_.run_task(file->seek(kNewSize, SeekTarget::kData)).value_or(0), kOldSize - 60);
   EXPECT_EQ(get_attributes().allocated_bytes(), 121);
 }
 

@@ -172,6 +172,30 @@ TEST_P(StoppedClientClockScenario, ServerOnThePausedMachineIsNoWitness) {
   EXPECT_ERROR(run_task(paths_.resolve_directory("/scenario/run/old-directory")), ErrorCode::kNotFound);
 }
 
+TEST_P(StoppedClientClockScenario, ServerOnThePausedMachineIsNoWitnessAlthoughItKeepsItsTerm) {
+  SimulatedProcess& server = get_server_process(1);
+  client_.get_process().share_machine_with(server);
+  simulator_.run_for(10s);
+  const ShardId local_shard((get_birth_shard(run_id_) + 1) % kNewShard);
+  contact_shard(ShardId((get_birth_shard(run_id_) + 2) % kNewShard));
+  contact_shard(local_shard);
+  simulator_.run_for(1ms);
+  Client& client = client_.get_client();
+  ASSERT_OK(run_task(client.get_directory_attributes(run_id_)));
+  contact_shard(local_shard);
+  cluster_.get_network().partition(client_.get_process(), get_server_process(0));
+  const PendingOutcome change = start_operation(other_client_, make_set_mode(run_id_, 0700));
+  while (!change.is_ready()) {
+    for (SimulatedProcess* process : {&client_.get_process(), &server}) process->pause(PauseMode::kStoppedClocks);
+    simulator_.run_for(200ms);
+    for (SimulatedProcess* process : {&client_.get_process(), &server}) process->resume();
+    simulator_.run_for(50ms);
+  }
+  LeaseUse use;
+  ASSERT_NE(client.use_lease(run_id_, use), nullptr);
+  EXPECT_ERROR(run_task(client.confirm_leases(use)), ErrorCode::kLeaseUnconfirmed);
+}
+
 TEST_P(StoppedClientClockScenario, DeposedLeaderThatHasStoppedWithTheClientConfirmsNoLease) {
   const ShardId witness((get_birth_shard(run_id_) + 1) % kNewShard);
   take_leases();

@@ -37,7 +37,7 @@ struct OpenNode {
   uint32_t writer_count = 0;
   uint32_t closing_count = 0;
   uint32_t synchronous_write_count = 0;  // Of those that wait for their commit.
-  bool has_cached_appends = false;  // Whether a descriptor that uses the page cache has had O_APPEND.
+  bool has_cached_appends = false;       // Whether a descriptor that uses the page cache has had O_APPEND.
   // The file was opened with O_RDWR or locked, so shared memory in another file may describe its content.
   bool may_be_database = false;
   // For shared memory: its number of foreign changes when those other files were last revalidated.

@@ -91,8 +91,8 @@ Task<> OpenFileTable::drop_outdated_pages(FileId file_id) {
   co_await update_mapped_size(file_id);
 }
 
-// A mapping ends at the kernel's size, and so does the writeback of its stores. The update needs the inode's lock, whose
-// holder may be a synchronous write that waits for the recalling mount.
+// A mapping ends at the kernel's size, and so does the writeback of its stores. The update needs the inode's lock,
+// whose holder may be a synchronous write that waits for the recalling mount.
 Task<> OpenFileTable::update_mapped_size(FileId file_id) {
   OpenNode* open_node = find_open_node(file_id);
   if (open_node == nullptr) co_return;

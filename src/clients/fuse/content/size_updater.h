@@ -39,8 +39,8 @@ class SizeUpdater {
   // data, sleep on the last one, and return the others after the size has risen. The home may put that data elsewhere.
   Task<> exclude_writes(uint32_t thread_id, SystemCall call);
 
-  // Runs `task` for a request that holds the inode's lock. Updates proceed meanwhile, because another mount's recall may
-  // wait for one while `task` waits for that mount.
+  // Runs `task` for a request that holds the inode's lock. Updates proceed meanwhile, because another mount's recall
+  // may wait for one while `task` waits for that mount.
   Task<Status> run_as_lock_holder(Task<Status> task);
 
   // Both return the size for a reply that assigns it: that of a truncation, or of any other SETATTR or LINK.

@@ -1,6 +1,6 @@
 // During a SETATTR with a size, the kernel writes back no page of the file (fuse_set_nowrite), so the mount cannot
 // finish a recall that concerns a dirty page. The truncation itself waits for recalls at other mounts, which may be
-// truncating too. This class prevents those cycles. See journal/write-delegations.md.
+// truncating too. This class prevents those cycles. See journal/concurrent-truncations.md.
 #pragma once
 
 #include <map>
