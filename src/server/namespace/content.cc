@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "common/event_counter.h"
+#include "common/sparse_files.h"
 #include "namespace/extent_reader.h"
 #include "namespace/extents.h"
 
@@ -12,8 +13,6 @@ namespace {
 // What one log entry spends on the key and the blobs of a removed block is below this plus the row's size.
 constexpr size_t kBlockRemovalBytes = 32;
 constexpr size_t kRemovalBytesPerBatchRow = 8 << 10;
-// Programs assume that holes consist of a file system's blocks. GNU tar writes a corrupt archive otherwise.
-constexpr uint32_t kHoleAlignmentBytes = 4096;
 static_assert(kBlockBytes % kHoleAlignmentBytes == 0);
 
 // Returns the smallest range that contains `extent` and may adjoin a reported hole.

@@ -7,11 +7,11 @@
 #include <limits>
 
 #include "client/file_mode.h"
+#include "common/sparse_files.h"
 
 namespace hlfs {
 namespace {
 
-constexpr uint64_t kStatBlockBytes = 512;
 constexpr uint64_t kSpaceBlockBytes = 4096;
 // st_blksize. stdio and cp size their buffers by it, and every write(2) is one FUSE request.
 constexpr blksize_t kPreferredTransferBytes = 128 << 10;
@@ -32,7 +32,7 @@ struct stat to_stat(const Attributes& attributes) {
   status.st_rdev = attributes.device();
   status.st_size = is_symlink(attributes) ? attributes.symlink_target().size() : attributes.size();
   status.st_blksize = kPreferredTransferBytes;
-  status.st_blocks = (attributes.allocated_bytes() + kStatBlockBytes - 1) / kStatBlockBytes;
+  status.st_blocks = count_stat_blocks(attributes.allocated_bytes());
   status.st_atim = to_timespec(attributes.access_time());
   status.st_mtim = to_timespec(attributes.modify_time());
   status.st_ctim = to_timespec(attributes.change_time());
