@@ -14,12 +14,13 @@ EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 class LoopDisk:
     """An ext4 file system in an image file."""
 
-    def __init__(self, image, mount_point, size):
+    def __init__(self, image, mount_point, size, *format_options):
         self.image = image
         self.mount_point = mount_point
         with open(image, "wb") as image_file:
             image_file.truncate(size)
-        subprocess.run(["mkfs.ext4", "-q", "-m", "0", "-b", "4096", "-d", mount_point, image], check=True)
+        subprocess.run(["mkfs.ext4", "-q", "-m", "0", "-b", "4096", *format_options, "-d", mount_point, image],
+                       check=True)
 
     def mount(self):
         skip_unless_command_succeeds("mount", "-o", "loop", self.image, self.mount_point)

@@ -16,6 +16,8 @@ namespace hlfs {
 namespace {
 
 constexpr int kGroupShift = 3;
+// XFS also lists and accepts its ACLs under such names.
+constexpr std::string_view kXfsAclPrefix = "trusted.SGI_";
 
 bool has_group_permissions(const Attributes& file) { return restrict_mode_for_any_group(file.mode()) != file.mode(); }
 
@@ -69,6 +71,12 @@ FileMetadata make_copy_metadata(const Attributes& source, std::optional<uint32_t
   } else if (!is_symlink(source)) {
     metadata.mode = (source.mode() | (is_directory(source) ? S_IRWXU : S_IRUSR | S_IWUSR)) & 01777 & ~umask;
   }
+  // An inherited ACL grants at most the group's permissions.
+  if (rule != MetadataRule::kWrite) {
+    metadata.acl_removal = AclRemoval::kAll;
+  } else if ((metadata.mode >> kGroupShift & ~source.mode() & S_IRWXO) != 0) {
+    metadata.acl_removal = AclRemoval::kAccess;
+  }
   if (rule == MetadataRule::kArchive && geteuid() == 0) {
     metadata.user_id = source.user_id();
     metadata.group_id = source.group_id();
@@ -77,7 +85,7 @@ FileMetadata make_copy_metadata(const Attributes& source, std::optional<uint32_t
   }
   if (rule == MetadataRule::kArchive) {  // The result must not depend on the target, whose directories change.
     inherited_group_id.reset();
-    metadata.group_id = getegid();
+    metadata.group_id = group_member(source.group_id()) != 0 ? source.group_id() : getegid();
   }
   if (!inherited_group_id && source.group_id() != getegid() && has_group_permissions(source)) {
     if (geteuid() == 0 || group_member(source.group_id()) != 0) {
@@ -96,6 +104,25 @@ FileMetadata make_copy_metadata(const Attributes& source, std::optional<uint32_t
   return metadata;
 }
 
+std::optional<FileMetadata> make_interim_metadata(const FileMetadata& expected, const Attributes& current,
+                                                  bool has_acl) {
+  // Unlike the other bits, the sticky bit denies.
+  const uint32_t mode =
+      (current.mode() & (expected.mode | S_IRWXU | S_ISUID | S_ISGID | S_ISVTX)) | (expected.mode & S_ISVTX);
+  const bool has_owner = expected.user_id.value_or(current.user_id()) == current.user_id() &&
+                         expected.group_id.value_or(current.group_id()) == current.group_id();
+  const bool is_private = (mode & (S_IRWXG | S_IRWXO)) == 0 && current.user_id() == geteuid();
+  const bool removes_acl = has_acl && expected.acl_removal != AclRemoval::kNone;
+  if (mode == current.mode() && (has_owner || is_private) && !removes_acl) return std::nullopt;
+  return FileMetadata{.mode = mode,
+                      .user_id = expected.user_id,
+                      .group_id = expected.group_id,
+                      .requires_owner = expected.requires_owner,
+                      .acl_removal = expected.acl_removal};
+}
+
+bool contains_acl(const Xattrs& xattrs) { return xattrs.contains(kAccessAclName) || xattrs.contains(kDefaultAclName); }
+
 Result<Xattrs> read_archived_xattrs(FileTree& tree, const std::string& path, const TreeEntry& entry) {
   const bool has_xattr_type = is_regular_file(entry.attributes) || is_directory(entry.attributes);
   return has_xattr_type && tree.may_have_xattrs(entry) ? tree.read_xattrs(path) : Xattrs();
@@ -103,6 +130,7 @@ Result<Xattrs> read_archived_xattrs(FileTree& tree, const std::string& path, con
 
 bool remove_unsupported_xattrs(Xattrs& xattrs) {
   const auto is_unsupported = [](const auto& xattr) {
+    if (xattr.first.starts_with(kXfsAclPrefix)) return true;
     return !xattr.first.starts_with(kUserPrefix) && !(xattr.first.starts_with(kTrustedPrefix) && geteuid() == 0);
   };
   return std::erase_if(xattrs, is_unsupported) > 0;
@@ -112,7 +140,11 @@ FileMetadata make_replacement_metadata(uint32_t source_mode, const Attributes& r
   uint32_t mode = replaced.mode() & ACCESSPERMS;
   if ((source_mode & S_IRGRP) == 0) mode &= ~S_IRWXG;
   if ((source_mode & S_IROTH) == 0) mode &= ~S_IRWXO;
-  return {.mode = mode, .user_id = replaced.user_id(), .group_id = replaced.group_id(), .xattrs = std::move(xattrs)};
+  return {.mode = mode,
+          .user_id = replaced.user_id(),
+          .group_id = replaced.group_id(),
+          .xattrs = std::move(xattrs),
+          .acl_removal = AclRemoval::kAccess};
 }
 
 }  // namespace hlfs

@@ -7,6 +7,7 @@
 namespace hlfs {
 
 inline constexpr const char* kAccessAclName = "system.posix_acl_access";
+inline constexpr const char* kDefaultAclName = "system.posix_acl_default";
 
 // Unlike umask(2), does not change the mask for other threads. Returns 077 without /proc.
 uint32_t read_umask();
@@ -29,6 +30,12 @@ std::optional<uint32_t> get_inherited_group(const Attributes& directory);
 
 FileMetadata make_copy_metadata(const Attributes& source, std::optional<uint32_t> inherited_group_id, MetadataRule rule,
                                 uint32_t umask);
+
+// For a directory that is about to receive files, and gets `expected` after them. The result grants nothing that
+// `current` or `expected` denies, except to the owner. Empty if `current` is such a state.
+std::optional<FileMetadata> make_interim_metadata(const FileMetadata& expected, const Attributes& current,
+                                                  bool has_acl);
+bool contains_acl(const Xattrs& xattrs);
 
 // Returns the extended attributes that kArchive copies, and for a local file also its ACLs.
 Result<Xattrs> read_archived_xattrs(FileTree& tree, const std::string& path, const TreeEntry& entry);

@@ -12,9 +12,6 @@ namespace {
 constexpr uint64_t kMaximumSpeculativeBytes = 16 << 10;
 constexpr std::string_view kSameFileMessage = "the source and the target are the same file";
 
-// Returns `path` up to and including its last slash.
-std::string get_parent_prefix(const std::string& path) { return path.substr(0, path.rfind('/') + 1); }
-
 // Returns the path of the file that the final symlink of `path` names, or `path` if it is no symlink.
 Result<std::string> resolve_final_symlink(FileTree& tree, std::string path) {
   for (int symlink_count = 0; symlink_count <= kMaximumFinalSymlinkCount; ++symlink_count) {
@@ -49,12 +46,12 @@ Result<Buffer> read_whole_file(TreeFile& file) {
 }
 
 // Whether two regular files have the same mode, modification time and content.
-Result<bool> is_identical_copy(const OpenEntry& source, const OpenEntry& target) {
+Result<bool> is_identical_copy(const OpenEntry& source, const OpenEntry& target, const TransferProgress& progress) {
   const auto get_metadata = [](const Attributes& file) {
     return std::tuple(file.mode(), file.size(), file.modify_time());
   };
   if (get_metadata(source.attributes) != get_metadata(target.attributes)) return false;
-  return has_equal_content(source, target);
+  return has_equal_content(source, target, progress);
 }
 
 }  // namespace
@@ -72,13 +69,12 @@ Status FileCopier::copy_operand(const OpenEntry& source, const CopyPaths& paths)
     HLFS_TRY_ASSIGN(const FileDescriptor stream, source_.open_stream(paths.source));
     if (stream.is_open()) return copy_stream(stream.get_value(), paths);
   }
-  return copy_entry(source, paths, nullptr, false);
+  return copy_entry(source, paths, {});
 }
 
-Status FileCopier::copy_entry(const OpenEntry& source, const CopyPaths& paths, const Attributes* target_directory,
-                              bool expects_new_target) {
-  const Job job{source, paths, paths.target, target_directory};
-  HLFS_TRY_ASSIGN(const bool is_created, expects_new_target ? try_create_file(job) : false);
+Status FileCopier::copy_entry(const OpenEntry& source, const CopyPaths& paths, const TargetContext& context) {
+  const Job job{source, paths, paths.target, context};
+  HLFS_TRY_ASSIGN(const bool is_created, context.expects_new_file ? try_create_file(job) : false);
   return is_created ? Status() : run_job(job);
 }
 
@@ -109,9 +105,12 @@ Status FileCopier::copy_stream(int descriptor, const CopyPaths& paths) {
   return {};
 }
 
-// The change time distinguishes the files of two file systems that have equal inode numbers.
+// A file system that is stacked on a mount has no cluster identity, but passes on inode numbers and change times.
 Result<bool> FileCopier::is_same_file(const CopyPaths& paths, const TreeEntry& source, const TreeEntry& target) {
   if (source_.get_inode_number(source) != target_.get_inode_number(target)) return false;
+  const std::string source_cluster = source_.get_cluster_identity(paths.source, source);
+  const std::string target_cluster = target_.get_cluster_identity(paths.target, target);
+  if (!source_cluster.empty() && !target_cluster.empty()) return source_cluster == target_cluster;
   const FinalSymlink symlink = is_symlink(source.attributes) ? FinalSymlink::kNoFollow : FinalSymlink::kFollow;
   HLFS_TRY_ASSIGN(const TreeEntry later_target, target_.get_entry(paths.target, FinalSymlink::kNoFollow));
   HLFS_TRY_ASSIGN(const TreeEntry later_source, source_.get_entry(paths.source, symlink));
@@ -134,7 +133,7 @@ Result<bool> FileCopier::try_create_file(const Job& job) {
   HLFS_TRY_ASSIGN(const FileMetadata metadata, select_metadata(job, std::nullopt, options_.metadata_rule));
   if (!metadata.xattrs.empty()) return false;
   HLFS_TRY_ASSIGN(const Buffer content, read_whole_file(*job.source.file));
-  const Status status = target_.create_file(job.target_path, attributes, metadata, content);
+  const Status status = target_.create_file(job.get_target(), attributes, metadata, content);
   if (!status && is_permanent(status.error().code)) return false;
   HLFS_TRY(status);
   progress_.byte_count += content.size();
@@ -146,13 +145,14 @@ Status FileCopier::run_job(const Job& job) {
   const Attributes& attributes = job.source.attributes;
   HLFS_TRY(keeps_links(job) ? copy_or_link_file(job) : copy_file(job));
   if (keeps_links(job)) count_linked_name(job.source);
+  if (job.context.directory == nullptr) HLFS_TRY(target_.flush_directory(get_parent_prefix(job.target_path) + "."));
   if (options_.on_progress) options_.on_progress(job.paths, attributes.size(), attributes.size(), true);
   return {};
 }
 
-std::shared_ptr<FileCopier::FirstCopy> FileCopier::get_first_copy(const TreeEntry& source) {
+std::shared_ptr<FileCopier::FirstCopy> FileCopier::get_first_copy(const FileIdentity& source) {
   const std::lock_guard lock(mutex_);
-  std::shared_ptr<FirstCopy>& first_copy = first_copies_[source.get_identity()];
+  std::shared_ptr<FirstCopy>& first_copy = first_copies_[source];
   if (!first_copy) first_copy = std::make_shared<FirstCopy>();
   return first_copy;
 }
@@ -167,23 +167,27 @@ void FileCopier::count_linked_name(const TreeEntry& source) {
   }
 }
 
-bool FileCopier::adopt_copy(const TreeEntry& source, const std::string& target_path, const TreeEntry& target) {
+void FileCopier::FirstCopy::set_file(const TargetPath& target, const FileIdentity& copy) {
+  path = target.path;
+  directory.reset();
+  if (target.directory != nullptr) directory = TreeDirectory{target.directory->path, target.directory->identity};
+  identity = copy;
+}
+
+void FileCopier::adopt_copy(const FileIdentity& source, const TargetPath& target, const FileIdentity& copy,
+                            uint64_t name_count) {
   const std::shared_ptr<FirstCopy> first_copy = get_first_copy(source);
-  const std::lock_guard lock(first_copy->mutex);
-  if (!first_copy->identity) {
-    first_copy->path = target_path;
-    first_copy->identity = target.get_identity();
-  }
-  if (first_copy->identity != target.get_identity()) return false;
-  count_linked_name(source);
-  return true;
+  const std::scoped_lock lock(first_copy->mutex, mutex_);
+  first_copy->set_file(target, copy);
+  first_copy->name_count = name_count;
 }
 
 // The first name of a file is copied, and the others wait to link to that copy.
 Status FileCopier::copy_or_link_file(const Job& job) {
-  const std::shared_ptr<FirstCopy> first_copy = get_first_copy(job.source);
+  const std::shared_ptr<FirstCopy> first_copy = get_first_copy(job.source.get_identity());
   std::unique_lock lock(first_copy->mutex);
   const std::string first_path = first_copy->path;
+  const std::optional<TreeDirectory> first_directory = first_copy->directory;
   if (const std::optional<FileIdentity> identity = first_copy->identity) {
     lock.unlock();
     HLFS_TRY_ASSIGN(const bool is_linked, has_identity(job.target_path, *identity));
@@ -191,8 +195,10 @@ Status FileCopier::copy_or_link_file(const Job& job) {
     // Another source may have replaced the first copy.
     HLFS_TRY_ASSIGN(const bool is_first_copy_intact, has_identity(first_path, *identity));
     if (is_first_copy_intact) {
-      return create_or_replace_file(job, false,
-                                    [&](const std::string& path) { return target_.link(first_path, path); });
+      const TargetPath first{first_path, first_directory ? &*first_directory : nullptr};
+      const bool has_target = job.context.replacement.kind == Replacement::Kind::kExaminedFile;
+      return create_or_replace_file(job, has_target,
+                                    [&](const TargetPath& path) { return target_.link(first, *identity, path); });
     }
     lock.lock();
     if (first_copy->identity != identity) {
@@ -202,8 +208,7 @@ Status FileCopier::copy_or_link_file(const Job& job) {
   }
   HLFS_TRY(copy_file(job));
   HLFS_TRY_ASSIGN(const TreeEntry copy, target_.get_entry(job.target_path, FinalSymlink::kNoFollow));
-  first_copy->path = job.target_path;
-  first_copy->identity = copy.get_identity();
+  first_copy->set_file(job.get_target(), copy.get_identity());
   return {};
 }
 
@@ -216,7 +221,7 @@ Status FileCopier::copy_file(const Job& job) {
     const Result<OpenEntry> linked = target_.open_entry(job.target_path, FinalSymlink::kNoFollow);
     if (!linked && !is_permanent(linked.error().code)) return Failure(linked.error());
     if (linked && linked->file) {
-      HLFS_TRY_ASSIGN(const bool is_identical, is_identical_copy(source, *linked));
+      HLFS_TRY_ASSIGN(const bool is_identical, is_identical_copy(source, *linked, progress_));
       if (is_identical) return {};
     }
   }
@@ -227,7 +232,7 @@ Status FileCopier::copy_file(const Job& job) {
   if (existing) HLFS_TRY(check_replaced_symlink(source.attributes, existing->attributes));
   HLFS_TRY_ASSIGN(const FileMetadata metadata, select_metadata(job, existing, options_.metadata_rule));
   if (source.file) return copy_content(job, metadata, existing.has_value());
-  return create_or_replace_file(job, existing.has_value(), [&](const std::string& path) {
+  return create_or_replace_file(job, existing.has_value(), [&](const TargetPath& path) {
     return target_.create_file(path, source.attributes, metadata, {});
   });
 }
@@ -242,7 +247,7 @@ Status FileCopier::copy_content(const Job& job, const FileMetadata& metadata, bo
   if (!target_.has_atomic_create() || !metadata.xattrs.empty()) {
     return write_file(job, metadata, [&](TreeFile& file) { return file.write(0, content); });
   }
-  return create_or_replace_file(job, has_target, [&](const std::string& path) {
+  return create_or_replace_file(job, has_target, [&](const TargetPath& path) {
     return target_.create_file(path, attributes, metadata, content);
   });
 }
@@ -250,6 +255,8 @@ Status FileCopier::copy_content(const Job& job, const FileMetadata& metadata, bo
 Status FileCopier::copy_data_ranges(const Job& job, TreeFile& target) {
   TreeFile& source = *job.source.file;
   const uint64_t size = job.source.attributes.size();
+  // XFS preallocates blocks after the end of a growing file, and keeps them if they become part of a hole.
+  if (target_.is_local() && job.source.attributes.allocated_bytes() < size) HLFS_TRY(target.truncate(size));
   uint64_t offset = 0;
   while (offset < size) {
     const Result<uint64_t> data_offset = source.seek(offset, SeekTarget::kData);
@@ -296,9 +303,9 @@ Result<FileMetadata> FileCopier::select_metadata(const Job& job, const std::opti
     return make_replacement_metadata(source.mode(), existing->attributes, std::move(xattrs));
   }
   std::optional<uint32_t> inherited_group_id;
-  if (job.target_directory != nullptr) {
-    inherited_group_id = get_inherited_group(*job.target_directory);
-  } else if (depends_on_group(source)) {
+  if (job.context.directory_attributes != nullptr) {
+    inherited_group_id = get_inherited_group(*job.context.directory_attributes);
+  } else if (rule != MetadataRule::kArchive && depends_on_group(source)) {
     HLFS_TRY_ASSIGN(const TreeEntry directory,
                     target_.get_entry(get_parent_prefix(job.target_path) + ".", FinalSymlink::kFollow));
     inherited_group_id = get_inherited_group(directory.attributes);
@@ -325,32 +332,38 @@ Result<bool> FileCopier::has_identity(const std::string& target_path, const File
 
 Status FileCopier::write_file(const Job& job, const FileMetadata& metadata,
                               const std::function<Status(TreeFile&)>& write) {
-  return replace_file(job, [&](const std::string& path) -> Status {
+  return replace_file(job, [&](const TargetPath& path) -> Status {
     HLFS_TRY_ASSIGN(const std::unique_ptr<TreeFile> file, target_.create_open_file(path, S_IRUSR | S_IWUSR));
     HLFS_TRY(write(*file));
-    HLFS_TRY(file->close(job.target_path));
-    return target_.set_metadata(path, metadata);
+    HLFS_TRY_ASSIGN(Status xattr_status, file->finish(metadata));
+    if (xattr_status || options_.metadata_rule != MetadataRule::kArchive) return xattr_status;
+    options_.on_error(job.paths, xattr_status.error());  // The archive keeps the content.
+    return {};
   });
 }
 
 Status FileCopier::replace_file(const Job& job, const CreateFunction& create) {
-  const std::string temporary_path = make_marked_temporary_path(job.target_path, options_.temporary_marker);
-  Status status = create(temporary_path);
+  const TargetPath temporary{make_marked_temporary_path(job.target_path, options_.temporary_marker),
+                             job.context.directory};
+  Status status = create(temporary);
   if (has_error(status, ErrorCode::kExists)) return status;
   if (status && defers_rename(job)) {
-    options_.defer_rename(job.paths, temporary_path);
+    options_.defer_rename(job.paths, temporary.path);
   } else if (status) {
-    const bool protects_file = is_symlink(job.source.attributes) && !options_.may_replace_file_with_symlink;
-    status = protects_file ? target_.rename_symlink(temporary_path, job.target_path)
-                           : target_.rename(temporary_path, job.target_path);
+    Replacement replacement = job.context.replacement;
+    if (replacement.kind == Replacement::Kind::kAnyFile && is_symlink(job.source.attributes) &&
+        !options_.may_replace_file_with_symlink) {
+      replacement.kind = Replacement::Kind::kNoRegularFile;
+    }
+    status = target_.rename(temporary.path, job.get_target(), replacement);
   }
-  if (!status && is_permanent(status.error().code)) std::ignore = target_.unlink(temporary_path);
+  if (!status && is_permanent(status.error().code)) std::ignore = target_.unlink(temporary);
   return status;
 }
 
 Status FileCopier::create_or_replace_file(const Job& job, bool has_target, const CreateFunction& create) {
   if (has_target || defers_rename(job)) return replace_file(job, create);
-  Status status = create(job.target_path);
+  Status status = create(job.get_target());
   return has_error(status, ErrorCode::kExists) ? replace_file(job, create) : status;
 }
 
@@ -362,8 +375,9 @@ bool FileCopier::defers_rename(const Job& job) const {
   return options_.defer_rename && is_regular_file(job.source.attributes);
 }
 
-Result<bool> has_equal_content(const OpenEntry& source, const OpenEntry& target) {
+Result<bool> has_equal_content(const OpenEntry& source, const OpenEntry& target, const TransferProgress& progress) {
   for (uint64_t offset = 0; offset < source.attributes.size(); offset += kTransferBlockBytes) {
+    if (progress.is_canceled) return make_error(ErrorCode::kCanceled);
     HLFS_TRY_ASSIGN(const Buffer source_data, source.file->read(offset, kTransferBlockBytes));
     HLFS_TRY_ASSIGN(const Buffer target_data, target.file->read(offset, kTransferBlockBytes));
     if (source_data.get_view() != target_data.get_view()) return false;
@@ -386,7 +400,7 @@ Status copy_to_stream(FileTree& source, const std::string& path, int descriptor,
     HLFS_TRY_ASSIGN(const Buffer data, entry.file->read(offset, kTransferBlockBytes));
     HLFS_TRY(write_descriptor(descriptor, data.get_view()));
     progress.byte_count += data.size();
-    if (data.size() < kTransferBlockBytes) return {};
+    if (data.size() < kTransferBlockBytes) return flush_descriptor(descriptor);
   }
 }
 

@@ -8,7 +8,15 @@
 
 namespace hlfs {
 
-// Thread-safe. An existing file is replaced atomically, and only by a complete and durable copy.
+// What the caller knows about the target of a listed file.
+struct TargetContext {
+  const TreeDirectory* directory = nullptr;  // The parent, which the caller flushes.
+  const Attributes* directory_attributes = nullptr;
+  bool expects_new_file = false;
+  Replacement replacement;
+};
+
+// Thread-safe. A regular file gets its name, or atomically replaces another, only when it is complete and durable.
 class FileCopier {
  public:
   FileCopier(FileTree& source, FileTree& target, const CopyOptions& options, TransferProgress& progress)
@@ -17,14 +25,12 @@ class FileCopier {
   // For a source that the caller has named. Follows a symlink that is the target of a regular file. Unless the copy is
   // recursive, reads the content of a local pipe, socket or device.
   Status copy_operand(const OpenEntry& source, const CopyPaths& paths);
-  // `target_directory` is the parent of the target, or null if the caller does not have it.
-  Status copy_entry(const OpenEntry& source, const CopyPaths& paths, const Attributes* target_directory,
-                    bool expects_new_target);
+  Status copy_entry(const OpenEntry& source, const CopyPaths& paths, const TargetContext& context);
   // Writes everything that `descriptor` delivers to the target, by MetadataRule::kWrite.
   Status copy_stream(int descriptor, const CopyPaths& paths);
 
-  // For an equal `target` of a source with several names. Returns false if it must become a link to another copy.
-  bool adopt_copy(const TreeEntry& source, const std::string& target_path, const TreeEntry& target);
+  // Makes the later copies of `source` links to the file `copy`, which has `target` among `name_count` current names.
+  void adopt_copy(const FileIdentity& source, const TargetPath& target, const FileIdentity& copy, uint64_t name_count);
 
   // Whether `source`, which was read earlier, and `target` are one file. A mount makes that possible for two trees.
   Result<bool> is_same_file(const CopyPaths& paths, const TreeEntry& source, const TreeEntry& target);
@@ -36,23 +42,28 @@ class FileCopier {
     const OpenEntry& source;
     const CopyPaths& paths;
     std::string target_path;  // `paths.target`, or the file behind that symlink.
-    const Attributes* target_directory = nullptr;
+    TargetContext context;
+
+    TargetPath get_target() const { return {target_path, context.directory}; }
   };
 
   // The copy to which the other names of a source file are linked.
   struct FirstCopy {
     std::mutex mutex;
     std::string path;
+    std::optional<TreeDirectory> directory;
     std::optional<FileIdentity> identity;
     uint64_t name_count = 0;  // Guarded by FileCopier::mutex_.
+
+    void set_file(const TargetPath& target, const FileIdentity& copy);
   };
 
-  using CreateFunction = std::function<Status(const std::string& path)>;
+  using CreateFunction = std::function<Status(const TargetPath& target)>;
 
   // Saves the lookup of a target that is probably new. Returns false if the file needs run_job().
   Result<bool> try_create_file(const Job& job);
   Status run_job(const Job& job);
-  std::shared_ptr<FirstCopy> get_first_copy(const TreeEntry& source);
+  std::shared_ptr<FirstCopy> get_first_copy(const FileIdentity& source);
   void count_linked_name(const TreeEntry& source);
   Status copy_or_link_file(const Job& job);
   Status copy_file(const Job& job);
@@ -89,7 +100,7 @@ std::string make_marked_temporary_path(const std::string& final_path, std::strin
 inline bool ends_copy(const Error& error) { return !is_permanent(error.code) || error.code == ErrorCode::kNoSpace; }
 
 // For regular files of one size.
-Result<bool> has_equal_content(const OpenEntry& source, const OpenEntry& target);
+Result<bool> has_equal_content(const OpenEntry& source, const OpenEntry& target, const TransferProgress& progress);
 
 // Whether a copy failed because its source is its target.
 bool is_same_file_error(const Error& error);

@@ -19,6 +19,9 @@ inline constexpr int kMaximumFinalSymlinkCount = 40;
 using FileIdentity = std::tuple<uint64_t, uint64_t, Timestamp>;
 using Xattrs = std::map<std::string, std::string>;
 
+// The ACLs that a local file loses, whether it has inherited them or not. kAll includes a directory's default ACL.
+enum class AclRemoval : uint8_t { kNone, kAccess, kAll };
+
 // An empty member keeps the value that a new file gets.
 struct FileMetadata {
   uint32_t mode = 0;
@@ -28,12 +31,14 @@ struct FileMetadata {
   Xattrs xattrs;
   std::vector<std::string> removed_xattr_names;
   bool requires_owner = false;  // Otherwise a failure to set the owner or the group is no error.
+  AclRemoval acl_removal = AclRemoval::kNone;
 };
 
 struct TreeEntry {
   Attributes attributes;
   uint64_t device_id = 0;
   Timestamp birth_time = 0;  // Distinguishes local files with a reused inode number.
+  uint64_t mount_id = 0;     // Distinguishes bind mounts of one local file system.
 
   FileIdentity get_identity() const { return {device_id, attributes.file_id(), birth_time}; }
 };
@@ -48,8 +53,9 @@ class TreeFile {
   // Fails with kPastEndOfFile if no data follows `offset`.
   virtual Result<uint64_t> seek(uint64_t offset, SeekTarget target) = 0;
   virtual Status truncate(uint64_t size) = 0;
-  // If `final_path` exists, also makes the content durable, so that a crash after the rename leaves one version.
-  virtual Status close(const std::string& final_path) = 0;
+  // Sets `metadata` of a new file, and makes that and the content durable. If only an extended attribute fails, does
+  // the rest and returns that error as the value.
+  virtual Result<Status> finish(const FileMetadata& metadata) = 0;
 };
 
 // The mode lacks the permissions that an ACL denies.
@@ -63,6 +69,23 @@ struct TreeDirectory {
   std::string path;
   FileIdentity identity;
   std::shared_ptr<const FileDescriptor> descriptor;  // From OpenEntry. Allows one call of list_entries at a time.
+  // For a target whose final mode is set later: a change that the mode denies gives the owner all permissions.
+  bool may_add_owner_access = false;
+};
+
+// A name that a copy changes. With `directory`, the change fails with kBusy unless the parent of `path` is that
+// directory, so it neither follows a renamed directory out of the target nor a symlink that has taken its name.
+struct TargetPath {
+  std::string path;
+  const TreeDirectory* directory = nullptr;
+};
+
+// The file that a rename may replace.
+struct Replacement {
+  enum class Kind : uint8_t { kAnyFile, kNoRegularFile, kNoFile, kExaminedFile };
+
+  Kind kind = Kind::kAnyFile;
+  FileIdentity identity{};  // For kExaminedFile.
 };
 
 // Every method that creates a name fails with kExists if it exists, and follows no symlink there.
@@ -70,6 +93,7 @@ class FileTree {
  public:
   virtual ~FileTree() = default;
 
+  virtual bool is_local() const = 0;
   virtual Result<TreeEntry> get_entry(const std::string& path, FinalSymlink symlink) = 0;
   // The attributes and the content are those of one file, also if `path` is replaced meanwhile.
   virtual Result<OpenEntry> open_entry(const std::string& path, FinalSymlink symlink) = 0;
@@ -87,27 +111,38 @@ class FileTree {
   virtual Duration get_time_granularity(Timestamp change_time) const = 0;
   // The st_ino that `entry` has on this machine, or would have on a mount.
   virtual uint64_t get_inode_number(const TreeEntry& entry) const = 0;
+  // The get_mount_identity() of the cluster or snapshot that stores `entry`, which has `path`. Empty if none does.
+  virtual std::string get_cluster_identity(const std::string& path, const TreeEntry& entry) = 0;
   // Omits the namespace "security", whose values depend on the content or on the system's policy.
   virtual Result<Xattrs> read_xattrs(const std::string& path) = 0;
   // False if the attributes of `entry` show that it has none.
   virtual bool may_have_xattrs(const TreeEntry& entry) const = 0;
   virtual Status check_write_access(const std::string& path) = 0;
 
-  virtual Result<std::unique_ptr<TreeFile>> create_open_file(const std::string& path, uint32_t mode) = 0;
-  virtual Result<TreeEntry> create_directory(const std::string& path, uint32_t mode) = 0;
+  virtual Result<std::unique_ptr<TreeFile>> create_open_file(const TargetPath& target, uint32_t mode) = 0;
+  virtual Result<OpenEntry> create_directory(const TargetPath& target, uint32_t mode) = 0;
   // Creates any other type of file, with the type, device and symlink target of `source`. `metadata` has no xattrs.
-  virtual Status create_file(const std::string& path, const Attributes& source, const FileMetadata& metadata,
+  virtual Status create_file(const TargetPath& target, const Attributes& source, const FileMetadata& metadata,
                              Buffer content) = 0;
   // Whether create_file() accepts a regular file. Its name and its content then appear together.
   virtual bool has_atomic_create() const = 0;
-  // `path` is no symlink. If the group cannot be set, the mode is restricted for the file's actual group.
-  virtual Status set_metadata(const std::string& path, const FileMetadata& metadata) = 0;
-  virtual Status link(const std::string& source, const std::string& target) = 0;
-  virtual Status rename(const std::string& source, const std::string& target) = 0;
-  // Like rename, but fails with make_symlink_replacement_error() if `target` is a regular file.
-  virtual Status rename_symlink(const std::string& source, const std::string& target) = 0;
-  virtual Status unlink(const std::string& path) = 0;
-  virtual Status remove_directory(const std::string& path) = 0;
+  // If the group cannot be set, these two restrict the mode for the actual group.
+  virtual Status set_directory_metadata(const TreeDirectory& directory, const FileMetadata& metadata) = 0;
+  // This and the next three fail with kUnexpectedFile rather than change another file than the given one. The check is
+  // atomic in the cluster. Linux has no such calls, so for a local file it directly precedes the change.
+  virtual Status set_file_metadata(const TargetPath& target, const FileIdentity& regular_file,
+                                   const FileMetadata& metadata) = 0;
+  virtual Status link(const TargetPath& source, const FileIdentity& identity, const TargetPath& target) = 0;
+  // Within one directory. kNoRegularFile gives make_symlink_replacement_error(), and kNoFile gives kExists.
+  virtual Status rename(const std::string& source_path, const TargetPath& target, const Replacement& replacement) = 0;
+  // A directory must be empty.
+  virtual Status remove_entry(const TargetPath& target, const FileIdentity& identity, bool is_directory) = 0;
+  // For a temporary file of this process. Also works after a rename of `target.directory`.
+  virtual Status unlink(const TargetPath& target) = 0;
+
+  // Make the earlier changes durable: the names and metadata of one directory, or everything on its file system.
+  virtual Status flush_directory(const std::string& path) = 0;
+  virtual Status flush_file_system(const TreeDirectory& directory) = 0;
 };
 
 std::unique_ptr<FileTree> make_local_tree();
@@ -132,6 +167,24 @@ inline Failure make_symlink_replacement_error() {
                     "--force or force=True replaces it");
 }
 
+inline Failure make_moved_directory_error() {
+  return make_error(ErrorCode::kBusy, "the target's directory was renamed or replaced during the copy");
+}
+
+inline Failure make_replaced_target_error() {
+  return make_error(ErrorCode::kUnexpectedFile, "another program has replaced the target meanwhile");
+}
+
+// ENOSPC for an extended attribute usually concerns the limit of one file, which must not end the whole copy.
+inline Error convert_xattr_error(Error error) {
+  if (error.code != ErrorCode::kNoSpace) return error;
+  return {ErrorCode::kTooLarge, "the target cannot store an extended attribute: " + describe_error(error)};
+}
+
+// Returns `path` up to and including its last slash.
+inline std::string get_parent_prefix(const std::string& path) { return path.substr(0, path.rfind('/') + 1); }
+inline std::string get_last_name(const std::string& path) { return path.substr(path.rfind('/') + 1); }
+
 // Whether a later change could get the same timestamp. Some file systems store only even seconds.
 inline bool is_recent_change(Timestamp change_time) {
   return std::chrono::system_clock::now().time_since_epoch() - 3s < Duration(change_time);
@@ -140,5 +193,7 @@ inline bool is_recent_change(Timestamp change_time) {
 // Reads `length` bytes at the descriptor's position, or fewer at the end of the input.
 Result<Buffer> read_descriptor(int descriptor, size_t length);
 Status write_descriptor(int descriptor, std::string_view data);
+// Network file systems write on the close of any duplicate of a descriptor, and report write errors only then.
+Status flush_descriptor(int descriptor);
 
 }  // namespace hlfs

@@ -8,21 +8,18 @@
 #include <atomic>
 #include <cerrno>
 #include <climits>
-#include <ranges>
+#include <mutex>
 
 #include "client/file_mode.h"
 #include "client/file_time.h"
+#include "client/mount_identity.h"
 #include "event_loop/file_descriptor.h"
+#include "event_loop/mount_info.h"
 #include "transfer/copy_metadata.h"
-#include "transfer/file_tree.h"
+#include "transfer/local_metadata.h"
 
 namespace hlfs {
 namespace {
-
-Status check_call(int64_t result, std::string_view call_name) {
-  if (result < 0) return make_system_error(errno, call_name);
-  return {};
-}
 
 class LocalFile final : public TreeFile {
  public:
@@ -42,12 +39,17 @@ class LocalFile final : public TreeFile {
     return result;
   }
   Status truncate(uint64_t size) override { return check_call(ftruncate(descriptor_.get_value(), size), "ftruncate"); }
-  Status close(const std::string& final_path) override {
-    if (struct stat status{}; lstat(final_path.c_str(), &status) == 0 || errno != ENOENT) {
-      HLFS_TRY(check_call(fsync(descriptor_.get_value()), "fsync"));
+  Result<Status> finish(const FileMetadata& metadata) override {
+    const int descriptor = descriptor_.get_value();
+    HLFS_TRY(flush_descriptor(descriptor));  // A later write would change the modification time.
+    const Status status = set_local_metadata(descriptor, metadata);
+    if (!status) {
+      FileMetadata without_xattrs = metadata;
+      without_xattrs.xattrs.clear();
+      HLFS_TRY(set_local_metadata(descriptor, without_xattrs));
     }
-    // Network file systems report write errors on the close of any duplicate.
-    return check_call(::close(dup(descriptor_.get_value())), "close");
+    HLFS_TRY(check_call(fsync(descriptor), "fsync"));
+    return Result<Status>(tl::in_place, status);
   }
 
  private:
@@ -59,9 +61,11 @@ Timestamp convert_time(statx_timestamp time) { return to_timestamp(timespec{time
 // Leaves out the target of a symlink. The parameters are those of statx.
 Result<TreeEntry> read_entry(int descriptor, const std::string& path, int flags) {
   struct statx status{};
-  HLFS_TRY(check_call(statx(descriptor, path.c_str(), flags, STATX_BASIC_STATS | STATX_BTIME, &status), "stat"));
+  constexpr unsigned kMask = STATX_BASIC_STATS | STATX_BTIME | STATX_MNT_ID;
+  HLFS_TRY(check_call(statx(descriptor, path.c_str(), flags, kMask, &status), "stat"));
   TreeEntry entry{.device_id = makedev(status.stx_dev_major, status.stx_dev_minor),
-                  .birth_time = convert_time(status.stx_btime)};
+                  .birth_time = convert_time(status.stx_btime),
+                  .mount_id = status.stx_mnt_id};
   Attributes& attributes = entry.attributes;
   attributes.set_file_id(status.stx_ino);
   attributes.set_type(get_file_type(status.stx_mode));
@@ -213,18 +217,94 @@ Result<std::vector<DirectoryEntry>> read_directory_snapshot(int descriptor) {
   return make_error(ErrorCode::kBusy, "the directory changed during each of {} listings", kAttemptCount);
 }
 
-Status set_times(const std::string& path, const std::optional<FileTimes>& times) {
-  if (!times) return {};
-  const timespec values[] = {to_timespec(times->access_time), to_timespec(times->modify_time)};
-  return check_call(utimensat(AT_FDCWD, path.c_str(), values, AT_SYMLINK_NOFOLLOW), "utimensat");
+// The parameters are those of statx. Omits the birth time, which the first change of a directory changes on overlayfs.
+Result<std::pair<uint64_t, uint64_t>> read_inode_key(int descriptor, const std::string& path, int flags) {
+  struct statx status{};
+  HLFS_TRY(check_call(statx(descriptor, path.c_str(), flags | AT_STATX_DONT_SYNC, STATX_INO, &status), "stat"));
+  return std::pair<uint64_t, uint64_t>(makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino);
 }
 
-Status set_owner(const std::string& path, const FileMetadata& metadata) {
-  return check_call(lchown(path.c_str(), metadata.user_id.value_or(-1), metadata.group_id.value_or(-1)), "chown");
+// Fails unless `directory` still has its path.
+Result<FileDescriptor> open_target_directory(const TreeDirectory& directory, int flags) {
+  FileDescriptor descriptor(open(directory.path.c_str(), flags | O_DIRECTORY | O_CLOEXEC));
+  HLFS_TRY(check_call(descriptor.get_value(), "open"));
+  std::pair expected_key(std::get<0>(directory.identity), std::get<1>(directory.identity));
+  if (directory.descriptor) {
+    HLFS_TRY_ASSIGN(expected_key, read_inode_key(directory.descriptor->get_value(), "", AT_EMPTY_PATH));
+  }
+  HLFS_TRY_ASSIGN(const auto key, read_inode_key(descriptor.get_value(), "", AT_EMPTY_PATH));
+  if (key != expected_key) return make_moved_directory_error();
+  return descriptor;
 }
+
+// The first two arguments of a call such as unlinkat.
+class TargetName {
+ public:
+  static Result<TargetName> resolve_path(const TargetPath& target) {
+    if (target.directory == nullptr) return TargetName(FileDescriptor(), target.path, false);
+    HLFS_TRY_ASSIGN(FileDescriptor descriptor, open_target_directory(*target.directory, O_PATH));
+    return TargetName(std::move(descriptor), get_last_name(target.path), target.directory->may_add_owner_access);
+  }
+
+  int get_directory() const { return directory_.is_open() ? directory_.get_value() : AT_FDCWD; }
+  const std::string& get_name() const { return name_; }
+
+  // Returns the result of `call(get_directory(), get_name())`. Each concurrent part of a sync can restore the mode.
+  template <class Call>
+  Result<int> change_directory(std::string_view call_name, Call call) const {
+    constexpr int kAttemptCount = 10;
+    for (int attempt_count = 1;; ++attempt_count) {
+      const int result = call(get_directory(), name_.c_str());
+      if (result >= 0) return result;
+      const int error_number = errno;
+      if (error_number != EACCES || !may_add_owner_access_ || attempt_count == kAttemptCount ||
+          !add_owner_access(get_directory())) {
+        return make_system_error(error_number, call_name);
+      }
+    }
+  }
+
+  Status check_identity(FileIdentity identity) const {
+    HLFS_TRY_ASSIGN(const TreeEntry entry, read_entry(get_directory(), name_, AT_SYMLINK_NOFOLLOW));
+    if (is_directory(entry.attributes)) std::get<2>(identity) = entry.birth_time;  // See read_inode_key.
+    return entry.get_identity() == identity ? Status() : make_replaced_target_error();
+  }
+
+  Status check_replacement(const Replacement& replacement) const {
+    using enum Replacement::Kind;
+    if (replacement.kind == kAnyFile) return {};
+    const Result<TreeEntry> entry = read_entry(get_directory(), name_, AT_SYMLINK_NOFOLLOW);
+    if (has_error(entry, ErrorCode::kNotFound)) return {};
+    HLFS_TRY(entry);
+    if (replacement.kind == kNoFile) return make_error(ErrorCode::kExists);
+    if (replacement.kind == kNoRegularFile) {
+      return is_regular_file(entry->attributes) ? make_symlink_replacement_error() : Status();
+    }
+    return entry->get_identity() == replacement.identity ? Status() : make_replaced_target_error();
+  }
+
+  // Fails unless `is_expected` accepts the file that has the name.
+  Status set_metadata(const FileMetadata& metadata, const std::function<bool(const TreeEntry&)>& is_expected) const {
+    const FileDescriptor file(openat(get_directory(), name_.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    HLFS_TRY(check_call(file.get_value(), "open"));
+    HLFS_TRY_ASSIGN(const TreeEntry entry, read_entry(file.get_value(), "", AT_EMPTY_PATH));
+    if (!is_expected(entry)) return make_replaced_target_error();
+    return set_local_metadata(file.get_value(), metadata);
+  }
+
+ private:
+  TargetName(FileDescriptor directory, std::string name, bool may_add_owner_access)
+      : directory_(std::move(directory)), name_(std::move(name)), may_add_owner_access_(may_add_owner_access) {}
+
+  FileDescriptor directory_;
+  std::string name_;
+  bool may_add_owner_access_;
+};
 
 class LocalTree final : public FileTree {
  public:
+  bool is_local() const override { return true; }
+
   Result<TreeEntry> get_entry(const std::string& path, FinalSymlink symlink) override {
     return get_entry_at(AT_FDCWD, path, symlink);
   }
@@ -272,6 +352,16 @@ class LocalTree final : public FileTree {
 
   uint64_t get_inode_number(const TreeEntry& entry) const override { return entry.attributes.file_id(); }
 
+  std::string get_cluster_identity(const std::string& path, const TreeEntry& entry) override {
+    const std::lock_guard lock(mutex_);
+    const std::pair key(entry.mount_id, entry.device_id);
+    if (const auto found = cluster_identities_.find(key); found != cluster_identities_.end()) return found->second;
+    if (!read_mount_info()[entry.mount_id].is_hlfs()) return cluster_identities_[key] = "";
+    const auto read = is_symlink(entry.attributes) ? lgetxattr : getxattr;
+    const Result<std::string> identity = read_xattr_bytes(std::bind_front(read, path.c_str(), kMountIdentityXattr));
+    return identity && !identity->empty() ? cluster_identities_[key] = *identity : "";
+  }
+
   Result<Xattrs> read_xattrs(const std::string& path) override {
     HLFS_TRY_ASSIGN(const std::string names, read_xattr_bytes(std::bind_front(listxattr, path.c_str())));
     Xattrs xattrs;
@@ -290,63 +380,110 @@ class LocalTree final : public FileTree {
     return check_call(faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS), "access");
   }
 
-  Result<std::unique_ptr<TreeFile>> create_open_file(const std::string& path, uint32_t mode) override {
-    FileDescriptor descriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
-    HLFS_TRY(check_call(descriptor.get_value(), "open"));
-    return std::make_unique<LocalFile>(std::move(descriptor));
+  Result<std::unique_ptr<TreeFile>> create_open_file(const TargetPath& target, uint32_t mode) override {
+    HLFS_TRY_ASSIGN(const TargetName name, TargetName::resolve_path(target));
+    HLFS_TRY_ASSIGN(const int descriptor, name.change_directory("open", [&](int directory, const char* path) {
+      return openat(directory, path, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
+    }));
+    return std::make_unique<LocalFile>(FileDescriptor(descriptor));
   }
 
   bool has_atomic_create() const override { return false; }
 
-  Result<TreeEntry> create_directory(const std::string& path, uint32_t mode) override {
-    HLFS_TRY(check_call(mkdir(path.c_str(), mode), "mkdir"));
-    return get_entry(path, FinalSymlink::kNoFollow);
+  Result<OpenEntry> create_directory(const TargetPath& target, uint32_t mode) override {
+    HLFS_TRY_ASSIGN(const TargetName name, TargetName::resolve_path(target));
+    HLFS_TRY(name.change_directory("mkdir",
+                                   [&](int directory, const char* path) { return mkdirat(directory, path, mode); }));
+    HLFS_TRY_ASSIGN(OpenEntry entry, open_entry_at(name.get_directory(), name.get_name(), FinalSymlink::kNoFollow));
+    if (!is_directory(entry.attributes)) return make_replaced_target_error();
+    return entry;
   }
 
-  Status create_file(const std::string& path, const Attributes& source, const FileMetadata& metadata,
+  Status create_file(const TargetPath& target, const Attributes& source, const FileMetadata& metadata,
                      Buffer /*content*/) override {
+    HLFS_TRY_ASSIGN(const TargetName name, TargetName::resolve_path(target));
     if (is_symlink(source)) {
-      HLFS_TRY(check_call(symlink(source.symlink_target().c_str(), path.c_str()), "symlink"));
-      if (metadata.requires_owner) HLFS_TRY(set_owner(path, metadata));
-      return set_times(path, metadata.times);
+      HLFS_TRY(name.change_directory("symlink", std::bind_front(symlinkat, source.symlink_target().c_str())));
+      return set_symlink_metadata(name.get_directory(), name.get_name(), metadata);
     }
-    HLFS_TRY(check_call(mknod(path.c_str(), get_full_mode(source) & S_IFMT, source.device()), "mknod"));
-    return set_metadata(path, metadata);
+    HLFS_TRY(name.change_directory("mknod", [&](int directory, const char* path) {
+      return mknodat(directory, path, get_full_mode(source) & S_IFMT, source.device());
+    }));
+    return name.set_metadata(metadata,
+                             [&](const TreeEntry& entry) { return entry.attributes.type() == source.type(); });
   }
 
-  Status set_metadata(const std::string& path, const FileMetadata& metadata) override {
-    uint32_t mode = metadata.mode;
-    if (const Status status = metadata.group_id ? set_owner(path, metadata) : Status(); !status) {
-      if (metadata.requires_owner) return Failure(status.error());
-      if (lchown(path.c_str(), -1, *metadata.group_id) != 0) mode = restrict_mode_for_any_group(mode);
-    }
-    for (const std::string& name : metadata.removed_xattr_names) {
-      if (removexattr(path.c_str(), name.c_str()) != 0 && errno != ENODATA)
-        return make_system_error(errno, "removexattr");
-    }
-    // "user" precedes "system", whose ACL can remove the permission to write.
-    for (const auto& [name, value] : metadata.xattrs | std::views::reverse) {
-      HLFS_TRY(check_call(setxattr(path.c_str(), name.c_str(), value.data(), value.size(), 0), "setxattr"));
-    }
-    HLFS_TRY(check_call(chmod(path.c_str(), mode), "chmod"));
-    return set_times(path, metadata.times);
+  Status set_directory_metadata(const TreeDirectory& directory, const FileMetadata& metadata) override {
+    Result<FileDescriptor> descriptor = open_target_directory(directory, O_RDONLY);
+    if (has_error(descriptor, ErrorCode::kAccessDenied)) descriptor = open_target_directory(directory, O_PATH);
+    if (!descriptor) return Failure(descriptor.error());
+    return set_local_metadata(descriptor->get_value(), metadata);
   }
 
-  Status link(const std::string& source, const std::string& target) override {
-    return check_call(::link(source.c_str(), target.c_str()), "link");
+  Status set_file_metadata(const TargetPath& target, const FileIdentity& regular_file,
+                           const FileMetadata& metadata) override {
+    HLFS_TRY_ASSIGN(const TargetName name, TargetName::resolve_path(target));
+    return name.set_metadata(metadata, [&](const TreeEntry& entry) {
+      return is_regular_file(entry.attributes) && entry.get_identity() == regular_file;
+    });
   }
-  Status rename(const std::string& source, const std::string& target) override {
-    return check_call(::rename(source.c_str(), target.c_str()), "rename");
+
+  Status link(const TargetPath& source, const FileIdentity& identity, const TargetPath& target) override {
+    HLFS_TRY_ASSIGN(const TargetName source_name, TargetName::resolve_path(source));
+    HLFS_TRY_ASSIGN(const TargetName name, TargetName::resolve_path(target));
+    HLFS_TRY(source_name.check_identity(identity));
+    HLFS_TRY(name.change_directory("link", [&](int directory, const char* path) {
+      return linkat(source_name.get_directory(), source_name.get_name().c_str(), directory, path, 0);
+    }));
+    return {};
   }
-  // Linux has no conditional rename, so this check is not atomic.
-  Status rename_symlink(const std::string& source, const std::string& target) override {
-    const Result<TreeEntry> replaced = get_entry(target, FinalSymlink::kNoFollow);
-    if (!has_error(replaced, ErrorCode::kNotFound)) HLFS_TRY(replaced);
-    if (replaced && is_regular_file(replaced->attributes)) return make_symlink_replacement_error();
-    return rename(source, target);
+
+  Status rename(const std::string& source_path, const TargetPath& target, const Replacement& replacement) override {
+    HLFS_TRY_ASSIGN(const TargetName name, TargetName::resolve_path(target));
+    const std::string source_name = target.directory == nullptr ? source_path : get_last_name(source_path);
+    HLFS_TRY(name.check_replacement(replacement));
+    HLFS_TRY(name.change_directory("rename", [&](int directory, const char* path) {
+      return renameat(directory, source_name.c_str(), directory, path);
+    }));
+    return {};
   }
-  Status unlink(const std::string& path) override { return check_call(::unlink(path.c_str()), "unlink"); }
-  Status remove_directory(const std::string& path) override { return check_call(rmdir(path.c_str()), "rmdir"); }
+
+  Status remove_entry(const TargetPath& target, const FileIdentity& identity, bool is_directory) override {
+    HLFS_TRY_ASSIGN(const TargetName name, TargetName::resolve_path(target));
+    HLFS_TRY(name.check_identity(identity));
+    HLFS_TRY(name.change_directory(is_directory ? "rmdir" : "unlink", [&](int directory, const char* path) {
+      return unlinkat(directory, path, is_directory ? AT_REMOVEDIR : 0);
+    }));
+    return {};
+  }
+
+  Status unlink(const TargetPath& target) override {
+    const bool has_descriptor = target.directory != nullptr && target.directory->descriptor;
+    if (has_descriptor &&
+        unlinkat(target.directory->descriptor->get_value(), get_last_name(target.path).c_str(), 0) == 0)
+      return {};
+    HLFS_TRY_ASSIGN(const TargetName name, TargetName::resolve_path(target));
+    HLFS_TRY(
+        name.change_directory("unlink", [](int directory, const char* path) { return unlinkat(directory, path, 0); }));
+    return {};
+  }
+
+  // A directory that this user cannot read, or whose file system has no such call, cannot be flushed.
+  Status flush_directory(const std::string& path) override {
+    const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (!descriptor.is_open()) return errno == EACCES ? Status() : make_system_error(errno, "open");
+    return fsync(descriptor.get_value()) == 0 || errno == EINVAL ? Status() : make_system_error(errno, "fsync");
+  }
+
+  Status flush_file_system(const TreeDirectory& directory) override {
+    if (directory.descriptor) return check_call(syncfs(directory.descriptor->get_value()), "syncfs");
+    HLFS_TRY_ASSIGN(const FileDescriptor descriptor, open_target_directory(directory, O_RDONLY));
+    return check_call(syncfs(descriptor.get_value()), "syncfs");
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::pair<uint64_t, uint64_t>, std::string> cluster_identities_;  // By mount and device.
 };
 
 }  // namespace
@@ -366,6 +503,8 @@ Result<Buffer> read_descriptor(int descriptor, size_t length) {
   const std::string_view view(bytes.get(), size);
   return Buffer(std::move(bytes), view);
 }
+
+Status flush_descriptor(int descriptor) { return check_call(close(dup(descriptor)), "close"); }
 
 Status write_descriptor(int descriptor, std::string_view data) {
   while (!data.empty()) {

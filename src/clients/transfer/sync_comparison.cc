@@ -2,8 +2,15 @@
 
 namespace hlfs {
 
+bool has_modify_time(const Attributes& target, Timestamp modify_time) {
+  // The change time, which no program can set, shows that a file system stores only seconds.
+  return target.modify_time() == modify_time ||
+         (Duration(target.change_time()) % 1s == 0s &&
+          Duration(target.modify_time()) == std::chrono::floor<std::chrono::seconds>(Duration(modify_time)));
+}
+
 bool seems_unchanged(const Attributes& source, const Attributes& target) {
-  return source.type() == target.type() && source.modify_time() == target.modify_time() &&
+  return source.type() == target.type() && has_modify_time(target, source.modify_time()) &&
          source.symlink_target() == target.symlink_target() && source.device() == target.device() &&
          (!is_regular_file(source) || source.size() == target.size());
 }
@@ -19,6 +26,7 @@ FileMetadata make_expected_metadata(Attributes source, const Xattrs& source_xatt
 }
 
 bool select_metadata_changes(FileMetadata& expected, const Attributes& target, Xattrs target_xattrs) {
+  const bool has_acl = contains_acl(target_xattrs);
   remove_unsupported_xattrs(target_xattrs);
   for (const auto& [name, value] : target_xattrs) {
     const auto found = expected.xattrs.find(name);
@@ -31,10 +39,10 @@ bool select_metadata_changes(FileMetadata& expected, const Attributes& target, X
   // Linux has no mode for a symlink, and only root's copy sets its group.
   const bool has_group = expected.group_id.value_or(target.group_id()) == target.group_id() ||
                          (is_symlink(target) && !expected.requires_owner);
-  return !expected.xattrs.empty() || !expected.removed_xattr_names.empty() || !has_group ||
+  return has_acl || !expected.xattrs.empty() || !expected.removed_xattr_names.empty() || !has_group ||
          expected.user_id.value_or(target.user_id()) != target.user_id() ||
          (expected.mode != target.mode() && !is_symlink(target)) ||
-         (expected.times && expected.times->modify_time != target.modify_time());
+         (expected.times && !has_modify_time(target, expected.times->modify_time));
 }
 
 }  // namespace hlfs

@@ -5,6 +5,9 @@
 
 namespace hlfs {
 
+// Whether `target` has the time `modify_time`, as exactly as its file system can store it.
+bool has_modify_time(const Attributes& target, Timestamp modify_time);
+
 // Whether the type, and the size and modification time or the symlink's text, are equal. Not for directories.
 bool seems_unchanged(const Attributes& source, const Attributes& target);
 

@@ -48,7 +48,7 @@ class TreeCopier {
         std::ranges::any_of(operands_, [](const CopyPaths& paths) { return paths.target.ends_with("/."); });
     const size_t batch_size = may_overlap ? 1 : operands_.size();
     for (size_t index = 0; index < operands_.size(); index += batch_size) copy_operands(index, index + batch_size);
-    return status_;
+    return status_ && progress_.is_canceled ? make_error(ErrorCode::kCanceled) : status_;
   }
 
  private:
@@ -58,6 +58,7 @@ class TreeCopier {
   };
 
   struct TargetDirectory {
+    TreeDirectory handle;
     TreeEntry entry;
     bool is_created;
   };
@@ -183,8 +184,18 @@ class TreeCopier {
     std::unique_lock exclusive_lock(replacement_mutex_, std::defer_lock);
     is_replacement ? exclusive_lock.lock() : shared_lock.lock();
     if (!options_.is_recursive && entry.file) return files_.copy_operand(entry, paths);  // A match of a pattern.
-    if (!parent.target) return files_.copy_entry(entry, paths, nullptr, false);
-    return files_.copy_entry(entry, paths, &parent.target->entry.attributes, parent.target->is_created);
+    if (!parent.target) return files_.copy_entry(entry, paths, {});
+    return files_.copy_entry(entry, paths,
+                             {make_target_path(paths.target, &parent).directory, &parent.target->entry.attributes,
+                              parent.target->is_created});
+  }
+
+  // CopyOptions::select_entries can name a target in any directory.
+  static TargetPath make_target_path(const std::string& path, const Visit* parent) {
+    if (parent == nullptr || !parent->target) return {path};
+    const TreeDirectory& directory = parent->target->handle;
+    const std::string prefix = get_parent_prefix(path);
+    return {path, prefix == directory.path || prefix == directory.path + "/" ? &directory : nullptr};
   }
 
   // The name has been replaced, or its two ids always differ, as those of a mount point and on overlayfs.
@@ -299,21 +310,43 @@ class TreeCopier {
     std::optional<TargetDirectory> target_directory;
     std::optional<FileMetadata> metadata;
     if (!paths.is_only_traversed) {
-      HLFS_TRY_ASSIGN(const TargetDirectory target, ensure_directory(paths.target, attributes));
-      target_directory = target;
+      const TargetPath target_path = make_target_path(paths.target, parent.get());
+      HLFS_TRY_ASSIGN(TargetDirectory target, ensure_directory(target_path, attributes));
       if (target.is_created || options_.metadata_rule == MetadataRule::kPreserve) {
         metadata = make_directory_metadata(attributes, get_inherited_group(target.entry.attributes));
+        HLFS_TRY(restrict_directory(target, *metadata));
+        target.handle.may_add_owner_access = true;
       }
+      if (target.is_created && target_path.directory == nullptr) {
+        HLFS_TRY(target_.flush_directory(paths.target + "/.."));
+      }
+      target_directory = target;
       if (listed.parent == nullptr || listed.parent->paths.is_only_traversed) {
         const std::lock_guard lock(mutex_);
         target_roots_.emplace(target_.get_inode_number(target.entry), TargetRoot{paths.target, target.entry});
       }
     }
+    std::optional<TreeDirectory> handle;
+    if (target_directory) handle = target_directory->handle;
     return std::make_shared<const Visit>(directory, change_time, std::move(target_directory),
-                                         ScopeGuard([this, &paths, metadata, parent = std::move(parent)] {
-                                           if (metadata && !is_stopped())
-                                             record_status(paths, target_.set_metadata(paths.target, *metadata));
+                                         ScopeGuard([this, &paths, handle, metadata, parent = std::move(parent)] {
+                                           if (handle && !is_stopped())
+                                             record_status(paths, finish_directory(*handle, metadata));
                                          }));
+  }
+
+  // Before `target` receives files, takes away each permission that `metadata` lacks.
+  Status restrict_directory(const TargetDirectory& target, const FileMetadata& metadata) {
+    const Result<Xattrs> xattrs = target_.is_local() ? target_.read_xattrs(target.handle.path) : Xattrs();
+    const bool has_acl = !xattrs || contains_acl(*xattrs);
+    if (target.is_created && !has_acl) return {};  // ensure_directory has chosen its mode.
+    const std::optional<FileMetadata> interim = make_interim_metadata(metadata, target.entry.attributes, has_acl);
+    return interim ? target_.set_directory_metadata(target.handle, *interim) : Status();
+  }
+
+  Status finish_directory(const TreeDirectory& directory, const std::optional<FileMetadata>& metadata) {
+    if (metadata) HLFS_TRY(target_.set_directory_metadata(directory, *metadata));
+    return target_.flush_directory(directory.path);
   }
 
   FileMetadata make_directory_metadata(const Attributes& source, std::optional<uint32_t> inherited_group_id) const {
@@ -322,16 +355,20 @@ class TreeCopier {
 
   // Never descends through a symlink, which could lead out of the target tree. A new directory has S_ISGID only if it
   // has inherited that.
-  Result<TargetDirectory> ensure_directory(const std::string& path, const Attributes& source) {
+  Result<TargetDirectory> ensure_directory(const TargetPath& target, const Attributes& source) {
     const FileMetadata metadata = make_directory_metadata(source, std::nullopt);
     const uint32_t mode = metadata.group_id ? restrict_mode_for_any_group(metadata.mode) : metadata.mode;
-    Result<TreeEntry> created = target_.create_directory(path, (mode | S_IRWXU) & ~S_ISGID);
-    if (created) return TargetDirectory{std::move(*created), true};
-    if (!has_error(created, ErrorCode::kExists)) return Failure(created.error());
-    HLFS_TRY_ASSIGN(TreeEntry existing, target_.get_entry(path, FinalSymlink::kNoFollow));
-    HLFS_TRY(files_.check_replaced_symlink(source, existing.attributes));
-    if (!is_directory(existing.attributes)) return make_error(ErrorCode::kNotDirectory);
-    return TargetDirectory{std::move(existing), false};
+    Result<OpenEntry> entry = target_.create_directory(target, (mode | S_IRWXU) & ~S_ISGID);
+    const bool is_created = entry.has_value();
+    if (has_error(entry, ErrorCode::kExists)) {
+      entry = target.directory == nullptr
+                  ? target_.open_entry(target.path, FinalSymlink::kNoFollow)
+                  : target_.open_child(*target.directory, get_last_name(target.path), FinalSymlink::kNoFollow);
+    }
+    if (!entry) return Failure(entry.error());
+    HLFS_TRY(files_.check_replaced_symlink(source, entry->attributes));
+    if (!is_directory(entry->attributes)) return make_error(ErrorCode::kNotDirectory);
+    return TargetDirectory{make_directory_handle(target.path, *entry), *entry, is_created};
   }
 
   FileTree& source_;

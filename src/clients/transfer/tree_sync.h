@@ -24,7 +24,8 @@ struct SyncOptions {
 };
 
 // Makes the directory `paths.target`, whose parent must exist, match `paths.source`. Holds the listings of the
-// unfinished directories, and a path for each file of which it has met only some names.
+// unfinished directories, the entries that it will delete, and the names of each file of which it has met only some.
+// The target is durable when it returns without an error.
 //
 // Continues after an error, unless the target is full or the cluster is unavailable. Returns the first error. Fails
 // with kBusy at the end if a directory of the source has changed, or a file during its copy.

@@ -16,6 +16,11 @@ inline std::string join_path(const std::string& directory, const std::string& na
   return directory + (directory.ends_with('/') ? "" : "/") + name;
 }
 
+// `path` is `root`, or a result of join_path on it.
+inline std::string get_relative_path(const std::string& root, const std::string& path) {
+  return path.substr(std::min(path.size(), join_path(root, "").size()));
+}
+
 // Both are called from any thread.
 struct TreeVisitor {
   // `entry` was read before `children`. It may add jobs to the pool.

@@ -146,4 +146,4 @@ def test_get_synchronizes_a_file_before_it_replaces_one(shared_cluster, filesyst
     tracer = ["strace", "--follow-forks", "--output", tmp_path / "trace", "--trace=fsync,/^rename"]
     subprocess.run([*tracer, HLFS_BINARY, "--config", shared_cluster.client_config, "get", tmp_path / "file", tmp_path],
                    check=True, timeout=120)
-    assert re.findall(r"(fsync|rename)\w*\(", (tmp_path / "trace").read_text()) == ["fsync", "rename"]
+    assert re.findall(r"(fsync|rename)\w*\(", (tmp_path / "trace").read_text()) == ["fsync", "rename", "fsync"]

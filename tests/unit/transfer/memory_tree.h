@@ -83,42 +83,53 @@ class MemoryTree final : public FileTree {
   }
   bool has_atomic_create() const override { return true; }
 
-  Result<TreeEntry> create_directory(const std::string& path, uint32_t /*mode*/) override {
-    HLFS_TRY(add_name(path, add_inode(proto::FILE_TYPE_DIRECTORY, "")));
-    return get_entry(path, FinalSymlink::kNoFollow);
+  bool is_local() const override { return false; }
+  std::string get_cluster_identity(const std::string& /*path*/, const TreeEntry& /*entry*/) override { return {}; }
+
+  Result<OpenEntry> create_directory(const TargetPath& target, uint32_t /*mode*/) override {
+    HLFS_TRY(add_name(target.path, add_inode(proto::FILE_TYPE_DIRECTORY, "")));
+    return open_entry(target.path, FinalSymlink::kNoFollow);
   }
-  Status create_file(const std::string& path, const Attributes& source, const FileMetadata& /*metadata*/,
+  Status create_file(const TargetPath& target, const Attributes& source, const FileMetadata& /*metadata*/,
                      Buffer content) override {
-    return add_name(path, add_inode(source.type(), std::string(content.get_view())));
+    return add_name(target.path, add_inode(source.type(), std::string(content.get_view())));
   }
-  Status link(const std::string& source, const std::string& target) override {
-    HLFS_TRY_ASSIGN(const TreeEntry entry, get_entry(source, FinalSymlink::kNoFollow));
-    return add_name(target, get_file_id(entry.attributes));
+  Status link(const TargetPath& /*source*/, const FileIdentity& identity, const TargetPath& target) override {
+    return add_name(target.path, FileId(std::get<1>(identity)));
   }
-  Status rename(const std::string& source, const std::string& target) override {
-    HLFS_TRY_ASSIGN(const TreeEntry entry, get_entry(source, FinalSymlink::kNoFollow));
-    HLFS_TRY_ASSIGN(const EntryName name, resolve_parent(target));
+  Status rename(const std::string& source_path, const TargetPath& target, const Replacement& /*replacement*/) override {
+    HLFS_TRY_ASSIGN(const TreeEntry entry, get_entry(source_path, FinalSymlink::kNoFollow));
+    HLFS_TRY_ASSIGN(const EntryName name, resolve_parent(target.path));
     set_entry(name, get_file_id(entry.attributes));
-    return unlink(source);
+    return unlink({source_path});
   }
-  Status unlink(const std::string& path) override {
-    return resolve_parent(path).map([&](const EntryName& name) { set_entry(name, std::nullopt); });
+  Status unlink(const TargetPath& target) override {
+    return resolve_parent(target.path).map([&](const EntryName& name) { set_entry(name, std::nullopt); });
   }
-  Status set_metadata(const std::string& /*path*/, const FileMetadata& /*metadata*/) override { return {}; }
+  Status set_directory_metadata(const TreeDirectory& /*directory*/, const FileMetadata& /*metadata*/) override {
+    return {};
+  }
+  Status flush_directory(const std::string& /*path*/) override { return {}; }
 
   std::vector<Result<TreeEntry>> get_child_entries(const TreeDirectory& /*directory*/,
                                                    std::span<const std::string> names) override {
     return {names.size(), refuse_call()};
   }
   bool may_have_xattrs(const TreeEntry& /*entry*/) const override { return false; }
-  Status remove_directory(const std::string& /*path*/) override { return refuse_call(); }
+  Status remove_entry(const TargetPath& /*target*/, const FileIdentity& /*identity*/, bool /*is_directory*/) override {
+    return refuse_call();
+  }
+  Status flush_file_system(const TreeDirectory& /*directory*/) override { return refuse_call(); }
   Result<FileDescriptor> open_stream(const std::string& /*path*/) override { return refuse_call(); }
   Result<Xattrs> read_xattrs(const std::string& /*path*/) override { return refuse_call(); }
   Status check_write_access(const std::string& /*path*/) override { return refuse_call(); }
-  Result<std::unique_ptr<TreeFile>> create_open_file(const std::string& /*path*/, uint32_t /*mode*/) override {
+  Result<std::unique_ptr<TreeFile>> create_open_file(const TargetPath& /*target*/, uint32_t /*mode*/) override {
     return refuse_call();
   }
-  Status rename_symlink(const std::string& /*source*/, const std::string& /*target*/) override { return refuse_call(); }
+  Status set_file_metadata(const TargetPath& /*target*/, const FileIdentity& /*regular_file*/,
+                           const FileMetadata& /*metadata*/) override {
+    return refuse_call();
+  }
 
  private:
   class File final : public TreeFile {
@@ -129,7 +140,7 @@ class MemoryTree final : public FileTree {
     Status write(uint64_t /*offset*/, Buffer /*data*/) override { return refuse_call(); }
     Result<uint64_t> seek(uint64_t /*offset*/, SeekTarget /*target*/) override { return refuse_call(); }
     Status truncate(uint64_t /*size*/) override { return refuse_call(); }
-    Status close(const std::string& /*final_path*/) override { return refuse_call(); }
+    Result<Status> finish(const FileMetadata& /*metadata*/) override { return refuse_call(); }
 
    private:
     std::string content_;

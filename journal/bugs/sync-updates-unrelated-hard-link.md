@@ -1,0 +1,10 @@
+# `sync` gave a private file the mode and owner of a former link
+
+Status: fixed
+
+- **Found by:** a tester model.
+- **Symptom:** An unchanged file of mode 600 got mode 664 and another owner.
+- **Cause:** Equal link counts were taken for equal names.
+- **Fix:** A target is updated in place only if all its names belong to that source file, and two source files never keep one target.
+- **Test:** `test_sync_comparison.py::test_sync_gives_no_file_the_metadata_of_a_former_link`, `test_sync_comparison.py::test_sync_updates_a_linked_file_in_place_only_if_it_has_no_other_name`, `test_sync_model.py`.
+- **Cost:** Such a file is copied again.

@@ -1,0 +1,334 @@
+#include "transfer/sync_files.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "transfer/sync_comparison.h"
+
+namespace hlfs {
+namespace {
+
+using State = LinkCandidate::State;
+
+Result<FileMetadata> read_copied_metadata(FileTree& tree, const std::string& path, const TreeEntry& source) {
+  HLFS_TRY_ASSIGN(const Xattrs xattrs, read_archived_xattrs(tree, path, source));
+  return make_expected_metadata(source.attributes, xattrs);
+}
+
+}  // namespace
+
+Result<FileMetadata> read_expected_metadata(SyncRun& run, const std::string& path, const TreeEntry& source) {
+  HLFS_TRY_ASSIGN(Xattrs xattrs, read_archived_xattrs(run.source, path, source));
+  FileMetadata metadata = make_expected_metadata(source.attributes, xattrs);
+  if (remove_unsupported_xattrs(xattrs) && run.options.on_unsupported_xattr) run.options.on_unsupported_xattr(path);
+  return metadata;
+}
+
+// ---- The walk ----
+
+void FileSynchronizer::add_new_file(SyncName name) {
+  run_.add_job(std::move(name), std::bind_front(&FileSynchronizer::copy_new_file, this));
+}
+
+void FileSynchronizer::add_common_files(const SyncVisitPointer& parent, std::vector<std::string> names) {
+  for (auto begin = names.begin(); begin != names.end();) {
+    const auto end = begin + std::min<ptrdiff_t>(kLookupBatchSize, names.end() - begin);
+    run_.pool.add_job([this, parent, batch = std::vector(std::move_iterator(begin), std::move_iterator(end))] {
+      compare_files(parent, batch);
+    });
+    begin = end;
+  }
+}
+
+Status FileSynchronizer::copy_new_file(const SyncName& name) {
+  HLFS_TRY_ASSIGN(const OpenEntry source, open_source_file(name));
+  HLFS_TRY(read_expected_metadata(run_, name.make_paths().source, source));  // Reports an ACL.
+  if (source.attributes.link_count() <= 1) return copy_file(name, source, std::nullopt);
+  add_name(name, source, nullptr, false);
+  return {};
+}
+
+void FileSynchronizer::compare_files(const SyncVisitPointer& parent, const std::vector<std::string>& names) {
+  if (run_.is_stopped()) return;
+  const auto sources = run_.source.get_child_entries(parent->source, names);
+  const auto targets = run_.target.get_child_entries(parent->target, names);
+  for (size_t index = 0; index < names.size() && !run_.is_stopped(); ++index) {
+    const SyncName name{parent, names[index]};
+    if (const Status status = compare_file(name, sources[index], targets[index]); !status) {
+      run_.record_status(name.make_paths(), status);
+    }
+  }
+}
+
+Status FileSynchronizer::compare_file(const SyncName& name, const Result<TreeEntry>& source,
+                                      const Result<TreeEntry>& target) {
+  HLFS_TRY(source);
+  if (is_directory(source->attributes)) return make_error(ErrorCode::kBusy, "the source changed its type");
+  if (is_missing(target)) {
+    add_new_file(name);
+    return {};
+  }
+  HLFS_TRY(target);
+  // A symlink may lead to the file that it would replace.
+  if (is_directory(target->attributes) || (is_symlink(source->attributes) && is_regular_file(target->attributes))) {
+    run_.add_job(name, [this, source = *source, target = *target](const SyncName& job_name) {
+      return replace_other_type(job_name, source, target);
+    });
+    return {};
+  }
+  HLFS_TRY_ASSIGN(const bool is_current, is_known_current(name, *source, *target));
+  if (is_current && source->attributes.link_count() <= 1 && target->attributes.link_count() <= 1) {
+    run_.record_action(SyncAction::kKeep, name.make_target_path().path);
+  } else {
+    add_name(name, *source, &*target, is_current);
+  }
+  return {};
+}
+
+Status FileSynchronizer::replace_other_type(const SyncName& name, const TreeEntry& source, const TreeEntry& target) {
+  HLFS_TRY(remover_.check_replacement(name, source, target));
+  HLFS_TRY(read_expected_metadata(run_, name.make_paths().source, source));  // Reports an ACL.
+  if (is_directory(target.attributes)) HLFS_TRY(remover_.remove_tree(name, target));
+  add_name(name, source, is_directory(target.attributes) ? nullptr : &target, false);
+  return {};
+}
+
+// Decides the usual case of an unchanged file without opening it.
+Result<bool> FileSynchronizer::is_known_current(const SyncName& name, const TreeEntry& source,
+                                                const TreeEntry& target) {
+  const CopyPaths paths = name.make_paths();
+  HLFS_TRY_ASSIGN(FileMetadata metadata, read_expected_metadata(run_, paths.source, source));
+  if (!seems_unchanged(source.attributes, target.attributes)) return false;
+  if (is_regular_file(source.attributes)) {
+    if (run_.options.compares_content || may_differ_in_content(*name.parent, source, target)) return false;
+  } else if (!is_symlink(source.attributes)) {
+    return false;  // Only OpenEntry has the effect of its ACL.
+  }
+  HLFS_TRY_ASSIGN(Xattrs target_xattrs, read_archived_xattrs(run_.target, paths.target, target));
+  return !select_metadata_changes(metadata, target.attributes, std::move(target_xattrs));
+}
+
+// Whether one tree is a snapshot of the cluster that has the other.
+bool FileSynchronizer::is_revert() const {
+  const auto get_creation_id = [](std::string_view identity) { return identity.substr(0, identity.find('@')); };
+  return run_.source_cluster != run_.target_cluster &&
+         get_creation_id(run_.source_cluster) == get_creation_id(run_.target_cluster);
+}
+
+// For regular files of equal size and modification time. A write in the same tick of the clock, and a rename of another
+// file to this name, leave only the source's change time later than the copy.
+bool FileSynchronizer::may_differ_in_content(const SyncVisit& parent, const TreeEntry& source,
+                                             const TreeEntry& target) const {
+  if (source.attributes.size() == 0) return false;
+  Timestamp change_time = source.attributes.change_time();
+  if (is_revert()) {
+    return run_.source.get_inode_number(source) != run_.target.get_inode_number(target) ||
+           change_time != target.attributes.change_time();
+  }
+  // A chmod can resemble a directory's rename, and must not make the sync read a whole archive.
+  if (source.attributes.size() <= kTransferBlockBytes) change_time = std::max(change_time, parent.rename_time);
+  return Duration(change_time) >=
+         Duration(target.attributes.change_time()) - run_.source.get_time_granularity(change_time);
+}
+
+// ---- Groups of names ----
+
+void FileSynchronizer::add_name(const SyncName& name, const TreeEntry& source, const TreeEntry* target,
+                                bool is_current) {
+  LinkCandidate candidate{.state = State::kRejected, .names = {name}};
+  if (target != nullptr) {
+    candidate.identity = target->get_identity();
+    candidate.link_count = target->attributes.link_count();
+    candidate.is_source_inode =
+        is_revert() && run_.source.get_inode_number(source) == run_.target.get_inode_number(*target);
+    if (seems_unchanged(source.attributes, target->attributes)) {
+      candidate.state = is_current ? State::kUsable : State::kUnknown;
+    }
+  }
+  std::optional<LinkGroup> group = groups_.add_name(source, std::move(candidate));
+  if (!group) return;
+  run_.pool.add_job([this, group = std::make_shared<LinkGroup>(std::move(*group))] {
+    select_candidate(*group);
+    apply_group(std::move(*group));
+  });
+}
+
+// No file changes until all groups are decided, because that would change the times and link counts of candidates.
+void FileSynchronizer::finish_link_groups() {
+  std::vector<LinkGroup> groups = groups_.take_groups();
+  std::vector<size_t> indexes(groups.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  while (!indexes.empty()) {
+    for (const size_t index : indexes) run_.pool.add_job([this, &group = groups[index]] { select_candidate(group); });
+    run_.pool.finish_jobs();
+    if (run_.is_stopped()) return;
+    indexes = reject_duplicate_candidates(groups);
+  }
+  for (LinkGroup& group : groups) run_.pool.add_job([this, &group] { apply_group(std::move(group)); });
+  run_.pool.finish_jobs();
+}
+
+// Leaves a usable candidate first, or none. After an error, the group has no names.
+void FileSynchronizer::select_candidate(LinkGroup& group) {
+  for (LinkCandidate& candidate : group.candidates) {
+    if (run_.is_stopped()) return;
+    if (candidate.state == State::kUnknown) {
+      const Result<bool> is_usable = examine_candidate(group.source_identity, candidate);
+      if (!is_usable) {
+        run_.record_status(candidate.names.front().make_paths(), Failure(is_usable.error()));
+        group.candidates.clear();
+        return;
+      }
+      candidate.state = *is_usable ? State::kUsable : State::kRejected;
+    }
+    if (candidate.state == State::kUsable) return;
+  }
+}
+
+Result<bool> FileSynchronizer::examine_candidate(const FileIdentity& source_identity, LinkCandidate& candidate) {
+  const SyncName& name = candidate.names.front();
+  const CopyPaths paths = name.make_paths();
+  HLFS_TRY_ASSIGN(const OpenEntry source, open_source_file(name));
+  const Result<TreeEntry> target = get_child_entry(run_.target, name.parent->target, name.name);
+  if (is_missing(target)) return false;
+  HLFS_TRY(target);
+  if (source.get_identity() != source_identity || target->get_identity() != candidate.identity ||
+      !seems_unchanged(source.attributes, target->attributes)) {
+    return false;
+  }
+  HLFS_TRY_ASSIGN(FileMetadata metadata, read_copied_metadata(run_.source, paths.source, source));
+  HLFS_TRY_ASSIGN(Xattrs xattrs, read_archived_xattrs(run_.target, paths.target, *target));
+  if (select_metadata_changes(metadata, target->attributes, std::move(xattrs))) {
+    // An update would also change the names of another source file, or names outside the target.
+    if (!source.file || candidate.is_contested || target->attributes.link_count() > candidate.names.size())
+      return false;
+    candidate.update = std::make_unique<FileMetadata>(std::move(metadata));
+  }
+  if (!source.file) return true;
+  const bool is_suspect = std::ranges::any_of(
+      candidate.names, [&](const SyncName& other) { return may_differ_in_content(*other.parent, source, *target); });
+  if (!is_suspect && !candidate.needs_comparison && !run_.options.compares_content) return true;
+  wait_for_distinct_times(source);
+  const Result<OpenEntry> opened = run_.target.open_child(name.parent->target, name.name, FinalSymlink::kNoFollow);
+  if (has_error(opened, ErrorCode::kAccessDenied)) return false;
+  if (!opened) return Failure(opened.error());
+  if (opened->get_identity() != candidate.identity || !seems_unchanged(source.attributes, opened->attributes)) {
+    return false;
+  }
+  if (is_suspect && !is_revert()) candidate.compared_change_time = source.attributes.change_time();
+  return has_equal_content(source, *opened, run_.progress);
+}
+
+void FileSynchronizer::apply_group(LinkGroup group) {
+  if (run_.is_stopped()) return;
+  const LinkCandidate* kept = group.find_candidate();
+  std::vector<std::pair<SyncName, std::optional<FileIdentity>>> copies;
+  for (LinkCandidate& candidate : group.candidates) {
+    if (&candidate == kept) continue;
+    for (SyncName& name : candidate.names) copies.emplace_back(std::move(name), candidate.identity);
+  }
+  if (kept != nullptr) {
+    keep_candidate(*kept);
+    if (!copies.empty()) {
+      run_.files.adopt_copy(group.source_identity, kept->names.front().make_target_path(), kept->identity.value(),
+                            kept->names.size());
+    }
+  } else if (!copies.empty()) {  // The other names would occupy all threads while they wait for this copy.
+    const auto& [name, replaced] = copies.back();
+    run_.record_status(name.make_paths(), copy_name(name, replaced));
+    copies.pop_back();
+  }
+  for (auto& [name, replaced] : copies) {
+    run_.add_job(std::move(name), [this, replaced](const SyncName& job_name) { return copy_name(job_name, replaced); });
+  }
+}
+
+void FileSynchronizer::keep_candidate(const LinkCandidate& candidate) {
+  const SyncName& first = candidate.names.front();
+  Status status;
+  if (candidate.update && !run_.options.is_dry_run) {
+    status = run_.target.set_file_metadata(first.make_target_path(), candidate.identity.value(), *candidate.update);
+  } else if (candidate.compared_change_time && !run_.options.is_dry_run) {
+    status = record_comparison(candidate);
+  }
+  if (!status) return run_.record_status(first.make_paths(), status);
+  for (const SyncName& name : candidate.names) {
+    run_.record_action(candidate.update ? SyncAction::kUpdate : SyncAction::kKeep, name.make_target_path().path);
+  }
+}
+
+// Renews the target's change time, so that later syncs need not compare the content again.
+Status FileSynchronizer::record_comparison(const LinkCandidate& candidate) {
+  const SyncName& name = candidate.names.front();
+  HLFS_TRY_ASSIGN(const TreeEntry source, get_child_entry(run_.source, name.parent->source, name.name));
+  if (source.attributes.change_time() != candidate.compared_change_time) return {};
+  HLFS_TRY_ASSIGN(const TreeEntry target, get_child_entry(run_.target, name.parent->target, name.name));
+  const Status status = run_.target.set_file_metadata(name.make_target_path(), candidate.identity.value(),
+                                                      {.mode = target.attributes.mode()});
+  return !status && !is_permanent(status.error().code) ? status : Status();
+}
+
+// ---- Copies ----
+
+Result<OpenEntry> FileSynchronizer::open_source_file(const SyncName& name) {
+  HLFS_TRY_ASSIGN(OpenEntry source, run_.source.open_child(name.parent->source, name.name, FinalSymlink::kNoFollow));
+  if (is_directory(source.attributes)) return make_error(ErrorCode::kBusy, "the source changed its type");
+  return source;
+}
+
+// Afterwards, each change of `source` gives it another change time.
+void FileSynchronizer::wait_for_distinct_times(const TreeEntry& source) {
+  const Timestamp change_time = source.attributes.change_time();
+  if (!is_recent_change(change_time)) return;
+  const Duration granularity = run_.source.get_time_granularity(change_time);
+  const Duration age = std::chrono::system_clock::now().time_since_epoch() - Duration(change_time);
+  std::this_thread::sleep_for(granularity - std::clamp(age, Duration(), granularity));
+}
+
+Status FileSynchronizer::copy_name(const SyncName& name, const std::optional<FileIdentity>& replaced) {
+  HLFS_TRY_ASSIGN(const OpenEntry source, open_source_file(name));
+  return copy_file(name, source, replaced);
+}
+
+Status FileSynchronizer::copy_file(const SyncName& name, const OpenEntry& source,
+                                   const std::optional<FileIdentity>& replaced) {
+  const CopyPaths paths = name.make_paths();
+  if (!run_.options.is_dry_run) {
+    name.parent->is_modified = true;
+    if (source.file) wait_for_distinct_times(source);
+    TargetContext context{.directory = &name.parent->target, .expects_new_file = !replaced};
+    context.replacement =
+        replaced ? Replacement{Replacement::Kind::kExaminedFile, *replaced} : Replacement{Replacement::Kind::kNoFile};
+    HLFS_TRY(run_.files.copy_entry(source, paths, context));
+    HLFS_TRY(check_copied_source(name, source));
+  }
+  run_.record_action(SyncAction::kCopy, paths.target);
+  return {};
+}
+
+Status FileSynchronizer::check_copied_source(const SyncName& name, const TreeEntry& source) {
+  HLFS_TRY_ASSIGN(const TreeEntry later, get_child_entry(run_.source, name.parent->source, name.name));
+  if (!seems_unchanged(source.attributes, later.attributes)) {
+    run_.has_source_changed = true;
+    return {};
+  }
+  if (!is_regular_file(source.attributes) || (later.get_identity() == source.get_identity() &&
+                                              later.attributes.change_time() == source.attributes.change_time())) {
+    return {};
+  }
+  // The copy's change time is later than this change, so no other sync would notice it. Usually it is a new hard link.
+  HLFS_TRY_ASSIGN(const OpenEntry current, open_source_file(name));
+  HLFS_TRY_ASSIGN(const OpenEntry copy,
+                  run_.target.open_child(name.parent->target, name.name, FinalSymlink::kNoFollow));
+  if (current.file && copy.file && seems_unchanged(current.attributes, copy.attributes)) {
+    HLFS_TRY_ASSIGN(const bool is_equal, has_equal_content(current, copy, run_.progress));
+    if (is_equal) return {};
+  }
+  run_.has_source_changed = true;
+  const FileTimes other_times{copy.attributes.access_time(),
+                              source.attributes.modify_time() == 0 ? Duration(2s).count() : 0};
+  return run_.target.set_file_metadata(name.make_target_path(), copy.get_identity(),
+                                       {.mode = copy.attributes.mode(), .times = other_times});
+}
+
+}  // namespace hlfs

@@ -1,0 +1,156 @@
+"""Which files of its target `hlfs sync` keeps, links, updates or copies."""
+import json
+import os
+import shutil
+import time
+
+import pytest
+
+from local_cluster import wait_until
+from loop_disk import LoopDisk
+from test_sync import MIB, Sync, describe_tree, sync  # noqa: F401
+
+
+def replace_with_copy(path):
+    shutil.copy2(path, f"{path}.tmp")
+    os.chown(f"{path}.tmp", path.stat().st_uid, path.stat().st_gid)
+    os.rename(f"{path}.tmp", path)
+
+
+def exchange_names(first, second):
+    for old_path, new_path in [(first, f"{first}.tmp"), (second, first), (f"{first}.tmp", second)]:
+        os.rename(old_path, new_path)
+
+
+@pytest.fixture
+def coarse_directory(tmp_path):
+    """Its file system stores times in whole seconds."""
+    (tmp_path / "disk").mkdir()
+    disk = LoopDisk(tmp_path / "image", tmp_path / "disk", 64 * MIB, "-I", "128")
+    disk.mount()
+    yield disk.mount_point
+    disk.unmount()
+
+
+@pytest.mark.parametrize("change", ["new_name", "separated_name"])
+def test_sync_keeps_the_links_of_unchanged_names(sync, change):  # noqa: F811
+    if change == "separated_name":
+        os.link(sync.source / "references/genome", sync.source / "a")
+    sync.run()
+    outside = sync.target.with_name("outside")
+    os.link(sync.target / "references/genome", outside)
+    if change == "new_name":
+        os.link(sync.source / "references/genome", sync.source / "0")
+    else:
+        replace_with_copy(sync.source / "a")
+    counts = json.loads(sync.run("--json", "-j", "1").stdout)
+    assert (counts["copied_count"], counts["copied_bytes"]) == (1, 0 if change == "new_name" else 5 * MIB)
+    assert (sync.target / "runs/1/genome").samefile(outside)
+    sync.check_trees()
+
+
+def test_sync_gives_no_file_the_metadata_of_a_former_link(sync):  # noqa: F811
+    (sync.source / "a").write_text("private")
+    (sync.source / "a").chmod(0o600)
+    os.link(sync.source / "a", sync.source / "runs/shared")
+    sync.run()
+    replace_with_copy(sync.source / "runs/shared")
+    (sync.source / "runs/shared").chmod(0o664)
+    os.link(sync.source / "runs/shared", sync.source / "runs/1/shared")
+    sync.run("-j", "1")
+    sync.check_trees()
+
+
+def test_sync_updates_a_linked_file_in_place_only_if_it_has_no_other_name(sync):  # noqa: F811
+    sync.run()
+    (sync.source / "references/genome").chmod(0o640)
+    assert sync.count_actions()[:2] == (0, 2)
+    outside = sync.target.with_name("outside")
+    os.link(sync.target / "references/genome", outside)
+    os.link(sync.source / "references/genome", sync.source.with_name("outside"))
+    (sync.source / "references/genome").chmod(0o666)
+    sync.run()
+    assert outside.stat().st_mode & 0o777 == 0o640
+    sync.check_trees()
+
+
+@pytest.mark.parametrize("suffix", ["/checksum", ""])
+def test_sync_notices_exchanged_files_of_equal_size_and_time(sync, suffix):  # noqa: F811
+    for name in ("first", "other"):
+        (sync.source / name).mkdir()
+        (sync.source / name / "checksum").write_text(name)
+        os.utime(sync.source / name / "checksum", ns=(0, 10**18 + 1))
+    sync.run()
+    exchange_names(f"{sync.source}/first{suffix}", f"{sync.source}/other{suffix}")
+    sync.run()
+    sync.check_trees()
+
+
+def test_sync_links_no_name_to_an_outdated_rival(sync):  # noqa: F811
+    """The target is as after an interrupted replacement of a file that only its content has shown to be outdated."""
+    os.link(sync.source / "references/genome", sync.source / "a")
+    sync.run()
+    replace_with_copy(sync.target / "a")
+    status = (sync.target / "a").stat()
+    (sync.target / "references/genome").write_bytes(bytes(status.st_size))
+    os.utime(sync.target / "references/genome", ns=(status.st_atime_ns, status.st_mtime_ns))
+    sync.run()
+    sync.check_trees()
+
+
+def test_sync_compares_a_file_with_a_new_change_time_once(sync):  # noqa: F811
+    sync.run()
+    exchange_names(sync.source / "sparse", sync.source / "fifo")
+    exchange_names(sync.source / "sparse", sync.source / "fifo")
+    source_time = (sync.source / "sparse").stat().st_ctime_ns
+    wait_until(lambda: time.time_ns() > source_time + 10**8)
+    assert sync.count_actions()[0] == 0
+    wait_until(lambda: (sync.target / "sparse").stat().st_ctime_ns > source_time, timeout=20)
+    change_time = (sync.target / "sparse").stat().st_ctime_ns
+    assert sync.count_actions()[0] == 0
+    assert (sync.target / "sparse").stat().st_ctime_ns == change_time
+
+
+def test_import_notices_a_write_in_the_second_of_its_copy(mounted_cluster, directories, coarse_directory):
+    importer = Sync(mounted_cluster, coarse_directory, directories[0], is_import=True)
+    importer.source.mkdir()
+    path = importer.source / "state"
+    path.touch()
+    wait_until(lambda: time.time() > path.stat().st_ctime + 3)  # A sync waits for a recently changed directory.
+    time.sleep(1.02 - time.time() % 1)
+    path.write_text("running")
+    importer.run()
+    path.write_text("success")
+    importer.run()
+    importer.check_trees()
+
+
+def test_export_to_whole_seconds_copies_each_file_once(mounted_cluster, directories, coarse_directory):
+    export = Sync(mounted_cluster, coarse_directory, directories[0], is_import=False)
+    export.source.mkdir()
+    (export.source / "file").write_text("first")
+    export.run()
+    assert export.count_actions() == (0, 0, 0, 2)
+    status = (export.source / "file").stat()
+    (export.source / "file").write_text("other")
+    os.utime(export.source / "file", ns=(status.st_atime_ns, status.st_mtime_ns ^ 1))
+    export.run()
+    assert (export.target / "file").read_text() == "other"
+
+
+def test_revert_keeps_unchanged_links_and_restores_the_rest(mounted_cluster, directories):
+    root, name = directories[0], directories[0].name
+    (root / "reference").write_text("reference")
+    for index in range(4):
+        (root / f"runs/{index}").mkdir(parents=True)
+        os.link(root / "reference", root / f"runs/{index}/reference")
+        (root / f"runs/{index}/checksum").write_text(str(index))
+        os.utime(root / f"runs/{index}/checksum", ns=(0, 10**18))
+    expected = describe_tree(root / "runs")
+    mounted_cluster.run("snapshot", "create", name)
+    (root / "runs/0/reference").unlink()
+    replace_with_copy(root / "runs/1/reference")
+    exchange_names(root / "runs/2/checksum", root / "runs/3/checksum")
+    mounted_cluster.run("sync", "--snapshot", name, "--delete", "-j", "1", f"hlfs:/{name}/runs", root / "runs")
+    assert describe_tree(directories[1] / "runs") == expected
+    assert (directories[1] / "reference").stat().st_nlink == 5
