@@ -1,5 +1,7 @@
 #include "cli/command.h"
 
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 #include <charconv>
 #include <cmath>
@@ -156,7 +158,9 @@ int Command::run_program(int argument_count, char** arguments, const std::functi
     return kUsageExitStatus;
   }
   Status status = program.selected_action();
-  if (status && fflush(stdout) != 0) status = make_system_error(errno, "cannot write to standard output");
+  // Network file systems report a write's error on the close of any duplicate.
+  if (status && (fflush(stdout) != 0 || close(dup(STDOUT_FILENO)) != 0))
+    status = make_system_error(errno, "cannot write to standard output");
   if (status && ferror(stdout) != 0) status = make_system_error(EIO, "cannot write to standard output");
   if (!status) print_text(stderr, "hlfs: {}\n", describe_error(status.error()));
   if (has_error(status, kUsageError)) return kUsageExitStatus;

@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from fault_support import skip_unless_command_succeeds
-from local_cluster import create_local_cluster, wait_until
+from local_cluster import HLFS_BINARY, create_local_cluster, wait_until
 from mount_support import MIB, expect_errno, requires_fuse
 
 pytestmark = requires_fuse
@@ -30,8 +30,9 @@ def full_mount(tmp_path_factory):
     skip_unless_command_succeeds("mount", "-t", "tmpfs", "-o", "size=512m", "tmpfs", disk)
     try:
         with mock.patch.object(tempfile, "tempdir", str(disk)), create_local_cluster(1, 1) as cluster:
-            for name in ("probe", "inherited", "reopened"):
+            for name in ("probe", "inherited", "reopened", "get", "ls"):
                 (cluster.get_mount(0) / name).touch()
+            (cluster.get_mount(0) / "source").write_text("content")
             with open(disk / "filler", "wb") as filler:
                 usage = os.statvfs(disk)
                 os.posix_fallocate(filler.fileno(), 0, usage.f_bavail * usage.f_frsize - 20 * MIB)
@@ -39,6 +40,13 @@ def full_mount(tmp_path_factory):
             yield cluster.get_mount(0)
     finally:
         subprocess.run(["umount", "--lazy", disk], check=True)
+
+
+@pytest.mark.parametrize("arguments", [["get", "/source", "-"], ["ls", "/"]])
+def test_command_reports_the_loss_of_its_output(full_mount, arguments):
+    command = [HLFS_BINARY, "--config", full_mount.parent.parent / "client.conf", *arguments]
+    result = subprocess.run(["sh", "-c", 'exec "$@" >> "$0"', full_mount / arguments[0], *command], capture_output=True)
+    assert (result.returncode, b"No space left" in result.stderr) == (1, True)
 
 
 def test_child_process_does_not_consume_the_error(full_mount):
