@@ -30,7 +30,7 @@ def create_extreme_files(directory):
 
 def check_extreme_files(directory):
     with open(directory / "sparse", "rb", buffering=0) as file:
-        assert os.lseek(file.fileno(), 0, os.SEEK_DATA) == MAXIMUM_SIZE - 4
+        assert os.lseek(file.fileno(), 0, os.SEEK_DATA) == MAXIMUM_SIZE - MAXIMUM_SIZE % 4096
         assert os.pread(file.fileno(), 6, MAXIMUM_SIZE - 6) == b"\0\0last"
     with open(directory / "fragmented", "rb", buffering=0) as file:
         for offset, data in FRAGMENTS.items():
