@@ -22,15 +22,10 @@ The process waits only for files that it may have written. A call that has not r
 
 ## Unlocks
 
-Each release or conversion of a lock records the last buffered write of each file that the process may have written, and is sent once those have
-finished (`FileState::order_unlocks_after`). That now includes `flock` and explicit unlocks. The wait belongs to the client, so it continues
-after a kill. The kernel names no writer for a mapped page, so such writes delay every unlock of the mount. An exit does not wait for that unlock,
-because no signal could end its wait.
-
-Waiting for all writes of the mount would need no record of the writers, but each SQLite query would then flush up to 256 MiB of other jobs.
+An unlock first followed the writes of one process, so that a SQLite query would not flush up to 256 MiB of other jobs. That missed shared locks and the end of
+a mount. It now [follows all writes of the client](write-fence.md#unlocks).
 
 ## Cost
 
 In an outage, a killed process with buffered writes [ends only with the outage](bugs/killed-writer-waits-for-outage.md), or after the operation
-timeout of 5 minutes. Writes that time out are lost with an error in the mount's log, whether their process was killed or has exited.
-A lock request reads `/proc` once. Speed was not measured.
+timeout of 5 minutes. The mount then [retains its writes](write-fence.md#retention).

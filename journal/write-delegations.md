@@ -33,14 +33,15 @@ Recalls wait for writes, so [a write never waits for a recall](bugs/mutual-recal
 | Acquisition | The create, or the truncation of `O_TRUNC` | One commit in the open of an existing file |
 | Release | The write of `close`, unless the file may be mapped; or a rename, link or unlink within 200 ms | One deferred commit in the background |
 
-`FLUSH` does not tell whether a `close` is the last. If a write follows that release, it is committed before it returns and carries a new acquisition,
+`FLUSH` does not tell whether a `close` is the last. If a write follows that release, it first waits for a new acquisition,
 and the file is not released early again. Any release may be lost, because the answer to the next recall replaces it.
 
 A file has at most 64 delegations, since each is copied in every reply and write. Further mounts commit each write before they answer it.
 
 ## Expiry
 
-After 15 s without a renewal, the next recall removes the delegation. The holder's buffered writes still arrive later: to refuse them would lose data.
+After 15 s without a renewal, the next recall or another client's change removes the delegation. The holder's buffered writes still arrive later,
+unless they [would replace such a change](write-fence.md).
 The holder itself [stops buffering after 10 s](bugs/write-after-expired-delegation-is-missed.md).
 Its mapped stores are written too, but one that restored a former value cannot be detected. So if another client has changed the file meanwhile, the next
 `msync`, `fsync` or `close` after a writeback fails with `EIO`. Those calls take one more round trip to find out.

@@ -13,6 +13,6 @@ Status: fixed
 - **Fix.** The client compares each reply's wall time with its clock (`WriteTimeCorrector`). A request that finds the clock current proves all earlier stamps.
   After a lag of over 100 ms, the unproven stamps become the time of its detection, so consecutive writes are never reversed. The first request can execute before
   any reply arrives, so the home sends its time to the sender of a write that seems over 100 ms old, and uses the corrected stamp.
-- **Limit.** A write between the client's last request and the pause gets the time of the pause's end. Only a round trip in each `write` could tell the two sides
+- **Limit.** A write between the client's last request and the pause gets the time of the pause's end, so a mount [sends a request after it](paused-writer-gets-late-mtime.md). Only a round trip in each `write` could tell the two sides
   apart, and POSIX lets a file system defer the update of a time. A home that was paused together with the client corrects nothing.
 - **Test.** `test_paused_writer_times.py::test_write_after_a_pause_has_a_later_mtime`; `PausedWriterTest`.

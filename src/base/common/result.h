@@ -42,6 +42,7 @@
   X(kSnapshotExpired, 26, ESTALE) /* The snapshot of a listing is gone. */                           \
   X(kCanceled, 27, EINTR)                                                                            \
   X(kUnexpectedFile, 28, ESTALE) /* A name does not refer to the file id that the caller expects. */ \
+  X(kWriteFenced, 29, EIO)       /* A late write would replace a later change of another client. */  \
   X(kReadOnly, 50, EROFS)                                                                            \
   X(kSnapshotDeleted, 51, ESTALE) /* The snapshot of the file system that the client reads. */       \
   /* Retryable refusals: the request was not executed. */                                            \

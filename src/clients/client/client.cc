@@ -403,7 +403,7 @@ Task<Status> Client::flush_file(FileId file_id) { return state_->files.flush_fil
 
 Task<Status> Client::flush_files() { return state_->files.flush_files(); }
 
-Status Client::take_unreported_write_error() { return state_->files.take_unreported_write_error(); }
+Status Client::check_lost_writes() const { return state_->files.get_lost_writes().get_status(); }
 
 bool Client::is_write_buffer_full() const { return state_->files.is_write_buffer_full(); }
 

@@ -134,10 +134,10 @@ class Client {
   Task<Status> recall_outdated_pages(Attributes file);
   // Waits for the file's buffered writes. Its handles still report their errors.
   Task<Status> flush_file(FileId file_id);
-  // The same for every file.
+  // The same for every file, at the end of the client: from now on, no write is repeated after its timeout.
   Task<Status> flush_files();
-  // Fails if a write to an open file has failed, and no flush or close of a writer has returned that error.
-  Status take_unreported_write_error();
+  // Fails if a write with a delegation was ever lost.
+  Status check_lost_writes() const;
   bool is_write_buffer_full() const;
   // Writes do not wait for buffer space until the result is destroyed.
   ScopeGuard suspend_write_limit();

@@ -11,10 +11,50 @@ constexpr int kDelegationLifetimeFactor = 5;
 
 }  // namespace
 
+Duration FileState::get_delegation_lifetime() const {
+  return kDelegationLifetimeFactor * session_.get_options().handle_renewal_interval;
+}
+
+WriteFence FileState::make_fence(Timestamp now, bool is_mapped) const {
+  const Timestamp contact_time =
+      is_mapped ? delegation_.lapsed_contact_time.value_or(delegation_.contact_time) : delegation_.contact_time;
+  // A store precedes the writeback of its page by an unknown time.
+  const WriteFence fence{is_mapped ? std::max(contact_time, delegation_.known_change_time + 1) : now,
+                         contact_time + get_delegation_lifetime().count()};
+  // A writer that continues after a pause learns of a refusal only from the late writes that precede this one.
+  const WriteFence first = writes_.find_first_fence().value_or(fence);
+  const bool are_both_late = std::max(first.lapse_time, fence.lapse_time) <= now;
+  return are_both_late && first.buffer_time < fence.buffer_time ? first : fence;
+}
+
+void FileState::record_known_change() {
+  if (get_required_mode() != proto::DELEGATION_MODE_MAPPING || delegation_.lapsed_contact_time) return;
+  const Timestamp now = std::max(session_.get_router().get_clock().generate_timestamp(), attributes_.change_time());
+  if (Duration(now - delegation_.contact_time) < get_delegation_lifetime())
+    delegation_.known_change_time = attributes_.change_time();
+}
+
+void FileState::record_contact(const proto::ShardReply& reply) {
+  const Timestamp previous_time = delegation_.contact_time;
+  delegation_.contact_time = std::max(previous_time, reply.time());
+  if (Duration(reply.time() - previous_time) < get_delegation_lifetime() || delegation_.lapsed_contact_time ||
+      get_required_mode() != proto::DELEGATION_MODE_MAPPING) {
+    return;
+  }
+  delegation_.lapsed_contact_time = previous_time;
+  observe_attributes(reply.attributes());
+  table_.recall_tasks_.spawn(end_lapse(shared_from_this()));
+}
+
+Task<> FileState::end_lapse(std::shared_ptr<FileState> /*self*/) {
+  if (table_.observer_ != nullptr) co_await table_.observer_->drop_outdated_pages(file_id_);
+  co_await table_.collect_stores(file_id_);
+  delegation_.lapsed_contact_time.reset();
+}
+
 bool FileState::holds_delegation() const {
-  const Duration lifetime = kDelegationLifetimeFactor * session_.get_options().handle_renewal_interval;
   return delegation_.held_mode != proto::DELEGATION_MODE_NONE &&
-         session_.get_runtime().get_time() < delegation_.confirmation_time + lifetime;
+         session_.get_runtime().get_time() < delegation_.confirmation_time + get_delegation_lifetime();
 }
 
 proto::DelegationMode FileState::get_required_mode() const {
@@ -32,6 +72,7 @@ void FileState::adopt_delegation(const Attributes& created) {
   table_.delegations_.activate_sequence(granted->sequence());
   delegation_.sequence = granted->sequence();
   delegation_.held_mode = granted->mode();
+  delegation_.contact_time = granted->grant_time();
   // A pause may have followed the creation.
   const Duration age(session_.get_router().get_clock().generate_timestamp() - granted->grant_time());
   delegation_.confirmation_time = session_.get_runtime().get_time() - std::chrono::abs(age);
@@ -67,9 +108,11 @@ Task<ShardResult> FileState::call_with_delegation(ShardCall& call, Task<ShardRes
   });
   const Instant send_time = session_.get_runtime().get_time();
   ShardResult reply = co_await send;
+  if (reply && (acquires || call.request.has_renew_handle())) record_contact(*reply);
   if (!reply || sequence == 0 || sequence != delegation_.sequence) co_return reply;
 
   if (acquires) deactivate_earlier_sequences();
+  delegation_.is_released &= !acquires;
   const proto::WriteDelegation* listed = find_own_delegation(session_, reply->attributes());
   if (acquires && listed != nullptr && listed->sequence() != sequence) listed = nullptr;
   const proto::DelegationMode mode = listed != nullptr ? listed->mode() : proto::DELEGATION_MODE_NONE;
@@ -119,13 +162,14 @@ void FileState::send_last_write() {
     return;
   }
   delegation_.released_sequence = end_delegation();
+  delegation_.is_released = true;
   send_all_writes();
 }
 
 Task<> FileState::release_unused_delegation() {
   while (delegation_.modes_by_handle.empty() && delegation_.sequence != 0) {
     if (has_writes()) {
-      co_await wait_for_writes();
+      co_await wait_for_writes_indefinitely();
     } else {
       table_.delegations_.schedule_release(file_id_, end_delegation());
     }
@@ -145,8 +189,7 @@ Task<Status> FileState::confirm_delegation() {
 Task<Status> FileState::recall_outdated_pages() {
   const uint64_t data_version = shared_change_version_;
   if (data_version <= recalled_version_) co_return Status();
-  const Result<Attributes> attributes = co_await send_recall(session_, file_id_, proto::RECALL_KIND_OUTDATED_PAGES);
-  if (!has_error(attributes, ErrorCode::kFileDeleted)) HLFS_CO_TRY(attributes.map_error(mark_partial_effect));
+  HLFS_CO_TRY(co_await send_page_recall(session_, file_id_));
   recalled_version_ = std::max(recalled_version_, data_version);
   co_return Status();
 }

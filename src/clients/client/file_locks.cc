@@ -54,7 +54,9 @@ Task<Status> FileState::acquire_lock(const FileLock& lock, uint64_t handle_id, b
     }
     const uint64_t unlock_count = locks_.get_unlock_count();
     // A conversion to a shared lock admits readers, which must see the writes.
-    co_await wait_for_changes();
+    const bool may_weaken_lock = lock.mode == proto::LOCK_MODE_SHARED && locks_.is_conversion(lock);
+    Task<Status> changes = may_weaken_lock ? wait_for_protected_changes() : wait_for_changes();
+    HLFS_CO_TRY(co_await changes);
     if (locks_.is_lost()) co_return make_lock_lost_error();
     // The home would refuse the unfinished writes of another owner that has just unlocked.
     if (unlock_count != locks_.get_unlock_count()) continue;
@@ -75,6 +77,7 @@ Task<Status> FileState::acquire_lock(const FileLock& lock, uint64_t handle_id, b
       if (has_error(confirmation, ErrorCode::kLockLost)) continue;
       HLFS_CO_TRY(confirmation.map_error(mark_partial_effect));
       locks_.record_lock(lock, handle_id);
+      record_contact(*reply);
       is_shared_memory_ = reply->change_lock().is_shared_memory();
       observe_attributes(reply->attributes());
       co_return Status();
@@ -162,7 +165,11 @@ Task<> FileState::send_unlock(std::shared_ptr<FileState> /*self*/, FileLock lock
   // Writes that are buffered from here on do not rely on this range, and all earlier ones finish before the unlock.
   locks_.remove_range(lock);
   ++pending_unlock_count_;
-  co_await wait_for_changes();
+  while (true) {
+    const Status status = co_await wait_for_protected_changes();
+    if (status) break;
+    first_result.set_value(status);
+  }
   while (true) {
     ShardCall call = make_lock_call(session_, file_id_, lock, Delivery::kExactlyOnce);
     const ShardResult reply = co_await table_.fence_.call_home(file_id_, call);
@@ -175,24 +182,6 @@ Task<> FileState::send_unlock(std::shared_ptr<FileState> /*self*/, FileLock lock
   --pending_unlock_count_;
   unlock_finished_.notify_all();
   first_result.set_value({});
-}
-
-void FileState::order_unlocks_after(FileState& file) {
-  unlock_barriers_.push_back({file.weak_from_this(), file.writes_.get_last_sequence()});
-  file.send_all_writes();
-}
-
-Task<> FileState::wait_for_unlock_barriers() {
-  const auto has_finished = [](const UnlockBarrier& barrier) {
-    const std::shared_ptr<FileState> file = barrier.file.lock();
-    return !file || !file->writes_.has_write_up_to(barrier.write_sequence);
-  };
-  const std::vector<UnlockBarrier> barriers = unlock_barriers_;
-  for (const UnlockBarrier& barrier : barriers) {
-    const std::shared_ptr<FileState> file = barrier.file.lock();
-    while (!has_finished(barrier)) co_await file->write_advanced_.wait();
-  }
-  std::erase_if(unlock_barriers_, has_finished);
 }
 
 Task<> FileState::wait_for_unlocks() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <map>
 #include <memory>
 #include <optional>
@@ -13,8 +14,8 @@
 
 namespace hlfs {
 
-// What the handles of one file in one client share. Handles and background tasks own it. file_locks.cc has the locks,
-// and file_delegation.cc the write delegation.
+// What the handles of one file in one client share. Handles and background tasks own it. file_writes.cc has the
+// buffered writes, file_locks.cc the locks, and file_delegation.cc the write delegation.
 class FileState : public std::enable_shared_from_this<FileState> {
  public:
   FileState(FileTable& table, const Attributes& attributes);
@@ -38,15 +39,21 @@ class FileState : public std::enable_shared_from_this<FileState> {
   void remove_handle(uint64_t handle_id);
 
   Task<Result<BufferList>> read(uint64_t offset, size_t length, uint64_t readahead_bytes);
-  // An absent `offset` appends. For `byte_mask`, see WriteProperties.
-  Task<Status> buffer_write(std::optional<uint64_t> offset, Buffer data, std::string byte_mask = {},
-                            proto::PrivilegeRemoval privilege_removal = proto::PRIVILEGE_REMOVAL_NONE);
+  // An absent `offset` appends. For `byte_mask` and the fence, see WriteProperties.
+  Task<Status> buffer_write(std::optional<uint64_t> offset, Buffer data, std::string byte_mask,
+                            proto::PrivilegeRemoval privilege_removal, bool has_fence);
   // Makes the waiting calls of buffer_write() check the buffer space again.
   void notify_writers() { write_advanced_.notify_all(); }
   // Sends a Write, a PunchHole or a change of the size. A later unlock waits for it.
   Task<ShardResult> send_change(ShardCall& call);
-  // Sends the writes that are buffered now, and waits until each has succeeded or failed.
-  Task<> wait_for_writes();
+  // Sends the writes that are buffered now, and waits until each has succeeded or failed. Fails if they are overdue.
+  Task<Status> wait_for_writes();
+  // The same without a timeout.
+  Task<> wait_for_writes_indefinitely();
+  // Whether a write has timed out, and is still being repeated.
+  bool has_overdue_write() const { return !overdue_sequences_.empty(); }
+  void set_path(std::string path) { path_ = std::move(path); }
+  void record_lost_write(const Error& error) { table_.lost_writes_.record_loss(file_id_, path_, error); }
   bool has_writes() const { return writes_.get_write_count() > 0; }
   Instant get_last_write_time() const { return last_write_time_; }
   bool has_single_unsent_write() const { return writes_.get_write_count() == 1 && sent_write_count_ == 0; }
@@ -56,7 +63,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
   // Returns the latest write error if there are more than `reported_count`, which it updates.
   Status take_error_since(uint64_t& reported_count) const;
   // Returns the latest write error, unless an earlier call has returned it.
-  Status take_unreported_error() { return take_error_since(reported_error_count_); }
+  Status take_unreported_error();
 
   // OpenFile has the contracts.
   void require_delegation(uint64_t handle_id, proto::DelegationMode mode);
@@ -66,6 +73,8 @@ class FileState : public std::enable_shared_from_this<FileState> {
   // False as soon as the delegation may have expired at the home.
   bool holds_delegation() const;
   void send_last_write();
+  // Whether send_last_write() has released the delegation, and no request has acquired it again.
+  bool has_released_delegation() const { return delegation_.is_released; }
   Task<Status> recall_outdated_pages();
 
   const HeldLocks& get_locks() const { return locks_; }
@@ -76,14 +85,14 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Task<Status> wait_for_lock(FileLock lock, uint64_t handle_id, std::function<bool()> is_canceled);
   Task<Status> release_lock(FileLock lock);
   Task<Status> release_handle_locks(uint64_t handle_id);
-  // No lock of this file is released or converted before the writes that `file` has buffered now have finished.
-  void order_unlocks_after(FileState& file);
   // Waits for the unlocks that have started.
   Task<> wait_for_unlocks();
   // With `may_wait`, the home waits for up to a second before it reports a conflict.
   Task<Result<std::optional<FileLock>>> find_conflicting_lock(FileLock lock, bool may_wait);
 
  private:
+  static constexpr uint64_t kMaximumFileBytes = std::numeric_limits<int64_t>::max();
+
   // Attribute changes that wait for the next write request.
   struct LaterChanges {
     proto::SetAttributes changes;
@@ -97,35 +106,43 @@ class FileState : public std::enable_shared_from_this<FileState> {
     proto::DelegationMode held_mode = proto::DELEGATION_MODE_NONE;
     uint64_t sequence = 0;  // Of the latest acquisition, or 0 after a release.
     std::vector<uint64_t> earlier_sequences;
-    Instant confirmation_time;  // When the latest acquisition or renewal whose reply has listed it was sent.
+    Instant confirmation_time;   // When the latest acquisition or renewal whose reply has listed it was sent.
+    Timestamp contact_time = 0;  // The home's time at the latest such request, listed or not, or at a lock request.
+    // The contact before a lapse, until the mappings have no stores that may predate its end.
+    std::optional<Timestamp> lapsed_contact_time;
+    Timestamp known_change_time = 0;  // The latest change_time that was observed outside a lapse.
     bool is_requested = false;
     Notifier answered;
     uint64_t released_sequence = 0;  // For the next write request.
     bool was_released_early = false;
+    bool is_released = false;             // From that early release until the reply to the next acquisition.
     bool has_unregistered_pages = false;  // DELEGATION_MODE_MAPPING is required, but has expired or was refused.
     uint64_t unregistered_version = 0;    // The latest data_version that may stem from such a time.
     uint64_t checked_version = 0;         // Each missed recall up to this data_version has been reported.
   };
 
-  struct UnlockBarrier {
-    std::weak_ptr<FileState> file;
-    uint64_t write_sequence = 0;
-  };
-
   Task<Result<BufferList>> read_uncached(uint64_t offset, size_t length);
-  Task<> wait_for_buffer_space();
+  Task<Status> wait_for_buffer_space();
+  Task<Status> wait_for_write_condition(std::function<bool()> is_satisfied);
   void send_all_writes();
   void send_sealed_writes();
   Task<ShardResult> call_write(const PendingWrite& write, bool has_predecessor);
   Task<ShardResult> write_in_order(const PendingWrite& write);
+  bool retain_after_timeout(const PendingWrite& write);
+  Task<ShardResult> repeat_write(const PendingWrite& write);
+  void record_write_error(const PendingWrite& write, const Error& error);
   Task<> send_write(std::shared_ptr<FileState> self, const PendingWrite& write);
   Task<> close_handle(std::shared_ptr<FileState> self, uint64_t handle_id);
   void report_foreign_changes();
   void schedule_renewal();
   Task<> renew_handle(std::shared_ptr<FileState> self);
-  Task<> wait_for_changes();
-  Task<> wait_for_unlock_barriers();
-  void fail_buffered_writes();
+  Task<Status> wait_for_changes();
+  Task<Status> wait_for_protected_changes();
+  Duration get_delegation_lifetime() const;
+  WriteFence make_fence(Timestamp now, bool is_mapped) const;
+  void record_known_change();
+  void record_contact(const proto::ShardReply& reply);
+  Task<> end_lapse(std::shared_ptr<FileState> self);
   proto::DelegationMode get_required_mode() const;
   Task<ShardResult> call_with_delegation(ShardCall& call, Task<ShardResult> send);
   void report_missed_recall();
@@ -145,6 +162,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
   FileTable& table_;
   Session& session_;
   FileId file_id_;
+  std::string path_;  // For the log.
   Attributes attributes_;
   ChangeTracker changes_;
   uint64_t reported_foreign_count_ = 0;
@@ -158,8 +176,9 @@ class FileState : public std::enable_shared_from_this<FileState> {
   std::optional<LaterChanges> later_changes_;
   size_t sent_write_count_ = 0;
   std::set<uint64_t>
-      streamed_sequences_;        // Of the writes in flight on the bulk lane, which start in order at the home.
-  Notifier write_advanced_;       // A write has finished, or was added to streamed_sequences_.
+      streamed_sequences_;  // Of the writes in flight on the bulk lane, which start in order at the home.
+  std::set<uint64_t> overdue_sequences_;
+  Notifier write_advanced_;       // A write has finished, or was added to one of those sets.
   uint64_t failed_sequence_ = 0;  // The writes up to this one are no longer sent.
   uint64_t error_count_ = 0;
   uint64_t reported_error_count_ = 0;
@@ -171,7 +190,6 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Notifier lock_request_finished_;
   size_t pending_unlock_count_ = 0;
   Notifier unlock_finished_;
-  std::vector<UnlockBarrier> unlock_barriers_;
   bool is_shared_memory_ = false;
   bool is_subscribed_ = false;  // The home will announce the next foreign change.
   Instant renewal_time_;        // When the latest renewal was sent, or the file was opened.

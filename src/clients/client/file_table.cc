@@ -64,7 +64,7 @@ Task<> FileTable::run_recall(proto::HolderRecallRequest request, RecallId recall
     if (request.kind() == proto::RECALL_KIND_ALL_WRITES) co_await collect_stores(file_id);
     if (const proto::RemovedRange& range = request.removed_range(); observer_ != nullptr && range.begin() < range.end())
       co_await observer_->collect_removed_stores(file_id, range.begin(), range.end());
-    std::ignore = co_await flush_file(file_id);  // The handles of the file report its errors.
+    if (const std::shared_ptr<FileState> file = find_file(file_id)) co_await file->wait_for_writes_indefinitely();
   }
   recalls_.at(recall_id).set_value(true);
   co_await sleep_for(session_.get_runtime(), kRecallRetention);
@@ -116,22 +116,24 @@ Task<Status> FileTable::flush_file(FileId file_id) {
   const std::shared_ptr<FileState> file = find_file(file_id);
   if (!file) co_return Status();
   uint64_t error_count = file->get_error_count();
-  co_await file->wait_for_writes();
+  HLFS_CO_TRY(co_await file->wait_for_writes());
   co_return file->take_error_since(error_count);
 }
 
+Task<Status> FileTable::wait_for_writes(FileId file_id) {
+  const std::shared_ptr<FileState> file = find_file(file_id);
+  if (!file) co_return Status();
+  co_return co_await file->wait_for_writes();
+}
+
 Task<Status> FileTable::flush_files() {
+  retains_writes_ = false;
   std::vector<Task<Status>> flushes;
   flushes.reserve(files_.size());
   for (const auto& [file_id, file] : files_) flushes.push_back(flush_file(file_id));
   const std::vector<Status> statuses = co_await wait_for_all(std::move(flushes));
   for (const Status& status : statuses) HLFS_CO_TRY(status);
   co_return Status();
-}
-
-Status FileTable::take_unreported_write_error() {
-  for (const auto& [file_id, file] : files_) HLFS_TRY(file->take_unreported_error());
-  return {};
 }
 
 ScopeGuard FileTable::suspend_write_limit() {

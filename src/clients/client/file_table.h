@@ -3,13 +3,16 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <memory>
+#include <set>
 #include <tuple>
 
 #include "client/content_cache.h"
 #include "client/delegation_table.h"
 #include "client/file_observer.h"
+#include "client/lost_writes.h"
 #include "client/request_fence.h"
 #include "client/session.h"
+#include "client/write_time_prover.h"
 #include "common/hint_cache.h"
 
 namespace hlfs {
@@ -29,8 +32,11 @@ class FileTable {
   Task<ShardResult> send_attribute_change(FileId file_id, ShardCall& call);
   // Waits for the file's buffered writes, and fails if one of them does.
   Task<Status> flush_file(FileId file_id);
+  // Fails only if they are overdue.
+  Task<Status> wait_for_writes(FileId file_id);
+  // For the end of the client: from now on, a write that times out is not repeated.
   Task<Status> flush_files();
-  Status take_unreported_write_error();
+  const LostWrites& get_lost_writes() const { return lost_writes_; }
   // Also waits for the handles that close in the background.
   Task<Status> flush_all();
   // Passes the attributes from a reply on to the open file, so that its reads are at least as new.
@@ -64,6 +70,10 @@ class FileTable {
   FileObserver* observer_ = nullptr;
   boost::unordered_flat_map<FileId, FileState*> files_;
   HintCache<FileId, uint64_t> written_versions_{1 << 14};  // Outlasts a file, for lookups that overlap its close.
+  std::set<FileId> written_file_ids_;                      // Of the files with buffered writes.
+  LostWrites lost_writes_;
+  WriteTimeProver write_times_{session_};
+  bool retains_writes_ = true;  // See WriteProperties::fence.
   size_t buffered_bytes_ = 0;
   bool has_unsealed_writes_ = false;
   bool is_write_limit_suspended_ = false;

@@ -99,7 +99,7 @@ Task<Result<Attributes>> NameResolver::query_holder(const EntryName& name, Looku
 Task<Result<Attributes>> NameResolver::query_home(FileId file_id, const EntryName& name, proto::ReadOptions options,
                                                   LeaseUse* lease_use) {
   // A write that failed is reported through its handle.
-  std::ignore = co_await files_.flush_file(file_id);
+  HLFS_CO_TRY(co_await files_.wait_for_writes(file_id));
   ShardCall call = session_.make_call();
   proto::GetAttributes& request = *call.request.mutable_get_attributes();
   request.set_file_id(file_id);

@@ -60,6 +60,10 @@ void OpenFile::send_last_write() { file_->send_last_write(); }
 
 Task<Status> OpenFile::recall_outdated_pages() { return file_->recall_outdated_pages(); }
 
+void OpenFile::set_path(std::string path) { file_->set_path(std::move(path)); }
+
+void OpenFile::record_lost_write(const Error& error) { file_->record_lost_write(error); }
+
 Status OpenFile::take_write_error() { return file_->take_error_since(reported_error_count_); }
 
 // Returns the number of bytes to fetch after this read. It grows with the run of contiguous reads, and collapses when
@@ -98,9 +102,12 @@ Task<Status> OpenFile::buffer_write(std::optional<uint64_t> offset, Buffer data,
   has_written_ = true;
   const proto::PrivilegeRemoval removal = byte_mask.empty() ? privilege_removal_ : proto::PRIVILEGE_REMOVAL_NONE;
   const bool must_be_recallable = requires_delegation_ && byte_mask.empty();
-  const Status status = co_await file_->buffer_write(offset, std::move(data), std::move(byte_mask), removal);
+  // The home fences a write only if it has known of a delegation.
+  if (must_be_recallable && file_->has_released_delegation()) HLFS_CO_TRY(co_await file_->acquire_delegation());
+  const Status status =
+      co_await file_->buffer_write(offset, std::move(data), std::move(byte_mask), removal, requires_delegation_);
   const bool needs_commit = status && must_be_recallable && !file_->holds_delegation();
-  if (needs_commit) co_await file_->wait_for_writes();
+  if (needs_commit) HLFS_CO_TRY(co_await file_->wait_for_writes());
   if (!status || needs_commit) HLFS_CO_TRY(take_write_error());
   co_return status;
 }
@@ -131,22 +138,24 @@ Task<Status> OpenFile::flush() {
 Task<Status> OpenFile::flush_and_keep_error() {
   // Concurrent flushes all report an error of the writes that they wait for.
   uint64_t error_count = flushed_error_count_;
-  co_await file_->wait_for_writes();
+  HLFS_CO_TRY(co_await file_->wait_for_writes());
   co_return file_->take_error_since(error_count);
 }
 
 bool OpenFile::has_writes() const { return file_->has_writes(); }
 
-Task<Status> OpenFile::close() {
+bool OpenFile::has_overdue_write() const { return file_->has_overdue_write(); }
+
+Task<Status> OpenFile::close(bool keeps_error) {
   Status flush_status = co_await flush_and_keep_error();
-  if (has_written_) std::ignore = file_->take_unreported_error();
+  if (has_written_ && !keeps_error) std::ignore = file_->take_unreported_error();
   if (flush_status && has_written_) flush_status = co_await recall_outdated_pages();
   const Status unlock_status = co_await file_->release_handle_locks(handle_id_);
   co_return flush_status ? unlock_status : flush_status;
 }
 
 Task<Status> OpenFile::truncate(uint64_t size) {
-  co_await file_->wait_for_writes();
+  HLFS_CO_TRY(co_await file_->wait_for_writes());
   HLFS_CO_TRY(take_write_error());
   ShardCall call = file_->get_session().make_call(Delivery::kExactlyOnce);
   proto::SetAttributes& request = *call.request.mutable_set_attributes();
@@ -160,7 +169,7 @@ Task<Status> OpenFile::truncate(uint64_t size) {
 }
 
 Task<Status> OpenFile::punch_hole(uint64_t offset, uint64_t length) {
-  co_await file_->wait_for_writes();
+  HLFS_CO_TRY(co_await file_->wait_for_writes());
   HLFS_CO_TRY(take_write_error());
   ShardCall call = file_->get_session().make_call(Delivery::kExactlyOnce);
   proto::PunchHole& request = *call.request.mutable_punch_hole();
@@ -175,7 +184,7 @@ Task<Status> OpenFile::punch_hole(uint64_t offset, uint64_t length) {
 }
 
 Task<Result<uint64_t>> OpenFile::seek(uint64_t offset, SeekTarget target) {
-  co_await file_->wait_for_writes();
+  HLFS_CO_TRY(co_await file_->wait_for_writes());
   ShardCall call = file_->get_session().make_call();
   proto::Seek& request = *call.request.mutable_seek();
   request.set_file_id(get_file_id());
@@ -206,8 +215,6 @@ Task<Result<std::optional<FileLock>>> OpenFile::find_conflicting_lock(FileLock l
   HLFS_CO_TRY(validate_lock(lock));
   co_return co_await file_->find_conflicting_lock(lock, /*may_wait=*/false);
 }
-
-void OpenFile::order_unlocks_after(const OpenFile& file) { file_->order_unlocks_after(*file.file_); }
 
 Task<Status> OpenFile::release_locks(uint64_t owner, bool is_flock) {
   return change_lock({.mode = proto::LOCK_MODE_UNLOCKED, .owner = owner, .is_flock = is_flock});

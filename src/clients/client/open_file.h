@@ -58,7 +58,8 @@ class OpenFile {
   // ---- Write delegations, with which other clients' opens see the buffered writes. A mount uses them. ----
 
   // From now on, a write through this handle returns only if it is committed or the home can recall it. Each change
-  // of the content also requests the delegation if that is missing.
+  // of the content also requests the delegation if that is missing. A buffered write is repeated after each timeout,
+  // and fails with kWriteFenced instead of replacing a later change of another client (journal/write-fence.md).
   void require_delegation(proto::DelegationMode mode);
   // Takes the delegation of NewFile::delegation_mode. No suspension may lie between Client::create and this call.
   void adopt_delegation(const Attributes& created);
@@ -71,6 +72,10 @@ class OpenFile {
   void send_last_write();
   // Returns once no other mount's mapping lacks a committed change of this client. flush() and close() include it.
   Task<Status> recall_outdated_pages();
+  // Names the file in the log of its lost writes.
+  void set_path(std::string path);
+  // For a write that the caller has answered, and that this handle has then refused. See LostWrites.
+  void record_lost_write(const Error& error);
 
   // ---- Content and locks ----
 
@@ -93,17 +98,20 @@ class OpenFile {
   // For a caller that may ignore the result. Reports no error from before the handle was opened.
   Task<Status> flush_and_keep_error();
   bool has_writes() const;
-  // Flushes, and releases the locks that were last taken through this handle.
-  Task<Status> close();
+  // Whether a write has timed out, and is still being repeated.
+  bool has_overdue_write() const;
+  // Flushes, and releases the locks that were last taken through this handle. With `keeps_error`, the next flush() of
+  // any handle also reports a write error.
+  Task<Status> close(bool keeps_error = false);
 
   Task<Status> truncate(uint64_t size);
   Task<Status> punch_hole(uint64_t offset, uint64_t length);
   // SEEK_DATA or SEEK_HOLE; fails with kPastEndOfFile.
   Task<Result<uint64_t>> seek(uint64_t offset, SeekTarget target);
 
-  // Takes, converts or releases a lock; a conflict gives kWouldBlock. Flushes first; taking a lock revalidates cached
-  // content. If the client's locks expire, writes fail with kLockLost until every owner has called release_locks or
-  // unlocked the whole file.
+  // Takes, converts or releases a lock; a conflict gives kWouldBlock. Flushes first: all files of the client before a
+  // release or a conversion to a shared lock. Taking a lock revalidates cached content. If the client's locks expire,
+  // writes fail with kLockLost until every owner has called release_locks or unlocked the whole file.
   Task<Status> change_lock(FileLock lock);
   // Waits out conflicts, in the order of arrival. Fails with kCanceled, without the lock, within about a second after
   // `is_canceled` is true. A conversion of an flock that has to wait releases the lock first.
@@ -112,8 +120,6 @@ class OpenFile {
   Task<Result<std::optional<FileLock>>> find_conflicting_lock(FileLock lock);
   // Releases all locks of one kind of `owner`. Costs no round trip if it has none.
   Task<Status> release_locks(uint64_t owner, bool is_flock);
-  // No lock of this file is released or converted before the writes that `file` has buffered now have finished.
-  void order_unlocks_after(const OpenFile& file);
 
  private:
   Status take_write_error();

@@ -36,8 +36,10 @@ class Session {
     maps_.set_older_map_observer([this] {
       if (history_check_.empty()) history_check_.spawn(check_history());
     });
-    rpc_.register_handler(kProbeSenderMethod,
-                          [](const proto::SenderProbe& probe, IncomingCall call) { call.send_reply(probe); });
+    rpc_.register_handler(kProbeSenderMethod, [this](const proto::SenderProbe& probe, IncomingCall call) {
+      if (!probe.has_request_id() || router_.is_request_running(probe.request_id())) return call.send_reply(probe);
+      call.send_error({ErrorCode::kCanceled, "no caller waits for the request"});
+    });
     schedule_map_refresh();
   }
 

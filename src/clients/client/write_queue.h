@@ -12,12 +12,20 @@
 
 namespace hlfs {
 
+// See proto::WriteFence.
+struct WriteFence {
+  Timestamp buffer_time = 0;
+  Timestamp lapse_time = 0;
+};
+
 struct WriteProperties {
   bool requires_lock = false;
   Timestamp time = 0;
   // Unless it is empty, only the bytes that it selects are written (common/byte_mask.h). They lie within one block.
   std::string byte_mask;
   proto::PrivilegeRemoval privilege_removal = proto::PRIVILEGE_REMOVAL_NONE;
+  // A write with a fence is retained: it is repeated after each timeout. Merged writes keep their first fence.
+  std::optional<WriteFence> fence;
 };
 
 // Contiguous bytes within one block, or for the end of the file, that become one Write request.
@@ -50,6 +58,10 @@ class WriteQueue {
   bool has_write_up_to(uint64_t sequence) const { return !writes_.empty() && writes_.front().sequence <= sequence; }
   // Returns an earlier write that is not open and ends where `write` begins, or null.
   const PendingWrite* find_predecessor(const PendingWrite& write) const;
+  // Returns the fence of the oldest write, if that has one.
+  std::optional<WriteFence> find_first_fence() const {
+    return writes_.empty() ? std::nullopt : writes_.front().properties.fence;
+  }
   size_t get_write_count() const { return writes_.size(); }
   size_t get_byte_count() const { return byte_count_; }
   // Returns the size that a file of `size` bytes has after the writes. `size` may include those that were sent.

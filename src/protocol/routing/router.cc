@@ -198,11 +198,17 @@ Timestamp Router::correct_write_time(Timestamp write_time, Timestamp wall_time) 
 }
 
 ScopeGuard Router::acquire_slot(proto::RequestId& request_id) {
-  if (free_slots_.empty()) free_slots_.push_back(slot_count_++);
+  if (free_slots_.empty()) {
+    free_slots_.push_back(running_sequences_.size());
+    running_sequences_.push_back(0);
+  }
   const uint32_t slot = free_slots_.back();
   free_slots_.pop_back();
   request_id.set_slot(slot);
-  return ScopeGuard([this, slot] { free_slots_.push_back(slot); });
+  return ScopeGuard([this, slot] {
+    running_sequences_[slot] = 0;
+    free_slots_.push_back(slot);
+  });
 }
 
 // Extends `expiry` until it is canceled, but not beyond the timeout of the copy, which runs from `progress_time`.
@@ -299,6 +305,7 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
     may_have_executed |= is_outcome_unknown(error.code) && may_have_effect(call);
     if (error.code == ErrorCode::kTimeout) copy_timeout += kCopyTimeout;
     const Instant now = runtime_.get_time();
+    if (may_have_executed && now >= call.deadline && call.extend_deadline) call.extend_deadline();
     if (may_have_executed && (call.delivery == Delivery::kAtMostOnce || now >= call.deadline)) {
       co_return make_deadline_error(ErrorCode::kOutcomeUnknown, shard, error);
     }
@@ -358,6 +365,7 @@ Task<Status> Router::run_attempts(ShardId shard, ShardCall& call, proto::ShardRe
       }
       proto::RequestId& request_id = *call.request.mutable_request_id();
       request_id.set_sequence(next_sequence_++);
+      running_sequences_[request_id.slot()] = request_id.sequence();
       request_id.set_is_repeat(false);
       request_id.set_known_index(known_indexes_[shard].index);
     }

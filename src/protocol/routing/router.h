@@ -36,6 +36,8 @@ struct ShardCall {
   Lane lane = Lane::kControl;  // kBulk for more than about 64 KiB in either direction.
   Buffer payload;
   Buffer reply_payload;
+  // Called before a timeout with kOutcomeUnknown. It may set a later `deadline`.
+  std::function<void()> extend_deadline;
   Duration retry_delay{};                // From the latest refusal.
   Duration lifetime = kRequestLifetime;  // Of each copy of an exactly-once request. Grows if a copy arrives too late.
   // No copy of an exactly-once request executes after it. The call then returns kRequestExpired instead of retrying.
@@ -84,6 +86,10 @@ class Router {
   void set_snapshot_id(uint64_t snapshot_id) { snapshot_id_ = snapshot_id; }
   uint64_t get_snapshot_id() const { return snapshot_id_; }
   uint64_t get_client_id() const { return client_id_; }
+  // Whether a call still waits for the exactly-once request with this id.
+  bool is_request_running(const proto::RequestId& id) const {
+    return id.slot() < running_sequences_.size() && running_sequences_[id.slot()] == id.sequence();
+  }
   RequestExpiry& get_request_expiry() { return request_expiry_; }
   HybridClock& get_clock() { return clock_; }
   // Returns the corrected stamp of a buffered write, given the `wall_time` that a server has just sent.
@@ -128,7 +134,7 @@ class Router {
   uint64_t client_id_;
   uint64_t snapshot_id_ = 0;
   uint64_t next_sequence_ = 1;
-  uint32_t slot_count_ = 0;
+  std::vector<uint64_t> running_sequences_;  // By slot; 0 for a free one.
   std::vector<uint32_t> free_slots_;
   boost::unordered_flat_map<ShardId, KnownIndex> known_indexes_;
   HintCache<FileId, ShardId> homes_;

@@ -35,7 +35,8 @@ Task<Status> confirm_sender(NamespaceShard& shard, Request& request) {
   }
   LockGuard reservation = shard.locks.restore(std::move(locks), {kOldestPriority});
   reservation.block_reads();
-  const proto::SenderProbe probe;
+  proto::SenderProbe probe;
+  *probe.mutable_request_id() = request.message.request_id();
   const auto reply =
       co_await shard.rpc.call(select_channel(shard, request), kProbeSenderMethod, probe, {.timeout = kRequestLifetime});
   if (!reply) {

@@ -35,6 +35,11 @@ Status check_expired(NamespaceShard& shard, FileId file_id, const proto::WriteDe
                     file_id);
 }
 
+void record_expiry(NamespaceShard& shard, Inode& inode) {
+  count_event<"delegation.expired">();
+  inode.row.set_delegation_expiry_time(shard.router.get_clock().generate_timestamp());
+}
+
 Task<Status> recall_or_remove(NamespaceShard& shard, const proto::HolderRecallRequest& recall,
                               proto::WriteDelegation delegation) {
   const FileId file_id{recall.attributes().file_id()};
@@ -45,7 +50,7 @@ Task<Status> recall_or_remove(NamespaceShard& shard, const proto::HolderRecallRe
   if (!reply) {
     // No wait separates this check from the removal, so no renewal can confirm the delegation between them.
     HLFS_CO_TRY(check_expired(shard, file_id, delegation));
-    count_event<"delegation.expired">();
+    record_expiry(shard, inode);
   }
   delegation.set_mode(proto::DELEGATION_MODE_NONE);
   if (!apply_delegation_change(delegation, inode)) co_return Status{};
@@ -79,6 +84,17 @@ bool apply_delegation_change(const proto::WriteDelegation& change, Inode& inode)
     *stored = change;
   }
   return true;
+}
+
+void remove_expired_delegations(NamespaceShard& shard, uint64_t client_id, Inode& inode) {
+  auto& delegations = *inode.get_attributes().mutable_write_delegations();
+  const auto expired =
+      std::remove_if(delegations.begin(), delegations.end(), [&](const proto::WriteDelegation& delegation) {
+        return delegation.client_id() != client_id && !is_holder_alive(shard, inode.get_id(), delegation);
+      });
+  if (expired == delegations.end()) return;
+  delegations.erase(expired, delegations.end());
+  record_expiry(shard, inode);
 }
 
 Task<Status> recall_holders(NamespaceShard& shard, Request& request, FileId file_id, proto::RecallKind kind,

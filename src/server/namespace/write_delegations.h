@@ -16,6 +16,9 @@ proto::WriteDelegation get_delegation_change(const Request& request);
 // Ignores a `change` that a later one has overtaken. Returns whether `inode` has changed.
 bool apply_delegation_change(const proto::WriteDelegation& change, Inode& inode);
 
+// Removes the delegations of other clients than `client_id` that have expired.
+void remove_expired_delegations(NamespaceShard& shard, uint64_t client_id, Inode& inode);
+
 // Returns once each other holder has answered or expired. Fails with kConflict if that takes over a second.
 Task<Status> recall_holders(NamespaceShard& shard, Request& request, FileId file_id, proto::RecallKind kind,
                             std::optional<proto::RemovedRange> removed_range = {});

@@ -9,6 +9,7 @@
 #include "namespace/sender_confirmation.h"
 #include "namespace/widening_triggers.h"
 #include "namespace/write_delegations.h"
+#include "namespace/write_fence.h"
 #include "routing/methods.h"
 #include "routing/recall_rules.h"
 
@@ -60,6 +61,22 @@ void record_content_change(NamespaceShard& shard, Request& request, Inode& inode
   request.reply.add_produced_data_versions(attributes.data_version() + 1);
   attributes.set_data_version(attributes.data_version() + 1);
   shard.handles.announce_change(inode.get_id(), request.message.client_id());
+}
+
+// For a write at `write_time`, or without one for a removal.
+void fence_earlier_writes(NamespaceShard& shard, const Request& request, Inode& inode, uint64_t begin, uint64_t end,
+                          std::optional<Timestamp> write_time = {}) {
+  remove_expired_delegations(shard, request.message.client_id(), inode);
+  proto::ChangedRange change;
+  change.set_begin(begin);
+  change.set_end(end);
+  change.set_client_id(request.message.client_id());
+  if (write_time) {
+    change.set_write_time(*write_time);
+  } else {
+    change.set_removal_time(shard.router.get_clock().generate_timestamp());
+  }
+  record_changed_range(change, inode.row);
 }
 
 // The shard's clock has observed that of the client, so it limits only a client whose clock is far ahead.
@@ -163,7 +180,7 @@ Task<Status> recall_earlier_writes(NamespaceShard& shard, Request& request, File
                                    const proto::SetAttributes& changes) {
   if (!depends_on_earlier_writes(changes)) return make_ready_task(Status{});
   // A truncation blocks its kernel's writeback, so two that recalled all stores would wait for each other.
-  if (changes.has_size()) return recall_before_removal(shard, request, file_id, changes.size(), UINT64_MAX);
+  if (changes.has_size()) return recall_before_removal(shard, request, file_id, changes.size(), kEndOfFileOffset);
   const bool sets_modify_time = changes.has_modify_time() || changes.sets_modify_time_to_now();
   return recall_holders(shard, request, file_id,
                         sets_modify_time ? proto::RECALL_KIND_ALL_WRITES : proto::RECALL_KIND_BUFFERED_WRITES);
@@ -216,6 +233,8 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
     }
     uint64_t offset = message.is_append() ? inode.get_attributes().size() : message.offset();
     HLFS_CO_TRY(validate_write(offset, data.size()));
+    HLFS_CO_TRY(check_write_fence(request.rows, inode.row, request.message, offset, data.size(),
+                                  shard.router.get_clock().generate_timestamp()));
     // A store through a mapping never extends the file, which another client may have truncated since.
     if (masked_write) data = data.get_slice(0, std::max(inode.get_attributes().size(), offset) - offset);
     if (data.empty() && !message.has_later_changes()) {
@@ -272,6 +291,9 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
       HLFS_CO_TRY(co_await confirm_sender(shard, request));
       continue;
     }
+    const Timestamp write_time = get_write_time(shard, message);
+    const auto [first, last] = find_stored_bytes(message, data.size());
+    fence_earlier_writes(shard, request, inode, offset + first, offset + last, write_time);
     const uint64_t old_bytes = inode.get_attributes().allocated_bytes();
     for (const StoredData& piece : pieces) {
       insert_data(request.rows, inode, offset, piece);
@@ -280,7 +302,7 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
     if (masked_write) record_mapped_write(request, inode.get_id(), message.offset(), message.byte_mask());
     const Timestamp modify_time = inode.get_attributes().modify_time();
     const Timestamp set_at = inode.row.modify_time_set_at();
-    record_content_change(shard, request, inode, get_write_time(shard, message));
+    record_content_change(shard, request, inode, write_time);
     // Another change may have replaced the explicit time while this write was suspended.
     if (keeps_modify_time && set_at != 0) {
       inode.get_attributes().set_modify_time(modify_time);
@@ -324,6 +346,7 @@ Task<Status> handle_punch_hole(NamespaceShard& shard, Compactor& compactor, Requ
       continue;
     }
     remove_privileges(message.privilege_removal(), inode);
+    fence_earlier_writes(shard, request, inode, begin, end);
     end = remove_data(shard, request.rows, inode, begin, end);
     if (end == begin) {
       record_content_change(shard, request, inode);
@@ -359,6 +382,7 @@ Task<Status> handle_set_attributes(NamespaceShard& shard, Request& request) {
     }
     const uint64_t old_size = inode.get_attributes().size();
     const uint64_t new_size = std::max(message.has_size() ? message.size() : old_size, message.minimum_size());
+    if (message.has_size()) fence_earlier_writes(shard, request, inode, message.size(), kEndOfFileOffset);
     resize_data(shard, request.rows, inode, new_size);
     if (message.has_size() || new_size != old_size) {
       record_content_change(shard, request, inode);

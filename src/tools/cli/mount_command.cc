@@ -1,14 +1,18 @@
 #include <fcntl.h>
+#include <spdlog/sinks/syslog_sink.h>
+#include <spdlog/spdlog.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
+#include <cstdio>
 #include <cstdlib>
 #include <optional>
 #include <tuple>
 
 #include "cli/commands.h"
+#include "common/check.h"
 #include "fuse/session/mount.h"
 
 namespace hlfs {
@@ -22,6 +26,19 @@ void detach_from_terminal() {
   close(null_descriptor);
 }
 
+// The logger keeps the former stream. Failed checks, libfuse and the command's final error use the new one.
+void copy_errors_to_system_log() {
+  spdlog::default_logger()->sinks().push_back(
+      std::make_shared<spdlog::sinks::syslog_sink_mt>("hlfs", LOG_PID, LOG_DAEMON, /*enable_formatting=*/false));
+  const auto write_text = [](void* /*cookie*/, const char* text, size_t size) -> ssize_t {
+    std::ignore = write(STDERR_FILENO, text, size);
+    syslog(LOG_ERR, "%.*s", static_cast<int>(size), text);
+    return static_cast<ssize_t>(size);
+  };
+  stderr = fopencookie(nullptr, "w", {.write = write_text});
+  HLFS_CHECK(stderr != nullptr && setvbuf(stderr, nullptr, _IOLBF, 0) == 0, "cannot replace the standard error stream");
+}
+
 // Returns in the parent once the child has mounted. If the child fails, it prints the error and both exit with 1.
 Status run_mount_in_background(const MountOptions& options) {
   std::array<int, 2> ready_pipe{};
@@ -30,6 +47,7 @@ Status run_mount_in_background(const MountOptions& options) {
   if (child_id < 0) return make_system_error(errno, "fork");
   char byte = 0;
   if (child_id == 0) {
+    copy_errors_to_system_log();
     return run_mount(options, [&] {
       detach_from_terminal();
       std::ignore = write(ready_pipe[1], &byte, 1);

@@ -85,8 +85,9 @@ TEST_F(WriteDelegationTest, LastWriteCarriesTheRelease) {
   file_->send_last_write();
   ASSERT_OK(run_task(file_->flush()));
   EXPECT_EQ(get_attributes().write_delegations_size(), 0);
-  ASSERT_OK(run_task(file_->write(0, Buffer("two"))));
-  EXPECT_FALSE(file_->has_writes());
+  buffer_write("two");
+  EXPECT_EQ(get_attributes().write_delegations_size(), 1);
+  EXPECT_EQ(read_file(), "two");
   buffer_write("three");
   EXPECT_EQ(read_file(), "three");
 }

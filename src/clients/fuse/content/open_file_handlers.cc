@@ -1,6 +1,5 @@
 #include "fuse/content/open_file_handlers.h"
 
-#include <spdlog/spdlog.h>
 #include <sys/file.h>
 
 #include <vector>
@@ -27,39 +26,23 @@ void send_content(fuse_req_t request, BufferList& content) {
   context.reply_content.clear();
 }
 
-// The next holder of a lock must see what `process_id` has written to other files, such as the rollback journal of a
-// database. Returns false if the unlock may wait for a file that only other processes have written.
-bool order_unlocks_after_writes(RequestContext& context, const FileHandle& handle, uint32_t process_id) {
-  bool are_writers_known = true;
-  for (const auto [file_id, is_writer_known] : context.writers.list_written_files(process_id)) {
-    const std::shared_ptr<OpenFile> file = context.file_system.get_open_files().find_open_file(file_id);
-    if (!file || !file->has_writes() || file_id == handle.file->get_file_id()) continue;
-    handle.file->order_unlocks_after(*file);
-    are_writers_known &= is_writer_known;
-  }
-  return are_writers_known;
-}
-
 void start_lock_change(fuse_req_t request, const fuse_file_info* info, const FileLock& lock, bool may_wait) {
-  FileHandle& handle = get_handle(info);
-  handle.locker_process_id = read_process_id(fuse_req_ctx(request)->pid);
-  if (lock.mode != proto::LOCK_MODE_EXCLUSIVE &&
-      (lock.is_flock ? handle.file->has_own_locks() : handle.file->holds_record_lock(lock.owner))) {
-    order_unlocks_after_writes(get_context(request), handle, handle.locker_process_id);
-  }
   std::function<bool()> is_canceled;
   if (may_wait) is_canceled = [request] { return fuse_req_interrupted(request) != 0; };
-  start_request(request, get_open_files(request).change_lock(handle, lock, std::move(is_canceled)), send_success);
+  start_request(request, get_open_files(request).change_lock(get_handle(info), lock, std::move(is_canceled)),
+                send_success);
 }
 
 Task<Status> close_descriptor(RequestContext& context, FileHandle& handle, uint64_t lock_owner, uint32_t thread_id) {
   // Another thread's close is usually that of an inherited descriptor.
   if (handle.writer_thread_id == thread_id) handle.file->send_last_write();
-  // No signal ends the wait of an exit, so it must not depend on the files of other processes.
-  const bool awaits_unlock = !handle.file->holds_record_lock(lock_owner) ||
-                             order_unlocks_after_writes(context, handle, read_process_id(thread_id)) ||
-                             !is_thread_exiting(thread_id);
-  co_return co_await context.file_system.get_open_files().flush(handle, lock_owner, awaits_unlock);
+  // Nobody receives the result of an exit's close, and no signal ends its wait.
+  const auto may_be_exit = [thread_id] { return thread_id == 0 || is_thread_exiting(thread_id); };
+  const bool is_exit =
+      (handle.file->holds_record_lock(lock_owner) || handle.file->has_overdue_write()) && may_be_exit();
+  const Status status = co_await context.file_system.get_open_files().flush(handle, lock_owner, is_exit);
+  handle.has_returned_close_error = !status && !may_be_exit();
+  co_return status;
 }
 
 // Replaces close_descriptor(), and waits only for the writes that may be those of the killed process.
@@ -72,11 +55,9 @@ Task<> close_after_kill(RequestContext& context, FileHandle& handle, uint64_t lo
   // The flush may have been canceled before it started the unlock, which continues in the background.
   std::ignore = co_await run_with_timeout(context.client.get_runtime(), 0s,
                                           handle.file->release_locks(lock_owner, /*is_flock=*/false));
-  if (handle.is_writable() && context.writers.may_have_writes(handle.file->get_file_id(), read_process_id(thread_id))) {
-    const Status status = co_await handle.file->flush_and_keep_error();
-    if (status) co_return;
-    spdlog::error("buffered writes of the killed thread_id={} to file_id={} were lost: {}", thread_id,
-                  handle.file->get_file_id(), describe_error(status.error()));
+  if (handle.is_writable() && !handle.file->has_overdue_write() &&
+      context.writers.may_have_writes(handle.file->get_file_id(), read_process_id(thread_id))) {
+    std::ignore = co_await handle.file->flush_and_keep_error();
   }
 }
 
@@ -90,10 +71,15 @@ void add_close_handlers(fuse_lowlevel_ops& handlers) {
   handlers.release = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
     FileHandle& handle = get_handle(info);
     get_context(request).writers.prune_writers(*handle.file);
-    if (handle.file->has_own_locks())
-      order_unlocks_after_writes(get_context(request), handle, handle.locker_process_id);
     start_request(request, get_open_files(request).release_file(handle), send_success);
   };
+}
+
+Task<Status> write_back_page(FileHandle& handle, uint64_t offset, Buffer data) {
+  const Status status = co_await handle.get_page_cache().write_back(*handle.file, offset, std::move(data));
+  // The kernel regards the pages as clean. Those that wait behind an overdue write may still be stored.
+  if (!status && !handle.file->has_overdue_write()) handle.file->record_lost_write(status.error());
+  co_return status;
 }
 
 void add_content_handlers(fuse_lowlevel_ops& handlers) {
@@ -116,11 +102,15 @@ void add_content_handlers(fuse_lowlevel_ops& handlers) {
       fuse_reply_err(request, ENOTCONN);
       return;
     }
+    if (!handle.file->has_writes()) {
+      const std::string path = get_file_system(request).get_state().nodes.get_path(handle.open_node.node.id);
+      handle.file->set_path(get_context(request).mount_point + path);
+    }
     const Buffer data(std::string(bytes, size));
     const uint32_t thread_id = info->writepage ? WriterTracker::kUnknownId : fuse_req_ctx(request)->pid;
     if (!info->writepage) handle.writer_thread_id = thread_id;
     Task<Status> write = info->writepage
-                             ? handle.get_page_cache().write_back(*handle.file, offset, data)
+                             ? write_back_page(handle, offset, data)
                              : get_open_files(request).serve_write(get_caller(request), handle, offset, data,
                                                                    info->flags, get_transfer_mode(info));
     start_request(request, get_context(request).writers.track_write(*handle.file, thread_id, std::move(write)),

@@ -66,12 +66,10 @@ class OpenFileTable : private FileObserver {
 
   // ---- Locks and closing (open_file_locks.cc) ----
 
-  // Returns a handle of a file that the kernel has open, or null.
-  std::shared_ptr<OpenFile> find_open_file(FileId file_id) const;
   // Waits out conflicts if `is_canceled` is set.
   Task<Status> change_lock(FileHandle& handle, FileLock lock, std::function<bool()> is_canceled);
-  // For every close(2). Without `awaits_unlock`, the locks of `lock_owner` are released in the background.
-  Task<Status> flush(FileHandle& handle, uint64_t lock_owner, bool awaits_unlock = true);
+  // For every close(2). With `is_exit`, it waits neither for the unlock of `lock_owner` nor for overdue writes.
+  Task<Status> flush(FileHandle& handle, uint64_t lock_owner, bool is_exit = false);
   // For the last close(2); destroys `handle`.
   Task<Status> release_file(FileHandle& handle);
 
@@ -88,9 +86,6 @@ class OpenFileTable : private FileObserver {
   void handle_missed_recall(FileId file_id) override;
   Task<> update_mapped_size(FileId file_id);
   Task<> wait_for_closes(FileId file_id, Callback on_finished);
-  // Before an unlock: flushes what this mount's mappings have stored in the file.
-  Task<> publish_mapped_writes(FileHandle& handle);
-  Task<> flush_databases(FileHandle& handle);
   // Visits the files with `may_be_database` concurrently.
   Task<Status> visit_databases(std::function<Task<Status>(FileId)> visit_file);
   Task<Status> revalidate_file(FileId file_id);

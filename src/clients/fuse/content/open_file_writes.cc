@@ -251,6 +251,8 @@ Task<> OpenFileTable::store_divided_append(Caller caller, FileHandle& handle, in
     scope.cancel_all();
   }
   append->status = *status;
+  // Only a call that waits for its last part learns of the error.
+  if (!*status && append->data.size() < append->length) handle.file->record_lost_write(status->error());
   is_complete = append->status && append->data.size() >= append->length;
 }
 

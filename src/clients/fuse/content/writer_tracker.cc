@@ -24,17 +24,6 @@ void WriterTracker::prune_writers(const OpenFile& file) {
   if (entry->second.empty()) writers_.erase(entry);
 }
 
-std::vector<WriterTracker::WrittenFile> WriterTracker::list_written_files(uint32_t process_id) const {
-  std::vector<WrittenFile> files;
-  for (const auto& [file_id, writers_by_thread] : writers_) {
-    if (!may_have_writes(file_id, process_id)) continue;
-    const auto writers = writers_by_thread | std::views::values;
-    files.push_back(
-        {file_id, process_id != kUnknownId && std::ranges::count(writers, process_id, &Writer::process_id) != 0});
-  }
-  return files;
-}
-
 bool WriterTracker::may_have_writes(FileId file_id, uint32_t process_id) const {
   const auto entry = writers_.find(file_id);
   return entry != writers_.end() && std::ranges::any_of(entry->second | std::views::values, [&](const Writer& writer) {

@@ -1,30 +1,22 @@
 #pragma once
 
 #include <map>
-#include <vector>
 
 #include "client/open_file.h"
 
 namespace hlfs {
 
 // The processes that have buffered writes in each file. Those writes precede the end of their process, after which a
-// scheduler starts the retry, and the release of its locks. See journal/killed-writers.md.
+// scheduler starts the retry. See journal/killed-writers.md.
 class WriterTracker {
  public:
   // For the pages of a mapping, and for a caller outside the mount's PID namespace.
   static constexpr uint32_t kUnknownId = 0;
 
-  struct WrittenFile {
-    FileId file_id;
-    bool is_writer_known = false;  // Otherwise the writes may all be from other processes.
-  };
-
   // Runs `write`, which buffers data of `thread_id` in `file`.
   Task<Status> track_write(const OpenFile& file, uint32_t thread_id, Task<Status> write);
   // Forgets the writers of a file that has no buffered writes.
   void prune_writers(const OpenFile& file);
-  // Returns the files in which `process_id` may have buffered writes.
-  std::vector<WrittenFile> list_written_files(uint32_t process_id) const;
   bool may_have_writes(FileId file_id, uint32_t process_id) const;
 
  private:

@@ -47,7 +47,6 @@ class KernelSession : public RequestContext {
   static ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* context);
 
   fuse_session* session_ = nullptr;
-  std::string mount_point_;
   dev_t device_ = 0;
   fuse_buf buffer_{};
   std::optional<ReplyWriter> reply_writer_;
@@ -60,7 +59,7 @@ KernelSession::~KernelSession() {
   std::free(buffer_.mem);
   if (session_ == nullptr) return;
   // libfuse unmounts whatever is at the path, unless its descriptor reports POLLERR, as a pipe without a reader does.
-  if (std::array<int, 2> ends{}; get_device(mount_point_.c_str()) != device_ && pipe2(ends.data(), O_CLOEXEC) == 0) {
+  if (std::array<int, 2> ends{}; get_device(mount_point.c_str()) != device_ && pipe2(ends.data(), O_CLOEXEC) == 0) {
     dup2(ends[1], fuse_session_fd(session_));
     for (const int descriptor : ends) close(descriptor);
   }
@@ -90,8 +89,8 @@ Status KernelSession::mount(EventLoop& loop, const MountOptions& options) {
     return make_error(ErrorCode::kIoError, "cannot mount on {}: FUSE requires /dev/fuse, and root or fusermount3",
                       options.mount_point);
   }
-  mount_point_ = options.mount_point;
-  device_ = get_device(mount_point_.c_str());
+  mount_point = options.mount_point;
+  device_ = get_device(mount_point.c_str());
   const int descriptor = fuse_session_fd(session_);
   reply_writer_.emplace(loop, descriptor, !options.disables_busy_polling);
   const fuse_custom_io io{.writev = write_reply, .read = [](int descriptor, void* buffer, size_t size, void*) {
@@ -172,6 +171,8 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
       if (!was_initialized && session.is_initialized()) on_mounted();
       return;
     }
+    // After an abort the callers have ended already, so their changes must not be repeated or confirmed.
+    session.cancel_all_requests();
     is_stopping.set_value(true);
     watch.reset();
   });
@@ -190,7 +191,7 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
     co_return make_error(ErrorCode::kInvalidArgument, "cannot mount on {}: FUSE_INIT failed with the options '{}'",
                          options.mount_point, options.kernel_options);
   }
-  co_return client.take_unreported_write_error();  // No later close can report them.
+  co_return Status();
 } catch (const std::system_error& error) {
   co_return make_system_error(error.code().value(), "cannot start the mount's threads");
 }
@@ -199,7 +200,9 @@ Task<Status> serve_mount(ClientThread& thread, const MountOptions& options, cons
 Task<Status> flush_after_mount(Task<Status> mount, Client& client) {
   const Status mount_status = co_await mount;
   const Status flush_status = co_await client.flush_files();
-  co_return mount_status ? flush_status : mount_status;
+  HLFS_CO_TRY(mount_status);
+  HLFS_CO_TRY(client.check_lost_writes());
+  co_return flush_status;
 }
 
 }  // namespace

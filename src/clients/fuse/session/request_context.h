@@ -33,6 +33,7 @@ struct RequestContext {
 
   Client& client;
   MountedFileSystem& file_system;
+  std::string mount_point;
   std::optional<bool> has_fsetid;  // Of the request that is being dispatched. libfuse 3.14 drops that flag.
   BufferList reply_content;        // Owns the bytes of the READ reply that is being sent.
   WriterTracker writers;

@@ -1,0 +1,13 @@
+# After an outage of 5 minutes, a job succeeded with an empty output, and nothing reported it
+
+Status: fixed
+
+- **Found by** a tester model.
+- **Symptom.** `python3 job.py > output` wrote its result during an outage of 310 s and exited with 0. The file was empty, a later `sync output` succeeded,
+  the mount logged nothing, and it exited with 0.
+- **Cause.** The client dropped a write at its timeout. The close in the job's exit consumed the error, whose result the kernel discards. A background mount
+  sent its standard error to `/dev/null`.
+- **Fix.** A mount [retains](../write-fence.md#retention) the write. A write that is refused, also for lack of space, is logged with its path, fails the next
+  `fsync` of the file unless a program has received the error, and makes the mount exit with 1. A background mount copies its standard error to syslog.
+- **Test.** `WriteFenceTest.WritesOutlastTheirTimeoutWhileCallsFail`, `ErrorOutlastsTheHandlesOfItsFile`; `test_faults_fenced_writes.py`.
+- **Cost.** The writes to an unavailable shard occupy the write buffer until it returns.

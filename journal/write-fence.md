@@ -1,0 +1,81 @@
+# The home fences late writes, and a mount keeps the others
+
+## Problem
+
+A mount answers a `write` from its buffer. Each way to end a process, a lock or a mount ordered those writes by itself, and each missed a case:
+
+- a worker that returned after 15 s, or whose mount was stopped in a partition, [overwrote its retry's synced output](bugs/late-write-overwrites-synced-file.md);
+- [SIGTERM and the close of an inherited lock](bugs/unlock-precedes-buffered-writes.md) released a lock before the writes that it protected;
+- after 5 minutes, [the writes were dropped without a report](bugs/long-outage-drops-writes-silently.md).
+
+## The fence
+
+**Invariant:** a late write never replaces a byte that another client has changed after that write.
+
+Each write of a mount carries two times on the cluster's clock: when it was buffered, and when it becomes late. The second is 10 s after the home's time of the
+mount's latest renewal. A delegation or a lock expires after 15 s, so no write that outlasts one arrives in time. Both times are early if the mount's clocks
+have stopped, which is the safe direction.
+
+The inode lists the changed byte ranges with their clients and times, while another client than the writer has a delegation, and for ever after one has expired.
+A file that only one mount writes has no list. A truncation covers everything beyond its size, so it also fences an earlier append.
+
+| Write | Its time |
+|---|---|
+| `write` | That of the first call in the merged request |
+| A store through a mapping | The last renewal or known change before the lapse, until the mount has collected the stores. The kernel does not tell when a store happened |
+| A late write behind another late one | That of the first. A resumed job would otherwise damage the file with the very `write` that returns `EIO` |
+
+The list has 64 ranges. Beyond that, the neighbors with the oldest changes merge. A merged range fences only its allocated bytes, and only if a delegation
+has expired since the write. Otherwise an outage of the cluster would fail the writers of interleaved records, who are all late.
+
+A refusal covers the whole request, of up to 4 MiB. The other requests of the file are still stored.
+
+| Option | Why not |
+|---|---|
+| Refuse all writes of an expired delegation | Loses the output of a job that nobody has retried, and the records of a shared log |
+| Refuse after any change of the file, by `data_version` | Loses the disjoint parts of parallel writers. It also refuses a write that follows a change which the mount has not heard of yet |
+| Record the changes only after a recall has removed the delegation | Misses a writer whose descriptor was open before, such as the next holder of a lock on another file |
+| Refuse every overlap with a later change | Racing writers on healthy mounts would get `EIO` |
+| A time in each extent | Compaction merges extents, and a hole has none |
+| Store the bytes that do not overlap | The writer needs the error anyway, because the other client has read the file without them |
+
+None of these was built.
+
+## Requests
+
+A home asks the sender of a change that another client's access has overtaken whether it is still running. The question now names the request, so
+[a mount that lives on after its callers](bugs/stopped-mount-confirms-canceled-change.md) confirms nothing that was canceled.
+
+## Unlocks
+
+The client sends an unlock, or a conversion to a shared lock, after all writes that it has buffered in any file. The former rule waited for the writes of one
+process. But processes share `flock` and OFD locks, and neither a `RELEASE` nor the end of a mount names one. An exit does not wait for its unlock.
+
+## Retention
+
+A mount repeats a write until it is stored or refused. After the operation timeout the write is *overdue*: the calls that wait for it fail with `EIO`, and
+an exit ends. An append keeps its request id, so it is stored once. The write buffer bounds the memory; when it is full, writers wait and then fail.
+The last timeout after an unmount ends the repetitions.
+
+`LostWrites` logs each loss, keeps its error for the next `fsync` of the file, and decides the mount's exit status.
+
+## Cost
+
+Median and p99 in ms, in three alternating runs: three servers, two mounts and one caller on three processors, at a load average of about 100 on 32.
+
+| Calls | `f9544ce` | With the fence |
+|---|---|---|
+| Create, write 4 KiB, close, rename, link (1,500 times) | 5.0/12.8, 5.8/16.8, 4.6/10.9 | 5.7/20.7, 5.4/18.3, 4.3/10.4 |
+| The same after 60 ms of idle time, so that each write sends a `Ping` (100) | 5.6/12.8, 6.8/28.5, 5.8/16.5 | 6.2/13.4, 6.4/22.9, 5.4/15.8 |
+| Two mounts take turns to append and `fsync` (1,000) | 1.0/6.1, 1.1/6.0, 0.8/5.2 | 1.1/6.0, 1.6/17.9, 0.9/4.9 |
+| `flock` and unlock (500) | 1.5/6.0, 1.3/6.5, 1.2/5.2 | 1.1/3.4, 1.3/14.3, 1.2/5.2 |
+| The same while another process of the mount writes 50 MB/s | 2.5/10.9, 3.4/32.1, 2.3/12.3 | 18.5/72.8, 41.2/166.1, 11.0/58.3 |
+
+The first two rows and the fourth are within the noise.
+
+## Limits
+
+- With over 64 changed ranges, a write that arrives before any delegation has expired is not fenced by the older of them.
+  After an expiry, those can refuse an overwrite of bytes between them.
+- An append whose reply is missing for over 20 minutes is reported as lost if the home has dropped its record meanwhile. It may have been stored.
+- Library clients have no delegations, so their writes are neither fenced nor retained.

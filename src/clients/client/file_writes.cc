@@ -1,0 +1,276 @@
+// The buffered writes of FileState.
+#include "client/file_state.h"
+#include "common/check.h"
+#include "common/event_counter.h"
+
+namespace hlfs {
+namespace {
+
+// The window of one file: its writers wait beyond either limit.
+constexpr size_t kWindowWriteCount = 64;
+constexpr size_t kWindowBytes = 16 * kTransferBlockBytes;
+constexpr Duration kWriteRetryDelay = 100ms;
+
+Failure make_overdue_error(FileId file_id) {
+  return make_error(ErrorCode::kOutcomeUnknown, "file_id={}: buffered writes were not stored within operation_timeout",
+                    file_id);
+}
+
+}  // namespace
+
+Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data, std::string byte_mask,
+                                     proto::PrivilegeRemoval privilege_removal, bool has_fence) {
+  if (offset && *offset > kMaximumFileBytes - data.size()) {
+    co_return make_error(ErrorCode::kFileTooLarge, "offset={} and length={} exceed the maximum file size", *offset,
+                         data.size());
+  }
+  uint64_t error_count = error_count_;
+  const bool proves_time = has_fence && byte_mask.empty();
+  // The home ignores masked bytes beyond the size, so they must not overtake the write that extends the file.
+  if (!byte_mask.empty() && offset.value_or(0) + data.size() > attributes_.size())
+    HLFS_CO_TRY(co_await wait_for_writes());
+  while (!data.empty()) {
+    HLFS_CO_TRY(co_await wait_for_buffer_space());
+    HLFS_CO_TRY(take_error_since(error_count));
+    if (locks_.is_lost()) co_return make_lock_lost_error();
+    table_.buffered_bytes_ -= writes_.get_byte_count();
+    const Timestamp time = session_.get_router().get_clock().generate_timestamp();
+    WriteProperties properties{locks_.holds_lock(), time, std::exchange(byte_mask, {}), privilege_removal};
+    if (has_fence) properties.fence = make_fence(time, /*is_mapped=*/!properties.byte_mask.empty());
+    if (!has_writes()) table_.written_file_ids_.insert(file_id_);
+    const size_t length = writes_.add_write(offset, data, properties);
+    table_.buffered_bytes_ += writes_.get_byte_count();
+    table_.has_unsealed_writes_ = true;
+    last_write_time_ = session_.get_runtime().get_time();
+    data = data.get_slice(length);
+    if (offset) *offset += length;
+    if (!write_back_timer_.is_running()) {
+      write_back_timer_.start(session_.get_options().write_back_delay, [this] { send_all_writes(); });
+    }
+    send_sealed_writes();
+  }
+  if (proves_time) co_await table_.write_times_.prove_stamps(file_id_);
+  co_return Status();
+}
+
+Task<Status> FileState::wait_for_buffer_space() {
+  const auto has_window_space = [this] {
+    return writes_.get_write_count() < kWindowWriteCount && writes_.get_byte_count() < kWindowBytes;
+  };
+  while (!table_.is_write_limit_suspended_) {
+    if (!has_window_space()) {
+      // With a write in flight, a partial block can wait to be filled.
+      if (sent_write_count_ == 0) send_all_writes();
+      HLFS_CO_TRY(co_await wait_for_write_condition(
+          [&] { return has_window_space() || sent_write_count_ == 0 || table_.is_write_limit_suspended_; }));
+    } else if (!table_.is_write_buffer_full()) {
+      break;
+    } else if (std::exchange(table_.has_unsealed_writes_, false)) {
+      count_event<"client.write_buffer_full">();
+      for (const std::shared_ptr<FileState>& file : table_.list_files()) file->send_all_writes();
+    } else if (!co_await wait_with_timeout(session_.get_runtime(), table_.write_finished_,
+                                           session_.get_options().operation_timeout) &&
+               std::ranges::any_of(table_.list_files(), &FileState::has_overdue_write)) {
+      co_return make_error(ErrorCode::kOutcomeUnknown, "the write buffer is full of writes that have timed out");
+    }
+  }
+  co_return Status();
+}
+
+// Fails when a write becomes overdue, or after operation_timeout if one is overdue already.
+Task<Status> FileState::wait_for_write_condition(std::function<bool()> is_satisfied) {
+  Runtime& runtime = session_.get_runtime();
+  const Instant deadline = has_overdue_write() ? session_.compute_deadline() : Instant::min();
+  while (!is_satisfied()) {
+    if (!has_overdue_write()) {
+      co_await write_advanced_.wait();
+    } else if (const Instant now = runtime.get_time(); now < deadline) {
+      co_await wait_with_timeout(runtime, write_advanced_, deadline - now);
+    } else {
+      co_return make_overdue_error(file_id_);
+    }
+  }
+  co_return Status();
+}
+
+void FileState::send_all_writes() {
+  write_back_timer_.cancel();
+  writes_.seal_writes();
+  send_sealed_writes();
+}
+
+void FileState::send_sealed_writes() {
+  for (const PendingWrite* write : writes_.take_sendable_writes(attributes_.size())) {
+    table_.write_tasks_.spawn(send_write(shared_from_this(), *write));
+  }
+}
+
+Task<ShardResult> FileState::call_write(const PendingWrite& write, bool has_predecessor) {
+  ShardCall call = session_.make_call(Delivery::kExactlyOnce);
+  call.lane = has_predecessor ? Lane::kBulk : select_lane(write.data.size());
+  call.payload = write.data;
+  proto::Write& request = *call.request.mutable_write();
+  request.set_file_id(file_id_);
+  request.set_offset(write.offset.value_or(0));
+  request.set_is_append(!write.offset);
+  request.set_requires_lock(write.properties.requires_lock);
+  request.set_write_time(write.properties.time);
+  request.set_privilege_removal(write.properties.privilege_removal);
+  request.set_write_age((session_.get_runtime().get_time() - last_write_time_).count());
+  request.set_byte_mask(write.properties.byte_mask);
+  if (const uint64_t sequence = std::exchange(delegation_.released_sequence, 0))
+    call.request.mutable_delegation_change()->set_sequence(sequence);
+  const std::optional<LaterChanges> later = std::exchange(later_changes_, {});
+  if (later) *request.mutable_later_changes() = later->changes;
+  request.set_has_predecessor(has_predecessor);
+  if (const std::optional<WriteFence>& fence = write.properties.fence) {
+    request.mutable_fence()->set_buffer_time(fence->buffer_time);
+    request.mutable_fence()->set_lapse_time(fence->lapse_time);
+  }
+  call.extend_deadline = [&] {
+    if (!retain_after_timeout(write)) return;
+    if (later) later->result.set_value(make_overdue_error(file_id_));
+    call.deadline = session_.compute_deadline();
+  };
+  if (call.lane == Lane::kBulk) {
+    streamed_sequences_.insert(write.sequence);
+    write_advanced_.notify_all();
+  }
+  const ScopeGuard end_call([&] {
+    streamed_sequences_.erase(write.sequence);
+    if (later) later->result.set_value(make_error(ErrorCode::kOutcomeUnknown));
+  });
+  ShardResult reply = co_await send_change(call);
+  if (later) later->result.set_value(reply.map([](const proto::ShardReply& value) { return value.attributes(); }));
+  co_return reply;
+}
+
+// Consecutive writes extend the file in order. Otherwise a reader, or a crash of this client, would expose a hole.
+Task<ShardResult> FileState::write_in_order(const PendingWrite& write) {
+  bool may_overlap = true;
+  while (write.offset > attributes_.size() && write.sequence > failed_sequence_) {
+    const PendingWrite* const predecessor = writes_.find_predecessor(write);
+    if (predecessor == nullptr) break;
+    if (!may_overlap || !streamed_sequences_.contains(predecessor->sequence)) {
+      co_await write_advanced_.wait();
+      continue;
+    }
+    ShardResult reply = co_await call_write(write, /*has_predecessor=*/true);
+    if (!has_error(reply, ErrorCode::kPastEndOfFile)) co_return reply;
+    count_event<"client.write_repeated_after_predecessor">();
+    may_overlap = false;
+  }
+  if (write.sequence <= failed_sequence_) co_return Failure(last_error_.value());
+  co_return co_await call_write(write, /*has_predecessor=*/false);
+}
+
+// Returns whether `write` is repeated, and then marks it as overdue.
+bool FileState::retain_after_timeout(const PendingWrite& write) {
+  if (!write.properties.fence || !table_.retains_writes_) return false;
+  count_event<"client.overdue_write_retained">();
+  overdue_sequences_.insert(write.sequence);
+  write_advanced_.notify_all();
+  return true;
+}
+
+Task<ShardResult> FileState::repeat_write(const PendingWrite& write) {
+  while (true) {
+    ShardResult reply = co_await write_in_order(write);
+    // The outcome is unknown once the home's client records have expired. An append could then be stored twice.
+    const bool may_repeat =
+        has_error(reply, ErrorCode::kUnreachable) || (has_error(reply, ErrorCode::kOutcomeUnknown) && write.offset);
+    if (!may_repeat || write.sequence <= failed_sequence_ || !session_.get_router().check_history() ||
+        !retain_after_timeout(write)) {
+      co_return reply;
+    }
+    co_await sleep_for(session_.get_runtime(), kWriteRetryDelay);
+  }
+}
+
+void FileState::record_write_error(const PendingWrite& write, const Error& error) {
+  count_event<"client.buffered_write_failed">();
+  if (error.code == ErrorCode::kLockLost) mark_locks_lost();
+  // The call that reports the error also covers the writes that have succeeded.
+  last_error_ = mark_partial_effect(error);
+  ++error_count_;
+  if (write.properties.fence) record_lost_write(error);
+  // The observer may have cached the bytes.
+  if (table_.observer_ != nullptr) table_.observer_->handle_foreign_change(file_id_);
+  if (error.code == ErrorCode::kWriteFenced || write.sequence <= failed_sequence_) return;
+  // Each unsent write would otherwise follow a gap, and wait for a timeout of its own.
+  failed_sequence_ = writes_.get_last_sequence();
+  writes_.seal_writes();
+}
+
+Task<> FileState::send_write(std::shared_ptr<FileState> /*self*/, const PendingWrite& write) {
+  ++sent_write_count_;
+  const ShardResult reply = co_await repeat_write(write);
+  --sent_write_count_;
+  if (reply) {
+    table_.written_versions_.insert(file_id_, attributes_.data_version());
+  } else {
+    record_write_error(write, reply.error());
+  }
+  table_.buffered_bytes_ -= write.get_size();
+  overdue_sequences_.erase(write.sequence);
+  writes_.remove_write(write.sequence);
+  if (!has_writes()) table_.written_file_ids_.erase(file_id_);
+  write_advanced_.notify_all();
+  table_.write_finished_.notify_all();
+  send_sealed_writes();
+}
+
+Task<Status> FileState::wait_for_writes() {
+  const uint64_t sequence = writes_.get_last_sequence();
+  send_all_writes();
+  co_return co_await wait_for_write_condition([&] { return !writes_.has_write_up_to(sequence); });
+}
+
+Task<> FileState::wait_for_writes_indefinitely() {
+  const uint64_t sequence = writes_.get_last_sequence();
+  send_all_writes();
+  while (writes_.has_write_up_to(sequence)) co_await write_advanced_.wait();
+}
+
+Task<Status> FileState::wait_for_changes() {
+  const uint64_t sequence = changes_.get_last_sequence();
+  HLFS_CO_TRY(co_await wait_for_writes());
+  while (changes_.has_change_up_to(sequence)) co_await change_finished_.wait();
+  co_return Status();
+}
+
+// A lock can protect any file, and processes share locks, so this includes every write that the client has buffered.
+Task<Status> FileState::wait_for_protected_changes() {
+  std::vector<std::shared_ptr<FileState>> files;
+  std::vector<Task<Status>> waits;
+  for (const FileId file_id : table_.written_file_ids_) {
+    const std::shared_ptr<FileState>& file = files.emplace_back(table_.find_file(file_id));
+    waits.push_back(file->wait_for_writes());
+  }
+  waits.push_back(wait_for_changes());
+  for (const Status& status : co_await wait_for_all(std::move(waits))) HLFS_CO_TRY(status);
+  co_return Status();
+}
+
+Task<Result<Attributes>> FileState::flush_with_changes(proto::SetAttributes changes) {
+  count_event<"client.attributes_sent_with_write">();
+  const Future<Result<Attributes>> result;
+  later_changes_ = {std::move(changes), result};
+  send_all_writes();
+  HLFS_CHECK(!later_changes_, "file_id={}: the write was not sent", file_id_);
+  return result.take_value();
+}
+
+Status FileState::take_unreported_error() {
+  Status earlier_status = table_.lost_writes_.take_unreported_error(file_id_);
+  HLFS_TRY(take_error_since(reported_error_count_));
+  return earlier_status;
+}
+
+Status FileState::take_error_since(uint64_t& reported_count) const {
+  if (std::exchange(reported_count, error_count_) == error_count_) return {};
+  returned_error_count_ = error_count_;
+  return Failure(*last_error_);
+}
+
+}  // namespace hlfs

@@ -1,0 +1,244 @@
+// `first_` buffers writes as a mount does, and is cut off while `second_` changes the file.
+#include "namespace/write_fence.h"
+#include "simulation/client/client_fixture.h"
+
+namespace hlfs {
+namespace {
+
+class WriteFenceTest : public ClientFixture, public FileObserver {
+ protected:
+  static constexpr Duration kTimeout = 1min;
+  static constexpr int kRecordCount = 2 * kMaximumChangedRangeCount;
+
+  WriteFenceTest() : ClientFixture({.server = {.cluster_id = 1}, .client = {.operation_timeout = kTimeout}}) {
+    first_.get_client().set_file_observer(this);
+  }
+
+  void handle_foreign_change(FileId) override {}
+  void finish_closes(FileId, Callback on_finished) override { on_finished(); }
+  Task<> collect_held_writes(FileId) override { co_return; }
+  Task<> collect_stores(FileId) override { co_return; }
+  Task<> collect_removed_stores(FileId, uint64_t, uint64_t) override { co_return; }
+  Task<> drop_outdated_pages(FileId) override {
+    if (!stores_.empty()) EXPECT_OK(co_await file_->write_masked(0, Buffer(std::exchange(stores_, {})), "\x03"));
+  }
+  void handle_missed_recall(FileId) override {}
+
+  std::unique_ptr<OpenFile> open_with_delegation(PathClient& client, const char* path,
+                                                 proto::DelegationMode mode = proto::DELEGATION_MODE_BUFFERING) {
+    std::unique_ptr<OpenFile> file = run_task(client.open_file(path)).value();
+    file->require_delegation(mode);
+    EXPECT_OK(run_task(file->acquire_delegation()));
+    return file;
+  }
+  void create_file(const std::string& content, proto::DelegationMode mode = proto::DELEGATION_MODE_BUFFERING) {
+    ASSERT_OK(run_task(second_.write_file("/file", Buffer(content))));
+    file_ = open_with_delegation(first_, "/file", mode);
+    ASSERT_OK_AND_ASSIGN(other_file_, run_task(second_.open_file("/file")));
+  }
+  void start_partition() { cluster_.get_network().isolate(first_machine_.get_process()); }
+  void buffer_write(uint64_t offset, const char* content) {
+    ASSERT_OK(run_task(file_->write(offset, Buffer(content))));
+  }
+  void commit_other_write(uint64_t offset, const char* content) {
+    ASSERT_OK(run_task(other_file_->write(offset, Buffer(content))));
+    ASSERT_OK(run_task(other_file_->flush()));
+  }
+  Status heal_and_flush() {
+    cluster_.heal_faults();
+    return run_task(file_->flush());
+  }
+  std::string read_file(const char* path = "/file") { return describe_content(run_task(second_.read_file(path))); }
+
+  std::unique_ptr<OpenFile> file_;
+  std::unique_ptr<OpenFile> other_file_;
+  std::string stores_;
+};
+
+TEST_F(WriteFenceTest, RewrittenFileKeepsItsContent) {
+  create_file("");
+  start_partition();
+  buffer_write(0, "first");
+  buffer_write(100, "first");
+  ASSERT_OK(run_task(file_->append(Buffer("first"))));
+  ASSERT_OK(run_task(other_file_->truncate(0)));
+  commit_other_write(0, "retry");
+  EXPECT_ERROR(heal_and_flush(), ErrorCode::kWriteFenced);
+  EXPECT_EQ(read_file(), "retry");
+  EXPECT_EQ(count_new_events("delegation.write_fenced"), 3);
+  EXPECT_ERROR(first_.get_client().check_lost_writes(), ErrorCode::kWriteFenced);
+  buffer_write(0, "third");
+  ASSERT_OK(run_task(file_->flush()));
+  EXPECT_EQ(read_file(), "third");
+}
+
+TEST_F(WriteFenceTest, OtherRangesAndAppendsAreStoredBesideARefusedWrite) {
+  create_file("......");
+  start_partition();
+  buffer_write(0, "11");
+  buffer_write(4, "11");
+  ASSERT_OK(run_task(file_->append(Buffer("1"))));
+  simulator_.run_for(1s);
+  commit_other_write(1, "222");  // No recall precedes it.
+  commit_other_write(6, "2");
+  simulator_.run_for(15s);
+  EXPECT_ERROR(heal_and_flush(), ErrorCode::kWriteFenced);
+  EXPECT_EQ(read_file(), ".2221121");
+}
+
+TEST_F(WriteFenceTest, LateWriteReplacesAnEarlierChange) {
+  create_file("");
+  start_partition();
+  commit_other_write(0, "one");
+  simulator_.run_for(1s);
+  buffer_write(0, "two");
+  simulator_.run_for(20s);
+  ASSERT_EQ(read_file(), "one");
+  EXPECT_OK(heal_and_flush());
+  EXPECT_EQ(read_file(), "two");
+}
+
+TEST_F(WriteFenceTest, MergedRangesFenceOnlyTheirAllocatedBytes) {
+  create_file("");
+  start_partition();
+  buffer_write(10'000, "hole");
+  buffer_write(40'000, "late");
+  simulator_.run_for(20s);
+  for (uint64_t index = 0; index < kRecordCount; ++index) commit_other_write(20'000 * index, "kept");
+  EXPECT_ERROR(heal_and_flush(), ErrorCode::kWriteFenced);
+  const std::string content = read_file();
+  EXPECT_EQ(content.substr(10'000, 4), "hole");
+  EXPECT_EQ(content.substr(40'000, 4), "kept");
+}
+
+TEST_F(WriteFenceTest, InterleavedRecordsSurviveAnOutageOfTheCluster) {
+  create_file(std::string(2 * kRecordCount, '.'));
+  for (size_t index = 0; index < cluster_.get_server_count(); ++index) cluster_.get_server(index).crash();
+  buffer_write(1, "1");
+  simulator_.run_for(30s);
+  cluster_.heal_faults();
+  first_machine_.get_process().pause();
+  for (uint64_t index = 0; index < kRecordCount; ++index) commit_other_write(2 * index, "2");
+  first_machine_.get_process().resume();
+  EXPECT_OK(run_task(file_->flush()));
+  EXPECT_EQ(read_file().substr(0, 4), "212.");
+}
+
+TEST_F(WriteFenceTest, StoreIsFencedAlthoughItsWritebackFollowsThePartition) {
+  create_file("........", proto::DELEGATION_MODE_MAPPING);
+  start_partition();
+  stores_ = "11......";
+  simulator_.run_for(3s);
+  commit_other_write(0, "22");
+  cluster_.heal_faults();
+  simulator_.run_for(30s);
+  ASSERT_EQ(stores_, "");
+  EXPECT_ERROR(run_task(file_->flush()), ErrorCode::kWriteFenced);
+  EXPECT_EQ(read_file(), "22......");
+  ASSERT_OK(run_task(file_->write_masked(0, Buffer("33......"), "\x03")));
+  EXPECT_OK(run_task(file_->flush()));
+  EXPECT_EQ(read_file(), "33......");
+}
+
+TEST_F(WriteFenceTest, LateStoreReplacesAChangeThatItsMappingHasSeen) {
+  create_file("........", proto::DELEGATION_MODE_MAPPING);
+  commit_other_write(0, "11");
+  start_partition();
+  simulator_.run_for(20s);
+  ASSERT_OK(run_task(file_->write_masked(0, Buffer("22......"), "\x03")));
+  EXPECT_OK(heal_and_flush());
+  EXPECT_EQ(read_file(), "22......");
+}
+
+TEST_F(WriteFenceTest, ErrorOutlastsTheHandlesOfItsFile) {
+  create_file("");
+  start_partition();
+  buffer_write(0, "first");
+  file_.reset();
+  ASSERT_OK(run_task(second_.write_file("/file", Buffer("retry"))));
+  cluster_.heal_faults();
+  simulator_.run_for(kTimeout);
+  file_ = open_with_delegation(first_, "/file");
+  EXPECT_ERROR(run_task(file_->flush()), ErrorCode::kWriteFenced);
+  EXPECT_OK(run_task(file_->flush()));
+}
+
+TEST_F(WriteFenceTest, WritesOutlastTheirTimeoutWhileCallsFail) {
+  create_file("");
+  for (const Duration outage : {3 * kTimeout, Duration(2 * kClientRecordLifetime)}) {
+    start_partition();
+    const std::string content = std::to_string(outage / 1s);
+    buffer_write(0, content.c_str());
+    for (int count = 0; count < 2; ++count) {
+      const Instant start_time = simulator_.get_time();
+      EXPECT_ERROR(run_task(file_->flush()), ErrorCode::kOutcomeUnknown);
+      EXPECT_LT(simulator_.get_time() - start_time, kTimeout + 5s);
+    }
+    simulator_.run_for(outage);
+    EXPECT_OK(heal_and_flush());
+    EXPECT_EQ(read_file(), content);
+  }
+  EXPECT_OK(first_.get_client().check_lost_writes());
+}
+
+TEST_F(WriteFenceTest, OverdueAppendIsStoredOnce) {
+  create_file("");
+  ASSERT_OK(run_task(file_->append(Buffer("record"))));
+  for (size_t index = 0; index < cluster_.get_server_count(); ++index)
+    cluster_.get_network().partition_one_way(cluster_.get_server(index).get_process(), first_machine_.get_process());
+  simulator_.run_for(3 * kTimeout);
+  ASSERT_TRUE(file_->has_overdue_write());
+  EXPECT_GT(count_new_events("client.overdue_write_retained"), 0);
+  EXPECT_OK(heal_and_flush());
+  EXPECT_EQ(read_file(), "record");
+}
+
+TEST_F(WriteFenceTest, EndOfTheClientReportsAnOverdueWriteAsLost) {
+  create_file("");
+  start_partition();
+  buffer_write(0, "lost");
+  simulator_.run_for(5 * kTimeout / 2);
+  EXPECT_FALSE(run_task(first_.get_client().shut_down()));
+  EXPECT_FALSE(first_.get_client().check_lost_writes());
+}
+
+TEST_F(WriteFenceTest, DestroyedHandleUnlocksAfterTheWritesOfOtherFiles) {
+  create_file("");
+  ASSERT_OK_AND_ASSIGN(auto lock_file, run_task(first_.open_file("/lock", {.must_create = true})));
+  ASSERT_OK_AND_ASSIGN(const auto next_lock_file, run_task(second_.open_file("/lock")));
+  ASSERT_OK(run_task(lock_file->change_lock({})));
+  buffer_write(0, "first");
+  lock_file.reset();
+  ASSERT_OK(run_task(next_lock_file->wait_for_lock({})));
+  EXPECT_FALSE(file_->has_writes());
+}
+
+TEST_F(WriteFenceTest, CanceledUnlinkOfARunningClientDoesNotFollowTheRetry) {
+  create_file("");
+  cluster_.get_network().get_options().reset_after_partition_probability = 0;
+  file_.reset();
+  simulator_.run_for(1s);
+  start_partition();
+  EXPECT_FALSE(run_task(run_with_timeout(simulator_, 100ms, first_.get_client().unlink({kRootId, "file"}))));
+  commit_other_write(0, "retry");
+  cluster_.heal_faults();
+  simulator_.run_for(5s);
+  EXPECT_EQ(read_file(), "retry");
+  EXPECT_EQ(count_new_events("sender.confirmation_failed"), 1);
+}
+
+TEST_F(WriteFenceTest, WriteBeforeAPauseWithStoppedClocksKeepsItsTime) {
+  create_file("");
+  buffer_write(0, "result");
+  first_machine_.get_process().pause(PauseMode::kStoppedClocks);
+  simulator_.run_for(2s);
+  ASSERT_OK(run_task(second_.write_file("/input", Buffer("changed"))));
+  simulator_.run_for(2s);
+  first_machine_.get_process().resume();
+  ASSERT_OK(run_task(file_->flush()));
+  EXPECT_LT(run_task(second_.get_attributes("/file")).value().modify_time(),
+            run_task(second_.get_attributes("/input")).value().modify_time());
+}
+
+}  // namespace
+}  // namespace hlfs
