@@ -14,6 +14,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 | Which file it affects | The examined identity: a precondition in the cluster, and a `statx` directly before a local call | `RENAME_NOREPLACE`, which NFS lacks |
 | Durability | `fsync` of each file before its rename, from 64 threads, which share the journal's commits | `syncfs` for each batch: it waits for other programs' data each time, and does nothing on FUSE |
 | Hard links | `LinkGroupTable` collects the names. A group is decided when the walk has met all names of the source file and of its targets, and otherwise at the end. The target with most links is preferred | The first name decides: one separated name could take the reference from all others. A second walk instead of stored names: it needs less memory, but must resume finished directories |
+| One target under the source files of two parts | A part whose target has other names lists both trees again, and the file with most names keeps it | Remembering the other parts' names, which are most files |
 | Equal size and `mtime` | Compare the content if the source's `ctime` is not older than the copy's, and renew the copy's | The source's identity in an extended attribute, which is exact but visible, and needs support by the target. Every ancestor's `ctime`, which would read the archive after each new file |
 | Symlinks into the target | Resolve all of them once, before the first removal | Only the symlink that replaces the entry: a link under another name loses its data too |
 | Parts | Empty files with the hash of the listings. The last part compares them and deletes | A printed hash, which nobody compares. A directory's `mtime` as the record: a part cannot tell whether it is the first. Extended attributes: ext4 has space for few, and NFSv3 for none |

@@ -212,18 +212,31 @@ Status FileCopier::copy_or_link_file(const Job& job) {
   return {};
 }
 
+// A replacement would separate such a file from its other names, or the source from its writers.
+Result<bool> FileCopier::is_identical_linked_file(const OpenEntry& source, const std::string& path,
+                                                  const TreeEntry& existing) {
+  if (existing.attributes.link_count() <= 1) return false;
+  const Result<OpenEntry> linked = target_.open_entry(path, FinalSymlink::kNoFollow);
+  if (!linked && !is_permanent(linked.error().code)) return Failure(linked.error());
+  return linked && linked->file ? is_identical_copy(source, *linked, progress_) : false;
+}
+
+Result<bool> FileCopier::find_linked_copy(const OpenEntry& source, const TargetPath& target) {
+  const std::shared_ptr<FirstCopy> first_copy = get_first_copy(source.get_identity());
+  HLFS_TRY_ASSIGN(const std::optional<TreeEntry> existing, find_target(target.path));
+  const std::lock_guard lock(first_copy->mutex);
+  if (first_copy->identity || !existing) return first_copy->identity.has_value();
+  HLFS_TRY_ASSIGN(const bool is_identical, is_identical_linked_file(source, target.path, *existing));
+  if (is_identical) first_copy->set_file(target, existing->get_identity());
+  return is_identical;
+}
+
 Status FileCopier::copy_file(const Job& job) {
   const OpenEntry& source = job.source;
   HLFS_TRY_ASSIGN(const std::optional<TreeEntry> existing, find_target(job.target_path));
-  // A replacement would separate the target from its other names, or the source from its writers.
-  if (existing && existing->attributes.link_count() > 1 && source.file &&
-      options_.metadata_rule == MetadataRule::kPreserve) {
-    const Result<OpenEntry> linked = target_.open_entry(job.target_path, FinalSymlink::kNoFollow);
-    if (!linked && !is_permanent(linked.error().code)) return Failure(linked.error());
-    if (linked && linked->file) {
-      HLFS_TRY_ASSIGN(const bool is_identical, is_identical_copy(source, *linked, progress_));
-      if (is_identical) return {};
-    }
+  if (existing && source.file && options_.metadata_rule == MetadataRule::kPreserve) {
+    HLFS_TRY_ASSIGN(const bool is_identical, is_identical_linked_file(source, job.target_path, *existing));
+    if (is_identical) return {};
   }
   if (existing && !defers_rename(job)) {
     HLFS_TRY_ASSIGN(const bool is_source, is_same_file({job.paths.source, job.target_path}, source, *existing));

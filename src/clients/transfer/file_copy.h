@@ -29,6 +29,9 @@ class FileCopier {
   // Writes everything that `descriptor` delivers to the target, by MetadataRule::kWrite.
   Status copy_stream(int descriptor, const CopyPaths& paths);
 
+  // For a regular file with several names, under kPreserve. Returns whether it has a copy, which an identical file with
+  // several names at `target` becomes.
+  Result<bool> find_linked_copy(const OpenEntry& source, const TargetPath& target);
   // Makes the later copies of `source` links to the file `copy`, which has `target` among `name_count` current names.
   void adopt_copy(const FileIdentity& source, const TargetPath& target, const FileIdentity& copy, uint64_t name_count);
 
@@ -67,6 +70,7 @@ class FileCopier {
   void count_linked_name(const TreeEntry& source);
   Status copy_or_link_file(const Job& job);
   Status copy_file(const Job& job);
+  Result<bool> is_identical_linked_file(const OpenEntry& source, const std::string& path, const TreeEntry& existing);
   Status copy_content(const Job& job, const FileMetadata& metadata, bool has_target);
   Status copy_data_ranges(const Job& job, TreeFile& target);
   Result<uint64_t> copy_range(const Job& job, TreeFile& target, uint64_t offset, uint64_t end);

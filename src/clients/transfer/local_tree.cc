@@ -356,7 +356,8 @@ class LocalTree final : public FileTree {
     const std::lock_guard lock(mutex_);
     const std::pair key(entry.mount_id, entry.device_id);
     if (const auto found = cluster_identities_.find(key); found != cluster_identities_.end()) return found->second;
-    if (!read_mount_info()[entry.mount_id].is_hlfs()) return cluster_identities_[key] = "";
+    const MountsById mounts = read_mount_info();  // An overlay passes on the identity of a lower layer.
+    if (mounts.contains(entry.mount_id) && !mounts.at(entry.mount_id).is_hlfs()) return cluster_identities_[key] = "";
     const auto read = is_symlink(entry.attributes) ? lgetxattr : getxattr;
     const Result<std::string> identity = read_xattr_bytes(std::bind_front(read, path.c_str(), kMountIdentityXattr));
     return identity && !identity->empty() ? cluster_identities_[key] = *identity : "";

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "transfer/sync_comparison.h"
+#include "transfer/sync_parts.h"
 
 namespace hlfs {
 namespace {
@@ -156,6 +157,7 @@ void FileSynchronizer::add_name(const SyncName& name, const TreeEntry& source, c
 // No file changes until all groups are decided, because that would change the times and link counts of candidates.
 void FileSynchronizer::finish_link_groups() {
   std::vector<LinkGroup> groups = groups_.take_groups();
+  if (run_.options.part_count > 1 && !run_.is_stopped()) resolve_contests_with_other_parts(run_, groups);
   std::vector<size_t> indexes(groups.size());
   std::iota(indexes.begin(), indexes.end(), 0);
   while (!indexes.empty()) {

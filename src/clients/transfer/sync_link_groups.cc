@@ -11,14 +11,14 @@ auto get_priority(const LinkCandidate& candidate) {
   return std::tuple(candidate.is_source_inode, candidate.link_count, candidate.names.size());
 }
 
-void require_comparison(LinkCandidate& candidate) {
-  candidate.needs_comparison = true;
-  if (candidate.state == LinkCandidate::State::kUsable) candidate.state = LinkCandidate::State::kUnknown;
-}
-
 bool is_eligible(const LinkCandidate& candidate) { return candidate.state != LinkCandidate::State::kRejected; }
 
 }  // namespace
+
+void LinkCandidate::require_comparison() {
+  needs_comparison = true;
+  if (state == State::kUsable) state = State::kUnknown;
+}
 
 LinkCandidate* LinkGroup::find_candidate() {
   const auto found = std::ranges::find_if(candidates, is_eligible);
@@ -63,7 +63,7 @@ std::vector<LinkGroup> LinkGroupTable::take_groups() {
     if (candidates[index - 1]->identity != candidates[index]->identity) continue;
     for (LinkCandidate* candidate : {candidates[index - 1], candidates[index]}) {
       candidate->is_contested = true;
-      require_comparison(*candidate);
+      candidate->require_comparison();
     }
   }
   return groups;
@@ -75,7 +75,7 @@ LinkGroup LinkGroupTable::make_group(const FileIdentity& source_identity, Pendin
   for (auto& [identity, candidate] : pending.candidates) group.candidates.push_back(std::move(candidate));
   std::ranges::sort(group.candidates, std::greater(), get_priority);
   if (std::ranges::count_if(group.candidates, is_eligible) > 1)
-    std::ranges::for_each(group.candidates, require_comparison);
+    std::ranges::for_each(group.candidates, &LinkCandidate::require_comparison);
   return group;
 }
 

@@ -21,6 +21,8 @@ struct LinkCandidate {
   // Set with kUsable.
   std::unique_ptr<FileMetadata> update;
   std::optional<Timestamp> compared_change_time;  // Of the source, if a change time has caused a content comparison.
+
+  void require_comparison();
 };
 
 struct LinkGroup {

@@ -11,7 +11,66 @@ namespace {
 constexpr std::string_view kRecordPrefix = ".hlfs-sync-part-";
 constexpr std::string_view kStartedState = "started";
 
+// By the inode number of a target, the number of names of each source file.
+using NameCounts = std::map<uint64_t, std::map<uint64_t, uint64_t>>;
+
+// Adds the names of other parts to the existing keys of `counts`.
+Status count_foreign_names(SyncRun& run, const TreeDirectory& source, const std::vector<DirectoryEntry>& children,
+                           NameCounts& counts, std::mutex& mutex) {
+  const std::string path = join_path(run.root_paths.target, get_relative_path(run.root_paths.source, source.path));
+  HLFS_TRY_ASSIGN(const OpenEntry target, run.target.open_entry(path, FinalSymlink::kFollow));
+  HLFS_TRY_ASSIGN(const auto entries, run.target.list_entries(make_directory_handle(path, target)));
+  std::map<std::string_view, uint64_t> shared_ids;
+  for (const DirectoryEntry& entry : entries) {
+    if (counts.contains(entry.file_id)) shared_ids.emplace(entry.name, entry.file_id);
+  }
+  const std::lock_guard lock(mutex);
+  for (const DirectoryEntry& child : children) {
+    const auto shared = shared_ids.find(child.name);
+    if (shared == shared_ids.end() || child.type == proto::FILE_TYPE_DIRECTORY || run.is_own_file(child.file_id))
+      continue;
+    ++counts.at(shared->second)[child.file_id];
+  }
+  return {};
+}
+
 }  // namespace
+
+void resolve_contests_with_other_parts(SyncRun& run, std::vector<LinkGroup>& groups) {
+  const auto for_each_shared_candidate = [&](const auto& function) {
+    for (LinkGroup& group : groups) {
+      for (LinkCandidate& candidate : group.candidates) {
+        if (candidate.state == LinkCandidate::State::kRejected || candidate.names.size() >= candidate.link_count)
+          continue;
+        function(std::get<1>(group.source_identity), std::get<1>(candidate.identity.value()), candidate);
+      }
+    }
+  };
+  NameCounts counts;
+  for_each_shared_candidate([&](uint64_t, uint64_t target_id, const LinkCandidate&) { counts.try_emplace(target_id); });
+  if (counts.empty()) return;
+  std::mutex mutex;
+  // The main walk has reported a directory that cannot be read.
+  const auto on_error = [&](const std::string& path, const Error& error) {
+    if (!is_permanent(error.code)) run.record_status({path, run.root_paths.target}, Failure(error));
+  };
+  const auto visit_directory = [&](const TreeDirectory& directory, const TreeEntry& /*entry*/,
+                                   const std::vector<DirectoryEntry>& children) {
+    const Status status = count_foreign_names(run, directory, children, counts, mutex);
+    if (!status) on_error(directory.path, status.error());
+  };
+  walk_directories(run.source, run.root_paths.source, {visit_directory, on_error}, run.pool, run.is_aborted);
+  // The part that loses only removes names, so a concurrent or later one decides the same.
+  for_each_shared_candidate([&](uint64_t source_id, uint64_t target_id, LinkCandidate& candidate) {
+    for (const auto& [foreign_id, name_count] : counts.at(target_id)) {
+      candidate.is_contested = true;
+      candidate.require_comparison();
+      if (std::pair(name_count, foreign_id) > std::pair<uint64_t, uint64_t>(candidate.names.size(), source_id)) {
+        candidate.state = LinkCandidate::State::kRejected;
+      }
+    }
+  });
+}
 
 bool is_part_record(std::string_view name) { return name.starts_with(kRecordPrefix); }
 

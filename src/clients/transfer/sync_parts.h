@@ -2,12 +2,16 @@
 // two of them can pass to a part that has finished. They compare their listings through empty files in the target.
 #pragma once
 
-#include "transfer/sync_run.h"
+#include "transfer/sync_link_groups.h"
 
 namespace hlfs {
 
 // For a name in the root of either tree.
 bool is_part_record(std::string_view name);
+
+// Finds the candidates of `groups` to which names of another part's source file lead too, and rejects each one unless
+// its group has most of those names. Lists both trees, but only if a candidate has names outside its group.
+void resolve_contests_with_other_parts(SyncRun& run, std::vector<LinkGroup>& groups);
 
 class PartRecords {
  public:

@@ -143,6 +143,13 @@ Status SyncRemover::check_removal(const SyncVisit& visit, uint64_t parent_inode_
     return make_error(ErrorCode::kBusy, "{} is not deleted, because a symlink of the source leads to it or into it",
                       path);
   }
+  // In an export or a revert, an absolute symlink into the target usually means the source's own directory.
+  if (!run_.source_cluster.empty()) return {};
+  for (const SyncVisit* ancestor = &visit; ancestor->parent != nullptr; ancestor = ancestor->parent) {
+    if (!protected_entries_.contains({ancestor->target_inode_number, ""})) continue;
+    return make_error(ErrorCode::kBusy, "{} is not deleted, because a symlink of the source leads to {}", path,
+                      ancestor->target.path);
+  }
   return {};
 }
 

@@ -16,6 +16,7 @@ inline constexpr std::string_view kSyncTemporaryMarker = "HsQ";
 struct SyncVisit {
   TreeDirectory source;
   TreeDirectory target;
+  const SyncVisit* parent = nullptr;  // It outlives this one.
   bool is_on_other_mount = false;
   uint64_t target_inode_number = 0;
   Timestamp source_modify_time = 0;
@@ -45,6 +46,10 @@ class SyncRun {
         progress(transfer_progress) {}
 
   bool is_stopped() const { return is_aborted || is_target_full || progress.is_canceled; }
+  // Whether this part has the file with the listed id `key`.
+  bool is_own_file(uint64_t key) const {
+    return (key * 0x9e3779b97f4a7c15 >> 32) % options.part_count == options.part_index;
+  }
   // Runs `function` on the pool unless the sync has stopped, and records its error for `name`.
   void add_job(SyncName name, std::function<Status(const SyncName&)> function);
   void record_status(const CopyPaths& paths, const Status& status);

@@ -87,7 +87,7 @@ class TreeCopier {
     for (size_t index = end_index; index-- > begin_index;) {  // The newest job runs first.
       add_job(operands_[index], [this, index](const CopyPaths& paths) { return copy_operand(paths, index); });
     }
-    pool_.finish_jobs();
+    finish_pass_jobs();
     for (int pass_count = 1; !is_stopped() && history_->finish_pass(); ++pass_count) {
       if (pass_count == kMaximumPassCount) {
         record_status(history_->get_changed_directory(),
@@ -100,12 +100,37 @@ class TreeCopier {
       for (const SourceDirectory& root : source_roots_) {
         add_job(root.listed->paths, [this, &root](const CopyPaths& /*paths*/) { return revisit_root(root); });
       }
-      pool_.finish_jobs();
+      finish_pass_jobs();
     }
     if (options_.ignores_removed_entries) return;
     for (const CopyPaths& paths : history_->get_removed_entries()) {
       record_status(paths, make_error(ErrorCode::kNotFound));
     }
+  }
+
+  void finish_pass_jobs() {
+    pool_.finish_jobs();
+    is_copying_deferred_files_ = true;
+    for (std::function<void()>& job : std::exchange(deferred_jobs_, {})) pool_.add_job(std::move(job));
+    pool_.finish_jobs();
+    is_copying_deferred_files_ = false;
+  }
+
+  // A file with several names waits for the end of the pass, unless it has a copy: another of its names may lead to an
+  // identical file in the target, which a new copy would separate from its other links.
+  Result<bool> defer_linked_file(const CopyPaths& paths, const OpenEntry& entry,
+                                 const ListingHistory::NewEntry& new_entry, const VisitPointer& parent) {
+    if (!entry.file || entry.attributes.link_count() <= 1 || options_.metadata_rule != MetadataRule::kPreserve ||
+        is_target_new_ || is_copying_deferred_files_) {
+      return false;
+    }
+    HLFS_TRY_ASSIGN(const bool has_copy, files_.find_linked_copy(entry, make_target_path(paths.target, parent.get())));
+    if (has_copy) return false;
+    const std::lock_guard lock(mutex_);
+    deferred_jobs_.emplace_back([this, paths, new_entry, parent] {
+      if (!is_stopped()) record_status(paths, copy_listed_entry(paths, new_entry, parent));
+    });
+    return true;
   }
 
   template <class Function>
@@ -172,6 +197,8 @@ class TreeCopier {
                                                        directory.listed, listed.name);
       HLFS_TRY(visit_directory({make_directory_handle(paths.source, entry), &child}, entry, parent));
     } else if (!paths.is_only_traversed) {
+      HLFS_TRY_ASSIGN(const bool is_deferred, defer_linked_file(paths, entry, new_entry, parent));
+      if (is_deferred) return {};
       HLFS_TRY(copy_file(paths, entry, *parent, new_entry.is_replacement));
     }
     if (has_listed_id) history_->add_copied_entry(listed.file_id, entry);
@@ -320,6 +347,7 @@ class TreeCopier {
       if (target.is_created && target_path.directory == nullptr) {
         HLFS_TRY(target_.flush_directory(paths.target + "/.."));
       }
+      if (target.is_created && listed.parent == nullptr && operands_.size() == 1) is_target_new_ = true;
       target_directory = target;
       if (listed.parent == nullptr || listed.parent->paths.is_only_traversed) {
         const std::lock_guard lock(mutex_);
@@ -379,9 +407,12 @@ class TreeCopier {
   FileCopier files_{source_, target_, options_, progress_};
   std::unique_ptr<ListingHistory> history_;  // Of the operands that are being copied.
   std::atomic<bool> is_aborted_ = false;
-  std::shared_mutex replacement_mutex_;  // No copy is overwritten while another job links to it.
-  std::mutex mutex_;                     // Guards the next three members.
+  std::atomic<bool> is_target_new_ = false;
+  bool is_copying_deferred_files_ = false;  // Changes only while no job runs.
+  std::shared_mutex replacement_mutex_;     // No copy is overwritten while another job links to it.
+  std::mutex mutex_;                        // Guards the next four members.
   Status status_;
+  std::vector<std::function<void()>> deferred_jobs_;
   std::vector<SourceDirectory> source_roots_;         // Grows only in the first pass.
   std::multimap<uint64_t, TargetRoot> target_roots_;  // By inode number.
   JobPool pool_{options_.thread_count};

@@ -53,10 +53,6 @@ class TreeSynchronizer {
  private:
   using ExtraNames = std::map<std::string_view, proto::FileType>;  // Of a target, which its source lacks.
 
-  bool is_own_file(uint64_t key) const {
-    return (key * 0x9e3779b97f4a7c15 >> 32) % options_.part_count == options_.part_index;
-  }
-
   // The result is the same on each machine that runs a part.
   size_t hash_listing(const std::string& path, const TreeEntry& directory,
                       const std::vector<DirectoryEntry>& entries) const {
@@ -224,6 +220,7 @@ class TreeSynchronizer {
     auto visit = std::make_unique<SyncVisit>(make_directory_handle(paths.source, source), TreeDirectory{paths.target});
     visit->source_modify_time = source.attributes.modify_time();
     if (parent) {
+      visit->parent = parent.get();
       visit->rename_time = parent->rename_time;
       if (seems_renamed(source.attributes, parent->source_modify_time)) {
         visit->rename_time = std::max(visit->rename_time, source.attributes.change_time());
@@ -286,7 +283,7 @@ class TreeSynchronizer {
       if (!has_target) HLFS_TRY(parts_.value().record_start());
       if (entry.type == proto::FILE_TYPE_DIRECTORY) {
         run_.add_job({visit, entry.name}, std::bind_front(&TreeSynchronizer::sync_subdirectory, this, has_target));
-      } else if (is_own_file(entry.file_id)) {
+      } else if (run_.is_own_file(entry.file_id)) {
         (has_target ? common_names : new_names).push_back(entry.name);
       }
     }
@@ -305,14 +302,14 @@ class TreeSynchronizer {
         if (!foreign_stems) {
           foreign_stems.emplace();
           for (const DirectoryEntry& entry : source_entries) {
-            if (is_own_file(entry.file_id)) continue;
+            if (run_.is_own_file(entry.file_id)) continue;
             foreign_stems->insert(get_temporary_stem(make_marked_temporary_path(entry.name, kSyncTemporaryMarker)));
           }
         }
         if (foreign_stems->contains(stem)) continue;
         run_.add_job({visit, name}, std::bind_front(&SyncRemover::remove_temporary_file, &remover_));
       } else if (options_.deletes_extra_entries &&
-                 (!options_.is_dry_run || is_own_file(std::hash<std::string>()(name)))) {
+                 (!options_.is_dry_run || run_.is_own_file(std::hash<std::string>()(name)))) {
         HLFS_TRY(parts_.value().record_start());
         run_.add_job({visit, name}, std::bind_front(&SyncRemover::add_extra_entry, &remover_));
       }

@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from known_issues import expect_failure
 from local_cluster import wait_until
 from loop_disk import LoopDisk
 from test_sync import MIB, Sync, describe_tree, sync  # noqa: F401
@@ -49,6 +50,32 @@ def test_sync_keeps_the_links_of_unchanged_names(sync, change):  # noqa: F811
     sync.check_trees()
 
 
+def test_parts_separate_names_that_the_source_has_separated(sync):  # noqa: F811
+    for index in range(10):
+        os.link(sync.source / "runs/1/counts", sync.source / f"empty/{index}")
+        (sync.source / str(index)).touch()
+        os.link(sync.source / str(index), sync.source / f"runs/link{index}")
+    sync.run()
+    inode_number = (sync.target / "runs/1/counts").stat().st_ino
+    for name in ("empty/0", *map(str, range(10))):
+        replace_with_copy(sync.source / name)
+    for part in ("1/3", "2/3", "3/3"):
+        sync.run("--part", part)
+    sync.check_trees()
+    assert (sync.target / "runs/1/counts").stat().st_ino == inode_number
+
+
+def test_recursive_copy_keeps_the_links_of_identical_names(sync):  # noqa: F811
+    source, target = sync.operands
+    arguments = ["get" if source.startswith("hlfs:") else "put", "-r", "-j", "1", f"{source}/.", target]
+    sync.cluster.run(*arguments)
+    outside = sync.target.with_name("outside")
+    os.link(sync.target / "references/genome", outside)
+    os.link(sync.source / "references/genome", sync.source / "empty/genome")
+    sync.cluster.run(*arguments)
+    assert all((sync.target / name / "genome").samefile(outside) for name in ("empty", "references", "runs/1"))
+
+
 def test_sync_gives_no_file_the_metadata_of_a_former_link(sync):  # noqa: F811
     (sync.source / "a").write_text("private")
     (sync.source / "a").chmod(0o600)
@@ -84,6 +111,24 @@ def test_sync_notices_exchanged_files_of_equal_size_and_time(sync, suffix):  # n
     exchange_names(f"{sync.source}/first{suffix}", f"{sync.source}/other{suffix}")
     sync.run()
     sync.check_trees()
+
+
+def test_sync_notices_exchanged_directories_that_have_changed_since(sync):  # noqa: F811
+    for name in ("first", "other"):
+        (sync.source / name).mkdir()
+        (sync.source / name / "checksum").write_text(name)
+        os.utime(sync.source / name / "checksum", ns=(0, 10**18 + 1))
+    change_time = (sync.source / "other/checksum").stat().st_ctime_ns
+    wait_until(lambda: time.time_ns() > change_time + 10**8)
+    sync.run()
+    exchange_names(sync.source / "first", sync.source / "other")
+    (sync.source / "first/log").touch()
+    sync.run()
+    content = (sync.target / "first/checksum").read_text()
+    sync.run("--verify")
+    sync.check_trees()
+    with expect_failure("sync-misses-exchanged-directories"):
+        assert content == "other"
 
 
 def test_sync_links_no_name_to_an_outdated_rival(sync):  # noqa: F811

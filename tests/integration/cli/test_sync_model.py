@@ -1,4 +1,5 @@
 """Repeated and interrupted syncs and restores of random trees with hard links, against a model of the source."""
+import concurrent.futures
 import dataclasses
 import os
 import pathlib
@@ -159,7 +160,11 @@ def run_with_interruption(cluster, generator, *arguments):
         time.sleep(generator.uniform(0.01, 0.08))
         # A request of a killed import could take effect after the next command has started.
         process.send_signal(signal.SIGINT if arguments[-1].startswith("hlfs:") else signal.SIGKILL)
-    cluster.run(*arguments, "-j", generator.choice([1, 64]))
+    part_count = generator.choice([1, 1, 3])
+    parts = [[*command, "-j", str(generator.choice([1, 64])), "--part", f"{number}/{part_count}"]
+             for number in generator.sample(range(1, part_count + 1), part_count)]
+    with concurrent.futures.ThreadPoolExecutor(generator.choice([1, part_count])) as executor:
+        list(executor.map(subprocess.check_output, parts))
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -56,6 +56,18 @@ def test_sync_keeps_the_file_behind_a_symlink_of_its_source(sync, name, link_nam
     assert not (sync.target / "sparse").exists()
 
 
+def test_import_keeps_the_files_below_a_symlink_of_its_source(mounted_cluster, directories, tmp_path):
+    importer = Sync(mounted_cluster, tmp_path, directories[0], is_import=True)
+    for root in (importer.source, importer.target):
+        (root / "runs/1").mkdir(parents=True)
+    for name in ("runs/1/file", "extra"):
+        (importer.target / name).write_text("only copy")
+    (importer.source / "migrated").symlink_to(importer.target / "runs")
+    (importer.source / "cluster").symlink_to(importer.target)
+    assert importer.run("--delete", check=False).returncode == 1
+    assert [(importer.target / name).exists() for name in ("runs/1/file", "extra")] == [True, False]
+
+
 def test_sync_keeps_a_directory_whose_symlink_names_an_absent_mount(sync):  # noqa: F811
     sync.run()
     shutil.rmtree(sync.source / "runs")
