@@ -47,3 +47,4 @@ The disk was the machine's virtual one, with ext4, which other programs used mea
 | | Export, unchanged | 76, 82, 68 | 67, 79, 74 |
 
 So small files export at 1,000 to 1,400 per second to that disk, instead of 1,400 to 2,800. A new name of a linked file is looked up twice, and an unchanged one is no longer opened.
+An import of 20,000 directories, each with a link to a reference outside the source, used 73 MiB instead of 57, in one run each.

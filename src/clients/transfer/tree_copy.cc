@@ -111,7 +111,8 @@ class TreeCopier {
   void finish_pass_jobs() {
     pool_.finish_jobs();
     is_copying_deferred_files_ = true;
-    for (std::function<void()>& job : std::exchange(deferred_jobs_, {})) pool_.add_job(std::move(job));
+    // The newest job runs first.
+    for (; !deferred_jobs_.empty(); deferred_jobs_.pop_back()) pool_.add_job(std::move(deferred_jobs_.back()));
     pool_.finish_jobs();
     is_copying_deferred_files_ = false;
   }

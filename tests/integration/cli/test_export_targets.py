@@ -82,6 +82,7 @@ def test_power_loss_during_an_export_leaves_whole_files(mounted_cluster, directo
     os.link(source / "reference", source / "a")
     (source / "z").mkdir()
     (source / "z/large").write_bytes(bytes(2 * MIB))
+    os.link(source / "z/large", source / "z/link")  # `get` copies linked files last.
     command = ["prlimit", f"--fsize={MIB}", "--core=0", *get_export_command(mounted_cluster, method, source, target)]
     assert subprocess.run([*command, "-j", "1"]).returncode == -signal.SIGXFSZ
     with open(disk.mount_point / "log", "w") as log:
