@@ -85,6 +85,7 @@ std::vector<ServerSpecification> SimulatedCluster::start_servers(size_t count) {
       if (options_.server.cluster.snapshot_hook) options_.server.cluster.snapshot_hook(snapshot_id);
     };
     servers_.emplace_back(process, std::move(options), options_.drive, options_.blob_drives);
+    if (server_hook_) server_hook_(index);
     specifications.push_back({.address = process.get_address(), .weight = 1});
   }
   return specifications;

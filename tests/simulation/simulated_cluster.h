@@ -73,6 +73,9 @@ class SimulatedCluster {
   // Damages `count` random files of one server whose paths contain `substring`.
   void corrupt_files(size_t index, std::string_view substring, size_t count);
 
+  // `hook` is called with the index of each later server, before that has run.
+  void set_server_hook(std::function<void(size_t)> hook) { server_hook_ = std::move(hook); }
+
   // Returns a connected client.
   SimulatedClient& add_client() { return add_client(options_.client); }
   SimulatedClient& add_client(ClientOptions options);
@@ -127,6 +130,7 @@ class SimulatedCluster {
   ScopeGuard log_attachment_;
   history::Recorder recorder_;
   StepHook step_hook_;
+  std::function<void(size_t)> server_hook_;
   std::map<uint64_t, int64_t> snapshot_instants_;  // By snapshot id.
   std::deque<SimulatedServer> servers_;
   std::vector<size_t> destroyed_indexes_;

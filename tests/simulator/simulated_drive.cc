@@ -136,6 +136,12 @@ std::vector<std::string> SimulatedDrive::list_paths(std::string_view prefix) con
   return paths;
 }
 
+std::optional<std::string> SimulatedDrive::read_durable_file(std::string_view path) const {
+  return files_->read_durable_file(path);
+}
+
+void SimulatedDrive::set_removal_hook(RemovalHook hook) { files_->set_removal_hook(std::move(hook)); }
+
 void SimulatedDrive::corrupt_file(const std::string& path, uint64_t offset) {
   SimulatedInode& inode = *files_->collect_inodes().at(path);
   SimulatedInode::Block& block = inode.blocks.at(offset / kDiskBlockBytes);

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -17,6 +19,7 @@ namespace hlfs {
 class SimulatedFileSystem;
 // The files and databases of a drive at one time, with their unsynced changes.
 struct DriveImage;
+using RemovalHook = std::function<void(const std::string& path)>;
 
 struct DriveOptions {
   uint64_t capacity_bytes = uint64_t{1} << 40;
@@ -54,6 +57,9 @@ class SimulatedDrive {
   Instant get_last_job_end_time() const { return last_job_end_time_; }
   // Returns the paths of the files and databases that start with `prefix`, such as "log/".
   std::vector<std::string> list_paths(std::string_view prefix = {}) const;
+  // See SimulatedFileSystem.
+  std::optional<std::string> read_durable_file(std::string_view path) const;
+  void set_removal_hook(RemovalHook hook);
 
   // Flips one bit of the file `path`, durably.
   void corrupt_file(const std::string& path, uint64_t offset);

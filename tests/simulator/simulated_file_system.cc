@@ -205,11 +205,15 @@ Status SimulatedFileSystem::rename_file(const std::string& source, const std::st
   return {};
 }
 
-Status SimulatedFileSystem::remove_tree(Inode& directory, const std::string& name) {
+Status SimulatedFileSystem::remove_tree(Inode& directory, const std::string& name, const std::string& path) {
   const Inode::Pointer inode = find_entry(directory, name);
   if (inode == nullptr) return {};
-  while (!inode->entries.empty()) HLFS_TRY(remove_tree(*inode, std::string(inode->entries.begin()->first)));
+  while (!inode->entries.empty()) {
+    const std::string child_name = inode->entries.begin()->first;
+    HLFS_TRY(remove_tree(*inode, child_name, fmt::format("{}/{}", path, child_name)));
+  }
   HLFS_TRY(begin_operation());
+  if (removal_hook_ && inode->type == Inode::Type::kFile) removal_hook_(path);
   count_device_operation();
   set_entry(directory, name, nullptr);
   return {};
@@ -217,7 +221,28 @@ Status SimulatedFileSystem::remove_tree(Inode& directory, const std::string& nam
 
 Status SimulatedFileSystem::remove_path(const std::string& path) {
   const auto parent = find_parent(path);
-  return parent ? remove_tree(*parent->first, parent->second) : Status();
+  return parent ? remove_tree(*parent->first, parent->second, path) : Status();
+}
+
+std::optional<std::string> SimulatedFileSystem::read_durable_file(std::string_view path) const {
+  Inode::Pointer inode = root_;
+  for (size_t begin = 0; begin < path.size();) {
+    const size_t end = std::min(path.find('/', begin), path.size());
+    const std::string name(path.substr(begin, end - begin));
+    const auto durable_entry = inode->durable_entries.find(name);
+    if (durable_entry == inode->durable_entries.end()) return std::nullopt;
+    // A replacement whose name is not synced yet leaves either file.
+    inode = find_entry(*inode, name);
+    if (inode == nullptr) return std::nullopt;
+    begin = end + 1;
+  }
+  if (inode->durable_block_count != inode->blocks.size() || !inode->durable_versions.empty()) return std::nullopt;
+  std::string content;
+  for (const Inode::Block& block : inode->blocks) {
+    content += block.get_view();
+    content.append(kDiskBlockBytes - block.size(), '\0');
+  }
+  return content;
 }
 
 Status SimulatedFileSystem::create_directory(const std::string& path) {

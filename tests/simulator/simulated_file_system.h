@@ -79,6 +79,10 @@ class SimulatedFileSystem final : public FileSystem {
 
   // Returns the files and databases by path.
   std::map<std::string, SimulatedInode::Pointer> collect_inodes() const;
+  // Returns the content of the file `path`, with padding, if a power loss would keep it. Draws no random number.
+  std::optional<std::string> read_durable_file(std::string_view path) const;
+  // remove_path() calls `hook` before it removes each file.
+  void set_removal_hook(RemovalHook hook) { removal_hook_ = std::move(hook); }
   void lose_power();
   DriveImage save_image() const;
   void load_image(const DriveImage& image);
@@ -89,7 +93,7 @@ class SimulatedFileSystem final : public FileSystem {
   Result<SimulatedInode::Pointer> find_inode(std::string_view path, SimulatedInode::Type type) const;
   Result<std::pair<SimulatedInode::Pointer, std::string>> find_parent(std::string_view path) const;
   void set_entry(SimulatedInode& directory, const std::string& name, SimulatedInode::Pointer inode);
-  Status remove_tree(SimulatedInode& directory, const std::string& name);
+  Status remove_tree(SimulatedInode& directory, const std::string& name, const std::string& path);
   void lose_unsynced_blocks(SimulatedInode& file);
   void lose_unsynced_changes(SimulatedInode& inode);
 
@@ -101,6 +105,7 @@ class SimulatedFileSystem final : public FileSystem {
   uint64_t device_operation_count_ = 0;
   uint64_t used_bytes_ = 0;
   std::optional<uint64_t> remaining_operations_;
+  RemovalHook removal_hook_;
 };
 
 }  // namespace hlfs

@@ -68,9 +68,14 @@ struct Slot {
 };
 
 // Returns the servers that may have the blobs of `record`.
-std::vector<ServerId> list_blob_hosts(const proto::ShardRecord& record) {
+std::vector<ServerId> list_blob_hosts(const proto::ShardRecord& record, const StatusIndex& statuses) {
   std::vector<ServerId> hosts = list_hosts(record);
-  std::erase_if(hosts, [&](ServerId id) { return contains_id(record.metadata_members(), id); });
+  std::erase_if(hosts, [&](ServerId id) {
+    if (!contains_id(record.leaving_members(), id)) return contains_id(record.metadata_members(), id);
+    // The map does not record the role of a leaving member.
+    const proto::ReplicaStatus* replica = id < statuses.size() ? find_replica(statuses[id], record.id()) : nullptr;
+    return replica != nullptr && contains_id(replica->metadata_members(), id);
+  });
   return hosts;
 }
 
@@ -151,7 +156,7 @@ class Planner {
   // A server that returns after its replacement may have less space than before.
   bool fits_on_own_server(const proto::ShardRecord& record) const {
     const uint32_t id = get_shard_server(record);
-    return contains_id(list_blob_hosts(record), id) || space_.has_space_for(record, id);
+    return contains_id(list_blob_hosts(record, statuses_), id) || space_.has_space_for(record, id);
   }
 
   void add_group(proto::ShardRecord& record, size_t ordinal) {
@@ -388,11 +393,11 @@ class Planner {
     }
   }
 
-  static std::vector<uint32_t> list_blob_holders(const Group& group) {
+  std::vector<uint32_t> list_blob_holders(const Group& group) const {
     const proto::ShardRecord& record = *group.record;
     std::vector<uint32_t> holders = group.members;
     if (!record.lacks_space()) return holders;
-    for (const uint32_t id : list_blob_hosts(record)) {
+    for (const uint32_t id : list_blob_hosts(record, statuses_)) {
       if (holders.size() < kReplicaCount && !contains_id(holders, id)) holders.push_back(id);
     }
     const bool keeps_leader = !group.owner || group.owner == record.members(0);
@@ -436,7 +441,8 @@ bool is_full_destination(const proto::ShardRecord& group, uint32_t id, const Sta
   if (std::ranges::any_of(list_hosts(group), [&](ServerId host) { return host >= statuses.size(); })) return false;
   if (statuses[id] == nullptr || !statuses[id]->is_full()) return false;
   const proto::ReplicaStatus* leader = find_leader(group, statuses).replica;
-  return leader != nullptr && contains_id(leader->learners(), id) && !contains_id(leader->excluded_learners(), id);
+  return leader != nullptr && (contains_id(leader->learners(), id) || contains_id(leader->new_blob_holders(), id)) &&
+         !contains_id(leader->excluded_learners(), id);
 }
 
 bool unify_failure_domains(proto::ClusterMap& map) {

@@ -149,10 +149,8 @@ Status ReplicaSupervisor::apply_group(const proto::ShardRecord& group) {
   }
   const std::optional<proto::ReplicaStatus> replica = host_.get_status(shard);
   if (!replica) return {};
-  if (group.keeps_older_copies() || !is_replica_obsolete(group, *replica)) {
-    host_.set_placement(shard, get_placement(group));
-    return {};
-  }
+  host_.set_placement(shard, get_placement(group));
+  if (group.keeps_older_copies() || !is_replica_obsolete(group, *replica) || replica->is_removing_blobs()) return {};
   // The members' copies may predate the move, so that a restore needs this one.
   if (identity_.is_restored() || host_.is_suspended()) {
     has_postponed_removal_ = true;
@@ -164,12 +162,18 @@ Status ReplicaSupervisor::apply_group(const proto::ShardRecord& group) {
 
 GroupPlacement ReplicaSupervisor::get_placement(const proto::ShardRecord& group) const {
   const bool is_alone = group.members_size() == 1 && group.members(0) == id_;
+  std::vector<ServerId> failed_members = list_hosts(group);
+  std::erase_if(failed_members, [map = maps_.get_map()](ServerId id) {
+    const proto::ServerRecord* server = find_server(*map, id);
+    return server == nullptr || !server->is_failed();
+  });
   return {.members = list_voters(group),
           .metadata_members = std::vector<ServerId>(group.metadata_members().begin(), group.metadata_members().end()),
           .version = group.placement_version(),
           .settled_version = group.settled_version(),
           .sole_voter_may_grow = is_alone || group.placement_version() <= get_witnessed_version(),
-          .is_frozen = group.keeps_older_copies()};
+          .is_frozen = group.keeps_older_copies(),
+          .failed_members = std::move(failed_members)};
 }
 
 bool ReplicaSupervisor::is_sole_voter() const {

@@ -72,7 +72,7 @@ Task<Status> HistoryService::enter_history(ClusterMapHandle map) {
   // The new history gives these ids to other shards.
   for (const ShardId shard : host_.list_replicas()) {
     if (shard != kMapShard && std::cmp_greater_equal(shard.value, map->shards_size())) {
-      HLFS_CO_TRY(host_.remove_replica(shard));
+      HLFS_CO_TRY(host_.discard_replica(shard));
     }
   }
   if (has_plan) {

@@ -216,7 +216,19 @@ bool has_avoidable_domain_conflict(const proto::ClusterMap& map) {
   });
 }
 
-void record_removed_servers(proto::ClusterMap& map) {
+// The operator may stop a removed server, so it first repairs the damaged copies that it finds on its successors. It
+// begins with that once it has the map in which the move has finished.
+bool is_removing_blobs(const proto::ClusterMap& map, const Observations& observations, uint32_t id,
+                       bool has_finished_move) {
+  const proto::ServerStatus* status = observations.statuses[id];
+  if (status == nullptr) return false;
+  const bool lacks_map = has_finished_move || find_current_status(map, observations, id) == nullptr;
+  return std::ranges::any_of(status->replicas(), [lacks_map](const proto::ReplicaStatus& replica) {
+    return replica.is_removing_blobs() || (lacks_map && !replica.is_closed());
+  });
+}
+
+void record_removed_servers(proto::ClusterMap& map, const Observations& observations, bool has_finished_move) {
   for (proto::ServerRecord& server : *map.mutable_servers()) {
     if (server.membership() != proto::MEMBERSHIP_REMOVING) continue;
     const bool has_files = std::ranges::any_of(map.shards(), [&](const proto::ShardRecord& shard) {
@@ -226,7 +238,7 @@ void record_removed_servers(proto::ClusterMap& map) {
     const bool has_replica = std::ranges::any_of(list_groups(map), [&](const proto::ShardRecord* group) {
       return has_voter(*group, server.id()) || contains_id(group->leaving_members(), server.id());
     });
-    if (has_replica) continue;
+    if (has_replica || is_removing_blobs(map, observations, server.id(), has_finished_move)) continue;
     count_event<"cluster.server_removed">();
     server.set_membership(proto::MEMBERSHIP_REMOVED);
   }
@@ -254,7 +266,8 @@ bool is_replacement_suspended(const proto::ClusterMap& map, const Observations& 
 
 void advance_map(proto::ClusterMap& map, const Observations& observations, const ClusterOptions& options) {
   map.mutable_map_group()->set_needs_bootstrap(false);
-  bool needs_planning = record_finished_moves(map, observations);
+  const bool has_finished_move = record_finished_moves(map, observations);
+  bool needs_planning = has_finished_move;
   needs_planning |= record_drained_shards(map, observations);
   needs_planning |= record_finished_layout_work(map, observations);
   if (record_created_shards(map, observations, options)) {
@@ -281,7 +294,7 @@ void advance_map(proto::ClusterMap& map, const Observations& observations, const
   record_descriptor_limits(map, observations);
   record_downtimes(map, observations, options);
   reopen_unfinished_moves(map, observations);
-  record_removed_servers(map);
+  record_removed_servers(map, observations, has_finished_move);
 }
 
 }  // namespace hlfs

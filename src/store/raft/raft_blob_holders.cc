@@ -1,4 +1,4 @@
-// What a leader knows about the blobs of its members, and when one of them may delete its copies.
+// What a leader knows about the blobs of its members, and when a group can do without a leaving one.
 //
 // Invariant: a member that reports !may_lack_blobs has the blobs of all entries that it has acknowledged. A metadata
 // member never reports that.
@@ -21,11 +21,14 @@ bool RaftNode::is_metadata_member_in(const proto::Configuration& configuration) 
                                          : contains_id(placement_.metadata_members, self_);
 }
 
-// A leaving member keeps its role.
-void RaftNode::update_metadata_members(proto::Configuration& configuration) const {
+// A leaving metadata member keeps its role.
+void RaftNode::update_metadata_members(proto::Configuration& configuration, Instant now) const {
   std::vector<ServerId> members = placement_.metadata_members;
   for (const uint32_t member : configuration.metadata_members()) {
     if (!contains_id(placement_.members, member) && is_member(configuration, member)) members.emplace_back(member);
+  }
+  for (const uint32_t voter : configuration.voters()) {
+    if (should_demote(ServerId{voter}, now)) members.emplace_back(voter);
   }
   configuration.mutable_metadata_members()->Assign(members.begin(), members.end());
 }
@@ -48,9 +51,11 @@ void RaftNode::update_new_blob_holders(proto::Configuration& configuration, Inst
   }
 }
 
-bool RaftNode::is_new_blob_holder_complete(Instant now) const {
+bool RaftNode::are_roles_outdated(Instant now) const {
   return std::ranges::any_of(get_configuration().new_blob_holders(),
-                             [&](uint32_t holder) { return has_all_blobs(ServerId{holder}, now); });
+                             [&](uint32_t holder) { return has_all_blobs(ServerId{holder}, now); }) ||
+         std::ranges::any_of(get_configuration().voters(),
+                             [&](uint32_t voter) { return should_demote(ServerId{voter}, now); });
 }
 
 bool RaftNode::accepts_uploads(ServerId follower, Instant now) const {
@@ -64,47 +69,53 @@ bool RaftNode::has_all_blobs(ServerId member, Instant now) const {
   return member == self_ ? !may_lack_blobs_ : is_caught_up(member, now) && !get_progress(member).may_lack_blobs;
 }
 
-int64_t RaftNode::count_voters_with_all_blobs(const proto::Configuration& configuration, Instant now) const {
-  return std::ranges::count_if(configuration.voters(),
-                               [&](uint32_t voter) { return has_all_blobs(ServerId{voter}, now); });
+bool RaftNode::is_full(ServerId member, Instant now) const {
+  return member == self_ ? is_full_ : is_replicating_to(member, now) && get_progress(member).is_full;
 }
 
-// A full server is not awaited, because it may need the end of this move to get space.
-std::vector<ServerId> RaftNode::list_incomplete_blob_holders(Instant now) const {
-  if (get_configuration().metadata_members().empty()) return {};
+std::vector<ServerId> RaftNode::list_planned_blob_holders() const {
   std::vector<ServerId> holders = placement_.members;
-  std::erase_if(holders, [&](ServerId member) {
-    const bool is_full = member == self_ ? is_full_ : is_replicating_to(member, now) && get_progress(member).is_full;
-    return contains_id(placement_.metadata_members, member) || is_full || has_all_blobs(member, now);
+  std::erase_if(holders, [this](ServerId member) { return contains_id(placement_.metadata_members, member); });
+  return holders;
+}
+
+// Counts the blob holders of the placement. The unverified ones are full, so they may lack blobs for any time.
+CopyCount RaftNode::count_planned_copies(Instant now) const {
+  const std::vector<ServerId> holders = list_planned_blob_holders();
+  return count_copies(holders, std::ssize(holders), [&](ServerId holder) {
+    if (!is_voter(holder) || is_metadata_member(holder)) return CopyState::kAbsent;
+    if (has_all_blobs(holder, now)) return CopyState::kVerified;
+    return is_full(holder, now) ? CopyState::kUnverified : CopyState::kAbsent;
+  });
+}
+
+// A full holder that had its role before does not delay the end of a move, since the substitutes keep their copies.
+std::vector<ServerId> RaftNode::list_incomplete_blob_holders(Instant now) const {
+  const proto::Configuration& configuration = get_configuration();
+  if (configuration.metadata_members().empty() && configuration.new_blob_holders().empty()) return {};
+  std::vector<ServerId> holders = list_planned_blob_holders();
+  std::erase_if(holders, [&](ServerId holder) {
+    return has_all_blobs(holder, now) ||
+           (is_full(holder, now) && !contains_id(configuration.new_blob_holders(), holder));
   });
   return holders;
 }
 
-// Whether the servers outside `configuration` may delete their blobs.
-bool RaftNode::are_blobs_replicated_in(const proto::Configuration& configuration, Instant now) const {
-  const auto holder_count = std::ranges::count_if(
-      configuration.voters(), [&](uint32_t voter) { return !contains_id(configuration.metadata_members(), voter); });
-  return 2 * count_voters_with_all_blobs(configuration, now) > holder_count &&
-         list_incomplete_blob_holders(now).empty();
+// A failed member serves no blob, and keeps the planner from freeing space on the full holder. If it returns, it
+// deletes only the blobs that all holders have.
+bool RaftNode::needs_blobs_of(ServerId leaving_member, Instant now) const {
+  const CopyCount count = count_planned_copies(now);
+  if (count.is_complete()) return false;
+  return !contains_id(placement_.failed_members, leaving_member) || !count.has_majority() ||
+         count.possible_count < count.required_count || !list_incomplete_blob_holders(now).empty();
 }
 
-LogIndex RaftNode::compute_blob_release_index(ServerId member, Instant now) const {
-  if (!is_metadata_member(member) || placement_.members.empty() ||
-      placement_.version != get_configuration().placement_version())
-    return 0;
-  LogIndex index = commit_index_;
-  for (const ServerId holder : placement_.members) {
-    if (is_metadata_member(holder)) continue;
-    if (!is_voter(holder) || !has_all_blobs(holder, now)) return 0;
-    if (holder != self_) index = std::min(index, get_progress(holder).durable_index);
-  }
-  return index >= log_.get_latest_configuration_index() ? index : 0;
-}
-
-LogIndex RaftNode::get_blob_release_index(Instant now) const {
-  if (is_leader()) return compute_blob_release_index(self_, now);
-  const auto* follower = std::get_if<FollowerRole>(&role_);
-  return follower == nullptr ? 0 : follower->blob_release_index;
+// A leaving blob holder that only waits for full ones becomes a metadata member, which keeps just the blobs that they
+// lack. Otherwise two full servers could each wait for the space that the other one's move frees.
+bool RaftNode::should_demote(ServerId member, Instant now) const {
+  if (contains_id(placement_.members, member) || is_metadata_member(member)) return false;
+  const CopyCount count = count_planned_copies(now);
+  return !count.is_complete() && count.verified_count > 0 && count.possible_count >= count.required_count;
 }
 
 }  // namespace hlfs

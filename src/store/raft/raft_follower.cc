@@ -12,7 +12,6 @@ void RaftNode::handle_append(ServerId sender, proto::Append& append, Instant now
   FollowerRole& follower = std::get<FollowerRole>(role_);
   follower.leader = sender;
   follower.stops_as_voter = append.keeps_stopping_voter();
-  follower.blob_release_index = append.blob_release_index();
   lost_voter_.reset();
   leader_contact_time_ = now;
   issued_lease_expiry_ = now + options_.lease_duration;

@@ -158,7 +158,6 @@ proto::Append& RaftNode::add_append(ServerId follower, FollowerProgress& progres
   append.set_offers_snapshot(needs_snapshot(progress));
   if (may_confirm(progress)) append.set_confirmed_nonce(progress.start.nonce);
   append.set_keeps_stopping_voter(progress.is_stopping && is_voter(follower) && !should_exclude_voter(follower));
-  append.set_blob_release_index(compute_blob_release_index(follower, now));
   const auto is_unimpaired = [&](ServerId voter) {
     return voter == self_ || (is_replicating_to(voter, now) && !get_progress(voter).declines_leadership);
   };

@@ -56,11 +56,11 @@ void RaftNode::advance_membership(Instant now) {
   if (placement_.members.empty() || placement_.version < get_configuration().placement_version()) return;
   if (is_sole_leader() && !sole_voter_may_grow_) return;
   std::optional<proto::Configuration> configuration = plan_configuration(now);
-  if (!configuration && (needs_confirmation() || is_new_blob_holder_complete(now)))
+  if (!configuration && (needs_confirmation() || are_roles_outdated(now)))
     configuration = confirm_removal(get_configuration());
   if (configuration) {
     configuration->set_placement_version(placement_.version);
-    update_metadata_members(*configuration);
+    update_metadata_members(*configuration, now);
     update_new_blob_holders(*configuration, now);
     const auto is_leaving = [this](uint32_t member) { return !contains_id(placement_.members, member); };
     configuration->set_has_leaving_member(std::ranges::any_of(configuration->voters(), is_leaving) ||
@@ -113,11 +113,10 @@ std::optional<proto::Configuration> RaftNode::plan_configuration(Instant now) co
     return next;
   }
   if (!current.learners().empty()) return std::nullopt;
-  // Unlike an excluded voter, a removed one deletes its blobs.
+  // Unlike an excluded voter, a removed one serves no blob.
   for (const uint32_t voter : current.voters()) {
-    if (voter == self_ || contains_id(placement_.members, voter)) continue;
-    std::optional<proto::Configuration> next = plan_voter_removal(ServerId{voter}, now);
-    if (next && are_blobs_replicated_in(*next, now)) return next;
+    if (voter == self_ || should_keep_member(ServerId{voter}, now)) continue;
+    if (std::optional<proto::Configuration> next = plan_voter_removal(ServerId{voter}, now)) return next;
   }
   return std::nullopt;
 }
@@ -157,11 +156,10 @@ std::optional<proto::Configuration> RaftNode::plan_voter_removal(ServerId voter,
   return next;
 }
 
-// A member that is leaving stays until its successor votes and has the blobs, and while it may have the only copy.
+// A member that is leaving stays until its successor votes, and the blob holders have all blobs.
 bool RaftNode::should_keep_member(ServerId member, Instant now) const {
   return contains_id(placement_.members, member) ||
-         get_configuration().voters_size() < std::ssize(placement_.members) ||
-         count_voters_with_all_blobs(get_configuration(), now) == 0 || !list_incomplete_blob_holders(now).empty();
+         get_configuration().voters_size() < std::ssize(placement_.members) || needs_blobs_of(member, now);
 }
 
 bool RaftNode::should_exclude(ServerId follower) const {

@@ -248,6 +248,7 @@ proto::ReplicaStatus RaftNode::get_status(Instant now) const {
   *status.mutable_learners() = get_configuration().learners();
   *status.mutable_excluded_learners() = get_configuration().excluded_learners();
   *status.mutable_metadata_members() = get_configuration().metadata_members();
+  *status.mutable_new_blob_holders() = get_configuration().new_blob_holders();
   status.set_is_configuration_committed(log_.get_latest_configuration_index() <= commit_index_ &&
                                         !needs_confirmation());
 

@@ -14,6 +14,7 @@
 #include <span>
 #include <vector>
 
+#include "common/copy_count.h"
 #include "common/ids.h"
 #include "common/time.h"
 #include "proto/raft.pb.h"
@@ -48,6 +49,7 @@ class RaftNode {
   // a sole voter does not finish its recovery.
   void set_placement(const std::vector<ServerId>& members, uint64_t version, uint64_t settled_version = 0,
                      const std::vector<ServerId>& metadata_members = {});
+  void set_failed_members(const std::vector<ServerId>& members) { placement_.failed_members = members; }
   // While this is false, a sole voter does not act on its placement.
   void set_sole_voter_may_grow(bool may_grow) { sole_voter_may_grow_ = may_grow; }
   // While this is set, the leader changes no configuration.
@@ -161,8 +163,6 @@ class RaftNode {
   bool is_metadata_member(ServerId server) const { return contains_id(get_configuration().metadata_members(), server); }
   // Whether this replica is a metadata member of `configuration`, or is about to join it as one.
   bool is_metadata_member_in(const proto::Configuration& configuration) const;
-  // A metadata member may delete its copies of the blobs that the entries up to this index have added.
-  LogIndex get_blob_release_index(Instant now) const;
   // On a leader: for how long `follower` has not answered in this term. Returns 0 for any other server.
   Duration get_unresponsive_duration(ServerId follower) const;
   // Returns the other servers of the configuration, a voter under removal and the placement, the leader first.
@@ -269,13 +269,15 @@ class RaftNode {
 
   // raft_blob_holders.cc
   bool has_all_blobs(ServerId member, Instant now) const;
-  int64_t count_voters_with_all_blobs(const proto::Configuration& configuration, Instant now) const;
+  bool is_full(ServerId member, Instant now) const;
+  std::vector<ServerId> list_planned_blob_holders() const;
+  CopyCount count_planned_copies(Instant now) const;
   std::vector<ServerId> list_incomplete_blob_holders(Instant now) const;
-  bool are_blobs_replicated_in(const proto::Configuration& configuration, Instant now) const;
-  LogIndex compute_blob_release_index(ServerId member, Instant now) const;
-  void update_metadata_members(proto::Configuration& configuration) const;
+  bool needs_blobs_of(ServerId leaving_member, Instant now) const;
+  bool should_demote(ServerId member, Instant now) const;
+  void update_metadata_members(proto::Configuration& configuration, Instant now) const;
   void update_new_blob_holders(proto::Configuration& configuration, Instant now) const;
-  bool is_new_blob_holder_complete(Instant now) const;
+  bool are_roles_outdated(Instant now) const;
 
   // raft_membership.cc
   void advance_membership(Instant now);

@@ -12,6 +12,7 @@ struct RaftPlacement {
   bool is_known = false;
   std::vector<ServerId> members;           // The first one is the preferred leader.
   std::vector<ServerId> metadata_members;  // A subset of `members`. The others are the blob holders.
+  std::vector<ServerId> failed_members;    // The present and leaving members that the map records as failed.
   uint64_t version = 0;
 };
 

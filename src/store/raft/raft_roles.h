@@ -24,7 +24,6 @@ struct FollowerRole {
   std::optional<ServerId> transfer_candidate;
   bool needs_snapshot = false;
   bool stops_as_voter = false;  // See Append.keeps_stopping_voter.
-  LogIndex blob_release_index = 0;
 };
 
 struct CandidateRole {

@@ -11,6 +11,7 @@ namespace {
 
 // Disks that fill together can each lack a few acknowledged blobs. After this many attempts, those use the reserve.
 constexpr int kNoSpaceLimit = 10;
+constexpr size_t kDeferredBatchSize = 256;
 
 proto::Command parse_command(const proto::LogEntry& entry) {
   proto::Command command;
@@ -27,7 +28,7 @@ void AppendGate::collect_missing_blobs(LogIndex index, std::vector<RequiredBlob>
   const proto::Command command = parse_command(entry);
   for (const proto::BlobReference& blob : command.added_blobs()) {
     if (!blobs_.has_durable_upload(blob.id()))
-      missing.push_back({.blob = blob, .added_index = index, .may_defer = may_defer_entry(index)});
+      missing.push_back({.blob = blob, .added_index = index, .may_defer = index <= node_.get_commit_index()});
   }
 }
 
@@ -45,12 +46,8 @@ LogIndex AppendGate::find_writable_index() {
     if (index <= cleared_.index && node_.get_log().contains(cleared_)) continue;
     collect_missing_blobs(index, missing);
     if (missing.empty()) continue;
-    if (is_out_of_space_ && may_defer_entry(index)) {
-      blobs_.defer_blobs(index);
-      missing.clear();
-      continue;
-    }
-    if (tasks_.empty()) tasks_.spawn(fetch_missing_blobs(index));
+    const bool should_defer = is_out_of_space_ && may_defer_entry(index);
+    if (tasks_.empty()) tasks_.spawn(should_defer ? defer_missing_blobs(index) : fetch_missing_blobs(index));
     return index - 1;
   }
   error_.reset();
@@ -95,6 +92,19 @@ Task<> AppendGate::fetch_missing_blobs(LogIndex first_index) {
       count_event<"replication.reserve_used_for_blob">();
     }
   }
+  on_progress_();
+}
+
+Task<> AppendGate::defer_missing_blobs(LogIndex first_index) {
+  std::vector<RequiredBlob> missing;
+  LogIndex index = first_index;
+  while (index <= node_.get_commit_index() && missing.size() < kDeferredBatchSize)
+    collect_missing_blobs(index++, missing);
+  const LogPosition last = node_.get_log().get_position(index - 1);
+  const uint64_t generation = context_.disks.get_generation();
+  co_await blobs_.defer_blobs(last.index, std::move(missing));
+  cleared_ = last;
+  cleared_generation_ = generation;
   on_progress_();
 }
 

@@ -24,6 +24,7 @@ class AppendGate {
   void collect_missing_blobs(LogIndex index, std::vector<RequiredBlob>& missing) const;
   bool may_defer_entry(LogIndex index) const;
   Task<> fetch_missing_blobs(LogIndex first_index);
+  Task<> defer_missing_blobs(LogIndex first_index);
   void remove_deleted_blobs();
 
   const ReplicaContext& context_;

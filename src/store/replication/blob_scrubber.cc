@@ -49,7 +49,9 @@ std::vector<proto::BlobReference> BlobScrubber::list_blobs(const std::string& st
 
 Task<Status> BlobScrubber::scrub_blob(proto::BlobReference blob) {
   const Status status = co_await blobs_.get_store().verify_blob(blob);
-  if (status || !state_.has_blob_row(blob.id()) || !blobs_.is_holder()) co_return Status{};
+  if (status || !state_.has_blob_row(blob.id())) co_return Status{};
+  // A metadata member repairs only the copies that it has.
+  if (!blobs_.is_holder() && !has_error(status, ErrorCode::kCorruption)) co_return Status{};
   // The sweep after the pass reports it as missing, and fetches it once there is space.
   if (has_error(status, ErrorCode::kNotFound) && context_.disks.is_full(blob.size())) co_return Status{};
   count_event<"replication.scrub_found_damage">();

@@ -24,7 +24,10 @@ BlobSweeper::BlobSweeper(const ReplicaContext& context, const StateMachine& stat
       state_(state),
       blobs_(blobs),
       generation_(context.disks.get_generation()),
-      has_recovered_entries_(has_recovered_entries) {}
+      has_recovered_entries_(has_recovered_entries) {
+  // A promotion that is not flushed yet is applied again.
+  if (blobs.is_new_holder()) suspect_partitions_.set();
+}
 
 void BlobSweeper::tick() {
   if (is_suspended_) return;
@@ -36,10 +39,9 @@ void BlobSweeper::tick() {
   const LogIndex deferred_index = blobs_.get_deferred_index();
   const bool are_deferred_blobs_applied =
       checked_index_ < deferred_index && deferred_index <= state_.get_applied().index;
-  const bool may_remove_files = substitute_partitions_.any() && blobs_.get_release_index() > 0;
-  if (task_.empty() &&
-      (is_sweep_requested_ || may_remove_files || unchecked_partitions_.any() || are_deferred_blobs_applied))
+  if (task_.empty() && (is_sweep_requested_ || unchecked_partitions_.any() || are_deferred_blobs_applied))
     task_.spawn(run_rounds());
+  if (removal_task_.empty() && !blobs_.is_holder() && substitute_partitions_.any()) removal_task_.spawn(run_removals());
 }
 
 void BlobSweeper::request_sweep() {
@@ -125,14 +127,17 @@ Task<Result<BlobSweeper::Findings>> BlobSweeper::compare_partition(size_t partit
     if (!ids.empty()) substitute_partitions_.set(partition);
     co_return Findings();
   }
+  if (blobs_.take_promotion()) suspect_partitions_.set();
   const std::vector<proto::BlobReference> rows = co_await list_rows(partition);
   HLFS_CO_TRY_ASSIGN(const std::vector<StoredBlob> files, co_await blobs_.get_store().list_partition(partition));
   Findings findings;
+  std::vector<proto::BlobReference> stored;
   size_t lookup_count = 0;
   auto row = rows.begin();
   for (auto file = files.begin(); row != rows.end() || file != files.end();) {
     if (row != rows.end() && file != files.end() && get_blob_name(row->id()) == file->name) {
       if ((file++)->is_misplaced) findings.misplaced.push_back(*row);
+      if (suspect_partitions_.test(partition)) stored.push_back(*row);
       ++row;
       continue;
     }
@@ -146,7 +151,19 @@ Task<Result<BlobSweeper::Findings>> BlobSweeper::compare_partition(size_t partit
     }
     if (++lookup_count % (kRowsPerStep / 2) == 0) co_await sleep_for(context_.runtime, kStepDelay);
   }
+  co_await confirm_files(partition, std::move(stored), findings.missing);
   co_return findings;
+}
+
+// A substitute writes under the final name, and no AppendGate has confirmed its files.
+Task<> BlobSweeper::confirm_files(size_t partition, std::vector<proto::BlobReference> stored,
+                                  std::vector<proto::BlobReference>& missing) {
+  const size_t missing_count = missing.size();
+  for (proto::BlobReference& blob : stored) {
+    const bool is_complete = (co_await blobs_.get_store().contains_blob(blob)).value_or(false);
+    if (!is_complete && state_.has_blob_row(blob.id())) missing.push_back(std::move(blob));
+  }
+  if (missing.size() == missing_count) suspect_partitions_.reset(partition);
 }
 
 Task<Result<std::vector<proto::BlobId>>> BlobSweeper::list_substitute_files(size_t partition) {
@@ -164,28 +181,29 @@ Task<Result<std::vector<proto::BlobId>>> BlobSweeper::list_substitute_files(size
   co_return ids;
 }
 
-// Each removal is awaited, so that none follows the sweep after a return to the role of a blob holder. If this fails or
-// is canceled, the next sweep finds the remaining files.
-Task<Status> BlobSweeper::remove_substitute_files() {
+Task<Result<bool>> BlobSweeper::remove_substitute_files(size_t partition) {
+  HLFS_CO_TRY_ASSIGN(std::vector<proto::BlobId> ids, co_await list_substitute_files(partition));
+  // The placement may already have made it a metadata member again.
+  if (blobs_.is_holder()) co_return true;
+  HLFS_CO_TRY_ASSIGN(const size_t kept_count, co_await remover_.remove_files(std::move(ids)));
+  co_return kept_count == 0;
+}
+
+Task<> BlobSweeper::run_removals() {
+  const Instant start_time = context_.runtime.get_time();
   BlobPartitionSet partitions = std::exchange(substitute_partitions_, {});
-  HLFS_CO_TRY_ASSIGN(const BlobPartitionSet existing_partitions, co_await blobs_.get_store().list_partitions());
-  partitions &= existing_partitions;
-  for (size_t partition = 0; partition < kBlobPartitionCount; partitions.reset(partition++)) {
+  const Result<BlobPartitionSet> existing_partitions = co_await blobs_.get_store().list_partitions();
+  if (existing_partitions) partitions &= *existing_partitions;
+  for (size_t partition = 0; partition < kBlobPartitionCount; ++partition) {
     if (!partitions.test(partition)) continue;
-    HLFS_CO_TRY_ASSIGN(const std::vector<proto::BlobId> ids, co_await list_substitute_files(partition));
-    const LogIndex applied_index = state_.get_applied().index;
-    for (const proto::BlobId& id : ids) {
-      while (blobs_.get_release_index() > 0 && blobs_.get_release_index() < applied_index) {
-        co_await sleep_for(context_.runtime, context_.options.raft.tick_interval);
-      }
-      if (blobs_.get_release_index() == 0) {
-        substitute_partitions_ |= partitions;
-        co_return Status();
-      }
-      if (co_await blobs_.get_store().remove_blob_paced(id)) count_event<"replication.substitute_copy_removed">();
-    }
+    const Result<bool> is_empty = co_await remove_substitute_files(partition);
+    if (has_error(is_empty, ErrorCode::kUnreachable) || has_error(is_empty, ErrorCode::kBusy)) break;
+    partitions.set(partition, !is_empty.value_or(false));
   }
-  co_return Status();
+  substitute_partitions_ |= partitions;
+  if (partitions.none()) co_return;
+  const Duration attempt_duration = context_.runtime.get_time() - start_time;
+  co_await sleep_for(context_.runtime, SurplusCopyRemover::compute_retry_delay(attempt_duration));
 }
 
 Task<Status> BlobSweeper::check_partitions() {
@@ -265,7 +283,6 @@ Task<Status> BlobSweeper::run_round() {
     if (unchecked_partitions_.any()) break;
     if (counts.misplaced_count > 0) HLFS_CO_TRY(co_await relocate_partition(partition));
   }
-  if (substitute_partitions_.any() && blobs_.get_release_index() > 0) HLFS_CO_TRY(co_await remove_substitute_files());
   co_return status;
 }
 

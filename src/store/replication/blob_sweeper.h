@@ -1,7 +1,7 @@
 // Compares the blob files of a replica with its rows: after a start, a snapshot, a scrub, and any change of the
 // server's disks. It releases the files without a row, fetches the blobs without a file, and moves blobs to their
 // preferred disks. It keeps no durable state, so it treats an empty, an old and a returned disk alike.
-// On a metadata member it fetches nothing, and removes the files that every blob holder has.
+// On a metadata member it fetches nothing, and passes the files with a row to a SurplusCopyRemover.
 #pragma once
 
 #include <cstdint>
@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "replication/replica_blobs.h"
+#include "replication/surplus_copies.h"
 
 namespace hlfs {
 
@@ -47,6 +48,9 @@ class BlobSweeper {
   uint64_t count_missing_blobs() const { return sum_counts(&Counts::missing_count); }
   // The blobs without a file of which no peer has a good copy either.
   uint64_t count_lost_blobs() const { return lost_blobs_.size(); }
+  bool is_lost(const proto::BlobId& id) const {
+    return lost_blobs_.contains({get_blob_name(id).get_partition(), get_blob_name(id)});
+  }
   uint64_t count_misplaced_blobs() const { return sum_counts(&Counts::misplaced_count); }
 
  private:
@@ -69,7 +73,12 @@ class BlobSweeper {
   Task<Result<Findings>> compare_partition(size_t partition);
   // Returns the files that have a row, and releases the others.
   Task<Result<std::vector<proto::BlobId>>> list_substitute_files(size_t partition);
-  Task<Status> remove_substitute_files();
+  // Moves the elements of `stored` whose files are incomplete to `missing`.
+  Task<> confirm_files(size_t partition, std::vector<proto::BlobReference> stored,
+                       std::vector<proto::BlobReference>& missing);
+  // Returns whether the partition has no file with a row left.
+  Task<Result<bool>> remove_substitute_files(size_t partition);
+  Task<> run_removals();
   Task<Status> check_partitions();
   Task<Status> restore_partition(size_t partition);
   Task<Status> relocate_partition(size_t partition);
@@ -89,10 +98,14 @@ class BlobSweeper {
   bool is_suspended_ = false;
   BlobPartitionSet unchecked_partitions_;
   BlobPartitionSet substitute_partitions_;  // Those in which a metadata member may have a file with a row.
+  // Those in which a new blob holder has yet to confirm that no file is that of an interrupted upload.
+  BlobPartitionSet suspect_partitions_;
   std::optional<Error> listing_error_;
   std::map<size_t, Counts> counts_;  // By partition, of those in which a check has found a difference.
   std::set<PartitionAndName> lost_blobs_;
   PartitionAndName lost_blob_cursor_;  // Where erase_deleted_lost_blobs() continues.
+  SurplusCopyRemover remover_{context_, blobs_.get_shard(), blobs_.get_store(), blobs_.get_placement()};
+  TaskScope removal_task_;
   TaskScope task_;
 };
 

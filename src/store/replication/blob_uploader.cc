@@ -8,6 +8,7 @@
 
 #include "common/check.h"
 #include "common/checksum.h"
+#include "common/copy_count.h"
 #include "common/event_counter.h"
 
 namespace hlfs {
@@ -55,12 +56,9 @@ constexpr size_t kFullBacklogsPerServer = 4;
 // `operation_timeout` of a client.
 constexpr Duration kMemberReturnTimeout = 4min;
 
-// In a group with metadata members.
-constexpr int64_t kCopyCount = 3;
-
 int64_t get_required_copy_count(const proto::Configuration& configuration) {
   const int64_t majority_count = configuration.voters_size() / 2 + 1;
-  return configuration.metadata_members().empty() ? majority_count : std::min(majority_count, kCopyCount);
+  return configuration.metadata_members().empty() ? majority_count : std::min(majority_count, kBlobCopyCount);
 }
 
 template <class Predicate>
@@ -244,7 +242,7 @@ int64_t BlobUploader::start_substitute_transfers(const proto::BlobReference& blo
     return count_voters(node_.get_log().get_latest_configuration(),
                         [&](ServerId voter) { return is_copy_expected(*progress, voter); });
   };
-  if (count_expected_copies() >= kCopyCount) return kCopyCount;
+  if (count_expected_copies() >= kBlobCopyCount) return kBlobCopyCount;
   const Instant now = context_.runtime.get_time();
   std::vector<ServerId> peers = node_.list_peers();
   std::ranges::sort(peers, {}, [&](ServerId peer) {
@@ -255,7 +253,7 @@ int64_t BlobUploader::start_substitute_transfers(const proto::BlobReference& blo
     count_event<"replication.substitute_transfer_started">();
     background_tasks_.spawn(record_outcome(
         progress, peer, send_blob(context_, shard_, peer, blob, progress->content, is_move, transfers_)));
-    if (count_expected_copies() >= kCopyCount) break;
+    if (count_expected_copies() >= kBlobCopyCount) break;
   }
   return count_expected_copies();
 }

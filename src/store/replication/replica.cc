@@ -37,7 +37,9 @@ RaftNode::DurableState recover_durable_state(SharedLog& log, ShardId shard, cons
 }
 
 Task<> store_and_reply(ReplicaBlobs& blobs, proto::StoreBlobRequest request, IncomingCall call) {
-  const Status status = co_await blobs.store_upload(request.blob(), call.get_payload(), request.is_move());
+  Task<Status> store = request.is_repair() ? blobs.store_repair(request.blob(), call.get_payload())
+                                           : blobs.store_upload(request.blob(), call.get_payload(), request.is_move());
+  const Status status = co_await store;
   if (!status) co_return call.send_error(status.error());
   call.send_reply(proto::ReplicationAcknowledgment());
 }
@@ -94,6 +96,8 @@ Replica::~Replica() { leader_term_.reset(); }
 
 void Replica::set_placement(const GroupPlacement& placement, StartMode mode) {
   node_.set_placement(placement.members, placement.version, placement.settled_version, placement.metadata_members);
+  blobs_.set_placement(placement);
+  node_.set_failed_members(blobs_.get_placement().failed_members);
   node_.set_sole_voter_may_grow(placement.sole_voter_may_grow);
   node_.set_membership_frozen(placement.is_frozen);
   if (mode == StartMode::kBootstrap) node_.bootstrap(placement.members, context_.runtime.get_time());
@@ -442,6 +446,11 @@ void Replica::serve_store(proto::StoreBlobRequest request, IncomingCall call) {
 void Replica::serve_fetch(proto::FetchBlobRequest request, IncomingCall call) {
   if (is_installing_) return call.send_error({ErrorCode::kOverloaded, "the replica is installing a snapshot"});
   blob_tasks_.spawn(blobs_.serve_fetch(std::move(request), std::move(call)));
+}
+
+void Replica::serve_copy_check(proto::CheckCopiesRequest request, IncomingCall call) {
+  if (is_installing_ || !has_current_rows()) return call.send_error({ErrorCode::kBusy, "its rows are not current"});
+  blob_tasks_.spawn(copy_verifier_.serve_check(std::move(request), std::move(call)));
 }
 
 void Replica::serve_snapshot(const proto::ReadSnapshotRequest& request, IncomingCall call) {

@@ -10,6 +10,7 @@
 #include "raft/raft_node.h"
 #include "replication/append_gate.h"
 #include "replication/blob_scrubber.h"
+#include "replication/copy_verifier.h"
 #include "replication/leader_term.h"
 #include "replication/reserve_guard.h"
 #include "replication/row_scrubber.h"
@@ -52,6 +53,7 @@ class Replica {
 
   void serve_store(proto::StoreBlobRequest request, IncomingCall call);
   void serve_fetch(proto::FetchBlobRequest request, IncomingCall call);
+  void serve_copy_check(proto::CheckCopiesRequest request, IncomingCall call);
   void serve_snapshot(const proto::ReadSnapshotRequest& request, IncomingCall call);
 
   Result<LeaderService*> find_service() const;
@@ -113,6 +115,7 @@ class Replica {
   ReserveGuard reserve_guard_{context_.runtime};
   BlobSweeper sweeper_;
   BlobScrubber scrubber_;
+  CopyVerifier copy_verifier_{context_, state_, blobs_, sweeper_, scrubber_};
   RowScrubber row_scrubber_{context_, shard_, state_};
   SnapshotSource snapshot_source_;
 

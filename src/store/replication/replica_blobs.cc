@@ -19,21 +19,6 @@ constexpr uint32_t kMinimumTransferBytes = 512 << 10;
 // For this long after a failed fetch, a peer is asked last.
 constexpr Duration kFetchFailureLifetime = 1min;
 
-// Returns the result of `call`, or cancels it once `should_cancel` returns true, which is evaluated on every tick.
-Task<Result<proto::FetchBlobResponse>> wait_for_fetch(const ReplicaContext& context,
-                                                      Task<Result<proto::FetchBlobResponse>> call,
-                                                      std::function<bool()> should_cancel) {
-  std::optional<Result<proto::FetchBlobResponse>> response;
-  Notifier finished;
-  TaskScope scope;
-  scope.spawn(store_result(std::move(call), response, &finished));
-  while (!response) {
-    co_await wait_with_timeout(context.runtime, finished, context.options.raft.tick_interval);
-    if (!response && should_cancel()) co_return make_error(ErrorCode::kUnreachable, "the fetch was cancelled");
-  }
-  co_return std::move(*response);
-}
-
 }  // namespace
 
 ReplicaBlobs::ReplicaBlobs(const ReplicaContext& context, ShardId shard, const RaftNode& node,
@@ -42,7 +27,7 @@ ReplicaBlobs::ReplicaBlobs(const ReplicaContext& context, ShardId shard, const R
       shard_(shard),
       node_(node),
       state_(state),
-      store_(context.disks, get_replica_directory(shard) + "/blobs") {}
+      store_(context.disks, get_blob_directory(shard)) {}
 
 Task<Status> ReplicaBlobs::store_upload(proto::BlobReference blob, Buffer content, bool is_move) {
   if (is_move) move_upload_time_ = context_.runtime.get_time();
@@ -51,6 +36,13 @@ Task<Status> ReplicaBlobs::store_upload(proto::BlobReference blob, Buffer conten
   track_file(blob.id(), status ? std::optional(generation) : std::nullopt);
   if (!status && !node_.is_leader()) record_upload_failure();
   co_return status;
+}
+
+Task<Status> ReplicaBlobs::store_repair(proto::BlobReference blob, Buffer content) {
+  HLFS_CO_TRY(co_await replace_file(blob, std::move(content)));
+  // The sweep then stops counting the blob as lost.
+  unconfirmed_partitions_.set(get_blob_name(blob.id()).get_partition());
+  co_return Status();
 }
 
 bool ReplicaBlobs::has_durable_upload(const proto::BlobId& id) const {
@@ -105,9 +97,9 @@ bool ReplicaBlobs::needs_early_flush() const {
 
 void ReplicaBlobs::handle_applied(const proto::Command& command) {
   if (was_holder_ != is_holder()) {
-    was_holder_ = is_holder();
+    was_holder_ = was_promoted_ = is_holder();
     unconfirmed_partitions_.set();
-    defer_blobs(state_.get_applied().index);
+    deferred_index_ = std::max(deferred_index_, state_.get_applied().index);
   }
   for (const proto::BlobReference& blob : command.added_blobs()) {
     const bool needs_sweep = is_holder()
@@ -136,7 +128,7 @@ std::vector<ServerId> ReplicaBlobs::rank_peers(bool is_rebuild) {
                 [now](const auto& failure) { return now - failure.second > kFetchFailureLifetime; });
   for (const ServerId peer : node_.list_peers()) {
     const bool is_first = !is_rebuild && peer == node_.get_leader();
-    if ((!is_first && fetch_failure_times_.contains(peer)) ||
+    if ((!is_first && (fetch_failure_times_.contains(peer) || contains_id(placement_.failed_members, peer))) ||
         (node_.is_leader() && !node_.is_replicating_to(peer, now))) {
       failed_peers.push_back(peer);
     } else {
@@ -162,9 +154,15 @@ Task<Result<Buffer>> ReplicaBlobs::fetch_blob(RequiredBlob required, bool may_re
   // Without a leader, the list of peers may be outdated.
   bool have_all_answered = initial_leader.has_value();
   bool has_unreadable_copy = false;
+  bool has_corrupt_copy = required.has_corrupt_copy;
+  bool has_silent_failed_member = false;
   for (const ServerId peer : rank_peers(required.is_rebuild)) {
-    // A new leader may need the waiting entry to commit, and `peer` may be its silent predecessor.
-    const auto delays_new_leader = [&] {
+    const bool was_replicating = node_.is_replicating_to(peer, context_.runtime.get_time());
+    const auto should_cancel = [&] {
+      // A leader ranks a peer last once that has stopped answering its heartbeats.
+      if (was_replicating && node_.is_leader() && !node_.is_replicating_to(peer, context_.runtime.get_time()))
+        return true;
+      // A new leader may need the waiting entry to commit, and `peer` may be its silent predecessor.
       const std::optional<ServerId> leader = node_.get_leader();
       return may_repair && !required.is_rebuild && leader && leader != initial_leader && leader != peer;
     };
@@ -172,11 +170,16 @@ Task<Result<Buffer>> ReplicaBlobs::fetch_blob(RequiredBlob required, bool may_re
     auto call = context_.call_peer(
         peer, kFetchBlobMethod, request,
         {.reply_payload = &content, .traffic_class = traffic_class, .reply_payload_bytes = required.blob.size()});
-    const auto response = co_await wait_for_fetch(context_, std::move(call), delays_new_leader);
+    const auto response = co_await run_unless(context_, std::move(call), should_cancel);
     const bool is_unreadable =
         may_repair && (has_error(response, ErrorCode::kIoError) || has_error(response, ErrorCode::kCorruption));
     has_unreadable_copy |= is_unreadable;
-    have_all_answered &= response.has_value() || is_unreadable;
+    has_corrupt_copy |= response && response->is_corrupt();
+    if (!response && !is_unreadable) {
+      const bool is_failed = contains_id(placement_.failed_members, peer);
+      has_silent_failed_member |= is_failed;
+      have_all_answered &= is_failed;
+    }
     if (!response || response->is_missing()) {
       if (!response || !node_.is_metadata_member(peer)) fetch_failure_times_[peer] = context_.runtime.get_time();
       continue;
@@ -186,7 +189,9 @@ Task<Result<Buffer>> ReplicaBlobs::fetch_blob(RequiredBlob required, bool may_re
     if (content.size() == required.blob.size() && checksum == required.blob.checksum()) co_return content;
     have_all_answered = false;
   }
-  const ErrorCode code = has_unreadable_copy ? ErrorCode::kBusy : ErrorCode::kCorruption;
+  ErrorCode code = has_unreadable_copy ? ErrorCode::kBusy : ErrorCode::kCorruption;
+  // Without a corrupt copy, the blob was probably stored only on the members that are down.
+  if (has_silent_failed_member && !has_corrupt_copy) code = may_repair ? ErrorCode::kBusy : ErrorCode::kUnreachable;
   co_return make_error(have_all_answered ? code : ErrorCode::kUnreachable,
                        "no reachable replica of shard {} has a good copy of blob {}-{}", shard_,
                        request.blob().id().term(), request.blob().id().sequence());
@@ -219,7 +224,7 @@ Task<Status> ReplicaBlobs::acquire_blobs(std::vector<RequiredBlob> blobs, Reserv
       // Waiting cannot bring the blob back, and would keep this replica from protecting the shard's other data.
       spdlog::error("{}", status.error().message);
     } else if (has_error(status, ErrorCode::kBusy) && blobs[index].may_defer) {
-      defer_blobs(blobs[index].added_index);
+      co_await defer_blobs(blobs[index].added_index, std::vector(1, blobs[index]));
     } else {
       co_return status;
     }
@@ -228,6 +233,15 @@ Task<Status> ReplicaBlobs::acquire_blobs(std::vector<RequiredBlob> blobs, Reserv
   std::vector<proto::BlobReference> references(blobs.size());
   std::ranges::transform(blobs, references.begin(), &RequiredBlob::blob);
   co_return co_await run_transfers(references, acquire_or_skip);
+}
+
+Task<> ReplicaBlobs::defer_blobs(LogIndex index, std::vector<RequiredBlob> blobs) {
+  std::vector<Task<Status>> removals;
+  removals.reserve(blobs.size());
+  for (const RequiredBlob& required : blobs) removals.push_back(store_.remove_incomplete_blob(required.blob));
+  // A disk error must not stop the log. No other server deletes its copy without a verification of this one.
+  co_await wait_for_all(std::move(removals));
+  deferred_index_ = std::max(deferred_index_, index);
 }
 
 bool ReplicaBlobs::may_defer_blobs(const proto::Configuration& configuration) const {
@@ -299,9 +313,10 @@ Task<Status> ReplicaBlobs::repair_blob(proto::BlobReference blob) {
   co_return co_await replace_file(blob, *content);
 }
 
-Task<Result<Buffer>> ReplicaBlobs::fetch_and_repair(proto::BlobReference blob) {
-  HLFS_CO_TRY_ASSIGN(const Buffer content,
-                     co_await fetch_blob({blob, state_.get_applied().index}, /*may_repair=*/false));
+Task<Result<Buffer>> ReplicaBlobs::fetch_and_repair(proto::BlobReference blob, bool has_corrupt_copy) {
+  const RequiredBlob required{
+      .blob = blob, .added_index = state_.get_applied().index, .has_corrupt_copy = has_corrupt_copy};
+  HLFS_CO_TRY_ASSIGN(const Buffer content, co_await fetch_blob(required, /*may_repair=*/false));
   if (is_holder()) std::ignore = co_await replace_file(blob, content);  // The scrub reports a copy that stays damaged.
   co_return content;
 }
@@ -322,7 +337,7 @@ Task<Result<Buffer>> ReplicaBlobs::read_or_repair(Task<Result<Buffer>> local_rea
     co_return make_error(ErrorCode::kNotFound, "shard {} has no blob {}-{}", shard_, blob.id().term(),
                          blob.id().sequence());
   }
-  const Result<Buffer> content = co_await fetch_and_repair(blob);
+  const Result<Buffer> content = co_await fetch_and_repair(blob, has_error(local, ErrorCode::kCorruption));
   if (content) co_return content->get_slice(offset, length);
   if (!state_.has_blob_row(blob.id())) co_return make_error(ErrorCode::kNotFound, "the blob was deleted");
   // The local error may be transient.
@@ -337,9 +352,10 @@ Task<> ReplicaBlobs::serve_fetch(proto::FetchBlobRequest request, IncomingCall c
   Result<Buffer> content = co_await store_.export_blob(request.blob());
   if (!content && retained_content) content = *retained_content;
   const bool is_local_error_transient = has_error(content, ErrorCode::kIoError);
+  const bool is_corrupt = has_error(content, ErrorCode::kCorruption);
   if (!content && request.may_repair() && (is_holder() || node_.is_leader())) {
     const std::optional<std::string> row = state_.get_store().get(encode_blob_key(request.blob().id()));
-    if (row) content = co_await fetch_and_repair(decode_blob_row(*row).value());
+    if (row) content = co_await fetch_and_repair(decode_blob_row(*row).value(), is_corrupt);
   }
   proto::FetchBlobResponse response;
   if (content) co_return call.send_reply(response, *content);
@@ -351,6 +367,7 @@ Task<> ReplicaBlobs::serve_fetch(proto::FetchBlobRequest request, IncomingCall c
     co_return call.send_error(content.error());
   }
   response.set_is_missing(!response.is_deleted());
+  response.set_is_corrupt(response.is_missing() && is_corrupt);
   call.send_reply(response);
 }
 

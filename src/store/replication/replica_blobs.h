@@ -29,13 +29,16 @@ struct RequiredBlob {
   proto::BlobReference blob;
   LogIndex added_index = 0;
   bool is_rebuild = false;  // No commit and no client waits for it.
-  bool may_defer = false;   // The sweep may fetch it later, if a peer cannot read the only copy.
+  // The sweep may fetch it later, if a peer cannot read the only copy, or only a failed member may have one.
+  bool may_defer = false;
+  bool has_corrupt_copy = false;  // On this server.
 };
 
 class ReplicaBlobs {
  public:
   ReplicaBlobs(const ReplicaContext& context, ShardId shard, const RaftNode& node, const StateMachine& state);
 
+  ShardId get_shard() const { return shard_; }
   BlobStore& get_store() { return store_; }
   // According to the applied configuration.
   bool is_holder() const { return !contains_id(state_.get_state().configuration().metadata_members(), context_.self); }
@@ -43,13 +46,20 @@ class ReplicaBlobs {
   bool may_skip_blobs() const {
     return node_.get_log().lists_metadata_member_from(state_.get_applied().index, context_.self);
   }
-  // See RaftNode::get_blob_release_index().
-  LogIndex get_release_index() const {
-    return is_holder() ? 0 : node_.get_blob_release_index(context_.runtime.get_time());
+  // Whether the applied configuration has given this replica its role without the earlier blobs.
+  bool is_new_holder() const {
+    return contains_id(state_.get_state().configuration().new_blob_holders(), context_.self);
+  }
+  // It is frozen until the first set_placement().
+  const GroupPlacement& get_placement() const { return placement_; }
+  void set_placement(const GroupPlacement& placement) {
+    if (placement.version >= placement_.version) placement_ = placement;
   }
 
   // Stores an upload durably, and tracks it until it is added or abandoned.
   Task<Status> store_upload(proto::BlobReference blob, Buffer content, bool is_move);
+  // Replaces the damaged or missing copy of a blob that has a row.
+  Task<Status> store_repair(proto::BlobReference blob, Buffer content);
   // Makes the replica decline the leadership for a time. store_upload() calls it on a follower.
   void record_upload_failure() { upload_failure_time_ = context_.runtime.get_time(); }
   Instant get_upload_failure_time() const { return upload_failure_time_; }
@@ -83,15 +93,18 @@ class ReplicaBlobs {
   // Returns, once, the partitions of the blobs that were added without being known to be durable here. On a
   // metadata member, they are those that may have a file.
   BlobPartitionSet take_unconfirmed_partitions() { return std::exchange(unconfirmed_partitions_, {}); }
+  // Returns true once after each promotion. Any file may then be that of an interrupted upload.
+  bool take_promotion() { return std::exchange(was_promoted_, false); }
 
   // Makes `blobs` durable here, from any peer, except those that are deleted, or lost on every replica. Unless they
   // belong to a rebuild, it tracks their files until they are added or abandoned.
   Task<Status> acquire_blobs(std::vector<RequiredBlob> blobs, ReserveUse reserve_use = ReserveUse::kNone);
-  // Whether a replica may continue without the blobs of committed entries. A learner that replaces a member may
-  // not, because that member then deletes its copies.
+  // Whether a full replica may continue without the blobs of committed entries. A learner that replaces a member may
+  // not, so that the planner selects another server.
   bool may_defer_blobs(const proto::Configuration& configuration) const;
-  // Records that the blobs of the committed entries up to `index` are left to the sweep.
-  void defer_blobs(LogIndex index) { deferred_index_ = std::max(deferred_index_, index); }
+  // Records that the blobs of the committed entries up to `index` are left to the sweep. It trusts the names of
+  // files, so this first removes those of `blobs` that interrupted uploads have left.
+  Task<> defer_blobs(LogIndex index, std::vector<RequiredBlob> blobs);
   LogIndex get_deferred_index() const { return deferred_index_; }
   // Makes a blob durable here unless it has lost its row. Fails with kCorruption if it is lost on every replica.
   Task<Status> restore_blob(proto::BlobReference blob);
@@ -122,11 +135,11 @@ class ReplicaBlobs {
   Task<Result<Buffer>> read_or_repair(Task<Result<Buffer>> local_read, proto::BlobReference blob, uint32_t offset,
                                       uint32_t length);
   // Fails with kNotFound if a committed entry has deleted the blob, with kCorruption if every peer has answered and
-  // none has a good copy, with kBusy if `may_repair` and only a peer's read error prevents that conclusion, and
-  // otherwise with kUnreachable.
+  // none has a good copy, with kBusy if `may_repair` and only a peer's read error or a failed member prevents that
+  // conclusion, and otherwise with kUnreachable. Failed members are not awaited if a copy is corrupt.
   Task<Result<Buffer>> fetch_blob(RequiredBlob required, bool may_repair);
   // Like repair_blob(), but returns the content even if it cannot be stored.
-  Task<Result<Buffer>> fetch_and_repair(proto::BlobReference blob);
+  Task<Result<Buffer>> fetch_and_repair(proto::BlobReference blob, bool has_corrupt_copy);
   Task<Status> replace_file(proto::BlobReference blob, Buffer content);
   std::vector<ServerId> rank_peers(bool is_rebuild);
   // Fails like fetch_blob() and BlobStore::put_blob().
@@ -137,6 +150,7 @@ class ReplicaBlobs {
   const RaftNode& node_;
   const StateMachine& state_;
   BlobStore store_;
+  GroupPlacement placement_{.is_frozen = true};
   std::map<BlobKey, PendingFile> pending_;
   std::deque<ReleasedFile> released_files_;
   SpaceTrend space_trend_{context_.options.flush_interval};
@@ -145,6 +159,7 @@ class ReplicaBlobs {
   std::map<ServerId, Instant> fetch_failure_times_;
   LogIndex deferred_index_ = 0;
   bool was_holder_ = is_holder();  // At the last handle_applied().
+  bool was_promoted_ = false;
   int64_t fetch_count_ = 0;
   Instant upload_failure_time_ = Instant::min();
   Instant move_upload_time_ = Instant::min();

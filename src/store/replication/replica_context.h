@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -19,10 +20,12 @@ inline constexpr Method<proto::RaftMessage, proto::ReplicationAcknowledgment> kR
 inline constexpr Method<proto::StoreBlobRequest, proto::ReplicationAcknowledgment> kStoreBlobMethod{2, Role::kServer};
 inline constexpr Method<proto::FetchBlobRequest, proto::FetchBlobResponse> kFetchBlobMethod{3, Role::kServer};
 inline constexpr Method<proto::ReadSnapshotRequest, proto::ReadSnapshotResponse> kReadSnapshotMethod{4, Role::kServer};
+inline constexpr Method<proto::CheckCopiesRequest, proto::CheckCopiesResponse> kCheckCopiesMethod{9, Role::kServer};
 
 inline constexpr const char* kReplicasDirectory = "replicas";
 
 inline std::string get_replica_directory(ShardId shard) { return fmt::format("{}/{}", kReplicasDirectory, shard); }
+inline std::string get_blob_directory(ShardId shard) { return get_replica_directory(shard) + "/blobs"; }
 
 // The totals of all replicas of a server, by which they divide its budgets.
 struct ServerTotals {
@@ -60,5 +63,20 @@ struct ReplicaContext : HostContext {
   // still name the lost terms. Elections advance the term more slowly than the wall clock's milliseconds.
   Term get_recovery_term() const { return static_cast<Term>(Duration(runtime.get_wall_time()) / 1ms); }
 };
+
+// Returns the result of `task`, or cancels it once `should_cancel` returns true, which is evaluated on every tick.
+template <class Value>
+Task<Result<Value>> run_unless(const ReplicaContext& context, Task<Result<Value>> task,
+                               std::function<bool()> should_cancel) {
+  std::optional<Result<Value>> result;
+  Notifier finished;
+  TaskScope scope;
+  scope.spawn(store_result(std::move(task), result, &finished));
+  while (!result) {
+    co_await wait_with_timeout(context.runtime, finished, context.options.raft.tick_interval);
+    if (!result && should_cancel()) co_return make_error(ErrorCode::kUnreachable, "the request was cancelled");
+  }
+  co_return std::move(*result);
+}
 
 }  // namespace hlfs

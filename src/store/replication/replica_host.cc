@@ -14,6 +14,7 @@
 #include "common/event_counter.h"
 #include "replication/disk_watchdog.h"
 #include "replication/replica.h"
+#include "replication/surplus_copies.h"
 #include "storage/quarantine.h"
 
 namespace hlfs {
@@ -74,6 +75,7 @@ class LocalReplicaHost final : public ReplicaHost {
   Status start_replica(ShardId shard, const GroupPlacement& placement, StartMode mode) override;
   void set_placement(ShardId shard, const GroupPlacement& placement) override;
   Status remove_replica(ShardId shard) override;
+  Status discard_replica(ShardId shard) override;
   bool force_recovery(ShardId shard, const std::vector<ServerId>& lost_servers) override;
   Task<> prepare_stop() override;
   void set_slow(bool is_slow) override { is_slow_ = is_slow; }
@@ -134,6 +136,7 @@ class LocalReplicaHost final : public ReplicaHost {
   void probe_peers(ShardId shard);
   void record_contact(const proto::RaftMessage& message);
   Task<Status> remove_replica_files(ShardId shard);
+  Task<bool> remove_former_replica(ShardId shard);
   void remove_replaced_files();
   Task<> remove_orphaned_blobs();
   void start_reconciling(ShardId shard);
@@ -149,6 +152,8 @@ class LocalReplicaHost final : public ReplicaHost {
   const ReplicaContext context_;
   std::unique_ptr<SharedLog> log_;
   std::map<ShardId, Slot> slots_;
+  // Of all groups, since a blob disk can have the files of any of them.
+  std::map<ShardId, GroupPlacement> placements_;
   bool is_stopped_ = false;
   bool is_suspended_ = false;
   bool is_slow_ = false;
@@ -276,6 +281,7 @@ bool LocalReplicaHost::suspend_replica(ShardId shard) {
 
 Task<> LocalReplicaHost::suspend_replicas() {
   is_suspended_ = true;
+  for (auto& [shard, placement] : placements_) placement = {.is_frozen = true};
   const auto is_still_running = [this](const auto& item) { return !suspend_replica(item.first); };
   while (std::ranges::count_if(slots_, is_still_running) > 0) {
     co_await sleep_for(context_.runtime, context_.options.raft.tick_interval);
@@ -400,16 +406,35 @@ Task<Status> LocalReplicaHost::remove_replica_files(ShardId shard) {
   HLFS_CO_TRY(co_await quarantine_directory(context_.disks.get_primary(), get_rows_directory(shard)));
   slot.may_have_quarantined_rows = true;
   if (cleanup == Cleanup::kEverything) {
-    std::vector<Task<Status>> removals;
-    for (size_t index = 0; index < context_.disks.get_disk_count(); ++index) {
-      if (!context_.disks.is_available(index)) continue;
-      removals.push_back(context_.disks.get_disk(index).remove_path(get_replica_directory(shard)));
-    }
-    // What remains on a blob disk is valid if the replica returns, and remove_orphaned_blobs() finds it otherwise.
-    HLFS_CO_TRY((co_await wait_for_all(std::move(removals))).back());
+    HLFS_CO_TRY(co_await remove_replica_directories(context_.disks, shard, /*includes_blobs=*/true));
   }
   if (slot.cleanup == cleanup) slot.cleanup = Cleanup::kNone;
   co_return Status{};
+}
+
+// Returns whether nothing is left. It ends early if the slot gets other work.
+Task<bool> LocalReplicaHost::remove_former_replica(ShardId shard) {
+  Slot& slot = slots_.at(shard);
+  Runtime& runtime = context_.runtime;
+  const auto is_interrupted = [&slot] { return slot.should_exist || slot.cleanup != Cleanup::kNone; };
+  std::ignore = co_await remove_quarantined_directories(context_.disks.get_primary(), get_rows_directory(shard),
+                                                        get_rows_directory(shard));
+  const Instant start_time = runtime.get_time();
+  // A shard that no map has listed gets no blob holders.
+  auto removal = remove_replica_blobs(context_, shard, placements_[shard]);
+  Status status = co_await run_unless(context_, std::move(removal), is_interrupted);
+  if (status && !is_interrupted()) status = co_await remove_replica_directories(context_.disks, shard, /*includes_blobs=*/false);
+  if (status || is_interrupted()) {
+    slot.error.reset();
+    co_return !is_interrupted();
+  }
+  if (!std::exchange(slot.error, status.error()))
+    spdlog::info("shard {}: keeping the blobs of the former replica: {}", shard, describe_error(status.error()));
+  const Instant retry_time = runtime.get_time() + SurplusCopyRemover::compute_retry_delay(runtime.get_time() - start_time);
+  while (!is_interrupted() && runtime.get_time() < retry_time)
+    co_await sleep_for(runtime, context_.options.raft.tick_interval);
+  if (is_interrupted()) slot.error.reset();
+  co_return false;
 }
 
 // The jobs run although nothing awaits them. The next start repeats one that fails.
@@ -441,7 +466,7 @@ Task<> LocalReplicaHost::remove_orphaned_blobs() {
       if (!context_.disks.is_available(index)) continue;
       const auto shards = co_await list_stored_shards(context_.disks.get_disk(index));
       for (const ShardId shard : shards.value_or(std::vector<ShardId>())) {
-        if (!slots_.try_emplace(shard, Slot{.should_exist = false, .cleanup = Cleanup::kEverything}).second) continue;
+        if (!slots_.try_emplace(shard, Slot{.should_exist = false}).second) continue;
         count_event<"replication.orphaned_blobs_removed">();
         start_reconciling(shard);
       }
@@ -458,7 +483,11 @@ Task<> LocalReplicaHost::reconcile_slot(ShardId shard) {
   co_await sleep_for(context_.runtime, 0s);
   Slot& slot = slots_.at(shard);
   Instant verification_time = context_.runtime.get_time() + kVerificationDelay;
-  while (slot.cleanup != Cleanup::kNone || (slot.should_exist && !slot.replica && !slot.suspended_rows)) {
+  while (slot.cleanup != Cleanup::kNone || (!slot.replica && !slot.suspended_rows)) {
+    if (slot.cleanup == Cleanup::kNone && !slot.should_exist) {
+      if (co_await remove_former_replica(shard)) break;
+      continue;
+    }
     Task<Status> step = slot.cleanup != Cleanup::kNone ? remove_replica_files(shard) : open_replica(shard);
     const Status status = co_await step;
     if (status) continue;
@@ -509,6 +538,7 @@ void LocalReplicaHost::register_methods() {
   };
   register_replica_method(kStoreBlobMethod, &Replica::serve_store);
   register_replica_method(kFetchBlobMethod, &Replica::serve_fetch);
+  register_replica_method(kCheckCopiesMethod, &Replica::serve_copy_check);
   register_replica_method(kReadSnapshotMethod, &Replica::serve_snapshot);
 }
 
@@ -599,6 +629,8 @@ Status LocalReplicaHost::start_replica(ShardId shard, const GroupPlacement& plac
 }
 
 void LocalReplicaHost::set_placement(ShardId shard, const GroupPlacement& placement) {
+  if (GroupPlacement& known = placements_[shard]; !is_suspended_ && placement.version >= known.version)
+    known = placement;
   const auto found = slots_.find(shard);
   if (found == slots_.end() || placement.version < found->second.placement.version) return;
   Slot& slot = found->second;
@@ -611,8 +643,15 @@ Status LocalReplicaHost::remove_replica(ShardId shard) {
   const auto found = slots_.find(shard);
   if (found == slots_.end() || is_stopped_) return make_missing_replica_error(shard);
   if (!std::exchange(found->second.should_exist, false)) return {};
-  found->second.cleanup = Cleanup::kEverything;
+  placements_.try_emplace(shard, GroupPlacement{.is_frozen = true});
+  found->second.cleanup = std::max(found->second.cleanup, Cleanup::kRows);
   start_reconciling(shard);
+  return {};
+}
+
+Status LocalReplicaHost::discard_replica(ShardId shard) {
+  HLFS_TRY(remove_replica(shard));
+  slots_.at(shard).cleanup = Cleanup::kEverything;
   return {};
 }
 
@@ -668,22 +707,25 @@ std::optional<Term> LocalReplicaHost::attest_term(ShardId shard) {
 
 std::vector<ShardId> LocalReplicaHost::list_replicas() const {
   std::vector<ShardId> shards;
-  for (const auto& [shard, slot] : slots_) {
-    if (slot.should_exist) shards.push_back(shard);
-  }
+  shards.reserve(slots_.size());
+  for (const auto& [shard, slot] : slots_) shards.push_back(shard);
   return shards;
 }
 
 std::optional<proto::ReplicaStatus> LocalReplicaHost::get_status(ShardId shard) const {
   if (const Replica* replica = find_replica(shard)) return replica->get_status();
   const auto found = slots_.find(shard);
-  if (found == slots_.end() || !found->second.should_exist) return std::nullopt;
+  if (found == slots_.end()) return std::nullopt;
   const std::optional<Error>& error = found->second.error;
   proto::ReplicaStatus status;
   status.set_shard(shard);
   status.set_is_closed(true);
   status.set_blocked_reason(error ? "cannot open the replica: " + describe_error(*error) : "the replica is opening");
   if (found->second.suspended_rows) status.set_blocked_reason("a restore has suspended the replica");
+  if (!found->second.should_exist) {
+    status.set_is_removing_blobs(true);
+    status.set_blocked_reason(error ? describe_error(*error) : "the replica is being removed");
+  }
   return status;
 }
 

@@ -40,6 +40,12 @@ struct GroupPlacement {
   bool sole_voter_may_grow = true;
   // The leader adds and removes no member, so a replica outside its configuration keeps its rows, log and blobs.
   bool is_frozen = false;
+  // The present and leaving members that the map records as failed. It changes without `version`.
+  std::vector<ServerId> failed_members;
+
+  bool is_blob_holder(ServerId server) const {
+    return contains_id(members, server) && !contains_id(metadata_members, server);
+  }
 };
 
 // Values by key; nullopt deletes the row.
@@ -84,9 +90,12 @@ class ReplicaHost {
   // each missing member as a learner, promotes it once it has caught up, removes the other members, and transfers
   // leadership to the preferred leader. A recovering replica also probes these members. Cheap if nothing changed.
   virtual void set_placement(ShardId shard, const GroupPlacement& placement) = 0;
-  // Deletes the local replica with its rows and blobs. Call it only once the group has committed a configuration
+  // Deletes the local replica: its rows at once, and each blob once the blob holders of the last set_placement() have
+  // verified their copies. It is listed until then. Call it only once the group has committed a configuration
   // without this server, which the leader's status shows; the removed replica itself may never learn of it.
   virtual Status remove_replica(ShardId shard) = 0;
+  // Like remove_replica(), without the verification. For a group of an abandoned history, whose id is used again.
+  virtual Status discard_replica(ShardId shard) = 0;
   // Operator override: lets the local replica continue without `lost_servers`, and returns whether it was waiting for
   // them. Acknowledged writes are lost if this server's disk is old and only those servers have them.
   virtual bool force_recovery(ShardId shard, const std::vector<ServerId>& lost_servers) = 0;

@@ -51,16 +51,20 @@ Task<Status> SnapshotDownload::acquire_blobs(const proto::SnapshotChunk& chunk, 
     const proto::BlobReference blob = decode_blob_row(row.value()).value();
     // The sweep finds the blobs that have a row here but no file.
     if (BlobKey(blob.id()) >= first_id && !state_.has_blob_row(blob.id()))
-      required.push_back({blob, chunk.applied_index(), /*is_rebuild=*/true, may_defer});
+      required.push_back({blob, chunk.applied_index(), /*is_rebuild=*/true, /*may_defer=*/true});
   }
-  has_deferred_blobs_ |= node_.is_metadata_member_in(chunk.state().configuration());
+  // A metadata member confirms its files after a promotion.
+  if (node_.is_metadata_member_in(chunk.state().configuration())) {
+    has_deferred_blobs_ = true;
+    required.clear();
+  }
   // Each attempt of a full replica would transfer blobs that it cannot store.
   if (!has_deferred_blobs_) {
-    const Status status = co_await blobs_.acquire_blobs(std::move(required));
+    const Status status = co_await blobs_.acquire_blobs(required);
     if (!has_error(status, ErrorCode::kNoSpace) || !may_defer) co_return status;
     has_deferred_blobs_ = true;
   }
-  blobs_.defer_blobs(chunk.applied_index());
+  co_await blobs_.defer_blobs(chunk.applied_index(), std::move(required));
   co_return Status{};
 }
 

@@ -285,6 +285,19 @@ Result<bool> BlobDirectory::contains_blob(FileSystem& files, const proto::BlobRe
   return true;
 }
 
+Status BlobDirectory::remove_incomplete_blob(FileSystem& files, const proto::BlobReference& blob) {
+  const BlobName name = get_blob_name(blob.id());
+  const auto file = files.open_file(get_blob_path(name), OpenMode::kRead);
+  if (has_error(file, ErrorCode::kNotFound)) return {};
+  if (!file) return Failure(file.error());
+  if (!has_failed(name)) {
+    Status status = confirm_content(files, **file, blob);
+    if (!has_error(status, ErrorCode::kCorruption) && !has_failed(name)) return status;
+  }
+  HLFS_TRY(remove_blob(files, name, /*is_paced=*/false));
+  return files.sync_directory(get_partition_path(name.get_partition()));
+}
+
 Result<BlobPartitionSet> BlobDirectory::list_partitions(FileSystem& files) const {
   HLFS_TRY_ASSIGN(const std::vector<std::string> file_names, list_directory_if_exists(files, path_));
   BlobPartitionSet partitions;

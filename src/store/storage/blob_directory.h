@@ -57,6 +57,7 @@ class BlobDirectory {
   Result<bool> contains_blob(FileSystem& files, const proto::BlobReference& blob, bool was_durable);
   // Returns whether the blob had a file.
   Result<bool> remove_blob(FileSystem& files, BlobName name, bool is_paced);
+  Status remove_incomplete_blob(FileSystem& files, const proto::BlobReference& blob);
   Result<BlobPartitionSet> list_partitions(FileSystem& files) const;
   Result<std::vector<BlobName>> list_partition(FileSystem& files, size_t partition) const;
   Status remove_abandoned_files(FileSystem& files);

@@ -214,6 +214,22 @@ Task<Status> BlobStore::remove_blob_paced(const proto::BlobId& id) {
   return start_operation(get_blob_name(id), remove_copies(get_blob_name(id), /*is_paced=*/true));
 }
 
+Task<Status> BlobStore::remove_incomplete_copies(proto::BlobReference blob) {
+  const BlobName name = get_blob_name(blob.id());
+  const DiskStep<void> step{DiskQueue::kBlobRead, [blob](BlobDirectory& directory, FileSystem& files) {
+                              return directory.remove_incomplete_blob(files, blob);
+                            }};
+  Status status;
+  for (const uint8_t index : rank_disks(name)) {
+    if (Status removed = co_await run_step(index, name, step); !removed) status = std::move(removed);
+  }
+  co_return status;
+}
+
+Task<Status> BlobStore::remove_incomplete_blob(const proto::BlobReference& blob) {
+  return start_operation(get_blob_name(blob.id()), remove_incomplete_copies(blob));
+}
+
 Task<Status> BlobStore::relocate_blob(const proto::BlobReference& blob) {
   return start_operation(get_blob_name(blob.id()), move_copies(blob));
 }

@@ -64,6 +64,8 @@ class BlobStore {
   Task<Status> remove_blob(const proto::BlobId& id);
   // Like remove_blob(), paced like a write.
   Task<Status> remove_blob_paced(const proto::BlobId& id);
+  // Durably removes the file that an interrupted put_upload() has left, and keeps a complete one.
+  Task<Status> remove_incomplete_blob(const proto::BlobReference& blob);
   // Returns the partitions that may have files.
   Task<Result<BlobPartitionSet>> list_partitions();
   // Returns the blobs of `partition` on the available disks, ordered by name.
@@ -103,6 +105,7 @@ class BlobStore {
   // Runs `step` on one disk after the other until it returns true.
   Task<Result<bool>> find_first_copy(BlobName name, DiskStep<bool> step);
   Task<Status> remove_copies(BlobName name, bool is_paced);
+  Task<Status> remove_incomplete_copies(proto::BlobReference blob);
   Task<Status> move_copies(proto::BlobReference blob);
   Task<Result<BlobPartitionSet>> merge_partitions();
   Task<Result<std::vector<StoredBlob>>> merge_listings(size_t partition);

@@ -56,6 +56,27 @@ void count_exclusions(const proto::ClusterMap& map, const StatusIndex& statuses,
   }
 }
 
+// The roles are those of the leader's configuration, which the map precedes during a move.
+std::vector<ServerId> list_blob_holders(const proto::ShardRecord& group, const LeaderView& leader) {
+  std::vector<ServerId> holders = list_hosts(group);
+  std::erase_if(holders, [&](ServerId id) {
+    return contains_id(leader.replica->metadata_members(), id) ||
+           (!contains_id(leader.replica->voters(), id) && !contains_id(leader.replica->excluded_learners(), id) &&
+            !contains_id(leader.replica->learners(), id));
+  });
+  return holders;
+}
+
+CopyState get_copy_state(const LeaderView& leader, const proto::ServerStatus* server, ServerId holder) {
+  const proto::ReplicaStatus* replica = find_replica(server, leader.replica->shard());
+  if (replica == nullptr || replica->applied_index() == 0 || server->has_no_blob_disk() ||
+      contains_id(leader.replica->new_blob_holders(), holder))
+    return CopyState::kAbsent;
+  if (replica->missing_blob_count() > 0 && !server->is_full()) return CopyState::kAbsent;
+  const bool is_current = contains_id(leader.replica->voters(), holder) && is_caught_up(leader, replica, holder);
+  return is_current && !may_lack_blobs(*replica) ? CopyState::kVerified : CopyState::kUnverified;
+}
+
 }  // namespace
 
 StatusIndex index_statuses(const ClusterSnapshot& snapshot) {
@@ -74,6 +95,27 @@ bool is_caught_up(const LeaderView& leader, const proto::ReplicaStatus* replica,
   return replica == leader.replica ||
          (replica != nullptr && replica->role() != proto::REPLICA_RECOVERING && follower != followers.end() &&
           follower->is_responsive() && follower->is_caught_up() && replica->last_index() > 0);
+}
+
+CopyCount count_available_copies(const proto::ShardRecord& group, const LeaderView& leader, const StatusIndex& statuses,
+                                 const std::vector<uint32_t>& stopped_servers) {
+  return count_copies(list_blob_holders(group, leader), group.members_size(), [&](ServerId holder) {
+    return contains_id(stopped_servers, holder) ? CopyState::kAbsent : get_copy_state(leader, statuses[holder], holder);
+  });
+}
+
+std::vector<ServerId> list_unavailable_holders(const proto::ShardRecord& group, const LeaderView& leader,
+                                               const StatusIndex& statuses) {
+  std::vector<ServerId> holders = list_blob_holders(group, leader);
+  std::erase_if(holders, [&](ServerId id) { return statuses[id] != nullptr && !statuses[id]->has_no_blob_disk(); });
+  return holders;
+}
+
+// While all holders are up, each blob can be fetched or is lost.
+bool is_content_unavailable(const proto::ShardRecord& group, const LeaderView& leader, const StatusIndex& statuses) {
+  return group.id() != kMapShard && !group.is_drained() && !group.needs_bootstrap() &&
+         count_available_copies(group, leader, statuses).possible_count == 0 &&
+         !list_unavailable_holders(group, leader, statuses).empty();
 }
 
 std::string describe_map_work(const proto::ClusterMap& map) {
@@ -136,18 +178,21 @@ void estimate_rates(RebalanceStatus& status, const RebalanceStatus& earlier, Dur
 ClusterStatus summarize_cluster(const ClusterSnapshot& snapshot) {
   const proto::ClusterMap& map = *snapshot.map;
   const StatusIndex statuses = index_statuses(snapshot);
-  ClusterStatus status{.is_serving = true, .map_version = map.version(), .rebalance = summarize_rebalance(snapshot)};
+  ClusterStatus status{.has_leaders = true, .is_serving = true, .map_version = map.version(), .rebalance = summarize_rebalance(snapshot)};
   for (const proto::ShardRecord& shard : map.shards()) {
     const LeaderView leader = find_leader(shard, statuses);
     const bool is_ready = leader.report != nullptr && (shard.id() != 0 || leader.report->state().has_root());
-    if (!is_ready && (!shard.needs_bootstrap() || map.tables().empty())) status.is_serving = false;
+    if (!is_ready && (!shard.needs_bootstrap() || map.tables().empty())) status.has_leaders = false;
     if (is_abandoned(shard)) continue;
+    if (shard.awaits_rebuild() || (is_ready && is_content_unavailable(shard, leader, statuses)))
+      status.is_serving = false;
     const std::vector<ServerId> voters = list_voters(shard);
     status.shards.push_back(
         {ShardId{shard.id()}, {voters.begin(), voters.end()}, {shard.members().begin(), shard.members().end()}});
     if (leader.report != nullptr)
       status.snapshot_bytes += leader.report->state().saved_row_bytes() + leader.report->state().retained_blob_bytes();
   }
+  status.is_serving &= status.has_leaders;
   const std::vector<std::vector<ShardId>> shards = list_shards_by_server(map);
   for (const proto::ServerRecord& server : map.servers()) {
     if (!is_removed(server)) status.servers.push_back(summarize_server(map, statuses, server, shards[server.id()]));

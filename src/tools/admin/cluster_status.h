@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster_map/status_queries.h"
+#include "common/copy_count.h"
 #include "routing/map_cache.h"
 
 namespace hlfs {
@@ -71,7 +72,8 @@ struct RebalanceStatus {
 
 struct ClusterStatus {
   bool is_healthy = false;  // Every member is up and every replica has caught up.
-  bool is_serving = false;  // Every shard has a leader that answers requests.
+  bool has_leaders = false;  // Every shard has a leader that answers requests of servers and administrators.
+  bool is_serving = false;  // No shard awaits a rebuild either, and each has a blob holder that is up.
   uint64_t map_version = 0;
   std::vector<ServerSummary> servers;  // Without the removed ones.
   std::vector<ShardSummary> shards;
@@ -85,6 +87,15 @@ StatusIndex index_statuses(const ClusterSnapshot& snapshot);
 std::string get_group_name(const proto::ShardRecord& group);
 // Whether `replica`, which is on server `member` and may be null, is the leader or has caught up with it.
 bool is_caught_up(const LeaderView& leader, const proto::ReplicaStatus* replica, uint32_t member);
+// Counts the blob holders that are up and have all blobs of `group`, apart from `stopped_servers`. One that is checking
+// its disks or lagging is unverified, and so is a full one, whose missing blobs other members keep. Requires a leader.
+CopyCount count_available_copies(const proto::ShardRecord& group, const LeaderView& leader, const StatusIndex& statuses,
+                                 const std::vector<uint32_t>& stopped_servers = {});
+// Returns the blob holders of `group`, present or leaving, that are down or have no blob disk. Requires a leader.
+std::vector<ServerId> list_unavailable_holders(const proto::ShardRecord& group, const LeaderView& leader,
+                                               const StatusIndex& statuses);
+// Whether only those holders may have all blobs of `group`. Requires a leader.
+bool is_content_unavailable(const proto::ShardRecord& group, const LeaderView& leader, const StatusIndex& statuses);
 // Names a join, a removal or a move of replicas that is in progress; empty if there is none.
 std::string describe_map_work(const proto::ClusterMap& map);
 

@@ -38,8 +38,10 @@ constexpr ProblemType kProblemTypes[] = {
     {"SHARD_AWAITS_REBUILD",
      "Wait for the command that has accepted the loss. If it was interrupted: hlfs fsck --repair-names"},
     {"SHARD_NO_LEADER", "Start the members that are down. With a majority up, an election takes about a second."},
+    {"CONTENT_UNAVAILABLE", "Start one of these servers with its disks. Do not empty or remove them: they have the copies."},
     {"MAP_UNAVAILABLE", "Start the members of the map group. Files are served, but the cluster cannot change."},
     {"SHARD_NOT_CREATED", "Start its members, or remove one that is lost: hlfs server remove ID"},
+    {"LAST_BLOB_COPY", "Start the other blob holders, or wait for their replacements. Stop no further server."},
     {"SERVER_DOWN", "Start the server, with an empty data directory if its disk is lost, or: hlfs server remove ID"},
     {"SERVER_STARTING", "Wait until it has read its log. If that does not end, check its disk."},
     {"REPLACEMENT_SUSPENDED", "Start the servers, add servers, or remove the lost ones: hlfs server remove ID"},
@@ -198,6 +200,7 @@ class HealthCheck {
     }
     if (leader.replica == nullptr) return report_missing_leader(group);
     if (group.lacks_space()) add_group_cause("REBUILD_BLOCKED", group, "no server that is up has space for a replica");
+    check_copies(group, leader);
     if (group.is_moving())
       add_group_cause("REPLICA_MOVING", group, "to servers {}", fmt::join(list_voters(group), ", "));
     if (!group.is_moving() && !leader.replica->is_configuration_committed()) {
@@ -211,6 +214,24 @@ class HealthCheck {
     }
     if (leader.report != nullptr && !leader.report->blocked_reason().empty()) {
       add_group_cause("REBALANCE_BLOCKED", group, "{}", leader.report->blocked_reason());
+    }
+  }
+
+  void check_copies(const proto::ShardRecord& group, const LeaderView& leader) {
+    if (group.id() == kMapShard || group.is_drained()) return;
+    const std::vector<ServerId> unavailable_ids = list_unavailable_holders(group, leader, statuses_);
+    const CopyCount count = count_available_copies(group, leader, statuses_);
+    if (is_content_unavailable(group, leader, statuses_)) {
+      add_group_cause("CONTENT_UNAVAILABLE", group, "the blobs are on servers {}", fmt::join(unavailable_ids, ", "));
+    } else if (count.possible_count == 1 && count.required_count == kBlobCopyCount) {
+      add_group_cause("LAST_BLOB_COPY", group, "only 1 of {} blob holders is up with all blobs", count.required_count);
+    }
+    if (group.leaving_members().empty() || count.is_complete()) return;
+    for (const uint32_t holder : group.members()) {
+      const proto::ReplicaStatus* replica = find_replica(statuses_[holder], group.id());
+      if (replica == nullptr || !statuses_[holder]->is_full() || replica->missing_blob_count() == 0) continue;
+      add_group_cause("REBUILD_BLOCKED", group, "server {} has no space for its blobs, so servers {} keep their copies",
+                      holder, fmt::join(group.leaving_members(), ", "));
     }
   }
 

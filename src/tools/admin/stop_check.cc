@@ -29,16 +29,18 @@ std::string describe_outage(const proto::ShardRecord& group, const StatusIndex& 
            !statuses[voter]->is_full() && !statuses[voter]->has_no_blob_disk() &&
            statuses[voter]->awaited_map_version() == 0;
   };
-  const auto describe_minority = [&](const std::vector<uint32_t>& ids, std::string_view role) -> std::string {
-    const auto remaining_count = std::ranges::count_if(ids, remains_current);
-    if (2 * remaining_count > std::ssize(ids)) return "";
-    return fmt::format("would have {} of its {} {} (servers {}) up and caught up, with free space", remaining_count,
-                       ids.size(), role, fmt::join(ids, ", "));
+  const auto describe_minority = [](int64_t count, const std::vector<uint32_t>& ids, std::string_view role) {
+    return fmt::format("would have {} of its {} {} (servers {}) up and caught up, with free space", count, ids.size(),
+                       role, fmt::join(ids, ", "));
   };
   std::vector<uint32_t> ids(leader.replica->voters().begin(), leader.replica->voters().end());
-  if (std::string outage = describe_minority(ids, "voters"); !outage.empty()) return outage;
+  if (const int64_t count = std::ranges::count_if(ids, remains_current); 2 * count <= std::ssize(ids))
+    return describe_minority(count, ids, "voters");
   std::erase_if(ids, [&](uint32_t id) { return contains_id(leader.replica->metadata_members(), id); });
-  return describe_minority(ids, "blob holders");
+  std::vector<uint32_t> impaired_ids = ids;
+  std::erase_if(impaired_ids, remains_current);
+  const CopyCount count = count_available_copies(group, leader, statuses, impaired_ids);
+  return count.has_majority() ? "" : describe_minority(count.verified_count, ids, "blob holders");
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "fsck/fsck.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -8,6 +9,7 @@
 #include "cluster_map/map_queries.h"
 #include "cluster_map/methods.h"
 #include "cluster_map/status_queries.h"
+#include "common/copy_count.h"
 #include "fsck/row_checker.h"
 #include "replication/blob_rows.h"
 #include "routing/methods.h"
@@ -282,28 +284,36 @@ class ClusterCheck {
       if (const auto blob = decode_blob_row(page.values(index))) *request.add_blobs() = *blob;
     }
     std::vector<Task<Result<proto::CheckBlobsReply>>> tasks;
-    std::vector<bool> needs_copies;  // For each task.
+    std::vector<uint32_t> servers;  // For each task.
     for (const Replica& replica : shard.replicas) {
       if (!replica.snapshot) continue;
       tasks.push_back(rpc_.call(replica.address, kCheckBlobsMethod, request, kScanCallOptions));
-      needs_copies.push_back(shard.blob_holders == shard.members || contains_id(shard.blob_holders, replica.server));
+      servers.push_back(replica.server);
     }
-    const size_t answer_count = tasks.size();
-    std::vector<size_t> copy_counts(request.blobs_size(), answer_count);
-    std::set<uint32_t> incomplete_indexes;
+    std::map<uint32_t, std::set<int>> missing_indexes;  // By server.
     for (size_t task_index = 0; const auto& reply : co_await wait_for_all(std::move(tasks))) {
       HLFS_CO_TRY(reply);
-      for (const uint32_t index : reply->missing_indexes()) --copy_counts.at(index);
-      if (needs_copies[task_index++])
-        incomplete_indexes.insert(reply->missing_indexes().begin(), reply->missing_indexes().end());
+      missing_indexes[servers[task_index++]] = {reply->missing_indexes().begin(), reply->missing_indexes().end()};
     }
     for (int index = 0; index < request.blobs_size(); ++index) {
+      const auto is_missing_on = [&](uint32_t server) {
+        return missing_indexes.contains(server) && missing_indexes.at(server).contains(index);
+      };
+      const CopyCount count = count_copies(shard.replicas, std::ssize(shard.blob_holders), [&](const Replica& replica) {
+        if (replica.snapshot) return is_missing_on(replica.server) ? CopyState::kAbsent : CopyState::kVerified;
+        return contains_id(shard.members, replica.server) ? CopyState::kUnverified : CopyState::kAbsent;
+      });
       const proto::BlobId& id = request.blobs(index).id();
-      if (2 * copy_counts[index] <= shard.blob_holders.size()) {
+      if (!count.may_have_majority()) {
         report_.add_violation("blob_without_majority", "shard={} blob={}.{} is on {} of {} replicas ({} answered)",
-                              shard.id, id.term(), id.sequence(), copy_counts[index], shard.blob_holders.size(),
-                              answer_count);
-      } else if (incomplete_indexes.contains(index)) {
+                              shard.id, id.term(), id.sequence(), count.verified_count, shard.blob_holders.size(),
+                              servers.size());
+      } else if (count.verified_count == 0) {
+        std::vector<uint32_t> silent_servers = shard.members;
+        std::erase_if(silent_servers, [&](uint32_t server) { return missing_indexes.contains(server); });
+        co_return make_error(ErrorCode::kUnreachable, "only servers {} may have blob {}.{} of shard {}; start them",
+                             fmt::join(silent_servers, ", "), id.term(), id.sequence(), shard.id);
+      } else if (std::ranges::any_of(shard.blob_holders, is_missing_on)) {
         ++report_.pending_counts["blob_copy"];
       }
     }

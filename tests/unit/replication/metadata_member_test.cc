@@ -59,7 +59,7 @@ TEST_F(MetadataMemberTest, HealthyGroupStoresAndReadsBlobsOnlyOnHolders) {
 }
 
 TEST_F(MetadataMemberTest, SubstituteKeepsCopiesAcrossRestartUntilHolderHasThem) {
-  const ExpectedEvents events{"replication.substitute_transfer_started", "replication.substitute_copy_removed"};
+  const ExpectedEvents events{"replication.substitute_transfer_started", "replication.surplus_copy_removed"};
   cluster_.crash_server(2);
   add_blobs(10);
   cluster_.crash_server(3, CrashMode::kPowerLoss);

@@ -138,6 +138,7 @@ void ReplicaCluster::apply_map(Server& server) {
       const StartMode mode = group.history.get_term_count() == 0 ? StartMode::kBootstrap : StartMode::kRecover;
       std::ignore = server.host->start_replica(shard, group.placement, mode);
     } else {
+      server.host->set_placement(shard, group.placement);
       std::ignore = server.host->remove_replica(shard);
     }
   }
