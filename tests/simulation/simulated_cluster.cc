@@ -85,7 +85,6 @@ std::vector<ServerSpecification> SimulatedCluster::start_servers(size_t count) {
       if (options_.server.cluster.snapshot_hook) options_.server.cluster.snapshot_hook(snapshot_id);
     };
     servers_.emplace_back(process, std::move(options), options_.drive, options_.blob_drives);
-    if (server_hook_) server_hook_(index);
     specifications.push_back({.address = process.get_address(), .weight = 1});
   }
   return specifications;
@@ -169,7 +168,7 @@ void SimulatedCluster::heal_faults() {
       server.get_drives().get_blob_drive(drive).get_options() = options_.blob_drives[drive];
     }
     if (server.get_process().is_paused()) server.get_process().resume();
-    if (std::ranges::count(destroyed_indexes_, index) == 0) server.start();
+    if (!is_destroyed(index)) server.start();
   }
   for (SimulatedClient& client : clients_) {
     if (client.get_process().is_paused()) client.get_process().resume();

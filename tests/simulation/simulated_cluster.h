@@ -8,6 +8,7 @@
 //   EXPECT_OK(cluster.check_final_state());
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -70,11 +71,9 @@ class SimulatedCluster {
   Task<Status> add_servers(size_t count);
   // Stops a server for good: heal_faults() does not start it.
   void destroy_server(size_t index);
+  bool is_destroyed(size_t index) const { return std::ranges::count(destroyed_indexes_, index) > 0; }
   // Damages `count` random files of one server whose paths contain `substring`.
   void corrupt_files(size_t index, std::string_view substring, size_t count);
-
-  // `hook` is called with the index of each later server, before that has run.
-  void set_server_hook(std::function<void(size_t)> hook) { server_hook_ = std::move(hook); }
 
   // Returns a connected client.
   SimulatedClient& add_client() { return add_client(options_.client); }
@@ -130,7 +129,6 @@ class SimulatedCluster {
   ScopeGuard log_attachment_;
   history::Recorder recorder_;
   StepHook step_hook_;
-  std::function<void(size_t)> server_hook_;
   std::map<uint64_t, int64_t> snapshot_instants_;  // By snapshot id.
   std::deque<SimulatedServer> servers_;
   std::vector<size_t> destroyed_indexes_;

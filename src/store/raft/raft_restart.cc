@@ -20,7 +20,7 @@ void RaftNode::bootstrap(const std::vector<ServerId>& voters, Instant now) {
   if (log_.get_last_index() > 0) return;
   proto::LogEntry entry;
   entry.mutable_configuration()->mutable_voters()->Add(voters.begin(), voters.end());
-  update_metadata_members(*entry.mutable_configuration());
+  update_metadata_members(*entry.mutable_configuration(), now);
   log_.append(std::move(entry));
   recovery_.request_probes();
   finish_recovery_if_answered(now);

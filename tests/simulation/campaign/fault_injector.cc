@@ -13,7 +13,6 @@ namespace {
 constexpr size_t kMaximumServerCount = 10;
 constexpr size_t kMaximumCrashedClientCount = 2;
 constexpr Duration kStopDuration = 500ms;  // Typical. An earlier start kills the stopping server.
-constexpr Duration kAdministratorTimeout = 5min;
 constexpr Duration kMaximumMachinePause = 4s;
 constexpr Duration kDiskDetectionDelay = 1s;  // Until the status shows that a blob disk was replaced.
 
@@ -35,10 +34,12 @@ void empty_unidentifiable_directory(SimulatedServer& server) {
 
 }  // namespace
 
-FaultInjector::FaultInjector(SimulatedCluster& cluster, BackgroundLoad& load, const RunConfiguration& configuration)
+FaultInjector::FaultInjector(SimulatedCluster& cluster, BackgroundLoad& load, DeletionChecker& deletion_checker,
+                             const RunConfiguration& configuration)
     : cluster_(cluster),
       simulator_(cluster.get_simulator()),
       load_(load),
+      deletion_checker_(deletion_checker),
       configuration_(configuration),
       initial_server_failure_count_(get_server_failure_count()) {
   for (size_t index = 0; index < cluster.get_server_count(); ++index) {
@@ -134,6 +135,16 @@ Task<> FaultInjector::inject_fault(Fault fault, size_t server_index) {
       co_return co_await interrupt_blob_drive(server);
     case Fault::kInterruptedPromotion:
       co_return co_await interrupt_promotion(server_index);
+    case Fault::kLeavingMemberRestart:
+      co_return co_await restart_leaving_members();
+    case Fault::kFullBlobHolders:
+      co_return co_await fill_blob_holders();
+    case Fault::kSubstituteCrash:
+      co_return co_await crash_substitute();
+    case Fault::kSlowShutdown:
+      co_return co_await shut_down_slowly();
+    case Fault::kTwoEmptyServers:
+      co_return co_await empty_two_servers(server_index);
     case Fault::kClientCrash:
       co_return crash_client();
     case Fault::kClientPause:
@@ -338,8 +349,10 @@ Task<> FaultInjector::interrupt_blob_drive(SimulatedServer& server) {
 
 // The disk becomes empty or old, or changes its path with another one. Or a duplicate of another disk, of this server
 // or of any other, is at its path for a while.
-Task<> FaultInjector::replace_blob_drive(SimulatedServer& server) {
+Task<> FaultInjector::replace_blob_drive(size_t server_index) {
   const ScopeGuard lock = co_await blob_drive_mutex_.acquire();
+  SimulatedServer& server = cluster_.get_server(server_index);
+  deletion_checker_.record_damage(server_index);
   const auto select_blob_drive = [this](SimulatedServer& owner) -> SimulatedDrive& {
     return owner.get_drives().get_blob_drive(simulator_.generate_random() % owner.get_drives().get_blob_drive_count());
   };
@@ -356,13 +369,16 @@ Task<> FaultInjector::replace_blob_drive(SimulatedServer& server) {
     SimulatedServer& owner = kind == 3 ? server : cluster_.get_server(select_server());
     drive.replace_device(select_blob_drive(owner).save_image().get());
   }
-  const ScopeGuard restore_device([&drive, image] { drive.replace_device(image.get()); });
+  const ScopeGuard restore_device([this, server_index, &drive, image] {
+    deletion_checker_.record_damage(server_index);
+    drive.replace_device(image.get());
+  });
   co_await wait_for_fault_duration();
 }
 
 bool FaultInjector::may_damage_drive(Fault fault, size_t server_index) {
   const ClusterMapHandle map = cluster_.get_admin().get_maps().get_map();
-  if (lost_server_ || std::cmp_greater_equal(server_index, map->servers_size())) return false;
+  if (lost_server_ || has_two_damaged_servers_ || std::cmp_greater_equal(server_index, map->servers_size())) return false;
   if (fault == Fault::kOldDisk) return old_images_.contains(server_index);
   return fault != Fault::kLostServer || count_usable_servers() > kReplicaCount;
 }
@@ -374,6 +390,7 @@ Task<> FaultInjector::damage_drive(Fault fault, size_t server_index) {
   SimulatedServer& server = cluster_.get_server(server_index);
   SimulatedDrive& drive = server.get_drive();
   damaged_server_ = server_index;
+  deletion_checker_.record_damage(server_index);
   has_injected_disk_faults_ = true;
   const size_t damage_count = ++damage_count_;
   if (fault == Fault::kCorruptBlob || fault == Fault::kCorruptFile) has_latent_damage_ = true;
@@ -386,7 +403,7 @@ Task<> FaultInjector::damage_drive(Fault fault, size_t server_index) {
   }
   if (fault == Fault::kBlobDiskReplacement) {
     ++running_replacement_count_;
-    co_await replace_blob_drive(server);
+    co_await replace_blob_drive(server_index);
     co_await sleep_for(simulator_, kDiskDetectionDelay + configuration_.maximum_fault_duration);
     --running_replacement_count_;
   } else {

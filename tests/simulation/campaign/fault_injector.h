@@ -8,13 +8,16 @@
 
 #include "simulation/background_load.h"
 #include "simulation/campaign/run_configuration.h"
+#include "simulation/deletion_checker.h"
 
 namespace hlfs {
 
-// Damages at most one disk until the cluster is healthy again, which keeps within the fault model.
+// Damages at most one server until the cluster is healthy again, or two at once if every group has five voters. That
+// keeps within the fault model.
 class FaultInjector {
  public:
-  FaultInjector(SimulatedCluster& cluster, BackgroundLoad& load, const RunConfiguration& configuration);
+  FaultInjector(SimulatedCluster& cluster, BackgroundLoad& load, DeletionChecker& deletion_checker,
+                const RunConfiguration& configuration);
 
   // Injects a random fault at `server_index` from the event loop, so a step hook may call it.
   void schedule_fault(size_t server_index);
@@ -24,6 +27,8 @@ class FaultInjector {
   bool has_injected_disk_faults() const { return has_injected_disk_faults_; }
 
  private:
+  static constexpr Duration kAdministratorTimeout = 5min;
+
   Status unblock_groups();
   Task<> inject_faults_periodically();
   Task<> inject_random_fault(size_t server_index);
@@ -47,7 +52,7 @@ class FaultInjector {
   Task<> damage_drive(Fault fault, size_t server_index);
   SimulatedDrive& select_drive(SimulatedServer& server);
   Task<> interrupt_blob_drive(SimulatedServer& server);
-  Task<> replace_blob_drive(SimulatedServer& server);
+  Task<> replace_blob_drive(size_t server_index);
   Task<> interrupt_promotion(size_t server_index);
   void crash_client();
   bool is_expected_refusal(const Status& status) const;
@@ -55,9 +60,20 @@ class FaultInjector {
   Task<Status> send_membership_change(Fault fault, size_t server_index);
   size_t count_usable_servers();
 
+  // replica_faults.cc
+  // Returns the record of a random shard in the newest map, a moving one if there is any.
+  proto::ShardRecord select_shard();
+  ClusterSnapshot read_snapshot();
+  Task<> restart_leaving_members();
+  Task<> fill_blob_holders();
+  Task<> crash_substitute();
+  Task<> shut_down_slowly();
+  Task<> empty_two_servers(size_t server_index);
+
   SimulatedCluster& cluster_;
   Simulator& simulator_;
   BackgroundLoad& load_;
+  DeletionChecker& deletion_checker_;
   const RunConfiguration& configuration_;
   const uint64_t initial_server_failure_count_;
   std::map<size_t, std::shared_ptr<const DriveImage>> old_images_;
@@ -65,6 +81,8 @@ class FaultInjector {
   std::vector<size_t> removed_servers_;
   size_t crashed_client_count_ = 0;
   std::optional<size_t> damaged_server_;
+  bool has_two_damaged_servers_ = false;
+  bool is_shutting_down_ = false;
   size_t damage_count_ = 0;
   size_t running_replacement_count_ = 0;  // Of blob disks.
   Semaphore blob_drive_mutex_{1};

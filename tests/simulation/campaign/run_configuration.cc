@@ -137,6 +137,33 @@ RunConfiguration generate_configuration(uint64_t seed) {
   return configuration;
 }
 
+RunConfiguration generate_move_configuration(uint64_t seed) {
+  RunConfiguration configuration = generate_configuration(seed);
+  Generator generator(~seed);
+  SimulatedClusterOptions& cluster = configuration.cluster;
+  cluster.server_count = generator.select_value<size_t>({5, 6, 6, 7});
+  cluster.shards_per_server = 1;
+  cluster.server.shard.inline_write_bytes = 1;
+  cluster.drive.background_latency = generator.select_value<Duration>({0ms, 20ms, 100ms});
+  cluster.blob_drives.assign(generator.select_value<size_t>({0, 0, 0, 2}), cluster.drive);
+  configuration.added_server_count = 1;
+  configuration.archive_file_count = 40;
+  configuration.duration = 12s;
+  configuration.maximum_fault_gap = 2s;
+  configuration.maximum_fault_duration = generator.select_value<Duration>({2s, 4s});
+  configuration.step_fault_probability = generator.select_value({0.0, 0.0, 0.01});
+  configuration.faults = {Fault::kServerRemoval, Fault::kLeavingMemberRestart};
+  for (const Fault fault :
+       {Fault::kServerRemoval, Fault::kVoterCountChange, Fault::kLeavingMemberRestart, Fault::kFullBlobHolders,
+        Fault::kSubstituteCrash, Fault::kSlowShutdown, Fault::kTwoEmptyServers}) {
+    if (generator.generate_one_in(2)) configuration.faults.push_back(fault);
+  }
+  for (const Fault fault : {Fault::kPowerLoss, Fault::kPause, Fault::kCorruptBlob, Fault::kEmptyDisk, Fault::kOldDisk}) {
+    if (generator.generate_one_in(4)) configuration.faults.push_back(fault);
+  }
+  return configuration;
+}
+
 std::string describe_configuration(const RunConfiguration& configuration) {
   const SimulatedClusterOptions& cluster = configuration.cluster;
   const ShardOptions& shard = cluster.server.shard;

@@ -41,6 +41,11 @@ enum class Fault : uint8_t {
   kBlobDiskReplacement,
   kShardAddition,
   kVoterCountChange,
+  kLeavingMemberRestart,
+  kFullBlobHolders,
+  kSubstituteCrash,
+  kSlowShutdown,
+  kTwoEmptyServers,
 };
 
 struct RunConfiguration {
@@ -64,6 +69,8 @@ struct RunConfiguration {
 };
 
 RunConfiguration generate_configuration(uint64_t seed);
+// Returns the configuration of a seed's second run, in which five voters have blobs and their moves take seconds.
+RunConfiguration generate_move_configuration(uint64_t seed);
 std::string describe_configuration(const RunConfiguration& configuration);
 
 }  // namespace hlfs

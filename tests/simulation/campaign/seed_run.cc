@@ -13,10 +13,13 @@
 namespace hlfs {
 namespace {
 
+// Coprime with the divisors that select snapshots, restores and the delegated file.
+constexpr uint64_t kSeedsPerMoveRun = 5;
+
 class SeedRun {
  public:
-  explicit SeedRun(uint64_t seed)
-      : configuration_(generate_configuration(seed)),
+  explicit SeedRun(RunConfiguration configuration)
+      : configuration_(std::move(configuration)),
         cluster_(configuration_.cluster),
         simulator_(cluster_.get_simulator()) {}
 
@@ -29,6 +32,8 @@ class SeedRun {
     } else if (Status history_status = cluster_.check_history(); !history_status) {
       status = std::move(history_status);
     }
+    if (Status deletion_status = deletion_checker_->get_status(); !deletion_status) status = std::move(deletion_status);
+    deletion_checker_.reset();
     if (status) status = check_errors();
     if (status && has_snapshots()) status = snapshots_.check_snapshots();
     if (status && configuration_.cluster.seed % 8 == 0) status = restore_during_growth();
@@ -50,7 +55,7 @@ class SeedRun {
     if (configuration_.has_locked_counter) HLFS_TRY(start_workload(counter_, "locks", load));
     if (configuration_.has_delegated_file) HLFS_TRY(start_workload(delegated_file_, "delegations", load));
 
-    FaultInjector injector(cluster_, load, configuration_);
+    FaultInjector injector(cluster_, load, *deletion_checker_, configuration_);
     cluster_.set_step_hook([&](ProtocolStep step) { return handle_step(step, load, injector); });
     if (has_snapshots()) snapshots_.start_operator();
     simulator_.run_for(configuration_.duration);
@@ -156,11 +161,21 @@ class SeedRun {
   DelegatedFile delegated_file_;
   SimulatedCluster cluster_;
   Simulator& simulator_;
+  std::optional<DeletionChecker> deletion_checker_{std::in_place, cluster_};
   SnapshotWorkload snapshots_{cluster_, {"locks", "delegations"}};
 };
 
 }  // namespace
 
-SeedResult run_seed(uint64_t seed) { return SeedRun(seed).run_phases(); }
+SeedResult run_seed(uint64_t seed) {
+  SeedResult result = SeedRun(generate_configuration(seed)).run_phases();
+  if (!result.status || seed % kSeedsPerMoveRun != 0) return result;
+  SeedResult move_result = SeedRun(generate_move_configuration(seed)).run_phases();
+  if (!move_result.status) move_result.status.error().message.insert(0, "in the run with slow moves: ");
+  move_result.trace_hash ^= result.trace_hash;
+  move_result.event_count += result.event_count;
+  move_result.simulated_time += result.simulated_time;
+  return move_result;
+}
 
 }  // namespace hlfs

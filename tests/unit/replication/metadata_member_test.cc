@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "replica_cluster.h"
+#include "storage/blob_store.h"
 #include "support/assertions.h"
 #include "support/expected_events.h"
 
@@ -104,6 +105,87 @@ TEST_F(MetadataMemberTest, EveryChangeOfRolesKeepsThreeCopies) {
       {0, 1, 3, 2, 4}, {4, 2, 0, 1, 3}, {4, 2, 1, 3, 5}, {4, 2, 5}, {0, 2, 5, 4, 1}};
   for (const std::vector<uint32_t>& members : placements) ASSERT_NO_FATAL_FAILURE(move_group(members));
   expect_readable_blobs();
+}
+
+// Without a scrub, and without another copy whose deletion would have the files verified.
+class IncompleteFileTest : public testing::Test {
+ protected:
+  static ReplicaClusterOptions make_options() {
+    ReplicaClusterOptions options{.server_count = 5, .group_size = 5, .has_metadata_members = true};
+    options.replication.scrub_start_delay = 24h;
+    return options;
+  }
+
+  // Gives server 3 the only substitute copy, and makes that look like the file of an interrupted upload.
+  void SetUp() override {
+    ASSERT_EQ(cluster_.wait_for_convergence(), "");
+    cluster_.crash_server(2);
+    ASSERT_OK_AND_ASSIGN(blob_, simulator_.run_task(cluster_.find_service(0)->add_blob(20'000)));
+    simulator_.run_for(5s);
+    drive_.corrupt_file(drive_.list_paths("replicas/0/blobs/").at(0), 2 * kDiskBlockBytes);
+  }
+
+  Status verify_blob(uint32_t server) {
+    return simulator_.run_task(cluster_.get_server(server).host->find_blobs(ShardId{0})->verify_blob(blob_));
+  }
+
+  ReplicaCluster cluster_{make_options()};
+  Simulator& simulator_ = cluster_.get_simulator();
+  SimulatedDrive& drive_ = cluster_.get_server(3).drive;
+  proto::BlobReference blob_;
+};
+
+TEST_F(IncompleteFileTest, PromotedSubstituteReplacesItAlsoAfterARestart) {
+  drive_.get_options().background_latency = 1h;
+  cluster_.move_group(0, {0, 1, 3});
+  simulator_.run_for(10s);
+  cluster_.crash_server(3);
+  drive_.get_options() = {};
+  cluster_.start_server(3);
+  simulator_.run_for(20s);
+  EXPECT_OK(verify_blob(3));
+}
+
+TEST_F(IncompleteFileTest, SubstituteRepairsItOnRequest) {
+  cluster_.get_server(3).host->request_blob_repair(ShardId{0}, blob_);
+  simulator_.run_for(5s);
+  EXPECT_OK(verify_blob(3));
+}
+
+TEST(IncompleteUploadTest, FullHolderThatDefersTheBlobDoesNotCountItsFile) {
+  ReplicaClusterOptions options;
+  options.replication.scrub_start_delay = 24h;
+  ReplicaCluster cluster(options);
+  Simulator& simulator = cluster.get_simulator();
+  ASSERT_EQ(cluster.wait_for_convergence(), "");
+  // Server 2 has stored the upload, but not its entry.
+  SimulatedDrive& drive = cluster.get_server(2).drive;
+  drive.get_options().log_latency = 1h;
+  ASSERT_OK(simulator.run_task(cluster.find_service(0)->add_blob(1 << 20)));
+  simulator.run_for(100ms);
+  drive.get_options().is_hung = true;
+  cluster.crash_server(2);
+  drive.corrupt_file(drive.list_paths("replicas/0/blobs/").at(0), 2 * kDiskBlockBytes);
+  drive.get_options() = {.capacity_bytes = drive.get_used_bytes() * 11 / 10};
+  cluster.start_server(2);
+  simulator.run_for(1min);
+  drive.get_options() = {};
+  EXPECT_EQ(cluster.wait_for_convergence(), "");
+}
+
+TEST_F(MetadataMemberTest, LeaderWithoutBlobsDoesNotWaitForAPausedHolder) {
+  add_blobs(1);
+  for (const uint32_t id : {0, 1, 2}) cluster_.get_server(id).drive.get_options().capacity_bytes = 0;
+  cluster_.get_server(0).process.pause();
+  simulator_.run_for(3s);
+  ASSERT_GE(cluster_.find_leader().value(), 3U);
+  cluster_.get_server(0).process.resume();
+  simulator_.run_for(3s);
+  ASSERT_GE(cluster_.find_leader().value(), 3U);
+  cluster_.get_server(0).process.pause();
+  const Instant start_time = simulator_.get_time();
+  expect_readable_blobs();
+  EXPECT_LT(simulator_.get_time() - start_time, 1500ms);
 }
 
 TEST_F(MetadataMemberTest, NewMetadataMembersFetchNoBlob) {

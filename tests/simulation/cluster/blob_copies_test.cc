@@ -1,0 +1,212 @@
+// No server deletes an intact copy of a blob before three others exist, whatever happens during a move.
+#include <gmock/gmock.h>
+
+#include "cluster_map/map_queries.h"
+#include "history/workload/operations.h"
+#include "simulation/deletion_checker.h"
+#include "support/assertions.h"
+
+namespace hlfs {
+namespace {
+
+using testing::Contains;
+using testing::Field;
+
+constexpr size_t kFileCount = 40;
+constexpr uint64_t kFileBytes = 30'000;
+
+// All files are on shard 0.
+class BlobCopiesTest : public testing::Test {
+ protected:
+  void TearDown() override { EXPECT_OK(checker_->get_status()); }
+
+  void create_cluster(size_t server_count, Duration replacement_timeout = 1h) {
+    SimulatedClusterOptions options{.server_count = server_count, .creates_wide_directories = false};
+    options.server.cluster.replacement_timeout = replacement_timeout;
+    options.server.shard.widening_entry_count = 1000;
+    options.server.replication.scrub_start_delay = 24h;
+    options.client.content_cache_bytes = 1;
+    cluster_.emplace(options);
+    checker_.emplace(*cluster_);
+    client_ = &cluster_->add_client();
+    ASSERT_OK(cluster_->run_task(cluster_->get_admin().wait_until_healthy(1min)));
+    const proto::ShardRecord shard = fetch_shard();
+    holders_.assign(shard.members().begin(), shard.members().end());
+    metadata_members_.assign(shard.metadata_members().begin(), shard.metadata_members().end());
+  }
+
+  proto::ShardRecord fetch_shard() { return cluster_->fetch_map().value()->shards(0); }
+  std::vector<Problem> fetch_problems() { return cluster_->run_task(cluster_->get_admin().get_status())->problems; }
+  SimulatedDrive& get_drive(size_t index) { return cluster_->get_server(index).get_drive(); }
+  std::vector<std::string> list_files(size_t index) { return get_drive(index).list_paths("replicas/0/blobs/"); }
+  void run_for(Duration duration) { cluster_->get_simulator().run_for(duration); }
+
+  void create_files() {
+    for (size_t count = 0; count < kFileCount; ++count, ++file_count_) {
+      ASSERT_OK(cluster_->execute(
+          *client_, history::make_create({kRootId, std::to_string(file_count_)}, kFileBytes, file_count_)));
+    }
+    run_for(2s);
+    ASSERT_EQ(list_files(holders_[0]).size(), file_count_);
+  }
+
+  void remove_servers(const std::vector<uint32_t>& indexes) {
+    ASSERT_OK(cluster_->run_task(cluster_->get_admin().remove_servers({indexes.begin(), indexes.end()})));
+  }
+
+  void restart_server(size_t index, Duration downtime) {
+    cluster_->get_server(index).crash();
+    run_for(downtime);
+    cluster_->get_server(index).start();
+    run_for(2s);
+  }
+
+  void empty_server(size_t index) {
+    checker_->record_damage(index);
+    cluster_->get_server(index).crash(CrashMode::kPowerLoss);
+    get_drive(index).wipe();
+    cluster_->get_server(index).start();
+  }
+
+  // Leaves the reserve, of which a full holder uses a quarter.
+  void fill_drive(size_t index) {
+    get_drive(index).get_options().capacity_bytes = get_drive(index).get_used_bytes() * 11 / 10;
+  }
+
+  // Requires three intact copies of each blob, once the faults have healed.
+  void check_final_state() {
+    ASSERT_OK(cluster_->check_final_state());
+    ASSERT_EQ(list_files(holders_[0]).size(), file_count_);
+    for (const std::string& path : list_files(holders_[0])) EXPECT_EQ(checker_->list_copies(path).size(), 3) << path;
+  }
+
+  std::optional<SimulatedCluster> cluster_;
+  std::optional<DeletionChecker> checker_;
+  SimulatedClient* client_ = nullptr;
+  std::vector<uint32_t> holders_;
+  std::vector<uint32_t> metadata_members_;
+  size_t file_count_ = 0;
+};
+
+TEST_F(BlobCopiesTest, RemovedHoldersThatRestartKeepTheirCopiesUntilTheSuccessorsHaveThem) {
+  create_cluster(5);
+  create_files();
+  for (const uint32_t index : metadata_members_) get_drive(index).get_options().background_latency = 20s;
+  remove_servers({holders_[1], holders_[2]});
+  run_for(1s);
+  for (const size_t index : {1, 2}) restart_server(holders_[index], 1s);
+  run_for(3s);
+  for (const size_t index : {1, 2}) EXPECT_EQ(list_files(holders_[index]).size(), kFileCount);
+  empty_server(holders_[0]);
+  check_final_state();
+}
+
+TEST_F(BlobCopiesTest, LeavingSubstitutesThatRestartKeepTheCopiesOfFullHolders) {
+  create_cluster(5);
+  for (const size_t index : {1, 2}) fill_drive(holders_[index]);
+  run_for(1s);
+  create_files();
+  proto::ChangeClusterRequest request;
+  request.set_voter_count(3);
+  ASSERT_OK(cluster_->run_task(cluster_->get_admin().change_cluster(request)));
+  run_for(15s);
+  for (const uint32_t index : metadata_members_) restart_server(index, 3s);
+  run_for(10s);
+  for (const std::string& path : list_files(holders_[0])) EXPECT_GE(checker_->list_copies(path).size(), 3) << path;
+  EXPECT_THAT(fetch_problems(), Contains(Field(&Problem::code, "REBUILD_BLOCKED")));
+  empty_server(holders_[0]);
+  check_final_state();
+}
+
+TEST_F(BlobCopiesTest, LeavingHolderKeepsOnlyTheBlobsThatAFullHolderLacks) {
+  create_cluster(4);
+  create_files();
+  fill_drive(holders_[1]);
+  run_for(1s);
+  create_files();
+  remove_servers({holders_[2]});
+  run_for(1min);
+  const size_t missing_count = 2 * kFileCount - list_files(holders_[1]).size();
+  ASSERT_GT(missing_count, 0);
+  EXPECT_EQ(list_files(holders_[2]).size(), missing_count);
+  EXPECT_THAT(fetch_problems(), Contains(Field(&Problem::code, "REBUILD_BLOCKED")));
+  check_final_state();
+}
+
+TEST_F(BlobCopiesTest, PromotedMemberThatFillsUpIsReplaced) {
+  create_cluster(7);
+  create_files();
+  for (size_t index = 0; index < 7; ++index) get_drive(index).get_options().background_latency = 3s;
+  const auto is_promoted = [this](uint32_t index) { return contains_id(fetch_shard().members(), index); };
+  // The planner selects a metadata member once no other server is left.
+  for (uint32_t index = 0; index < 7; ++index) {
+    if (!contains_id(holders_, index) && !contains_id(metadata_members_, index)) fill_drive(index);
+  }
+  run_for(2s);
+  remove_servers({holders_[2]});
+  run_for(500ms);
+  const auto promoted = std::ranges::find_if(metadata_members_, is_promoted);
+  ASSERT_NE(promoted, metadata_members_.end());
+  for (size_t index = 0; index < 7; ++index) get_drive(index).get_options() = {};
+  fill_drive(*promoted);
+  run_for(1min);
+  EXPECT_FALSE(is_promoted(*promoted));
+  for (const std::string& path : list_files(holders_[0])) EXPECT_GE(checker_->list_copies(path).size(), 3) << path;
+  check_final_state();
+}
+
+TEST_F(BlobCopiesTest, RemovedServerRepairsCorruptCopiesBeforeItsRemovalEnds) {
+  create_cluster(4);
+  create_files();
+  for (const std::string& path : list_files(holders_[1])) get_drive(holders_[1]).corrupt_file(path, kDiskBlockBytes);
+  remove_servers({holders_[2]});
+  ASSERT_OK(cluster_->run_task(cluster_->get_admin().wait_for_rebalance(5min)));
+  EXPECT_THAT(list_files(holders_[2]), testing::IsEmpty());
+  for (const std::string& path : list_files(holders_[0])) EXPECT_EQ(checker_->list_copies(path).size(), 3) << path;
+}
+
+TEST_F(BlobCopiesTest, CorruptCopiesAndLostBlobsBlockNoRemoval) {
+  create_cluster(4);
+  create_files();
+  const std::vector<std::string> paths = list_files(holders_[0]);
+  for (const std::string& path : paths) get_drive(holders_[2]).corrupt_file(path, kDiskBlockBytes);
+  for (const size_t index : {0, 1}) get_drive(holders_[index]).corrupt_file(paths[0], kDiskBlockBytes);
+  remove_servers({holders_[2]});
+  ASSERT_OK(cluster_->run_task(cluster_->get_admin().wait_for_rebalance(5min)));
+  EXPECT_THAT(list_files(holders_[2]), testing::IsEmpty());
+}
+
+TEST_F(BlobCopiesTest, ReplacedServerReturnsWithTheLastCopies) {
+  create_cluster(6, /*replacement_timeout=*/5s);
+  create_files();
+  cluster_->get_server(holders_[2]).crash();
+  run_for(1min);
+  const proto::ShardRecord shard = fetch_shard();
+  ASSERT_FALSE(shard.is_moving() || has_voter(shard, holders_[2]));
+  for (const uint32_t index : shard.members()) {
+    for (const std::string& path : list_files(index)) get_drive(index).corrupt_file(path, kDiskBlockBytes);
+  }
+  cluster_->get_server(holders_[2]).start();
+  run_for(30s);
+  check_final_state();
+}
+
+TEST_F(BlobCopiesTest, LostBlobDoesNotBlockTheReplacementOfADeadServer) {
+  create_cluster(4, /*replacement_timeout=*/5s);
+  create_files();
+  const std::string path = list_files(holders_[0]).front();
+  for (const size_t index : {0, 1}) get_drive(holders_[index]).corrupt_file(path, kDiskBlockBytes);
+  cluster_->get_server(holders_[2]).crash(CrashMode::kPowerLoss);
+  run_for(10s);
+  ASSERT_OK(cluster_->run_task(cluster_->get_admin().wait_for_rebalance(2min)));
+  const proto::ShardRecord shard = fetch_shard();
+  for (const uint32_t index : shard.members()) EXPECT_GE(list_files(index).size(), kFileCount - 1);
+  EXPECT_THAT(fetch_problems(), Contains(Field(&Problem::code, "BLOB_DAMAGED")));
+  // The blob is not lost if that server returns after all.
+  cluster_->get_server(holders_[2]).start();
+  run_for(30s);
+  check_final_state();
+}
+
+}  // namespace
+}  // namespace hlfs
