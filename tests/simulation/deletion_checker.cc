@@ -104,9 +104,9 @@ void DeletionChecker::handle_removal(size_t server_index, const SimulatedDrive& 
     if (const auto status = host->get_status(deletion.shard))
       deletion.last_index = std::max(deletion.last_index, status->last_index());
   }
-  deletion.description = fmt::format("at {:.3f} s, server{} deleted {}, of which only servers [{}] had a copy",
-                                     to_seconds(deletion.time.time_since_epoch()), server_index, path,
-                                     fmt::join(servers, ", "));
+  deletion.description =
+      fmt::format("at {:.3f} s, server{} deleted {}, of which only servers [{}] had a copy",
+                  to_seconds(deletion.time.time_since_epoch()), server_index, path, fmt::join(servers, ", "));
   deletions_.push_back(std::move(deletion));
 }
 

@@ -183,8 +183,6 @@ Task<Result<std::vector<proto::BlobId>>> BlobSweeper::list_substitute_files(size
 
 Task<Result<bool>> BlobSweeper::remove_substitute_files(size_t partition) {
   HLFS_CO_TRY_ASSIGN(std::vector<proto::BlobId> ids, co_await list_substitute_files(partition));
-  // The placement may already have made it a metadata member again.
-  if (blobs_.is_holder()) co_return true;
   HLFS_CO_TRY_ASSIGN(const size_t kept_count, co_await remover_.remove_files(std::move(ids)));
   co_return kept_count == 0;
 }

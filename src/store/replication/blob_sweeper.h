@@ -104,7 +104,8 @@ class BlobSweeper {
   std::map<size_t, Counts> counts_;  // By partition, of those in which a check has found a difference.
   std::set<PartitionAndName> lost_blobs_;
   PartitionAndName lost_blob_cursor_;  // Where erase_deleted_lost_blobs() continues.
-  SurplusCopyRemover remover_{context_, blobs_.get_shard(), blobs_.get_store(), blobs_.get_placement()};
+  SurplusCopyRemover remover_{context_, blobs_.get_shard(), blobs_.get_store(), blobs_.get_placement(),
+                              [this] { return blobs_.is_holder(); }};
   TaskScope removal_task_;
   TaskScope task_;
 };

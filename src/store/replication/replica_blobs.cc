@@ -23,11 +23,7 @@ constexpr Duration kFetchFailureLifetime = 1min;
 
 ReplicaBlobs::ReplicaBlobs(const ReplicaContext& context, ShardId shard, const RaftNode& node,
                            const StateMachine& state)
-    : context_(context),
-      shard_(shard),
-      node_(node),
-      state_(state),
-      store_(context.disks, get_blob_directory(shard)) {}
+    : context_(context), shard_(shard), node_(node), state_(state), store_(context.disks, get_blob_directory(shard)) {}
 
 Task<Status> ReplicaBlobs::store_upload(proto::BlobReference blob, Buffer content, bool is_move) {
   if (is_move) move_upload_time_ = context_.runtime.get_time();

@@ -423,14 +423,16 @@ Task<bool> LocalReplicaHost::remove_former_replica(ShardId shard) {
   // A shard that no map has listed gets no blob holders.
   auto removal = remove_replica_blobs(context_, shard, placements_[shard]);
   Status status = co_await run_unless(context_, std::move(removal), is_interrupted);
-  if (status && !is_interrupted()) status = co_await remove_replica_directories(context_.disks, shard, /*includes_blobs=*/false);
+  if (status && !is_interrupted())
+    status = co_await remove_replica_directories(context_.disks, shard, /*includes_blobs=*/false);
   if (status || is_interrupted()) {
     slot.error.reset();
     co_return !is_interrupted();
   }
   if (!std::exchange(slot.error, status.error()))
     spdlog::info("shard {}: keeping the blobs of the former replica: {}", shard, describe_error(status.error()));
-  const Instant retry_time = runtime.get_time() + SurplusCopyRemover::compute_retry_delay(runtime.get_time() - start_time);
+  const Instant retry_time =
+      runtime.get_time() + SurplusCopyRemover::compute_retry_delay(runtime.get_time() - start_time);
   while (!is_interrupted() && runtime.get_time() < retry_time)
     co_await sleep_for(runtime, context_.options.raft.tick_interval);
   if (is_interrupted()) slot.error.reset();

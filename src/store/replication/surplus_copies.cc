@@ -39,7 +39,8 @@ Duration SurplusCopyRemover::compute_retry_delay(Duration attempt_duration) {
 }
 
 Status SurplusCopyRemover::check_placement(uint64_t version) const {
-  if (placement_.version == version && !placement_.is_frozen && !placement_.is_blob_holder(context_.self)) return {};
+  const bool is_holder = placement_.is_blob_holder(context_.self) || is_holder_();
+  if (placement_.version == version && !placement_.is_frozen && !is_holder) return {};
   return make_error(ErrorCode::kBusy, "the placement of shard {} permits no deletion of blobs", shard_);
 }
 
@@ -70,8 +71,8 @@ Task<bool> SurplusCopyRemover::repair_copy(ServerId holder, proto::BlobReference
   request.set_shard(shard_);
   *request.mutable_blob() = std::move(blob);
   request.set_is_repair(true);
-  const auto response = co_await context_.call_peer(
-      holder, kStoreBlobMethod, request, {.payload = *content, .traffic_class = TrafficClass::kBackground});
+  const auto response = co_await context_.call_peer(holder, kStoreBlobMethod, request,
+                                                    {.payload = *content, .traffic_class = TrafficClass::kBackground});
   if (response) count_event<"replication.surplus_copy_sent">();
   co_return true;
 }
@@ -84,16 +85,10 @@ Task<Result<std::vector<proto::BlobId>>> SurplusCopyRemover::select_surplus(std:
   checks.reserve(holders.size());
   for (const ServerId holder : holders) checks.push_back(check_copies(holder, ids, verifies_content));
   const std::vector<Result<Copies>> answers = co_await wait_for_all(std::move(checks));
-  // The holders that answer are repaired also while another one is down.
-  std::optional<Error> error;
-  for (const Result<Copies>& answer : answers) {
-    if (!answer) error = answer.error();
-  }
+  for (const Result<Copies>& answer : answers) HLFS_CO_TRY(answer);
   std::vector<proto::BlobId> surplus_ids;
   for (size_t index = 0; index < ids.size(); ++index) {
-    const auto get_status = [index](const Result<Copies>& answer) {
-      return answer ? (*answer)[index].status() : Response::COPY_PENDING;
-    };
+    const auto get_status = [index](const Result<Copies>& answer) { return (*answer)[index].status(); };
     const CopyCount count = count_copies(answers, std::ssize(holders), [&](const Result<Copies>& answer) {
       return get_status(answer) == Response::COPY_STORED ? CopyState::kVerified : CopyState::kAbsent;
     });
@@ -104,7 +99,6 @@ Task<Result<std::vector<proto::BlobId>>> SurplusCopyRemover::select_surplus(std:
     }
     if (is_surplus) surplus_ids.push_back(ids[index]);
   }
-  if (error) co_return Failure(*error);
   co_return surplus_ids;
 }
 
@@ -137,7 +131,7 @@ Task<Result<size_t>> SurplusCopyRemover::remove_files(std::vector<proto::BlobId>
 
 Task<Status> remove_replica_blobs(const ReplicaContext& context, ShardId shard, const GroupPlacement& placement) {
   BlobStore store(context.disks, get_blob_directory(shard));
-  SurplusCopyRemover remover(context, shard, store, placement);
+  SurplusCopyRemover remover(context, shard, store, placement, [] { return false; });
   HLFS_CO_TRY_ASSIGN(const BlobPartitionSet partitions, co_await store.list_partitions());
   size_t total_kept_count = 0;
   for (size_t partition = 0; partition < kBlobPartitionCount; ++partition) {

@@ -2,10 +2,13 @@
 // else deletes the file of a referenced blob. CopyVerifier is the other side.
 //
 // Invariant: a file is deleted only after each blob holder of the placement has verified its own copy, or has reported
-// the blob as unreferenced, and only if that placement is still the local one. A server answers only while its placement
-// makes it a holder. So it deletes by a later round of verifications, and the holders of the last round keep theirs.
+// the blob as unreferenced, and only if that placement is still the local one. A server answers only while its
+// placement makes it a holder. So it deletes by a later round of verifications, and the holders of the last round keep
+// theirs.
 #pragma once
 
+#include <functional>
+#include <utility>
 #include <vector>
 
 #include "replication/replica_context.h"
@@ -15,9 +18,11 @@ namespace hlfs {
 
 class SurplusCopyRemover {
  public:
-  // `placement` is read again before each deletion. The references must outlive the tasks.
-  SurplusCopyRemover(const ReplicaContext& context, ShardId shard, BlobStore& store, const GroupPlacement& placement)
-      : context_(context), shard_(shard), store_(store), placement_(placement) {}
+  // `placement` and `is_holder` are evaluated again before each deletion. The second is for a role in the log, which
+  // may precede the local map. The references must outlive the tasks.
+  SurplusCopyRemover(const ReplicaContext& context, ShardId shard, BlobStore& store, const GroupPlacement& placement,
+                     std::function<bool()> is_holder)
+      : context_(context), shard_(shard), store_(store), placement_(placement), is_holder_(std::move(is_holder)) {}
 
   // Deletes those files of `ids` that the group does not need, and sends the blobs to the holders whose copies are
   // damaged. Returns how many it keeps. Fails if a holder does not answer, or the placement permits no deletion.
@@ -39,6 +44,7 @@ class SurplusCopyRemover {
   const ShardId shard_;
   BlobStore& store_;
   const GroupPlacement& placement_;
+  const std::function<bool()> is_holder_;
 };
 
 // Calls remove_files() for all blobs of a replica that is not open. Fails with kBusy if it has kept any.

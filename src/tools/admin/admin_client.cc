@@ -537,7 +537,8 @@ Task<Result<std::vector<ShardId>>> AdminClient::recover_without(std::vector<Serv
     const auto is_recovering = [&snapshot](uint32_t id) { return is_server_recovering(snapshot, id); };
     const bool awaits_server =
         runtime_.get_time() < empty_server_deadline && std::ranges::any_of(request.lost_servers(), is_recovering);
-    if (status.has_leaders && has_map_leader && !awaits_server && !has_leader_without_majority(snapshot, lost_servers)) {
+    if (status.has_leaders && has_map_leader && !awaits_server &&
+        !has_leader_without_majority(snapshot, lost_servers)) {
       break;
     }
     if (runtime_.get_time() >= empty_server_deadline) HLFS_CO_TRY(check_surviving_majorities(snapshot, lost_servers));

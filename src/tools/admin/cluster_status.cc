@@ -178,7 +178,10 @@ void estimate_rates(RebalanceStatus& status, const RebalanceStatus& earlier, Dur
 ClusterStatus summarize_cluster(const ClusterSnapshot& snapshot) {
   const proto::ClusterMap& map = *snapshot.map;
   const StatusIndex statuses = index_statuses(snapshot);
-  ClusterStatus status{.has_leaders = true, .is_serving = true, .map_version = map.version(), .rebalance = summarize_rebalance(snapshot)};
+  ClusterStatus status{.has_leaders = true,
+                       .is_serving = true,
+                       .map_version = map.version(),
+                       .rebalance = summarize_rebalance(snapshot)};
   for (const proto::ShardRecord& shard : map.shards()) {
     const LeaderView leader = find_leader(shard, statuses);
     const bool is_ready = leader.report != nullptr && (shard.id() != 0 || leader.report->state().has_root());

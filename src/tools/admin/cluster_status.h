@@ -71,9 +71,9 @@ struct RebalanceStatus {
 };
 
 struct ClusterStatus {
-  bool is_healthy = false;  // Every member is up and every replica has caught up.
+  bool is_healthy = false;   // Every member is up and every replica has caught up.
   bool has_leaders = false;  // Every shard has a leader that answers requests of servers and administrators.
-  bool is_serving = false;  // No shard awaits a rebuild either, and each has a blob holder that is up.
+  bool is_serving = false;   // No shard awaits a rebuild either, and each has a blob holder that is up.
   uint64_t map_version = 0;
   std::vector<ServerSummary> servers;  // Without the removed ones.
   std::vector<ShardSummary> shards;

@@ -38,7 +38,8 @@ constexpr ProblemType kProblemTypes[] = {
     {"SHARD_AWAITS_REBUILD",
      "Wait for the command that has accepted the loss. If it was interrupted: hlfs fsck --repair-names"},
     {"SHARD_NO_LEADER", "Start the members that are down. With a majority up, an election takes about a second."},
-    {"CONTENT_UNAVAILABLE", "Start one of these servers with its disks. Do not empty or remove them: they have the copies."},
+    {"CONTENT_UNAVAILABLE",
+     "Start one of these servers with its disks. Do not empty or remove them: they have the copies."},
     {"MAP_UNAVAILABLE", "Start the members of the map group. Files are served, but the cluster cannot change."},
     {"SHARD_NOT_CREATED", "Start its members, or remove one that is lost: hlfs server remove ID"},
     {"LAST_BLOB_COPY", "Start the other blob holders, or wait for their replacements. Stop no further server."},
@@ -123,6 +124,11 @@ class HealthCheck {
                 server.address());
     }
     if (status) check_disks(server, *status);
+    if (status && server.membership() == proto::MEMBERSHIP_REMOVING) {
+      const auto replica = std::ranges::find_if(status->replicas(), &proto::ReplicaStatus::is_removing_blobs);
+      if (replica != status->replicas().end())
+        add_cause("REPLICA_MOVING", "server {} still has blobs: {}", server.id(), replica->blocked_reason());
+    }
     if (status && status->is_starting()) {
       add_cause("SERVER_STARTING", "server {} ({}) is reading its data directory", server.id(), server.address());
     }

@@ -185,7 +185,7 @@ class LocalCluster {
       const Result<ClusterSnapshot> snapshot = co_await session_->admin.collect_snapshot();
       if (has_error(snapshot, ErrorCode::kUnauthenticated)) break;
       if (!snapshot) continue;
-      if (summarize_cluster(*snapshot).is_serving) co_return Status();
+      if (summarize_cluster(*snapshot).has_leaders) co_return Status();
       // A restored map lacks the servers that joined later, which may still be starting.
       if (get_member_count() < get_server_count() && session_->loop.get_time() < start_time + 10s) continue;
       HLFS_CO_TRY(check_no_restore_required(*snapshot));

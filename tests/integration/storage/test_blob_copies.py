@@ -42,9 +42,9 @@ def test_substitutes_of_full_holders_keep_their_copies_when_they_leave_and_resta
         substitutes = list_metadata_members(shard)
         for server_id in substitutes:
             cluster.kill_server(server_id)
-            wait_until(lambda: "SERVER_DOWN" in cluster.get_problem_codes())
+            wait_until(lambda: "REPLICA_EXCLUDED" in cluster.get_problem_codes())
             cluster.start_server(server_id)
-            wait_until(lambda: "SERVER_DOWN" not in cluster.get_problem_codes())
+            wait_until(lambda: {"SERVER_DOWN", "REPLICA_EXCLUDED"}.isdisjoint(cluster.get_problem_codes()))
 
         wait_until(lambda: "REBUILD_BLOCKED" in cluster.get_problem_codes()
                    or not any(list_blob_files(cluster, shard, server_id) for server_id in substitutes))

@@ -378,7 +378,8 @@ Task<> FaultInjector::replace_blob_drive(size_t server_index) {
 
 bool FaultInjector::may_damage_drive(Fault fault, size_t server_index) {
   const ClusterMapHandle map = cluster_.get_admin().get_maps().get_map();
-  if (lost_server_ || has_two_damaged_servers_ || std::cmp_greater_equal(server_index, map->servers_size())) return false;
+  if (lost_server_ || has_two_damaged_servers_ || std::cmp_greater_equal(server_index, map->servers_size()))
+    return false;
   if (fault == Fault::kOldDisk) return old_images_.contains(server_index);
   return fault != Fault::kLostServer || count_usable_servers() > kReplicaCount;
 }

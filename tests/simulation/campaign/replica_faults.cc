@@ -56,7 +56,8 @@ Task<> FaultInjector::fill_blob_holders() {
   std::vector<SimulatedDrive*> drives;
   const uint64_t first_index = simulator_.generate_random() % shard.members_size();
   for (int64_t offset = simulator_.generate_integer(0, 1); offset >= 0; --offset) {
-    SimulatedDriveSet& set = cluster_.get_server(shard.members((first_index + offset) % shard.members_size())).get_drives();
+    SimulatedDriveSet& set =
+        cluster_.get_server(shard.members((first_index + offset) % shard.members_size())).get_drives();
     if (set.get_blob_drive_count() == 0) drives.push_back(&set.get_primary());
     for (size_t index = 0; index < set.get_blob_drive_count(); ++index) drives.push_back(&set.get_blob_drive(index));
   }
@@ -124,7 +125,8 @@ Task<> FaultInjector::empty_two_servers(size_t server_index) {
   count_event<"campaign.two_servers_emptied">();
   has_two_damaged_servers_ = has_injected_disk_faults_ = true;
   const size_t server_count = cluster_.get_server_count();
-  const std::array indexes{server_index, (server_index + 1 + simulator_.generate_random() % (server_count - 1)) % server_count};
+  const std::array indexes{server_index,
+                           (server_index + 1 + simulator_.generate_random() % (server_count - 1)) % server_count};
   for (const size_t index : indexes) {
     SimulatedServer& server = cluster_.get_server(index);
     deletion_checker_.record_damage(index);

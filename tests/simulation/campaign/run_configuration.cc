@@ -158,7 +158,8 @@ RunConfiguration generate_move_configuration(uint64_t seed) {
         Fault::kSubstituteCrash, Fault::kSlowShutdown, Fault::kTwoEmptyServers}) {
     if (generator.generate_one_in(2)) configuration.faults.push_back(fault);
   }
-  for (const Fault fault : {Fault::kPowerLoss, Fault::kPause, Fault::kCorruptBlob, Fault::kEmptyDisk, Fault::kOldDisk}) {
+  for (const Fault fault :
+       {Fault::kPowerLoss, Fault::kPause, Fault::kCorruptBlob, Fault::kEmptyDisk, Fault::kOldDisk}) {
     if (generator.generate_one_in(4)) configuration.faults.push_back(fault);
   }
   return configuration;

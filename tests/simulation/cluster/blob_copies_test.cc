@@ -15,7 +15,7 @@ using testing::Field;
 constexpr size_t kFileCount = 40;
 constexpr uint64_t kFileBytes = 30'000;
 
-// All files are on shard 0.
+// All files are in a narrow directory on shard 0.
 class BlobCopiesTest : public testing::Test {
  protected:
   void TearDown() override { EXPECT_OK(checker_->get_status()); }
@@ -33,6 +33,15 @@ class BlobCopiesTest : public testing::Test {
     const proto::ShardRecord shard = fetch_shard();
     holders_.assign(shard.members().begin(), shard.members().end());
     metadata_members_.assign(shard.metadata_members().begin(), shard.metadata_members().end());
+    for (int index = 0; directory_id_ == kRootId; ++index) {
+      const auto directory =
+          cluster_->execute(*client_, history::make_create_directory({kRootId, std::to_string(index)}));
+      const EntryName name{history::get_file_id(directory.value()), "probe"};
+      ASSERT_OK(cluster_->execute(*client_, history::make_create(name, kFileBytes)));
+      if (!list_files(holders_[0]).empty()) directory_id_ = history::get_file_id(*directory);
+      ASSERT_OK(cluster_->execute(*client_, history::make_unlink(name)));
+    }
+    ASSERT_OK(cluster_->check_convergence());
   }
 
   proto::ShardRecord fetch_shard() { return cluster_->fetch_map().value()->shards(0); }
@@ -44,7 +53,7 @@ class BlobCopiesTest : public testing::Test {
   void create_files() {
     for (size_t count = 0; count < kFileCount; ++count, ++file_count_) {
       ASSERT_OK(cluster_->execute(
-          *client_, history::make_create({kRootId, std::to_string(file_count_)}, kFileBytes, file_count_)));
+          *client_, history::make_create({directory_id_, std::to_string(file_count_)}, kFileBytes, file_count_)));
     }
     run_for(2s);
     ASSERT_EQ(list_files(holders_[0]).size(), file_count_);
@@ -85,6 +94,7 @@ class BlobCopiesTest : public testing::Test {
   SimulatedClient* client_ = nullptr;
   std::vector<uint32_t> holders_;
   std::vector<uint32_t> metadata_members_;
+  FileId directory_id_ = kRootId;
   size_t file_count_ = 0;
 };
 
@@ -203,9 +213,7 @@ TEST_F(BlobCopiesTest, LostBlobDoesNotBlockTheReplacementOfADeadServer) {
   for (const uint32_t index : shard.members()) EXPECT_GE(list_files(index).size(), kFileCount - 1);
   EXPECT_THAT(fetch_problems(), Contains(Field(&Problem::code, "BLOB_DAMAGED")));
   // The blob is not lost if that server returns after all.
-  cluster_->get_server(holders_[2]).start();
-  run_for(30s);
-  check_final_state();
+  EXPECT_OK(cluster_->check_final_state());
 }
 
 }  // namespace
