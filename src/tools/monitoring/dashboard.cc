@@ -41,7 +41,7 @@ Task<Result<ClusterStatus>> Dashboard::fetch_status() {
   };
   if (!snapshot || std::ranges::none_of(snapshot->servers, has_current_map)) {
     std::unique_ptr<AdminClient> admin = create_admin_();
-    if (Result<ClusterStatus> status = co_await admin->get_status(); status && status->is_serving) {
+    if (Result<ClusterStatus> status = co_await admin->get_status(); status && status->has_leaders) {
       admin_ = std::move(admin);
       co_return status;
     }
