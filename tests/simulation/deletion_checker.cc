@@ -73,7 +73,7 @@ void DeletionChecker::record_damage(size_t server_index) {
   for (const SimulatedDrive* drive : list_drives(server_index)) {
     for (const std::string& path : drive->list_paths("replicas/")) {
       if (path.find("/blobs/") != std::string::npos && has_intact_file(*drive, path))
-        damage_times_[server_index][path] = cluster_.get_simulator().get_time();
+        damaged_copies_[path].push_back({server_index, drive, cluster_.get_simulator().get_time()});
     }
   }
 }
@@ -82,7 +82,7 @@ void DeletionChecker::handle_removal(size_t server_index, const SimulatedDrive& 
   Deletion deletion{.time = cluster_.get_simulator().get_time()};
   uint64_t term = 0;
   uint64_t sequence = 0;
-  // NOLINTNEXTLINE(cert-err34-c): the server has formatted the path.
+  // NOLINTNEXTLINE(bugprone-unchecked-string-to-number-conversion): the server has formatted the path.
   if (std::sscanf(path.c_str(), "replicas/%" SCNu32 "/blobs/%*x/%" SCNx64 "-%" SCNx64, &deletion.shard.value, &term,
                   &sequence) != 3 ||
       !has_intact_file(drive, path))
@@ -93,8 +93,10 @@ void DeletionChecker::handle_removal(size_t server_index, const SimulatedDrive& 
   if (std::ranges::any_of(list_drives(server_index), has_other_copy)) return;
   const std::vector<size_t> indexes = list_copies(path);
   std::set<size_t> servers(indexes.begin(), indexes.end());
-  for (const auto& [index, times] : damage_times_) {
-    if (times.contains(path) && deletion.time < times.at(path) + kDamageGracePeriod) servers.insert(index);
+  for (const DamagedCopy& copy : damaged_copies_[path]) {
+    if (deletion.time >= copy.time + kDamageGracePeriod) continue;
+    if (copy.server_index == server_index && copy.drive != &drive) return;
+    servers.insert(copy.server_index);
   }
   servers.erase(server_index);
   if (servers.size() >= kRequiredCopyCount) return;

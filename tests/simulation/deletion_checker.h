@@ -19,8 +19,8 @@ class DeletionChecker {
   DeletionChecker& operator=(const DeletionChecker&) = delete;
   ~DeletionChecker();
 
-  // Call before a fault damages the drives of a server. Its copies count for a while longer, since another server may
-  // just have had them verified.
+  // Call before a fault damages the drives of a server. Its copies count for a while longer, since a move to another
+  // server or drive may just have verified them.
   void record_damage(size_t server_index);
   // Names the first deletion of a referenced blob that has left too few copies.
   Status get_status() const { return status_; }
@@ -36,6 +36,11 @@ class DeletionChecker {
     LogIndex last_index = 0;  // Of all running replicas at `time`.
     std::string description;
   };
+  struct DamagedCopy {
+    size_t server_index = 0;
+    const SimulatedDrive* drive = nullptr;
+    Instant time;
+  };
 
   std::vector<SimulatedDrive*> list_drives(size_t server_index);
   std::vector<ReplicaHost*> list_hosts();
@@ -46,7 +51,7 @@ class DeletionChecker {
 
   SimulatedCluster& cluster_;
   std::vector<Deletion> deletions_;
-  std::map<size_t, std::map<std::string, Instant>> damage_times_;  // By server and path.
+  std::map<std::string, std::vector<DamagedCopy>> damaged_copies_;  // By path.
   Status status_;
   TaskScope tasks_;
 };
