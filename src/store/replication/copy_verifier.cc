@@ -31,7 +31,7 @@ Task<proto::CheckCopiesResponse::Copy> CopyVerifier::check_copy(proto::BlobId id
   // The requester's copy may be corrupt too.
   if (!is_lost) scrubber_.request_repair(blob);
   // A full holder would refuse the blob after its transfer.
-  if (context_.disks.is_full(kDiskBlockBytes + blob.size(), ReserveUse::kHalf)) co_return copy;
+  if (context_.disks.is_full(kDiskBlockBytes + blob.size())) co_return copy;
   copy.set_status(Response::COPY_DAMAGED);
   *copy.mutable_blob() = blob;
   co_return copy;

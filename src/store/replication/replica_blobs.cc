@@ -34,13 +34,6 @@ Task<Status> ReplicaBlobs::store_upload(proto::BlobReference blob, Buffer conten
   co_return status;
 }
 
-Task<Status> ReplicaBlobs::store_repair(proto::BlobReference blob, Buffer content) {
-  HLFS_CO_TRY(co_await replace_file(blob, std::move(content)));
-  // The sweep then stops counting the blob as lost.
-  unconfirmed_partitions_.set(get_blob_name(blob.id()).get_partition());
-  co_return Status();
-}
-
 bool ReplicaBlobs::has_durable_upload(const proto::BlobId& id) const {
   const auto found = pending_.find(BlobKey(id));
   return found != pending_.end() && found->second.durable_generation == context_.disks.get_generation();

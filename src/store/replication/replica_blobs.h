@@ -58,8 +58,6 @@ class ReplicaBlobs {
 
   // Stores an upload durably, and tracks it until it is added or abandoned.
   Task<Status> store_upload(proto::BlobReference blob, Buffer content, bool is_move);
-  // Replaces the damaged or missing copy of a blob that has a row.
-  Task<Status> store_repair(proto::BlobReference blob, Buffer content);
   // Makes the replica decline the leadership for a time. store_upload() calls it on a follower.
   void record_upload_failure() { upload_failure_time_ = context_.runtime.get_time(); }
   Instant get_upload_failure_time() const { return upload_failure_time_; }

@@ -70,8 +70,7 @@ Task<bool> SurplusCopyRemover::repair_copy(ServerId holder, proto::BlobReference
   proto::StoreBlobRequest request;
   request.set_shard(shard_);
   *request.mutable_blob() = std::move(blob);
-  request.set_is_repair(true);
-  const auto response = co_await context_.call_peer(holder, kStoreBlobMethod, request,
+  const auto response = co_await context_.call_peer(holder, kImportBlobMethod, request,
                                                     {.payload = *content, .traffic_class = TrafficClass::kBackground});
   if (response) count_event<"replication.surplus_copy_sent">();
   co_return true;
