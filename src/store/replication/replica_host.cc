@@ -329,7 +329,7 @@ Task<Result<proto::BlobQueryReply>> LocalReplicaHost::query_blobs(const proto::B
   const auto slot = slots_.find(ShardId{query.shard()});
   if (slot != slots_.end() && slot->second.suspended_rows &&
       !slot->second.suspended_rows->get_store().has_damaged_tables()) {
-    rows.emplace(*slot->second.suspended_rows, log_->get_replayed_states().at(slot->first).log);
+    rows.emplace(*slot->second.suspended_rows, log_->get_replayed_states().at(slot->first).log, context_.self);
   }
   return answer_blob_query(context_.disks, query, rows);
 }

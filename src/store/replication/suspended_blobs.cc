@@ -14,8 +14,7 @@ enum class BlobCheck : uint8_t { kReleased, kPresence, kContent };
 BlobCheck select_check(const std::optional<LoggedBlobRows>& rows, const proto::BlobId& id) {
   if (!rows) return BlobCheck::kContent;
   if (rows->is_released(id)) return BlobCheck::kReleased;
-  // An upload can be incomplete.
-  return rows->get_applied_rows().has_blob_row(id) ? BlobCheck::kPresence : BlobCheck::kContent;
+  return rows->is_confirmed(id) ? BlobCheck::kPresence : BlobCheck::kContent;
 }
 
 Task<Result<proto::BlobQueryReply>> add_missing_blobs(const DiskSet& disks, ShardId shard,
@@ -34,7 +33,10 @@ Task<Result<proto::BlobQueryReply>> add_missing_blobs(const DiskSet& disks, Shar
 
 }  // namespace
 
-LoggedBlobRows::LoggedBlobRows(const StateMachine& rows, const RaftLog& log) : rows_(rows) {
+LoggedBlobRows::LoggedBlobRows(const StateMachine& rows, const RaftLog& log, ServerId self)
+    : rows_(rows),
+      has_confirmed_files_(!contains_id(rows.get_state().configuration().metadata_members(), self) &&
+                           !contains_id(rows.get_state().configuration().new_blob_holders(), self)) {
   proto::Command command;
   for (LogIndex index = rows.get_applied().index + 1; index <= log.get_last_index(); ++index) {
     HLFS_CHECK(command.ParseFromString(log.get_entry(index).command()), "index={} is malformed", index);

@@ -14,9 +14,10 @@ namespace hlfs {
 // The blob rows after the replica's whole log, committed or not. `rows` must outlive it.
 class LoggedBlobRows {
  public:
-  LoggedBlobRows(const StateMachine& rows, const RaftLog& log);
+  LoggedBlobRows(const StateMachine& rows, const RaftLog& log, ServerId self);
 
-  const StateMachine& get_applied_rows() const { return rows_; }
+  // Whether the replica has confirmed that the blob's file, if it has one, is not that of an interrupted upload.
+  bool is_confirmed(const proto::BlobId& id) const { return has_confirmed_files_ && rows_.has_blob_row(id); }
   // Appends a page of the blobs from the key `begin` on. Returns the first key of the next page, or an empty one.
   std::string list_blobs(const std::string& begin, std::vector<proto::BlobReference>& blobs) const;
   // Whether the replica removes the blob's file once it runs.
@@ -24,6 +25,7 @@ class LoggedBlobRows {
 
  private:
   const StateMachine& rows_;
+  const bool has_confirmed_files_;
   std::map<std::string, std::optional<proto::BlobReference>> changes_;  // By key; nullopt is a deletion.
 };
 

@@ -58,6 +58,9 @@ Status FaultInjector::heal_faults() {
   if (!configuration_.cluster.blob_drives.empty()) simulator_.run_for(kDiskDetectionDelay);
   if (lost_server_) HLFS_TRY(unblock_groups());
   cluster_.run_task(administrator_tasks_.wait_until_empty());
+  // Until both are rebuilt, fsck rightly reports the blobs that have one copy.
+  if (has_two_damaged_servers_)
+    HLFS_TRY(cluster_.run_task(cluster_.get_admin().wait_until_healthy(kAdministratorTimeout)));
   return membership_status_;
 }
 
