@@ -213,6 +213,8 @@ TEST_F(BlobCopiesTest, LostBlobDoesNotBlockTheReplacementOfADeadServer) {
   for (const uint32_t index : shard.members()) EXPECT_GE(list_files(index).size(), kFileCount - 1);
   EXPECT_THAT(fetch_problems(), Contains(Field(&Problem::code, "BLOB_DAMAGED")));
   // The blob is not lost if that server returns after all.
+  cluster_->get_server(holders_[2]).start();
+  run_for(30s);
   EXPECT_OK(cluster_->check_final_state());
 }
 
