@@ -15,6 +15,7 @@ namespace {
 constexpr int kExecuteFlag = 040;
 // The kernel cannot lower its size while an extending write waits for the page of a READ.
 constexpr uint64_t kMaximumFailedLoweringCount = 20;
+constexpr Duration kSizePollInterval = 10ms;
 
 proto::PrivilegeRemoval set_writer(const Caller& caller, OpenFile& file) {
   const proto::PrivilegeRemoval removal = get_removal_for_write(caller, file.get_cached_attributes());
@@ -70,15 +71,37 @@ void OpenFileTable::handle_foreign_change(FileId file_id) {
 }
 
 Task<> OpenFileTable::collect_stores(FileId file_id) {
+  const ScopeGuard recall = truncations_.register_recall(file_id);
   if (const OpenNode* open_node = find_open_node(file_id)) co_await open_node->page_cache->collect_changed_pages({});
+}
+
+Task<> OpenFileTable::collect_removed_stores(FileId file_id, uint64_t begin, uint64_t end) {
+  const OpenNode* open_node = find_open_node(file_id);
+  if (open_node == nullptr) co_return;
+  co_await truncations_.collect_stores(file_id, begin, open_node->page_cache->collect_changed_pages({begin, end}));
 }
 
 Task<> OpenFileTable::drop_outdated_pages(FileId file_id) {
   const OpenNode* open_node = find_open_node(file_id);
   if (open_node == nullptr) co_return;
   const std::shared_ptr<PageCache> page_cache = open_node->page_cache;
+  const ScopeGuard recall = truncations_.register_recall(file_id);
   if (open_node->size_updater.get_file()->get_changes().has_unclassified_version()) co_await page_cache->drop_pages({});
   co_await page_cache->drop_outdated_pages();
+  co_await update_mapped_size(file_id);
+}
+
+// A mapping ends at the kernel's size, and so does the writeback of its stores. The update needs the inode's lock,
+// whose holder may be a synchronous write that waits for the recalling mount.
+Task<> OpenFileTable::update_mapped_size(FileId file_id) {
+  OpenNode* open_node = find_open_node(file_id);
+  if (open_node == nullptr) co_return;
+  const Instant deadline = get_time() + kDeadlockTimeout;
+  const Future<uint64_t> size = open_node->size_updater.request_update();
+  while (!co_await run_with_timeout(client_.get_runtime(), kSizePollInterval, size.get_value())) {
+    open_node = find_open_node(file_id);
+    if (open_node == nullptr || open_node->synchronous_write_count != 0 || get_time() >= deadline) co_return;
+  }
 }
 
 void OpenFileTable::handle_missed_recall(FileId file_id) {
@@ -125,6 +148,10 @@ Task<Result<Attributes>> OpenFileTable::get_handle_attributes(uint32_t thread_id
     HLFS_CO_TRY_ASSIGN(attributes, co_await client_.get_attributes(handle.file->get_file_id()));
     handle.validated_at = request_time;
   }
+  if (client_.has_foreign_writer(attributes) && (co_await page_context_.processes.read_call(thread_id)).is_seek()) {
+    HLFS_CO_TRY(co_await client_.recall_buffered_writes(attributes));
+    attributes = handle.file->get_cached_attributes();
+  }
   Node& node = handle.open_node.node;
   node.content.size_bounds.observe_request(thread_id);
   SizeUpdater& size_updater = handle.open_node.size_updater;
@@ -162,7 +189,7 @@ Task<Result<BufferList>> OpenFileTable::read(FileHandle& handle, uint64_t offset
   page_cache.begin_read(thread_id, {offset, offset + length});
   std::optional<uint64_t> write_count = page_cache.get_write_count();
   SizeUpdater& size_updater = handle.open_node.size_updater;
-  const uint64_t failure_limit = size_updater.get_failed_lowering_count() + kMaximumFailedLoweringCount;
+  uint64_t failure_limit = size_updater.get_failed_lowering_count() + kMaximumFailedLoweringCount;
   while (true) {
     HLFS_CO_TRY_ASSIGN(BufferList data, co_await read_content(handle, offset, length));
     if (handle.open_node.divided_append) handle.open_node.divided_append->extend_read(offset, length, data);
@@ -177,6 +204,8 @@ Task<Result<BufferList>> OpenFileTable::read(FileHandle& handle, uint64_t offset
     if (count_bytes(data) < length && co_await size_updater.has_unreachable_size(offset + count_bytes(data))) {
       co_return make_error(ErrorCode::kUnexpectedFile);
     }
+    if (truncations_.delays_truncation(handle.file->get_file_id()))
+      failure_limit = size_updater.get_failed_lowering_count() + kMaximumFailedLoweringCount;
     // The kernel repeats a failed readahead, and a program repeats a read after EINTR.
     if (size_updater.get_failed_lowering_count() >= failure_limit) co_return make_error(ErrorCode::kCanceled);
     // The call that blocks the check of the kernel's size may wait for these pages.
@@ -216,6 +245,8 @@ Task<Status> OpenFileTable::store_data(Caller caller, FileHandle& handle, uint64
   }
   if (handle.needs_commit(flags)) {
     if (reservation != nullptr) *reservation = ScopeGuard();
+    ++handle.open_node.synchronous_write_count;
+    const ScopeGuard on_end([&handle] { --handle.open_node.synchronous_write_count; });
     HLFS_CO_TRY(co_await file.flush());
   }
   co_return {};
@@ -246,8 +277,8 @@ Task<Status> OpenFileTable::allocate(Caller caller, FileHandle& handle, int mode
   }
   const proto::PrivilegeRemoval removal = set_writer(caller, *handle.file);
   if (operation != 0) {
-    HLFS_CO_TRY(co_await handle.get_page_cache().change_directly({offset, offset + length},
-                                                                 handle.file->punch_hole(offset, length)));
+    HLFS_CO_TRY(co_await handle.open_node.size_updater.run_as_lock_holder(
+        handle.get_page_cache().change_directly({offset, offset + length}, handle.file->punch_hole(offset, length))));
   }
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0) {
     const Result<Attributes> extended = co_await client_.set_attributes(
