@@ -121,6 +121,7 @@ class ShardCursor {
     has_more_ = page.has_more();
     page_size_ = page.entries_size();
     if (!page.entries().empty()) last_name_ = page.entries().rbegin()->name();
+    if (!page.skipped_name().empty()) last_name_ = page.skipped_name();
     for (proto::NamedEntry& entry : *page.mutable_entries()) {
       const NameHash hash = hash_name(directory_id_, entry.name());
       entries_.push_back({hash, std::move(entry)});

@@ -1,6 +1,6 @@
 #include "snapshot/saved_rows.h"
 
-#include <map>
+#include <deque>
 #include <ranges>
 #include <vector>
 
@@ -29,6 +29,47 @@ void count_saved_bytes(Batch& rows, int64_t delta) {
   update_shard_state(rows,
                      [&](proto::ShardState& state) { state.set_saved_row_bytes(state.saved_row_bytes() + delta); });
 }
+
+// Reads a key range of one layer, or of the live rows, in pages of growing size.
+class LayerCursor {
+ public:
+  using Row = std::pair<std::string, RowValue>;
+
+  LayerCursor(Batch& rows, std::optional<uint64_t> layer_id, std::string_view begin, std::string_view end)
+      : rows_(rows),
+        is_live_(!layer_id),
+        begin_(layer_id ? make_saved_row_key(*layer_id, begin) : std::string(begin)),
+        end_(layer_id ? make_saved_row_key(*layer_id, end) : std::string(end)) {}
+
+  // Returns null at the end.
+  const Row* peek_row() {
+    if (page_.empty() && begin_ < end_) read_page();
+    return page_.empty() ? nullptr : &page_.front();
+  }
+  Row take_row() {
+    Row row = std::move(page_.front());
+    page_.pop_front();
+    return row;
+  }
+
+ private:
+  void read_page() {
+    rows_.scan(std::exchange(begin_, end_), end_, [&](std::string_view key, std::string_view value) {
+      page_.emplace_back(is_live_ ? key : parse_saved_row_key(key),
+                         is_live_ ? RowValue(value) : decode_saved_row(value));
+      if (page_.size() == page_size_) begin_ = make_next_key(key);
+      return page_.size() < page_size_;
+    });
+    page_size_ = std::min(2 * page_size_, kMaximumScanPageSize);
+  }
+
+  Batch& rows_;
+  bool is_live_;
+  std::string begin_;
+  std::string end_;
+  size_t page_size_ = kFirstScanPageSize;
+  std::deque<Row> page_;
+};
 
 }  // namespace
 
@@ -157,35 +198,31 @@ RowValue SnapshotView::get_row(std::string_view key) const {
   return Batch(store_).get_bytes(key);
 }
 
-// Merges one page of each layer at a time, up to the first key at which one of those pages ends.
 void SnapshotView::scan_rows(std::string_view begin, std::string_view end, const RowVisitor& visitor) const {
+  scan_keys(begin, end, [&](std::string_view key, const RowValue& value) { return !value || visitor(key, *value); });
+}
+
+void SnapshotView::scan_keys(std::string_view begin, std::string_view end,
+                             const std::function<bool(std::string_view key, const RowValue& value)>& visitor) const {
   if (!has_table(begin)) return;
   Batch rows(store_);
-  size_t page_size = kFirstScanPageSize;
-  for (std::string cursor(begin); cursor < end; page_size = std::min(2 * page_size, kMaximumScanPageSize)) {
-    std::map<std::string, RowValue> page;
-    std::string limit(end);
-    size_t row_count = 0;
-    const auto add_row = [&](std::string_view key, RowValue value) {
-      page.try_emplace(std::string(key), std::move(value));
-      if (++row_count == page_size) limit = make_next_key(key);
-      return row_count < page_size;
-    };
-    for (const Layer& layer : saved_rows_.get_layers()) {
-      if (layer.id() < snapshot_id_) continue;
-      rows.scan(make_saved_row_key(layer.id(), cursor), make_saved_row_key(layer.id(), limit),
-                [&](std::string_view key, std::string_view value) {
-                  return add_row(parse_saved_row_key(key), decode_saved_row(value));
-                });
-      row_count = 0;
+  std::deque<LayerCursor> cursors;  // In the order of their precedence.
+  for (const Layer& layer : saved_rows_.get_layers()) {
+    if (layer.id() >= snapshot_id_) cursors.emplace_back(rows, layer.id(), begin, end);
+  }
+  cursors.emplace_back(rows, std::nullopt, begin, end);
+  while (true) {
+    LayerCursor* lowest = nullptr;
+    for (LayerCursor& cursor : cursors) {
+      const LayerCursor::Row* row = cursor.peek_row();
+      if (row != nullptr && (lowest == nullptr || row->first < lowest->peek_row()->first)) lowest = &cursor;
     }
-    rows.scan(cursor, std::string(limit),
-              [&](std::string_view key, std::string_view value) { return add_row(key, std::string(value)); });
-    for (const auto& [key, value] : page) {
-      if (key >= limit) break;
-      if (value && !visitor(key, *value)) return;
+    if (lowest == nullptr) return;
+    const auto [key, value] = lowest->take_row();
+    if (!visitor(key, value)) return;
+    for (LayerCursor& cursor : cursors) {
+      if (const LayerCursor::Row* row = cursor.peek_row(); row != nullptr && row->first == key) cursor.take_row();
     }
-    cursor = std::move(limit);
   }
 }
 

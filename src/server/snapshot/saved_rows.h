@@ -4,6 +4,7 @@
 // the next one. The snapshot's value of a row is in the first layer from its own on that has the row, or else live.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -52,6 +53,9 @@ class SnapshotView final : public RowView {
 
   RowValue get_row(std::string_view key) const override;
   void scan_rows(std::string_view begin, std::string_view end, const RowVisitor& visitor) const override;
+  // Also visits the keys that only later states have, without a value, so that `visitor` can bound the work.
+  void scan_keys(std::string_view begin, std::string_view end,
+                 const std::function<bool(std::string_view key, const RowValue& value)>& visitor) const;
 
  private:
   bool has_table(std::string_view key) const;

@@ -104,28 +104,31 @@ Status reply_with_attributes(const Shard& shard, Request& request, uint64_t file
 }
 
 // The entries never change, so the shard keeps no state between the pages.
-void read_page(const Shard& shard, Request& request, FileId directory_id, const std::string& after_name) {
+void read_page(const Shard& shard, const SnapshotView& view, Request& request, FileId directory_id,
+               const std::string& after_name) {
   proto::ListingPage& page = *request.reply.mutable_page();
   page.set_timeout_ms(shard.options.listing_timeout / 1ms);
   const std::string begin =
       after_name.empty() ? make_bucket_key(directory_id, 0) : make_next_key(make_entry_key(directory_id, after_name));
-  request.rows.scan(begin, make_bucket_key(directory_id, kBucketCount),
-                    [&](std::string_view key, std::string_view value) {
-                      page.set_has_more(std::cmp_equal(page.entries_size(), shard.options.listing_page_size));
-                      if (!page.has_more()) *page.add_entries() = parse_entry_row(key, value);
-                      return !page.has_more();
-                    });
+  size_t key_count = 0;
+  view.scan_keys(begin, make_bucket_key(directory_id, kBucketCount), [&](std::string_view key, const RowValue& value) {
+    page.set_has_more(key_count++ == shard.options.listing_page_size);
+    if (page.has_more()) return false;
+    if (value) *page.add_entries() = parse_entry_row(key, *value);
+    page.set_skipped_name(std::string(value ? "" : parse_entry_name(key)));
+    return true;
+  });
 }
 
-void begin_listing(const Shard& shard, Request& request) {
+void begin_listing(const Shard& shard, const SnapshotView& view, Request& request) {
   const proto::BeginListing& message = request.message.begin_listing();
   const FileId directory_id{message.directory_id()};
   const auto range = request.rows.get_or_default<proto::Range>(make_range_key(directory_id));
   if (!message.requires_all_buckets() || BucketSet(range.buckets()).get_bucket_count() == kBucketCount)
-    read_page(shard, request, directory_id, "");
+    read_page(shard, view, request, directory_id, "");
 }
 
-Status execute_without_waiting(const Shard& shard, Request& request) {
+Status execute_without_waiting(const Shard& shard, const SnapshotView& view, Request& request) {
   const proto::ShardRequest& message = request.message;
   switch (message.operation_case()) {
     case Operation::kGetAttributes:
@@ -135,11 +138,11 @@ Status execute_without_waiting(const Shard& shard, Request& request) {
           read_entry_change(shard, request.rows, FileId{message.get_entry_change().directory_id()});
       return {};
     case Operation::kBeginListing:
-      begin_listing(shard, request);
+      begin_listing(shard, view, request);
       return {};
     case Operation::kContinueListing:
       if (const auto& next = message.continue_listing(); !next.is_closing() && !next.is_renewal())
-        read_page(shard, request, FileId{next.directory_id()}, next.after_name());
+        read_page(shard, view, request, FileId{next.directory_id()}, next.after_name());
       return {};
     case Operation::kConfirmListing:
       return {};
@@ -160,7 +163,7 @@ Status execute_without_waiting(const Shard& shard, Request& request) {
   return make_error(ErrorCode::kReadOnly, "a snapshot is read-only");
 }
 
-Task<Status> execute_read(Shard& shard, Request& request) {
+Task<Status> execute_read(Shard& shard, const SnapshotView& view, Request& request) {
   switch (request.message.operation_case()) {
     case Operation::kLookup:
       return look_up_entry(shard, request);
@@ -175,7 +178,7 @@ Task<Status> execute_read(Shard& shard, Request& request) {
     case Operation::kGetLayout:
       return handle_get_layout(shard, request);
     default:
-      return make_ready_task(execute_without_waiting(shard, request));
+      return make_ready_task(execute_without_waiting(shard, view, request));
   }
 }
 
@@ -187,7 +190,7 @@ Task<Status> handle_snapshot_read(Shard& shard, const SavedRows& saved_rows, Req
   count_event<"snapshot.read">();
   const SnapshotView view(shard.store, saved_rows, snapshot_id);
   request.rows.set_view(&view);
-  const Status status = co_await execute_read(shard, request);
+  const Status status = co_await execute_read(shard, view, request);
   request.rows.set_view(nullptr);
   // The snapshot has what the home had. The mounts that were writing the file have nothing to add to it.
   if (request.reply.has_attributes()) request.reply.mutable_attributes()->clear_write_delegations();
