@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** The kernel resolved only the directory. The copy appended the name, and followed the symlink inside the cluster.
 - **Fix.** `PathOperands::follow_entry` resolves each paired target that the copy would follow.
 - **Test.** `test_path_operands.py::test_put_into_a_directory_follows_a_symlink_as_the_kernel_does`.
-- **Cost.** One `lstat` on the mount for each operand of this form.
+- **Cost.** One lookup for each operand of this form, 64 at a time. A first version used a serial `lstat` on the mount, and was 3 to 6 times slower.

@@ -100,14 +100,14 @@ Result<std::string> PathOperands::resolve_path(const std::string& operand, Symli
   return prefix ? translate_path(operand, rule) : remove_cluster_prefix(operand);
 }
 
+bool PathOperands::is_on_mount(const std::string& operand) const {
+  // A mount that has ended since then makes follow_entry fail.
+  return !operand.starts_with(kClusterPrefix) && mounts_.find_mounted_prefix(operand).value_or(operand).has_value();
+}
+
 Result<std::string> PathOperands::follow_entry(const std::string& directory_operand,
                                                const std::string& entry_path) const {
-  if (directory_operand.starts_with(kClusterPrefix)) return entry_path;
-  HLFS_TRY_ASSIGN(const std::optional<std::string> prefix, mounts_.find_mounted_prefix(directory_operand));
-  if (!prefix) return entry_path;
   const fs::path local_path = directory_operand / fs::path(entry_path).filename();
-  HLFS_TRY_ASSIGN(const struct statx entry, get_local_status(local_path, AT_SYMLINK_NOFOLLOW));
-  if (!S_ISLNK(entry.stx_mode)) return entry_path;
   HLFS_TRY_ASSIGN(const struct statx file, get_local_status(local_path));
   if (file.stx_mode == 0) return make_error(ErrorCode::kNotFound, "the target is a dangling symlink");
   if (!S_ISREG(file.stx_mode)) return make_error(kInvalid, "the target is a symlink to a directory or a special file");

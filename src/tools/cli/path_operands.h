@@ -36,8 +36,10 @@ class PathOperands {
   // may lead onto a mount that has ended or is inaccessible.
   // The message of an error does not repeat `operand`.
   Result<std::string> resolve_path(const std::string& operand, SymlinkRule rule) const;
-  // Like resolve_path for the entry of `directory_operand` that has the last name of `entry_path`, with
-  // SymlinkRule::kAlways. `entry_path` is that name in the resolved directory.
+  // For an operand that resolve_path has accepted.
+  bool is_on_mount(const std::string& operand) const;
+  // Like resolve_path with SymlinkRule::kAlways, for the symlink in the mounted `directory_operand` that has the last
+  // name of `entry_path`. It must lead to a regular file.
   Result<std::string> follow_entry(const std::string& directory_operand, const std::string& entry_path) const;
   // Like resolve_path with SymlinkRule::kNever, but reads the file system's symlinks from `view`, which may be a
   // snapshot. The directories of the result exist there, and are no symlinks.

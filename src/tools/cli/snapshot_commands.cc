@@ -146,7 +146,7 @@ Result<CopyPaths> resolve_restore_paths(const BlockingClient& live, const Blocki
   }
   // A trailing slash follows a symlink.
   HLFS_TRY_ASSIGN(const std::string followed_source,
-                  source.ends_with('/') ? resolve_source(arguments.source + ".") : source);
+                  arguments.source.ends_with('/') ? resolve_source(arguments.source + ".") : source);
   return CopyPaths{followed_source, target};
 }
 

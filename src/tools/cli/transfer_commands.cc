@@ -1,12 +1,15 @@
 // hlfs put and hlfs get.
 #include <fcntl.h>
 
+#include <set>
+
 #include "cli/commands.h"
 #include "cli/file_command.h"
 #include "cli/output.h"
 #include "cli/path_operands.h"
 #include "transfer/file_copy.h"
 #include "transfer/local_stream.h"
+#include "transfer/tree_walk.h"
 
 namespace hlfs {
 namespace {
@@ -20,11 +23,9 @@ struct TransferArguments {
 
 using PairResolver = std::function<Result<CopyPaths>(CopyPaths pair)>;
 
-// `paths` has the sources and then the target.
-Status copy_paths(FileTree& source, FileTree& target, const std::vector<std::string>& paths,
+Status copy_paths(FileTree& source, FileTree& target, const std::vector<CopyPaths>& pairs,
                   const TransferArguments& arguments, const PairResolver& resolve_pair, TransferProgress& progress) {
   HLFS_TRY(check_job_count(arguments.job_count));
-  HLFS_TRY_ASSIGN(const std::vector<CopyPaths> pairs, pair_with_target(paths, target));
   std::atomic<uint64_t> error_count = 0;
   CopyOptions options;
   options.is_recursive = arguments.is_recursive;
@@ -64,6 +65,24 @@ SymlinkRule select_target_rule(FileTree& source, const std::string& source_path,
   return entry && is_regular_file(entry->attributes) ? SymlinkRule::kAlways : SymlinkRule::kToDirectory;
 }
 
+// Returns the targets of `pairs` that are symlinks. All are entries of `directory_path`.
+Result<std::set<std::string>> find_symlink_targets(FileTree& tree, const std::string& directory_path,
+                                                   std::span<const CopyPaths> pairs) {
+  HLFS_TRY_ASSIGN(const TreeEntry directory, tree.get_entry(directory_path, FinalSymlink::kFollow));
+  std::set<std::string> symlink_paths;
+  for (size_t begin = 0; begin < pairs.size(); begin += kLookupBatchSize) {
+    const auto batch = pairs.subspan(begin, std::min(kLookupBatchSize, pairs.size() - begin));
+    std::vector<std::string> names;
+    for (const CopyPaths& pair : batch) names.push_back(pair.target.substr(pair.target.rfind('/') + 1));
+    const auto entries = tree.get_child_entries({directory_path, directory.get_identity()}, names);
+    for (size_t index = 0; index < batch.size(); ++index) {
+      if (!entries[index] && !is_permanent(entries[index].error().code)) return Failure(entries[index].error());
+      if (entries[index] && is_symlink(entries[index]->attributes)) symlink_paths.insert(batch[index].target);
+    }
+  }
+  return symlink_paths;
+}
+
 Status put_files(const BlockingClient& client, const TransferArguments& arguments) {
   const std::unique_ptr<FileTree> source = make_local_tree();
   const std::unique_ptr<FileTree> target = make_cluster_tree(client);
@@ -82,14 +101,19 @@ Status put_files(const BlockingClient& client, const TransferArguments& argument
       return add_path(paths[1], copier.copy_stream(stream.get_value(), {paths[0], paths[1]}));
     }
   }
+  HLFS_TRY_ASSIGN(const std::vector<CopyPaths> pairs, pair_with_target(paths, *target));
+  std::set<std::string> symlink_paths;
+  if (pairs.front().target != paths.back() && operands.is_on_mount(arguments.paths.back())) {
+    HLFS_TRY_ASSIGN(symlink_paths, add_path(paths.back(), find_symlink_targets(*target, paths.back(), pairs)));
+  }
   const auto resolve_target = [&](CopyPaths pair) -> Result<CopyPaths> {
-    if (pair.target != paths.back() &&
+    if (symlink_paths.contains(pair.target) &&
         select_target_rule(*source, pair.source, arguments.is_recursive) == SymlinkRule::kAlways) {
       HLFS_TRY_ASSIGN(pair.target, operands.follow_entry(arguments.paths.back(), pair.target));
     }
     return pair;
   };
-  return copy_paths(*source, *target, paths, arguments, resolve_target, progress);
+  return copy_paths(*source, *target, pairs, arguments, resolve_target, progress);
 }
 
 Status get_files(const BlockingClient& client, const TransferArguments& arguments) {
@@ -115,7 +139,8 @@ Status get_files(const BlockingClient& client, const TransferArguments& argument
     HLFS_TRY_ASSIGN(pair.source, operands.resolve_path(pair.source, rule));
     return pair;
   };
-  return copy_paths(*source, *target, paths, arguments, resolve_source, progress);
+  HLFS_TRY_ASSIGN(const std::vector<CopyPaths> pairs, pair_with_target(paths, *target));
+  return copy_paths(*source, *target, pairs, arguments, resolve_source, progress);
 }
 
 void add_transfer_arguments(Command command, const std::string& paths_description,

@@ -53,6 +53,16 @@ def test_source_is_resolved_in_the_snapshot(mounted_cluster, directories, take_s
     assert os.listdir(root / "v2") == []
 
 
+def test_root_of_a_mount_is_restored(start_cluster):
+    cluster = start_cluster(1, 1)
+    root = cluster.get_mount(0)
+    (root / "run").mkdir()
+    cluster.run("snapshot", "create", "daily")
+    for index, source in enumerate([".", "run/..", root, f"{root}/", "hlfs:/"]):
+        restore_path(cluster, source, f"copy{index}", cwd=root)
+        assert os.listdir(root / f"copy{index}") == ["run"]
+
+
 def test_symlink_that_left_the_mount_is_refused(mounted_cluster, directories, take_snapshot):
     root = directories[0]
     (root / "file").write_text("unrelated")
