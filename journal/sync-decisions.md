@@ -19,7 +19,8 @@ Only the chosen options were built. The others were rejected by reasoning.
 | Symlinks into the target | Resolve all of them once, before the first removal | Only the symlink that replaces the entry: a link under another name loses its data too |
 | Parts | Empty files with the hash of the listings. The last part compares them and deletes | A printed hash, which nobody compares. A directory's `mtime` as the record: a part cannot tell whether it is the first. Extended attributes: ext4 has space for few, and NFSv3 for none |
 
-A part records nothing while no part has seen different names or a newer directory. Otherwise a redundant part would leave a record, which the next set would take for its own.
+At first a part recorded nothing while no part had seen different names, so that a redundant part would leave no file. A tester model showed that a rename after such a part went unnoticed.
+A redundant part cannot be told from the first one of a new sync, so every part now records.
 
 A wrong guess: renewing the copy's `ctime` directly after a comparison. Another source file with names on that copy would then have taken it for current. The renewal now follows the decision, and rival candidates are always compared.
 

@@ -1,5 +1,6 @@
 #include "transfer/sync_parts.h"
 
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -7,9 +8,10 @@
 namespace hlfs {
 namespace {
 
-// A record's name is this, then K-of-N, a dot, and kStartedState or the hash.
+// A record's name is this, then K-of-N, a dot and the hash.
 constexpr std::string_view kRecordPrefix = ".hlfs-sync-part-";
-constexpr std::string_view kStartedState = "started";
+// Follows the hash of a part that has reported a different one. It will be repeated if the source changes again.
+constexpr std::string_view kFailedSuffix = ".failed";
 
 // By the inode number of a target, the number of names of each source file.
 using NameCounts = std::map<uint64_t, std::map<uint64_t, uint64_t>>;
@@ -74,38 +76,40 @@ void resolve_contests_with_other_parts(SyncRun& run, std::vector<LinkGroup>& gro
 
 bool is_part_record(std::string_view name) { return name.starts_with(kRecordPrefix); }
 
-Status PartRecords::record_start() {
-  if (run_.options.part_count == 1 || run_.options.is_dry_run) return {};
-  std::call_once(start_flag_, [this] { start_status_ = replace_own_record(kStartedState); });
-  return start_status_;
+Status PartRecords::remove_superseded_records() {
+  const std::string prefix = run_.options.part_count == 1 ? "" : make_name_prefix(run_.options.part_index);
+  HLFS_TRY_ASSIGN(const std::vector<std::string> names, list_records());
+  for (const std::string& name : names) {
+    if (name.starts_with(prefix)) HLFS_TRY(remove_record(name));
+  }
+  return {};
 }
 
 Result<bool> PartRecords::record_success(uint64_t listings_hash) {
-  HLFS_TRY_ASSIGN(std::vector<std::string> names, list_records());
-  if (names.empty()) return false;
-  const std::string state = fmt::format("{:016x}", listings_hash);
-  HLFS_TRY(replace_own_record(state));
-  HLFS_TRY_ASSIGN(names, list_records());
+  const std::string hash = fmt::format("{:016x}", listings_hash);
+  const std::string own_name = make_name_prefix(run_.options.part_index) + hash;
+  HLFS_TRY(create_record(own_name));
+  HLFS_TRY_ASSIGN(const std::vector<std::string> names, list_records());
   if (names.size() < run_.options.part_count) return false;
   std::vector<std::string> differing_names;
+  std::vector<uint32_t> differing_numbers;
   for (uint32_t index = 0; index < run_.options.part_count; ++index) {
     const std::string prefix = make_name_prefix(index);
     const auto name = std::ranges::lower_bound(names, prefix);
-    if (name == names.end() || !name->starts_with(prefix) || name->ends_with(kStartedState)) return false;
-    if (!name->ends_with(state)) differing_names.push_back(*name);
+    if (name == names.end() || !name->starts_with(prefix)) return false;
+    if (name->starts_with(prefix + hash)) continue;
+    if (name->ends_with(kFailedSuffix)) return false;
+    differing_names.push_back(*name);
+    differing_numbers.push_back(index + 1);
   }
   for (const std::string& name : differing_names.empty() ? names : differing_names) HLFS_TRY(remove_record(name));
   if (differing_names.empty()) return true;
+  HLFS_TRY(remove_record(own_name));
+  HLFS_TRY(create_record(own_name + std::string(kFailedSuffix)));
   return make_error(ErrorCode::kBusy,
-                    "the source has changed since {} of the other parts ran, so the target may lack files; repeat all "
-                    "parts, or run the command without --part",
-                    differing_names.size());
-}
-
-Status PartRecords::remove_records() {
-  HLFS_TRY_ASSIGN(const std::vector<std::string> names, list_records());
-  for (const std::string& name : names) HLFS_TRY(remove_record(name));
-  return {};
+                    "the source has changed since other parts last ran, so the target may lack files; repeat part {}, "
+                    "or run the command without --part",
+                    fmt::join(differing_numbers, ", "));
 }
 
 // The result is sorted.
@@ -123,18 +127,10 @@ std::string PartRecords::make_name_prefix(uint32_t part_index) const {
   return fmt::format("{}{}-of-{}.", kRecordPrefix, part_index + 1, run_.options.part_count);
 }
 
-// Creates before it removes, so that another part always finds a record.
-Status PartRecords::replace_own_record(std::string_view state) {
-  const std::string prefix = make_name_prefix(run_.options.part_index);
-  const std::string own_name = prefix + std::string(state);
-  HLFS_TRY_ASSIGN(const std::vector<std::string> names, list_records());
+Status PartRecords::create_record(const std::string& name) {
   root_->is_modified = true;
-  const auto file = run_.target.create_open_file(SyncName{root_, own_name}.make_target_path(), S_IRUSR | S_IWUSR);
-  if (!file && !has_error(file, ErrorCode::kExists)) return Failure(file.error());
-  for (const std::string& name : names) {
-    if (name.starts_with(prefix) && name != own_name) HLFS_TRY(remove_record(name));
-  }
-  return {};
+  const auto file = run_.target.create_open_file(SyncName{root_, name}.make_target_path(), S_IRUSR | S_IWUSR);
+  return file || has_error(file, ErrorCode::kExists) ? Status() : Failure(file.error());
 }
 
 Status PartRecords::remove_record(const std::string& name) {

@@ -156,6 +156,7 @@ Status SyncRemover::check_removal(const SyncVisit& visit, uint64_t parent_inode_
 // A symlink or mount anywhere in the source can lead to any entry of the target.
 void SyncRemover::scan_source() {
   std::atomic<bool> is_finished = false;
+  JobPool pool(run_.options.thread_count);  // The jobs of the run's pool wait for this scan.
   const auto record_failure = [&](const Failure& failure) {
     const std::lock_guard lock(mutex_);
     if (!is_finished.exchange(true)) scan_status_ = failure;
@@ -168,28 +169,35 @@ void SyncRemover::scan_source() {
                                        "nothing is deleted, because the source's {} is a mount of the target's cluster",
                                        directory.path));
     }
-    std::vector<std::string> names;
-    for (const DirectoryEntry& child : children) {
-      if (child.type == proto::FILE_TYPE_SYMLINK) names.push_back(child.name);
-    }
-    for (size_t begin = 0; begin < names.size(); begin += kLookupBatchSize) {
-      const auto batch = std::span(names).subspan(begin, std::min(kLookupBatchSize, names.size() - begin));
-      const auto symlinks = run_.source.get_child_entries(directory, batch);
-      for (size_t index = 0; index < batch.size(); ++index) {
-        if (symlinks[index]) {
-          protect_symlink_target(join_path(directory.path, batch[index]), symlinks[index]->attributes.symlink_target());
-        } else if (!is_permanent(symlinks[index].error().code)) {
-          return record_failure(Failure(symlinks[index].error()));
-        }
+    for (auto child = children.begin(); child != children.end();) {
+      std::vector<std::string> names;
+      for (; child != children.end() && names.size() < kLookupBatchSize; ++child) {
+        if (child->type == proto::FILE_TYPE_SYMLINK) names.push_back(child->name);
       }
+      if (names.empty()) return;
+      pool.add_job([&, directory, names = std::move(names)] {
+        const Status status = is_stopped() ? make_error(ErrorCode::kCanceled) : scan_symlinks(directory, names);
+        if (!status) record_failure(Failure(status.error()));
+      });
     }
   };
   // The main walk reports a directory that cannot be read.
   const auto on_error = [&](const std::string& /*path*/, const Error& error) {
     if (!is_permanent(error.code)) record_failure(Failure(error));
   };
-  JobPool pool(run_.options.thread_count);  // The jobs of the run's pool wait for this scan.
   walk_directories(run_.source, run_.root_paths.source, {visit_directory, on_error}, pool, is_finished);
+}
+
+Status SyncRemover::scan_symlinks(const TreeDirectory& directory, const std::vector<std::string>& names) {
+  const auto symlinks = run_.source.get_child_entries(directory, names);
+  for (size_t index = 0; index < names.size(); ++index) {
+    if (symlinks[index]) {
+      protect_symlink_target(join_path(directory.path, names[index]), symlinks[index]->attributes.symlink_target());
+    } else if (!is_permanent(symlinks[index].error().code)) {
+      return Failure(symlinks[index].error());
+    }
+  }
+  return {};
 }
 
 bool SyncRemover::protect_symlink_target(const std::string& path, const std::string& text) {
@@ -220,10 +228,19 @@ bool SyncRemover::protect_local_path(const std::string& path) {
   const Result<TreeEntry> file = local.get_entry(resolved, FinalSymlink::kNoFollow);
   if (file && is_directory(file->attributes)) resolved /= "";
   for (; resolved.has_relative_path(); resolved = resolved.parent_path()) {
-    const Result<TreeEntry> parent = local.get_entry(resolved.parent_path(), FinalSymlink::kNoFollow);
-    if (!parent || !is_on_target_file_system(resolved.parent_path(), *parent)) break;
-    const std::lock_guard lock(mutex_);
-    protected_entries_.emplace(local.get_inode_number(*parent), resolved.filename());
+    const std::string parent_path = resolved.parent_path();
+    std::unique_lock lock(mutex_);
+    if (!inode_numbers_.contains(parent_path)) {  // The stat of a directory on a mount can ask every shard.
+      lock.unlock();
+      const Result<TreeEntry> parent = local.get_entry(parent_path, FinalSymlink::kNoFollow);
+      if (!parent) break;
+      const bool is_relevant = is_on_target_file_system(parent_path, *parent);
+      lock.lock();
+      inode_numbers_.emplace(parent_path, is_relevant ? std::optional(local.get_inode_number(*parent)) : std::nullopt);
+    }
+    const std::optional<uint64_t> inode_number = inode_numbers_.at(parent_path);
+    if (!inode_number) break;
+    protected_entries_.emplace(*inode_number, resolved.filename());
   }
   return true;
 }

@@ -44,6 +44,7 @@ class SyncRemover {
   Status check_removal(const SyncVisit& visit, uint64_t parent_inode_number, const std::string& path,
                        const TreeEntry& entry);
   void scan_source();
+  Status scan_symlinks(const TreeDirectory& directory, const std::vector<std::string>& names);
   // Returns whether the source's symlink `path` leads to a file.
   bool protect_symlink_target(const std::string& path, const std::string& text);
   bool protect_local_path(const std::string& path);
@@ -53,6 +54,8 @@ class SyncRemover {
   std::mutex mutex_;  // Guards the rest.
   std::vector<ExtraEntry> extra_entries_;
   std::set<EntryKey> protected_entries_;
+  // By the canonical paths of protected local directories. Empty for one on another file system than the target.
+  std::map<std::string, std::optional<uint64_t>> inode_numbers_;
   Status scan_status_;  // An error prevents all removals.
 };
 

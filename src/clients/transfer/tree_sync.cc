@@ -80,15 +80,12 @@ class TreeSynchronizer {
   // An extra entry can be the old name of a new copy, so it stays until that is durable. A full target needs its space.
   Status finish_removals() {
     if (run_.is_aborted || run_.progress.is_canceled) return {};
-    PartRecords& parts = parts_.value();
-    if (options_.part_count > 1 && !options_.is_dry_run) {
-      if (!run_.get_status()) return {};
-      HLFS_TRY(flush_target());
-      HLFS_TRY_ASSIGN(const bool is_last_part, parts.record_success(listings_hash_));
+    const bool needs_other_parts = options_.part_count > 1 && !options_.is_dry_run && !run_.is_target_full;
+    if (needs_other_parts && !run_.get_status()) return {};
+    if (needs_other_parts || remover_.has_extra_entries()) HLFS_TRY(flush_target());
+    if (needs_other_parts) {
+      HLFS_TRY_ASSIGN(const bool is_last_part, parts_.value().record_success(listings_hash_));
       if (!is_last_part) return {};
-    } else if (!options_.is_dry_run) {
-      if (has_part_records_) HLFS_TRY(parts.remove_records());
-      if (remover_.has_extra_entries()) HLFS_TRY(flush_target());
     }
     remover_.remove_extra_entries();
     return {};
@@ -128,7 +125,6 @@ class TreeSynchronizer {
     if (is_listed_in_target) target = target_.open_child(parent->target, name.name, FinalSymlink::kNoFollow);
     if (target && !is_directory(target->attributes)) {
       HLFS_TRY(remover_.check_replacement(name, source, *target));
-      HLFS_TRY(parts_.value().record_start());
       const Status status = remover_.remove_tree(name, *target);
       // Another part may have replaced it.
       if (!has_error(status, ErrorCode::kUnexpectedFile) && !has_error(status, ErrorCode::kIsDirectory)) {
@@ -154,10 +150,7 @@ class TreeSynchronizer {
   // Returns kNotFound in a dry run.
   Result<OpenEntry> create_directory(SyncVisit* parent, const std::string& path) {
     if (options_.is_dry_run) return make_error(ErrorCode::kNotFound);
-    if (parent != nullptr) {
-      HLFS_TRY(parts_.value().record_start());
-      parent->is_modified = true;
-    }
+    if (parent != nullptr) parent->is_modified = true;
     Result<OpenEntry> entry = target_.create_directory({path, parent != nullptr ? &parent->target : nullptr}, S_IRWXU);
     // Without parts, the name can be an extra entry's, on a file system that ignores case.
     if (!has_error(entry, ErrorCode::kExists) || options_.part_count == 1) return entry;
@@ -196,14 +189,12 @@ class TreeSynchronizer {
         return entry.type == proto::FILE_TYPE_REGULAR && is_part_record(entry.name);
       };
       std::erase_if(entries, is_record);
-      has_part_records_ = std::erase_if(target_entries, is_record) > 0;
+      if (std::erase_if(target_entries, is_record) > 0 && !options_.is_dry_run) {
+        HLFS_TRY(parts_->remove_superseded_records());
+      }
     }
-    // Another part's change of the target makes it newer than the source, not older.
-    const Timestamp modify_time = source.attributes.modify_time();
-    const bool is_outdated =
-        is_new || (target->attributes.modify_time() < modify_time && !has_modify_time(target->attributes, modify_time));
-    if (is_outdated || (!parent && has_part_records_)) HLFS_TRY(parts_.value().record_start());
-    return add_entry_jobs(visit, std::move(entries), target_entries);
+    add_entry_jobs(visit, std::move(entries), target_entries);
+    return {};
   }
 
   void record_listing(const std::string& path, const TreeEntry& directory, const std::vector<DirectoryEntry>& entries) {
@@ -270,8 +261,8 @@ class TreeSynchronizer {
   }
 
   // The newest job runs first, so the files precede the subdirectories.
-  Status add_entry_jobs(const SyncVisitPointer& visit, std::vector<DirectoryEntry> entries,
-                        const std::vector<DirectoryEntry>& target_entries) {
+  void add_entry_jobs(const SyncVisitPointer& visit, std::vector<DirectoryEntry> entries,
+                      const std::vector<DirectoryEntry>& target_entries) {
     // In hash order, concurrent jobs would reach one shard at a time.
     std::ranges::sort(entries, std::greater(), &DirectoryEntry::name);
     ExtraNames extra_names;
@@ -280,7 +271,6 @@ class TreeSynchronizer {
     std::vector<std::string> common_names;
     for (const DirectoryEntry& entry : entries) {
       const bool has_target = extra_names.erase(entry.name) > 0;
-      if (!has_target) HLFS_TRY(parts_.value().record_start());
       if (entry.type == proto::FILE_TYPE_DIRECTORY) {
         run_.add_job({visit, entry.name}, std::bind_front(&TreeSynchronizer::sync_subdirectory, this, has_target));
       } else if (run_.is_own_file(entry.file_id)) {
@@ -289,11 +279,11 @@ class TreeSynchronizer {
     }
     for (std::string& name : new_names) files_.add_new_file({visit, std::move(name)});
     files_.add_common_files(visit, std::move(common_names));
-    return add_removal_jobs(visit, entries, extra_names);
+    add_removal_jobs(visit, entries, extra_names);
   }
 
-  Status add_removal_jobs(const SyncVisitPointer& visit, const std::vector<DirectoryEntry>& source_entries,
-                          const ExtraNames& extra_names) {
+  void add_removal_jobs(const SyncVisitPointer& visit, const std::vector<DirectoryEntry>& source_entries,
+                        const ExtraNames& extra_names) {
     std::optional<std::set<std::optional<std::string>>> foreign_stems;  // Of the files of other parts.
     for (const auto& [extra_name, type] : extra_names) {
       const std::string name(extra_name);
@@ -310,11 +300,9 @@ class TreeSynchronizer {
         run_.add_job({visit, name}, std::bind_front(&SyncRemover::remove_temporary_file, &remover_));
       } else if (options_.deletes_extra_entries &&
                  (!options_.is_dry_run || run_.is_own_file(std::hash<std::string>()(name)))) {
-        HLFS_TRY(parts_.value().record_start());
         run_.add_job({visit, name}, std::bind_front(&SyncRemover::add_extra_entry, &remover_));
       }
     }
-    return {};
   }
 
   SyncRun& run_;
@@ -323,8 +311,7 @@ class TreeSynchronizer {
   const SyncOptions& options_ = run_.options;
   SyncRemover remover_{run_};
   FileSynchronizer files_{run_, remover_};
-  std::optional<PartRecords> parts_;  // Both are set before the first job.
-  bool has_part_records_ = false;
+  std::optional<PartRecords> parts_;  // Set before the first job.
   std::atomic<size_t> listings_hash_ = 0;
   std::mutex mutex_;  // Guards the next two members while jobs run.
   Duration time_granularity_{};

@@ -159,18 +159,36 @@ def test_parts_of_different_sources_fail_and_delete_nothing(sync, is_first_sync)
         (sync.source / f"empty/{index}.tmp").write_text(str(index))
     if not is_first_sync:
         sync.run()
-        (sync.source / "new").touch()
     sync.run("--delete", "--part", "1/2")
     names = set(os.listdir(sync.target / "empty"))
     for index in range(20):
         (sync.source / f"empty/{index}.tmp").rename(sync.source / f"empty/{index}")
     result = sync.run("--delete", "--part", "2/2", check=False)
-    assert (result.returncode, "repeat all parts" in result.stderr) == (1, True)
+    assert (result.returncode, "repeat part 1," in result.stderr) == (1, True)
     assert names <= set(os.listdir(sync.target / "empty"))
+    if is_first_sync:
+        sync.run("--delete", "--part", "1/2")
+        sync.check_trees()
+    (sync.source / "later").touch()
     for _ in range(2):
         for part in ("1/2", "2/2"):
             sync.run("--delete", "--part", part)
         sync.check_trees()
+
+
+@pytest.mark.parametrize("parts", [["1/1"], ["1/2", "2/2"]])
+def test_sync_frees_a_full_target_for_its_repetition(mounted_cluster, directories, tmp_path, mount_directory, parts):
+    mount_directory("-t", "tmpfs", "-o", "size=1m", "none", tmp_path / "disk")
+    export = Sync(mounted_cluster, tmp_path / "disk", directories[0], is_import=False)
+    (export.source / "old").mkdir(parents=True)
+    for index in range(14):
+        (export.source / f"old/{index}").write_bytes(bytes(64 << 10))
+    export.run()
+    (export.source / "old").rename(export.source / "new")
+    assert 1 in [export.run("--delete", "--part", part, check=False).returncode for part in parts]
+    for part in parts:
+        export.run("--delete", "--part", part)
+    assert (len(os.listdir(export.target / "new")), (export.target / "old").exists()) == (14, False)
 
 
 def test_sync_without_parts_removes_the_records_of_parts(sync):  # noqa: F811
