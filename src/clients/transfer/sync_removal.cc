@@ -138,19 +138,32 @@ Status SyncRemover::check_removal(const SyncVisit& visit, uint64_t parent_inode_
   std::call_once(scan_flag_, [this] { scan_source(); });
   const std::lock_guard lock(mutex_);
   HLFS_TRY(scan_status_);
-  if (protected_entries_.contains({parent_inode_number, get_last_name(path)}) ||
-      protected_entries_.contains({run_.target.get_inode_number(entry), ""})) {
-    return make_error(ErrorCode::kBusy, "{} is not deleted, because a symlink of the source leads to it or into it",
-                      path);
-  }
+  std::vector<EntryKey> keys = {{parent_inode_number, get_last_name(path)}, {run_.target.get_inode_number(entry), ""}};
   // In an export or a revert, an absolute symlink into the target usually means the source's own directory.
-  if (!run_.source_cluster.empty()) return {};
-  for (const SyncVisit* ancestor = &visit; ancestor->parent != nullptr; ancestor = ancestor->parent) {
-    if (!protected_entries_.contains({ancestor->target_inode_number, ""})) continue;
-    return make_error(ErrorCode::kBusy, "{} is not deleted, because a symlink of the source leads to {}", path,
-                      ancestor->target.path);
+  if (run_.source_cluster.empty()) {
+    for (const SyncVisit* ancestor = &visit; ancestor != nullptr; ancestor = ancestor->parent) {
+      keys.emplace_back(ancestor->target_inode_number, "");
+    }
+    for (const uint64_t inode_number : ancestor_inode_numbers_) keys.emplace_back(inode_number, "");
+  }
+  for (const EntryKey& key : keys) {
+    const auto found = protected_entries_.find(key);
+    if (found == protected_entries_.end()) continue;
+    return make_error(ErrorCode::kBusy, "{} is not deleted, because a symlink of the source leads to it: {}", path,
+                      found->second);
   }
   return {};
+}
+
+Status SyncRemover::list_target_ancestors() {
+  uint64_t child_number = run_.target.get_inode_number(run_.target_root.value());
+  for (std::string path = join_path(run_.root_paths.target, "..");; path = join_path(path, "..")) {
+    HLFS_TRY_ASSIGN(const TreeEntry ancestor, run_.target.get_entry(path, FinalSymlink::kFollow));
+    const uint64_t inode_number = run_.target.get_inode_number(ancestor);
+    if (std::exchange(child_number, inode_number) == inode_number) return {};
+    const std::lock_guard lock(mutex_);
+    ancestor_inode_numbers_.push_back(inode_number);
+  }
 }
 
 // A symlink or mount anywhere in the source can lead to any entry of the target.
@@ -185,6 +198,9 @@ void SyncRemover::scan_source() {
   const auto on_error = [&](const std::string& /*path*/, const Error& error) {
     if (!is_permanent(error.code)) record_failure(Failure(error));
   };
+  if (const Status status = run_.target.is_local() ? Status() : list_target_ancestors(); !status) {
+    return record_failure(Failure(status.error()));
+  }
   walk_directories(run_.source, run_.root_paths.source, {visit_directory, on_error}, pool, is_finished);
 }
 
@@ -201,34 +217,53 @@ Status SyncRemover::scan_symlinks(const TreeDirectory& directory, const std::vec
 }
 
 bool SyncRemover::protect_symlink_target(const std::string& path, const std::string& text) {
-  if (run_.source.is_local()) return protect_local_path(path);
+  if (run_.source.is_local()) return protect_local_path(path, path);
   // The kernel resolves an absolute symlink of the cluster from the local root.
-  if (text.starts_with('/')) return protect_local_path(text);
+  if (text.starts_with('/')) return protect_local_path(text, path);
   const Result<TreeEntry> file = run_.source.get_entry(path, FinalSymlink::kFollow);
   const std::lock_guard lock(mutex_);
   if (!file && !is_permanent(file.error().code)) scan_status_ = Failure(file.error());
   if (file && run_.source_cluster == run_.target_cluster) {
-    protected_entries_.emplace(run_.source.get_inode_number(*file), "");
+    protected_entries_.emplace(EntryKey(run_.source.get_inode_number(*file), ""), path);
   }
   return file.has_value();
 }
 
-// Protects the file behind `path`, and its ancestors.
-bool SyncRemover::protect_local_path(const std::string& path) {
+bool SyncRemover::protect_local_path(const fs::path& path, const std::string& symlink_path) {
+  std::error_code error;
+  const fs::path resolved = fs::canonical(path, error);
+  if (error) return false;
+  // The root of a bind mount has its parent on another file system, so a directory is protected by its own number.
+  protect_canonical_path(fs::is_directory(resolved, error) ? resolved / "" : resolved, symlink_path);
+  int count = 0;
+  protect_traversed_symlinks(path, symlink_path, count);
+  return true;
+}
+
+void SyncRemover::protect_traversed_symlinks(const fs::path& path, const std::string& symlink_path, int& count) {
+  fs::path prefix = path.is_absolute() ? "/" : ".";
+  for (const fs::path& name : path.relative_path()) {
+    std::error_code error;
+    const fs::path text = fs::read_symlink(prefix / name, error);
+    const fs::path directory = error ? "" : fs::canonical(prefix, error);
+    if (!error && ++count <= kMaximumFinalSymlinkCount) {
+      protect_canonical_path(directory / name, symlink_path);
+      protect_traversed_symlinks(directory / text, symlink_path, count);
+    }
+    prefix /= name;
+  }
+}
+
+// Protects the last name of `path`, and its ancestors.
+void SyncRemover::protect_canonical_path(fs::path path, const std::string& symlink_path) {
   FileTree& local = run_.source.is_local() ? run_.source : run_.target;
   const auto is_on_target_file_system = [&](const std::string& entry_path, const TreeEntry& entry) {
     if (run_.target_cluster.empty())
       return run_.target.is_local() && entry.device_id == run_.target_root.value().device_id;
     return local.get_cluster_identity(entry_path, entry) == run_.target_cluster;
   };
-  std::error_code error;
-  fs::path resolved = fs::canonical(path, error);
-  if (error) return false;
-  // The root of a bind mount has its parent on another file system.
-  const Result<TreeEntry> file = local.get_entry(resolved, FinalSymlink::kNoFollow);
-  if (file && is_directory(file->attributes)) resolved /= "";
-  for (; resolved.has_relative_path(); resolved = resolved.parent_path()) {
-    const std::string parent_path = resolved.parent_path();
+  for (; path.has_relative_path(); path = path.parent_path()) {
+    const std::string parent_path = path.parent_path();
     std::unique_lock lock(mutex_);
     if (!inode_numbers_.contains(parent_path)) {  // The stat of a directory on a mount can ask every shard.
       lock.unlock();
@@ -240,9 +275,8 @@ bool SyncRemover::protect_local_path(const std::string& path) {
     }
     const std::optional<uint64_t> inode_number = inode_numbers_.at(parent_path);
     if (!inode_number) break;
-    protected_entries_.emplace(*inode_number, resolved.filename());
+    protected_entries_.emplace(EntryKey(*inode_number, path.filename()), symlink_path);
   }
-  return true;
 }
 
 }  // namespace hlfs

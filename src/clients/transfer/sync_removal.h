@@ -1,7 +1,7 @@
 // Everything that `sync --delete` destroys passes through this class.
 #pragma once
 
-#include <set>
+#include <filesystem>
 
 #include "transfer/sync_run.h"
 
@@ -47,13 +47,17 @@ class SyncRemover {
   Status scan_symlinks(const TreeDirectory& directory, const std::vector<std::string>& names);
   // Returns whether the source's symlink `path` leads to a file.
   bool protect_symlink_target(const std::string& path, const std::string& text);
-  bool protect_local_path(const std::string& path);
+  bool protect_local_path(const std::filesystem::path& path, const std::string& symlink_path);
+  void protect_traversed_symlinks(const std::filesystem::path& path, const std::string& symlink_path, int& count);
+  void protect_canonical_path(std::filesystem::path path, const std::string& symlink_path);
+  Status list_target_ancestors();
 
   SyncRun& run_;
   std::once_flag scan_flag_;
   std::mutex mutex_;  // Guards the rest.
   std::vector<ExtraEntry> extra_entries_;
-  std::set<EntryKey> protected_entries_;
+  std::map<EntryKey, std::string> protected_entries_;  // With the path of a symlink that leads there.
+  std::vector<uint64_t> ancestor_inode_numbers_;       // Of the directories above an import's target.
   // By the canonical paths of protected local directories. Empty for one on another file system than the target.
   std::map<std::string, std::optional<uint64_t>> inode_numbers_;
   Status scan_status_;  // An error prevents all removals.

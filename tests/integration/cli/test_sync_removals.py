@@ -56,16 +56,21 @@ def test_sync_keeps_the_file_behind_a_symlink_of_its_source(sync, name, link_nam
     assert not (sync.target / "sparse").exists()
 
 
-def test_import_keeps_the_files_below_a_symlink_of_its_source(mounted_cluster, directories, tmp_path):
+@pytest.mark.parametrize("referent, kept_names", [
+    ("runs", ["runs"]), ("latest", ["latest", "runs"]),
+    (".", ["extra", "latest", "runs"]), ("..", ["extra", "latest", "runs"])])
+def test_import_keeps_the_files_below_a_symlink_of_its_source(mounted_cluster, directories, tmp_path, referent,
+                                                              kept_names):
     importer = Sync(mounted_cluster, tmp_path, directories[0], is_import=True)
     for root in (importer.source, importer.target):
         (root / "runs/1").mkdir(parents=True)
     for name in ("runs/1/file", "extra"):
         (importer.target / name).write_text("only copy")
-    (importer.source / "migrated").symlink_to(importer.target / "runs")
-    (importer.source / "cluster").symlink_to(importer.target)
+    (importer.target / "latest").symlink_to("runs/1")
+    (importer.source / "migrated").symlink_to(importer.target / referent)
     assert importer.run("--delete", check=False).returncode == 1
-    assert [(importer.target / name).exists() for name in ("runs/1/file", "extra")] == [True, False]
+    assert sorted(os.listdir(importer.target)) == sorted([*kept_names, "migrated"])
+    assert (importer.target / "runs/1/file").read_text() == "only copy"
 
 
 def test_sync_keeps_a_directory_whose_symlink_names_an_absent_mount(sync):  # noqa: F811
