@@ -20,8 +20,10 @@ Task<Result<XattrValues>> read_xattrs(Client& client, const Attributes& file) {
 }
 
 // Skips the ranges that are holes in both files.
-Task<Result<bool>> have_equal_bytes(OpenFile& first, OpenFile& second, uint64_t size) {
+Task<Result<bool>> have_equal_bytes(OpenFile& first, OpenFile& second, uint64_t size,
+                                    const std::atomic<bool>& is_canceled) {
   for (uint64_t offset = 0; offset < size; offset += kTransferBlockBytes) {
+    if (is_canceled) co_return make_error(ErrorCode::kCanceled);
     uint64_t data_offset = size;
     for (OpenFile* file : {&first, &second}) {
       const Result<uint64_t> found = co_await file->seek(offset, SeekTarget::kData);
@@ -36,7 +38,8 @@ Task<Result<bool>> have_equal_bytes(OpenFile& first, OpenFile& second, uint64_t 
   co_return true;
 }
 
-Task<Result<LiveComparison>> compare_existing_file(Client& snapshot, Client& live, const Attributes& source) {
+Task<Result<LiveComparison>> compare_existing_file(Client& snapshot, Client& live, const Attributes& source,
+                                                   const std::atomic<bool>& is_canceled) {
   HLFS_CO_TRY_ASSIGN(Attributes current, co_await live.get_attributes(get_file_id(source)));
   if (current.link_count() == 0 || current.type() != source.type()) co_return LiveComparison{};
   LiveComparison comparison{.has_equal_content = true};
@@ -48,7 +51,7 @@ Task<Result<LiveComparison>> compare_existing_file(Client& snapshot, Client& liv
     if (comparison.has_equal_content && current.data_version() != source.data_version()) {
       HLFS_CO_TRY_ASSIGN(const std::unique_ptr<OpenFile> snapshot_file, snapshot.open_file(source));
       HLFS_CO_TRY_ASSIGN(comparison.has_equal_content,
-                         co_await have_equal_bytes(*snapshot_file, *live_file, source.size()));
+                         co_await have_equal_bytes(*snapshot_file, *live_file, source.size(), is_canceled));
     }
   }
   HLFS_CO_TRY_ASSIGN(const XattrValues source_xattrs, co_await read_xattrs(snapshot, source));
@@ -65,8 +68,9 @@ Task<Result<LiveComparison>> compare_existing_file(Client& snapshot, Client& liv
 
 }  // namespace
 
-Task<Result<LiveComparison>> compare_with_live_file(Client& snapshot, Client& live, const Attributes& source) {
-  Result<LiveComparison> comparison = co_await compare_existing_file(snapshot, live, source);
+Task<Result<LiveComparison>> compare_with_live_file(Client& snapshot, Client& live, const Attributes& source,
+                                                    const std::atomic<bool>& is_canceled) {
+  Result<LiveComparison> comparison = co_await compare_existing_file(snapshot, live, source, is_canceled);
   if (has_error(comparison, ErrorCode::kFileDeleted) || has_error(comparison, ErrorCode::kNotFound))
     co_return LiveComparison{};
   co_return comparison;

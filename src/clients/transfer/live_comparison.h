@@ -1,6 +1,7 @@
 // Compares a file of a snapshot with the live file that has its id.
 #pragma once
 
+#include <atomic>
 #include <string_view>
 #include <vector>
 
@@ -15,6 +16,7 @@ struct LiveComparison {
 };
 
 // Includes the writes that have returned on any mount.
-Task<Result<LiveComparison>> compare_with_live_file(Client& snapshot, Client& live, const Attributes& source);
+Task<Result<LiveComparison>> compare_with_live_file(Client& snapshot, Client& live, const Attributes& source,
+                                                    const std::atomic<bool>& is_canceled);
 
 }  // namespace hlfs

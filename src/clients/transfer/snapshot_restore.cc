@@ -90,7 +90,8 @@ class TreeRestorer {
 
   // Returns nothing if the live file has changed. The decision then needs all names of the tree.
   Task<Result<std::optional<FileId>>> try_restore_first_name(const Attributes& source, const EntryName& target) {
-    HLFS_CO_TRY_ASSIGN(const LiveComparison comparison, co_await compare_with_live_file(snapshot_, live_, source));
+    HLFS_CO_TRY_ASSIGN(const LiveComparison comparison,
+                       co_await compare_with_live_file(snapshot_, live_, source, progress_.is_canceled));
     if (!comparison.live_attributes) co_return co_await copy_file(source, target);
     if (!comparison.has_equal_content || !comparison.metadata_differences.empty()) co_return std::nullopt;
     HLFS_CO_TRY_ASSIGN(const bool is_linked, co_await try_link_file(*comparison.live_attributes, target));
@@ -116,7 +117,8 @@ class TreeRestorer {
     const RestoredName& first = names.front();
     bool is_linked = false;
     if (names.size() < source.link_count()) {
-      HLFS_CO_TRY_ASSIGN(const LiveComparison comparison, co_await compare_with_live_file(snapshot_, live_, source));
+      HLFS_CO_TRY_ASSIGN(const LiveComparison comparison,
+                         co_await compare_with_live_file(snapshot_, live_, source, progress_.is_canceled));
       if (comparison.has_equal_content) {
         HLFS_CO_TRY_ASSIGN(is_linked, co_await try_link_file(*comparison.live_attributes, first.entry));
       }
