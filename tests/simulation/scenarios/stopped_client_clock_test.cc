@@ -189,7 +189,11 @@ TEST_P(StoppedClientClockScenario, ServerOnThePausedMachineIsNoWitnessAlthoughIt
     for (SimulatedProcess* process : {&client_.get_process(), &server}) process->pause(PauseMode::kStoppedClocks);
     simulator_.run_for(200ms);
     for (SimulatedProcess* process : {&client_.get_process(), &server}) process->resume();
-    simulator_.run_for(50ms);
+    Router& router = other_client_.get_client().get_router();
+    ShardCall call = router.make_call(1s);
+    call.request.mutable_ping()->set_confirms_term(true);  // Causes a heartbeat.
+    ASSERT_OK(run_task(router.call_shard(local_shard, call)));
+    simulator_.run_for(20ms);
   }
   LeaseUse use;
   ASSERT_NE(client.use_lease(run_id_, use), nullptr);

@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from known_issues import expect_failure
 from local_cluster import kill_process, pause_processes
 from mount_support import LIBC, requires_fuse
 
@@ -78,6 +79,20 @@ def test_store_into_a_record_that_another_mount_has_appended_is_kept(directories
                 mapping[offset] = ord("s")
                 mapping.flush()
     assert remote.read_bytes() == b"\0" + b"sn" * 100
+
+
+def test_read_only_mapping_has_a_synced_write(directories):
+    local, remote = (directory / "file" for directory in directories)
+    local.write_bytes(bytes(mmap.PAGESIZE))
+    with open(local, "rb") as file, mmap.mmap(file.fileno(), mmap.PAGESIZE, prot=mmap.PROT_READ) as mapping:
+        with open(remote, "r+b", buffering=0) as other_file:
+            loaded_values = []
+            for value in range(ROUND_COUNT):
+                os.pwrite(other_file.fileno(), bytes([value]), 0)
+                os.fsync(other_file)
+                loaded_values.append(mapping[0])
+    with expect_failure("read-only-mapping-is-outdated", is_intermittent=True):
+        assert loaded_values == list(range(ROUND_COUNT))
 
 
 def append_and_sync(path, flags, barrier):
