@@ -20,7 +20,8 @@ As part of the inode it survives failovers and moves with no code of its own, an
 |---|---|
 | Open | Commit their writes and stores |
 | Setting `mtime` | The same. So does the calling mount |
-| Truncation, hole | Commit their writes |
+| `stat`, `fallocate`, setting setuid or setgid | Commit their writes |
+| [Truncation, hole](concurrent-truncations.md) | Commit their writes, and their stores in the removed range. Afterwards they drop their outdated pages |
 | `fsync` or `close` after a change | Drop their outdated pages, if they have the file open with `O_RDWR` |
 
 A recall leaves the delegation in place, so a reader that polls a log never makes its writer wait. The home waits one second and then refuses the call for a
@@ -61,13 +62,13 @@ on a mount that has seen `O_DIRECT` in the last 10 minutes. A recall always comp
 |---|---|
 | Registrations in the leader's memory | Each failover or move would delay all opens until every client has registered again |
 | Exclusive delegations that a recall revokes | Each `write` after another mount's open would wait for a commit |
-| A recall at each `stat` | `ls -l` would wait for every writer in the directory, and 15 s for a dead one |
+| No recall at a `stat`, so that `ls -l` waits for no writer | The first design. It [gave wrong sizes](bugs/stat-misses-returned-writes.md) |
 | An immediate release at `RELEASE` | The rename's lookup would wait for that commit. With a delay of 50 ms, `RoundTripTest` counted five round trips for a rename instead of four |
 | Delegations for library clients | They open without a round trip and have no mappings. Their writes remain ordered by their flush and their reported age |
 
 ## Cost
 
-A dead or paused mount delays opens of the files that it has open for writing by up to 15 s.
+A dead or paused mount delays opens and each `stat` of the files that it has open for writing by up to 15 s.
 
 Medians of 150 sequential calls in milliseconds, in three alternating runs: three servers on tmpfs, two mounts, three processors, at a load average of about 130.
 The first two rows are within the noise. Tail latency was not measured.

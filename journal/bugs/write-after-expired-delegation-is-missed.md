@@ -7,5 +7,5 @@ Status: fixed
 - **Fix:** The mount relies on a delegation for 10 s after it has sent the acquisition or a renewal that lists it. Later, a `write` is committed before it returns.
   The home checks the expiry in the step that removes the delegation, so that no renewal lies between the two.
 - **Cost:** After 8 to 10 s of an outage, a `write` waits for the cluster although the buffer has space.
-- **Limit:** A pause that stops the mount's clocks is noticed by the next renewal, within 2 s, which then sends the buffered writes. Only a round trip in each `write` would be earlier.
+- **Limit:** A pause that stops the mount's clocks needs [a reply to be noticed](open-misses-write-after-stopped-clocks.md).
 - **Tests:** `WriteDelegationTest.OpenSeesTheWritesThatFollowAnExpiry`, and `test_mount_recalls.py::test_open_sees_the_writes_that_follow_a_long_pause`.

@@ -28,10 +28,6 @@ const ClockWitnesses::Reading* ClockWitnesses::Witness::find_reading(Instant tim
   return next == readings.begin() ? nullptr : &*std::prev(next);
 }
 
-ClockWitnesses::ClockWitnesses(Router& router) : router_(router), runtime_(router.get_runtime()) {
-  router.set_reply_observer(std::bind_front(&ClockWitnesses::record_reply, this));
-}
-
 // A server on the client's machine stops with it. That does no harm only if the whole cluster does.
 bool ClockWitnesses::record_machine(ServerId server, const proto::ShardReply& reply) {
   if (reply.machine_id() != runtime_.get_machine_id()) {

@@ -19,8 +19,9 @@ namespace hlfs {
 
 class ClockWitnesses {
  public:
-  explicit ClockWitnesses(Router& router);
+  explicit ClockWitnesses(Router& router) : router_(router), runtime_(router.get_runtime()) {}
 
+  void record_reply(ServerId server, Instant request_time, const proto::ShardReply& reply);
   // Returns the time until which a use of a lease can probably be confirmed. It is `request_time` if no witness has
   // answered shortly before that.
   Instant compute_use_deadline(Instant request_time, Instant expiry);
@@ -52,7 +53,6 @@ class ClockWitnesses {
     const Reading* find_reading(Instant time) const;
   };
 
-  void record_reply(ServerId server, Instant request_time, const proto::ShardReply& reply);
   // Returns whether the server may be a witness.
   bool record_machine(ServerId server, const proto::ShardReply& reply);
   // Returns nothing unless a request that takes `delay` to reach the witness would pass the check.

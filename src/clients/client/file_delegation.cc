@@ -57,6 +57,12 @@ bool FileState::holds_delegation() const {
          session_.get_runtime().get_time() < delegation_.confirmation_time + get_delegation_lifetime();
 }
 
+void FileState::handle_pause(Duration duration) {
+  if (!holds_delegation()) return;
+  delegation_.confirmation_time -= duration;
+  if (!holds_delegation()) send_all_writes();
+}
+
 proto::DelegationMode FileState::get_required_mode() const {
   if (delegation_.modes_by_handle.empty()) return proto::DELEGATION_MODE_NONE;
   return std::ranges::max(delegation_.modes_by_handle | std::views::values);

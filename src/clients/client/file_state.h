@@ -72,6 +72,8 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Task<Status> confirm_delegation();
   // False as soon as the delegation may have expired at the home.
   bool holds_delegation() const;
+  // The client's clocks have been stopped for `duration`.
+  void handle_pause(Duration duration);
   void send_last_write();
   // Whether send_last_write() has released the delegation, and no request has acquired it again.
   bool has_released_delegation() const { return delegation_.is_released; }

@@ -12,6 +12,9 @@ constexpr Duration kRecallRetention = 5s;
 }  // namespace
 
 FileTable::FileTable(Session& session) : session_(session), contents_(session), fence_(session.get_router()) {
+  session.get_pause_detector().set_observer([this](Duration pause) {
+    for (const std::shared_ptr<FileState>& file : list_files()) file->handle_pause(pause);
+  });
   RpcEndpoint& rpc = session.get_rpc();
   rpc.register_handler(kAnnounceChangeMethod, [this](const proto::FileNotification& request, IncomingCall /*call*/) {
     if (const std::shared_ptr<FileState> file = find_file(FileId{request.file_id()})) file->handle_announcement();

@@ -102,6 +102,7 @@ Task<Status> OpenFile::buffer_write(std::optional<uint64_t> offset, Buffer data,
   has_written_ = true;
   const proto::PrivilegeRemoval removal = byte_mask.empty() ? privilege_removal_ : proto::PRIVILEGE_REMOVAL_NONE;
   const bool must_be_recallable = requires_delegation_ && byte_mask.empty();
+  if (must_be_recallable) co_await file_->get_session().get_pause_detector().check_for_pause();
   // The home fences a write only if it has known of a delegation.
   if (must_be_recallable && file_->has_released_delegation()) HLFS_CO_TRY(co_await file_->acquire_delegation());
   const Status status =

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "client/clock_witnesses.h"
+#include "client/pause_detector.h"
 #include "client/types.h"
 #include "routing/methods.h"
 #include "routing/router.h"
@@ -33,6 +34,10 @@ class Session {
         router_(runtime, rpc_, maps_),
         map_refresh_timer_(runtime) {
     router_.set_known_history(history_);
+    router_.set_reply_observer([this](ServerId server, Instant request_time, const proto::ShardReply& reply) {
+      witnesses_.record_reply(server, request_time, reply);
+      pauses_.record_reply(request_time, reply);
+    });
     maps_.set_older_map_observer([this] {
       if (history_check_.empty()) history_check_.spawn(check_history());
     });
@@ -65,6 +70,7 @@ class Session {
   RpcEndpoint& get_rpc() { return rpc_; }
   Router& get_router() { return router_; }
   ClockWitnesses& get_witnesses() { return witnesses_; }
+  PauseDetector& get_pause_detector() { return pauses_; }
   // For tasks that use nothing but the session.
   TaskScope& get_background_tasks() { return background_tasks_; }
 
@@ -91,6 +97,7 @@ class Session {
   KnownHistory history_;
   Router router_;
   ClockWitnesses witnesses_{router_};
+  PauseDetector pauses_{router_, rpc_};
   Timer map_refresh_timer_;
   TaskScope background_tasks_;
   TaskScope history_check_;  // Client::shut_down() does not wait for it, because each failed check can start another.

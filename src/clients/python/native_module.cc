@@ -9,6 +9,7 @@
 #include "binding_support.h"
 #include "client/file_mode.h"
 #include "client/tree_removal.h"
+#include "common/sparse_files.h"
 #include "common/thread_start.h"
 #include "copy_binding.h"
 #include "library/temporary_path.h"
@@ -93,12 +94,12 @@ py::object to_stat_result(const Attributes& attributes) {
   const Duration times[] = {Duration(attributes.access_time()), Duration(attributes.modify_time()),
                             Duration(attributes.change_time())};
   const auto floor_seconds = [](Duration time) { return std::chrono::floor<std::chrono::seconds>(time).count(); };
-  return stat_result_type(
-      py::make_tuple(get_full_mode(attributes), attributes.file_id(), 0, attributes.link_count(), attributes.user_id(),
-                     attributes.group_id(), attributes.size(), floor_seconds(times[0]), floor_seconds(times[1]),
-                     floor_seconds(times[2]), to_seconds(times[0]), to_seconds(times[1]), to_seconds(times[2]),
-                     times[0].count(), times[1].count(), times[2].count(), kTransferBlockBytes,
-                     (attributes.allocated_bytes() + S_BLKSIZE - 1) / S_BLKSIZE, attributes.device()));
+  return stat_result_type(py::make_tuple(get_full_mode(attributes), attributes.file_id(), 0, attributes.link_count(),
+                                         attributes.user_id(), attributes.group_id(), attributes.size(),
+                                         floor_seconds(times[0]), floor_seconds(times[1]), floor_seconds(times[2]),
+                                         to_seconds(times[0]), to_seconds(times[1]), to_seconds(times[2]),
+                                         times[0].count(), times[1].count(), times[2].count(), kTransferBlockBytes,
+                                         count_stat_blocks(attributes.allocated_bytes()), attributes.device()));
 }
 
 ClientConnection connect_to_cluster(py::handle config_path, double timeout_seconds, py::handle snapshot_name,

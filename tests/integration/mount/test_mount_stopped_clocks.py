@@ -150,6 +150,18 @@ def restart_servers(cluster):
     cluster.wait_until_healthy()
 
 
+def test_open_sees_the_writes_that_follow_the_pause(pause_machine, start_cluster):
+    cluster = start_cluster(1, 2)
+    local, remote = (cluster.get_mount(index) / "file" for index in range(2))
+    with open(local, "wb", buffering=0) as file:
+        with pause_machine(cluster.get_mount_pid(0)):
+            assert remote.read_bytes() == b""  # Waits until the delegation has expired.
+        local.stat()  # Until it has exchanged a message, the mount counts as silent.
+        for length in range(1, 50):
+            file.write(b"x")
+            assert remote.read_bytes() == b"x" * length
+
+
 def run_caller(root, check, barrier):
     # The prefix spares user nobody the search of the cluster's directory.
     root = type(root)(f"/proc/self/fd/{os.open(root.parent, os.O_PATH)}") / root.name

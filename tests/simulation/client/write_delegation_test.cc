@@ -39,6 +39,15 @@ class WriteDelegationTest : public ClientFixture, public FileObserver {
     ASSERT_OK(run_task(file_->write(0, Buffer(content))));
     ASSERT_TRUE(file_->has_writes());
   }
+  void expire_during_stopped_clocks() {
+    SimulatedProcess& process = first_machine_.get_process();
+    cluster_.get_network().isolate(process);
+    process.pause(PauseMode::kStoppedClocks);
+    EXPECT_EQ(read_file(), "");
+    ASSERT_EQ(count_new_events("delegation.expired"), 1);
+    cluster_.heal_faults();
+    process.resume();
+  }
   std::string read_file(const std::string& path = "/file") {
     return describe_content(run_task(second_.read_file(path)));
   }
@@ -201,6 +210,35 @@ TEST_F(WriteDelegationTest, OpenSeesTheWritesThatFollowAnExpiry) {
   simulator_.run_for(5s);
   buffer_write("three");
   EXPECT_EQ(read_file(), "three");
+}
+
+TEST_F(WriteDelegationTest, OpenSeesTheFirstWriteOfAnIdleClientAfterStoppedClocks) {
+  create_file(kBuffering);
+  simulator_.run_for(200ms);
+  expire_during_stopped_clocks();
+  ASSERT_OK(run_task(file_->write(0, Buffer("one"))));
+  EXPECT_EQ(read_file(), "one");
+}
+
+TEST_F(WriteDelegationTest, WriteThatPrecedesAnyMessageAfterStoppedClocksIsSentAtOnce) {
+  create_file(kBuffering);
+  expire_during_stopped_clocks();
+  ASSERT_OK(run_task(file_->write(0, Buffer("one"))));
+  simulator_.run_for(100ms);
+  EXPECT_EQ(read_file(), "one");
+}
+
+TEST_F(WriteDelegationTest, OnlyTheFirstWriteOfAnOutageWaitsForAProbe) {
+  create_file(kBuffering);
+  cluster_.get_network().isolate(first_machine_.get_process());
+  simulator_.run_for(200ms);
+  const Instant start_time = simulator_.get_time();
+  for (int count = 0; count < 10; ++count) {
+    buffer_write("one");
+    simulator_.run_for(100ms);
+  }
+  EXPECT_LT(simulator_.get_time() - start_time, 1400ms);
+  cluster_.heal_faults();
 }
 
 TEST_F(WriteDelegationTest, ClientBeyondTheLimitCommitsEachWrite) {

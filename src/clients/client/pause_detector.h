@@ -1,0 +1,40 @@
+// Finds out early that the client's clocks have been stopped, so that it buffers no write under a delegation that has
+// expired meanwhile. Only a reply can show that. See journal/bugs/open-misses-write-after-stopped-clocks.md.
+#pragma once
+
+#include <functional>
+
+#include "routing/router.h"
+
+namespace hlfs {
+
+class PauseDetector {
+ public:
+  PauseDetector(Router& router, RpcEndpoint& rpc) : router_(router), rpc_(rpc), runtime_(router.get_runtime()) {}
+
+  // `on_pause` gets the time that the clocks have missed, before the reply that shows it returns.
+  void set_observer(std::function<void(Duration)> on_pause) { on_pause_ = std::move(on_pause); }
+  void record_reply(Instant request_time, const proto::ShardReply& reply);
+  // Returns at once after a recent reply, or during an outage. Otherwise waits briefly for a server.
+  Task<> check_for_pause();
+
+ private:
+  Task<> send_probe();
+
+  Router& router_;
+  RpcEndpoint& rpc_;
+  Runtime& runtime_;
+  std::function<void(Duration)> on_pause_;
+  // Of the latest reply.
+  Instant request_time_;
+  Timestamp wall_time_ = 0;
+  // Of the latest one that has proved its term.
+  ShardId shard_;
+  Instant reply_time_ = Instant::min();
+  uint64_t closed_connection_count_ = 0;
+  bool has_probe_failed_ = false;  // Since that reply.
+  Duration probe_duration_{};      // Of the latest one that was answered.
+  TaskScope probe_;
+};
+
+}  // namespace hlfs
