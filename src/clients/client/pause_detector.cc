@@ -26,6 +26,7 @@ void PauseDetector::record_reply(Instant request_time, const proto::ShardReply& 
   reply_time_ = now;
   closed_connection_count_ = rpc_.get_closed_connection_count();
   has_probe_failed_ = false;
+  if (request_time >= unchecked_time_) unchecked_time_.reset();
 }
 
 Task<> PauseDetector::check_for_pause() {
@@ -33,9 +34,17 @@ Task<> PauseDetector::check_for_pause() {
   // A home closes the connection of a holder that does not answer its recalls.
   const bool is_reply_recent =
       runtime_.get_time() < reply_time_ + lifetime && closed_connection_count_ == rpc_.get_closed_connection_count();
-  if (is_reply_recent) co_return;
+  if (is_reply_recent) {
+    unchecked_time_ = runtime_.get_time();
+    if (!timer_.is_running()) timer_.start(lifetime, [this] { start_probe_unless_checked(); });
+    co_return;
+  }
   if (probe_.empty()) probe_.spawn(send_probe());
   if (!has_probe_failed_) co_await probe_.wait_until_empty();
+}
+
+void PauseDetector::start_probe_unless_checked() {
+  if (unchecked_time_ && probe_.empty()) probe_.spawn(send_probe());
 }
 
 Task<> PauseDetector::send_probe() {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "routing/router.h"
 
@@ -15,10 +16,11 @@ class PauseDetector {
   // `on_pause` gets the time that the clocks have missed, before the reply that shows it returns.
   void set_observer(std::function<void(Duration)> on_pause) { on_pause_ = std::move(on_pause); }
   void record_reply(Instant request_time, const proto::ShardReply& reply);
-  // Returns at once after a recent reply, or during an outage. Otherwise waits briefly for a server.
+  // Waits briefly for a server, except during an outage. After a recent reply, that check follows in the background.
   Task<> check_for_pause();
 
  private:
+  void start_probe_unless_checked();
   Task<> send_probe();
 
   Router& router_;
@@ -32,8 +34,10 @@ class PauseDetector {
   ShardId shard_;
   Instant reply_time_ = Instant::min();
   uint64_t closed_connection_count_ = 0;
-  bool has_probe_failed_ = false;  // Since that reply.
-  Duration probe_duration_{};      // Of the latest one that was answered.
+  bool has_probe_failed_ = false;          // Since that reply.
+  Duration probe_duration_{};              // Of the latest one that was answered.
+  std::optional<Instant> unchecked_time_;  // Of the latest check that no request has followed.
+  Timer timer_{runtime_};
   TaskScope probe_;
 };
 

@@ -220,11 +220,11 @@ TEST_F(WriteDelegationTest, OpenSeesTheFirstWriteOfAnIdleClientAfterStoppedClock
   EXPECT_EQ(read_file(), "one");
 }
 
-TEST_F(WriteDelegationTest, WriteThatPrecedesAnyMessageAfterStoppedClocksIsSentAtOnce) {
+TEST_F(WriteDelegationTest, WriteThatPrecedesAnyMessageAfterStoppedClocksIsSentEarly) {
   create_file(kBuffering);
   expire_during_stopped_clocks();
   ASSERT_OK(run_task(file_->write(0, Buffer("one"))));
-  simulator_.run_for(100ms);
+  simulator_.run_for(400ms);  // Includes a retransmission, and precedes the first renewal.
   EXPECT_EQ(read_file(), "one");
 }
 
