@@ -22,6 +22,8 @@ Only the chosen options were built. The others were rejected by reasoning.
 At first a part recorded nothing while no part had seen different names, so that a redundant part would leave no file. A tester model showed that a rename after such a part went unnoticed.
 A redundant part cannot be told from the first one of a new sync, so every part now records.
 
+That tester also found three costs of the first version: it compared a busy reference again for each new link, read the holes of a sparse file after a `chmod`, and resolved symlinks on one thread. One deletion beside 3,000 symlinks onto a mount now takes about 2 to 3 s, against 0.4 s before the design.
+
 A wrong guess: renewing the copy's `ctime` directly after a comparison. Another source file with names on that copy would then have taken it for current. The renewal now follows the decision, and rival candidates are always compared.
 
 ## Rates

@@ -45,6 +45,13 @@ Result<Buffer> read_whole_file(TreeFile& file) {
   return content;
 }
 
+// Returns the offset of the next data, or `end` if only a hole precedes that.
+Result<uint64_t> find_data(TreeFile& file, uint64_t offset, uint64_t end) {
+  const Result<uint64_t> data_offset = file.seek(offset, SeekTarget::kData);
+  if (has_error(data_offset, ErrorCode::kPastEndOfFile)) return end;
+  return data_offset.map([&](uint64_t value) { return std::min(value, end); });
+}
+
 // Whether two regular files have the same mode, modification time and content.
 Result<bool> is_identical_copy(const OpenEntry& source, const OpenEntry& target, const TransferProgress& progress) {
   const auto get_metadata = [](const Attributes& file) {
@@ -389,7 +396,14 @@ bool FileCopier::defers_rename(const Job& job) const {
 }
 
 Result<bool> has_equal_content(const OpenEntry& source, const OpenEntry& target, const TransferProgress& progress) {
-  for (uint64_t offset = 0; offset < source.attributes.size(); offset += kTransferBlockBytes) {
+  const uint64_t size = source.attributes.size();
+  const bool is_sparse = size > kTransferBlockBytes && source.attributes.allocated_bytes() < size;
+  for (uint64_t offset = 0; offset < size; offset += kTransferBlockBytes) {
+    if (is_sparse) {
+      HLFS_TRY_ASSIGN(const uint64_t source_offset, find_data(*source.file, offset, size));
+      HLFS_TRY_ASSIGN(offset, find_data(*target.file, offset, source_offset));
+      offset -= offset % kTransferBlockBytes;
+    }
     if (progress.is_canceled) return make_error(ErrorCode::kCanceled);
     HLFS_TRY_ASSIGN(const Buffer source_data, source.file->read(offset, kTransferBlockBytes));
     HLFS_TRY_ASSIGN(const Buffer target_data, target.file->read(offset, kTransferBlockBytes));

@@ -67,7 +67,7 @@ struct OpenEntry : TreeEntry {
 
 struct TreeDirectory {
   std::string path;
-  FileIdentity identity;
+  FileIdentity identity;                             // A birth time of 0 matches any.
   std::shared_ptr<const FileDescriptor> descriptor;  // From OpenEntry. Allows one call of list_entries at a time.
   // For a target whose final mode is set later: a change that the mode denies gives the owner all permissions.
   bool may_add_owner_access = false;

@@ -163,7 +163,8 @@ Result<std::shared_ptr<const FileDescriptor>> open_directory(const TreeDirectory
   if (directory.descriptor) return directory.descriptor;
   FileDescriptor descriptor(open(directory.path.c_str(), flags | O_DIRECTORY | O_CLOEXEC));
   HLFS_TRY(check_call(descriptor.get_value(), "open"));
-  HLFS_TRY_ASSIGN(const TreeEntry entry, read_entry(descriptor.get_value(), "", AT_EMPTY_PATH));
+  HLFS_TRY_ASSIGN(TreeEntry entry, read_entry(descriptor.get_value(), "", AT_EMPTY_PATH));
+  if (std::get<2>(directory.identity) == 0) entry.birth_time = 0;
   if (entry.get_identity() != directory.identity)
     return make_error(ErrorCode::kBusy, "the directory was replaced during the copy");
   return std::make_shared<const FileDescriptor>(std::move(descriptor));

@@ -44,7 +44,7 @@ void FileSynchronizer::add_common_files(const SyncVisitPointer& parent, std::vec
 Status FileSynchronizer::copy_new_file(const SyncName& name) {
   HLFS_TRY_ASSIGN(const OpenEntry source, open_source_file(name));
   HLFS_TRY(read_expected_metadata(run_, name.make_paths().source, source));  // Reports an ACL.
-  if (source.attributes.link_count() <= 1) return copy_file(name, source, std::nullopt);
+  if (source.attributes.link_count() <= 1) return copy_file(name, source, std::nullopt, false);
   add_name(name, source, nullptr, false);
   return {};
 }
@@ -158,6 +158,11 @@ void FileSynchronizer::add_name(const SyncName& name, const TreeEntry& source, c
 void FileSynchronizer::finish_link_groups() {
   std::vector<LinkGroup> groups = groups_.take_groups();
   if (run_.options.part_count > 1 && !run_.is_stopped()) resolve_contests_with_other_parts(run_, groups);
+  for (const LinkGroup& group : groups) {
+    for (const LinkCandidate& candidate : group.candidates) {
+      if (candidate.state == State::kUnknown) target_name_counts_.try_emplace(std::get<1>(candidate.identity.value()));
+    }
+  }
   std::vector<size_t> indexes(groups.size());
   std::iota(indexes.begin(), indexes.end(), 0);
   while (!indexes.empty()) {
@@ -175,7 +180,7 @@ void FileSynchronizer::select_candidate(LinkGroup& group) {
   for (LinkCandidate& candidate : group.candidates) {
     if (run_.is_stopped()) return;
     if (candidate.state == State::kUnknown) {
-      const Result<bool> is_usable = examine_candidate(group.source_identity, candidate);
+      const Result<bool> is_usable = examine_candidate(group, candidate);
       if (!is_usable) {
         run_.record_status(candidate.names.front().make_paths(), Failure(is_usable.error()));
         group.candidates.clear();
@@ -187,24 +192,23 @@ void FileSynchronizer::select_candidate(LinkGroup& group) {
   }
 }
 
-Result<bool> FileSynchronizer::examine_candidate(const FileIdentity& source_identity, LinkCandidate& candidate) {
+Result<bool> FileSynchronizer::examine_candidate(const LinkGroup& group, LinkCandidate& candidate) {
   const SyncName& name = candidate.names.front();
   const CopyPaths paths = name.make_paths();
   HLFS_TRY_ASSIGN(const OpenEntry source, open_source_file(name));
   const Result<TreeEntry> target = get_child_entry(run_.target, name.parent->target, name.name);
   if (is_missing(target)) return false;
   HLFS_TRY(target);
-  if (source.get_identity() != source_identity || target->get_identity() != candidate.identity ||
+  if (source.get_identity() != group.source_identity || target->get_identity() != candidate.identity ||
       !seems_unchanged(source.attributes, target->attributes)) {
     return false;
   }
   HLFS_TRY_ASSIGN(FileMetadata metadata, read_copied_metadata(run_.source, paths.source, source));
   HLFS_TRY_ASSIGN(Xattrs xattrs, read_archived_xattrs(run_.target, paths.target, *target));
   if (select_metadata_changes(metadata, target->attributes, std::move(xattrs))) {
-    // An update would also change the names of another source file, or names outside the target.
-    if (!source.file || candidate.is_contested || target->attributes.link_count() > candidate.names.size())
-      return false;
-    candidate.update = std::make_unique<FileMetadata>(std::move(metadata));
+    HLFS_TRY_ASSIGN(const bool is_kept,
+                    select_update(group, candidate, source, target->attributes, std::move(metadata)));
+    if (!is_kept) return false;
   }
   if (!source.file) return true;
   const bool is_suspect = std::ranges::any_of(
@@ -221,6 +225,50 @@ Result<bool> FileSynchronizer::examine_candidate(const FileIdentity& source_iden
   return has_equal_content(source, *opened, run_.progress);
 }
 
+// Returns false if the source needs a copy instead, because an update would change the names of another file.
+Result<bool> FileSynchronizer::select_update(const LinkGroup& group, LinkCandidate& candidate, const OpenEntry& source,
+                                             const Attributes& target, FileMetadata metadata) {
+  if (!source.file || candidate.is_contested) return false;
+  if (target.link_count() > candidate.names.size()) {
+    if (source.attributes.link_count() <= group.name_count || (is_revert() && !candidate.is_source_inode)) return false;
+    HLFS_TRY_ASSIGN(const bool has_outside_names, has_names_outside_target(candidate));
+    if (!has_outside_names) return false;
+    // Both files have names outside their trees, like a reference whose runs are synced one by one. A copy could lose
+    // those links. They could also be another file's, which must not become more accessible.
+    candidate.needs_comparison = true;
+    candidate.has_other_metadata = is_revert() || (metadata.mode & ~target.mode()) != 0 ||
+                                   metadata.user_id.value_or(target.user_id()) != target.user_id() ||
+                                   metadata.group_id.value_or(target.group_id()) != target.group_id();
+  }
+  if (!candidate.has_other_metadata) candidate.update = std::make_unique<FileMetadata>(std::move(metadata));
+  return true;
+}
+
+Result<bool> FileSynchronizer::has_names_outside_target(const LinkCandidate& candidate) {
+  const auto count = target_name_counts_.find(std::get<1>(candidate.identity.value()));
+  if (count == target_name_counts_.end()) return true;  // It has got a link since the walk.
+  std::call_once(count_flag_, [this] { count_target_names(); });
+  const SyncName& name = candidate.names.front();  // Another part may have removed a name during the count.
+  HLFS_TRY_ASSIGN(const TreeEntry target, get_child_entry(run_.target, name.parent->target, name.name));
+  return target.attributes.link_count() > count->second;
+}
+
+// Unlike the walk, this includes the extra entries.
+void FileSynchronizer::count_target_names() {
+  const auto visit_directory = [this](const TreeDirectory& /*directory*/, const TreeEntry& /*entry*/,
+                                      const std::vector<DirectoryEntry>& children) {
+    for (const DirectoryEntry& child : children) {
+      if (const auto count = target_name_counts_.find(child.file_id); count != target_name_counts_.end())
+        ++count->second;
+    }
+  };
+  const auto on_error = [this](const std::string& path, const Error& error) {
+    if (!is_permanent(error.code)) run_.record_status({run_.root_paths.source, path}, Failure(error));
+  };
+  JobPool pool(run_.options.thread_count);  // The jobs of the run's pool wait for this count.
+  walk_directories(run_.target, run_.root_paths.target, {visit_directory, on_error}, pool, run_.progress.is_canceled);
+}
+
 void FileSynchronizer::apply_group(LinkGroup group) {
   if (run_.is_stopped()) return;
   const LinkCandidate* kept = group.find_candidate();
@@ -229,6 +277,7 @@ void FileSynchronizer::apply_group(LinkGroup group) {
     if (&candidate == kept) continue;
     for (SyncName& name : candidate.names) copies.emplace_back(std::move(name), candidate.identity);
   }
+  std::optional<FileIdentity> linked_source = group.source_identity;
   if (kept != nullptr) {
     keep_candidate(*kept);
     if (!copies.empty()) {
@@ -237,18 +286,26 @@ void FileSynchronizer::apply_group(LinkGroup group) {
     }
   } else if (!copies.empty()) {  // The other names would occupy all threads while they wait for this copy.
     const auto& [name, replaced] = copies.back();
-    run_.record_status(name.make_paths(), copy_name(name, replaced));
+    const Status status = copy_name(name, replaced, std::nullopt);
+    run_.record_status(name.make_paths(), status);
+    if (!status) linked_source.reset();
     copies.pop_back();
   }
   for (auto& [name, replaced] : copies) {
-    run_.add_job(std::move(name), [this, replaced](const SyncName& job_name) { return copy_name(job_name, replaced); });
+    run_.add_job(std::move(name), [this, replaced, linked_source](const SyncName& job_name) {
+      return copy_name(job_name, replaced, linked_source);
+    });
   }
 }
 
 void FileSynchronizer::keep_candidate(const LinkCandidate& candidate) {
   const SyncName& first = candidate.names.front();
   Status status;
-  if (candidate.update && !run_.options.is_dry_run) {
+  if (candidate.has_other_metadata) {
+    status = make_error(ErrorCode::kBusy,
+                        "the target keeps other metadata than the source, because it has hard links outside the "
+                        "target; change it yourself, sync a tree with all its names, or remove it to get a copy");
+  } else if (candidate.update && !run_.options.is_dry_run) {
     status = run_.target.set_file_metadata(first.make_target_path(), candidate.identity.value(), *candidate.update);
   } else if (candidate.compared_change_time && !run_.options.is_dry_run) {
     status = record_comparison(candidate);
@@ -287,22 +344,24 @@ void FileSynchronizer::wait_for_distinct_times(const TreeEntry& source) {
   std::this_thread::sleep_for(granularity - std::clamp(age, Duration(), granularity));
 }
 
-Status FileSynchronizer::copy_name(const SyncName& name, const std::optional<FileIdentity>& replaced) {
+Status FileSynchronizer::copy_name(const SyncName& name, const std::optional<FileIdentity>& replaced,
+                                   const std::optional<FileIdentity>& linked_source) {
   HLFS_TRY_ASSIGN(const OpenEntry source, open_source_file(name));
-  return copy_file(name, source, replaced);
+  return copy_file(name, source, replaced,
+                   source.get_identity() == linked_source && source.attributes.link_count() > 1);
 }
 
 Status FileSynchronizer::copy_file(const SyncName& name, const OpenEntry& source,
-                                   const std::optional<FileIdentity>& replaced) {
+                                   const std::optional<FileIdentity>& replaced, bool is_link) {
   const CopyPaths paths = name.make_paths();
   if (!run_.options.is_dry_run) {
     name.parent->is_modified = true;
-    if (source.file) wait_for_distinct_times(source);
+    if (source.file && !is_link) wait_for_distinct_times(source);
     TargetContext context{.directory = &name.parent->target, .expects_new_file = !replaced};
     context.replacement =
         replaced ? Replacement{Replacement::Kind::kExaminedFile, *replaced} : Replacement{Replacement::Kind::kNoFile};
     HLFS_TRY(run_.files.copy_entry(source, paths, context));
-    HLFS_TRY(check_copied_source(name, source));
+    if (!is_link) HLFS_TRY(check_copied_source(name, source));
   }
   run_.record_action(SyncAction::kCopy, paths.target);
   return {};

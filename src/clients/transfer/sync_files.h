@@ -28,20 +28,30 @@ class FileSynchronizer {
 
   void add_name(const SyncName& name, const TreeEntry& source, const TreeEntry* target, bool is_current);
   void select_candidate(LinkGroup& group);
-  Result<bool> examine_candidate(const FileIdentity& source_identity, LinkCandidate& candidate);
+  Result<bool> examine_candidate(const LinkGroup& group, LinkCandidate& candidate);
+  Result<bool> select_update(const LinkGroup& group, LinkCandidate& candidate, const OpenEntry& source,
+                             const Attributes& target, FileMetadata metadata);
+  Result<bool> has_names_outside_target(const LinkCandidate& candidate);
+  void count_target_names();
   void apply_group(LinkGroup group);
   void keep_candidate(const LinkCandidate& candidate);
   Status record_comparison(const LinkCandidate& candidate);
 
   Result<OpenEntry> open_source_file(const SyncName& name);
   void wait_for_distinct_times(const TreeEntry& source);
-  Status copy_name(const SyncName& name, const std::optional<FileIdentity>& replaced);
-  Status copy_file(const SyncName& name, const OpenEntry& source, const std::optional<FileIdentity>& replaced);
+  // `linked_source` is a source file that has a copy.
+  Status copy_name(const SyncName& name, const std::optional<FileIdentity>& replaced,
+                   const std::optional<FileIdentity>& linked_source);
+  Status copy_file(const SyncName& name, const OpenEntry& source, const std::optional<FileIdentity>& replaced,
+                   bool is_link);
   Status check_copied_source(const SyncName& name, const TreeEntry& source);
 
   SyncRun& run_;
   SyncRemover& remover_;
   LinkGroupTable groups_;
+  // The names within the target, by the listed ids of the candidates that finish_link_groups examines.
+  std::map<uint64_t, std::atomic<uint64_t>> target_name_counts_;
+  std::once_flag count_flag_;
 };
 
 // Returns the metadata of the copy of the source's `path`, and reports an extended attribute that it will lack.

@@ -70,7 +70,7 @@ std::vector<LinkGroup> LinkGroupTable::take_groups() {
 }
 
 LinkGroup LinkGroupTable::make_group(const FileIdentity& source_identity, PendingGroup pending) {
-  LinkGroup group{source_identity};
+  LinkGroup group{source_identity, pending.name_count};
   group.candidates.reserve(pending.candidates.size());
   for (auto& [identity, candidate] : pending.candidates) group.candidates.push_back(std::move(candidate));
   std::ranges::sort(group.candidates, std::greater(), get_priority);

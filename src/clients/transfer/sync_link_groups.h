@@ -20,6 +20,7 @@ struct LinkCandidate {
 
   // Set with kUsable.
   std::unique_ptr<FileMetadata> update;
+  bool has_other_metadata = false;                // It needs an update that its names outside the target do not allow.
   std::optional<Timestamp> compared_change_time;  // Of the source, if a change time has caused a content comparison.
 
   void require_comparison();
@@ -27,6 +28,7 @@ struct LinkCandidate {
 
 struct LinkGroup {
   FileIdentity source_identity;
+  uint64_t name_count = 0;
   std::vector<LinkCandidate> candidates;  // The one whose replacement would separate most names is first.
 
   // Returns the first one that is not rejected, or null.

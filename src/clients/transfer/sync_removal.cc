@@ -89,26 +89,23 @@ Status SyncRemover::remove_subtree(SyncVisit& visit, const TreeDirectory& parent
 }
 
 Status SyncRemover::remove_children(SyncVisit& visit, const std::string& path, const TreeEntry& entry) {
-  const TreeDirectory directory{path, entry.get_identity(), nullptr, true};
+  TreeDirectory directory = make_target_handle(path, {entry});
+  directory.may_add_owner_access = true;
   const uint32_t mode = entry.attributes.mode();
   if ((mode & S_IRWXU) != S_IRWXU && geteuid() != 0 && run_.target.is_local() && !run_.options.is_dry_run) {
     HLFS_TRY(run_.target.set_directory_metadata(directory, {.mode = mode | S_IRWXU}));
   }
   HLFS_TRY_ASSIGN(const std::vector<DirectoryEntry> children, run_.target.list_entries(directory));
-  // On overlayfs, the first removal changes the directory's identity, unless a descriptor pins it.
-  HLFS_TRY_ASSIGN(const OpenEntry opened, run_.target.open_entry(path, FinalSymlink::kNoFollow));
-  if (opened.get_identity() != directory.identity) return make_replaced_target_error();
-  const TreeDirectory handle{path, directory.identity, opened.directory_descriptor, true};
   for (size_t begin = 0; begin < children.size(); begin += kLookupBatchSize) {
     std::vector<std::string> names;
     for (size_t index = begin; index < std::min(children.size(), begin + kLookupBatchSize); ++index) {
       names.push_back(children[index].name);
     }
-    const auto entries = run_.target.get_child_entries(handle, names);
+    const auto entries = run_.target.get_child_entries(directory, names);
     for (size_t index = 0; index < names.size(); ++index) {
       if (is_missing(entries[index])) continue;
       HLFS_TRY(entries[index]);
-      HLFS_TRY(remove_subtree(visit, handle, run_.target.get_inode_number(entry), names[index], *entries[index]));
+      HLFS_TRY(remove_subtree(visit, directory, run_.target.get_inode_number(entry), names[index], *entries[index]));
     }
   }
   return {};

@@ -397,7 +397,7 @@ class TreeCopier {
     if (!entry) return Failure(entry.error());
     HLFS_TRY(files_.check_replaced_symlink(source, entry->attributes));
     if (!is_directory(entry->attributes)) return make_error(ErrorCode::kNotDirectory);
-    return TargetDirectory{make_directory_handle(target.path, *entry), *entry, is_created};
+    return TargetDirectory{make_target_handle(target.path, *entry), *entry, is_created};
   }
 
   FileTree& source_;

@@ -235,7 +235,7 @@ class TreeSynchronizer {
   // Before `target` receives files, takes away each permission that the source lacks. Returns whether it differed from
   // `metadata`, which is reduced to the necessary changes.
   Result<bool> prepare_target(SyncVisit& visit, const OpenEntry& target, FileMetadata& metadata) {
-    visit.target = make_directory_handle(visit.target.path, target);
+    visit.target = make_target_handle(visit.target.path, target);
     visit.target.may_add_owner_access = true;
     visit.is_on_other_mount = run_.is_on_other_mount(target);
     visit.target_inode_number = target_.get_inode_number(target);

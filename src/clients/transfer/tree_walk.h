@@ -12,6 +12,11 @@ inline TreeDirectory make_directory_handle(std::string path, const OpenEntry& en
   return {std::move(path), entry.get_identity(), entry.directory_descriptor};
 }
 
+// Omits the birth time, which the first change of a directory changes on overlayfs.
+inline TreeDirectory make_target_handle(std::string path, const OpenEntry& entry) {
+  return {std::move(path), {entry.device_id, entry.attributes.file_id(), 0}, entry.directory_descriptor};
+}
+
 inline std::string join_path(const std::string& directory, const std::string& name) {
   return directory + (directory.ends_with('/') ? "" : "/") + name;
 }

@@ -94,11 +94,32 @@ def test_sync_updates_a_linked_file_in_place_only_if_it_has_no_other_name(sync):
     assert sync.count_actions()[:2] == (0, 2)
     outside = sync.target.with_name("outside")
     os.link(sync.target / "references/genome", outside)
-    os.link(sync.source / "references/genome", sync.source.with_name("outside"))
     (sync.source / "references/genome").chmod(0o666)
     sync.run()
     assert outside.stat().st_mode & 0o777 == 0o640
     sync.check_trees()
+
+
+@pytest.mark.parametrize("mode, expected", [(0o444, (0, 0o444)), (0o666, (1, 0o644))])
+def test_sync_keeps_a_link_that_leaves_both_trees(sync, mode, expected):  # noqa: F811
+    sync.run()
+    outside = sync.target.with_name("outside")
+    for root in (sync.source, sync.target):
+        os.link(root / "references/genome", root.with_name("outside"))
+    (sync.source / "references/genome").chmod(mode)
+    assert (sync.run(check=False).returncode, outside.stat().st_mode & 0o777) == expected
+    assert all((sync.target / name / "genome").samefile(outside) for name in ("references", "runs/1"))
+
+
+def test_sync_compares_only_the_data_of_a_sparse_file(sync):  # noqa: F811
+    os.truncate(sync.source / "sparse", 1 << 40)
+    sync.run()
+    assert sync.count_actions("--verify")[0] == 0
+    status = (sync.target / "sparse").stat()
+    with open(sync.target / "sparse", "r+b") as file:
+        os.pwrite(file.fileno(), b"damage", 1 << 39)
+    os.utime(sync.target / "sparse", ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert sync.count_actions("--verify")[0] == 1
 
 
 @pytest.mark.parametrize("suffix", ["/checksum", ""])

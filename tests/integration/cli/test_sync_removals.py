@@ -122,6 +122,20 @@ def test_export_refuses_a_directory_that_both_trees_share(mounted_cluster, direc
     assert (export.source / "first/file").read_text() == "first"
 
 
+def test_export_with_few_descriptors_deletes_on_an_overlay(mounted_cluster, directories, tmp_path, mount_directory):
+    export = Sync(mounted_cluster, tmp_path / "merged", directories[0], is_import=False)
+    for name in ("lower/tree/runs", "lower/tree/extra/nested", "upper", "work"):
+        (tmp_path / name).mkdir(parents=True)
+    for name in ("runs/old", "extra/first", "extra/nested/second"):
+        (tmp_path / "lower/tree" / name).touch()
+    (export.source / "runs").mkdir(parents=True)
+    (export.source / "runs/new").touch()
+    options = f"lowerdir={tmp_path}/lower,upperdir={tmp_path}/upper,workdir={tmp_path}/work"
+    mount_directory("-t", "overlay", "-o", options, "overlay", tmp_path / "merged")
+    subprocess.run(["prlimit", "--nofile=512", *export.get_command("--delete")], check=True)
+    export.check_trees()
+
+
 def test_sync_deletes_the_old_name_of_a_tree_after_its_copy(sync):  # noqa: F811
     sync.run()
     (sync.source / "runs").rename(sync.source / "renamed")
