@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from known_issues import expect_failure
 from local_cluster import HLFS_BINARY, pause_processes
 
 BUILD_DIRECTORY = pathlib.Path(HLFS_BINARY).parents[1]
@@ -38,6 +39,14 @@ def run_python(run_program):
 @pytest.mark.parametrize("scenario", ["exit", "global", "no_buffer", "concurrent_close"])
 def test_program_stores_its_buffered_write(run_program, scenario):
     assert len(run_program(BUILD_DIRECTORY / "bin/library_process", scenario)) == 100_000
+
+
+@pytest.mark.native_only
+def test_forked_child_destroys_the_client_of_its_parent(shared_cluster):
+    result = subprocess.run([BUILD_DIRECTORY / "bin/library_process", "fork", "/unused"],
+                            env=get_environment(shared_cluster), timeout=60)
+    with expect_failure("forked-child-hangs-in-exit"):
+        assert result.returncode == 0
 
 
 def test_invalid_option_is_refused(run_program, capfd):

@@ -1,4 +1,7 @@
 // An application for test_library_process.py. Usage: library_process SCENARIO PATH
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include <cstdio>
 #include <cstdlib>
 #include <thread>
@@ -19,6 +22,14 @@ hlfs::Status run_scenario(const std::string& scenario, const std::string& path) 
     std::puts("connected");
     std::fflush(stdout);
     std::getchar();
+  }
+  if (scenario == "fork") {
+    if (fork() == 0) {
+      alarm(3);  // Ends a child that hangs in the destructor of `client`.
+      return {};
+    }
+    int wait_status = 0;
+    std::_Exit(wait(&wait_status) > 0 && wait_status == 0 ? 0 : 1);
   }
   HLFS_TRY_ASSIGN(hlfs::BlockingFile file, client.open_file(path, {.may_create = true}));
   HLFS_TRY(file.write(0, std::string(100'000, 'x')));

@@ -1,0 +1,13 @@
+# A new schedule takes no snapshot at once
+
+Status: open
+
+**Found by** a tester model.
+
+**Symptom.** A schedule of `--every 1h` is ended, and its snapshot deleted. `--every 7d` then succeeds, but takes none for up to 7 days.
+
+**Cause.** `is_snapshot_due` compares the clock with `last_scheduled_time`, which `SnapshotCoordinator::apply_change` keeps across changes of the schedule.
+
+**Proposed fix.** Clear `last_scheduled_time` when a request changes the schedule.
+
+**Test.** `test_snapshot_schedule_changes.py::test_second_schedule_takes_a_snapshot_at_once`.

@@ -1,0 +1,47 @@
+"""Two mounts use one program or one reference."""
+import contextlib
+import os
+import shutil
+import subprocess
+import time
+
+import pytest
+
+from background_calls import repeat_in_background
+from known_issues import expect_failure
+from local_cluster import pause_processes, wait_until
+
+pytestmark = pytest.mark.native_only
+
+
+def test_program_survives_an_overwrite_on_another_mount(directories):
+    shutil.copy("/bin/bash", directories[0] / "tool")
+    with subprocess.Popen([directories[1] / "tool", "-c", "echo ready; read line; printf '%s' $((6 * 7))"],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        process.stdout.readline()
+        subprocess.run(["cp", "/bin/dash", directories[0] / "tool"])  # It may fail with ETXTBSY.
+        (directories[1] / "tool").read_bytes()  # The second mount has then seen the new content.
+        output = process.communicate("\n")[0]
+    with expect_failure("overwrite-kills-program-on-other-mount"):
+        assert (process.returncode, output) == (0, "42")
+
+
+def test_slow_mount_delays_no_link_of_a_shared_reference(mounted_cluster, directories):
+    def link_reference(mount_index):
+        directory = directories[mount_index]
+        with contextlib.suppress(OSError):
+            os.link(directory / "reference", directory / f"run{mount_index}/input")
+            os.unlink(directory / f"run{mount_index}/input")
+            link_counts[mount_index] += 1
+
+    link_counts = [0, 0]
+    (directories[0] / "reference").write_text("ACGT")
+    for index in range(2):
+        (directories[0] / f"run{index}").mkdir()
+    with repeat_in_background(lambda _: link_reference(0)), repeat_in_background(lambda _: link_reference(1)), \
+            expect_failure("slow-client-delays-shared-reference", is_intermittent=True):
+        for _ in range(100):
+            time.sleep(0.05)
+            with pause_processes(mounted_cluster.get_mount_pid(0)):
+                expected_count = link_counts[1] + 2
+                wait_until(lambda: link_counts[1] >= expected_count, 0.5, "two links beside the paused mount", 0.005)
