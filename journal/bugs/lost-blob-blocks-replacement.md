@@ -1,15 +1,14 @@
 # One lost blob blocks the replacement of a dead server
 
-Status: open
+Status: fixed
 
-**Found by** a tester model.
+A tester model damaged one blob on both remaining holders. The new holder stopped at 7,947 of 12,001 blobs, and `rebalance wait` never finished.
 
-**Symptom.** A dead blob holder is removed while one blob is damaged on both other holders. The new holder stops at 7,947 of 12,001 blobs, and `rebalance wait`
-does not finish. `REPLICA_BLOCKED` names a blob id, but no path or remedy.
+**Cause.** A blob counted as lost only if every peer had answered. That included the dead member, which stayed until its successor had all blobs.
 
-**Cause.** `ReplicaBlobs::fetch_blob` skips a blob only if all peers have answered, the dead member included. `should_keep_member` keeps that member until its
-successor has all blobs. `SnapshotDownload::prefetch_blobs` never passes the failing chunk.
+**Fix.** A member that the map records as failed need not answer if another one has a corrupt copy. Without such a copy, the blob is probably only on the servers that are
+down, so the new holder defers it, copies the others, and the move stays open. A failed server that returns sends the lost blob.
 
-**Proposed fix.** Do not await members that the map marks as failed. Defer an unavailable blob, and continue with the others.
+**Test.** `BlobCopiesTest.LostBlobDoesNotBlockTheReplacementOfADeadServer`.
 
-**Test.** `test_replacement_beside_lost_blob.py::test_lost_blob_does_not_block_the_removal_of_a_dead_server`.
+**Cost.** None measured.

@@ -168,7 +168,7 @@ void SimulatedCluster::heal_faults() {
       server.get_drives().get_blob_drive(drive).get_options() = options_.blob_drives[drive];
     }
     if (server.get_process().is_paused()) server.get_process().resume();
-    if (std::ranges::count(destroyed_indexes_, index) == 0) server.start();
+    if (!is_destroyed(index)) server.start();
   }
   for (SimulatedClient& client : clients_) {
     if (client.get_process().is_paused()) client.get_process().resume();
