@@ -78,3 +78,16 @@ The first two rows are within the noise. Tail latency was not measured.
 | Create, write 4 KiB, close, rename; then `stat` and read on another mount | 4.80, 6.48, 6.07 | 5.28, 6.25, 6.12 |
 | The same with `O_RDWR` | 5.22, 6.01, 6.47 | 4.80, 5.98, 5.82 |
 | Open an existing file, append, close | 1.26, 1.34, 1.45 | 1.60, 2.06, 1.58 |
+
+The recalls of a `stat` and of a truncation came later, together with the [probe before a write](bugs/open-misses-write-after-stopped-clocks.md) and the [fence](write-fence.md).
+Median / p99 in milliseconds of 400 sequential calls (50 in the last row), in three alternating runs: three servers in memory, two mounts, three processors, at a load average of about 130.
+The first two rows are within the noise.
+
+| Call | 0.3.0 | With these changes |
+|---|---|---|
+| `mkdir`, link, read, write 4 KiB, rename, then `stat` and read on another mount, unlink | 13.6 / 49, 14.1 / 23, 14.5 / 34 | 12.9 / 29, 13.7 / 26, 12.9 / 36 |
+| `stat` of a file without a writer | 0.32 / 1.1, 0.34 / 1.0, 0.31 / 1.8 | 0.28 / 0.9, 0.31 / 1.5, 0.28 / 0.9 |
+| `stat` of a file that another mount has open for writing | 0.32 / 0.9, 0.32 / 1.0, 0.32 / 1.0 | 0.71 / 1.5, 0.74 / 1.3, 0.62 / 1.1 |
+| The same with a buffered write | 0.33 / 0.9, 0.33 / 0.9, 0.33 / 0.7 | 1.36 / 4.5, 1.66 / 7.6, 1.50 / 8.8 |
+| `truncate` of a file that another mount has open with `O_RDWR` | 1.42 / 8.0, 1.37 / 2.8, 1.15 / 7.7 | 3.02 / 9.7, 2.58 / 9.3, 2.63 / 9.1 |
+| `write` on a mount that was idle for 70 ms | 0.19 / 0.8, 0.18 / 1.2, 0.19 / 1.5 | 0.85 / 2.2, 0.83 / 1.3, 0.82 / 1.3 |
