@@ -21,14 +21,16 @@ A file that only one mount writes has no list. A truncation covers everything be
 
 | Write | Its time |
 |---|---|
-| `write` | That of the first call in the merged request |
+| `write` | That of the first call in the merged request, before its waits for a delegation or buffer space |
 | A store through a mapping | The last renewal or known change before the lapse, until the mount has collected the stores. The kernel does not tell when a store happened |
 | A late write behind another late one | That of the first. A resumed job would otherwise damage the file with the very `write` that returns `EIO` |
 
-The list has 64 ranges. Beyond that, the neighbors with the oldest changes merge. A merged range fences only its allocated bytes, and only if a delegation
-has expired since the write. Otherwise an outage of the cluster would fail the writers of interleaved records, who are all late.
+The list has 64 ranges. Beyond that, the neighbors merge whose times differ least in relation to their age. A mapped write with over 16 runs of bytes is one
+such range. If a merged range has gaps, or changes from before the write, it fences only its allocated bytes, and only if the sender's delegation has expired since the write. Otherwise an outage of the cluster would fail the writers of interleaved records, who are all late.
 
-A refusal covers the whole request, of up to 4 MiB. The other requests of the file are still stored.
+After the expiry of the sender's delegation, a refusal covers the whole request, of up to 4 MiB. The other requests of the file are still stored. The sender's own
+renewal or write records an expiry that nobody else has noticed. Without an expiry nobody has opened the file without the write, so the home stores the bytes that no
+later change has replaced, which is the result of a local file system. It refuses only if the order of the two is uncertain.
 
 | Option | Why not |
 |---|---|
@@ -37,9 +39,10 @@ A refusal covers the whole request, of up to 4 MiB. The other requests of the fi
 | Record the changes only after a recall has removed the delegation | Misses a writer whose descriptor was open before, such as the next holder of a lock on another file |
 | Refuse every overlap with a later change | Racing writers on healthy mounts would get `EIO` |
 | A time in each extent | Compaction merges extents, and a hole has none |
-| Store the bytes that do not overlap | The writer needs the error anyway, because the other client has read the file without them |
 
-None of these was built.
+None of these was built. The first version joined all consecutive writes of a client, and recorded a mapped write from its first to its last byte, both as exact.
+A tester model then lost writes after an outage of 12 s: beside an appending mount, and in a matrix whose columns two mounts store.
+It also showed that one mount's expiry made the writes of all holders late.
 
 ## Requests
 
@@ -48,8 +51,11 @@ A home asks the sender of a change that another client's access has overtaken wh
 
 ## Unlocks
 
-The client sends an unlock, or a conversion to a shared lock, after all writes that it has buffered in any file. The former rule waited for the writes of one
-process. But processes share `flock` and OFD locks, and neither a `RELEASE` nor the end of a mount names one. An exit does not wait for its unlock.
+The client, and no longer each request handler, sends an unlock or a conversion to a shared lock after the buffered writes of other files. By default those are all
+of the mount's: processes share an `flock`, and neither a `RELEASE` nor the end of a mount names a process. An exit does not wait for its unlock.
+
+The unlock of a record lock by a process waits only for that process's writes, and those of unknown writers. We first deleted this exception. A tester model then measured
+500 ms instead of 10 ms for a SQLite query beside `dd`, and one write to an unavailable shard blocked every unlock of the mount.
 
 ## Retention
 
@@ -75,7 +81,7 @@ The first two rows and the fourth are within the noise.
 
 ## Limits
 
-- With over 64 changed ranges, a write that arrives before any delegation has expired is not fenced by the older of them.
+- With over 64 changed ranges, a write that arrives before its delegation has expired is not fenced by the merged ones.
   After an expiry, those can refuse an overwrite of bytes between them.
 - An append whose reply is missing for over 20 minutes is reported as lost if the home has dropped its record meanwhile. It may have been stored.
 - Library clients have no delegations, so their writes are neither fenced nor retained.

@@ -8,6 +8,7 @@ Status: fixed
 - **Cause.** The client dropped a write at its timeout. The close in the job's exit consumed the error, whose result the kernel discards. A background mount
   sent its standard error to `/dev/null`.
 - **Fix.** A mount [retains](../write-fence.md#retention) the write. A write that is refused, also for lack of space, is logged with its path, fails the next
-  `fsync` of the file unless a program has received the error, and makes the mount exit with 1. A background mount copies its standard error to syslog.
-- **Test.** `WriteFenceTest.WritesOutlastTheirTimeoutWhileCallsFail`, `ErrorOutlastsTheHandlesOfItsFile`; `test_faults_fenced_writes.py`.
+  `fsync` of the file unless a `close` has returned the error (that of a shell's `dup2` is discarded too), and makes the mount exit with 1. A background mount copies its standard error to syslog.
+- **Test.** `WriteFenceTest.WritesOutlastTheirTimeoutWhileCallsFail`, `ErrorOutlastsTheHandlesOfItsFile`; `test_faults_fenced_writes.py`;
+  `test_faults_write_errors.py::test_sync_reports_the_error_that_a_redirection_has_discarded`.
 - **Cost.** The writes to an unavailable shard occupy the write buffer until it returns.

@@ -42,14 +42,20 @@ void FileState::record_contact(const proto::ShardReply& reply) {
     return;
   }
   delegation_.lapsed_contact_time = previous_time;
-  observe_attributes(reply.attributes());
   table_.recall_tasks_.spawn(end_lapse(shared_from_this()));
 }
 
 Task<> FileState::end_lapse(std::shared_ptr<FileState> /*self*/) {
-  if (table_.observer_ != nullptr) co_await table_.observer_->drop_outdated_pages(file_id_);
+  const ScopeGuard on_end([this] {
+    delegation_.lapsed_contact_time.reset();
+    delegation_.lapse_ended.notify_all();
+  });
   co_await table_.collect_stores(file_id_);
-  delegation_.lapsed_contact_time.reset();
+}
+
+// The stores that follow do not count as late.
+Task<> FileState::wait_for_end_of_lapse() {
+  if (delegation_.lapsed_contact_time) co_await delegation_.lapse_ended.wait();
 }
 
 bool FileState::holds_delegation() const {
@@ -189,6 +195,7 @@ Task<Status> FileState::confirm_delegation() {
   HLFS_CO_TRY_ASSIGN(const proto::ShardReply reply,
                      co_await call_with_delegation(call, session_.get_router().call_home(file_id_, call)));
   observe_attributes(reply.attributes());
+  co_await wait_for_end_of_lapse();
   co_return Status();
 }
 

@@ -26,6 +26,11 @@ FileLock decode_lock(const proto::FileLock& lock) {
   return {lock.mode(), lock.owner(), lock.is_flock(), lock.first_offset(), lock.last_offset(), lock.process_id()};
 }
 
+// Processes share an flock, so any of them may rely on it. So they do with a lock that the close of a handle releases.
+std::optional<uint32_t> find_process(const FileLock& lock) {
+  return lock.is_flock ? std::nullopt : std::optional(lock.process_id);
+}
+
 bool covers_whole_file(const FileLock& lock) {
   return lock.first_offset == 0 && lock.last_offset == FileLock().last_offset;
 }
@@ -55,7 +60,7 @@ Task<Status> FileState::acquire_lock(const FileLock& lock, uint64_t handle_id, b
     const uint64_t unlock_count = locks_.get_unlock_count();
     // A conversion to a shared lock admits readers, which must see the writes.
     const bool may_weaken_lock = lock.mode == proto::LOCK_MODE_SHARED && locks_.is_conversion(lock);
-    Task<Status> changes = may_weaken_lock ? wait_for_protected_changes() : wait_for_changes();
+    Task<Status> changes = may_weaken_lock ? wait_for_protected_changes(find_process(lock)) : wait_for_changes();
     HLFS_CO_TRY(co_await changes);
     if (locks_.is_lost()) co_return make_lock_lost_error();
     // The home would refuse the unfinished writes of another owner that has just unlocked.
@@ -80,6 +85,7 @@ Task<Status> FileState::acquire_lock(const FileLock& lock, uint64_t handle_id, b
       record_contact(*reply);
       is_shared_memory_ = reply->change_lock().is_shared_memory();
       observe_attributes(reply->attributes());
+      co_await wait_for_end_of_lapse();
       co_return Status();
     }
     if (reply.error().code != ErrorCode::kLockLost) co_return Failure(reply.error());
@@ -166,7 +172,7 @@ Task<> FileState::send_unlock(std::shared_ptr<FileState> /*self*/, FileLock lock
   locks_.remove_range(lock);
   ++pending_unlock_count_;
   while (true) {
-    const Status status = co_await wait_for_protected_changes();
+    const Status status = co_await wait_for_protected_changes(handle_id ? std::nullopt : find_process(lock));
     if (status) break;
     first_result.set_value(status);
   }

@@ -17,6 +17,10 @@ class FileObserver {
   virtual void finish_closes(FileId file_id, Callback on_finished) = 0;
   // Passes the writes to the client that have returned, but are held for a possible further part.
   virtual Task<> collect_held_writes(FileId file_id) = 0;
+  // The same for all files.
+  virtual Task<> collect_all_held_writes() { co_return; }
+  // Whether the buffered writes of the file may include one of that process.
+  virtual bool may_have_writes(FileId /*file_id*/, uint32_t /*process_id*/) const { return true; }
   // Passes the stores through mappings of the file to the client.
   virtual Task<> collect_stores(FileId file_id) = 0;
   // The same for [begin, end), which another client removes.

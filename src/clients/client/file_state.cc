@@ -143,8 +143,7 @@ Task<ShardResult> FileState::send_change(ShardCall& call) {
     shared_change_version_ = std::max(shared_change_version_, reply->attributes().data_version());
   if (reply) data_versions.assign(reply->produced_data_versions().begin(), reply->produced_data_versions().end());
   end_change.reset();
-  if (reply && call.request.set_attributes().has_size() && call.request.set_attributes().size() == 0)
-    std::ignore = table_.lost_writes_.take_unreported_error(file_id_);  // The lost bytes would now be gone anyway.
+  if (reply) table_.lost_writes_.observe_change(call.request);
   if (reply) observe_attributes(reply->attributes());
   co_return reply;
 }

@@ -75,8 +75,6 @@ class FileState : public std::enable_shared_from_this<FileState> {
   // The client's clocks have been stopped for `duration`.
   void handle_pause(Duration duration);
   void send_last_write();
-  // Whether send_last_write() has released the delegation, and no request has acquired it again.
-  bool has_released_delegation() const { return delegation_.is_released; }
   Task<Status> recall_outdated_pages();
 
   const HeldLocks& get_locks() const { return locks_; }
@@ -112,6 +110,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
     Timestamp contact_time = 0;  // The home's time at the latest such request, listed or not, or at a lock request.
     // The contact before a lapse, until the mappings have no stores that may predate its end.
     std::optional<Timestamp> lapsed_contact_time;
+    Notifier lapse_ended;
     Timestamp known_change_time = 0;  // The latest change_time that was observed outside a lapse.
     bool is_requested = false;
     Notifier answered;
@@ -139,11 +138,12 @@ class FileState : public std::enable_shared_from_this<FileState> {
   void schedule_renewal();
   Task<> renew_handle(std::shared_ptr<FileState> self);
   Task<Status> wait_for_changes();
-  Task<Status> wait_for_protected_changes();
+  Task<Status> wait_for_protected_changes(std::optional<uint32_t> process_id);
   Duration get_delegation_lifetime() const;
   WriteFence make_fence(Timestamp now, bool is_mapped) const;
   void record_known_change();
   void record_contact(const proto::ShardReply& reply);
+  Task<> wait_for_end_of_lapse();
   Task<> end_lapse(std::shared_ptr<FileState> self);
   proto::DelegationMode get_required_mode() const;
   Task<ShardResult> call_with_delegation(ShardCall& call, Task<ShardResult> send);

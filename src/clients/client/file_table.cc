@@ -91,7 +91,11 @@ Task<ShardResult> FileTable::send_attribute_change(FileId file_id, ShardCall& ca
     co_return reply;
   }
   const std::shared_ptr<FileState> file = find_file(file_id);
-  if (!file) co_return co_await fence_.call_home(file_id, call);
+  if (!file) {
+    ShardResult reply = co_await fence_.call_home(file_id, call);
+    if (reply) lost_writes_.observe_change(call.request);
+    co_return reply;
+  }
   request.set_requires_lock(file->get_locks().holds_lock());
   co_return co_await file->send_change(call);
 }

@@ -16,6 +16,11 @@ Failure make_overdue_error(FileId file_id) {
                     file_id);
 }
 
+Task<> collect_held_writes(FileObserver& observer, Future<bool> has_ended) {
+  const ScopeGuard on_end([&] { has_ended.set_value(true); });
+  co_await observer.collect_all_held_writes();
+}
+
 }  // namespace
 
 Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data, std::string byte_mask,
@@ -26,6 +31,17 @@ Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data
   }
   uint64_t error_count = error_count_;
   const bool proves_time = has_fence && byte_mask.empty();
+  HybridClock& clock = session_.get_router().get_clock();
+  std::optional<WriteFence> fence;
+  if (has_fence) fence = make_fence(clock.generate_timestamp(), /*is_mapped=*/!byte_mask.empty());
+  // The home records the changes that fence a write only while it knows of a delegation.
+  if (proves_time && delegation_.is_released) {
+    const uint64_t foreign_count = changes_.get_foreign_count();
+    HLFS_CO_TRY(co_await acquire_delegation());
+    const Duration wait_duration(clock.generate_timestamp() - fence->buffer_time);
+    if (offset && wait_duration >= get_delegation_lifetime() && foreign_count != changes_.get_foreign_count())
+      co_return make_error(ErrorCode::kWriteFenced, "another client changed file_id={} during the write", file_id_);
+  }
   // The home ignores masked bytes beyond the size, so they must not overtake the write that extends the file.
   if (!byte_mask.empty() && offset.value_or(0) + data.size() > attributes_.size())
     HLFS_CO_TRY(co_await wait_for_writes());
@@ -34,9 +50,8 @@ Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data
     HLFS_CO_TRY(take_error_since(error_count));
     if (locks_.is_lost()) co_return make_lock_lost_error();
     table_.buffered_bytes_ -= writes_.get_byte_count();
-    const Timestamp time = session_.get_router().get_clock().generate_timestamp();
-    WriteProperties properties{locks_.holds_lock(), time, std::exchange(byte_mask, {}), privilege_removal};
-    if (has_fence) properties.fence = make_fence(time, /*is_mapped=*/!properties.byte_mask.empty());
+    const WriteProperties properties{locks_.holds_lock(), clock.generate_timestamp(), std::exchange(byte_mask, {}),
+                                     privilege_removal, fence};
     if (!has_writes()) table_.written_file_ids_.insert(file_id_);
     const size_t length = writes_.add_write(offset, data, properties);
     table_.buffered_bytes_ += writes_.get_byte_count();
@@ -239,13 +254,20 @@ Task<Status> FileState::wait_for_changes() {
   co_return Status();
 }
 
-// A lock can protect any file, and processes share locks, so this includes every write that the client has buffered.
-Task<Status> FileState::wait_for_protected_changes() {
+// A lock can protect any file of a mount. Without `process_id`, this waits for the writes of all processes.
+Task<Status> FileState::wait_for_protected_changes(std::optional<uint32_t> process_id) {
+  if (table_.observer_ != nullptr) {
+    const Future<bool> has_ended;
+    table_.recall_tasks_.spawn(collect_held_writes(*table_.observer_, has_ended));
+    co_await has_ended.get_value();
+  }
   std::vector<std::shared_ptr<FileState>> files;
   std::vector<Task<Status>> waits;
   for (const FileId file_id : table_.written_file_ids_) {
-    const std::shared_ptr<FileState>& file = files.emplace_back(table_.find_file(file_id));
-    waits.push_back(file->wait_for_writes());
+    std::shared_ptr<FileState> file = table_.find_file(file_id);
+    if (!file->writes_.find_first_fence()) continue;  // A library client's.
+    if (process_id && table_.observer_ != nullptr && !table_.observer_->may_have_writes(file_id, *process_id)) continue;
+    waits.push_back(files.emplace_back(std::move(file))->wait_for_writes());
   }
   waits.push_back(wait_for_changes());
   for (const Status& status : co_await wait_for_all(std::move(waits))) HLFS_CO_TRY(status);

@@ -17,6 +17,11 @@ void LostWrites::record_loss(FileId file_id, std::string_view path, const Error&
   if (status_) status_ = Failure(loss);
 }
 
+void LostWrites::observe_change(const proto::ShardRequest& request) {
+  const proto::SetAttributes& changes = request.set_attributes();
+  if (changes.has_size() && changes.size() == 0) unreported_errors_.erase(FileId{changes.file_id()});
+}
+
 Status LostWrites::take_unreported_error(FileId file_id) {
   const Error* const error = unreported_errors_.find(file_id);
   if (error == nullptr) return {};

@@ -109,9 +109,10 @@ class OpenFile {
   // SEEK_DATA or SEEK_HOLE; fails with kPastEndOfFile.
   Task<Result<uint64_t>> seek(uint64_t offset, SeekTarget target);
 
-  // Takes, converts or releases a lock; a conflict gives kWouldBlock. Flushes first: all files of the client before a
-  // release or a conversion to a shared lock. Taking a lock revalidates cached content. If the client's locks expire,
-  // writes fail with kLockLost until every owner has called release_locks or unlocked the whole file.
+  // Takes, converts or releases a lock; a conflict gives kWouldBlock. Flushes first; taking a lock revalidates cached
+  // content. If the client's locks expire, writes fail with kLockLost until every owner has called release_locks or
+  // unlocked the whole file. A release or a conversion to a shared lock also follows the writes of the other files with
+  // a delegation: for a record lock those of its process_id, and otherwise all.
   Task<Status> change_lock(FileLock lock);
   // Waits out conflicts, in the order of arrival. Fails with kCanceled, without the lock, within about a second after
   // `is_canceled` is true. A conversion of an flock that has to wait releases the lock first.

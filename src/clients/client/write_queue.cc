@@ -70,7 +70,8 @@ size_t WriteQueue::add_write(std::optional<uint64_t> offset, const Buffer& data,
   write->properties.requires_lock |= properties.requires_lock;
   write->properties.privilege_removal = std::max(write->properties.privilege_removal, properties.privilege_removal);
   write->properties.time = properties.time;
-  if (!write->properties.fence) write->properties.fence = properties.fence;
+  std::optional<WriteFence>& fence = write->properties.fence;
+  if (!fence || (properties.fence && properties.fence->buffer_time < fence->buffer_time)) fence = properties.fence;
   write->properties.byte_mask += properties.byte_mask;
   if ((write->offset.value_or(0) + write->get_size()) % kTransferBlockBytes == 0) seal_write(*write);
   return piece.size();

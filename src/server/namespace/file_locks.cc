@@ -5,6 +5,7 @@
 
 #include "common/event_counter.h"
 #include "namespace/inode.h"
+#include "namespace/write_delegations.h"
 
 namespace hlfs {
 namespace {
@@ -43,6 +44,17 @@ Status apply_request(NamespaceShard& shard, Request& request, LockRows& lock_row
   request.reply.mutable_change_lock()->set_is_shared_memory(locks.was_shared_memory());
   lock_rows.save();
   return {};
+}
+
+Task<> record_own_expiry(NamespaceShard& shard, uint64_t client_id, FileId file_id) {
+  Batch rows(shard.store);
+  // Most files need no record, and their renewals must not wait for the write lock.
+  std::optional<Inode> unlocked = Inode::find(rows, file_id);
+  if (!unlocked || unlocked->row.changed_ranges().empty()) co_return;
+  Result<Inode> inode = co_await wait_for_writable_inode(shard, rows, file_id);
+  if (!inode || !restart_expired_delegation(shard, client_id, *inode)) co_return;
+  inode->save(rows);
+  rows.propose_writes();
 }
 
 LockQueue::ConflictTest make_conflict_test(LockRows& lock_rows) {
@@ -174,6 +186,8 @@ Task<Status> FileLockService::handle_change_lock(Request& request) {
 Task<Status> FileLockService::handle_renew_handle(Request& request) {
   const proto::RenewHandle& message = request.message.renew_handle();
   const FileId file_id{message.file_id()};
+  if (!shard_.handles.is_alive(file_id, request.message.client_id()))
+    co_await record_own_expiry(shard_, request.message.client_id(), file_id);
   const ScopeGuard suspension = shard_.handles.suspend_timeout(file_id, request.message.client_id());
   HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_readable_inode(shard_, request.rows, file_id));
   shard_.handles.renew(file_id, request.message.client_id(), request.call.get_channel());

@@ -97,6 +97,16 @@ void remove_expired_delegations(NamespaceShard& shard, uint64_t client_id, Inode
   record_expiry(shard, inode);
 }
 
+bool restart_expired_delegation(NamespaceShard& shard, uint64_t client_id, Inode& inode) {
+  if (inode.row.changed_ranges().empty()) return false;  // Only the fence depends on it.
+  auto& delegations = *inode.get_attributes().mutable_write_delegations();
+  const auto stored = std::ranges::find(delegations, client_id, &proto::WriteDelegation::client_id);
+  if (stored == delegations.end() || is_holder_alive(shard, inode.get_id(), *stored)) return false;
+  record_expiry(shard, inode);
+  stored->set_grant_time(inode.row.delegation_expiry_time());
+  return true;
+}
+
 Task<Status> recall_holders(NamespaceShard& shard, Request& request, FileId file_id, proto::RecallKind kind,
                             std::optional<proto::RemovedRange> removed_range) {
   HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_readable_inode(shard, request.rows, file_id));

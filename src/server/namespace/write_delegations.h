@@ -19,6 +19,10 @@ bool apply_delegation_change(const proto::WriteDelegation& change, Inode& inode)
 // Removes the delegations of other clients than `client_id` that have expired.
 void remove_expired_delegations(NamespaceShard& shard, uint64_t client_id, Inode& inode);
 
+// Records it in `inode` if the delegation of `client_id` has expired and is still listed, and starts it again. Returns
+// whether `inode` has changed. Call it before a renewal hides the expiry.
+bool restart_expired_delegation(NamespaceShard& shard, uint64_t client_id, Inode& inode);
+
 // Returns once each other holder has answered or expired. Fails with kConflict if that takes over a second.
 Task<Status> recall_holders(NamespaceShard& shard, Request& request, FileId file_id, proto::RecallKind kind,
                             std::optional<proto::RemovedRange> removed_range = {});

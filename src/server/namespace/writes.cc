@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "common/byte_mask.h"
 #include "common/event_counter.h"
 #include "namespace/content.h"
 #include "namespace/file_locks.h"
@@ -76,7 +77,7 @@ void fence_earlier_writes(NamespaceShard& shard, const Request& request, Inode& 
   } else {
     change.set_removal_time(shard.router.get_clock().generate_timestamp());
   }
-  record_changed_range(change, inode.row);
+  record_changed_range(std::move(change), request.message.write().byte_mask(), inode.row);
 }
 
 // The shard's clock has observed that of the client, so it limits only a client whose clock is far ahead.
@@ -212,7 +213,8 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
   const proto::Write& message = request.message.write();
   Buffer data = request.call.get_payload();
   std::optional<MaskedWrite> masked_write;
-  if (!message.byte_mask().empty()) masked_write.emplace(message, data);
+  const bool is_mapped = !message.byte_mask().empty();
+  if (is_mapped) masked_write.emplace(message, data);
   std::vector<StoredData> pieces;  // One for each block that the write touches.
   std::optional<ScopeGuard> reservation;
   ScopeGuard registration;
@@ -233,10 +235,18 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
     }
     uint64_t offset = message.is_append() ? inode.get_attributes().size() : message.offset();
     HLFS_CO_TRY(validate_write(offset, data.size()));
-    HLFS_CO_TRY(check_write_fence(request.rows, inode.row, request.message, offset, data.size(),
-                                  shard.router.get_clock().generate_timestamp()));
+    restart_expired_delegation(shard, request.message.client_id(), inode);
+    HLFS_CO_TRY_ASSIGN(std::string remaining_mask,
+                       apply_write_fence(request.rows, inode.row, request.message, offset, data.size(),
+                                         shard.router.get_clock().generate_timestamp()));
+    if (!remaining_mask.empty()) {
+      data = request.call.get_payload();
+      remaining_mask.resize(get_mask_size(data.size()));
+      request.message.mutable_write()->set_byte_mask(std::move(remaining_mask));
+      masked_write.emplace(message, data);
+    }
     // A store through a mapping never extends the file, which another client may have truncated since.
-    if (masked_write) data = data.get_slice(0, std::max(inode.get_attributes().size(), offset) - offset);
+    if (is_mapped) data = data.get_slice(0, std::max(inode.get_attributes().size(), offset) - offset);
     if (data.empty() && !message.has_later_changes()) {
       *request.reply.mutable_attributes() = inode.get_attributes();
       co_return Status{};
@@ -292,14 +302,13 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
       continue;
     }
     const Timestamp write_time = get_write_time(shard, message);
-    const auto [first, last] = find_stored_bytes(message, data.size());
-    fence_earlier_writes(shard, request, inode, offset + first, offset + last, write_time);
+    fence_earlier_writes(shard, request, inode, offset, offset + data.size(), write_time);
     const uint64_t old_bytes = inode.get_attributes().allocated_bytes();
     for (const StoredData& piece : pieces) {
       insert_data(request.rows, inode, offset, piece);
       offset += piece.extent.length();
     }
-    if (masked_write) record_mapped_write(request, inode.get_id(), message.offset(), message.byte_mask());
+    if (is_mapped) record_mapped_write(request, inode.get_id(), message.offset(), message.byte_mask());
     const Timestamp modify_time = inode.get_attributes().modify_time();
     const Timestamp set_at = inode.row.modify_time_set_at();
     record_content_change(shard, request, inode, write_time);

@@ -1,4 +1,5 @@
 """The buffered writes of a worker that returns late, or whose mount is stopped, leave later changes intact."""
+import concurrent.futures
 import contextlib
 import errno
 import fcntl
@@ -13,6 +14,7 @@ from local_cluster import HLFS_BINARY, pause_processes, wait_until
 from mount_support import expect_errno, requires_fuse
 from test_faults_killed_jobs import RETRY_CONTENT, WORKER_USER_ID, isolate_worker, start_job
 from test_faults_network import private_network  # noqa: F401
+from test_killed_lock_holder import create_files, pause_two_servers
 from test_mount_lifecycle import is_mounted
 
 pytestmark = requires_fuse
@@ -163,3 +165,15 @@ def test_release_of_a_lock_follows_all_writes_of_its_mount(start_cluster, tmp_pa
         mount.terminate()
         assert mount.wait(timeout=120) == 0
     assert (other / "table").read_bytes()[:3] == b"2\x001"
+
+
+def test_record_unlock_does_not_wait_for_the_write_of_another_process(start_cluster):
+    cluster = start_cluster(5, 1, shards_per_server=1, voter_count=3)
+    available_names, stalled_names = create_files(cluster)
+    with concurrent.futures.ThreadPoolExecutor(1) as executor, \
+            open(cluster.get_mount(0) / available_names[0]) as lock, \
+            start_job(cluster.get_mount(0), stalled_names[0], WRITE) as job:
+        fcntl.lockf(lock, fcntl.LOCK_SH)
+        with pause_two_servers(cluster):
+            run_statement(job)
+            executor.submit(fcntl.lockf, lock, fcntl.LOCK_UN).result(timeout=45)

@@ -30,7 +30,7 @@ def full_mount(tmp_path_factory):
     skip_unless_command_succeeds("mount", "-t", "tmpfs", "-o", "size=512m", "tmpfs", disk)
     try:
         with mock.patch.object(tempfile, "tempdir", str(disk)), create_local_cluster(1, 1) as cluster:
-            for name in ("probe", "inherited", "reopened", "get", "ls"):
+            for name in ("probe", "inherited", "reopened", "get", "ls", "redirected"):
                 (cluster.get_mount(0) / name).touch()
             (cluster.get_mount(0) / "source").write_text("content")
             with open(disk / "filler", "wb") as filler:
@@ -46,6 +46,12 @@ def full_mount(tmp_path_factory):
 def test_command_reports_the_loss_of_its_output(full_mount, arguments):
     command = [HLFS_BINARY, "--config", full_mount.parent.parent / "client.conf", *arguments]
     result = subprocess.run(["sh", "-c", 'exec "$@" >> "$0"', full_mount / arguments[0], *command], capture_output=True)
+    assert (result.returncode, b"No space left" in result.stderr) == (1, True)
+
+
+def test_sync_reports_the_error_that_a_redirection_has_discarded(full_mount):
+    script = 'echo lost >> "$0"; sync "$0"'
+    result = subprocess.run(["sh", "-c", script, full_mount / "redirected"], capture_output=True)
     assert (result.returncode, b"No space left" in result.stderr) == (1, True)
 
 

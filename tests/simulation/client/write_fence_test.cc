@@ -17,7 +17,7 @@ class WriteFenceTest : public ClientFixture, public FileObserver {
   void handle_foreign_change(FileId) override {}
   void finish_closes(FileId, Callback on_finished) override { on_finished(); }
   Task<> collect_held_writes(FileId) override { co_return; }
-  Task<> collect_stores(FileId) override { co_return; }
+  Task<> collect_stores(FileId file_id) override { return drop_outdated_pages(file_id); }
   Task<> collect_removed_stores(FileId, uint64_t, uint64_t) override { co_return; }
   Task<> drop_outdated_pages(FileId) override {
     if (!stores_.empty()) EXPECT_OK(co_await file_->write_masked(0, Buffer(std::exchange(stores_, {})), "\x03"));
@@ -98,6 +98,74 @@ TEST_F(WriteFenceTest, LateWriteReplacesAnEarlierChange) {
   EXPECT_EQ(read_file(), "two");
 }
 
+TEST_F(WriteFenceTest, LaterChangeSupersedesOnlyItsBytesWhileNoDelegationHasExpired) {
+  create_file("");
+  start_partition();
+  buffer_write(0, "111111");
+  simulator_.run_for(1s);
+  commit_other_write(1, "22");
+  simulator_.run_for(10s);
+  EXPECT_OK(heal_and_flush());
+  EXPECT_EQ(read_file(), "122111");
+}
+
+TEST_F(WriteFenceTest, MergedRangesFenceAHolderThatNobodyHasRemoved) {
+  create_file("");
+  start_partition();
+  buffer_write(0, "old");
+  simulator_.run_for(1s);
+  for (uint64_t index = 0; index < kRecordCount; ++index) commit_other_write(100 * index, "new");
+  simulator_.run_for(30s);
+  EXPECT_ERROR(heal_and_flush(), ErrorCode::kWriteFenced);
+  EXPECT_EQ(read_file().substr(0, 3), "new");
+}
+
+TEST_F(WriteFenceTest, ExpiryOfAnotherHolderFencesNothing) {
+  create_file(std::string(2 * kRecordCount, '.'));
+  SimulatedClient& third_machine = cluster_.add_client();
+  PathClient third(third_machine.get_client());
+  const std::unique_ptr<OpenFile> third_file = open_with_delegation(third, "/file");
+  cluster_.get_network().isolate(third_machine.get_process());
+  simulator_.run_for(20s);
+  buffer_write(1, "1");
+  for (uint64_t index = 0; index < kRecordCount; ++index) commit_other_write(2 * index, "2");
+  ASSERT_EQ(count_new_events("delegation.expired"), 1);
+  ASSERT_TRUE(file_->has_writes());
+  EXPECT_OK(heal_and_flush());
+  EXPECT_EQ(read_file().substr(0, 4), "212.");
+}
+
+TEST_F(WriteFenceTest, WriteThatWaitsForItsDelegationIsFenced) {
+  create_file("");
+  buffer_write(0, "header");
+  file_->send_last_write();
+  ASSERT_OK(run_task(file_->flush()));
+  start_partition();
+  std::optional<Status> status;
+  TaskScope scope;
+  scope.spawn(store_result(file_->write(0, Buffer("first")), status));
+  ASSERT_OK(run_task(second_.write_file("/file", Buffer("retry"))));
+  simulator_.run_for(20s);
+  cluster_.heal_faults();
+  simulator_.run_for(kTimeout);
+  EXPECT_ERROR(status.value(), ErrorCode::kWriteFenced);
+  EXPECT_EQ(read_file(), "retry");
+}
+
+TEST_F(WriteFenceTest, LaterRecordsDoNotFenceAnEarlierOne) {
+  create_file("");
+  commit_other_write(0, "header");
+  simulator_.run_for(5s);
+  start_partition();
+  buffer_write(0, "HEADER");
+  for (uint64_t index = 0; index < kRecordCount; ++index) {
+    simulator_.run_for(2s);
+    commit_other_write(6 + index, "2");
+  }
+  EXPECT_OK(heal_and_flush());
+  EXPECT_EQ(read_file(), "HEADER" + std::string(kRecordCount, '2'));
+}
+
 TEST_F(WriteFenceTest, MergedRangesFenceOnlyTheirAllocatedBytes) {
   create_file("");
   start_partition();
@@ -122,6 +190,19 @@ TEST_F(WriteFenceTest, InterleavedRecordsSurviveAnOutageOfTheCluster) {
   first_machine_.get_process().resume();
   EXPECT_OK(run_task(file_->flush()));
   EXPECT_EQ(read_file().substr(0, 4), "212.");
+}
+
+TEST_F(WriteFenceTest, InterleavedStoresDoNotFenceEachOther) {
+  for (const size_t size : {8, 8 * kRecordCount}) {
+    create_file(std::string(size, '.'));
+    start_partition();
+    ASSERT_OK(run_task(file_->write_masked(0, Buffer(std::string(size, '1')), std::string(size / 8, '\xaa'))));
+    simulator_.run_for(1s);
+    ASSERT_OK(run_task(other_file_->write_masked(0, Buffer(std::string(size, '2')), std::string(size / 8, '\x55'))));
+    simulator_.run_for(11s);
+    EXPECT_OK(heal_and_flush());
+    EXPECT_EQ(read_file().substr(size - 8), "21212121");
+  }
 }
 
 TEST_F(WriteFenceTest, StoreIsFencedAlthoughItsWritebackFollowsThePartition) {

@@ -76,7 +76,7 @@ struct FileHandle {
   bool bypasses_page_cache = false;
   bool keeps_page_cache = false;
   std::optional<uint32_t> writer_thread_id;  // Of the latest write(2).
-  bool has_returned_close_error = false;     // The latest close(2) has failed, and its caller was not exiting.
+  bool has_returned_close_error = false;     // The latest FLUSH has failed, and belonged to close(2).
   // Set until the first request on this handle proves that the open has dropped the pages of older versions.
   std::optional<uint64_t> unconfirmed_data_version;
   // The error of a DividedAppend, for which the kernel reports the earlier parts as written.

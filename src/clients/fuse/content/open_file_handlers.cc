@@ -1,6 +1,7 @@
 #include "fuse/content/open_file_handlers.h"
 
 #include <sys/file.h>
+#include <sys/syscall.h>
 
 #include <vector>
 
@@ -26,7 +27,10 @@ void send_content(fuse_req_t request, BufferList& content) {
   context.reply_content.clear();
 }
 
-void start_lock_change(fuse_req_t request, const fuse_file_info* info, const FileLock& lock, bool may_wait) {
+void start_lock_change(fuse_req_t request, const fuse_file_info* info, FileLock lock, bool may_wait) {
+  // The kernel names no process in an unlock.
+  if (!lock.is_flock && lock.mode == proto::LOCK_MODE_UNLOCKED)
+    lock.process_id = read_process_id(fuse_req_ctx(request)->pid);
   std::function<bool()> is_canceled;
   if (may_wait) is_canceled = [request] { return fuse_req_interrupted(request) != 0; };
   start_request(request, get_open_files(request).change_lock(get_handle(info), lock, std::move(is_canceled)),
@@ -36,12 +40,17 @@ void start_lock_change(fuse_req_t request, const fuse_file_info* info, const Fil
 Task<Status> close_descriptor(RequestContext& context, FileHandle& handle, uint64_t lock_owner, uint32_t thread_id) {
   // Another thread's close is usually that of an inherited descriptor.
   if (handle.writer_thread_id == thread_id) handle.file->send_last_write();
-  // Nobody receives the result of an exit's close, and no signal ends its wait.
-  const auto may_be_exit = [thread_id] { return thread_id == 0 || is_thread_exiting(thread_id); };
+  const bool holds_lock = handle.file->holds_record_lock(lock_owner);
   const bool is_exit =
-      (handle.file->holds_record_lock(lock_owner) || handle.file->has_overdue_write()) && may_be_exit();
-  const Status status = co_await context.file_system.get_open_files().flush(handle, lock_owner, is_exit);
-  handle.has_returned_close_error = !status && !may_be_exit();
+      (holds_lock || handle.file->has_overdue_write()) && (thread_id == 0 || is_thread_exiting(thread_id));
+  const Status status = co_await context.file_system.get_open_files().flush(
+      handle, lock_owner, is_exit, holds_lock ? read_process_id(thread_id) : 0);
+  // An exit, an execve, dup2 and close_range discard the result.
+  handle.has_returned_close_error = false;
+  if (!status && !is_exit) {
+    const SystemCall call = co_await context.file_system.get_state().processes.read_call(thread_id);
+    handle.has_returned_close_error = call.number == SYS_close;
+  }
   co_return status;
 }
 
@@ -49,14 +58,16 @@ Task<Status> close_descriptor(RequestContext& context, FileHandle& handle, uint6
 Task<> close_after_kill(RequestContext& context, FileHandle& handle, uint64_t lock_owner, uint32_t thread_id) {
   if (handle.is_writable() && handle.open_node.divided_append) {
     Task<Status> task = context.file_system.get_open_files().discard_killed_append(handle);
-    std::ignore = co_await context.writers.track_write(*handle.file, thread_id, std::move(task));
+    std::ignore = co_await context.file_system.get_open_files().get_writers().track_write(*handle.file, thread_id,
+                                                                                          std::move(task));
   }
   handle.get_page_cache().record_close(handle.access_mode);
   // The flush may have been canceled before it started the unlock, which continues in the background.
-  std::ignore = co_await run_with_timeout(context.client.get_runtime(), 0s,
-                                          handle.file->release_locks(lock_owner, /*is_flock=*/false));
+  const uint32_t process_id = read_process_id(thread_id);
+  const FileLock unlock{.mode = proto::LOCK_MODE_UNLOCKED, .owner = lock_owner, .process_id = process_id};
+  std::ignore = co_await run_with_timeout(context.client.get_runtime(), 0s, handle.file->change_lock(unlock));
   if (handle.is_writable() && !handle.file->has_overdue_write() &&
-      context.writers.may_have_writes(handle.file->get_file_id(), read_process_id(thread_id))) {
+      context.file_system.get_open_files().get_writers().may_have_writes(handle.file->get_file_id(), process_id)) {
     std::ignore = co_await handle.file->flush_and_keep_error();
   }
 }
@@ -70,7 +81,7 @@ void add_close_handlers(fuse_lowlevel_ops& handlers) {
   };
   handlers.release = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
     FileHandle& handle = get_handle(info);
-    get_context(request).writers.prune_writers(*handle.file);
+    get_open_files(request).get_writers().prune_writers(*handle.file);
     start_request(request, get_open_files(request).release_file(handle), send_success);
   };
 }
@@ -113,7 +124,7 @@ void add_content_handlers(fuse_lowlevel_ops& handlers) {
                              ? write_back_page(handle, offset, data)
                              : get_open_files(request).serve_write(get_caller(request), handle, offset, data,
                                                                    info->flags, get_transfer_mode(info));
-    start_request(request, get_context(request).writers.track_write(*handle.file, thread_id, std::move(write)),
+    start_request(request, get_open_files(request).get_writers().track_write(*handle.file, thread_id, std::move(write)),
                   [size](fuse_req_t request) { fuse_reply_write(request, size); });
   };
   handlers.retrieve_reply = [](fuse_req_t request, void* cookie, fuse_ino_t, off_t, fuse_bufvec* pages) {

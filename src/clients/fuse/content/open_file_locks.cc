@@ -18,12 +18,11 @@ Task<Status> OpenFileTable::change_lock(FileHandle& handle, FileLock lock, std::
   while (open_node.closing_count != 0) co_await handle_closed_.wait();
   // A shared lock may replace an exclusive one.
   const bool may_convert = lock.mode == proto::LOCK_MODE_SHARED && file.holds_lock();
-  if (lock.mode == proto::LOCK_MODE_UNLOCKED || may_convert)
-    co_await handle.get_page_cache().collect_stores_cheaply({});
+  if (lock.mode == proto::LOCK_MODE_UNLOCKED || may_convert) co_await publish_mapped_writes(handle);
   if (lock.is_flock && lock.mode == proto::LOCK_MODE_EXCLUSIVE && file.has_own_locks() &&
       has_error(co_await file.change_lock(lock), ErrorCode::kWouldBlock)) {
     // As flock_lock_inode does. Two holders that convert their shared locks would otherwise wait for each other.
-    co_await handle.get_page_cache().collect_stores_cheaply({});
+    co_await publish_mapped_writes(handle);
     HLFS_CO_TRY(co_await file.release_locks(lock.owner, /*is_flock=*/true));
   }
   Task<Status> task = is_canceled ? file.wait_for_lock(lock, std::move(is_canceled)) : file.change_lock(lock);
@@ -40,11 +39,14 @@ Task<Status> OpenFileTable::change_lock(FileHandle& handle, FileLock lock, std::
   co_return {};
 }
 
-Task<Status> OpenFileTable::flush(FileHandle& handle, uint64_t lock_owner, bool is_exit) {
+Task<Status> OpenFileTable::flush(FileHandle& handle, uint64_t lock_owner, bool is_exit, uint32_t process_id) {
   co_await handle.open_node.wait_for_divided_append();
   handle.get_page_cache().record_close(handle.access_mode);
+  // The kernel has written back the modified pages.
+  if (handle.file->holds_lock()) co_await flush_databases(handle);
   // The unlock waits for the writes, and continues if the caller is killed meanwhile.
-  Task<Status> unlock = handle.file->release_locks(lock_owner, /*is_flock=*/false);
+  Task<Status> unlock =
+      handle.file->change_lock({.mode = proto::LOCK_MODE_UNLOCKED, .owner = lock_owner, .process_id = process_id});
   Status released;
   if (is_exit) {
     // No signal ends the wait of an exit, so it must not depend on other files, or last for a second timeout.
@@ -66,14 +68,24 @@ Task<Status> OpenFileTable::flush(FileHandle& handle, uint64_t lock_owner, bool 
 Task<Status> OpenFileTable::release_file(FileHandle& handle) {
   ++handle.open_node.closing_count;
   co_await handle.open_node.wait_for_divided_append();
-  if (handle.file->has_own_locks() && handle.file->holds_lock())
-    co_await handle.get_page_cache().collect_stores_cheaply({});
+  if (handle.file->has_own_locks() && handle.file->holds_lock()) co_await publish_mapped_writes(handle);
   const Status status = co_await handle.file->close(/*keeps_error=*/!handle.has_returned_close_error);
   --handle.open_node.closing_count;
   handle_closed_.notify_all();
   if (handle.open_node.node.content.handle_count == 1) co_await handle.open_node.size_updater.wait_for_updates();
   remove_handle(handle);
   co_return status;
+}
+
+Task<> OpenFileTable::publish_mapped_writes(FileHandle& handle) {
+  co_await handle.get_page_cache().collect_stores_cheaply({});
+  co_await flush_databases(handle);
+}
+
+// Shared memory can describe other files, as SQLite's WAL index does. Their handles report the errors.
+Task<> OpenFileTable::flush_databases(FileHandle& handle) {
+  if (!handle.get_page_cache().has_mapped_writes()) co_return;
+  std::ignore = co_await visit_databases([this](FileId file_id) { return client_.flush_file(file_id); });
 }
 
 Task<Status> OpenFileTable::visit_databases(std::function<Task<Status>(FileId)> visit_file) {

@@ -8,6 +8,7 @@
 #include "client/client.h"
 #include "fuse/content/file_handle.h"
 #include "fuse/content/truncation_tracker.h"
+#include "fuse/content/writer_tracker.h"
 #include "fuse/nodes/permissions.h"
 #include "fuse/session/kernel_cache.h"
 
@@ -32,6 +33,7 @@ class OpenFileTable : private FileObserver {
   // The minor version of the kernel's FUSE protocol.
   void set_protocol_version(uint32_t version) { protocol_version_ = version; }
 
+  WriterTracker& get_writers() { return writers_; }
   TruncationTracker& get_truncations() { return truncations_; }
 
   // Checks the caller's permission, applies O_TRUNC, and acquires the write delegation.
@@ -69,7 +71,7 @@ class OpenFileTable : private FileObserver {
   // Waits out conflicts if `is_canceled` is set.
   Task<Status> change_lock(FileHandle& handle, FileLock lock, std::function<bool()> is_canceled);
   // For every close(2). With `is_exit`, it waits neither for the unlock of `lock_owner` nor for overdue writes.
-  Task<Status> flush(FileHandle& handle, uint64_t lock_owner, bool is_exit = false);
+  Task<Status> flush(FileHandle& handle, uint64_t lock_owner, bool is_exit = false, uint32_t process_id = 0);
   // For the last close(2); destroys `handle`.
   Task<Status> release_file(FileHandle& handle);
 
@@ -80,12 +82,19 @@ class OpenFileTable : private FileObserver {
   void handle_foreign_change(FileId file_id) override;
   void finish_closes(FileId file_id, Callback on_finished) override;
   Task<> collect_held_writes(FileId file_id) override;
+  Task<> collect_all_held_writes() override;
+  bool may_have_writes(FileId file_id, uint32_t process_id) const override {
+    return writers_.may_have_writes(file_id, process_id);
+  }
   Task<> collect_stores(FileId file_id) override;
   Task<> collect_removed_stores(FileId file_id, uint64_t begin, uint64_t end) override;
   Task<> drop_outdated_pages(FileId file_id) override;
   void handle_missed_recall(FileId file_id) override;
   Task<> update_mapped_size(FileId file_id);
   Task<> wait_for_closes(FileId file_id, Callback on_finished);
+  // Before an unlock: flushes what this mount's mappings have stored in the file.
+  Task<> publish_mapped_writes(FileHandle& handle);
+  Task<> flush_databases(FileHandle& handle);
   // Visits the files with `may_be_database` concurrently.
   Task<Status> visit_databases(std::function<Task<Status>(FileId)> visit_file);
   Task<Status> revalidate_file(FileId file_id);
@@ -116,6 +125,7 @@ class OpenFileTable : private FileObserver {
   TruncationTracker truncations_{client_};
   Semaphore divided_append_bytes_{kDividedAppendBytes};
   Semaphore reservation_mutex_{1};
+  WriterTracker writers_;
   uint32_t protocol_version_ = 0;
   bool is_stopping_ = false;
   boost::unordered_flat_map<FileId, std::unique_ptr<OpenNode>> open_nodes_;

@@ -279,6 +279,14 @@ Task<> OpenFileTable::collect_held_writes(FileId file_id) {
   co_await append->finish_call();
 }
 
+Task<> OpenFileTable::collect_all_held_writes() {
+  std::vector<FileId> file_ids;
+  for (const auto& [file_id, open_node] : open_nodes_) {
+    if (open_node->divided_append) file_ids.push_back(file_id);
+  }
+  for (const FileId file_id : file_ids) co_await collect_held_writes(file_id);
+}
+
 Task<bool> OpenFileTable::wait_for_divided_appends() {
   is_stopping_ = true;
   const ScopeGuard suspension = client_.suspend_write_limit();

@@ -116,7 +116,6 @@ Task<Status> PageCache::write_back(OpenFile& file, uint64_t offset, Buffer data)
 }
 
 Task<Status> PageCache::write_stores(OpenFile& file, uint64_t offset, Buffer data) {
-  has_mapped_writes_ = true;
   ++total_write_back_count_;
   const bool is_serial = ++write_back_count_ == 1 && data.size() <= get_page_size() &&
                          context_.runtime.get_time() < write_back_end_time_ + kSerialPageInterval;
@@ -148,8 +147,8 @@ Task<Status> PageCache::write_stores(OpenFile& file, uint64_t offset, Buffer dat
     }
     position += piece.size();
   }
-  // munmap may wait for this reply, but never for the RELEASE.
-  if (has_closed_descriptor_ && serial_page_count_ < kMaximumSerialCommitCount)
+  // munmap may wait for this reply, but never for the RELEASE. An exit does not wait for a second timeout.
+  if (has_closed_descriptor_ && !file.has_overdue_write() && serial_page_count_ < kMaximumSerialCommitCount)
     co_return co_await file.flush_and_keep_error();
   co_return {};
 }

@@ -83,7 +83,7 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   void handle_missed_recall();
   // For an fsync or a close. Fails if that may apply to a store that was written back since the last fsync.
   Task<Status> check_stores(OpenFile& file, bool clears_error);
-  bool has_mapped_writes() const { return has_mapped_writes_; }
+  bool has_mapped_writes() const { return total_write_back_count_ != 0; }
   // Starts drop_outdated_pages().
   void handle_foreign_change();
   // Returns once no page predates a foreign change that was reported before the call.
@@ -121,7 +121,6 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   uint32_t read_write_count_ = 0;  // Only these handles allow a shared writable mapping.
   uint64_t read_write_epoch_ = 0;  // Advances when the first of them is added to a node that may have pages.
   uint64_t dropped_epoch_ = 0;
-  bool has_mapped_writes_ = false;
   bool has_failed_write_back_ = false;
   uint64_t total_write_back_count_ = 0;
   uint64_t checked_write_back_count_ = 0;  // By check_stores().

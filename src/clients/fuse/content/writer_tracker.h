@@ -7,7 +7,7 @@
 namespace hlfs {
 
 // The processes that have buffered writes in each file. Those writes precede the end of their process, after which a
-// scheduler starts the retry. See journal/killed-writers.md.
+// scheduler starts the retry, and the release of its record locks. See journal/killed-writers.md.
 class WriterTracker {
  public:
   // For the pages of a mapping, and for a caller outside the mount's PID namespace.

@@ -9,7 +9,6 @@
 
 #include "common/event_counter.h"
 #include "event_loop/process_status.h"
-#include "fuse/content/writer_tracker.h"
 #include "fuse/nodes/node_aliases.h"
 #include "fuse/session/file_system.h"
 #include "fuse/session/libfuse.h"
@@ -36,7 +35,6 @@ struct RequestContext {
   std::string mount_point;
   std::optional<bool> has_fsetid;  // Of the request that is being dispatched. libfuse 3.14 drops that flag.
   BufferList reply_content;        // Owns the bytes of the READ reply that is being sent.
-  WriterTracker writers;
   NodeAliases aliases;
   bool is_stopping = false;                        // New reads and writes fail, apart from the writeback of mappings.
   std::atomic<pid_t> revalidating_thread_id = -1;  // While it runs KernelCache::revalidate_entry.

@@ -5,7 +5,7 @@ import os
 import pytest
 
 from known_issues import expect_failure
-from mount_support import requires_fuse
+from mount_support import MIB, requires_fuse
 from test_mount_isolation import mount_in_pid_namespace
 
 pytestmark = requires_fuse
@@ -35,6 +35,19 @@ def test_writers_overwrite_new_records_under_a_lock_file(paths):
                     os.pwrite(file.fileno(), record, offset)
                     os.fsync(file)
     assert paths[0].read_bytes() == b"bbbb" * 20
+
+
+def test_appends_under_a_lock_file_keep_the_order_of_their_locks(paths):
+    """The mount holds each record for a further part of its call, whose length it cannot read."""
+    records = [letter * (MIB - 100) for letter in (b"a", b"b")]
+    with open(paths[0], "ab", buffering=0) as first, open(paths[1], "ab", buffering=0) as second, \
+            open(f"{paths[0]}.lock", "w") as first_lock, open(f"{paths[1]}.lock", "w") as second_lock:
+        for _ in range(5):
+            for file, lock, record in zip((first, second), (first_lock, second_lock), records):
+                fcntl.flock(lock, fcntl.LOCK_EX)
+                file.write(record)
+                fcntl.flock(lock, fcntl.LOCK_UN)
+    assert paths[0].read_bytes()[::len(records[0])] == b"ab" * 5
 
 
 def test_rwf_append_keeps_the_append_of_another_mount(paths):
