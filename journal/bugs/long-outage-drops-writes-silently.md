@@ -11,4 +11,6 @@ Status: fixed
   `fsync` of the file unless a `close` has returned the error (that of a shell's `dup2` is discarded too), and makes the mount exit with 1. A background mount copies its standard error to syslog.
 - **Test.** `WriteFenceTest.WritesOutlastTheirTimeoutWhileCallsFail`, `ErrorOutlastsTheHandlesOfItsFile`; `test_faults_fenced_writes.py`;
   `test_faults_write_errors.py::test_sync_reports_the_error_that_a_redirection_has_discarded`.
+- **Related.** A second tester model found that a stopped mount with a lock and a buffered write waited for two timeouts. Its unlock now shares that of the write
+  (`WriteFenceTest.ClientWithALockAndAWriteEndsAfterOneTimeout`).
 - **Cost.** The writes to an unavailable shard occupy the write buffer until it returns.

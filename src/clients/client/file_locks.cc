@@ -171,6 +171,7 @@ Task<> FileState::send_unlock(std::shared_ptr<FileState> /*self*/, FileLock lock
   // Writes that are buffered from here on do not rely on this range, and all earlier ones finish before the unlock.
   locks_.remove_range(lock);
   ++pending_unlock_count_;
+  const Instant first_deadline = session_.compute_deadline();
   while (true) {
     const Status status = co_await wait_for_protected_changes(handle_id ? std::nullopt : find_process(lock));
     if (status) break;
@@ -178,6 +179,8 @@ Task<> FileState::send_unlock(std::shared_ptr<FileState> /*self*/, FileLock lock
   }
   while (true) {
     ShardCall call = make_lock_call(session_, file_id_, lock, Delivery::kExactlyOnce);
+    // The lock of a client that ends expires anyway, so its writes and this request share one timeout.
+    if (!table_.retains_writes_) call.deadline = std::max(first_deadline, session_.make_release_call().deadline);
     const ShardResult reply = co_await table_.fence_.call_home(file_id_, call);
     if (reply || reply.error().code == ErrorCode::kFileDeleted) break;
     first_result.set_value(Failure(mark_partial_effect(reply.error())));

@@ -283,6 +283,17 @@ TEST_F(WriteFenceTest, EndOfTheClientReportsAnOverdueWriteAsLost) {
   EXPECT_FALSE(first_.get_client().check_lost_writes());
 }
 
+TEST_F(WriteFenceTest, ClientWithALockAndAWriteEndsAfterOneTimeout) {
+  create_file("");
+  ASSERT_OK(run_task(file_->change_lock({})));
+  start_partition();
+  buffer_write(0, "lost");
+  file_.reset();
+  const Instant start_time = simulator_.get_time();
+  EXPECT_FALSE(run_task(first_.get_client().shut_down()));
+  EXPECT_LT(simulator_.get_time() - start_time, kTimeout + 10s);
+}
+
 TEST_F(WriteFenceTest, DestroyedHandleUnlocksAfterTheWritesOfOtherFiles) {
   create_file("");
   ASSERT_OK_AND_ASSIGN(auto lock_file, run_task(first_.open_file("/lock", {.must_create = true})));
