@@ -82,6 +82,6 @@ The first two rows and the fourth are within the noise.
 ## Limits
 
 - With over 64 changed ranges, a write that arrives before its delegation has expired is not fenced by the merged ones.
-  After an expiry, those can refuse an overwrite of bytes between them.
+  After an expiry, those [can refuse an overwrite](bugs/merged-ranges-refuse-disjoint-writes.md) of bytes between them.
 - An append whose reply is missing for over 20 minutes is reported as lost if the home has dropped its record meanwhile. It may have been stored.
 - Library clients have no delegations, so their writes are neither fenced nor retained.

@@ -12,5 +12,6 @@ Status: fixed
 - **Test.** `WriteFenceTest.WritesOutlastTheirTimeoutWhileCallsFail`, `ErrorOutlastsTheHandlesOfItsFile`; `test_faults_fenced_writes.py`;
   `test_faults_write_errors.py::test_sync_reports_the_error_that_a_redirection_has_discarded`.
 - **Related.** A second tester model found that a stopped mount with a lock and a buffered write waited for two timeouts. Its unlock now shares that of the write
-  (`WriteFenceTest.ClientWithALockAndAWriteEndsAfterOneTimeout`).
+  (`WriteFenceTest.ClientWithALockAndAWriteEndsAfterOneTimeout`). An exit with a locked, mapped file waited for a timeout at each such descriptor. Now only
+  its unlock waits, in the background (`OpenFileTableTest.ExitWithLockedSharedMemoryDoesNotWaitForOtherFiles`).
 - **Cost.** The writes to an unavailable shard occupy the write buffer until it returns.

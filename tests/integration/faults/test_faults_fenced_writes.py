@@ -10,6 +10,7 @@ import sys
 
 import pytest
 
+from known_issues import expect_failure
 from local_cluster import HLFS_BINARY, pause_processes, wait_until
 from mount_support import expect_errno, requires_fuse
 from test_faults_killed_jobs import RETRY_CONTENT, WORKER_USER_ID, isolate_worker, start_job
@@ -87,6 +88,26 @@ def test_write_of_a_stopped_mount_does_not_follow_the_retry(private_network, sta
     if is_mounted(tmp_path):
         subprocess.run(["umount", "--lazy", "--no-canonicalize", tmp_path], check=True)
     assert (path.read_bytes(), mount.returncode) == (RETRY_CONTENT, 1)
+
+
+def test_late_overwrites_between_many_changed_records_are_stored(private_network, start_cluster,  # noqa: F811
+                                                                 tmp_path):
+    cluster = start_cluster(1, 1)
+    path = cluster.get_mount(0) / "table"
+    path.write_bytes(bytes(400))
+    statement = "for offset in range(0, 400, 10): os.pwrite(descriptor, b'1', offset)"
+    with run_worker_mount(cluster, tmp_path) as mount, start_job(tmp_path, "table", statement) as job:
+        with isolate_worker():
+            run_statement(job)
+            with open(path, "r+b") as file:  # Waits until the delegation has expired.
+                for offset in range(1, 400, 2):
+                    os.pwrite(file.fileno(), b"2", offset)
+        mount.terminate()
+        mount.communicate(timeout=120)
+    content = path.read_bytes()
+    assert content[1::2] == b"2" * 200
+    with expect_failure("merged-ranges-refuse-disjoint-writes"):
+        assert content[::10] == b"1" * 40
 
 
 @pytest.fixture

@@ -118,7 +118,7 @@ TEST_F(OpenFileTableTest, ShortReadEndsWhileATruncationAndAnUpdateAreBlocked) {
   ASSERT_OK(run_task(open_files_.get_handle_attributes(/*thread_id=*/100, handle)));
   ASSERT_OK(run_task(second_.write_file("/file", Buffer("longer"))));
   simulator_.run_for(1s);
-  run_task(handle.open_node.size_updater.prepare_truncation(/*thread_id=*/101));
+  run_task(handle.open_node.size_updater.prepare_truncation(/*thread_id=*/101, /*truncated_size=*/6));
   ASSERT_OK(run_task(second_.write_file("/file", Buffer("s"))));
   simulator_.run_for(1s);
   EXPECT_TRUE(run_task(
@@ -281,6 +281,19 @@ TEST_F(OpenFileTableTest, StoreWhoseBaseWasEvictedFailsOnlyAfterAForeignChangeOf
   ASSERT_OK(run_task(second_.write_file("/file", Buffer("M..F"))));
   simulator_.run_for(1s);
   EXPECT_ERROR(write_back(handle, "MM.."), ErrorCode::kIoError);
+}
+
+TEST_F(OpenFileTableTest, ExitWithLockedSharedMemoryDoesNotWaitForOtherFiles) {
+  FileHandle& index = open_file(create_file("index"));
+  FileHandle& log = open_file(create_file("log"));
+  ASSERT_OK(run_task(open_files_.change_lock(index, {.owner = 1}, {})));
+  ASSERT_OK(write_back(index, "1..."));
+  ASSERT_OK(run_task(open_files_.sync_file(index)));
+  cluster_.get_network().isolate(first_machine_.get_process());
+  ASSERT_OK(run_task(open_files_.write({}, log, 0, Buffer("mine"), O_RDWR, TransferMode::kPageCache)));
+  const Instant start_time = simulator_.get_time();
+  EXPECT_OK(run_task(open_files_.flush(index, /*lock_owner=*/1, /*is_exit=*/true)));
+  EXPECT_LT(simulator_.get_time() - start_time, 1s);
 }
 
 TEST_F(OpenFileTableTest, LocksOfSharedMemoryCoverTheOtherFilesOfTheDatabase) {

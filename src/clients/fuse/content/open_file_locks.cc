@@ -42,8 +42,8 @@ Task<Status> OpenFileTable::change_lock(FileHandle& handle, FileLock lock, std::
 Task<Status> OpenFileTable::flush(FileHandle& handle, uint64_t lock_owner, bool is_exit, uint32_t process_id) {
   co_await handle.open_node.wait_for_divided_append();
   handle.get_page_cache().record_close(handle.access_mode);
-  // The kernel has written back the modified pages.
-  if (handle.file->holds_lock()) co_await flush_databases(handle);
+  // The kernel has written back the modified pages, which may describe the writes of other processes.
+  if (handle.get_page_cache().has_mapped_writes()) process_id = WriterTracker::kAnyId;
   // The unlock waits for the writes, and continues if the caller is killed meanwhile.
   Task<Status> unlock =
       handle.file->change_lock({.mode = proto::LOCK_MODE_UNLOCKED, .owner = lock_owner, .process_id = process_id});

@@ -60,7 +60,7 @@ Task<> ReplySizes::prepare_assigning_reply(uint32_t thread_id, Node& node, Attri
   if (!is_regular_file(file)) co_return;
   if (SizeUpdater* updater = node.content.size_updater) {
     Task<uint64_t> task =
-        is_truncation ? updater->prepare_truncation(thread_id) : updater->prepare_assignment(thread_id);
+        is_truncation ? updater->prepare_truncation(thread_id, file.size()) : updater->prepare_assignment(thread_id);
     file.set_size(co_await task);
     co_return;
   }

@@ -70,18 +70,20 @@ Task<> SizeUpdater::hold_inode_lock(uint32_t thread_id, SystemCall call, Future<
 }
 
 // During a truncation the kernel writes back no page, so this cannot wait for an update that drops pages.
-Task<uint64_t> SizeUpdater::prepare_truncation(uint32_t thread_id) {
-  protect_foreign_tail(thread_id, get_file_size());
+Task<uint64_t> SizeUpdater::prepare_truncation(uint32_t thread_id, uint64_t truncated_size) {
+  // With the size of a later extension, the kernel would keep the dirty pages that the truncation has removed.
+  const uint64_t size = std::min(get_file_size(), truncated_size);
+  protect_foreign_tail(thread_id, size);
   const Future<uint64_t> result;
-  updates_.spawn([](SizeUpdater& self, uint32_t thread_id, Future<uint64_t> result) -> Task<> {
-    const uint64_t size = self.get_file_size();
+  updates_.spawn([](SizeUpdater& self, uint32_t thread_id, uint64_t size, Future<uint64_t> result) -> Task<> {
     const ScopeGuard on_end([&] { result.set_value(size); });
     ++self.truncation_count_;
     self.page_cache_.record_truncation(size);
     self.record_assignment(thread_id, size);
     const ScopeGuard holder = self.inode_lock_.register_holder();
     if (self.pending_size_) co_await wait_with_timeout(self.runtime_, self.raise_finished_, kDeadlockTimeout);
-  }(*this, thread_id, result));
+  }(*this, thread_id, size, result));
+  if (size < get_file_size()) start_update();
   return result.take_value();
 }
 

@@ -44,7 +44,7 @@ class SizeUpdater {
   Task<Status> run_as_lock_holder(Task<Status> task);
 
   // Both return the size for a reply that assigns it: that of a truncation, or of any other SETATTR or LINK.
-  Task<uint64_t> prepare_truncation(uint32_t thread_id);
+  Task<uint64_t> prepare_truncation(uint32_t thread_id, uint64_t truncated_size);
   Task<uint64_t> prepare_assignment(uint32_t thread_id);
   // For a reply that raises the size to the end of `range`, the bytes that its request has written.
   Task<> prepare_extension(uint32_t thread_id, ByteRange range);

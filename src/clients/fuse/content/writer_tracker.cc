@@ -25,6 +25,7 @@ void WriterTracker::prune_writers(const OpenFile& file) {
 }
 
 bool WriterTracker::may_have_writes(FileId file_id, uint32_t process_id) const {
+  if (process_id == kAnyId) return true;
   const auto entry = writers_.find(file_id);
   return entry != writers_.end() && std::ranges::any_of(entry->second | std::views::values, [&](const Writer& writer) {
            return writer.process_id == process_id || writer.process_id == kUnknownId;

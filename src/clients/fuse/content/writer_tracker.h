@@ -12,6 +12,8 @@ class WriterTracker {
  public:
   // For the pages of a mapping, and for a caller outside the mount's PID namespace.
   static constexpr uint32_t kUnknownId = 0;
+  // Matches every writer in may_have_writes().
+  static constexpr uint32_t kAnyId = UINT32_MAX;
 
   // Runs `write`, which buffers data of `thread_id` in `file`.
   Task<Status> track_write(const OpenFile& file, uint32_t thread_id, Task<Status> write);
