@@ -31,4 +31,12 @@ Failed members are ignored in the search for a blob only if some copy is corrupt
 
 ## Cost
 
-Each of the three holders reads a blob once for each surplus copy, as background work.
+Each of the three holders reads a blob once for each surplus copy, as background work. The table has the seconds from `server remove` to the end of `rebalance wait`, for one of six
+servers on tmpfs. The builds ran alternately on 4 processors of a loaded machine. Hard disks were not measured.
+
+| Files | Before | After |
+|---|---|---|
+| 3,000 of 20 KB | 1.48, 1.31, 1.36 | 2.16, 2.27, 1.69 |
+| 200 of 4 MiB | 2.32, 2.38, 2.45 | 2.89, 3.92, 3.33 |
+
+With the `DeletionChecker` and the faults during moves, the earlier servers fail 7 of the campaign's first 100 seeds.

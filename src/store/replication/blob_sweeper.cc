@@ -7,6 +7,7 @@
 
 #include "common/event_counter.h"
 #include "replication/blob_rows.h"
+#include "replication/substitute_repair.h"
 
 namespace hlfs {
 namespace {
@@ -15,6 +16,8 @@ namespace {
 constexpr size_t kRowsPerStep = 256;
 constexpr size_t kRowsPerLookup = 16;
 constexpr Duration kStepDelay = 5ms;
+// The repair of substitute copies takes at most about a tenth of the time.
+constexpr int kSubstituteRepairIdleFactor = 10;
 
 }  // namespace
 
@@ -256,6 +259,25 @@ Task<Status> BlobSweeper::restore_partition(size_t partition) {
   co_return Status();
 }
 
+Task<> BlobSweeper::repair_substitutes_if_due() {
+  const Instant start_time = context_.runtime.get_time();
+  // A server without a blob disk is replaced.
+  if (start_time < next_substitute_repair_time_ || state_.get_state().configuration().metadata_members().empty() ||
+      context_.disks.count_receiving_disks() == 0)
+    co_return;
+  for (const auto& [partition, counts] : std::map(counts_)) {
+    if (counts.missing_count == 0) continue;
+    Result<Findings> findings = co_await compare_partition(partition);
+    if (!findings) continue;
+    co_await repair_substitutes(context_, blobs_.get_shard(), state_.get_state().configuration(),
+                                std::move(findings->missing));
+    // This replica's own copies come first.
+    if (!context_.disks.is_full(BlobStore::kMaximumBytes)) break;
+  }
+  const Instant end_time = context_.runtime.get_time();
+  next_substitute_repair_time_ = end_time + kSubstituteRepairIdleFactor * (end_time - start_time);
+}
+
 Task<Status> BlobSweeper::relocate_partition(size_t partition) {
   HLFS_CO_TRY_ASSIGN(const Findings findings, co_await compare_partition(partition));
   counts_.at(partition).misplaced_count = findings.misplaced.size();
@@ -277,6 +299,8 @@ Task<Status> BlobSweeper::run_round() {
     if (Status restored = co_await restore_partition(partition); !restored) status = std::move(restored);
     if (has_error(status, ErrorCode::kNoSpace)) break;
   }
+  has_unavailable_blobs_ = has_error(status, ErrorCode::kBusy);
+  if (has_error(status, ErrorCode::kNoSpace)) co_await repair_substitutes_if_due();
   for (const auto& [partition, counts] : std::map(counts_)) {
     if (unchecked_partitions_.any()) break;
     if (counts.misplaced_count > 0) HLFS_CO_TRY(co_await relocate_partition(partition));

@@ -46,6 +46,8 @@ class BlobSweeper {
   const std::optional<Error>& get_listing_error() const { return listing_error_; }
   // The blobs without a file that are still being fetched.
   uint64_t count_missing_blobs() const { return sum_counts(&Counts::missing_count); }
+  // Whether the last round has left a blob that only a failed member, or a peer with a read error, may have.
+  bool has_unavailable_blobs() const { return has_unavailable_blobs_ && count_missing_blobs() > 0; }
   // The blobs without a file of which no peer has a good copy either.
   uint64_t count_lost_blobs() const { return lost_blobs_.size(); }
   bool is_lost(const proto::BlobId& id) const {
@@ -81,6 +83,7 @@ class BlobSweeper {
   Task<> run_removals();
   Task<Status> check_partitions();
   Task<Status> restore_partition(size_t partition);
+  Task<> repair_substitutes_if_due();
   Task<Status> relocate_partition(size_t partition);
   Task<Status> run_round();
   Task<> run_rounds();
@@ -94,6 +97,8 @@ class BlobSweeper {
   const bool has_recovered_entries_;
   uint64_t observed_error_count_ = 0;
   Instant next_error_sweep_time_ = Instant::min();
+  Instant next_substitute_repair_time_ = Instant::min();
+  bool has_unavailable_blobs_ = false;
   bool is_sweep_requested_ = true;
   bool is_suspended_ = false;
   BlobPartitionSet unchecked_partitions_;

@@ -7,6 +7,7 @@
 
 #include "common/check.h"
 #include "common/event_counter.h"
+#include "replication/substitute_repair.h"
 
 namespace hlfs {
 namespace {
@@ -474,6 +475,11 @@ void Replica::serve_copy_check(proto::CheckCopiesRequest request, IncomingCall c
   blob_tasks_.spawn(copy_verifier_.serve_check(std::move(request), std::move(call)));
 }
 
+void Replica::serve_keep(proto::KeepCopiesRequest request, IncomingCall call) {
+  if (is_installing_) return call.send_error({ErrorCode::kBusy, "the replica is installing a snapshot"});
+  blob_tasks_.spawn(serve_keep_copies(context_, state_, blobs_, std::move(request), std::move(call)));
+}
+
 void Replica::serve_snapshot(const proto::ReadSnapshotRequest& request, IncomingCall call) {
   // The term of a recovering replica can be older than its rows.
   if (is_installing_ || node_.is_recovering()) return call.send_error({ErrorCode::kBusy, "the replica is recovering"});
@@ -522,6 +528,13 @@ proto::ReplicaStatus Replica::get_status() const {
     report_error("append entries or receive a snapshot", snapshot_error_);
   }
   if (is_store_stalled_) status.set_blocked_reason("cannot apply entries: the rows are not being written");
+  const std::vector<ServerId>& failed_members = blobs_.get_placement().failed_members;
+  if (sweeper_.has_unavailable_blobs() && !failed_members.empty()) {
+    status.set_blocked_reason(
+        fmt::format("only the failed servers {} may have its missing blobs. Start them, with empty data directories if "
+                    "their disks are lost",
+                    fmt::join(failed_members, ", ")));
+  }
   report_error("check the blob files", sweeper_.get_listing_error());
   report_error("flush the rows", checkpoint_error_);
   report_error("store a blob", gate_.get_error());

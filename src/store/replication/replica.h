@@ -56,6 +56,7 @@ class Replica {
   void serve_import(const proto::StoreBlobRequest& request, IncomingCall call);
   void serve_fetch(proto::FetchBlobRequest request, IncomingCall call);
   void serve_copy_check(proto::CheckCopiesRequest request, IncomingCall call);
+  void serve_keep(proto::KeepCopiesRequest request, IncomingCall call);
   void serve_snapshot(const proto::ReadSnapshotRequest& request, IncomingCall call);
 
   Result<LeaderService*> find_service() const;

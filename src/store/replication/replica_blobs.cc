@@ -165,7 +165,8 @@ Task<Result<Buffer>> ReplicaBlobs::fetch_blob(RequiredBlob required, bool may_re
     has_unreadable_copy |= is_unreadable;
     has_corrupt_copy |= response && response->is_corrupt();
     if (!response && !is_unreadable) {
-      const bool is_failed = contains_id(placement_.failed_members, peer);
+      // With kBusy, the peer has no copy, and has itself asked a failed member.
+      const bool is_failed = contains_id(placement_.failed_members, peer) || has_error(response, ErrorCode::kBusy);
       has_silent_failed_member |= is_failed;
       have_all_answered &= is_failed;
     }
@@ -180,7 +181,7 @@ Task<Result<Buffer>> ReplicaBlobs::fetch_blob(RequiredBlob required, bool may_re
   }
   ErrorCode code = has_unreadable_copy ? ErrorCode::kBusy : ErrorCode::kCorruption;
   // Without a corrupt copy, the blob was probably stored only on the members that are down.
-  if (has_silent_failed_member && !has_corrupt_copy) code = may_repair ? ErrorCode::kBusy : ErrorCode::kUnreachable;
+  if (has_silent_failed_member && !has_corrupt_copy) code = ErrorCode::kBusy;
   co_return make_error(have_all_answered ? code : ErrorCode::kUnreachable,
                        "no reachable replica of shard {} has a good copy of blob {}-{}", shard_,
                        request.blob().id().term(), request.blob().id().sequence());
@@ -331,6 +332,8 @@ Task<Result<Buffer>> ReplicaBlobs::read_or_repair(Task<Result<Buffer>> local_rea
   if (!state_.has_blob_row(blob.id())) co_return make_error(ErrorCode::kNotFound, "the blob was deleted");
   // The local error may be transient.
   if (has_error(local, ErrorCode::kIoError)) co_return make_error(ErrorCode::kUnreachable, "{}", local.error().message);
+  if (has_error(content, ErrorCode::kBusy))
+    co_return make_error(ErrorCode::kUnreachable, "{}", content.error().message);
   co_return content;
 }
 
@@ -352,7 +355,8 @@ Task<> ReplicaBlobs::serve_fetch(proto::FetchBlobRequest request, IncomingCall c
                           state_.get_applied().index >= request.added_index() &&
                           !state_.has_blob_row(request.blob().id()));
   // A transient error must not make the requester conclude that the blob is lost.
-  if (!response.is_deleted() && (is_local_error_transient || has_error(content, ErrorCode::kUnreachable))) {
+  const bool lacks_answer = has_error(content, ErrorCode::kUnreachable) || has_error(content, ErrorCode::kBusy);
+  if (!response.is_deleted() && (is_local_error_transient || lacks_answer)) {
     co_return call.send_error(content.error());
   }
   response.set_is_missing(!response.is_deleted());

@@ -133,7 +133,7 @@ class ReplicaBlobs {
   Task<Result<Buffer>> read_or_repair(Task<Result<Buffer>> local_read, proto::BlobReference blob, uint32_t offset,
                                       uint32_t length);
   // Fails with kNotFound if a committed entry has deleted the blob, with kCorruption if every peer has answered and
-  // none has a good copy, with kBusy if `may_repair` and only a peer's read error or a failed member prevents that
+  // none has a good copy, with kBusy if only a failed member, or with `may_repair` a peer's read error, prevents that
   // conclusion, and otherwise with kUnreachable. Failed members are not awaited if a copy is corrupt.
   Task<Result<Buffer>> fetch_blob(RequiredBlob required, bool may_repair);
   // Like repair_blob(), but returns the content even if it cannot be stored.

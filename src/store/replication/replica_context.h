@@ -21,6 +21,7 @@ inline constexpr Method<proto::StoreBlobRequest, proto::ReplicationAcknowledgmen
 inline constexpr Method<proto::FetchBlobRequest, proto::FetchBlobResponse> kFetchBlobMethod{3, Role::kServer};
 inline constexpr Method<proto::ReadSnapshotRequest, proto::ReadSnapshotResponse> kReadSnapshotMethod{4, Role::kServer};
 inline constexpr Method<proto::CheckCopiesRequest, proto::CheckCopiesResponse> kCheckCopiesMethod{9, Role::kServer};
+inline constexpr Method<proto::KeepCopiesRequest, proto::KeepCopiesResponse> kKeepCopiesMethod{10, Role::kServer};
 // From a SurplusCopyRemover, a restore or a recovery that has the content of a damaged or lost blob.
 inline constexpr Method<proto::StoreBlobRequest, proto::ReplicationAcknowledgment> kImportBlobMethod{
     19, Role::kAdministrator};

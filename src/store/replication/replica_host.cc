@@ -558,6 +558,7 @@ void LocalReplicaHost::register_methods() {
   register_replica_method(kImportBlobMethod, &Replica::serve_import);
   register_replica_method(kFetchBlobMethod, &Replica::serve_fetch);
   register_replica_method(kCheckCopiesMethod, &Replica::serve_copy_check);
+  register_replica_method(kKeepCopiesMethod, &Replica::serve_keep);
   register_replica_method(kReadSnapshotMethod, &Replica::serve_snapshot);
 }
 

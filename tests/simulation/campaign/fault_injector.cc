@@ -72,6 +72,10 @@ Status FaultInjector::unblock_groups() {
   if (std::ranges::count(status.problems, "SHARD_BLOCKED", &Problem::code) == 0) return {};
   count_event<"campaign.recovery_forced">();
   HLFS_TRY(cluster_.run_task(admin.recover_without({ServerId(*lost_server_)}, kAdministratorTimeout)));
+  // `hlfs cluster recover` continues with this step.
+  HLFS_TRY_ASSIGN(const ClusterMapHandle map, cluster_.fetch_map());
+  if (std::ranges::any_of(map->shards(), &proto::ShardRecord::awaits_rebuild))
+    HLFS_TRY(cluster_.run_task(cluster_.rebuild_rows()));
   return {};
 }
 

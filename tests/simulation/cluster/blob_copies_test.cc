@@ -3,8 +3,11 @@
 
 #include "cluster_map/map_queries.h"
 #include "history/workload/operations.h"
+#include "replication/blob_rows.h"
 #include "simulation/deletion_checker.h"
+#include "storage/blob_store.h"
 #include "support/assertions.h"
+#include "support/expected_events.h"
 
 namespace hlfs {
 namespace {
@@ -126,6 +129,45 @@ TEST_F(BlobCopiesTest, LeavingSubstitutesThatRestartKeepTheCopiesOfFullHolders) 
   EXPECT_THAT(fetch_problems(), Contains(Field(&Problem::code, "REBUILD_BLOCKED")));
   empty_server(holders_[0]);
   check_final_state();
+}
+
+TEST_F(BlobCopiesTest, LostSubstituteCopiesAreReplacedWhileTheHoldersAreFull) {
+  const ExpectedEvents events{"replication.substitute_copies_fetched"};
+  create_cluster(5);
+  for (const size_t index : {1, 2}) fill_drive(holders_[index]);
+  run_for(1s);
+  create_files();
+  for (const uint32_t index : metadata_members_) {
+    empty_server(index);
+    run_for(30s);
+    for (const std::string& path : list_files(holders_[0])) EXPECT_GE(checker_->list_copies(path).size(), 3) << path;
+  }
+  empty_server(holders_[0]);
+  check_final_state();
+}
+
+TEST_F(BlobCopiesTest, BlobThatOnlyAFailedServerMayHaveBlocksOnlyTheEndOfTheMove) {
+  create_cluster(6, /*replacement_timeout=*/5s);
+  create_files();
+  const ReplicaHost& host = *cluster_->get_server(holders_[0]).find_server()->find_replica_host();
+  proto::BlobId id;
+  host.find_rows(ShardId{0})->scan(kBlobRowsBegin, kBlobRowsEnd, [&](std::string_view /*key*/, std::string_view value) {
+    id = decode_blob_row(value)->id();
+    return false;
+  });
+  for (const size_t index : {0, 1}) {
+    ReplicaHost& holder = *cluster_->get_server(holders_[index]).find_server()->find_replica_host();
+    checker_.reset();
+    ASSERT_OK(cluster_->run_task(holder.find_blobs(ShardId{0})->remove_blob(id)));
+    checker_.emplace(*cluster_);
+  }
+  cluster_->get_server(holders_[2]).crash();
+  run_for(1min);
+  EXPECT_EQ(list_files(fetch_shard().members(2)).size(), kFileCount - 1);
+  EXPECT_THAT(fetch_problems(), Contains(Field(&Problem::cause, testing::HasSubstr("may have its missing blobs"))));
+  cluster_->get_server(holders_[2]).start();
+  run_for(30s);
+  EXPECT_OK(cluster_->check_final_state());
 }
 
 TEST_F(BlobCopiesTest, LeavingHolderKeepsOnlyTheBlobsThatAFullHolderLacks) {
