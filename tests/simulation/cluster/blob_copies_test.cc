@@ -161,7 +161,9 @@ TEST_F(BlobCopiesTest, BlobThatOnlyAFailedServerMayHaveBlocksOnlyTheEndOfTheMove
     ASSERT_OK(cluster_->run_task(holder.find_blobs(ShardId{0})->remove_blob(id)));
     checker_.emplace(*cluster_);
   }
-  cluster_->get_server(holders_[2]).crash();
+  // Their sweeps find the files missing.
+  for (const uint32_t index : holders_) cluster_->get_server(index).crash();
+  for (const size_t index : {0, 1}) cluster_->get_server(holders_[index]).start();
   run_for(1min);
   EXPECT_EQ(list_files(fetch_shard().members(2)).size(), kFileCount - 1);
   EXPECT_THAT(fetch_problems(), Contains(Field(&Problem::cause, testing::HasSubstr("may have its missing blobs"))));
