@@ -1,5 +1,7 @@
 #include "client/tree_removal.h"
 
+#include <deque>
+
 #include "client/path_walker.h"
 #include "client/session.h"
 #include "runtime/synchronization.h"
@@ -84,7 +86,6 @@ class TreeRemover {
 
   const Status& get_status() const { return status_; }
 
- private:
   Task<Status> remove_name(TreeDirectory* parent, const EntryName& name, const DirectoryEntry& entry) {
     Runtime& runtime = client_.get_runtime();
     const Instant start_time = runtime.get_time();
@@ -107,6 +108,7 @@ class TreeRemover {
     }
   }
 
+ private:
   Task<Status> remove_children(TreeDirectory& directory) {
     HLFS_CO_TRY_ASSIGN(const std::unique_ptr<DirectoryListing> listing, co_await client_.open_listing(directory.id));
     TaskScope children;
@@ -160,6 +162,32 @@ Task<Status> remove_tree(PathClient& paths, std::string path, std::atomic<uint64
   co_await remover.remove_entry(nullptr, name.directory_id,
                                 {name.name, get_file_id(*tree.attributes), tree.attributes->type()});
   co_return remover.get_status().map_error(mark_partial_effect);
+}
+
+Task<Status> remove_entry_in_place(PathClient& paths, std::string directory_path, FileId directory_id,
+                                   DirectoryEntry entry) {
+  Client& client = paths.get_client();
+  std::deque<TreeDirectory> ancestors;  // remove_name() verifies their names.
+  std::string actual_path;
+  for (FileId id = directory_id; id != kRootId; id = ancestors.back().name.directory_id) {
+    const std::optional<DirectoryLease> lease = client.find_lease(id, client.get_runtime().get_time());
+    Result<EntryName> name = lease ? lease->name : EntryName();
+    if (!lease) name = co_await client.get_directory_name(id);
+    HLFS_CO_TRY(name);
+    // Names from different times can form a cycle.
+    if (std::ranges::count(ancestors, id, &TreeDirectory::id) > 0) co_return make_error(ErrorCode::kNotFound);
+    actual_path.insert(0, "/" + name->name);
+    ancestors.push_back({nullptr, std::move(*name), id});
+    if (ancestors.size() > 1) ancestors[ancestors.size() - 2].parent = &ancestors.back();
+  }
+  if (actual_path != directory_path) {
+    HLFS_CO_TRY_ASSIGN(const FileId resolved_id, co_await paths.resolve_directory(directory_path));
+    if (resolved_id != directory_id) co_return make_error(ErrorCode::kNotFound);
+  }
+  std::atomic<uint64_t> removed_count = 0;
+  TreeRemover remover(client, removed_count);
+  const EntryName name{directory_id, entry.name};
+  co_return co_await remover.remove_name(ancestors.empty() ? nullptr : &ancestors.front(), name, entry);
 }
 
 }  // namespace hlfs

@@ -3,6 +3,8 @@
 #include "client/inode_number.h"
 #include "client/mount_identity.h"
 #include "client/path_walker.h"
+#include "client/tree_removal.h"
+#include "common/check.h"
 #include "runtime/synchronization.h"
 #include "transfer/file_tree.h"
 
@@ -275,9 +277,17 @@ class ClusterTree final : public FileTree {
   }
 
   Status remove_entry(const TargetPath& target, const FileIdentity& identity, bool is_directory) override {
-    return discard_value(change_target(client_, target, [&](const EntryName& entry, PathWalker& walker) {
-      return get_client().remove_entry(entry, is_directory, to_file_id(identity), walker.get_lease_use());
-    }));
+    HLFS_CHECK(target.directory != nullptr, "the removal of {} has no directory", target.path);
+    const DirectoryEntry entry{get_last_name(target.path), to_file_id(identity),
+                               is_directory ? proto::FILE_TYPE_DIRECTORY : proto::FILE_TYPE_REGULAR};
+    const TreeDirectory& directory = *target.directory;
+    ClientThread& thread = client_.get_thread();
+    Status status = thread.run(
+        [&] { return remove_entry_in_place(thread.get_paths(), directory.path, get_directory_id(directory), entry); });
+    if (has_error(status, ErrorCode::kUnexpectedFile)) return make_replaced_target_error();
+    if (!is_missing(status)) return status;
+    // If the file still has its name, its directory has moved.
+    return get_child_entries(directory, {&entry.name, 1}).front() ? make_moved_directory_error() : status;
   }
 
   Status unlink(const TargetPath& target) override {

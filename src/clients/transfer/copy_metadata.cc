@@ -21,6 +21,24 @@ constexpr std::string_view kXfsAclPrefix = "trusted.SGI_";
 
 bool has_group_permissions(const Attributes& file) { return restrict_mode_for_any_group(file.mode()) != file.mode(); }
 
+// Empty if `current` needs no restriction. The owner can always list the result.
+std::optional<FileMetadata> make_interim_metadata(const FileMetadata& expected, const Attributes& current,
+                                                  bool has_acl) {
+  // Unlike the other bits, the sticky bit denies.
+  const uint32_t mode =
+      (current.mode() & (expected.mode | S_IRWXU | S_ISUID | S_ISGID | S_ISVTX)) | (expected.mode & S_ISVTX);
+  const bool has_owner = expected.user_id.value_or(current.user_id()) == current.user_id() &&
+                         expected.group_id.value_or(current.group_id()) == current.group_id();
+  const bool is_private = (mode & (S_IRWXG | S_IRWXO)) == 0 && current.user_id() == geteuid();
+  const bool removes_acl = has_acl && expected.acl_removal != AclRemoval::kNone;
+  if (mode == current.mode() && (has_owner || is_private) && !removes_acl) return std::nullopt;
+  return FileMetadata{.mode = mode | S_IRUSR | S_IXUSR,
+                      .user_id = expected.user_id,
+                      .group_id = expected.group_id,
+                      .requires_owner = expected.requires_owner,
+                      .acl_removal = expected.acl_removal};
+}
+
 }  // namespace
 
 uint32_t read_umask() {
@@ -104,21 +122,19 @@ FileMetadata make_copy_metadata(const Attributes& source, std::optional<uint32_t
   return metadata;
 }
 
-std::optional<FileMetadata> make_interim_metadata(const FileMetadata& expected, const Attributes& current,
-                                                  bool has_acl) {
-  // Unlike the other bits, the sticky bit denies.
-  const uint32_t mode =
-      (current.mode() & (expected.mode | S_IRWXU | S_ISUID | S_ISGID | S_ISVTX)) | (expected.mode & S_ISVTX);
-  const bool has_owner = expected.user_id.value_or(current.user_id()) == current.user_id() &&
-                         expected.group_id.value_or(current.group_id()) == current.group_id();
-  const bool is_private = (mode & (S_IRWXG | S_IRWXO)) == 0 && current.user_id() == geteuid();
-  const bool removes_acl = has_acl && expected.acl_removal != AclRemoval::kNone;
-  if (mode == current.mode() && (has_owner || is_private) && !removes_acl) return std::nullopt;
-  return FileMetadata{.mode = mode,
-                      .user_id = expected.user_id,
-                      .group_id = expected.group_id,
-                      .requires_owner = expected.requires_owner,
-                      .acl_removal = expected.acl_removal};
+Result<bool> restrict_directory(FileTree& tree, const TreeDirectory& directory, const Attributes& current, bool has_acl,
+                                const FileMetadata& expected) {
+  const std::optional<FileMetadata> interim = make_interim_metadata(expected, current, has_acl);
+  if (!interim) return false;
+  const Status status = tree.set_directory_metadata(directory, *interim);
+  if (!has_error(status, ErrorCode::kNotPermitted)) return status.map([] { return true; });
+  constexpr uint32_t kReadBits = S_IRGRP | S_IXGRP | S_IROTH | S_IXOTH;
+  const bool has_group = expected.group_id.value_or(current.group_id()) == current.group_id() && !has_acl;
+  const uint32_t allowed_mode = has_group ? expected.mode : restrict_mode_for_any_group(expected.mode);
+  if (((has_acl ? kReadBits : current.mode()) & kReadBits & ~allowed_mode) == 0) return false;
+  return make_error(ErrorCode::kNotPermitted,
+                    "nothing is copied into this directory, because it is more accessible than its source, and this "
+                    "user cannot change that");
 }
 
 bool contains_acl(const Xattrs& xattrs) { return xattrs.contains(kAccessAclName) || xattrs.contains(kDefaultAclName); }

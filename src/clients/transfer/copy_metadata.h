@@ -31,10 +31,11 @@ std::optional<uint32_t> get_inherited_group(const Attributes& directory);
 FileMetadata make_copy_metadata(const Attributes& source, std::optional<uint32_t> inherited_group_id, MetadataRule rule,
                                 uint32_t umask);
 
-// For a directory that is about to receive files, and gets `expected` after them. The result grants nothing that
-// `current` or `expected` denies, except to the owner. Empty if `current` is such a state.
-std::optional<FileMetadata> make_interim_metadata(const FileMetadata& expected, const Attributes& current,
-                                                  bool has_acl);
+// For a directory that is about to receive files, and gets `expected` after them: takes away what `expected` denies to
+// others than the owner. Returns whether it has changed anything. If this user may not change the directory, fails only
+// if that lets somebody read it who cannot read the source.
+Result<bool> restrict_directory(FileTree& tree, const TreeDirectory& directory, const Attributes& current, bool has_acl,
+                                const FileMetadata& expected);
 bool contains_acl(const Xattrs& xattrs);
 
 // Returns the extended attributes that kArchive copies, and for a local file also its ACLs.

@@ -135,7 +135,7 @@ class FileTree {
   virtual Status link(const TargetPath& source, const FileIdentity& identity, const TargetPath& target) = 0;
   // Within one directory. kNoRegularFile gives make_symlink_replacement_error(), and kNoFile gives kExists.
   virtual Status rename(const std::string& source_path, const TargetPath& target, const Replacement& replacement) = 0;
-  // A directory must be empty.
+  // Requires `target.directory`. A removed directory must be empty.
   virtual Status remove_entry(const TargetPath& target, const FileIdentity& identity, bool is_directory) = 0;
   // For a temporary file of this process. Also works after a rename of `target.directory`.
   virtual Status unlink(const TargetPath& target) = 0;

@@ -342,7 +342,7 @@ class TreeCopier {
       HLFS_TRY_ASSIGN(TargetDirectory target, ensure_directory(target_path, attributes));
       if (target.is_created || options_.metadata_rule == MetadataRule::kPreserve) {
         metadata = make_directory_metadata(attributes, get_inherited_group(target.entry.attributes));
-        HLFS_TRY(restrict_directory(target, *metadata));
+        HLFS_TRY(restrict_target(target, *metadata));
         target.handle.may_add_owner_access = true;
       }
       if (target.is_created && target_path.directory == nullptr) {
@@ -365,12 +365,12 @@ class TreeCopier {
   }
 
   // Before `target` receives files, takes away each permission that `metadata` lacks.
-  Status restrict_directory(const TargetDirectory& target, const FileMetadata& metadata) {
+  Status restrict_target(const TargetDirectory& target, const FileMetadata& metadata) {
     const Result<Xattrs> xattrs = target_.is_local() ? target_.read_xattrs(target.handle.path) : Xattrs();
     const bool has_acl = !xattrs || contains_acl(*xattrs);
     if (target.is_created && !has_acl) return {};  // ensure_directory has chosen its mode.
-    const std::optional<FileMetadata> interim = make_interim_metadata(metadata, target.entry.attributes, has_acl);
-    return interim ? target_.set_directory_metadata(target.handle, *interim) : Status();
+    HLFS_TRY(restrict_directory(target_, target.handle, target.entry.attributes, has_acl, metadata));
+    return {};
   }
 
   Status finish_directory(const TreeDirectory& directory, const std::optional<FileMetadata>& metadata) {

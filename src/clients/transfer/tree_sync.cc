@@ -251,11 +251,10 @@ class TreeSynchronizer {
     }
     // The root can be a symlink.
     HLFS_TRY_ASSIGN(Xattrs xattrs, read_archived_xattrs(target_, visit.target.path + "/.", target));
-    std::optional<FileMetadata> interim = make_interim_metadata(metadata, target.attributes, contains_acl(xattrs));
-    if (interim && !options_.is_dry_run) {
-      interim->mode |= kListingBits;
-      HLFS_TRY(target_.set_directory_metadata(visit.target, *interim));
-      visit.is_modified = true;
+    if (!options_.is_dry_run) {
+      HLFS_TRY_ASSIGN(const bool is_restricted,
+                      restrict_directory(target_, visit.target, target.attributes, contains_acl(xattrs), metadata));
+      if (is_restricted) visit.is_modified = true;
     }
     return select_metadata_changes(metadata, target.attributes, std::move(xattrs));
   }

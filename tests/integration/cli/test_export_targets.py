@@ -197,6 +197,17 @@ def test_user_updates_read_only_entries(mounted_cluster, directories, unprivileg
     assert len(os.listdir(export.target)) == 60
 
 
+@pytest.mark.parametrize("source_mode, expected_names", [(0o755, ["file"]), (0o700, [])])
+def test_user_exports_only_public_files_into_a_public_directory_of_root(
+        mounted_cluster, directories, unprivileged_directory, start_as_user, source_mode, expected_names):  # noqa: F811
+    export = Sync(mounted_cluster, unprivileged_directory, directories[0], is_import=False)
+    for path, mode in [(export.source, source_mode), (export.target, 0o1777)]:
+        path.mkdir()
+        path.chmod(mode)
+    (export.source / "file").touch()
+    assert (start_as_user(*export.operands).wait(), os.listdir(export.target)) == (1, expected_names)
+
+
 @pytest.mark.parametrize("is_import", [True, False])
 def test_user_keeps_a_group_of_which_it_is_a_member(mounted_cluster, directories, unprivileged_directory,  # noqa: F811
                                                     start_as_user, is_import):

@@ -74,6 +74,30 @@ TEST_P(RenamedTreeTest, PausedServerRemovesNothing) {
   expect_no_removal_after_rename([&] { cluster_.heal_faults(); });
 }
 
+TEST_P(RenamedTreeTest, DelayedRemovalsOfSingleEntriesRemoveNothing) {
+  create_files("/trash/run", 50);
+  const FileId directory_id = run_task(first_.resolve_directory("/trash/run")).value();
+  std::vector<Task<Status>> removals;
+  const std::vector<DirectoryEntry> entries = run_task(first_.list_directory("/trash/run")).value();
+  removals.reserve(entries.size());
+  for (const DirectoryEntry& entry : entries) {
+    removals.push_back(remove_entry_in_place(first_, "/trash/run", directory_id, entry));
+  }
+  ASSERT_OK(run_task(std::move(removals.back())));
+  removals.pop_back();
+  cluster_.get_network().partition(first_machine_.get_process(), cluster_.get_server(GetParam()).get_process());
+  std::optional<std::vector<Status>> statuses;
+  tasks_.spawn(store_result(wait_for_all(std::move(removals)), statuses));
+  ASSERT_OK(run_task(second_.rename("/trash/run", "/rescued")));
+  const size_t listed_count = count_rescued_files();
+  ASSERT_GT(listed_count, 0);
+  cluster_.heal_faults();
+  ASSERT_TRUE(simulator_.run_until([&] { return statuses.has_value(); }, 5min));
+  EXPECT_EQ(count_rescued_files(), listed_count);
+  EXPECT_ERROR(run_task(remove_entry_in_place(first_, "/trash/run", directory_id, entries.front())),
+               ErrorCode::kNotFound);
+}
+
 TEST_F(TreeRemovalTest, DeepTreeIsRemovedWithRoundTripsOfHalfASecond) {
   create_files("/trash/a/b/c/d/e/f/g/h", 100);
   cluster_.get_network().set_send_delay(first_machine_.get_process(), 500ms);
