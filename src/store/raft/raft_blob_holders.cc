@@ -51,8 +51,13 @@ void RaftNode::update_new_blob_holders(proto::Configuration& configuration, Inst
   }
 }
 
+// A restore logs the version of the placement with the roles of the restored logs.
 bool RaftNode::are_roles_outdated(Instant now) const {
-  return std::ranges::any_of(get_configuration().new_blob_holders(),
+  const auto has_other_role = [this](ServerId member) {
+    return is_metadata_member(member) != contains_id(placement_.metadata_members, member);
+  };
+  return std::ranges::any_of(placement_.members, has_other_role) ||
+         std::ranges::any_of(get_configuration().new_blob_holders(),
                              [&](uint32_t holder) { return has_all_blobs(ServerId{holder}, now); }) ||
          std::ranges::any_of(get_configuration().voters(),
                              [&](uint32_t voter) { return should_demote(ServerId{voter}, now); });

@@ -199,6 +199,18 @@ TEST(RaftReplicationTest, IdleGroupsSendHeartbeatsAtTheSameTicksAndKeepAttesting
   }
 }
 
+TEST(RaftReplicationTest, LeaderCorrectsRolesThatDifferFromThePlacementOfTheLoggedVersion) {
+  ScriptedGroup group(3);
+  RaftNode& leader = group.get_node(0);
+  const std::vector members{ServerId{0}, ServerId{1}, ServerId{2}};
+  leader.set_placement(members, 1, 0, /*metadata_members=*/members);
+  group.run_for(1s);
+  ASSERT_TRUE(leader.is_metadata_member(ServerId{1}));
+  leader.set_placement(members, 1);
+  group.run_for(1s);
+  EXPECT_FALSE(leader.is_metadata_member(ServerId{1}));
+}
+
 TEST(RaftReplicationTest, CompactionKeepsEntriesForLaggingFollowerUpToLimit) {
   ScriptedGroup group(3);
   RaftNode& leader = group.get_node(0);
