@@ -247,6 +247,11 @@ Status set_awaits_rebuild(proto::ClusterMap& map, uint32_t shard, bool awaits_re
   if (shard >= static_cast<uint32_t>(map.shards_size()))
     return make_error(ErrorCode::kNotFound, "there is no shard {}", shard);
   proto::ShardRecord& record = *map.mutable_shards(static_cast<int>(shard));
+  if (awaits_rebuild && !record.awaits_rebuild()) {
+    map.set_recovery_count(map.recovery_count() + 1);
+    // The remaining logs may end within the last move, and no restart ends by a configuration of that time.
+    for (proto::ShardRecord* group : {&record, map.mutable_map_group()}) group->set_placement_version(map.version());
+  }
   record.set_awaits_rebuild(awaits_rebuild);
   if (!awaits_rebuild) record.clear_keeps_older_copies();
   return {};

@@ -60,6 +60,15 @@ Result<proto::FindOlderCopiesReply> find_older_copies(const ReplicaHost& host,
   for (const ShardId shard : host.list_replicas()) {
     const std::optional<LoggedRows> rows = LoggedRows::open(host, shard);
     if (!rows) continue;
+    for (int index = 0; index < request.names_size(); ++index) {
+      const proto::NameReference& name = request.names(index);
+      const std::optional<std::string> value =
+          rows->get_value(make_entry_key(FileId{name.directory_id()}, name.name()));
+      if (!value) continue;
+      proto::FindOlderCopiesReply::Entry& entry = *reply.add_entries();
+      entry.set_name_index(index);
+      entry.set_file_id(parse_row<proto::Entry>(*value).file_id());
+    }
     for (const uint64_t file_id : request.file_ids()) {
       std::optional<proto::Inode> inode = find_inode(*rows, FileId{file_id});
       if (!inode) continue;

@@ -36,6 +36,7 @@ Inode make_inode(NamespaceShard& shard, FileId file_id, const proto::Attributes&
   Inode inode{proto::Inode()};
   proto::Attributes& attributes = inode.get_attributes();
   attributes.set_file_id(file_id);
+  attributes.set_data_version(get_minimum_data_version(shard));
   attributes.set_type(requested.type());
   attributes.set_mode(requested.mode() & ALLPERMS);
   attributes.set_user_id(requested.user_id());

@@ -82,7 +82,8 @@ Task<Status> Reclaimer::delete_orphan(QueueItem item) {
     rows.enqueue(Queue::kOrphan, {rows.get_next_index(), item.file_id});
   } else {
     erase_file(shard_, rows, inode);
-    if (get_birth_shard(item.file_id) != shard_.id) rows.enqueue(Queue::kTombstone, {0, item.file_id});
+    if (get_birth_shard(item.file_id) != shard_.id || (inode.row.generation() > 0 && keeps_tombstones()))
+      rows.enqueue(Queue::kTombstone, {0, item.file_id});
   }
   rows.propose_writes(Urgency::kDeferred);
   co_await rows.wait_until_committed(Urgency::kDeferred);
@@ -140,9 +141,20 @@ Task<Status> Reclaimer::finish_truncation(FileId file_id) {
   co_return Status{};
 }
 
+// A recovery may have returned a former home to a time before the file left it. The rebuild must not revive that inode.
+bool Reclaimer::keeps_tombstones() {
+  const ClusterMapHandle map = shard_.router.get_maps().get_map();
+  if (std::exchange(checked_map_version_, map->version()) != map->version()) {
+    keeps_tombstones_ =
+        !shard_.awaits_rebuild() && std::ranges::any_of(map->shards(), &proto::ShardRecord::awaits_rebuild);
+  }
+  return keeps_tombstones_;
+}
+
 Task<Status> Reclaimer::notify_birth_shard(FileId file_id) {
+  while (keeps_tombstones()) co_await shard_.router.get_maps().wait_for_change();
   Batch rows(shard_.store);
-  rows.contains(make_queue_key(Queue::kTombstone, {0, file_id}));
+  if (!rows.contains(make_queue_key(Queue::kTombstone, {0, file_id}))) co_return Status{};
   co_await rows.wait_until_committed(Urgency::kDeferred);
   ShardCall call = shard_.router.make_call(kPeerTimeout);
   call.request.mutable_drop_forward()->set_file_id(file_id);

@@ -42,10 +42,13 @@ class Reclaimer {
   Task<Status> delete_orphan(QueueItem item);
   Task<Status> delete_residue(FileId file_id);
   Task<Status> finish_truncation(FileId file_id);
+  bool keeps_tombstones();
   Task<Status> notify_birth_shard(FileId file_id);
 
   NamespaceShard& shard_;
   boost::unordered_flat_map<FileId, Staging> stagings_;
+  uint64_t checked_map_version_ = 0;  // That of keeps_tombstones_.
+  bool keeps_tombstones_ = false;
   Semaphore orphan_concurrency_{256};
   Semaphore residue_concurrency_{4};
   Semaphore tombstone_concurrency_{512};

@@ -15,4 +15,10 @@ inline uint64_t add_recovery_offset(const Shard& shard, LogIndex index) {
   return index + kIdsPerTerm * (term - std::min(term, kMinimumRecoveryTerm));
 }
 
+// Returns a value above every data_version that a recovery has lost. A file that is below it skips to it at its next
+// change, on whichever shard it is then.
+inline uint64_t get_minimum_data_version(const Shard& shard) {
+  return uint64_t{shard.router.get_maps().get_map()->recovery_count()} << 40;
+}
+
 }  // namespace hlfs

@@ -35,6 +35,7 @@ void start_history(proto::ClusterMap& map, const RestoreReplies& replies, uint64
   map.mutable_abandoned_history_ids()->Assign(abandoned_ids.begin(), abandoned_ids.end());
   map.set_history_id(history_id);
   map.set_version(map.version() + 1);
+  map.set_recovery_count(map.recovery_count() + 1);
   if (map.creation_id() != 0) return;
   map.set_creation_id(history_id);
   map.set_creation_version(map.version());

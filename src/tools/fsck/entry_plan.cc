@@ -14,6 +14,8 @@ class EntryPlan {
 
   Task<Status> edit_views(std::span<const ReportedName> names) {
     HLFS_CO_TRY_ASSIGN(home_, co_await transaction_.read_home_view(make_query(file_id_, names)));
+    HLFS_CO_TRY(co_await link_replaced_names(names));
+    if (transaction_.has_changes()) co_return Status{};
     // Names that cannot have an entry: their directory is gone, another file has taken them, or they close a cycle.
     std::vector<ReportedName> unusable_names;
     std::vector<EntrySlot> surplus_entries;
@@ -45,6 +47,21 @@ class EntryPlan {
     ReportedName name;
     proto::FileView::Name* view = nullptr;  // Null if no shard holds the bucket.
   };
+
+  // Without this, such a name would have neither of its two files.
+  Task<Status> link_replaced_names(std::span<const ReportedName> names) {
+    if (!home_.has_name() || home_.is_directory()) co_return Status{};
+    for (int index = 0; const ReportedName& name : names) {
+      proto::FileView::Name& name_row = *home_.view->mutable_names(index++);
+      if (name_row.is_in_name_set() || !file_.suspect.replaced_names.contains(name)) continue;
+      HLFS_CO_TRY_ASSIGN(const EntrySlot slot, co_await read_slot(name, /*acquires_bucket=*/false));
+      if (slot.view == nullptr || slot.view->entry().file_id() != file_id_) continue;
+      name_row.set_is_in_name_set(true);
+      put_entry(slot);
+      transaction_.describe_change("link file={:#x} {}", file_id_, describe_name(name));
+    }
+    co_return Status{};
+  }
 
   // Returns nullopt if the directory is gone.
   Task<Result<std::optional<proto::ShardReply>>> fetch_layout(FileId directory_id) {

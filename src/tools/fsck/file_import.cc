@@ -35,6 +35,26 @@ bool may_lack_changes(const std::vector<OlderCopy>& copies, uint32_t generation,
          });
 }
 
+bool has_lost_link(const std::vector<OlderCopy>& copies) {
+  const auto get_time = [](const OlderCopy& copy) { return copy.inode.attributes().change_time(); };
+  const auto get_link_count = [](const OlderCopy& copy) { return copy.inode.attributes().link_count(); };
+  return !copies.empty() && get_link_count(*std::ranges::max_element(copies, {}, get_link_count)) >
+                                get_link_count(*std::ranges::max_element(copies, {}, get_time));
+}
+
+// Returns the suspect names, with their files. It omits those that two files claim, since one of them gets the entry.
+std::vector<std::pair<ReportedName, uint64_t>> list_uncontested_names(const std::map<uint64_t, SuspectFile>& suspects) {
+  std::map<ReportedName, uint64_t> file_ids;
+  for (const auto& [file_id, suspect] : suspects) {
+    if (!suspect.has_named_inode) continue;
+    for (const ReportedName& name : suspect.names) {
+      if (const auto [item, is_new] = file_ids.emplace(name, file_id); !is_new) item->second = 0;
+    }
+  }
+  std::erase_if(file_ids, [](const auto& item) { return item.second == 0; });
+  return {file_ids.begin(), file_ids.end()};
+}
+
 // The lost blobs of one file on one shard. Not empty.
 using LostContent = std::vector<LostBlob>;
 
@@ -66,6 +86,30 @@ class FileImporter {
     co_return Status{};
   }
 
+  // A name may have been replaced if a copy has it with another file, or if its file has lost a link between the
+  // copies.
+  Task<> find_replaced_names(std::span<const std::pair<ReportedName, uint64_t>> names) {
+    proto::FindOlderCopiesRequest request;
+    std::set<FileId> file_ids;
+    for (const auto& [name, file_id] : names) {
+      proto::NameReference& reference = *request.add_names();
+      reference.set_directory_id(name.directory_id);
+      reference.set_name(name.name);
+      file_ids.emplace(file_id);
+    }
+    for (const auto& [server, reply] : co_await search_servers(std::move(request))) {
+      for (const proto::FindOlderCopiesReply::Entry& entry : reply.entries()) {
+        const auto& [name, file_id] = names[entry.name_index()];
+        if (entry.file_id() != file_id) suspects_.at(file_id).replaced_names.insert(name);
+      }
+    }
+    const std::vector<FileId> id_list(file_ids.begin(), file_ids.end());
+    auto copies = co_await find_copies(id_list);
+    for (const auto& [name, file_id] : names) {
+      if (has_lost_link(copies[FileId{file_id}])) suspects_.at(file_id).replaced_names.insert(name);
+    }
+  }
+
   Status check_completeness() const {
     if (missing_count_ == 0) return {};
     const std::string absence = absent_servers_.empty()
@@ -82,9 +126,7 @@ class FileImporter {
  private:
   Address get_address(ServerId server) const { return find_server(*map_, server)->address(); }
 
-  Task<std::map<FileId, std::vector<OlderCopy>>> find_copies(std::span<const FileId> file_ids) {
-    proto::FindOlderCopiesRequest request;
-    for (const FileId file_id : file_ids) request.add_file_ids(file_id);
+  Task<std::map<ServerId, proto::FindOlderCopiesReply>> search_servers(proto::FindOlderCopiesRequest request) {
     std::vector<ServerId> servers;
     std::vector<Task<Result<proto::FindOlderCopiesReply>>> calls;
     for (const proto::ServerRecord& server : map_->servers()) {
@@ -92,16 +134,26 @@ class FileImporter {
       servers.emplace_back(server.id());
       calls.push_back(rpc_.call(server.address(), kFindOlderCopiesMethod, request, {.timeout = kReadTimeout}));
     }
-    const auto replies = co_await wait_for_all(std::move(calls));
-    std::map<FileId, std::vector<OlderCopy>> copies;
-    for (size_t index = 0; index < servers.size(); ++index) {
-      if (!replies[index]) {
-        absent_servers_.insert(servers[index]);
-        continue;
+    std::map<ServerId, proto::FindOlderCopiesReply> replies;
+    for (size_t index = 0; auto& reply : co_await wait_for_all(std::move(calls))) {
+      const ServerId server = servers[index++];
+      if (reply) {
+        replies[server] = std::move(*reply);
+      } else {
+        absent_servers_.insert(server);
       }
-      for (const proto::FindOlderCopiesReply::Copy& copy : replies[index]->copies())
+    }
+    co_return replies;
+  }
+
+  Task<std::map<FileId, std::vector<OlderCopy>>> find_copies(std::span<const FileId> file_ids) {
+    proto::FindOlderCopiesRequest request;
+    for (const FileId file_id : file_ids) request.add_file_ids(file_id);
+    std::map<FileId, std::vector<OlderCopy>> copies;
+    for (const auto& [server, reply] : co_await search_servers(std::move(request))) {
+      for (const proto::FindOlderCopiesReply::Copy& copy : reply.copies())
         copies[FileId{copy.inode().attributes().file_id()}].push_back(
-            {servers[index], ShardId{copy.shard()}, copy.inode(), copy.is_retained()});
+            {server, ShardId{copy.shard()}, copy.inode(), copy.is_retained()});
     }
     co_return copies;
   }
@@ -312,6 +364,11 @@ Task<Status> import_missing_files(AdminClient& admin, FsckReport& report, bool a
   for (size_t offset = 0; offset < file_ids.size(); offset += kFilesPerBatch) {
     HLFS_CO_TRY(co_await importer.import_batch(
         std::span(file_ids).subspan(offset, std::min(kFilesPerBatch, file_ids.size() - offset))));
+  }
+  const auto names = list_uncontested_names(report.suspects);
+  for (size_t offset = 0; offset < names.size(); offset += kFilesPerBatch) {
+    co_await importer.find_replaced_names(
+        std::span(names).subspan(offset, std::min(kFilesPerBatch, names.size() - offset)));
   }
   co_return accepts_missing_files ? Status() : importer.check_completeness();
 }

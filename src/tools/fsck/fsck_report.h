@@ -27,6 +27,8 @@ struct SuspectFile {
   std::set<uint32_t> copy_shards;  // They have an inode, a retained copy or a tombstone.
   std::set<uint32_t> range_shards;
   std::set<ReportedName> names;  // Those whose name-set rows and entries do not match.
+  // Those of `names` that may have replaced another file, or have been replaced. Their entries become hard links.
+  std::set<ReportedName> replaced_names;
   bool has_named_inode = false;
   bool distrusts_repair = false;  // See FsckOptions::distrusts_repairs.
 };

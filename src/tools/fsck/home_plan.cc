@@ -48,6 +48,7 @@ class HomePlan {
 
   Task<Status> edit_views() {
     HLFS_CO_TRY(co_await read_views());
+    if (erase_deleted_inodes()) co_return Status{};
     const LocatedView* kept = select_kept_copy();
     if (kept == nullptr) {
       if (!get_birth_view().has_forward() || has_tombstone()) co_return Status{};
@@ -110,6 +111,27 @@ class HomePlan {
     for (const LocatedView& located : views_)
       maximum_generation_ = std::max(maximum_generation_, located.get_inode().generation());
     co_return Status{};
+  }
+
+  // Erases the inodes whose departure a recovery has lost, if the file was deleted on a shard that has lost nothing.
+  bool erase_deleted_inodes() {
+    const ClusterMapHandle map = router_.get_maps().get_map();
+    const auto awaits_rebuild = [&map](const LocatedView& located) {
+      return map->shards(located.shard).awaits_rebuild();
+    };
+    for (const LocatedView& located : views_) {
+      if (!located.has_name() || !awaits_rebuild(located)) continue;
+      const auto proves_deletion = [&](const LocatedView& other) {
+        if (awaits_rebuild(other) || other.has_name()) return false;
+        return other.view->has_tombstone() ||
+               (other.has_inode() && other.get_inode().generation() > located.get_inode().generation());
+      };
+      if (std::ranges::none_of(views_, proves_deletion)) continue;
+      add_suspect_names(located.view->copy());
+      located.view->clear_copy();
+      transaction_.describe_change("erase file={:#x} deleted duplicate shard={}", file_id_, located.shard);
+    }
+    return transaction_.has_changes();
   }
 
   // Returns the latest copy that has a name, or else the latest orphan. Returns null if the file is deleted or lost.

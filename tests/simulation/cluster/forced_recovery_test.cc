@@ -1,7 +1,9 @@
 // `cluster recover` never overrides a log of a server that is up.
 #include <gmock/gmock.h>
 
+#include "client/path_client.h"
 #include "history/workload/operations.h"
+#include "simulation/cluster/three_voters.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
 #include "support/expected_events.h"
@@ -70,6 +72,86 @@ TEST(ForcedRecoveryTest, LongestLogOfExcludedMembersContinuesAndAwaitsRebuild) {
     EXPECT_TRUE(std::ranges::all_of(cluster.fetch_map().value()->shards(), &proto::ShardRecord::awaits_rebuild));
     ASSERT_OK(cluster.run_task(cluster.rebuild_rows()));
     ASSERT_OK(cluster.check_final_state());
+  }
+}
+
+// The shards of these three servers lose what `lose_changes` does.
+void recover_from_lagging_server(SimulatedCluster& cluster, size_t lagging_index, const std::vector<ServerId>& lost_ids,
+                                 const std::function<void()>& lose_changes) {
+  cluster.get_simulator().run_for(1s);
+  cluster.get_server(lagging_index).crash();
+  lose_changes();
+  for (const size_t index : lost_ids) {
+    cluster.get_server(index).crash();
+    cluster.get_server(index).get_drive().wipe();
+  }
+  cluster.heal_faults();
+  cluster.get_simulator().run_for(5s);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().recover_without(lost_ids)));
+}
+
+std::string make_path(const char* prefix, int index) { return fmt::format("/{}{}", prefix, index); }
+
+// A client caches content by that version, and may never ask the shard again that has lost it.
+TEST(ForcedRecoveryTest, LostDataVersionDoesNotRepeat) {
+  constexpr int kFileCount = 20;
+  SimulatedCluster cluster({.server_count = 4});
+  const auto append_to_files = [&cluster] {
+    SimulatedClient& client = cluster.add_client();
+    PathClient paths(client.get_client());
+    std::vector<uint64_t> versions;
+    for (int index = 0; index < kFileCount; ++index) {
+      const auto file = cluster.run_task(paths.open_file(make_path("a", index), {.may_create = true})).value();
+      EXPECT_OK(cluster.run_task(file->write(0, Buffer("x"))));
+      EXPECT_OK(cluster.run_task(file->close()));
+      versions.push_back(cluster.run_task(paths.get_attributes(make_path("a", index))).value().data_version());
+    }
+    return versions;
+  };
+  append_to_files();
+  std::vector<uint64_t> lost_versions;
+  recover_from_lagging_server(cluster, 2, {ServerId{0}, ServerId{1}}, [&] { lost_versions = append_to_files(); });
+  ASSERT_OK(cluster.run_task(cluster.rebuild_rows()));
+  EXPECT_THAT(append_to_files(), testing::Pointwise(testing::Gt(), lost_versions));
+}
+
+TEST(ForcedRecoveryTest, RepairRevivesNoFileThatWasUnlinkedAfterTheRecovery) {
+  constexpr int kFileCount = 60;
+  for (const Duration repair_delay : {Duration(0s), Duration(1min)}) {
+    SCOPED_TRACE(to_seconds(repair_delay));
+    SimulatedCluster cluster({.server_count = 6});
+    use_three_voters(cluster);
+    PathClient writer(cluster.add_client().get_client());
+    for (int index = 0; index < kFileCount; ++index) {
+      ASSERT_OK(cluster.run_task(writer.write_file(make_path("a", index), Buffer("x"))));
+      ASSERT_OK(cluster.run_task(writer.link(make_path("a", index), make_path("b", index))));
+    }
+    // The root's shard loses nothing.
+    const ClusterMapHandle map = cluster.fetch_map().value();
+    const auto is_root_member = [&map](uint32_t id) { return contains_id(map->shards(0).members(), id); };
+    const auto shard = std::ranges::find_if(map->shards(), [&](const proto::ShardRecord& record) {
+      return std::ranges::count_if(record.members(), is_root_member) == 1;
+    });
+    ASSERT_NE(shard, map->shards().end());
+    std::vector<ServerId> lost_ids(shard->members().begin(), shard->members().end());
+    std::erase_if(lost_ids, is_root_member);
+    recover_from_lagging_server(cluster, *std::ranges::find_if(shard->members(), is_root_member), lost_ids, [&] {
+      for (int index = 0; index < kFileCount; ++index)
+        ASSERT_OK(cluster.run_task(writer.unlink(make_path("a", index))));
+      cluster.get_simulator().run_for(10s);
+    });
+    Client& client = cluster.add_client({.operation_timeout = 1s}).get_client();
+    std::vector<int> unlinked_indexes;
+    for (int index = 0; index < kFileCount; ++index) {
+      if (cluster.run_task(client.unlink({kRootId, fmt::format("b{}", index)}))) unlinked_indexes.push_back(index);
+    }
+    ASSERT_GT(unlinked_indexes.size(), 10);
+    cluster.get_simulator().run_for(repair_delay);
+    ASSERT_OK(cluster.run_task(cluster.rebuild_rows()));
+    ASSERT_OK(cluster.check_convergence());
+    PathClient reader(cluster.add_client().get_client());
+    for (const int index : unlinked_indexes)
+      EXPECT_ERROR(cluster.run_task(reader.get_attributes(make_path("b", index))), ErrorCode::kNotFound);
   }
 }
 

@@ -351,6 +351,36 @@ TEST_F(RestoreTest, RetainedCopyOfAnEarlierMoveDoesNotReplaceALaterVersion) {
   }
 }
 
+TEST_F(RestoreTest, NameThatWasReplacedBetweenTheCopiesKeepsOneOfItsFiles) {
+  constexpr int kFileCount = 100;
+  create_cluster(6);
+  use_three_voters(*cluster_);
+  PathClient writer(cluster_->add_client().get_client());
+  const auto get_path = [](const char* prefix, int index) { return fmt::format("/{}{}", prefix, index); };
+  for (int index = 0; index < kFileCount; ++index) {
+    for (const char* prefix : {"old", "new"})
+      ASSERT_OK(cluster_->run_task(writer.write_file(get_path(prefix, index), Buffer(get_path(prefix, index)))));
+    ASSERT_OK(cluster_->run_task(writer.link(get_path("old", index), get_path("current", index))));
+  }
+  run_for(1s);
+  Images images = save_images();
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_OK(cluster_->run_task(writer.link(get_path("new", index), get_path("temporary", index))));
+    ASSERT_OK(cluster_->run_task(writer.rename(get_path("temporary", index), get_path("current", index))));
+  }
+  run_for(1s);
+  images[5] = save_images()[5];
+  restore_images(images);
+  ASSERT_OK(cluster_->run_task(start_command()));
+  ASSERT_OK(cluster_->run_task(cluster_->rebuild_rows()));
+  ASSERT_OK(cluster_->check_convergence());
+  PathClient reader(cluster_->add_client().get_client());
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_OK_AND_ASSIGN(const Buffer content, cluster_->run_task(reader.read_file(get_path("current", index))));
+    EXPECT_THAT(content.get_view(), testing::AnyOf(get_path("old", index), get_path("new", index)));
+  }
+}
+
 TEST_F(RestoreTest, OlderCopyWithDroppedLayoutTableIsRebuilt) {
   const ExpectedEvents events{"range.dropped_table_replaced"};
   constexpr int kDirectoryCount = 40;
