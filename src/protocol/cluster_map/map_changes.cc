@@ -257,6 +257,16 @@ Status set_awaits_rebuild(proto::ClusterMap& map, uint32_t shard, bool awaits_re
   return {};
 }
 
+// The tables in between count as dropped.
+void raise_epoch(proto::ClusterMap& map, uint32_t epoch) {
+  if (map.tables().empty() || std::cmp_greater_equal(map.tables_size(), epoch)) return;
+  if (map.has_planned_table()) publish_planned_table(map);
+  proto::LayoutTable table = *map.tables().rbegin();
+  while (std::cmp_less(map.tables_size(), epoch)) map.add_tables();
+  table.set_epoch(epoch);
+  *map.mutable_tables()->rbegin() = std::move(table);
+}
+
 }  // namespace
 
 void publish_planned_table(proto::ClusterMap& map) {
@@ -409,6 +419,7 @@ Status apply_change(proto::ClusterMap& map, const proto::ChangeClusterRequest& r
   for (const uint32_t id : request.lost_servers()) HLFS_TRY(mark_server_lost(map, id));
   for (const uint32_t id : request.shards_to_rebuild()) HLFS_TRY(set_awaits_rebuild(map, id, true));
   for (const uint32_t id : request.rebuilt_shards()) HLFS_TRY(set_awaits_rebuild(map, id, false));
+  raise_epoch(map, request.minimum_epoch());
   if (request.has_server_change()) HLFS_TRY(change_server(map, request.server_change(), statuses));
   HLFS_TRY(change_maintenance(map, request.maintenance_change()));
   if (request.has_is_paused()) map.mutable_rebalance()->set_is_paused(request.is_paused());

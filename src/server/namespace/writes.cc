@@ -6,6 +6,7 @@
 #include "namespace/content.h"
 #include "namespace/file_locks.h"
 #include "namespace/masked_write.h"
+#include "namespace/recovery_offset.h"
 #include "namespace/sender_confirmation.h"
 #include "namespace/widening_triggers.h"
 #include "namespace/write_delegations.h"
@@ -58,8 +59,8 @@ void record_content_change(NamespaceShard& shard, Request& request, Inode& inode
   if (inode.row.writer_id() != request.message.client_id())
     inode.row.set_writer_base_version(attributes.data_version());
   inode.row.set_writer_id(request.message.client_id());
-  request.reply.add_produced_data_versions(attributes.data_version() + 1);
-  attributes.set_data_version(attributes.data_version() + 1);
+  attributes.set_data_version(std::max(attributes.data_version(), get_minimum_data_version(shard)) + 1);
+  request.reply.add_produced_data_versions(attributes.data_version());
   shard.handles.announce_change(inode.get_id(), request.message.client_id());
 }
 

@@ -35,7 +35,28 @@ class RestoreCoordinator {
     }
     HLFS_CO_TRY(co_await admin_.change_cluster({}, deadline_ - runtime_.get_time()));
     HLFS_CO_TRY(co_await admin_.wait_until_serving(deadline_ - runtime_.get_time()));
+    HLFS_CO_TRY(co_await supersede_lost_tables(plan.map.tables_size()));
     co_return summary_;
+  }
+
+  // A shard's log can be ahead of every stored map. Its directories then follow a table that no copy has.
+  Task<Status> supersede_lost_tables(uint64_t restored_epoch) {
+    for (Backoff backoff(runtime_, 10ms, 200ms);; co_await backoff.wait()) {
+      HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await admin_.collect_snapshot());
+      uint64_t epoch = 0;
+      const auto add_report = [&epoch](const proto::ClusterMap& map, const LeaderView& leader) {
+        if (leader.report != nullptr) epoch = std::max<uint64_t>(epoch, leader.report->state().adopted_epoch());
+        return leader.report != nullptr || map.tables().empty();
+      };
+      if (!holds_for_all_shards(*snapshot.map, index_statuses(snapshot), add_report)) {
+        if (runtime_.get_time() < deadline_) continue;
+        co_return make_error(ErrorCode::kTimeout, "a shard has lost its leader; repeat the command");
+      }
+      if (epoch <= restored_epoch) co_return Status();
+      proto::ChangeClusterRequest request;
+      request.set_minimum_epoch(epoch + 1);
+      co_return co_await admin_.change_cluster(std::move(request), deadline_ - runtime_.get_time());
+    }
   }
 
  private:

@@ -45,18 +45,3 @@ def test_recovery_without_both_voters_names_its_remedy(machines):
     machines.start_machines(3, 4)
     machines.run("cluster", "recover", 3, 4, "--accept-data-loss")
     machines.verify_files(contents)
-
-
-def test_groups_whose_rows_predate_the_end_of_a_move_get_all_their_members(machines):
-    machines.create_cluster(*range(5), options=("--voters", 3))
-    for index in range(20):
-        machines.write_files(f"/data{index}", 5)
-    machines.join_machines(5)
-    machines.wait_for_rebalance()
-    machines.wait_until_healthy()
-    machines.kill_machines(*range(6))
-    for index in range(6):
-        shutil.rmtree(machines.get_data_directory(index) / "log")
-    machines.start_machines(*range(6))
-    machines.run("cluster", "recover", *range(6), "--accept-data-loss")
-    machines.run("status", "--wait", 60)

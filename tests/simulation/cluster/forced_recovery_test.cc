@@ -155,6 +155,32 @@ TEST(ForcedRecoveryTest, RepairRevivesNoFileThatWasUnlinkedAfterTheRecovery) {
   }
 }
 
+TEST(ForcedRecoveryTest, GroupsWhoseRowsPredateTheEndOfAMoveGetAllTheirMembers) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedClusterOptions options{.seed = seed, .server_count = 5, .shards_per_server = 2};
+    options.server.replication = {};
+    SimulatedCluster cluster(options);
+    use_three_voters(cluster);
+    create_files(cluster);
+    cluster.get_simulator().run_for(55s + seed * 2s);
+    ASSERT_OK(cluster.run_task(cluster.add_servers(1 + seed % 2)));
+    ASSERT_OK(cluster.run_task(cluster.get_admin().wait_for_rebalance(1min)));
+    ASSERT_OK(cluster.run_task(cluster.get_admin().wait_until_healthy(1min)));
+    std::vector<ServerId> ids;
+    for (ServerId id; id < cluster.get_server_count(); ++id.value) {
+      cluster.get_server(ids.emplace_back(id)).crash();
+      SimulatedDrive& drive = cluster.get_server(id).get_drive();
+      for (const std::string& path : drive.list_paths("log/")) drive.corrupt_file(path, 0);
+    }
+    cluster.heal_faults();
+    cluster.get_simulator().run_for(5s);
+    ASSERT_OK(cluster.run_task(cluster.get_admin().recover_without(ids)));
+    ASSERT_OK(cluster.run_task(cluster.rebuild_rows()));
+    EXPECT_OK(cluster.run_task(cluster.get_admin().wait_until_healthy(1min)));
+  }
+}
+
 TEST(ForcedRecoveryTest, ServerThatHasLostOneReplicaKeepsItsOtherLogs) {
   SimulatedCluster cluster({.server_count = 4, .shards_per_server = 4});
   const ClusterMapHandle map = cluster.fetch_map().value();

@@ -3,6 +3,7 @@
 
 #include "admin/cluster_restore.h"
 #include "client/path_client.h"
+#include "cluster_map/map_queries.h"
 #include "fsck/rebuild.h"
 #include "fsck/view_transaction.h"
 #include "history/workload/operations.h"
@@ -379,6 +380,34 @@ TEST_F(RestoreTest, NameThatWasReplacedBetweenTheCopiesKeepsOneOfItsFiles) {
     ASSERT_OK_AND_ASSIGN(const Buffer content, cluster_->run_task(reader.read_file(get_path("current", index))));
     EXPECT_THAT(content.get_view(), testing::AnyOf(get_path("old", index), get_path("new", index)));
   }
+}
+
+// A server outside the map group stores a map up to a second after its replicas have acted on it.
+TEST_F(RestoreTest, CopyThatIsAheadOfEveryStoredMapContinues) {
+  create_cluster(7);
+  use_three_voters(*cluster_);
+  ASSERT_OK(cluster_->check_convergence());
+  run_for(2s);
+  Images images = save_images();
+  const ClusterMapHandle map = cluster_->fetch_map().value();
+  ASSERT_FALSE(has_voter(map->map_group(), 6));
+  SimulatedDrive& drive = get_server(6).get_drive();
+  proto::ChangeClusterRequest change;
+  change.mutable_server_change()->set_server_id(0);
+  change.mutable_server_change()->set_weight(2);
+  change.set_is_paused(true);
+  ASSERT_OK(cluster_->run_task(cluster_->get_admin().change_cluster(change)));
+  run_for(2s);
+  ASSERT_GT(cluster_->fetch_map().value()->tables_size(), map->tables_size());
+  get_server(6).crash();
+  drive.corrupt_file("cluster_map", 20);  // It then takes the older one from a peer.
+  images[6] = drive.save_image();
+  restore_images(images);
+  ASSERT_OK(cluster_->run_task(start_command({.accepts_data_loss = true})));
+  ASSERT_OK(cluster_->run_task(cluster_->rebuild_rows()));
+  EXPECT_GT(cluster_->fetch_map().value()->tables_size(), map->tables_size() + 1);
+  create_recorded_files();
+  EXPECT_OK(cluster_->check_final_state());
 }
 
 TEST_F(RestoreTest, OlderCopyWithDroppedLayoutTableIsRebuilt) {
