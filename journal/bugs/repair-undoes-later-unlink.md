@@ -8,7 +8,8 @@ Found by a tester model. A shard lost the departures of files, and a client unli
 **Cause.** The repair preferred an inode with a name to a later orphan. After 15 to 30 s, the orphan and its tombstone were gone too.
 
 **Fix.** While any shard awaits the repair, the serving ones keep the tombstones of moved files. Such a tombstone, or an orphan of a later
-generation, erases the inode of a waiting shard.
+generation, moves the inode of a waiting shard to `/lost+found`.
+Erasing it was tried first, and broke the rule that the repair discards no named inode's content.
 
 **Test.** `ForcedRecoveryTest.RepairRevivesNoFileThatWasUnlinkedAfterTheRecovery`.
 

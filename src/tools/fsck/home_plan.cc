@@ -48,7 +48,13 @@ class HomePlan {
 
   Task<Status> edit_views() {
     HLFS_CO_TRY(co_await read_views());
-    if (erase_deleted_inodes()) co_return Status{};
+    if (const LocatedView* deleted = find_deleted_inode()) {
+      HLFS_CO_TRY_ASSIGN(const LocatedView located,
+                         co_await transaction_.read_view(deleted->shard, make_content_query(file_id_)));
+      if (!located.has_name()) co_return make_error(ErrorCode::kStaleEntry);
+      add_suspect_names(located.view->copy());
+      co_return co_await move_to_lost_found(located);
+    }
     const LocatedView* kept = select_kept_copy();
     if (kept == nullptr) {
       if (!get_birth_view().has_forward() || has_tombstone()) co_return Status{};
@@ -113,25 +119,22 @@ class HomePlan {
     co_return Status{};
   }
 
-  // Erases the inodes whose departure a recovery has lost, if the file was deleted on a shard that has lost nothing.
-  bool erase_deleted_inodes() {
+  // Returns an inode whose departure a recovery has lost, if the file was deleted on a shard that has lost nothing.
+  const LocatedView* find_deleted_inode() const {
     const ClusterMapHandle map = router_.get_maps().get_map();
     const auto awaits_rebuild = [&map](const LocatedView& located) {
       return map->shards(located.shard).awaits_rebuild();
     };
     for (const LocatedView& located : views_) {
-      if (!located.has_name() || !awaits_rebuild(located)) continue;
       const auto proves_deletion = [&](const LocatedView& other) {
         if (awaits_rebuild(other) || other.has_name()) return false;
         return other.view->has_tombstone() ||
                (other.has_inode() && other.get_inode().generation() > located.get_inode().generation());
       };
-      if (std::ranges::none_of(views_, proves_deletion)) continue;
-      add_suspect_names(located.view->copy());
-      located.view->clear_copy();
-      transaction_.describe_change("erase file={:#x} deleted duplicate shard={}", file_id_, located.shard);
+      if (located.has_name() && awaits_rebuild(located) && std::ranges::any_of(views_, proves_deletion))
+        return &located;
     }
-    return transaction_.has_changes();
+    return nullptr;
   }
 
   // Returns the latest copy that has a name, or else the latest orphan. Returns null if the file is deleted or lost.
@@ -209,21 +212,26 @@ class HomePlan {
       if (transaction_.has_changes()) co_return Status{};
     }
     const bool differs = !has_same_content(duplicate, kept) || (has_diverged && !has_same_metadata(duplicate, kept));
-    if (differs && located.has_name()) {
-      file_.needs_lost_found |= lost_found_ == nullptr;
-      if (lost_found_ == nullptr) co_return Status{};
-      const std::string key = duplicate.SerializeAsString();
-      if (!file_.saved_copies.contains(key)) {
-        const Result<ReportedName> name = co_await lost_found_->save_copy(file_id_, shard, duplicate);
-        if (has_error(name, ErrorCode::kMoved)) co_return make_error(ErrorCode::kStaleEntry);
-        if (!name) co_return Failure(name.error());
-        file_.saved_copies.emplace(key, *name);
-      }
-      transaction_.describe_change("save file={:#x} duplicate shard={} as {}", file_id_, shard,
-                                   describe_name(file_.saved_copies.at(key)));
-    } else {
-      transaction_.describe_change("merge file={:#x} duplicate shard={}", file_id_, shard);
+    if (differs && located.has_name()) co_return co_await move_to_lost_found(located);
+    transaction_.describe_change("merge file={:#x} duplicate shard={}", file_id_, shard);
+    located.view->clear_copy();
+    co_return Status{};
+  }
+
+  // `located` must include the content.
+  Task<Status> move_to_lost_found(LocatedView located) {
+    file_.needs_lost_found |= lost_found_ == nullptr;
+    if (lost_found_ == nullptr) co_return Status{};
+    const Copy& duplicate = located.view->copy();
+    const std::string key = duplicate.SerializeAsString();
+    if (!file_.saved_copies.contains(key)) {
+      const Result<ReportedName> name = co_await lost_found_->save_copy(file_id_, located.shard, duplicate);
+      if (has_error(name, ErrorCode::kMoved)) co_return make_error(ErrorCode::kStaleEntry);
+      if (!name) co_return Failure(name.error());
+      file_.saved_copies.emplace(key, *name);
     }
+    transaction_.describe_change("save file={:#x} duplicate shard={} as {}", file_id_, located.shard,
+                                 describe_name(file_.saved_copies.at(key)));
     located.view->clear_copy();
     co_return Status{};
   }
