@@ -20,7 +20,8 @@ As part of the inode it survives failovers and moves with no code of its own, an
 |---|---|
 | Open | Commit their writes and stores |
 | Setting `mtime` | The same. So does the calling mount |
-| Truncation, hole | Commit their writes |
+| `stat`, `fallocate`, setting setuid or setgid | Commit their writes |
+| [Truncation, hole](concurrent-truncations.md) | Commit their writes, and their stores in the removed range. Afterwards they drop their outdated pages |
 | `fsync` or `close` after a change | Drop their outdated pages, if they have the file open with `O_RDWR` |
 
 A recall leaves the delegation in place, so a reader that polls a log never makes its writer wait. The home waits one second and then refuses the call for a
@@ -61,13 +62,13 @@ on a mount that has seen `O_DIRECT` in the last 10 minutes. A recall always comp
 |---|---|
 | Registrations in the leader's memory | Each failover or move would delay all opens until every client has registered again |
 | Exclusive delegations that a recall revokes | Each `write` after another mount's open would wait for a commit |
-| A recall at each `stat` | `ls -l` would wait for every writer in the directory, and 15 s for a dead one |
+| No recall at a `stat`, so that `ls -l` waits for no writer | The first design. It [gave wrong sizes](bugs/stat-misses-returned-writes.md) |
 | An immediate release at `RELEASE` | The rename's lookup would wait for that commit. With a delay of 50 ms, `RoundTripTest` counted five round trips for a rename instead of four |
 | Delegations for library clients | They open without a round trip and have no mappings. Their writes remain ordered by their flush and their reported age |
 
 ## Cost
 
-A dead or paused mount delays opens of the files that it has open for writing by up to 15 s.
+A dead or paused mount delays opens and each `stat` of the files that it has open for writing by up to 15 s.
 
 Medians of 150 sequential calls in milliseconds, in three alternating runs: three servers on tmpfs, two mounts, three processors, at a load average of about 130.
 The first two rows are within the noise. Tail latency was not measured.
@@ -77,3 +78,16 @@ The first two rows are within the noise. Tail latency was not measured.
 | Create, write 4 KiB, close, rename; then `stat` and read on another mount | 4.80, 6.48, 6.07 | 5.28, 6.25, 6.12 |
 | The same with `O_RDWR` | 5.22, 6.01, 6.47 | 4.80, 5.98, 5.82 |
 | Open an existing file, append, close | 1.26, 1.34, 1.45 | 1.60, 2.06, 1.58 |
+
+The recalls of a `stat` and of a truncation came later, together with the [probe before a write](bugs/open-misses-write-after-stopped-clocks.md) and the [fence](write-fence.md).
+Median / p99 in milliseconds of 400 sequential calls (50 in the last row), in three alternating runs: three servers in memory, two mounts, three processors, at a load average of about 130.
+The first two rows are within the noise.
+
+| Call | 0.3.0 | With these changes |
+|---|---|---|
+| `mkdir`, link, read, write 4 KiB, rename, then `stat` and read on another mount, unlink | 13.6 / 49, 14.1 / 23, 14.5 / 34 | 12.9 / 29, 13.7 / 26, 12.9 / 36 |
+| `stat` of a file without a writer | 0.32 / 1.1, 0.34 / 1.0, 0.31 / 1.8 | 0.28 / 0.9, 0.31 / 1.5, 0.28 / 0.9 |
+| `stat` of a file that another mount has open for writing | 0.32 / 0.9, 0.32 / 1.0, 0.32 / 1.0 | 0.71 / 1.5, 0.74 / 1.3, 0.62 / 1.1 |
+| The same with a buffered write | 0.33 / 0.9, 0.33 / 0.9, 0.33 / 0.7 | 1.36 / 4.5, 1.66 / 7.6, 1.50 / 8.8 |
+| `truncate` of a file that another mount has open with `O_RDWR` | 1.42 / 8.0, 1.37 / 2.8, 1.15 / 7.7 | 3.02 / 9.7, 2.58 / 9.3, 2.63 / 9.1 |
+| `write` on a mount that was idle for 70 ms | 0.19 / 0.8, 0.18 / 1.2, 0.19 / 1.5 | 0.85 / 2.2, 0.83 / 1.3, 0.82 / 1.3 |

@@ -8,6 +8,7 @@
 //   EXPECT_OK(cluster.check_final_state());
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -70,6 +71,7 @@ class SimulatedCluster {
   Task<Status> add_servers(size_t count);
   // Stops a server for good: heal_faults() does not start it.
   void destroy_server(size_t index);
+  bool is_destroyed(size_t index) const { return std::ranges::count(destroyed_indexes_, index) > 0; }
   // Damages `count` random files of one server whose paths contain `substring`.
   void corrupt_files(size_t index, std::string_view substring, size_t count);
 

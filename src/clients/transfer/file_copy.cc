@@ -45,6 +45,13 @@ Result<Buffer> read_whole_file(TreeFile& file) {
   return content;
 }
 
+// Returns the offset of the next data, or `end` if only a hole precedes that.
+Result<uint64_t> find_data(TreeFile& file, uint64_t offset, uint64_t end) {
+  const Result<uint64_t> data_offset = file.seek(offset, SeekTarget::kData);
+  if (has_error(data_offset, ErrorCode::kPastEndOfFile)) return end;
+  return data_offset.map([&](uint64_t value) { return std::min(value, end); });
+}
+
 // Whether two regular files have the same mode, modification time and content.
 Result<bool> is_identical_copy(const OpenEntry& source, const OpenEntry& target, const TransferProgress& progress) {
   const auto get_metadata = [](const Attributes& file) {
@@ -212,18 +219,31 @@ Status FileCopier::copy_or_link_file(const Job& job) {
   return {};
 }
 
+// A replacement would separate such a file from its other names, or the source from its writers.
+Result<bool> FileCopier::is_identical_linked_file(const OpenEntry& source, const std::string& path,
+                                                  const TreeEntry& existing) {
+  if (existing.attributes.link_count() <= 1) return false;
+  const Result<OpenEntry> linked = target_.open_entry(path, FinalSymlink::kNoFollow);
+  if (!linked && !is_permanent(linked.error().code)) return Failure(linked.error());
+  return linked && linked->file ? is_identical_copy(source, *linked, progress_) : false;
+}
+
+Result<bool> FileCopier::find_linked_copy(const OpenEntry& source, const TargetPath& target) {
+  const std::shared_ptr<FirstCopy> first_copy = get_first_copy(source.get_identity());
+  HLFS_TRY_ASSIGN(const std::optional<TreeEntry> existing, find_target(target.path));
+  const std::lock_guard lock(first_copy->mutex);
+  if (first_copy->identity || !existing) return first_copy->identity.has_value();
+  HLFS_TRY_ASSIGN(const bool is_identical, is_identical_linked_file(source, target.path, *existing));
+  if (is_identical) first_copy->set_file(target, existing->get_identity());
+  return is_identical;
+}
+
 Status FileCopier::copy_file(const Job& job) {
   const OpenEntry& source = job.source;
   HLFS_TRY_ASSIGN(const std::optional<TreeEntry> existing, find_target(job.target_path));
-  // A replacement would separate the target from its other names, or the source from its writers.
-  if (existing && existing->attributes.link_count() > 1 && source.file &&
-      options_.metadata_rule == MetadataRule::kPreserve) {
-    const Result<OpenEntry> linked = target_.open_entry(job.target_path, FinalSymlink::kNoFollow);
-    if (!linked && !is_permanent(linked.error().code)) return Failure(linked.error());
-    if (linked && linked->file) {
-      HLFS_TRY_ASSIGN(const bool is_identical, is_identical_copy(source, *linked, progress_));
-      if (is_identical) return {};
-    }
+  if (existing && source.file && options_.metadata_rule == MetadataRule::kPreserve) {
+    HLFS_TRY_ASSIGN(const bool is_identical, is_identical_linked_file(source, job.target_path, *existing));
+    if (is_identical) return {};
   }
   if (existing && !defers_rename(job)) {
     HLFS_TRY_ASSIGN(const bool is_source, is_same_file({job.paths.source, job.target_path}, source, *existing));
@@ -376,7 +396,14 @@ bool FileCopier::defers_rename(const Job& job) const {
 }
 
 Result<bool> has_equal_content(const OpenEntry& source, const OpenEntry& target, const TransferProgress& progress) {
-  for (uint64_t offset = 0; offset < source.attributes.size(); offset += kTransferBlockBytes) {
+  const uint64_t size = source.attributes.size();
+  const bool is_sparse = size > kTransferBlockBytes && source.attributes.allocated_bytes() < size;
+  for (uint64_t offset = 0; offset < size; offset += kTransferBlockBytes) {
+    if (is_sparse) {
+      HLFS_TRY_ASSIGN(const uint64_t source_offset, find_data(*source.file, offset, size));
+      HLFS_TRY_ASSIGN(offset, find_data(*target.file, offset, source_offset));
+      offset -= offset % kTransferBlockBytes;
+    }
     if (progress.is_canceled) return make_error(ErrorCode::kCanceled);
     HLFS_TRY_ASSIGN(const Buffer source_data, source.file->read(offset, kTransferBlockBytes));
     HLFS_TRY_ASSIGN(const Buffer target_data, target.file->read(offset, kTransferBlockBytes));

@@ -163,7 +163,8 @@ Result<std::shared_ptr<const FileDescriptor>> open_directory(const TreeDirectory
   if (directory.descriptor) return directory.descriptor;
   FileDescriptor descriptor(open(directory.path.c_str(), flags | O_DIRECTORY | O_CLOEXEC));
   HLFS_TRY(check_call(descriptor.get_value(), "open"));
-  HLFS_TRY_ASSIGN(const TreeEntry entry, read_entry(descriptor.get_value(), "", AT_EMPTY_PATH));
+  HLFS_TRY_ASSIGN(TreeEntry entry, read_entry(descriptor.get_value(), "", AT_EMPTY_PATH));
+  if (std::get<2>(directory.identity) == 0) entry.birth_time = 0;
   if (entry.get_identity() != directory.identity)
     return make_error(ErrorCode::kBusy, "the directory was replaced during the copy");
   return std::make_shared<const FileDescriptor>(std::move(descriptor));
@@ -356,7 +357,8 @@ class LocalTree final : public FileTree {
     const std::lock_guard lock(mutex_);
     const std::pair key(entry.mount_id, entry.device_id);
     if (const auto found = cluster_identities_.find(key); found != cluster_identities_.end()) return found->second;
-    if (!read_mount_info()[entry.mount_id].is_hlfs()) return cluster_identities_[key] = "";
+    const MountsById mounts = read_mount_info();  // An overlay passes on the identity of a lower layer.
+    if (mounts.contains(entry.mount_id) && !mounts.at(entry.mount_id).is_hlfs()) return cluster_identities_[key] = "";
     const auto read = is_symlink(entry.attributes) ? lgetxattr : getxattr;
     const Result<std::string> identity = read_xattr_bytes(std::bind_front(read, path.c_str(), kMountIdentityXattr));
     return identity && !identity->empty() ? cluster_identities_[key] = *identity : "";

@@ -56,6 +56,23 @@ def test_sync_keeps_the_file_behind_a_symlink_of_its_source(sync, name, link_nam
     assert not (sync.target / "sparse").exists()
 
 
+@pytest.mark.parametrize("referent, kept_names", [
+    ("runs", ["runs"]), ("latest", ["latest", "runs"]),
+    (".", ["extra", "latest", "runs"]), ("..", ["extra", "latest", "runs"])])
+def test_import_keeps_the_files_below_a_symlink_of_its_source(mounted_cluster, directories, tmp_path, referent,
+                                                              kept_names):
+    importer = Sync(mounted_cluster, tmp_path, directories[0], is_import=True)
+    for root in (importer.source, importer.target):
+        (root / "runs/1").mkdir(parents=True)
+    for name in ("runs/1/file", "extra"):
+        (importer.target / name).write_text("only copy")
+    (importer.target / "latest").symlink_to("runs/1")
+    (importer.source / "migrated").symlink_to(importer.target / referent)
+    assert importer.run("--delete", check=False).returncode == 1
+    assert sorted(os.listdir(importer.target)) == sorted([*kept_names, "migrated"])
+    assert (importer.target / "runs/1/file").read_text() == "only copy"
+
+
 def test_sync_keeps_a_directory_whose_symlink_names_an_absent_mount(sync):  # noqa: F811
     sync.run()
     shutil.rmtree(sync.source / "runs")
@@ -105,6 +122,20 @@ def test_export_refuses_a_directory_that_both_trees_share(mounted_cluster, direc
     assert (export.source / "first/file").read_text() == "first"
 
 
+def test_export_with_few_descriptors_deletes_on_an_overlay(mounted_cluster, directories, tmp_path, mount_directory):
+    export = Sync(mounted_cluster, tmp_path / "merged", directories[0], is_import=False)
+    for name in ("lower/tree/runs", "lower/tree/extra/nested", "upper", "work"):
+        (tmp_path / name).mkdir(parents=True)
+    for name in ("runs/old", "extra/first", "extra/nested/second"):
+        (tmp_path / "lower/tree" / name).touch()
+    (export.source / "runs").mkdir(parents=True)
+    (export.source / "runs/new").touch()
+    options = f"lowerdir={tmp_path}/lower,upperdir={tmp_path}/upper,workdir={tmp_path}/work"
+    mount_directory("-t", "overlay", "-o", options, "overlay", tmp_path / "merged")
+    subprocess.run(["prlimit", "--nofile=512", *export.get_command("--delete")], check=True)
+    export.check_trees()
+
+
 def test_sync_deletes_the_old_name_of_a_tree_after_its_copy(sync):  # noqa: F811
     sync.run()
     (sync.source / "runs").rename(sync.source / "renamed")
@@ -147,18 +178,36 @@ def test_parts_of_different_sources_fail_and_delete_nothing(sync, is_first_sync)
         (sync.source / f"empty/{index}.tmp").write_text(str(index))
     if not is_first_sync:
         sync.run()
-        (sync.source / "new").touch()
     sync.run("--delete", "--part", "1/2")
     names = set(os.listdir(sync.target / "empty"))
     for index in range(20):
         (sync.source / f"empty/{index}.tmp").rename(sync.source / f"empty/{index}")
     result = sync.run("--delete", "--part", "2/2", check=False)
-    assert (result.returncode, "repeat all parts" in result.stderr) == (1, True)
+    assert (result.returncode, "repeat part 1," in result.stderr) == (1, True)
     assert names <= set(os.listdir(sync.target / "empty"))
+    if is_first_sync:
+        sync.run("--delete", "--part", "1/2")
+        sync.check_trees()
+    (sync.source / "later").touch()
     for _ in range(2):
         for part in ("1/2", "2/2"):
             sync.run("--delete", "--part", part)
         sync.check_trees()
+
+
+@pytest.mark.parametrize("parts", [["1/1"], ["1/2", "2/2"]])
+def test_sync_frees_a_full_target_for_its_repetition(mounted_cluster, directories, tmp_path, mount_directory, parts):
+    mount_directory("-t", "tmpfs", "-o", "size=1m", "none", tmp_path / "disk")
+    export = Sync(mounted_cluster, tmp_path / "disk", directories[0], is_import=False)
+    (export.source / "old").mkdir(parents=True)
+    for index in range(14):
+        (export.source / f"old/{index}").write_bytes(bytes(64 << 10))
+    export.run()
+    (export.source / "old").rename(export.source / "new")
+    assert 1 in [export.run("--delete", "--part", part, check=False).returncode for part in parts]
+    for part in parts:
+        export.run("--delete", "--part", part)
+    assert (len(os.listdir(export.target / "new")), (export.target / "old").exists()) == (14, False)
 
 
 def test_sync_without_parts_removes_the_records_of_parts(sync):  # noqa: F811
