@@ -27,12 +27,11 @@ struct OlderCopy {
   bool is_retained = false;
 };
 
-// Whether the file has made a further move after the one that left its copies of `generation`. It may then have changed
-// on a shard of which no copy has it, even before the backup, unless a copy predates the first of these moves.
-bool may_lack_changes(const std::vector<OlderCopy>& copies, uint32_t generation, const proto::Forward& forward) {
-  return forward.generation() > generation + 1 && std::ranges::none_of(copies, [generation](const OlderCopy& copy) {
-           return copy.inode.generation() == generation && !copy.is_retained;
-         });
+// Whether a copy predates the move that has ended `generation`, so that all later changes follow the first copy.
+bool has_copy_before_move(const std::vector<OlderCopy>& copies, uint32_t generation) {
+  return std::ranges::any_of(copies, [generation](const OlderCopy& copy) {
+    return copy.inode.generation() == generation && !copy.is_retained;
+  });
 }
 
 bool has_lost_link(const std::vector<OlderCopy>& copies) {
@@ -216,7 +215,9 @@ class FileImporter {
       cause = fmt::format("its import from server {} failed: {}", copy.server, describe_error(status.error()));
     }
     if (cause.empty() && !generation) cause = "it was moved or deleted between the copies, and none has it";
-    if (cause.empty() && may_lack_changes(copies, *generation, forward)) {
+    if (generation && has_copy_before_move(copies, *generation)) co_return Status{};
+    // The file may have changed on a shard of which no copy has it, even before the backup.
+    if (cause.empty() && forward.generation() > *generation + 1) {
       cause = "it has moved twice, and the copies have only its version from before the first move";
     }
     if (cause.empty()) co_return Status{};
