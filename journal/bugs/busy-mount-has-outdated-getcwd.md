@@ -12,3 +12,4 @@ Status: fixed
 - **Limit:** a mount that is [paused or cut off](getcwd-on-a-late-mount.md), or whose rename waits for over 5 s.
 - **Test:** `test_mount_busy_repairs.py`.
 - **Cost:** such a move takes as long as the other mount's rename, and blocks the renames between directories of its own mount meanwhile.
+  While two mounts keep moving each other's working directories, a tester model measured a median of 200 ms for each move instead of 50 ms, in one run.

@@ -7,4 +7,5 @@ Status: fixed
 - **Fix:** each [truncation](../concurrent-truncations.md) and each hole waits for that itself. A holder also [updates its size](mapped-store-lost-after-extension.md)
   before it answers, because the store would get SIGBUS after the first call has lowered it.
 - **Test:** `test_mount_removed_stores.py::test_later_store_of_the_former_value_is_kept`.
-- **Cost:** a second recall in these calls, if another mount has the file open with `O_RDWR`.
+- **Cost:** a second recall in these calls, if another mount has the file open with `O_RDWR`. A tester model measured a quarter of the former rate, in one run,
+  for two such mounts that both write and truncate.

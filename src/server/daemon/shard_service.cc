@@ -335,7 +335,7 @@ class ShardService::Implementation {
       case Operation::kPunchHole:
         return handle_punch_hole(shard_, compactor_, request);
       case Operation::kSeek:
-        return handle_seek(shard_, request);
+        return recall_and_seek(shard_, request);
       case Operation::kGetXattr:
         return handle_get_xattr(shard_, request);
       case Operation::kSetXattr:

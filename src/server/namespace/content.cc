@@ -6,6 +6,7 @@
 #include "common/sparse_files.h"
 #include "namespace/extent_reader.h"
 #include "namespace/extents.h"
+#include "namespace/write_delegations.h"
 
 namespace hlfs {
 namespace {
@@ -220,6 +221,12 @@ Task<Status> handle_read(Shard& shard, Request& request, bool has_read_backlog, 
   }
   request.reply.mutable_attributes()->Swap(&inode.get_attributes());
   co_return Status{};
+}
+
+Task<Status> recall_and_seek(NamespaceShard& shard, Request& request) {
+  const FileId file_id{request.message.seek().file_id()};
+  HLFS_CO_TRY(co_await recall_holders(shard, request, file_id, proto::RECALL_KIND_BUFFERED_WRITES));
+  co_return co_await handle_seek(shard, request);
 }
 
 Task<Status> handle_seek(Shard& shard, Request& request) {

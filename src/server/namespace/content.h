@@ -9,6 +9,8 @@
 
 namespace hlfs {
 
+struct NamespaceShard;
+
 inline constexpr uint64_t kMaximumFileBytes = std::numeric_limits<int64_t>::max();
 
 // Fails with kNoSpace if the shard's disks have only their reserve left.
@@ -54,5 +56,7 @@ Result<Buffer> convert_blob_deletion(Result<Buffer> data);
 // Without `read_blob`, they are the shard's own.
 Task<Status> handle_read(Shard& shard, Request& request, bool has_read_backlog, BlobReader read_blob = {});
 Task<Status> handle_seek(Shard& shard, Request& request);
+// The same outside a snapshot, after the other clients' buffered writes.
+Task<Status> recall_and_seek(NamespaceShard& shard, Request& request);
 
 }  // namespace hlfs

@@ -23,13 +23,14 @@ def expect_current_sizes(path, get_size):
             assert get_size() == record_count * len(RECORD)
 
 
-@pytest.mark.parametrize("call", ["stat", "fstat", "lseek"])
+@pytest.mark.parametrize("call", ["stat", "fstat", "SEEK_END", "SEEK_HOLE"])
 def test_size_includes_buffered_writes(directories, call):
     local, remote = (directory / "file" for directory in directories)
     with open(local, "ab"), open(remote, "rb", buffering=0) as file:
         expect_current_sizes(local, {"stat": lambda: remote.stat().st_size,
                                      "fstat": lambda: os.fstat(file.fileno()).st_size,
-                                     "lseek": lambda: file.seek(0, os.SEEK_END)}[call])
+                                     "SEEK_END": lambda: file.seek(0, os.SEEK_END),
+                                     "SEEK_HOLE": lambda: file.seek(0, os.SEEK_HOLE)}[call])
 
 
 @pytest.mark.native_only
