@@ -35,12 +35,14 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [cheaper-followers](cheaper-followers.md) | What five voters cost, and why appends to metadata members are not delayed | |
 | [unconfirmed-cleanup-replies](unconfirmed-cleanup-replies.md) | Marker queries and orphan lists need no round of heartbeats | |
 | [history-id](history-id.md) | One history id and an explicit restore | |
+| [restore-postcondition](restore-postcondition.md) | What a restore or a recovery may discard | |
 | [rebuild-of-derived-rows](rebuild-of-derived-rows.md) | Derived rows are rebuilt after an accepted data loss | |
 | [failover](failover.md) | A new leader waits only for the leases that outlast the election | |
 | [slow-servers](slow-servers.md) | A slow server transfers its leaderships | |
 | [blob-replication](blob-replication.md) | Blobs reach the replicas outside the log, and snapshots take two passes | |
 | [write-latency](write-latency.md) | A write returns once a majority has its blob, and is sent before `close` | |
 | [lost-blobs-and-scrub](lost-blobs-and-scrub.md) | No entry commits without its blob, and a scrub resumes | |
+| [counted-copies](counted-copies.md) | A server deletes a copy only after three others have verified theirs | |
 | [cluster-map](cluster-map.md) | The map's leader polls the servers, and distributes maps through a tree | Whole maps, by [many-groups](many-groups.md) |
 | [many-groups](many-groups.md) | Appends replace heartbeats, orphans pass through blocks of shards, and maps travel as changes | |
 | [protocol-threads](protocol-threads.md) | A busy event loop runs its shards in parallel phases | |
@@ -81,10 +83,12 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [stopped-client-clocks](stopped-client-clocks.md) | A server's clock confirms each use of a lease | |
 | [write-order](write-order.md) | Consecutive writes extend a file in order | |
 | [write-delegations](write-delegations.md) | A file's home recalls the buffered writes of other mounts | |
+| [write-fence](write-fence.md) | The home fences late writes, and a mount keeps the others | |
 | [file-locks](file-locks.md) | Locks end with `close`, and waiters are served in order | |
 | [client-interfaces](client-interfaces.md) | The commands, Python and tree copies use blocking threads | |
 | [one-copy-implementation](one-copy-implementation.md) | The commands and fsspec share one copy implementation | |
 | [incremental-import](incremental-import.md) | `hlfs sync` compares and copies trees in parallel | |
+| [sync-decisions](sync-decisions.md) | What a sync may keep, replace and delete | |
 
 ## The mount
 
@@ -96,6 +100,7 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [fuse-permissions](fuse-permissions.md) | The mount applies the kernel's permission rules itself | By [the kernel's checks](bugs/mount-skips-permission-checks.md) |
 | [held-inodes](held-inodes.md) | An unlinked inode lasts while a kernel holds it | Its relays, by [many-groups](many-groups.md#orphans) |
 | [page-cache](page-cache.md) | Open files see other mounts' changes, and mappings write only changed bytes | |
+| [concurrent-truncations](concurrent-truncations.md) | A truncation recalls stores and pages without a deadlock | |
 | [kernel-file-size](kernel-file-size.md) | When the mount updates the kernel's size of a file | |
 | [fuse-caching](fuse-caching.md) | Fewer FUSE requests and round trips per call | The kernel's entry timeouts, by [stopped-client-clocks](stopped-client-clocks.md) |
 | [mount-read-traffic](mount-read-traffic.md) | Pages outlast the links of a file, and readahead follows the access pattern | |
@@ -150,6 +155,7 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [main-job-figures](main-job-figures.md) | Every run of the workflow benchmark on up to 250 machines, with each target and its limit |
 | [five-voter-figures](five-voter-figures.md) | The main job on one machine, before and with five voters |
 | [round-figures](round-figures.md) | One machine: the main job and the pipeline mix beside 0.2.0, MooseFS and GlusterFS |
+| [loss-fix-figures](loss-fix-figures.md) | The main job before and after the fixes of copies, late writes and recalls |
 | [client-count-scaling](client-count-scaling.md) | What grows with the number of clients, in the simulator |
 | [final-promise-check](final-promise-check.md) | The promises, checked again with five voters, delegations and snapshots |
 | [scale-runs](scale-runs.md) | The main job on separate machines with five voters |
