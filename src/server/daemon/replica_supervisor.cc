@@ -150,13 +150,13 @@ Status ReplicaSupervisor::apply_group(const proto::ShardRecord& group) {
   const std::optional<proto::ReplicaStatus> replica = host_.get_status(shard);
   if (!replica) return {};
   host_.set_placement(shard, get_placement(group));
-  if (group.keeps_older_copies() || !is_replica_obsolete(group, *replica) || replica->is_removing_blobs()) return {};
+  if (group.keeps_older_copies() || !is_replica_obsolete(group, *replica)) return {};
   // The members' copies may predate the move, so that a restore needs this one.
   if (identity_.is_restored() || host_.is_suspended()) {
     has_postponed_removal_ = true;
     return {};
   }
-  count_event<"server.replica_removed">();
+  if (!replica->is_closed() || !replica->is_removing_blobs()) count_event<"server.replica_removed">();
   return host_.remove_replica(shard);
 }
 

@@ -224,7 +224,7 @@ bool is_removing_blobs(const proto::ClusterMap& map, const Observations& observa
   if (status == nullptr) return false;
   const bool lacks_map = has_finished_move || find_current_status(map, observations, id) == nullptr;
   return std::ranges::any_of(status->replicas(), [lacks_map](const proto::ReplicaStatus& replica) {
-    return replica.is_removing_blobs() || (lacks_map && !replica.is_closed());
+    return replica.is_closed() ? replica.is_removing_blobs() : lacks_map;
   });
 }
 

@@ -282,9 +282,18 @@ Duration RaftNode::get_unresponsive_duration(ServerId follower) const {
   return progress == nullptr ? 0s : progress->unresponsive_duration;
 }
 
+// A leaving metadata member may only be keeping the blobs of a full holder, and needs no further ones.
 bool RaftNode::is_majority_full() const {
-  return is_leader() &&
-         has_majority([&](ServerId voter) { return voter == self_ ? is_full_ : get_progress(voter).is_full; });
+  if (!is_leader()) return false;
+  int voter_count = 0;
+  int full_count = 0;
+  for (const uint32_t id : get_configuration().voters()) {
+    const ServerId voter{id};
+    if (is_metadata_member(voter) && !placement_.members.empty() && !contains_id(placement_.members, voter)) continue;
+    ++voter_count;
+    full_count += (voter == self_ ? is_full_ : get_progress(voter).is_full) ? 1 : 0;
+  }
+  return 2 * full_count > voter_count;
 }
 
 }  // namespace hlfs

@@ -184,21 +184,24 @@ Task<Result<std::vector<proto::BlobId>>> BlobSweeper::list_substitute_files(size
   co_return ids;
 }
 
-Task<Result<bool>> BlobSweeper::remove_substitute_files(size_t partition) {
+Task<Result<bool>> BlobSweeper::remove_substitute_files(SurplusCopyRemover& remover, size_t partition) {
   HLFS_CO_TRY_ASSIGN(std::vector<proto::BlobId> ids, co_await list_substitute_files(partition));
-  HLFS_CO_TRY_ASSIGN(const size_t kept_count, co_await remover_.remove_files(std::move(ids)));
+  HLFS_CO_TRY_ASSIGN(const size_t kept_count, co_await remover.remove_files(std::move(ids)));
   co_return kept_count == 0;
 }
 
 Task<> BlobSweeper::run_removals() {
   const Instant start_time = context_.runtime.get_time();
+  SurplusCopyRemover remover(context_, blobs_.get_shard(), blobs_.get_store(), blobs_.get_placement(),
+                             [this] { return blobs_.is_holder(); });
   BlobPartitionSet partitions = std::exchange(substitute_partitions_, {});
   const Result<BlobPartitionSet> existing_partitions = co_await blobs_.get_store().list_partitions();
   if (existing_partitions) partitions &= *existing_partitions;
   for (size_t partition = 0; partition < kBlobPartitionCount; ++partition) {
     if (!partitions.test(partition)) continue;
-    const Result<bool> is_empty = co_await remove_substitute_files(partition);
-    if (has_error(is_empty, ErrorCode::kUnreachable) || has_error(is_empty, ErrorCode::kBusy)) break;
+    const Result<bool> is_empty = co_await remove_substitute_files(remover, partition);
+    // A member learns of deletions from its log, and the holders fetch what they lack.
+    if (remover.get_holder_error() || has_error(is_empty, ErrorCode::kBusy)) break;
     partitions.set(partition, !is_empty.value_or(false));
   }
   substitute_partitions_ |= partitions;

@@ -42,6 +42,10 @@ class BlobSweeper {
   bool may_lack_blobs() const {
     return !checked_generation_ || is_checking() || count_missing_blobs() > 0 || blobs_.may_skip_blobs();
   }
+  // Whether it is a metadata member that may have files with a row.
+  bool may_have_surplus_files() const {
+    return !blobs_.is_holder() && (is_checking() || substitute_partitions_.any() || !removal_task_.empty());
+  }
   // The error with which the last check has failed.
   const std::optional<Error>& get_listing_error() const { return listing_error_; }
   // The blobs without a file that are still being fetched.
@@ -79,7 +83,7 @@ class BlobSweeper {
   Task<> confirm_files(size_t partition, std::vector<proto::BlobReference> stored,
                        std::vector<proto::BlobReference>& missing);
   // Returns whether the partition has no file with a row left.
-  Task<Result<bool>> remove_substitute_files(size_t partition);
+  Task<Result<bool>> remove_substitute_files(SurplusCopyRemover& remover, size_t partition);
   Task<> run_removals();
   Task<Status> check_partitions();
   Task<Status> restore_partition(size_t partition);
@@ -109,8 +113,6 @@ class BlobSweeper {
   std::map<size_t, Counts> counts_;  // By partition, of those in which a check has found a difference.
   std::set<PartitionAndName> lost_blobs_;
   PartitionAndName lost_blob_cursor_;  // Where erase_deleted_lost_blobs() continues.
-  SurplusCopyRemover remover_{context_, blobs_.get_shard(), blobs_.get_store(), blobs_.get_placement(),
-                              [this] { return blobs_.is_holder(); }};
   TaskScope removal_task_;
   TaskScope task_;
 };

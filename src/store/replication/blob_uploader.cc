@@ -56,9 +56,13 @@ constexpr size_t kFullBacklogsPerServer = 4;
 // `operation_timeout` of a client.
 constexpr Duration kMemberReturnTimeout = 4min;
 
-int64_t get_required_copy_count(const proto::Configuration& configuration) {
+// A group that is planned with three voters needs two copies, also while leaving members stay for a full holder.
+int64_t get_required_copy_count(const proto::Configuration& configuration, const GroupPlacement& placement) {
   const int64_t majority_count = configuration.voters_size() / 2 + 1;
-  return configuration.metadata_members().empty() ? majority_count : std::min(majority_count, kBlobCopyCount);
+  if (configuration.metadata_members().empty()) return majority_count;
+  const bool is_planned_with_three_voters =
+      std::ssize(placement.members) == kBlobCopyCount && placement.version == configuration.placement_version();
+  return std::min(majority_count, is_planned_with_three_voters ? kBlobCopyCount - 1 : kBlobCopyCount);
 }
 
 template <class Predicate>
@@ -67,8 +71,9 @@ int64_t count_voters(const proto::Configuration& configuration, Predicate predic
 }
 
 template <class Predicate>
-bool has_required_copies(const proto::Configuration& configuration, Predicate has_copy) {
-  return count_voters(configuration, has_copy) >= get_required_copy_count(configuration);
+bool has_required_copies(const proto::Configuration& configuration, const GroupPlacement& placement,
+                         Predicate has_copy) {
+  return count_voters(configuration, has_copy) >= get_required_copy_count(configuration, placement);
 }
 
 Task<Status> send_blob(const ReplicaContext& context, ShardId shard, ServerId receiver, proto::BlobReference blob,
@@ -161,7 +166,7 @@ uint64_t BlobUploader::get_watermark() const {
 bool BlobUploader::are_uploads_durable_in(const proto::Configuration& configuration) const {
   return std::ranges::all_of(*registered_uploads_, [&](const auto& upload) {
     const auto is_stored = [&](ServerId voter) { return upload.second->is_stored(voter); };
-    return !upload.second->quorum_time || has_required_copies(configuration, is_stored);
+    return !upload.second->quorum_time || has_required_copies(configuration, blobs_.get_placement(), is_stored);
   });
 }
 
@@ -267,11 +272,12 @@ Task<Status> BlobUploader::replicate_blob(proto::BlobReference blob, Buffer cont
   while (true) {
     const proto::Configuration& configuration = node_.get_log().get_latest_configuration();
     // After an exclusion, two copies are a majority, but a third voter that is up still gets one first.
-    const int64_t copy_count = std::max(get_required_copy_count(configuration),
+    const int64_t copy_count = std::max(get_required_copy_count(configuration, blobs_.get_placement()),
                                         has_substitutes() ? start_substitute_transfers(blob, is_move) : 0);
     const auto is_stored = [&](ServerId voter) { return progress->is_stored(voter); };
     if (count_voters(configuration, is_stored) >= copy_count && progress->outcomes.at(context_.self)) break;
-    if (!has_required_copies(configuration, [&](ServerId voter) { return progress->may_be_stored(voter); })) {
+    if (!has_required_copies(configuration, blobs_.get_placement(),
+                             [&](ServerId voter) { return progress->may_be_stored(voter); })) {
       // One full disk beside an unresponsive or excluded replica is a temporary failure, until kMemberReturnTimeout.
       if (may_majority_have_space(*progress, node_) && !node_.is_majority_full()) {
         co_return make_error(ErrorCode::kUnreachable, "a majority of the replicas could not store the blob");

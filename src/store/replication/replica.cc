@@ -467,7 +467,7 @@ void Replica::serve_import(const proto::StoreBlobRequest& request, IncomingCall 
 
 void Replica::serve_fetch(proto::FetchBlobRequest request, IncomingCall call) {
   if (is_installing_) return call.send_error({ErrorCode::kOverloaded, "the replica is installing a snapshot"});
-  blob_tasks_.spawn(blobs_.serve_fetch(std::move(request), std::move(call)));
+  blob_tasks_.spawn(blobs_.serve_fetch(std::move(request), !sweeper_.may_lack_blobs(), std::move(call)));
 }
 
 void Replica::serve_copy_check(proto::CheckCopiesRequest request, IncomingCall call) {
@@ -518,6 +518,7 @@ proto::ReplicaStatus Replica::get_status() const {
     status.set_damaged_blob_count(std::max(scrubber_.get_damaged_count(), sweeper_.count_lost_blobs()));
   status.set_row_bytes(state_.get_store().estimate_size());
   status.set_is_checking_blobs(blobs_.is_holder() && sweeper_.is_checking());
+  status.set_is_removing_blobs(sweeper_.may_have_surplus_files());
   status.set_missing_blob_count(sweeper_.count_missing_blobs());
   status.set_misplaced_blob_count(sweeper_.count_misplaced_blobs());
   const auto report_error = [&](std::string_view activity, const std::optional<Error>& error) {

@@ -337,14 +337,16 @@ Task<Result<Buffer>> ReplicaBlobs::read_or_repair(Task<Result<Buffer>> local_rea
   co_return content;
 }
 
-Task<> ReplicaBlobs::serve_fetch(proto::FetchBlobRequest request, IncomingCall call) {
+Task<> ReplicaBlobs::serve_fetch(proto::FetchBlobRequest request, bool has_all_blobs, IncomingCall call) {
   // Copied first, because the entry may be applied during the read.
   const auto pending = pending_.find(BlobKey(request.blob().id()));
   const std::optional<Buffer> retained_content = pending == pending_.end() ? std::nullopt : pending->second.content;
+  const bool should_have_file = has_all_blobs && state_.has_blob_row(request.blob().id());
   Result<Buffer> content = co_await store_.export_blob(request.blob());
   if (!content && retained_content) content = *retained_content;
   const bool is_local_error_transient = has_error(content, ErrorCode::kIoError);
-  const bool is_corrupt = has_error(content, ErrorCode::kCorruption);
+  const bool is_corrupt =
+      has_error(content, ErrorCode::kCorruption) || (should_have_file && has_error(content, ErrorCode::kNotFound));
   if (!content && request.may_repair() && (is_holder() || node_.is_leader())) {
     const std::optional<std::string> row = state_.get_store().get(encode_blob_key(request.blob().id()));
     if (row) content = co_await fetch_and_repair(decode_blob_row(*row).value(), is_corrupt);

@@ -115,7 +115,8 @@ class ReplicaBlobs {
   Task<Result<Buffer>> export_blob(const proto::BlobReference& blob);
   // Replaces the local copy of a blob that has a row. Fails like fetch_blob() and BlobStore::put_blob().
   Task<Status> repair_blob(proto::BlobReference blob);
-  Task<> serve_fetch(proto::FetchBlobRequest request, IncomingCall call);
+  // With `has_all_blobs`, a missing file counts as a corrupt copy.
+  Task<> serve_fetch(proto::FetchBlobRequest request, bool has_all_blobs, IncomingCall call);
 
  private:
   struct PendingFile {

@@ -447,8 +447,11 @@ Task<bool> LocalReplicaHost::remove_former_replica(ShardId shard) {
   }
   if (!std::exchange(slot.error, status.error()))
     spdlog::info("shard {}: keeping the blobs of the former replica: {}", shard, describe_error(status.error()));
-  const Instant retry_time =
-      runtime.get_time() + SurplusCopyRemover::compute_retry_delay(runtime.get_time() - start_time);
+  const Duration attempt_duration = runtime.get_time() - start_time;
+  const Instant retry_time = runtime.get_time() + (has_error(status, ErrorCode::kBusy)
+                                                       ? SurplusCopyRemover::compute_retry_delay(attempt_duration)
+                                                       : context_.options.maximum_sweep_retry_delay +
+                                                             kVerificationIdleFactor * attempt_duration);
   while (!is_interrupted() && runtime.get_time() < retry_time)
     co_await sleep_for(runtime, context_.options.raft.tick_interval);
   if (is_interrupted()) slot.error.reset();
@@ -747,7 +750,8 @@ std::optional<proto::ReplicaStatus> LocalReplicaHost::get_status(ShardId shard) 
   status.set_blocked_reason(error ? "cannot open the replica: " + describe_error(*error) : "the replica is opening");
   if (found->second.suspended_rows) status.set_blocked_reason("a restore has suspended the replica");
   if (!found->second.should_exist) {
-    status.set_is_removing_blobs(true);
+    // A local disk error may never end, so the removal of the server does not wait for it.
+    status.set_is_removing_blobs(!error || error->code == ErrorCode::kBusy);
     status.set_blocked_reason(error ? describe_error(*error) : "the replica is being removed");
   }
   return status;

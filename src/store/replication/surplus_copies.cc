@@ -26,7 +26,7 @@ Task<Status> remove_directory_without_blobs(Disk& disk, ShardId shard) {
     for (size_t partition = 0; partition < kBlobPartitionCount; ++partition) {
       if (!partitions.test(partition)) continue;
       HLFS_TRY_ASSIGN(const std::vector<BlobName> names, directory.list_partition(files, partition));
-      if (!names.empty()) return make_error(ErrorCode::kBusy, "{} still has blob files", path);
+      if (!names.empty()) return make_error(ErrorCode::kIoError, "{} still has blob files", path);
     }
     return remove_durably(files, path);
   });
@@ -44,22 +44,26 @@ Status SurplusCopyRemover::check_placement(uint64_t version) const {
   return make_error(ErrorCode::kBusy, "the placement of shard {} permits no deletion of blobs", shard_);
 }
 
-Task<Result<SurplusCopyRemover::Copies>> SurplusCopyRemover::check_copies(ServerId holder,
-                                                                          std::vector<proto::BlobId> ids,
-                                                                          bool verifies_content) {
+// The copies of a holder that does not answer are pending.
+Task<SurplusCopyRemover::Copies> SurplusCopyRemover::check_copies(ServerId holder, std::vector<proto::BlobId> ids,
+                                                                  bool verifies_content) {
   proto::CheckCopiesRequest request;
   request.set_shard(shard_);
   request.set_verifies_content(verifies_content);
   Copies copies;
-  while (copies.size() < ids.size()) {
+  while (copies.size() < ids.size() && !silent_holders_.contains(holder)) {
     request.mutable_ids()->Assign(ids.begin() + std::ssize(copies), ids.end());
     const Result<Response> response = co_await context_.call_peer(holder, kCheckCopiesMethod, request, {});
-    if (!response || response->copies().empty() || response->copies_size() > request.ids_size()) {
-      co_return make_error(ErrorCode::kUnreachable, "server {} has not verified its blobs of shard {}: {}", holder,
-                           shard_, response ? "its response is malformed" : describe_error(response.error()));
+    if (response && !response->copies().empty()) {
+      copies.insert(copies.end(), response->copies().begin(), response->copies().end());
+      continue;
     }
-    copies.insert(copies.end(), response->copies().begin(), response->copies().end());
+    silent_holders_.insert(holder);
+    holder_error_ = make_error(ErrorCode::kBusy, "server {} has not verified its blobs of shard {}: {}", holder, shard_,
+                               response ? "its response is empty" : describe_error(response.error()))
+                        .value();
   }
+  copies.resize(ids.size());
   co_return copies;
 }
 
@@ -76,25 +80,24 @@ Task<bool> SurplusCopyRemover::repair_copy(ServerId holder, proto::BlobReference
   co_return true;
 }
 
-Task<Result<std::vector<proto::BlobId>>> SurplusCopyRemover::select_surplus(std::vector<proto::BlobId> ids,
-                                                                            bool verifies_content) {
+Task<std::vector<proto::BlobId>> SurplusCopyRemover::select_surplus(std::vector<proto::BlobId> ids,
+                                                                    bool verifies_content) {
   std::vector<ServerId> holders = placement_.members;
   std::erase_if(holders, [this](ServerId member) { return !placement_.is_blob_holder(member); });
-  std::vector<Task<Result<Copies>>> checks;
+  std::vector<Task<Copies>> checks;
   checks.reserve(holders.size());
   for (const ServerId holder : holders) checks.push_back(check_copies(holder, ids, verifies_content));
-  const std::vector<Result<Copies>> answers = co_await wait_for_all(std::move(checks));
-  for (const Result<Copies>& answer : answers) HLFS_CO_TRY(answer);
+  const std::vector<Copies> answers = co_await wait_for_all(std::move(checks));
   std::vector<proto::BlobId> surplus_ids;
   for (size_t index = 0; index < ids.size(); ++index) {
-    const auto get_status = [index](const Result<Copies>& answer) { return (*answer)[index].status(); };
-    const CopyCount count = count_copies(answers, std::ssize(holders), [&](const Result<Copies>& answer) {
+    const auto get_status = [index](const Copies& answer) { return answer[index].status(); };
+    const CopyCount count = count_copies(answers, std::ssize(holders), [&](const Copies& answer) {
       return get_status(answer) == Response::COPY_STORED ? CopyState::kVerified : CopyState::kAbsent;
     });
     bool is_surplus = count.is_complete() || std::ranges::count(answers, Response::COPY_UNREFERENCED, get_status) > 0;
     for (size_t holder = 0; holder < holders.size() && !is_surplus; ++holder) {
       if (get_status(answers[holder]) != Response::COPY_DAMAGED) continue;
-      is_surplus = !co_await repair_copy(holders[holder], (*answers[holder])[index].blob());
+      is_surplus = !co_await repair_copy(holders[holder], answers[holder][index].blob());
     }
     if (is_surplus) surplus_ids.push_back(ids[index]);
   }
@@ -110,7 +113,7 @@ Task<Result<size_t>> SurplusCopyRemover::remove_files(std::vector<proto::BlobId>
     HLFS_CO_TRY(check_placement(version));
     // The first pass spares the other holders their reads while one of them lacks the blob.
     for (const bool verifies_content : {false, true}) {
-      HLFS_CO_TRY_ASSIGN(batch, co_await select_surplus(std::move(batch), verifies_content));
+      batch = co_await select_surplus(std::move(batch), verifies_content);
       HLFS_CO_TRY(check_placement(version));
     }
     // The removals start without a suspension after that check, and precede each later operation on their blobs.
@@ -133,15 +136,21 @@ Task<Status> remove_replica_blobs(const ReplicaContext& context, ShardId shard, 
   SurplusCopyRemover remover(context, shard, store, placement, [] { return false; });
   HLFS_CO_TRY_ASSIGN(const BlobPartitionSet partitions, co_await store.list_partitions());
   size_t total_kept_count = 0;
+  Status local_status;
   for (size_t partition = 0; partition < kBlobPartitionCount; ++partition) {
     if (!partitions.test(partition)) continue;
-    HLFS_CO_TRY_ASSIGN(const std::vector<StoredBlob> files, co_await store.list_partition(partition));
-    std::vector<proto::BlobId> ids(files.size());
-    std::ranges::transform(files, ids.begin(), [](const StoredBlob& file) { return file.name.to_id(); });
+    const Result<std::vector<StoredBlob>> files = co_await store.list_partition(partition);
+    if (!files) {
+      if (local_status) local_status = Failure(files.error());
+      continue;
+    }
+    std::vector<proto::BlobId> ids(files->size());
+    std::ranges::transform(*files, ids.begin(), [](const StoredBlob& file) { return file.name.to_id(); });
     HLFS_CO_TRY_ASSIGN(const size_t kept_count, co_await remover.remove_files(std::move(ids)));
     total_kept_count += kept_count;
   }
-  if (total_kept_count == 0) co_return Status();
+  if (total_kept_count == 0) co_return local_status;
+  if (remover.get_holder_error()) co_return Failure(*remover.get_holder_error());
   co_return make_error(ErrorCode::kBusy, "the blob holders of shard {} lack {} of its blobs", shard, total_kept_count);
 }
 

@@ -8,6 +8,8 @@
 #pragma once
 
 #include <functional>
+#include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -25,8 +27,10 @@ class SurplusCopyRemover {
       : context_(context), shard_(shard), store_(store), placement_(placement), is_holder_(std::move(is_holder)) {}
 
   // Deletes those files of `ids` that the group does not need, and sends the blobs to the holders whose copies are
-  // damaged. Returns how many it keeps. Fails if a holder does not answer, or the placement permits no deletion.
+  // damaged. Returns how many it keeps. Fails if the placement permits no deletion.
   Task<Result<size_t>> remove_files(std::vector<proto::BlobId> ids);
+  // Why a holder has not answered. This object does not ask it again, so each attempt needs a new one.
+  const std::optional<Error>& get_holder_error() const { return holder_error_; }
   // Returns the delay before the next attempt, after one that took `attempt_duration` and has kept files.
   static Duration compute_retry_delay(Duration attempt_duration);
 
@@ -34,9 +38,9 @@ class SurplusCopyRemover {
   using Copies = std::vector<proto::CheckCopiesResponse::Copy>;
 
   Status check_placement(uint64_t version) const;
-  Task<Result<Copies>> check_copies(ServerId holder, std::vector<proto::BlobId> ids, bool verifies_content);
+  Task<Copies> check_copies(ServerId holder, std::vector<proto::BlobId> ids, bool verifies_content);
   // Returns the elements of `ids` whose files are surplus according to the answers.
-  Task<Result<std::vector<proto::BlobId>>> select_surplus(std::vector<proto::BlobId> ids, bool verifies_content);
+  Task<std::vector<proto::BlobId>> select_surplus(std::vector<proto::BlobId> ids, bool verifies_content);
   // Returns false if the local copy is corrupt or missing.
   Task<bool> repair_copy(ServerId holder, proto::BlobReference blob);
 
@@ -45,9 +49,12 @@ class SurplusCopyRemover {
   BlobStore& store_;
   const GroupPlacement& placement_;
   const std::function<bool()> is_holder_;
+  std::set<ServerId> silent_holders_;
+  std::optional<Error> holder_error_;
 };
 
-// Calls remove_files() for all blobs of a replica that is not open. Fails with kBusy if it has kept any.
+// Calls remove_files() for all blobs of a replica that is not open. Fails with kBusy if the group may still need one,
+// and otherwise with the first error of a local disk.
 Task<Status> remove_replica_blobs(const ReplicaContext& context, ShardId shard, const GroupPlacement& placement);
 // Deletes the directory of a replica from each available disk. Without `includes_blobs`, it keeps one that has a blob.
 Task<Status> remove_replica_directories(const DiskSet& disks, ShardId shard, bool includes_blobs);

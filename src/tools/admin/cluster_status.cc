@@ -1,6 +1,7 @@
 #include "admin/cluster_status.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "admin/health_check.h"
 #include "admin/rebalance_progress.h"
@@ -99,8 +100,22 @@ bool is_caught_up(const LeaderView& leader, const proto::ReplicaStatus* replica,
 
 CopyCount count_available_copies(const proto::ShardRecord& group, const LeaderView& leader, const StatusIndex& statuses,
                                  const std::vector<uint32_t>& stopped_servers) {
-  return count_copies(list_blob_holders(group, leader), group.members_size(), [&](ServerId holder) {
-    return contains_id(stopped_servers, holder) ? CopyState::kAbsent : get_copy_state(leader, statuses[holder], holder);
+  std::vector<ServerId> servers = list_blob_holders(group, leader);
+  // A holder that has changed roles with a new one keeps its files until that has them.
+  const auto is_new = [&](ServerId id) { return contains_id(leader.replica->new_blob_holders(), id); };
+  int64_t former_count = std::min(std::ranges::count_if(servers, is_new),
+                                  kBlobCopyCount - std::ranges::count_if(servers, std::not_fn(is_new)));
+  for (const ServerId id : list_hosts(group)) {
+    const proto::ReplicaStatus* replica = find_replica(statuses[id], group.id());
+    if (former_count <= 0 || !contains_id(leader.replica->metadata_members(), id) || replica == nullptr) continue;
+    if (contains_id(replica->metadata_members(), id) && !replica->is_removing_blobs()) continue;
+    servers.push_back(id);
+    --former_count;
+  }
+  return count_copies(servers, group.members_size(), [&](ServerId id) {
+    if (contains_id(stopped_servers, id)) return CopyState::kAbsent;
+    return contains_id(leader.replica->metadata_members(), id) ? CopyState::kUnverified
+                                                               : get_copy_state(leader, statuses[id], id);
   });
 }
 

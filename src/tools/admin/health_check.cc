@@ -125,7 +125,9 @@ class HealthCheck {
     }
     if (status) check_disks(server, *status);
     if (status && server.membership() == proto::MEMBERSHIP_REMOVING) {
-      const auto replica = std::ranges::find_if(status->replicas(), &proto::ReplicaStatus::is_removing_blobs);
+      const auto replica = std::ranges::find_if(status->replicas(), [](const proto::ReplicaStatus& candidate) {
+        return candidate.is_closed() && candidate.is_removing_blobs();
+      });
       if (replica != status->replicas().end())
         add_cause("REPLICA_MOVING", "server {} still has blobs: {}", server.id(), replica->blocked_reason());
     }

@@ -1,7 +1,10 @@
 """The copies of blobs on the disks of five voters, and what the status and fsck say about them."""
+import collections
+import contextlib
 import os
 import shutil
 
+from known_issues import expect_failure
 from local_cluster import import_hlfs, wait_until
 from separate_servers import SeparateServers
 
@@ -109,3 +112,50 @@ def test_fsck_finds_no_violation_while_two_blob_holders_are_down(start_cluster):
         cluster.kill_server(server_id)
     report = cluster.run_json("fsck", "--timeout", 60)
     assert report["violation_count"] == 0 and report["unanswered_replica_count"] > 0
+
+
+def test_removal_ends_beside_a_blob_directory_that_cannot_be_listed(start_cluster):
+    cluster = start_cluster(4, shards_per_server=1)
+    shard = write_file(cluster, 1)
+    server_id = shard["blob_holders"][2]
+    wait_until(lambda: list_blob_files(cluster, shard, server_id))
+    damaged_path = list_blob_files(cluster, shard, server_id)[0].parent.parent / "00"
+    damaged_path.symlink_to("00")
+    cluster.run("server", "remove", server_id)
+    cluster.run("rebalance", "wait", "--timeout", 60)
+    assert list(damaged_path.parent.glob("0[1-9a-f]/*")) == []
+
+
+def test_dead_server_is_removed_although_a_blob_has_no_file_left(start_cluster):
+    cluster = start_cluster(4, shards_per_server=1)
+    shard = write_file(cluster, 1)
+    wait_until(lambda: all(list_blob_files(cluster, shard, server_id) for server_id in shard["blob_holders"]))
+    cluster.wait_for_replication()
+    cluster.wait_until_healthy()
+    cluster.kill_server(shard["blob_holders"][2])
+    for server_id in shard["blob_holders"]:
+        list_blob_files(cluster, shard, server_id)[0].unlink()
+    cluster.run("server", "remove", shard["blob_holders"][2])
+    cluster.run("rebalance", "wait", "--timeout", 60)
+    assert "BLOB_DAMAGED" in cluster.get_problem_codes()
+
+
+def test_file_keeps_three_copies_while_a_holder_of_its_next_shard_is_full(tmp_path):
+    with SeparateServers(tmp_path, 4) as cluster:
+        cluster.create_cluster(["size=256m"] * 4, create_options=["--shards-per-server", 1])
+        with hlfs.Client(cluster.client_config) as client:
+            for index in range(60):
+                client.write_bytes(f"/file{index}", bytes([index]) * (1 << 18))
+        cluster.wait_for_rebalance()
+        with open(cluster.get_data_directory(0) / "filler", "wb") as filler:
+            os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(cluster.get_data_directory(0)).free - (16 << 20))
+        wait_until(lambda: "DISK_FULL" in cluster.get_problem_codes())
+        cluster.run("server", "remove", 3)
+        cluster.run("rebalance", "wait", "--timeout", 20, check=False)
+        servers_by_content = collections.defaultdict(set)
+        for server_id in range(4):
+            for path in cluster.get_data_directory(server_id).glob("replicas/*/blobs/??/*"):
+                with contextlib.suppress(FileNotFoundError):
+                    servers_by_content[path.read_bytes()[4096:4097]].add(server_id)
+        with expect_failure("file-move-leaves-two-copies", is_intermittent=True):
+            assert min(len(servers_by_content[bytes([index])]) for index in range(60)) >= 3

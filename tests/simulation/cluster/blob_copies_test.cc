@@ -187,6 +187,52 @@ TEST_F(BlobCopiesTest, LeavingHolderKeepsOnlyTheBlobsThatAFullHolderLacks) {
   check_final_state();
 }
 
+TEST_F(BlobCopiesTest, FullMemberThatLeavesBesideAFullHolderFailsNoWrite) {
+  create_cluster(4);
+  fill_drive(holders_[1]);
+  run_for(1s);
+  create_files();
+  fill_drive(holders_[2]);
+  remove_servers({holders_[2]});
+  run_for(1min);
+  ASSERT_THAT(fetch_shard().leaving_members(), Contains(holders_[2]));
+  create_files();
+  check_final_state();
+}
+
+TEST_F(BlobCopiesTest, FormerMemberDeletesUnreferencedBlobsWhileAHolderIsDown) {
+  create_cluster(7, /*replacement_timeout=*/20s);
+  create_files();
+  cluster_->get_server(holders_[2]).crash();
+  run_for(1min);
+  ASSERT_FALSE(fetch_shard().is_moving());
+  for (size_t index = 0; index < kFileCount; ++index)
+    ASSERT_OK(cluster_->execute(*client_, history::make_unlink({directory_id_, std::to_string(index)})));
+  run_for(10s);
+  cluster_->get_server(holders_[1]).crash();
+  cluster_->get_server(holders_[2]).start();
+  run_for(10s);
+  EXPECT_THAT(list_files(holders_[2]), testing::IsEmpty());
+}
+
+TEST_F(BlobCopiesTest, StatusCountsTheFormerHoldersDuringAChangeOfRoles) {
+  create_cluster(5);
+  create_files();
+  for (const uint32_t index : metadata_members_) get_drive(index).get_options().background_latency = 20s;
+  for (const size_t index : {0, 3, 4}) {
+    proto::ChangeClusterRequest request;
+    request.mutable_server_change()->set_server_id(index == 0 ? holders_[0] : metadata_members_[index - 3]);
+    request.mutable_server_change()->set_weight(100);
+    ASSERT_OK(cluster_->run_task(cluster_->get_admin().change_cluster(request)));
+  }
+  run_for(3s);
+  ASSERT_THAT(fetch_shard().metadata_members(), testing::UnorderedElementsAre(holders_[1], holders_[2]));
+  EXPECT_THAT(fetch_problems(), testing::Not(Contains(Field(&Problem::code, "LAST_BLOB_COPY"))));
+  cluster_->get_server(holders_[0]).crash();
+  run_for(3s);
+  EXPECT_THAT(fetch_problems(), testing::Not(Contains(Field(&Problem::code, "CONTENT_UNAVAILABLE"))));
+}
+
 TEST_F(BlobCopiesTest, PromotedMemberThatFillsUpIsReplaced) {
   create_cluster(7);
   create_files();
