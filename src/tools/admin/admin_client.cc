@@ -183,6 +183,12 @@ Status check_surviving_majorities(const ClusterSnapshot& snapshot, const std::ve
     if (group->needs_bootstrap()) continue;
     const RemainingLogs logs(*group, statuses, lost_servers);
     const std::string name = group->id() == kMapShard ? "the map group" : fmt::format("shard {}", group->id());
+    if (logs.is_every_member_empty()) {
+      return make_error(ErrorCode::kNotFound,
+                        "no member of {} has its rows. Start one with its data directory, or continue without them: "
+                        "hlfs cluster restore --accept-data-loss",
+                        name);
+    }
     if (logs.lacks_majority()) {
       return make_error(ErrorCode::kUnreachable,
                         "{} has no majority without servers {}. Start them, with empty data directories if their disks "

@@ -65,6 +65,10 @@ std::vector<ServerId> RemainingLogs::list_unknown_members() const {
   return members;
 }
 
+bool RemainingLogs::is_every_member_empty() const {
+  return longest_ == nullptr && std::ranges::all_of(list_hosts(group_), [this](ServerId id) { return is_empty(id); });
+}
+
 bool RemainingLogs::lacks_majority() const {
   const auto lost_count = std::ranges::count_if(voters_, [this](ServerId id) { return is_down(id) && is_named(id); });
   return longest_ != nullptr && lost_count > 1 && 2 * lost_count >= std::ssize(voters_);

@@ -25,6 +25,8 @@ class RemainingLogs {
   std::vector<ServerId> list_unknown_members() const;
   // Whether half of the voters are down and named as lost. With two voters, a learner can replace one.
   bool lacks_majority() const;
+  // Whether every member is up, and has neither a log nor rows.
+  bool is_every_member_empty() const;
   // Requires a result of find_server_to_promote().
   const proto::LogPosition& get_longest_position() const { return longest_->last_written(); }
 

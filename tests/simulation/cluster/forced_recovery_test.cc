@@ -1,6 +1,7 @@
 // `cluster recover` never overrides a log of a server that is up.
 #include <gmock/gmock.h>
 
+#include "admin/cluster_restore.h"
 #include "client/path_client.h"
 #include "history/workload/operations.h"
 #include "simulation/cluster/three_voters.h"
@@ -161,24 +162,43 @@ TEST(ForcedRecoveryTest, GroupsWhoseRowsPredateTheEndOfAMoveGetAllTheirMembers) 
     SimulatedClusterOptions options{.seed = seed, .server_count = 5, .shards_per_server = 2};
     options.server.replication = {};
     SimulatedCluster cluster(options);
-    use_three_voters(cluster);
+    if (seed % 4 < 2) use_three_voters(cluster);
     create_files(cluster);
-    cluster.get_simulator().run_for(55s + seed * 2s);
-    ASSERT_OK(cluster.run_task(cluster.add_servers(1 + seed % 2)));
+    cluster.get_simulator().run_for(65s);
+    ASSERT_OK(cluster.run_task(cluster.add_servers(1 + seed % 3)));
     ASSERT_OK(cluster.run_task(cluster.get_admin().wait_for_rebalance(1min)));
     ASSERT_OK(cluster.run_task(cluster.get_admin().wait_until_healthy(1min)));
+    cluster.get_simulator().run_for(1s);  // A new shard flushes its first configuration.
     std::vector<ServerId> ids;
     for (ServerId id; id < cluster.get_server_count(); ++id.value) {
       cluster.get_server(ids.emplace_back(id)).crash();
       SimulatedDrive& drive = cluster.get_server(id).get_drive();
       for (const std::string& path : drive.list_paths("log/")) drive.corrupt_file(path, 0);
+      if (id == 5 && seed % 2 == 0) drive.wipe();
     }
     cluster.heal_faults();
     cluster.get_simulator().run_for(5s);
-    ASSERT_OK(cluster.run_task(cluster.get_admin().recover_without(ids)));
+    ASSERT_OK(cluster.run_task(cluster.get_admin().recover_without(ids))) << cluster.describe_state();
     ASSERT_OK(cluster.run_task(cluster.rebuild_rows()));
     EXPECT_OK(cluster.run_task(cluster.get_admin().wait_until_healthy(1min)));
   }
+}
+
+TEST(ForcedRecoveryTest, ShardWithoutAnyLogFailsEarlyWithRemedy) {
+  SimulatedCluster cluster({.server_count = 6});
+  use_three_voters(cluster);
+  const ClusterMapHandle map = cluster.fetch_map().value();
+  const std::vector<ServerId> ids(map->shards(3).members().begin(), map->shards(3).members().end());
+  for (const ServerId id : ids) {
+    cluster.get_server(id).crash();
+    cluster.get_server(id).get_drive().wipe();
+  }
+  cluster.heal_faults();
+  const auto result = cluster.run_task(cluster.get_admin().recover_without(ids, 20s));
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("hlfs cluster restore --accept-data-loss"));
+  ASSERT_OK(
+      cluster.run_task(restore_cluster(cluster.get_simulator(), cluster.get_admin(), {.accepts_data_loss = true})));
 }
 
 TEST(ForcedRecoveryTest, ServerThatHasLostOneReplicaKeepsItsOtherLogs) {
