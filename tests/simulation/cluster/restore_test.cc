@@ -69,6 +69,12 @@ class RestoreTest : public testing::Test {
         admins_.emplace_back(process, process.get_network(), std::vector{get_server(0).get_process().get_address()});
     return restore_cluster(process, admin, options);
   }
+  void restore_without_consent(const Images& images) {
+    restore_images(images);
+    ASSERT_OK(cluster_->run_task(start_command()));
+    ASSERT_OK(cluster_->run_task(cluster_->rebuild_rows()));
+    ASSERT_OK(cluster_->check_convergence());
+  }
   // All copies in these tests are from one instant, so the rebuild changes nothing.
   void finish_restore() {
     ASSERT_OK(cluster_->run_task(cluster_->get_admin().wait_until_serving(1min)));
@@ -341,10 +347,7 @@ TEST_F(RestoreTest, RetainedCopyOfAnEarlierMoveDoesNotReplaceALaterVersion) {
   unlink_and_move(1);
   run_for(5min);
   images[5] = save_images()[5];
-  restore_images(images);
-  ASSERT_OK(cluster_->run_task(start_command()));
-  ASSERT_OK(cluster_->run_task(cluster_->rebuild_rows()));
-  ASSERT_OK(cluster_->check_convergence());
+  ASSERT_NO_FATAL_FAILURE(restore_without_consent(images));
   PathClient reader(cluster_->add_client().get_client());
   for (int index = 0; index < kFileCount; ++index) {
     ASSERT_OK_AND_ASSIGN(const Buffer content, cluster_->run_task(reader.read_file(get_path(2, index))));
@@ -371,10 +374,7 @@ TEST_F(RestoreTest, NameThatWasReplacedBetweenTheCopiesKeepsOneOfItsFiles) {
   }
   run_for(1s);
   images[5] = save_images()[5];
-  restore_images(images);
-  ASSERT_OK(cluster_->run_task(start_command()));
-  ASSERT_OK(cluster_->run_task(cluster_->rebuild_rows()));
-  ASSERT_OK(cluster_->check_convergence());
+  ASSERT_NO_FATAL_FAILURE(restore_without_consent(images));
   PathClient reader(cluster_->add_client().get_client());
   for (int index = 0; index < kFileCount; ++index) {
     ASSERT_OK_AND_ASSIGN(const Buffer content, cluster_->run_task(reader.read_file(get_path("current", index))));
