@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "client/clock_witnesses.h"
+#include "client/pause_detector.h"
 #include "client/types.h"
 #include "routing/methods.h"
 #include "routing/router.h"
@@ -33,11 +34,17 @@ class Session {
         router_(runtime, rpc_, maps_),
         map_refresh_timer_(runtime) {
     router_.set_known_history(history_);
+    router_.set_reply_observer([this](ServerId server, Instant request_time, const proto::ShardReply& reply) {
+      witnesses_.record_reply(server, request_time, reply);
+      pauses_.record_reply(request_time, reply);
+    });
     maps_.set_older_map_observer([this] {
       if (history_check_.empty()) history_check_.spawn(check_history());
     });
-    rpc_.register_handler(kProbeSenderMethod,
-                          [](const proto::SenderProbe& probe, IncomingCall call) { call.send_reply(probe); });
+    rpc_.register_handler(kProbeSenderMethod, [this](const proto::SenderProbe& probe, IncomingCall call) {
+      if (!probe.has_request_id() || router_.is_request_running(probe.request_id())) return call.send_reply(probe);
+      call.send_error({ErrorCode::kCanceled, "no caller waits for the request"});
+    });
     schedule_map_refresh();
   }
 
@@ -63,6 +70,7 @@ class Session {
   RpcEndpoint& get_rpc() { return rpc_; }
   Router& get_router() { return router_; }
   ClockWitnesses& get_witnesses() { return witnesses_; }
+  PauseDetector& get_pause_detector() { return pauses_; }
   // For tasks that use nothing but the session.
   TaskScope& get_background_tasks() { return background_tasks_; }
 
@@ -89,6 +97,7 @@ class Session {
   KnownHistory history_;
   Router router_;
   ClockWitnesses witnesses_{router_};
+  PauseDetector pauses_{router_, rpc_};
   Timer map_refresh_timer_;
   TaskScope background_tasks_;
   TaskScope history_check_;  // Client::shut_down() does not wait for it, because each failed check can start another.

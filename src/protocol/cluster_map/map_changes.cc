@@ -247,9 +247,24 @@ Status set_awaits_rebuild(proto::ClusterMap& map, uint32_t shard, bool awaits_re
   if (shard >= static_cast<uint32_t>(map.shards_size()))
     return make_error(ErrorCode::kNotFound, "there is no shard {}", shard);
   proto::ShardRecord& record = *map.mutable_shards(static_cast<int>(shard));
+  if (awaits_rebuild && !record.awaits_rebuild()) {
+    map.set_recovery_count(map.recovery_count() + 1);
+    // The remaining logs may end within the last move, and no restart ends by a configuration of that time.
+    for (proto::ShardRecord* group : {&record, map.mutable_map_group()}) group->set_placement_version(map.version());
+  }
   record.set_awaits_rebuild(awaits_rebuild);
   if (!awaits_rebuild) record.clear_keeps_older_copies();
   return {};
+}
+
+// The tables in between count as dropped.
+void raise_epoch(proto::ClusterMap& map, uint32_t epoch) {
+  if (map.tables().empty() || std::cmp_greater_equal(map.tables_size(), epoch)) return;
+  if (map.has_planned_table()) publish_planned_table(map);
+  proto::LayoutTable table = *map.tables().rbegin();
+  while (std::cmp_less(map.tables_size(), epoch)) map.add_tables();
+  table.set_epoch(epoch);
+  *map.mutable_tables()->rbegin() = std::move(table);
 }
 
 }  // namespace
@@ -404,6 +419,7 @@ Status apply_change(proto::ClusterMap& map, const proto::ChangeClusterRequest& r
   for (const uint32_t id : request.lost_servers()) HLFS_TRY(mark_server_lost(map, id));
   for (const uint32_t id : request.shards_to_rebuild()) HLFS_TRY(set_awaits_rebuild(map, id, true));
   for (const uint32_t id : request.rebuilt_shards()) HLFS_TRY(set_awaits_rebuild(map, id, false));
+  raise_epoch(map, request.minimum_epoch());
   if (request.has_server_change()) HLFS_TRY(change_server(map, request.server_change(), statuses));
   HLFS_TRY(change_maintenance(map, request.maintenance_change()));
   if (request.has_is_paused()) map.mutable_rebalance()->set_is_paused(request.is_paused());

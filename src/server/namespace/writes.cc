@@ -2,13 +2,16 @@
 
 #include <sys/stat.h>
 
+#include "common/byte_mask.h"
 #include "common/event_counter.h"
 #include "namespace/content.h"
 #include "namespace/file_locks.h"
 #include "namespace/masked_write.h"
+#include "namespace/recovery_offset.h"
 #include "namespace/sender_confirmation.h"
 #include "namespace/widening_triggers.h"
 #include "namespace/write_delegations.h"
+#include "namespace/write_fence.h"
 #include "routing/methods.h"
 #include "routing/recall_rules.h"
 
@@ -57,9 +60,25 @@ void record_content_change(NamespaceShard& shard, Request& request, Inode& inode
   if (inode.row.writer_id() != request.message.client_id())
     inode.row.set_writer_base_version(attributes.data_version());
   inode.row.set_writer_id(request.message.client_id());
-  request.reply.add_produced_data_versions(attributes.data_version() + 1);
-  attributes.set_data_version(attributes.data_version() + 1);
+  attributes.set_data_version(std::max(attributes.data_version(), get_minimum_data_version(shard)) + 1);
+  request.reply.add_produced_data_versions(attributes.data_version());
   shard.handles.announce_change(inode.get_id(), request.message.client_id());
+}
+
+// For a write at `write_time`, or without one for a removal.
+void fence_earlier_writes(NamespaceShard& shard, const Request& request, Inode& inode, uint64_t begin, uint64_t end,
+                          std::optional<Timestamp> write_time = {}) {
+  remove_expired_delegations(shard, request.message.client_id(), inode);
+  proto::ChangedRange change;
+  change.set_begin(begin);
+  change.set_end(end);
+  change.set_client_id(request.message.client_id());
+  if (write_time) {
+    change.set_write_time(*write_time);
+  } else {
+    change.set_removal_time(shard.router.get_clock().generate_timestamp());
+  }
+  record_changed_range(std::move(change), request.message.write().byte_mask(), inode.row);
 }
 
 // The shard's clock has observed that of the client, so it limits only a client whose clock is far ahead.
@@ -163,7 +182,7 @@ Task<Status> recall_earlier_writes(NamespaceShard& shard, Request& request, File
                                    const proto::SetAttributes& changes) {
   if (!depends_on_earlier_writes(changes)) return make_ready_task(Status{});
   // A truncation blocks its kernel's writeback, so two that recalled all stores would wait for each other.
-  if (changes.has_size()) return recall_before_removal(shard, request, file_id, changes.size(), UINT64_MAX);
+  if (changes.has_size()) return recall_before_removal(shard, request, file_id, changes.size(), kEndOfFileOffset);
   const bool sets_modify_time = changes.has_modify_time() || changes.sets_modify_time_to_now();
   return recall_holders(shard, request, file_id,
                         sets_modify_time ? proto::RECALL_KIND_ALL_WRITES : proto::RECALL_KIND_BUFFERED_WRITES);
@@ -195,7 +214,8 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
   const proto::Write& message = request.message.write();
   Buffer data = request.call.get_payload();
   std::optional<MaskedWrite> masked_write;
-  if (!message.byte_mask().empty()) masked_write.emplace(message, data);
+  const bool is_mapped = !message.byte_mask().empty();
+  if (is_mapped) masked_write.emplace(message, data);
   std::vector<StoredData> pieces;  // One for each block that the write touches.
   std::optional<ScopeGuard> reservation;
   ScopeGuard registration;
@@ -216,8 +236,18 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
     }
     uint64_t offset = message.is_append() ? inode.get_attributes().size() : message.offset();
     HLFS_CO_TRY(validate_write(offset, data.size()));
+    restart_expired_delegation(shard, request.message.client_id(), inode);
+    HLFS_CO_TRY_ASSIGN(std::string remaining_mask,
+                       apply_write_fence(request.rows, inode.row, request.message, offset, data.size(),
+                                         shard.router.get_clock().generate_timestamp()));
+    if (!remaining_mask.empty()) {
+      data = request.call.get_payload();
+      remaining_mask.resize(get_mask_size(data.size()));
+      request.message.mutable_write()->set_byte_mask(std::move(remaining_mask));
+      masked_write.emplace(message, data);
+    }
     // A store through a mapping never extends the file, which another client may have truncated since.
-    if (masked_write) data = data.get_slice(0, std::max(inode.get_attributes().size(), offset) - offset);
+    if (is_mapped) data = data.get_slice(0, std::max(inode.get_attributes().size(), offset) - offset);
     if (data.empty() && !message.has_later_changes()) {
       *request.reply.mutable_attributes() = inode.get_attributes();
       co_return Status{};
@@ -272,15 +302,17 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
       HLFS_CO_TRY(co_await confirm_sender(shard, request));
       continue;
     }
+    const Timestamp write_time = get_write_time(shard, message);
+    fence_earlier_writes(shard, request, inode, offset, offset + data.size(), write_time);
     const uint64_t old_bytes = inode.get_attributes().allocated_bytes();
     for (const StoredData& piece : pieces) {
       insert_data(request.rows, inode, offset, piece);
       offset += piece.extent.length();
     }
-    if (masked_write) record_mapped_write(request, inode.get_id(), message.offset(), message.byte_mask());
+    if (is_mapped) record_mapped_write(request, inode.get_id(), message.offset(), message.byte_mask());
     const Timestamp modify_time = inode.get_attributes().modify_time();
     const Timestamp set_at = inode.row.modify_time_set_at();
-    record_content_change(shard, request, inode, get_write_time(shard, message));
+    record_content_change(shard, request, inode, write_time);
     // Another change may have replaced the explicit time while this write was suspended.
     if (keeps_modify_time && set_at != 0) {
       inode.get_attributes().set_modify_time(modify_time);
@@ -324,6 +356,7 @@ Task<Status> handle_punch_hole(NamespaceShard& shard, Compactor& compactor, Requ
       continue;
     }
     remove_privileges(message.privilege_removal(), inode);
+    fence_earlier_writes(shard, request, inode, begin, end);
     end = remove_data(shard, request.rows, inode, begin, end);
     if (end == begin) {
       record_content_change(shard, request, inode);
@@ -359,6 +392,7 @@ Task<Status> handle_set_attributes(NamespaceShard& shard, Request& request) {
     }
     const uint64_t old_size = inode.get_attributes().size();
     const uint64_t new_size = std::max(message.has_size() ? message.size() : old_size, message.minimum_size());
+    if (message.has_size()) fence_earlier_writes(shard, request, inode, message.size(), kEndOfFileOffset);
     resize_data(shard, request.rows, inode, new_size);
     if (message.has_size() || new_size != old_size) {
       record_content_change(shard, request, inode);

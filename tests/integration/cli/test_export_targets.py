@@ -82,6 +82,7 @@ def test_power_loss_during_an_export_leaves_whole_files(mounted_cluster, directo
     os.link(source / "reference", source / "a")
     (source / "z").mkdir()
     (source / "z/large").write_bytes(bytes(2 * MIB))
+    os.link(source / "z/large", source / "z/link")  # `get` copies linked files last.
     command = ["prlimit", f"--fsize={MIB}", "--core=0", *get_export_command(mounted_cluster, method, source, target)]
     assert subprocess.run([*command, "-j", "1"]).returncode == -signal.SIGXFSZ
     with open(disk.mount_point / "log", "w") as log:
@@ -194,6 +195,17 @@ def test_user_updates_read_only_entries(mounted_cluster, directories, unprivileg
     assert os.getxattr(export.target / "0", "user.checksum") == b"1"
     assert [stat.S_IMODE((export.target / name).stat().st_mode) for name in (".", "0")] == [0o555, 0o444]
     assert len(os.listdir(export.target)) == 60
+
+
+@pytest.mark.parametrize("source_mode, expected_names", [(0o755, ["file"]), (0o700, [])])
+def test_user_exports_only_public_files_into_a_public_directory_of_root(
+        mounted_cluster, directories, unprivileged_directory, start_as_user, source_mode, expected_names):  # noqa: F811
+    export = Sync(mounted_cluster, unprivileged_directory, directories[0], is_import=False)
+    for path, mode in [(export.source, source_mode), (export.target, 0o1777)]:
+        path.mkdir()
+        path.chmod(mode)
+    (export.source / "file").touch()
+    assert (start_as_user(*export.operands).wait(), os.listdir(export.target)) == (1, expected_names)
 
 
 @pytest.mark.parametrize("is_import", [True, False])

@@ -251,6 +251,8 @@ Task<> OpenFileTable::store_divided_append(Caller caller, FileHandle& handle, in
     scope.cancel_all();
   }
   append->status = *status;
+  // Only a call that waits for its last part learns of the error.
+  if (!*status && append->data.size() < append->length) handle.file->record_lost_write(status->error());
   is_complete = append->status && append->data.size() >= append->length;
 }
 
@@ -275,6 +277,14 @@ Task<> OpenFileTable::collect_held_writes(FileId file_id) {
   // The holder of the inode's lock may itself wait for a recall.
   co_await run_with_timeout(client_.get_runtime(), kDeadlockTimeout, append->has_ended.get_value());
   co_await append->finish_call();
+}
+
+Task<> OpenFileTable::collect_all_held_writes() {
+  std::vector<FileId> file_ids;
+  for (const auto& [file_id, open_node] : open_nodes_) {
+    if (open_node->divided_append) file_ids.push_back(file_id);
+  }
+  for (const FileId file_id : file_ids) co_await collect_held_writes(file_id);
 }
 
 Task<bool> OpenFileTable::wait_for_divided_appends() {
