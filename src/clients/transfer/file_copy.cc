@@ -220,12 +220,23 @@ Status FileCopier::copy_or_link_file(const Job& job) {
 }
 
 // A replacement would separate such a file from its other names, or the source from its writers.
-Result<bool> FileCopier::is_identical_linked_file(const OpenEntry& source, const std::string& path,
-                                                  const TreeEntry& existing) {
+Result<bool> FileCopier::is_identical_linked_file(const Job& job, const TreeEntry& existing) {
   if (existing.attributes.link_count() <= 1) return false;
-  const Result<OpenEntry> linked = target_.open_entry(path, FinalSymlink::kNoFollow);
+  const OpenEntry& source = job.source;
+  if (depends_on_group(source.attributes) && source.attributes.group_id() != existing.attributes.group_id()) {
+    HLFS_TRY_ASSIGN(const FileMetadata metadata, select_metadata(job, existing, MetadataRule::kPreserve));
+    if (metadata.mode != existing.attributes.mode() ||
+        metadata.group_id.value_or(existing.attributes.group_id()) != existing.attributes.group_id())
+      return false;
+  }
+  const Result<OpenEntry> linked = target_.open_entry(job.target_path, FinalSymlink::kNoFollow);
   if (!linked && !is_permanent(linked.error().code)) return Failure(linked.error());
-  return linked && linked->file ? is_identical_copy(source, *linked, progress_) : false;
+  if (!linked || !linked->file) return false;
+  HLFS_TRY_ASSIGN(const bool is_identical, is_identical_copy(source, *linked, progress_));
+  if (!is_identical || source.attributes.link_count() <= 1) return is_identical;
+  const std::lock_guard lock(mutex_);
+  return adopting_sources_.try_emplace(existing.get_identity(), source.get_identity()).first->second ==
+         source.get_identity();
 }
 
 Result<bool> FileCopier::find_linked_copy(const OpenEntry& source, const TargetPath& target) {
@@ -233,7 +244,8 @@ Result<bool> FileCopier::find_linked_copy(const OpenEntry& source, const TargetP
   HLFS_TRY_ASSIGN(const std::optional<TreeEntry> existing, find_target(target.path));
   const std::lock_guard lock(first_copy->mutex);
   if (first_copy->identity || !existing) return first_copy->identity.has_value();
-  HLFS_TRY_ASSIGN(const bool is_identical, is_identical_linked_file(source, target.path, *existing));
+  const CopyPaths paths{.target = target.path};
+  HLFS_TRY_ASSIGN(const bool is_identical, is_identical_linked_file({source, paths, target.path}, *existing));
   if (is_identical) first_copy->set_file(target, existing->get_identity());
   return is_identical;
 }
@@ -242,7 +254,7 @@ Status FileCopier::copy_file(const Job& job) {
   const OpenEntry& source = job.source;
   HLFS_TRY_ASSIGN(const std::optional<TreeEntry> existing, find_target(job.target_path));
   if (existing && source.file && options_.metadata_rule == MetadataRule::kPreserve) {
-    HLFS_TRY_ASSIGN(const bool is_identical, is_identical_linked_file(source, job.target_path, *existing));
+    HLFS_TRY_ASSIGN(const bool is_identical, is_identical_linked_file(job, *existing));
     if (is_identical) return {};
   }
   if (existing && !defers_rename(job)) {

@@ -70,7 +70,7 @@ class FileCopier {
   void count_linked_name(const TreeEntry& source);
   Status copy_or_link_file(const Job& job);
   Status copy_file(const Job& job);
-  Result<bool> is_identical_linked_file(const OpenEntry& source, const std::string& path, const TreeEntry& existing);
+  Result<bool> is_identical_linked_file(const Job& job, const TreeEntry& existing);
   Status copy_content(const Job& job, const FileMetadata& metadata, bool has_target);
   Status copy_data_ranges(const Job& job, TreeFile& target);
   Result<uint64_t> copy_range(const Job& job, TreeFile& target, uint64_t offset, uint64_t end);
@@ -93,6 +93,7 @@ class FileCopier {
   const uint32_t umask_ = read_umask();
   std::mutex mutex_;
   std::map<FileIdentity, std::shared_ptr<FirstCopy>> first_copies_;
+  std::map<FileIdentity, FileIdentity> adopting_sources_;  // By the existing target that receives their new names.
 };
 
 inline constexpr size_t kTemporarySuffixLength = 6;

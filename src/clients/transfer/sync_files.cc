@@ -1,5 +1,7 @@
 #include "transfer/sync_files.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <numeric>
 
@@ -236,9 +238,13 @@ Result<bool> FileSynchronizer::select_update(const LinkGroup& group, LinkCandida
     // Both files have names outside their trees, like a reference whose runs are synced one by one. A copy could lose
     // those links. They could also be another file's, which must not become more accessible.
     candidate.needs_comparison = true;
-    candidate.has_other_metadata = is_revert() || (metadata.mode & ~target.mode()) != 0 ||
-                                   metadata.user_id.value_or(target.user_id()) != target.user_id() ||
-                                   metadata.group_id.value_or(target.group_id()) != target.group_id();
+    const bool has_other_owner = metadata.user_id.value_or(target.user_id()) != target.user_id() ||
+                                 metadata.group_id.value_or(target.group_id()) != target.group_id();
+    candidate.has_other_metadata = is_revert() || (metadata.mode & ~target.mode()) != 0 || has_other_owner;
+    const uint32_t granted_mode = has_other_owner ? restrict_mode_for_any_group(metadata.mode) : metadata.mode;
+    const bool has_other_reader = has_other_owner && (granted_mode & S_IROTH) == 0;
+    candidate.is_more_accessible = candidate.has_other_metadata &&
+                                   (has_other_reader || (target.mode() & ~granted_mode & (S_IRGRP | S_IROTH)) != 0);
   }
   if (!candidate.has_other_metadata) candidate.update = std::make_unique<FileMetadata>(std::move(metadata));
   return true;
@@ -280,6 +286,11 @@ void FileSynchronizer::apply_group(LinkGroup group) {
   std::optional<FileIdentity> linked_source = group.source_identity;
   if (kept != nullptr) {
     keep_candidate(*kept);
+    for (; kept->is_more_accessible && !copies.empty(); copies.pop_back()) {
+      run_.record_status(copies.back().first.make_paths(),
+                         make_error(ErrorCode::kBusy, "not linked, because {} is more accessible than the source",
+                                    kept->names.front().make_target_path().path));
+    }
     if (!copies.empty()) {
       run_.files.adopt_copy(group.source_identity, kept->names.front().make_target_path(), kept->identity.value(),
                             kept->names.size());

@@ -108,7 +108,7 @@ Result<bool> PartRecords::record_success(uint64_t listings_hash) {
   HLFS_TRY(create_record(own_name + std::string(kFailedSuffix)));
   return make_error(ErrorCode::kBusy,
                     "the source has changed since other parts last ran, so the target may lack files; repeat part {}, "
-                    "or run the command without --part",
+                    "and this part, or run the command without --part",
                     fmt::join(differing_numbers, ", "));
 }
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <filesystem>
 
 namespace hlfs {
@@ -229,7 +230,16 @@ bool SyncRemover::protect_symlink_target(const std::string& path, const std::str
 bool SyncRemover::protect_local_path(const fs::path& path, const std::string& symlink_path) {
   std::error_code error;
   const fs::path resolved = fs::canonical(path, error);
-  if (error) return false;
+  if (error) {
+    constexpr std::array kDanglingErrors = {ENOENT, ENOTDIR, ELOOP, ENAMETOOLONG, EACCES};
+    const std::lock_guard lock(mutex_);
+    if (std::ranges::count(kDanglingErrors, error.value()) == 0) {
+      scan_status_ =
+          make_error(ErrorCode::kBusy, "nothing is deleted, because the source's symlink {} cannot be resolved: {}",
+                     symlink_path, error.message());
+    }
+    return false;
+  }
   // The root of a bind mount has its parent on another file system, so a directory is protected by its own number.
   protect_canonical_path(fs::is_directory(resolved, error) ? resolved / "" : resolved, symlink_path);
   int count = 0;
@@ -265,9 +275,9 @@ void SyncRemover::protect_canonical_path(fs::path path, const std::string& symli
     if (!inode_numbers_.contains(parent_path)) {  // The stat of a directory on a mount can ask every shard.
       lock.unlock();
       const Result<TreeEntry> parent = local.get_entry(parent_path, FinalSymlink::kNoFollow);
-      if (!parent) break;
-      const bool is_relevant = is_on_target_file_system(parent_path, *parent);
+      const bool is_relevant = parent && is_on_target_file_system(parent_path, *parent);
       lock.lock();
+      if (!parent && !is_missing(parent)) scan_status_ = Failure(parent.error());
       inode_numbers_.emplace(parent_path, is_relevant ? std::optional(local.get_inode_number(*parent)) : std::nullopt);
     }
     const std::optional<uint64_t> inode_number = inode_numbers_.at(parent_path);

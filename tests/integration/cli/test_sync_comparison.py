@@ -76,6 +76,35 @@ def test_recursive_copy_keeps_the_links_of_identical_names(sync):  # noqa: F811
     assert all((sync.target / name / "genome").samefile(outside) for name in ("empty", "references", "runs/1"))
 
 
+@pytest.mark.parametrize("change", ["separation", "group"])
+def test_recursive_copy_links_no_new_name_to_another_file(sync, change):  # noqa: F811
+    source, target = sync.operands
+    arguments = ["get" if source.startswith("hlfs:") else "put", "-r", f"{source}/.", target]
+    (sync.source / "a1").write_text("content")
+    (sync.source / "a1").chmod(0o640)
+    os.link(sync.source / "a1", sync.source / "b1")
+    sync.cluster.run(*arguments)
+    replace_with_copy(sync.source / "b1") if change == "separation" else os.chown(sync.source / "a1", -1, 88)
+    for name in "ab":
+        os.link(sync.source / f"{name}1", sync.source / f"{name}2")
+    sync.cluster.run(*arguments)
+    for name in ("a1", "a2", "b1", "b2"):
+        expected, copy = (sync.source / name).stat(), (sync.target / name).stat()
+        assert (copy.st_nlink, copy.st_gid) == (expected.st_nlink, expected.st_gid), name
+
+
+def test_sync_gives_a_private_file_no_name_on_a_public_copy(sync):  # noqa: F811
+    sync.run()
+    for root in (sync.source, sync.target):
+        (root / "references/genome").chmod(0o644)
+        os.link(root / "references/genome", root.with_name("outside"))
+    (sync.source / "references/genome").chmod(0o700)
+    os.link(sync.source / "references/genome", sync.source / "new")
+    result = sync.run(check=False)
+    assert result.returncode == 1 and "more accessible" in result.stderr
+    assert not (sync.target / "new").exists()
+
+
 def test_sync_gives_no_file_the_metadata_of_a_former_link(sync):  # noqa: F811
     (sync.source / "a").write_text("private")
     (sync.source / "a").chmod(0o600)

@@ -6,7 +6,8 @@ import subprocess
 
 import pytest
 
-from local_cluster import wait_until
+from known_issues import expect_failure
+from local_cluster import kill_process, wait_until
 from test_sync import Sync, sync  # noqa: F401
 
 
@@ -54,6 +55,27 @@ def test_sync_keeps_the_file_behind_a_symlink_of_its_source(sync, name, link_nam
     assert (result.returncode, "a symlink of the source leads to it" in result.stderr) == (1, True)
     assert (sync.target / "runs/1/counts").read_text() == "counts"
     assert not (sync.target / "sparse").exists()
+
+
+def test_import_deletes_nothing_if_a_symlink_leads_to_a_failed_mount(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    cluster.run("mkdir", "-p", "/archive/runs")
+    (tmp_path / "migrated").symlink_to(cluster.get_mount(0) / "archive/runs")
+    kill_process(cluster.get_mount_pid(0))
+    result = cluster.run("sync", "--delete", tmp_path, "hlfs:/archive", check=False)
+    assert result.returncode == 1 and "cannot be resolved" in result.stderr
+    assert "runs" in cluster.run("ls", "hlfs:/archive").stdout.split()
+
+
+def test_sync_keeps_the_file_behind_a_symlink_in_a_kept_directory(sync):  # noqa: F811
+    (sync.source / "runs/indirect").symlink_to("../references/genome")
+    sync.run()
+    for name in ("runs", "references"):
+        shutil.rmtree(sync.source / name)
+    (sync.source / "migrated").symlink_to(sync.target / "runs")
+    sync.run("--delete", check=False)
+    with expect_failure("sync-deletes-behind-kept-symlink"):
+        assert (sync.source / "migrated/indirect").exists()
 
 
 @pytest.mark.parametrize("referent, kept_names", [
