@@ -152,11 +152,19 @@ TEST_F(IncompleteFileTest, SubstituteRepairsItOnRequest) {
   EXPECT_OK(verify_blob(3));
 }
 
-TEST(IncompleteUploadTest, FullHolderThatDefersTheBlobDoesNotCountItsFile) {
+// The parameter is the number of earlier blobs. Without any, the reserve is so small that the holder loads a snapshot.
+class IncompleteUploadTest : public testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(SnapshotAndLog, IncompleteUploadTest, testing::Values(0, 20));
+
+TEST_P(IncompleteUploadTest, FullHolderThatDefersTheBlobDoesNotCountItsFile) {
   ReplicaClusterOptions options;
   options.replication.scrub_start_delay = 24h;
   ReplicaCluster cluster(options);
   Simulator& simulator = cluster.get_simulator();
+  ASSERT_EQ(cluster.wait_for_convergence(), "");
+  for (int count = 0; count < GetParam(); ++count)
+    ASSERT_OK(simulator.run_task(cluster.find_service(0)->add_blob(1 << 20)));
   ASSERT_EQ(cluster.wait_for_convergence(), "");
   // Server 2 has stored the upload, but not its entry.
   SimulatedDrive& drive = cluster.get_server(2).drive;
@@ -165,7 +173,7 @@ TEST(IncompleteUploadTest, FullHolderThatDefersTheBlobDoesNotCountItsFile) {
   simulator.run_for(100ms);
   drive.get_options().is_hung = true;
   cluster.crash_server(2);
-  drive.corrupt_file(drive.list_paths("replicas/0/blobs/").at(0), 2 * kDiskBlockBytes);
+  drive.corrupt_file(drive.list_paths("replicas/0/blobs/").back(), 2 * kDiskBlockBytes);
   drive.get_options() = {.capacity_bytes = drive.get_used_bytes() * 11 / 10};
   cluster.start_server(2);
   simulator.run_for(1min);
