@@ -34,11 +34,17 @@ bool has_copy_before_move(const std::vector<OlderCopy>& copies, uint32_t generat
   });
 }
 
-bool has_lost_link(const std::vector<OlderCopy>& copies) {
-  const auto get_time = [](const OlderCopy& copy) { return copy.inode.attributes().change_time(); };
-  const auto get_link_count = [](const OlderCopy& copy) { return copy.inode.attributes().link_count(); };
-  return !copies.empty() && get_link_count(*std::ranges::max_element(copies, {}, get_link_count)) >
-                                get_link_count(*std::ranges::max_element(copies, {}, get_time));
+// Returns the number of copies of the shard that has the fewest.
+size_t count_fewest_copies(const ClusterSnapshot& snapshot) {
+  std::map<uint32_t, size_t> counts;
+  for (const Result<proto::ServerStatus>& status : snapshot.servers) {
+    if (!status) continue;
+    for (const proto::ReplicaStatus& replica : status->replicas()) {
+      if (replica.last_written().index() > 0) ++counts[replica.shard()];
+    }
+  }
+  return counts.empty() ? 0
+                        : std::ranges::min_element(counts, {}, [](const auto& item) { return item.second; })->second;
 }
 
 // Returns the suspect names, with their files. It omits those that two files claim, since one of them gets the entry.
@@ -85,27 +91,21 @@ class FileImporter {
     co_return Status{};
   }
 
-  // A name may have been replaced if a copy has it with another file, or if its file has lost a link between the
-  // copies.
-  Task<> find_replaced_names(std::span<const std::pair<ReportedName, uint64_t>> names) {
+  // A name may have been replaced if a copy has it with another file, or if no copy of its shard lacks it.
+  Task<> find_replaced_names(std::span<const std::pair<ReportedName, uint64_t>> names, size_t copy_count) {
     proto::FindOlderCopiesRequest request;
-    std::set<FileId> file_ids;
     for (const auto& [name, file_id] : names) {
       proto::NameReference& reference = *request.add_names();
       reference.set_directory_id(name.directory_id);
       reference.set_name(name.name);
-      file_ids.emplace(file_id);
     }
+    std::vector<size_t> entry_counts(names.size());
     for (const auto& [server, reply] : co_await search_servers(std::move(request))) {
       for (const proto::FindOlderCopiesReply::Entry& entry : reply.entries()) {
+        const bool is_in_all_copies = ++entry_counts.at(entry.name_index()) >= copy_count;
         const auto& [name, file_id] = names[entry.name_index()];
-        if (entry.file_id() != file_id) suspects_.at(file_id).replaced_names.insert(name);
+        if (is_in_all_copies || entry.file_id() != file_id) suspects_.at(file_id).replaced_names.insert(name);
       }
-    }
-    const std::vector<FileId> id_list(file_ids.begin(), file_ids.end());
-    auto copies = co_await find_copies(id_list);
-    for (const auto& [name, file_id] : names) {
-      if (has_lost_link(copies[FileId{file_id}])) suspects_.at(file_id).replaced_names.insert(name);
     }
   }
 
@@ -188,7 +188,7 @@ class FileImporter {
       for (const proto::ShardRecord& shard : map_->shards()) {
         if (retaining_shards.contains(destination) && !shard.needs_bootstrap()) destination = ShardId{shard.id()};
       }
-      co_return co_await import_latest_copy(file_id, copies, destination, retained_generation, birth.forward());
+      co_return co_await import_latest_copy(file_id, copies, destination, retained_generation);
     }
     if (suspect.names.empty()) co_return Status{};
     // The file that has replaced it under such a name may be lost too.
@@ -198,7 +198,7 @@ class FileImporter {
 
   // `generation` is that of the latest retained copy of the continued logs.
   Task<Status> import_latest_copy(FileId file_id, const std::vector<OlderCopy>& copies, ShardId destination,
-                                  std::optional<uint32_t> generation, const proto::Forward& forward) {
+                                  std::optional<uint32_t> generation) {
     std::string cause;
     for (const OlderCopy& copy : copies) {
       if (copy.inode.attributes().link_count() == 0) continue;  // From before the link of an anonymous file.
@@ -216,11 +216,8 @@ class FileImporter {
     }
     if (cause.empty() && !generation) cause = "it was moved or deleted between the copies, and none has it";
     if (generation && has_copy_before_move(copies, *generation)) co_return Status{};
-    // The file may have changed on a shard of which no copy has it, even before the backup.
-    if (cause.empty() && forward.generation() > *generation + 1) {
-      cause = "it has moved twice, and the copies have only its version from before the first move";
-    }
-    if (cause.empty()) co_return Status{};
+    // It may have changed on its next shard before the backup, and have left that one before its copies.
+    if (cause.empty()) cause = "the copies have only its version from before a move, which may predate the backup";
     co_return co_await report_missing_file(file_id, suspects_.at(file_id).names, std::move(cause));
   }
 
@@ -367,9 +364,11 @@ Task<Status> import_missing_files(AdminClient& admin, FsckReport& report, bool a
         std::span(file_ids).subspan(offset, std::min(kFilesPerBatch, file_ids.size() - offset))));
   }
   const auto names = list_uncontested_names(report.suspects);
+  HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await admin.collect_snapshot());
+  const size_t copy_count = count_fewest_copies(snapshot);
   for (size_t offset = 0; offset < names.size(); offset += kFilesPerBatch) {
     co_await importer.find_replaced_names(
-        std::span(names).subspan(offset, std::min(kFilesPerBatch, names.size() - offset)));
+        std::span(names).subspan(offset, std::min(kFilesPerBatch, names.size() - offset)), copy_count);
   }
   co_return accepts_missing_files ? Status() : importer.check_completeness();
 }

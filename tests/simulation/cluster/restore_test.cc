@@ -410,6 +410,85 @@ TEST_F(RestoreTest, CopyThatIsAheadOfEveryStoredMapContinues) {
   EXPECT_OK(cluster_->check_final_state());
 }
 
+// All copies of some shards precede all copies of others.
+class DisjointCopiesTest : public RestoreTest {
+ protected:
+  static constexpr int kFileCount = 300;
+
+  void SetUp() override {
+    SimulatedClusterOptions options{.server_count = 9};
+    options.server.shard.retention_interval = 1min;
+    cluster_.emplace(options);
+    use_three_voters(*cluster_);
+    writer_.emplace(cluster_->add_client().get_client());
+  }
+  static std::string get_path(const char* prefix, int index) { return fmt::format("/{}{}", prefix, index); }
+  bool is_reported(const std::string& text) const { return report_.find(text) != std::string::npos; }
+  // The members of shard 0 have copies from before `change_files`.
+  void restore_around(const std::function<void()>& change_files) {
+    run_for(1s);
+    const Images early_images = save_images();
+    change_files();
+    run_for(5min);
+    Images images = save_images();
+    const ClusterMapHandle map = cluster_->fetch_map().value();
+    for (const uint32_t id : map->shards(0).members()) images[id] = early_images[id];
+    restore_images(images);
+    ASSERT_OK(cluster_->run_task(start_command()));
+    ASSERT_OK(cluster_->run_task(rebuild_derived_rows(admins_.back(), {.accepts_missing_files = true},
+                                                      [this](const std::string& line) { report_ += line + "\n"; })));
+    ASSERT_OK(cluster_->check_convergence());
+    writer_.emplace(cluster_->add_client().get_client());
+  }
+
+  std::optional<PathClient> writer_;
+  std::string report_;
+};
+
+TEST_F(DisjointCopiesTest, VersionFromBeforeTheBackupIsListed) {
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_OK(cluster_->run_task(writer_->write_file(get_path("a", index), Buffer("old"))));
+    ASSERT_OK(cluster_->run_task(writer_->link(get_path("a", index), get_path("b", index))));
+    ASSERT_OK(cluster_->run_task(writer_->unlink(get_path("a", index))));
+  }
+  ASSERT_OK(cluster_->run_task(cluster_->get_admin().wait_for_rebalance(1min)));
+  std::vector<uint64_t> file_ids;
+  for (int index = 0; index < kFileCount; ++index) {
+    const auto file = cluster_->run_task(writer_->open_file(get_path("b", index), {})).value();
+    ASSERT_OK(cluster_->run_task(file->write(0, Buffer("new"))));
+    ASSERT_OK(cluster_->run_task(file->close()));
+    file_ids.push_back(cluster_->run_task(writer_->get_attributes(get_path("b", index))).value().file_id());
+  }
+  ASSERT_NO_FATAL_FAILURE(restore_around([this] {
+    for (int index = 0; index < kFileCount; ++index)
+      ASSERT_OK(cluster_->run_task(writer_->unlink(get_path("b", index))));
+  }));
+  int outdated_count = 0;
+  for (int index = 0; index < kFileCount; ++index) {
+    const Result<Buffer> content = cluster_->run_task(writer_->read_file(get_path("b", index)));
+    if (!content || content->get_view() == "new") continue;
+    ++outdated_count;
+    EXPECT_TRUE(is_reported(fmt::format("missing file={:#x}", file_ids[index]))) << index;
+  }
+  EXPECT_GT(outdated_count, 0);
+}
+
+TEST_F(DisjointCopiesTest, NameThatARenameHasReplacedRemains) {
+  for (int index = 0; index < kFileCount; ++index) {
+    for (const char* prefix : {"new", "current"})
+      ASSERT_OK(cluster_->run_task(writer_->write_file(get_path(prefix, index), Buffer("x"))));
+    ASSERT_OK(cluster_->run_task(writer_->link(get_path("new", index), get_path("staged", index))));
+  }
+  ASSERT_NO_FATAL_FAILURE(restore_around([this] {
+    for (int index = 0; index < kFileCount; ++index)
+      ASSERT_OK(cluster_->run_task(writer_->rename(get_path("staged", index), get_path("current", index))));
+  }));
+  for (int index = 0; index < kFileCount; ++index) {
+    const std::string path = get_path("current", index);
+    EXPECT_TRUE(cluster_->run_task(writer_->read_file(path)) || is_reported(fmt::format("path='{}'", path))) << path;
+  }
+}
+
 TEST_F(RestoreTest, OlderCopyWithDroppedLayoutTableIsRebuilt) {
   const ExpectedEvents events{"range.dropped_table_replaced"};
   constexpr int kDirectoryCount = 40;
