@@ -7,10 +7,10 @@ changes from before the backup.
 
 **Cause.** Any retained copy made the command skip the import, although an older copy of another shard had a later generation.
 
-**Fix.** It imports the later generation, to a shard without a retained copy. Unless a copy predates the move that has left the best
-version, it lists the file and needs consent. A first fix did that only if the forward row proved a further move; a second tester got 13
-outdated files of 500 by deleting them instead.
+**Fix.** It imports the later generation, to a shard without a retained copy. Unless a majority of a shard's copies predate the move that
+has left the best version, it lists the file and needs consent. Two weaker rules failed a second tester: listing the file only if the
+forward row proved a further move (13 outdated files of 500), and trusting one copy from before the move, whose server can have been down.
 
-**Test.** `RestoreTest.RetainedCopyOfAnEarlierMoveDoesNotReplaceALaterVersion`, `DisjointCopiesTest.VersionFromBeforeTheBackupIsListed`.
+**Test.** `RestoreTest.RetainedCopyOfAnEarlierMoveDoesNotReplaceALaterVersion`, `OutdatedVersionTest.VersionFromBeforeTheBackupIsListed`.
 
-**Cost.** A file is also listed if all copies of its former shard follow a move between the copies, although it has lost nothing.
+**Cost.** A file that moved between the copies is listed without a loss if most copies of its former shard follow that move.

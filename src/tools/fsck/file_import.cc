@@ -27,11 +27,13 @@ struct OlderCopy {
   bool is_retained = false;
 };
 
-// Whether a copy predates the move that has ended `generation`, so that all later changes follow the first copy.
-bool has_copy_before_move(const std::vector<OlderCopy>& copies, uint32_t generation) {
-  return std::ranges::any_of(copies, [generation](const OlderCopy& copy) {
+// Whether a majority of a shard's `copy_count` copies predate the move that has ended `generation`. That move and all
+// later changes then follow the first copy. One copy proves nothing, since its server may have been down.
+bool is_move_after_first_copy(const std::vector<OlderCopy>& copies, uint32_t generation, size_t copy_count) {
+  const auto is_before_move = [generation](const OlderCopy& copy) {
     return copy.inode.generation() == generation && !copy.is_retained;
-  });
+  };
+  return std::cmp_greater(2 * std::ranges::count_if(copies, is_before_move), copy_count);
 }
 
 // Returns the number of copies of the shard that has the fewest.
@@ -65,9 +67,13 @@ using LostContent = std::vector<LostBlob>;
 
 class FileImporter {
  public:
-  FileImporter(AdminClient& admin, std::map<uint64_t, SuspectFile>& suspects,
+  FileImporter(AdminClient& admin, std::map<uint64_t, SuspectFile>& suspects, size_t copy_count,
                const std::function<void(const std::string&)>& report_line)
-      : router_(admin.get_router()), rpc_(admin.get_rpc()), suspects_(suspects), report_line_(report_line) {}
+      : router_(admin.get_router()),
+        rpc_(admin.get_rpc()),
+        suspects_(suspects),
+        report_line_(report_line),
+        copy_count_(copy_count) {}
 
   Task<Status> import_batch(std::span<const FileId> file_ids) {
     std::map<FileId, std::vector<OlderCopy>> copies = co_await find_copies(file_ids);
@@ -92,7 +98,7 @@ class FileImporter {
   }
 
   // A name may have been replaced if a copy has it with another file, or if no copy of its shard lacks it.
-  Task<> find_replaced_names(std::span<const std::pair<ReportedName, uint64_t>> names, size_t copy_count) {
+  Task<> find_replaced_names(std::span<const std::pair<ReportedName, uint64_t>> names) {
     proto::FindOlderCopiesRequest request;
     for (const auto& [name, file_id] : names) {
       proto::NameReference& reference = *request.add_names();
@@ -102,7 +108,7 @@ class FileImporter {
     std::vector<size_t> entry_counts(names.size());
     for (const auto& [server, reply] : co_await search_servers(std::move(request))) {
       for (const proto::FindOlderCopiesReply::Entry& entry : reply.entries()) {
-        const bool is_in_all_copies = ++entry_counts.at(entry.name_index()) >= copy_count;
+        const bool is_in_all_copies = ++entry_counts.at(entry.name_index()) >= copy_count_;
         const auto& [name, file_id] = names[entry.name_index()];
         if (is_in_all_copies || entry.file_id() != file_id) suspects_.at(file_id).replaced_names.insert(name);
       }
@@ -215,7 +221,7 @@ class FileImporter {
       cause = fmt::format("its import from server {} failed: {}", copy.server, describe_error(status.error()));
     }
     if (cause.empty() && !generation) cause = "it was moved or deleted between the copies, and none has it";
-    if (generation && has_copy_before_move(copies, *generation)) co_return Status{};
+    if (generation && is_move_after_first_copy(copies, *generation, copy_count_)) co_return Status{};
     // It may have changed on its next shard before the backup, and have left that one before its copies.
     if (cause.empty()) cause = "the copies have only its version from before a move, which may predate the backup";
     co_return co_await report_missing_file(file_id, suspects_.at(file_id).names, std::move(cause));
@@ -333,6 +339,7 @@ class FileImporter {
   const std::function<void(const std::string&)>& report_line_;
   std::set<ServerId> absent_servers_;
   uint64_t missing_count_ = 0;
+  const size_t copy_count_;  // See count_fewest_copies().
 };
 
 }  // namespace
@@ -342,7 +349,8 @@ Task<Status> import_missing_files(AdminClient& admin, FsckReport& report, bool a
                                   const std::function<void(const std::string&)>& report_line) {
   const bool is_restore =
       std::ranges::any_of(admin.get_maps().get_map()->shards(), &proto::ShardRecord::keeps_older_copies);
-  FileImporter importer(admin, report.suspects, report_line);
+  HLFS_CO_TRY_ASSIGN(const ClusterSnapshot first_snapshot, co_await admin.collect_snapshot());
+  FileImporter importer(admin, report.suspects, count_fewest_copies(first_snapshot), report_line);
   std::map<std::pair<uint64_t, uint32_t>, LostContent> contents_by_file;
   for (LostBlob& lost : report.lost_blobs) contents_by_file[{lost.file_id, lost.shard}].push_back(std::move(lost));
   for (auto next = contents_by_file.begin(); next != contents_by_file.end();) {
@@ -364,11 +372,9 @@ Task<Status> import_missing_files(AdminClient& admin, FsckReport& report, bool a
         std::span(file_ids).subspan(offset, std::min(kFilesPerBatch, file_ids.size() - offset))));
   }
   const auto names = list_uncontested_names(report.suspects);
-  HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await admin.collect_snapshot());
-  const size_t copy_count = count_fewest_copies(snapshot);
   for (size_t offset = 0; offset < names.size(); offset += kFilesPerBatch) {
     co_await importer.find_replaced_names(
-        std::span(names).subspan(offset, std::min(kFilesPerBatch, names.size() - offset)), copy_count);
+        std::span(names).subspan(offset, std::min(kFilesPerBatch, names.size() - offset)));
   }
   co_return accepts_missing_files ? Status() : importer.check_completeness();
 }

@@ -429,7 +429,7 @@ class DisjointCopiesTest : public RestoreTest {
     run_for(1s);
     const Images early_images = save_images();
     change_files();
-    run_for(5min);
+    run_for(3min);
     Images images = save_images();
     const ClusterMapHandle map = cluster_->fetch_map().value();
     for (const uint32_t id : map->shards(0).members()) images[id] = early_images[id];
@@ -445,13 +445,18 @@ class DisjointCopiesTest : public RestoreTest {
   std::string report_;
 };
 
-TEST_F(DisjointCopiesTest, VersionFromBeforeTheBackupIsListed) {
+class OutdatedVersionTest : public DisjointCopiesTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(HasExcludedServer, OutdatedVersionTest, testing::Bool());
+
+TEST_P(OutdatedVersionTest, VersionFromBeforeTheBackupIsListed) {
   for (int index = 0; index < kFileCount; ++index) {
     ASSERT_OK(cluster_->run_task(writer_->write_file(get_path("a", index), Buffer("old"))));
     ASSERT_OK(cluster_->run_task(writer_->link(get_path("a", index), get_path("b", index))));
-    ASSERT_OK(cluster_->run_task(writer_->unlink(get_path("a", index))));
   }
-  ASSERT_OK(cluster_->run_task(cluster_->get_admin().wait_for_rebalance(1min)));
+  run_for(1s);
+  if (GetParam()) get_server(cluster_->fetch_map().value()->shards(0).members(2)).crash();
+  for (int index = 0; index < kFileCount; ++index) ASSERT_OK(cluster_->run_task(writer_->unlink(get_path("a", index))));
+  run_for(10s);
   std::vector<uint64_t> file_ids;
   for (int index = 0; index < kFileCount; ++index) {
     const auto file = cluster_->run_task(writer_->open_file(get_path("b", index), {})).value();

@@ -465,7 +465,11 @@ TEST_P(SnapshotAfterLossTest, ReadsAfterARestoreAreRightOrFail) {
   cluster_.heal_faults();
   SimulatedProcess& process = simulator_.add_process("restore");
   AdminClient admin(process, process.get_network(), {cluster_.get_server(0).get_process().get_address()});
-  ASSERT_OK(cluster_.run_task(restore_cluster(process, admin, {.accepts_data_loss = true})));
+  if (const auto result = cluster_.run_task(restore_cluster(process, admin)); !result) {
+    ASSERT_THAT(result.error().message, testing::HasSubstr("may lack writes from before the backup"));
+    ASSERT_EQ(result.error().code, ErrorCode::kNotFound);
+    ASSERT_OK(cluster_.run_task(restore_cluster(process, admin, {.accepts_data_loss = true})));
+  }
   repair_and_check_snapshots(admin);
 }
 
