@@ -55,6 +55,7 @@ def test_restore_does_not_become_healthy_without_older_hard_links(tmp_path, is_s
                 client.write_bytes(f"/run/{name}", name.encode() + b"x" * 100_000)
                 client.link(f"/run/{name}", f"/published/{name}")
             file_ids = {name: client.stat(f"/published/{name}").st_ino for name in NAMES}
+        cluster.wait_for_replication()  # A lagging copy would not show that the moves follow it.
         # The files move to the shards of their remaining names.
         back_up_in_turn(cluster, processes, lambda: cluster.run("rm", *(f"/run/{name}" for name in NAMES)),
                         signal.SIGKILL if is_snapshot else signal.SIGTERM)
