@@ -27,18 +27,26 @@ struct OlderCopy {
   bool is_retained = false;
 };
 
-// Whether a copy predates the move that has ended `generation`, so that all later changes follow the first copy.
-bool has_copy_before_move(const std::vector<OlderCopy>& copies, uint32_t generation) {
-  return std::ranges::any_of(copies, [generation](const OlderCopy& copy) {
+// Whether a majority of a shard's `copy_count` copies predate the move that has ended `generation`. That move and all
+// later changes then follow the first copy. One copy proves nothing, since its server may have been down.
+bool is_move_after_first_copy(const std::vector<OlderCopy>& copies, uint32_t generation, size_t copy_count) {
+  const auto is_before_move = [generation](const OlderCopy& copy) {
     return copy.inode.generation() == generation && !copy.is_retained;
-  });
+  };
+  return std::cmp_greater(2 * std::ranges::count_if(copies, is_before_move), copy_count);
 }
 
-bool has_lost_link(const std::vector<OlderCopy>& copies) {
-  const auto get_time = [](const OlderCopy& copy) { return copy.inode.attributes().change_time(); };
-  const auto get_link_count = [](const OlderCopy& copy) { return copy.inode.attributes().link_count(); };
-  return !copies.empty() && get_link_count(*std::ranges::max_element(copies, {}, get_link_count)) >
-                                get_link_count(*std::ranges::max_element(copies, {}, get_time));
+// Returns the number of copies of the shard that has the fewest.
+size_t count_fewest_copies(const ClusterSnapshot& snapshot) {
+  std::map<uint32_t, size_t> counts;
+  for (const Result<proto::ServerStatus>& status : snapshot.servers) {
+    if (!status) continue;
+    for (const proto::ReplicaStatus& replica : status->replicas()) {
+      if (replica.last_written().index() > 0) ++counts[replica.shard()];
+    }
+  }
+  return counts.empty() ? 0
+                        : std::ranges::min_element(counts, {}, [](const auto& item) { return item.second; })->second;
 }
 
 // Returns the suspect names, with their files. It omits those that two files claim, since one of them gets the entry.
@@ -59,9 +67,13 @@ using LostContent = std::vector<LostBlob>;
 
 class FileImporter {
  public:
-  FileImporter(AdminClient& admin, std::map<uint64_t, SuspectFile>& suspects,
+  FileImporter(AdminClient& admin, std::map<uint64_t, SuspectFile>& suspects, size_t copy_count,
                const std::function<void(const std::string&)>& report_line)
-      : router_(admin.get_router()), rpc_(admin.get_rpc()), suspects_(suspects), report_line_(report_line) {}
+      : router_(admin.get_router()),
+        rpc_(admin.get_rpc()),
+        suspects_(suspects),
+        report_line_(report_line),
+        copy_count_(copy_count) {}
 
   Task<Status> import_batch(std::span<const FileId> file_ids) {
     std::map<FileId, std::vector<OlderCopy>> copies = co_await find_copies(file_ids);
@@ -85,27 +97,21 @@ class FileImporter {
     co_return Status{};
   }
 
-  // A name may have been replaced if a copy has it with another file, or if its file has lost a link between the
-  // copies.
+  // A name may have been replaced if a copy has it with another file, or if no copy of its shard lacks it.
   Task<> find_replaced_names(std::span<const std::pair<ReportedName, uint64_t>> names) {
     proto::FindOlderCopiesRequest request;
-    std::set<FileId> file_ids;
     for (const auto& [name, file_id] : names) {
       proto::NameReference& reference = *request.add_names();
       reference.set_directory_id(name.directory_id);
       reference.set_name(name.name);
-      file_ids.emplace(file_id);
     }
+    std::vector<size_t> entry_counts(names.size());
     for (const auto& [server, reply] : co_await search_servers(std::move(request))) {
       for (const proto::FindOlderCopiesReply::Entry& entry : reply.entries()) {
+        const bool is_in_all_copies = ++entry_counts.at(entry.name_index()) >= copy_count_;
         const auto& [name, file_id] = names[entry.name_index()];
-        if (entry.file_id() != file_id) suspects_.at(file_id).replaced_names.insert(name);
+        if (is_in_all_copies || entry.file_id() != file_id) suspects_.at(file_id).replaced_names.insert(name);
       }
-    }
-    const std::vector<FileId> id_list(file_ids.begin(), file_ids.end());
-    auto copies = co_await find_copies(id_list);
-    for (const auto& [name, file_id] : names) {
-      if (has_lost_link(copies[FileId{file_id}])) suspects_.at(file_id).replaced_names.insert(name);
     }
   }
 
@@ -188,7 +194,7 @@ class FileImporter {
       for (const proto::ShardRecord& shard : map_->shards()) {
         if (retaining_shards.contains(destination) && !shard.needs_bootstrap()) destination = ShardId{shard.id()};
       }
-      co_return co_await import_latest_copy(file_id, copies, destination, retained_generation, birth.forward());
+      co_return co_await import_latest_copy(file_id, copies, destination, retained_generation);
     }
     if (suspect.names.empty()) co_return Status{};
     // The file that has replaced it under such a name may be lost too.
@@ -198,7 +204,7 @@ class FileImporter {
 
   // `generation` is that of the latest retained copy of the continued logs.
   Task<Status> import_latest_copy(FileId file_id, const std::vector<OlderCopy>& copies, ShardId destination,
-                                  std::optional<uint32_t> generation, const proto::Forward& forward) {
+                                  std::optional<uint32_t> generation) {
     std::string cause;
     for (const OlderCopy& copy : copies) {
       if (copy.inode.attributes().link_count() == 0) continue;  // From before the link of an anonymous file.
@@ -215,12 +221,9 @@ class FileImporter {
       cause = fmt::format("its import from server {} failed: {}", copy.server, describe_error(status.error()));
     }
     if (cause.empty() && !generation) cause = "it was moved or deleted between the copies, and none has it";
-    if (generation && has_copy_before_move(copies, *generation)) co_return Status{};
-    // The file may have changed on a shard of which no copy has it, even before the backup.
-    if (cause.empty() && forward.generation() > *generation + 1) {
-      cause = "it has moved twice, and the copies have only its version from before the first move";
-    }
-    if (cause.empty()) co_return Status{};
+    if (generation && is_move_after_first_copy(copies, *generation, copy_count_)) co_return Status{};
+    // It may have changed on its next shard before the backup, and have left that one before its copies.
+    if (cause.empty()) cause = "the copies have only its version from before a move, which may predate the backup";
     co_return co_await report_missing_file(file_id, suspects_.at(file_id).names, std::move(cause));
   }
 
@@ -336,6 +339,7 @@ class FileImporter {
   const std::function<void(const std::string&)>& report_line_;
   std::set<ServerId> absent_servers_;
   uint64_t missing_count_ = 0;
+  const size_t copy_count_;  // See count_fewest_copies().
 };
 
 }  // namespace
@@ -345,7 +349,8 @@ Task<Status> import_missing_files(AdminClient& admin, FsckReport& report, bool a
                                   const std::function<void(const std::string&)>& report_line) {
   const bool is_restore =
       std::ranges::any_of(admin.get_maps().get_map()->shards(), &proto::ShardRecord::keeps_older_copies);
-  FileImporter importer(admin, report.suspects, report_line);
+  HLFS_CO_TRY_ASSIGN(const ClusterSnapshot first_snapshot, co_await admin.collect_snapshot());
+  FileImporter importer(admin, report.suspects, count_fewest_copies(first_snapshot), report_line);
   std::map<std::pair<uint64_t, uint32_t>, LostContent> contents_by_file;
   for (LostBlob& lost : report.lost_blobs) contents_by_file[{lost.file_id, lost.shard}].push_back(std::move(lost));
   for (auto next = contents_by_file.begin(); next != contents_by_file.end();) {
