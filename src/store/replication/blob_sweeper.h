@@ -42,10 +42,16 @@ class BlobSweeper {
   bool may_lack_blobs() const {
     return !checked_generation_ || is_checking() || count_missing_blobs() > 0 || blobs_.may_skip_blobs();
   }
+  // Whether it is a metadata member that may have files with a row.
+  bool may_have_surplus_files() const {
+    return !blobs_.is_holder() && (is_checking() || substitute_partitions_.any() || !removal_task_.empty());
+  }
   // The error with which the last check has failed.
   const std::optional<Error>& get_listing_error() const { return listing_error_; }
   // The blobs without a file that are still being fetched.
   uint64_t count_missing_blobs() const { return sum_counts(&Counts::missing_count); }
+  // Whether the last round has left a blob that only a failed member, or a peer with a read error, may have.
+  bool has_unavailable_blobs() const { return has_unavailable_blobs_ && count_missing_blobs() > 0; }
   // The blobs without a file of which no peer has a good copy either.
   uint64_t count_lost_blobs() const { return lost_blobs_.size(); }
   bool is_lost(const proto::BlobId& id) const {
@@ -77,10 +83,11 @@ class BlobSweeper {
   Task<> confirm_files(size_t partition, std::vector<proto::BlobReference> stored,
                        std::vector<proto::BlobReference>& missing);
   // Returns whether the partition has no file with a row left.
-  Task<Result<bool>> remove_substitute_files(size_t partition);
+  Task<Result<bool>> remove_substitute_files(SurplusCopyRemover& remover, size_t partition);
   Task<> run_removals();
   Task<Status> check_partitions();
   Task<Status> restore_partition(size_t partition);
+  Task<> repair_substitutes_if_due();
   Task<Status> relocate_partition(size_t partition);
   Task<Status> run_round();
   Task<> run_rounds();
@@ -94,6 +101,8 @@ class BlobSweeper {
   const bool has_recovered_entries_;
   uint64_t observed_error_count_ = 0;
   Instant next_error_sweep_time_ = Instant::min();
+  Instant next_substitute_repair_time_ = Instant::min();
+  bool has_unavailable_blobs_ = false;
   bool is_sweep_requested_ = true;
   bool is_suspended_ = false;
   BlobPartitionSet unchecked_partitions_;
@@ -104,8 +113,6 @@ class BlobSweeper {
   std::map<size_t, Counts> counts_;  // By partition, of those in which a check has found a difference.
   std::set<PartitionAndName> lost_blobs_;
   PartitionAndName lost_blob_cursor_;  // Where erase_deleted_lost_blobs() continues.
-  SurplusCopyRemover remover_{context_, blobs_.get_shard(), blobs_.get_store(), blobs_.get_placement(),
-                              [this] { return blobs_.is_holder(); }};
   TaskScope removal_task_;
   TaskScope task_;
 };

@@ -7,6 +7,7 @@
 
 #include "common/check.h"
 #include "common/event_counter.h"
+#include "replication/substitute_repair.h"
 
 namespace hlfs {
 namespace {
@@ -466,12 +467,17 @@ void Replica::serve_import(const proto::StoreBlobRequest& request, IncomingCall 
 
 void Replica::serve_fetch(proto::FetchBlobRequest request, IncomingCall call) {
   if (is_installing_) return call.send_error({ErrorCode::kOverloaded, "the replica is installing a snapshot"});
-  blob_tasks_.spawn(blobs_.serve_fetch(std::move(request), std::move(call)));
+  blob_tasks_.spawn(blobs_.serve_fetch(std::move(request), !sweeper_.may_lack_blobs(), std::move(call)));
 }
 
 void Replica::serve_copy_check(proto::CheckCopiesRequest request, IncomingCall call) {
   if (is_installing_ || !has_current_rows()) return call.send_error({ErrorCode::kBusy, "its rows are not current"});
   blob_tasks_.spawn(copy_verifier_.serve_check(std::move(request), std::move(call)));
+}
+
+void Replica::serve_keep(proto::KeepCopiesRequest request, IncomingCall call) {
+  if (is_installing_) return call.send_error({ErrorCode::kBusy, "the replica is installing a snapshot"});
+  blob_tasks_.spawn(serve_keep_copies(context_, state_, blobs_, std::move(request), std::move(call)));
 }
 
 void Replica::serve_snapshot(const proto::ReadSnapshotRequest& request, IncomingCall call) {
@@ -512,6 +518,7 @@ proto::ReplicaStatus Replica::get_status() const {
     status.set_damaged_blob_count(std::max(scrubber_.get_damaged_count(), sweeper_.count_lost_blobs()));
   status.set_row_bytes(state_.get_store().estimate_size());
   status.set_is_checking_blobs(blobs_.is_holder() && sweeper_.is_checking());
+  status.set_is_removing_blobs(sweeper_.may_have_surplus_files());
   status.set_missing_blob_count(sweeper_.count_missing_blobs());
   status.set_misplaced_blob_count(sweeper_.count_misplaced_blobs());
   const auto report_error = [&](std::string_view activity, const std::optional<Error>& error) {
@@ -522,6 +529,13 @@ proto::ReplicaStatus Replica::get_status() const {
     report_error("append entries or receive a snapshot", snapshot_error_);
   }
   if (is_store_stalled_) status.set_blocked_reason("cannot apply entries: the rows are not being written");
+  const std::vector<ServerId>& failed_members = blobs_.get_placement().failed_members;
+  if (sweeper_.has_unavailable_blobs() && !failed_members.empty()) {
+    status.set_blocked_reason(
+        fmt::format("only the failed servers {} may have its missing blobs. Start them, with empty data directories if "
+                    "their disks are lost",
+                    fmt::join(failed_members, ", ")));
+  }
   report_error("check the blob files", sweeper_.get_listing_error());
   report_error("flush the rows", checkpoint_error_);
   report_error("store a blob", gate_.get_error());

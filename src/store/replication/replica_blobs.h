@@ -115,7 +115,8 @@ class ReplicaBlobs {
   Task<Result<Buffer>> export_blob(const proto::BlobReference& blob);
   // Replaces the local copy of a blob that has a row. Fails like fetch_blob() and BlobStore::put_blob().
   Task<Status> repair_blob(proto::BlobReference blob);
-  Task<> serve_fetch(proto::FetchBlobRequest request, IncomingCall call);
+  // With `has_all_blobs`, a missing file counts as a corrupt copy.
+  Task<> serve_fetch(proto::FetchBlobRequest request, bool has_all_blobs, IncomingCall call);
 
  private:
   struct PendingFile {
@@ -133,7 +134,7 @@ class ReplicaBlobs {
   Task<Result<Buffer>> read_or_repair(Task<Result<Buffer>> local_read, proto::BlobReference blob, uint32_t offset,
                                       uint32_t length);
   // Fails with kNotFound if a committed entry has deleted the blob, with kCorruption if every peer has answered and
-  // none has a good copy, with kBusy if `may_repair` and only a peer's read error or a failed member prevents that
+  // none has a good copy, with kBusy if only a failed member, or with `may_repair` a peer's read error, prevents that
   // conclusion, and otherwise with kUnreachable. Failed members are not awaited if a copy is corrupt.
   Task<Result<Buffer>> fetch_blob(RequiredBlob required, bool may_repair);
   // Like repair_blob(), but returns the content even if it cannot be stored.

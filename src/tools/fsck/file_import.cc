@@ -27,12 +27,39 @@ struct OlderCopy {
   bool is_retained = false;
 };
 
-// Whether the file has made a further move after the one that left its copies of `generation`. It may then have changed
-// on a shard of which no copy has it, even before the backup, unless a copy predates the first of these moves.
-bool may_lack_changes(const std::vector<OlderCopy>& copies, uint32_t generation, const proto::Forward& forward) {
-  return forward.generation() > generation + 1 && std::ranges::none_of(copies, [generation](const OlderCopy& copy) {
-           return copy.inode.generation() == generation && !copy.is_retained;
-         });
+// Whether a majority of a shard's `copy_count` copies predate the move that has ended `generation`. That move and all
+// later changes then follow the first copy. One copy proves nothing, since its server may have been down.
+bool is_move_after_first_copy(const std::vector<OlderCopy>& copies, uint32_t generation, size_t copy_count) {
+  const auto is_before_move = [generation](const OlderCopy& copy) {
+    return copy.inode.generation() == generation && !copy.is_retained;
+  };
+  return std::cmp_greater(2 * std::ranges::count_if(copies, is_before_move), copy_count);
+}
+
+// Returns the number of copies of the shard that has the fewest.
+size_t count_fewest_copies(const ClusterSnapshot& snapshot) {
+  std::map<uint32_t, size_t> counts;
+  for (const Result<proto::ServerStatus>& status : snapshot.servers) {
+    if (!status) continue;
+    for (const proto::ReplicaStatus& replica : status->replicas()) {
+      if (replica.last_written().index() > 0) ++counts[replica.shard()];
+    }
+  }
+  return counts.empty() ? 0
+                        : std::ranges::min_element(counts, {}, [](const auto& item) { return item.second; })->second;
+}
+
+// Returns the suspect names, with their files. It omits those that two files claim, since one of them gets the entry.
+std::vector<std::pair<ReportedName, uint64_t>> list_uncontested_names(const std::map<uint64_t, SuspectFile>& suspects) {
+  std::map<ReportedName, uint64_t> file_ids;
+  for (const auto& [file_id, suspect] : suspects) {
+    if (!suspect.has_named_inode) continue;
+    for (const ReportedName& name : suspect.names) {
+      if (const auto [item, is_new] = file_ids.emplace(name, file_id); !is_new) item->second = 0;
+    }
+  }
+  std::erase_if(file_ids, [](const auto& item) { return item.second == 0; });
+  return {file_ids.begin(), file_ids.end()};
 }
 
 // The lost blobs of one file on one shard. Not empty.
@@ -40,9 +67,13 @@ using LostContent = std::vector<LostBlob>;
 
 class FileImporter {
  public:
-  FileImporter(AdminClient& admin, std::map<uint64_t, SuspectFile>& suspects,
+  FileImporter(AdminClient& admin, std::map<uint64_t, SuspectFile>& suspects, size_t copy_count,
                const std::function<void(const std::string&)>& report_line)
-      : router_(admin.get_router()), rpc_(admin.get_rpc()), suspects_(suspects), report_line_(report_line) {}
+      : router_(admin.get_router()),
+        rpc_(admin.get_rpc()),
+        suspects_(suspects),
+        report_line_(report_line),
+        copy_count_(copy_count) {}
 
   Task<Status> import_batch(std::span<const FileId> file_ids) {
     std::map<FileId, std::vector<OlderCopy>> copies = co_await find_copies(file_ids);
@@ -66,6 +97,24 @@ class FileImporter {
     co_return Status{};
   }
 
+  // A name may have been replaced if a copy has it with another file, or if no copy of its shard lacks it.
+  Task<> find_replaced_names(std::span<const std::pair<ReportedName, uint64_t>> names) {
+    proto::FindOlderCopiesRequest request;
+    for (const auto& [name, file_id] : names) {
+      proto::NameReference& reference = *request.add_names();
+      reference.set_directory_id(name.directory_id);
+      reference.set_name(name.name);
+    }
+    std::vector<size_t> entry_counts(names.size());
+    for (const auto& [server, reply] : co_await search_servers(std::move(request))) {
+      for (const proto::FindOlderCopiesReply::Entry& entry : reply.entries()) {
+        const bool is_in_all_copies = ++entry_counts.at(entry.name_index()) >= copy_count_;
+        const auto& [name, file_id] = names[entry.name_index()];
+        if (is_in_all_copies || entry.file_id() != file_id) suspects_.at(file_id).replaced_names.insert(name);
+      }
+    }
+  }
+
   Status check_completeness() const {
     if (missing_count_ == 0) return {};
     const std::string absence = absent_servers_.empty()
@@ -82,9 +131,7 @@ class FileImporter {
  private:
   Address get_address(ServerId server) const { return find_server(*map_, server)->address(); }
 
-  Task<std::map<FileId, std::vector<OlderCopy>>> find_copies(std::span<const FileId> file_ids) {
-    proto::FindOlderCopiesRequest request;
-    for (const FileId file_id : file_ids) request.add_file_ids(file_id);
+  Task<std::map<ServerId, proto::FindOlderCopiesReply>> search_servers(proto::FindOlderCopiesRequest request) {
     std::vector<ServerId> servers;
     std::vector<Task<Result<proto::FindOlderCopiesReply>>> calls;
     for (const proto::ServerRecord& server : map_->servers()) {
@@ -92,16 +139,26 @@ class FileImporter {
       servers.emplace_back(server.id());
       calls.push_back(rpc_.call(server.address(), kFindOlderCopiesMethod, request, {.timeout = kReadTimeout}));
     }
-    const auto replies = co_await wait_for_all(std::move(calls));
-    std::map<FileId, std::vector<OlderCopy>> copies;
-    for (size_t index = 0; index < servers.size(); ++index) {
-      if (!replies[index]) {
-        absent_servers_.insert(servers[index]);
-        continue;
+    std::map<ServerId, proto::FindOlderCopiesReply> replies;
+    for (size_t index = 0; auto& reply : co_await wait_for_all(std::move(calls))) {
+      const ServerId server = servers[index++];
+      if (reply) {
+        replies[server] = std::move(*reply);
+      } else {
+        absent_servers_.insert(server);
       }
-      for (const proto::FindOlderCopiesReply::Copy& copy : replies[index]->copies())
+    }
+    co_return replies;
+  }
+
+  Task<std::map<FileId, std::vector<OlderCopy>>> find_copies(std::span<const FileId> file_ids) {
+    proto::FindOlderCopiesRequest request;
+    for (const FileId file_id : file_ids) request.add_file_ids(file_id);
+    std::map<FileId, std::vector<OlderCopy>> copies;
+    for (const auto& [server, reply] : co_await search_servers(std::move(request))) {
+      for (const proto::FindOlderCopiesReply::Copy& copy : reply.copies())
         copies[FileId{copy.inode().attributes().file_id()}].push_back(
-            {servers[index], ShardId{copy.shard()}, copy.inode(), copy.is_retained()});
+            {server, ShardId{copy.shard()}, copy.inode(), copy.is_retained()});
     }
     co_return copies;
   }
@@ -137,7 +194,7 @@ class FileImporter {
       for (const proto::ShardRecord& shard : map_->shards()) {
         if (retaining_shards.contains(destination) && !shard.needs_bootstrap()) destination = ShardId{shard.id()};
       }
-      co_return co_await import_latest_copy(file_id, copies, destination, retained_generation, birth.forward());
+      co_return co_await import_latest_copy(file_id, copies, destination, retained_generation);
     }
     if (suspect.names.empty()) co_return Status{};
     // The file that has replaced it under such a name may be lost too.
@@ -147,7 +204,7 @@ class FileImporter {
 
   // `generation` is that of the latest retained copy of the continued logs.
   Task<Status> import_latest_copy(FileId file_id, const std::vector<OlderCopy>& copies, ShardId destination,
-                                  std::optional<uint32_t> generation, const proto::Forward& forward) {
+                                  std::optional<uint32_t> generation) {
     std::string cause;
     for (const OlderCopy& copy : copies) {
       if (copy.inode.attributes().link_count() == 0) continue;  // From before the link of an anonymous file.
@@ -164,10 +221,9 @@ class FileImporter {
       cause = fmt::format("its import from server {} failed: {}", copy.server, describe_error(status.error()));
     }
     if (cause.empty() && !generation) cause = "it was moved or deleted between the copies, and none has it";
-    if (cause.empty() && may_lack_changes(copies, *generation, forward)) {
-      cause = "it has moved twice, and the copies have only its version from before the first move";
-    }
-    if (cause.empty()) co_return Status{};
+    if (generation && is_move_after_first_copy(copies, *generation, copy_count_)) co_return Status{};
+    // It may have changed on its next shard before the backup, and have left that one before its copies.
+    if (cause.empty()) cause = "the copies have only its version from before a move, which may predate the backup";
     co_return co_await report_missing_file(file_id, suspects_.at(file_id).names, std::move(cause));
   }
 
@@ -283,6 +339,7 @@ class FileImporter {
   const std::function<void(const std::string&)>& report_line_;
   std::set<ServerId> absent_servers_;
   uint64_t missing_count_ = 0;
+  const size_t copy_count_;  // See count_fewest_copies().
 };
 
 }  // namespace
@@ -292,7 +349,8 @@ Task<Status> import_missing_files(AdminClient& admin, FsckReport& report, bool a
                                   const std::function<void(const std::string&)>& report_line) {
   const bool is_restore =
       std::ranges::any_of(admin.get_maps().get_map()->shards(), &proto::ShardRecord::keeps_older_copies);
-  FileImporter importer(admin, report.suspects, report_line);
+  HLFS_CO_TRY_ASSIGN(const ClusterSnapshot first_snapshot, co_await admin.collect_snapshot());
+  FileImporter importer(admin, report.suspects, count_fewest_copies(first_snapshot), report_line);
   std::map<std::pair<uint64_t, uint32_t>, LostContent> contents_by_file;
   for (LostBlob& lost : report.lost_blobs) contents_by_file[{lost.file_id, lost.shard}].push_back(std::move(lost));
   for (auto next = contents_by_file.begin(); next != contents_by_file.end();) {
@@ -312,6 +370,11 @@ Task<Status> import_missing_files(AdminClient& admin, FsckReport& report, bool a
   for (size_t offset = 0; offset < file_ids.size(); offset += kFilesPerBatch) {
     HLFS_CO_TRY(co_await importer.import_batch(
         std::span(file_ids).subspan(offset, std::min(kFilesPerBatch, file_ids.size() - offset))));
+  }
+  const auto names = list_uncontested_names(report.suspects);
+  for (size_t offset = 0; offset < names.size(); offset += kFilesPerBatch) {
+    co_await importer.find_replaced_names(
+        std::span(names).subspan(offset, std::min(kFilesPerBatch, names.size() - offset)));
   }
   co_return accepts_missing_files ? Status() : importer.check_completeness();
 }

@@ -1,4 +1,4 @@
-"""The last two of five voters are lost, and the excluded members have logs of different lengths."""
+"""`hlfs cluster recover` of groups whose remaining logs have other voters than the map."""
 import shutil
 
 import pytest

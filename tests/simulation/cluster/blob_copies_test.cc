@@ -3,8 +3,11 @@
 
 #include "cluster_map/map_queries.h"
 #include "history/workload/operations.h"
+#include "replication/blob_rows.h"
 #include "simulation/deletion_checker.h"
+#include "storage/blob_store.h"
 #include "support/assertions.h"
+#include "support/expected_events.h"
 
 namespace hlfs {
 namespace {
@@ -128,6 +131,47 @@ TEST_F(BlobCopiesTest, LeavingSubstitutesThatRestartKeepTheCopiesOfFullHolders) 
   check_final_state();
 }
 
+TEST_F(BlobCopiesTest, LostSubstituteCopiesAreReplacedWhileTheHoldersAreFull) {
+  const ExpectedEvents events{"replication.substitute_copies_fetched"};
+  create_cluster(5);
+  for (const size_t index : {1, 2}) fill_drive(holders_[index]);
+  run_for(1s);
+  create_files();
+  for (const uint32_t index : metadata_members_) {
+    empty_server(index);
+    run_for(30s);
+    for (const std::string& path : list_files(holders_[0])) EXPECT_GE(checker_->list_copies(path).size(), 3) << path;
+  }
+  empty_server(holders_[0]);
+  check_final_state();
+}
+
+TEST_F(BlobCopiesTest, BlobThatOnlyAFailedServerMayHaveBlocksOnlyTheEndOfTheMove) {
+  create_cluster(6, /*replacement_timeout=*/5s);
+  create_files();
+  const ReplicaHost& host = *cluster_->get_server(holders_[0]).find_server()->find_replica_host();
+  proto::BlobId id;
+  host.find_rows(ShardId{0})->scan(kBlobRowsBegin, kBlobRowsEnd, [&](std::string_view /*key*/, std::string_view value) {
+    id = decode_blob_row(value)->id();
+    return false;
+  });
+  for (const size_t index : {0, 1}) {
+    ReplicaHost& holder = *cluster_->get_server(holders_[index]).find_server()->find_replica_host();
+    checker_.reset();
+    ASSERT_OK(cluster_->run_task(holder.find_blobs(ShardId{0})->remove_blob(id)));
+    checker_.emplace(*cluster_);
+  }
+  // Their sweeps find the files missing.
+  for (const uint32_t index : holders_) cluster_->get_server(index).crash();
+  for (const size_t index : {0, 1}) cluster_->get_server(holders_[index]).start();
+  run_for(1min);
+  EXPECT_EQ(list_files(fetch_shard().members(2)).size(), kFileCount - 1);
+  EXPECT_THAT(fetch_problems(), Contains(Field(&Problem::cause, testing::HasSubstr("may have its missing blobs"))));
+  cluster_->get_server(holders_[2]).start();
+  run_for(30s);
+  EXPECT_OK(cluster_->check_final_state());
+}
+
 TEST_F(BlobCopiesTest, LeavingHolderKeepsOnlyTheBlobsThatAFullHolderLacks) {
   create_cluster(4);
   create_files();
@@ -141,6 +185,52 @@ TEST_F(BlobCopiesTest, LeavingHolderKeepsOnlyTheBlobsThatAFullHolderLacks) {
   EXPECT_EQ(list_files(holders_[2]).size(), missing_count);
   EXPECT_THAT(fetch_problems(), Contains(Field(&Problem::code, "REBUILD_BLOCKED")));
   check_final_state();
+}
+
+TEST_F(BlobCopiesTest, FullMemberThatLeavesBesideAFullHolderFailsNoWrite) {
+  create_cluster(4);
+  fill_drive(holders_[1]);
+  run_for(1s);
+  create_files();
+  fill_drive(holders_[2]);
+  remove_servers({holders_[2]});
+  run_for(1min);
+  ASSERT_THAT(fetch_shard().leaving_members(), Contains(holders_[2]));
+  create_files();
+  check_final_state();
+}
+
+TEST_F(BlobCopiesTest, FormerMemberDeletesUnreferencedBlobsWhileAHolderIsDown) {
+  create_cluster(7, /*replacement_timeout=*/20s);
+  create_files();
+  cluster_->get_server(holders_[2]).crash();
+  run_for(1min);
+  ASSERT_FALSE(fetch_shard().is_moving());
+  for (size_t index = 0; index < kFileCount; ++index)
+    ASSERT_OK(cluster_->execute(*client_, history::make_unlink({directory_id_, std::to_string(index)})));
+  run_for(10s);
+  cluster_->get_server(holders_[1]).crash();
+  cluster_->get_server(holders_[2]).start();
+  run_for(10s);
+  EXPECT_THAT(list_files(holders_[2]), testing::IsEmpty());
+}
+
+TEST_F(BlobCopiesTest, StatusCountsTheFormerHoldersDuringAChangeOfRoles) {
+  create_cluster(5);
+  create_files();
+  for (const uint32_t index : metadata_members_) get_drive(index).get_options().background_latency = 20s;
+  for (const size_t index : {0, 3, 4}) {
+    proto::ChangeClusterRequest request;
+    request.mutable_server_change()->set_server_id(index == 0 ? holders_[0] : metadata_members_[index - 3]);
+    request.mutable_server_change()->set_weight(100);
+    ASSERT_OK(cluster_->run_task(cluster_->get_admin().change_cluster(request)));
+  }
+  run_for(3s);
+  ASSERT_THAT(fetch_shard().metadata_members(), testing::UnorderedElementsAre(holders_[1], holders_[2]));
+  EXPECT_THAT(fetch_problems(), testing::Not(Contains(Field(&Problem::code, "LAST_BLOB_COPY"))));
+  cluster_->get_server(holders_[0]).crash();
+  run_for(3s);
+  EXPECT_THAT(fetch_problems(), testing::Not(Contains(Field(&Problem::code, "CONTENT_UNAVAILABLE"))));
 }
 
 TEST_F(BlobCopiesTest, PromotedMemberThatFillsUpIsReplaced) {

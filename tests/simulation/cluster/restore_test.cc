@@ -3,6 +3,7 @@
 
 #include "admin/cluster_restore.h"
 #include "client/path_client.h"
+#include "cluster_map/map_queries.h"
 #include "fsck/rebuild.h"
 #include "fsck/view_transaction.h"
 #include "history/workload/operations.h"
@@ -67,6 +68,12 @@ class RestoreTest : public testing::Test {
     AdminClient& admin =
         admins_.emplace_back(process, process.get_network(), std::vector{get_server(0).get_process().get_address()});
     return restore_cluster(process, admin, options);
+  }
+  void restore_without_consent(const Images& images) {
+    restore_images(images);
+    ASSERT_OK(cluster_->run_task(start_command()));
+    ASSERT_OK(cluster_->run_task(cluster_->rebuild_rows()));
+    ASSERT_OK(cluster_->check_convergence());
   }
   // All copies in these tests are from one instant, so the rebuild changes nothing.
   void finish_restore() {
@@ -340,14 +347,150 @@ TEST_F(RestoreTest, RetainedCopyOfAnEarlierMoveDoesNotReplaceALaterVersion) {
   unlink_and_move(1);
   run_for(5min);
   images[5] = save_images()[5];
-  restore_images(images);
-  ASSERT_OK(cluster_->run_task(start_command()));
-  ASSERT_OK(cluster_->run_task(cluster_->rebuild_rows()));
-  ASSERT_OK(cluster_->check_convergence());
+  ASSERT_NO_FATAL_FAILURE(restore_without_consent(images));
   PathClient reader(cluster_->add_client().get_client());
   for (int index = 0; index < kFileCount; ++index) {
     ASSERT_OK_AND_ASSIGN(const Buffer content, cluster_->run_task(reader.read_file(get_path(2, index))));
     EXPECT_EQ(content.size(), 2001) << index;
+  }
+}
+
+TEST_F(RestoreTest, NameThatWasReplacedBetweenTheCopiesKeepsOneOfItsFiles) {
+  constexpr int kFileCount = 100;
+  create_cluster(6);
+  use_three_voters(*cluster_);
+  PathClient writer(cluster_->add_client().get_client());
+  const auto get_path = [](const char* prefix, int index) { return fmt::format("/{}{}", prefix, index); };
+  for (int index = 0; index < kFileCount; ++index) {
+    for (const char* prefix : {"old", "new"})
+      ASSERT_OK(cluster_->run_task(writer.write_file(get_path(prefix, index), Buffer(get_path(prefix, index)))));
+    ASSERT_OK(cluster_->run_task(writer.link(get_path("old", index), get_path("current", index))));
+  }
+  run_for(1s);
+  Images images = save_images();
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_OK(cluster_->run_task(writer.link(get_path("new", index), get_path("temporary", index))));
+    ASSERT_OK(cluster_->run_task(writer.rename(get_path("temporary", index), get_path("current", index))));
+  }
+  run_for(1s);
+  images[5] = save_images()[5];
+  ASSERT_NO_FATAL_FAILURE(restore_without_consent(images));
+  PathClient reader(cluster_->add_client().get_client());
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_OK_AND_ASSIGN(const Buffer content, cluster_->run_task(reader.read_file(get_path("current", index))));
+    EXPECT_THAT(content.get_view(), testing::AnyOf(get_path("old", index), get_path("new", index)));
+  }
+}
+
+// A server outside the map group stores a map up to a second after its replicas have acted on it.
+TEST_F(RestoreTest, CopyThatIsAheadOfEveryStoredMapContinues) {
+  create_cluster(7);
+  use_three_voters(*cluster_);
+  ASSERT_OK(cluster_->check_convergence());
+  run_for(2s);
+  Images images = save_images();
+  const ClusterMapHandle map = cluster_->fetch_map().value();
+  ASSERT_FALSE(has_voter(map->map_group(), 6));
+  SimulatedDrive& drive = get_server(6).get_drive();
+  proto::ChangeClusterRequest change;
+  change.mutable_server_change()->set_server_id(0);
+  change.mutable_server_change()->set_weight(2);
+  change.set_is_paused(true);
+  ASSERT_OK(cluster_->run_task(cluster_->get_admin().change_cluster(change)));
+  run_for(2s);
+  ASSERT_GT(cluster_->fetch_map().value()->tables_size(), map->tables_size());
+  get_server(6).crash();
+  drive.corrupt_file("cluster_map", 20);  // It then takes the older one from a peer.
+  images[6] = drive.save_image();
+  restore_images(images);
+  ASSERT_OK(cluster_->run_task(start_command({.accepts_data_loss = true})));
+  ASSERT_OK(cluster_->run_task(cluster_->rebuild_rows()));
+  EXPECT_GT(cluster_->fetch_map().value()->tables_size(), map->tables_size() + 1);
+  create_recorded_files();
+  EXPECT_OK(cluster_->check_final_state());
+}
+
+// All copies of some shards precede all copies of others.
+class DisjointCopiesTest : public RestoreTest {
+ protected:
+  static constexpr int kFileCount = 300;
+
+  void SetUp() override {
+    SimulatedClusterOptions options{.server_count = 9};
+    options.server.shard.retention_interval = 1min;
+    cluster_.emplace(options);
+    use_three_voters(*cluster_);
+    writer_.emplace(cluster_->add_client().get_client());
+  }
+  static std::string get_path(const char* prefix, int index) { return fmt::format("/{}{}", prefix, index); }
+  bool is_reported(const std::string& text) const { return report_.find(text) != std::string::npos; }
+  // The members of shard 0 have copies from before `change_files`.
+  void restore_around(const std::function<void()>& change_files) {
+    run_for(1s);
+    const Images early_images = save_images();
+    change_files();
+    run_for(3min);
+    Images images = save_images();
+    const ClusterMapHandle map = cluster_->fetch_map().value();
+    for (const uint32_t id : map->shards(0).members()) images[id] = early_images[id];
+    restore_images(images);
+    ASSERT_OK(cluster_->run_task(start_command()));
+    ASSERT_OK(cluster_->run_task(rebuild_derived_rows(admins_.back(), {.accepts_missing_files = true},
+                                                      [this](const std::string& line) { report_ += line + "\n"; })));
+    ASSERT_OK(cluster_->check_convergence());
+    writer_.emplace(cluster_->add_client().get_client());
+  }
+
+  std::optional<PathClient> writer_;
+  std::string report_;
+};
+
+class OutdatedVersionTest : public DisjointCopiesTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(HasExcludedServer, OutdatedVersionTest, testing::Bool());
+
+TEST_P(OutdatedVersionTest, VersionFromBeforeTheBackupIsListed) {
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_OK(cluster_->run_task(writer_->write_file(get_path("a", index), Buffer("old"))));
+    ASSERT_OK(cluster_->run_task(writer_->link(get_path("a", index), get_path("b", index))));
+  }
+  run_for(1s);
+  if (GetParam()) get_server(cluster_->fetch_map().value()->shards(0).members(2)).crash();
+  for (int index = 0; index < kFileCount; ++index) ASSERT_OK(cluster_->run_task(writer_->unlink(get_path("a", index))));
+  run_for(10s);
+  std::vector<uint64_t> file_ids;
+  for (int index = 0; index < kFileCount; ++index) {
+    const auto file = cluster_->run_task(writer_->open_file(get_path("b", index), {})).value();
+    ASSERT_OK(cluster_->run_task(file->write(0, Buffer("new"))));
+    ASSERT_OK(cluster_->run_task(file->close()));
+    file_ids.push_back(cluster_->run_task(writer_->get_attributes(get_path("b", index))).value().file_id());
+  }
+  ASSERT_NO_FATAL_FAILURE(restore_around([this] {
+    for (int index = 0; index < kFileCount; ++index)
+      ASSERT_OK(cluster_->run_task(writer_->unlink(get_path("b", index))));
+  }));
+  int outdated_count = 0;
+  for (int index = 0; index < kFileCount; ++index) {
+    const Result<Buffer> content = cluster_->run_task(writer_->read_file(get_path("b", index)));
+    if (!content || content->get_view() == "new") continue;
+    ++outdated_count;
+    EXPECT_TRUE(is_reported(fmt::format("missing file={:#x}", file_ids[index]))) << index;
+  }
+  EXPECT_GT(outdated_count, 0);
+}
+
+TEST_F(DisjointCopiesTest, NameThatARenameHasReplacedRemains) {
+  for (int index = 0; index < kFileCount; ++index) {
+    for (const char* prefix : {"new", "current"})
+      ASSERT_OK(cluster_->run_task(writer_->write_file(get_path(prefix, index), Buffer("x"))));
+    ASSERT_OK(cluster_->run_task(writer_->link(get_path("new", index), get_path("staged", index))));
+  }
+  ASSERT_NO_FATAL_FAILURE(restore_around([this] {
+    for (int index = 0; index < kFileCount; ++index)
+      ASSERT_OK(cluster_->run_task(writer_->rename(get_path("staged", index), get_path("current", index))));
+  }));
+  for (int index = 0; index < kFileCount; ++index) {
+    const std::string path = get_path("current", index);
+    EXPECT_TRUE(cluster_->run_task(writer_->read_file(path)) || is_reported(fmt::format("path='{}'", path))) << path;
   }
 }
 
