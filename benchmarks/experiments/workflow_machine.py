@@ -18,7 +18,9 @@ from pathlib import Path
 from harness import gluster_peer
 from harness.limited_network import get_interface_bytes
 from harness.processes import (DEFAULT_PROGRAM, MOUNT_TIMEOUT_SECONDS, ExperimentError, Json, get_cpu_seconds,
-                               get_peak_memory_bytes, list_server_addresses, start_mount, start_process)
+                               get_disk_busy_seconds, get_peak_memory_bytes, get_run_queue_seconds,
+                               list_server_addresses, start_mount, start_process)
+from harness.server_metrics import get_metrics_address, sample_server_metrics
 from harness.sync_probe import start_sync_probe
 from local_cluster import wait_until
 
@@ -33,11 +35,14 @@ def select_echo_peers(address: str, hosts: Sequence[str]) -> list[str]:
     return others[::max(1, len(others) // ECHO_PEER_COUNT)][:ECHO_PEER_COUNT]
 
 
-def sample_counters(interface: str | None, processes: Processes) -> Json:
+def sample_counters(interface: str | None, directory: Path, processes: Processes) -> Json:
     user, nice, system, idle, iowait, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
     busy = user + nice + system + irq + softirq
-    sample = {"unix_time": time.time(), "busy_ticks": busy, "steal_ticks": steal,
-              "total_ticks": busy + idle + iowait + steal}
+    sample: Json = {"unix_time": time.time(), "busy_ticks": busy, "kernel_ticks": system + irq + softirq,
+                    "steal_ticks": steal, "iowait_ticks": iowait, "idle_ticks": idle,
+                    "total_ticks": busy + idle + iowait + steal}
+    if (disk_busy_seconds := get_disk_busy_seconds(directory)) is not None:
+        sample["disk_busy_seconds"] = disk_busy_seconds
     if interface:
         sample["received_bytes"], sample["sent_bytes"] = get_interface_bytes(interface, os.getpid())
     for role, role_processes in processes.items():
@@ -46,6 +51,9 @@ def sample_counters(interface: str | None, processes: Processes) -> Json:
             sample[f"{role}_cpu_seconds"] = get_cpu_seconds(process_ids) / len(process_ids)
             if role in ("server", "mount"):
                 sample[f"{role}_peak_bytes"] = max(map(get_peak_memory_bytes, process_ids))
+                sample[f"{role}_run_queue_seconds"] = round(get_run_queue_seconds(process_ids) / len(process_ids), 3)
+    if "server" in processes:
+        sample["metrics"] = sample_server_metrics(len(processes["server"]))
     return sample
 
 
@@ -70,7 +78,7 @@ def run_processes(arguments: argparse.Namespace, directory: Path) -> None:
         def start_server(role: str) -> None:
             processes[role] = [stack.enter_context(start_process(
                 [arguments.program, "--config", arguments.server_config, "server", "run", "--listen", address,
-                 "--data-directory", directory / "data" / str(index)]))
+                 "--metrics", get_metrics_address(index), "--data-directory", directory / "data" / str(index)]))
                 for index, address in enumerate(list_server_addresses([arguments.address], arguments.servers))]
 
         start_role("echo", arguments.tool_directory / "echo_probe", arguments.address,
@@ -101,7 +109,7 @@ def run_processes(arguments: argparse.Namespace, directory: Path) -> None:
                     fault_time = time.time() + arguments.fault_delay
                 if time.time() >= fault_time:
                     inject_fault(arguments.fault, directory, processes, lambda: start_server("restarted_server"))
-            sample = sample_counters(arguments.interface, processes) | {"sync_ms": take_sync_latencies()}
+            sample = sample_counters(arguments.interface, directory, processes) | {"sync_ms": take_sync_latencies()}
             samples.write(json.dumps({"address": arguments.address, "sample": sample}) + "\n")
             time.sleep(1 - time.time() % 1)
 

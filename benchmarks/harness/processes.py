@@ -37,6 +37,24 @@ def get_cpu_seconds(process_ids: Iterable[int]) -> float:
     return tick_count / os.sysconf("SC_CLK_TCK")
 
 
+def get_run_queue_seconds(process_ids: Iterable[int]) -> float:
+    """Returns the time for which the processes' present threads have been runnable without a processor."""
+    nanoseconds = 0
+    for process_id in process_ids:
+        for thread_id in os.listdir(f"/proc/{process_id}/task"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                with open(f"/proc/{process_id}/task/{thread_id}/schedstat", "rb", buffering=0) as file:
+                    nanoseconds += int(file.read().split()[1])
+    return nanoseconds / 1e9
+
+
+def get_disk_busy_seconds(directory: Path) -> float | None:
+    """Returns the time with requests in progress, or None if `directory` is not on a block device."""
+    device = directory.stat().st_dev
+    path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+    return int(path.read_text().split()[9]) / 1000 if path.exists() else None
+
+
 def get_steal_seconds() -> float:
     """Returns the time for which a hypervisor has withheld this machine's processors, summed over them."""
     return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")

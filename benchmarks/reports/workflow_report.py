@@ -8,8 +8,11 @@ from pathlib import Path
 from typing import Any
 
 from harness.processes import ExperimentError, Json
+from reports.workflow_breakdown import summarize_breakdown
 from reports.workflow_figures import CLASSES, QUANTILES, compute_ratio, summarize_run
 from reports.workflow_results import Results, read_results
+
+LISTED_OPERATION_COUNT = 12
 
 
 def format_value(value: Any) -> str:
@@ -70,8 +73,57 @@ def print_resources(phases: dict[str, Json]) -> None:
     print_table(rows)
 
 
+def print_columns(title: str, columns: dict[str, Json]) -> None:
+    names = dict.fromkeys(name for column in columns.values() for name in column)
+    if names:
+        print_table([[title, *columns],
+                     *([name, *(column.get(name) for column in columns.values())] for name in names)])
+
+
+def print_limits(summary: Json) -> None:
+    breakdown = summary["breakdown"]
+    figures = [("growth, s", summary["move"]["seconds"], breakdown["duration_limit"]["seconds"])
+               ] if "move" in summary else []
+    for name, window in breakdown["windows"].items():
+        mutations, limit = summary[name]["latency"].get("mutations", {}), window["mutation_limit"]
+        figures += [(f"{name}: mutation {label}, ms", mutations.get(f"{label}_ms"), limit[f"{label}_ms"])
+                    for label in ("p50", "p99")]
+        figures.append((f"{name}: that p99 on the median client", window["clients"]["median_p99_ms"], limit["p99_ms"]))
+    print_table([["where the time goes", "measured", "limit", "ratio"],
+                 *([*figure, compute_ratio(*figure[1:])] for figure in figures)])
+    if "move" in summary:
+        print("A new server must receive {} MB, at {} MB/s.\n".format(
+            *(format_value(breakdown["duration_limit"][key]) for key in ("mb_per_new_server", "mb_per_second"))))
+
+
+def print_leaders(window_name: str, leaders: Json) -> None:
+    if operations := list(leaders["operations"].items())[:LISTED_OPERATION_COUNT]:
+        print_table([[f"{window_name}: leaders", *operations[0][1]],
+                     *([name, *figures.values()] for name, figures in operations)])
+        keys = ("requests_per_second", "requests_per_call", "busiest_to_median")
+        print_table([*((key, leaders[key]) for key in keys),
+                     ("lock_waits_per_second", leaders["events_per_second"].get("lock.waited", 0))])
+
+
+def print_breakdown(summary: Json) -> None:
+    print_limits(summary)
+    windows, phases = summary["breakdown"]["windows"], summary["breakdown"].get("phases", {})
+    print_columns("seconds after the join", {
+        name: {key: phase[key] for key in ("half_seconds", "p90_seconds", "last_seconds", "machine_count")}
+        for name, phase in phases.items()})
+    print_columns("mean by machine; a phase until its p90", {
+        f"{name}, {group}": figures for name, period in (windows | phases).items() if name != "publication"
+        for group, figures in period["machines"].items()})
+    for name, phase in phases.items():
+        print_columns(f"{name}: the last machines", phase["last_machines"] | {"median": phase["median_machine"]})
+    for name, window in windows.items():
+        print_columns(f"{name}: the slowest clients", window["clients"]["slowest"])
+        print_leaders(name, window["leaders"])
+
+
 def print_report(results: Results, link_mb_per_second: float | None, uses_json: bool) -> None:
     summary = summarize_run(results, link_mb_per_second)
+    summary["breakdown"] = summarize_breakdown(results, summary, link_mb_per_second)
     if uses_json:
         print(json.dumps(summary))
     else:
@@ -82,6 +134,7 @@ def print_report(results: Results, link_mb_per_second: float | None, uses_json: 
         print_windows(phases | {f"+{window['begin_time'] - summary['windows'][0]['begin_time']} s": window
                                 for window in summary.get("windows", [])})
         print_resources(phases)
+        print_breakdown(summary)
         print_table([*summary.get("move", {}).items(),
                      *((f"peak_memory_mb {role}", value) for role, value in summary["peak_memory_mb"].items()),
                      *((key, summary[key]) for key in ["leader_timeout_count"] if summary[key] is not None),

@@ -57,6 +57,10 @@ class Results:
     timeline: Timeline = dataclasses.field(default_factory=Timeline)
     # Durations of the system calls, in the second of the actual start.
     service_timeline: Timeline = dataclasses.field(default_factory=Timeline)
+    # The part of `timeline` that each load process has recorded.
+    load_timelines: dict[Path, Timeline] = dataclasses.field(default_factory=dict)
+    # The machine that wrote each file.
+    addresses: dict[Path, str] = dataclasses.field(default_factory=dict)
     # The samples of run.py workflow-machine, by address.
     samples: dict[str, list[Json]] = dataclasses.field(default_factory=dict)
     # The last problem counts of each load process, and `is_verified`.
@@ -69,7 +73,10 @@ class Results:
         self.service_timeline.add_timeline(record.get("service_timeline", {}))
         self.schedule |= record.get("schedule", {})
         self.process_count = record.get("process_count", self.process_count)
+        if "process_count" in record:
+            self.load_timelines.setdefault(path, Timeline()).add_timeline(record["timeline"])
         if "sample" in record:
+            self.addresses[path] = record["address"]
             self.samples.setdefault(record["address"], []).append(record["sample"])
         if "problems" in record:
             self.loads[path] = record["problems"] | {"is_verified": record.get("is_verified", False)}

@@ -1,15 +1,17 @@
 """The workflow benchmark of benchmarks/, on a local directory and on a growing cluster."""
 import contextlib
+import importlib
 import json
 import os
 import pathlib
 import subprocess
+import sys
 import tempfile
 import time
 
 import pytest
 
-from local_cluster import HLFS_BINARY, REPOSITORY, pause_processes, wait_until
+from local_cluster import HLFS_BINARY, REPOSITORY, create_local_cluster, pause_processes, wait_until
 
 TOOL_DIRECTORY = pathlib.Path(HLFS_BINARY).parent
 
@@ -137,6 +139,74 @@ def test_figures_of_a_known_run(directory):
     assert (report["steady"]["seconds"], report["fault"]["begin_time"], report["fault"]["seconds"]) == (10, 20, 40)
 
 
+def make_machine_records(address, stolen_percent, precopy_end=0, move_end=0):
+    """The join is in second 10, and an old server adopts the table in second 42. `*_end` is the last second of work."""
+    for second in range(61):
+        events = {"precopy.blob_added": max(min(second, precopy_end) - 10, 0), "move.committed": second}
+        yield {"address": address, "sample": {
+            "unix_time": second, "total_ticks": 100 * second, "steal_ticks": stolen_percent * second,
+            "received_bytes": 1e8 * min(max(second - 10, 0), 5), "server_run_queue_seconds": 0.25 * second,
+            "metrics": {"events": events, "refusals": {}, "layout_epoch": 1 + (second >= 42),
+                        "misplaced_file_count": int(42 <= second < move_end),
+                        "request_count": {"link": 10 * second, "lookup": 40 * second},
+                        "request_seconds": {"link": 0.03 * second, "lookup": 0.01 * second}}}}
+
+
+def test_breakdown_of_a_known_run(directory):
+    """One of 10 new machines has half of its time stolen. One of 3 clients and a tenth of the echoes are slow."""
+    new_servers = [f"new{index}" for index in range(10)]
+    records = {address: [*make_machine_records(address, 50 if index == 9 else 5, 40 if index == 9 else 20 + index)]
+               for index, address in enumerate(new_servers)}
+    for index, link_microseconds in enumerate([5000, 7000, 90000]):
+        timeline = {second: {"histograms": {"echo": [1024, 9, 8192, 1], "link": [link_microseconds, 10]},
+                             "counters": {"completed": 100}} for second in range(60)}
+        records[f"old{index}"] = [
+            *make_machine_records(f"old{index}", 10, move_end=45 + 5 * index),
+            {"process_count": 3, "timeline": timeline, "is_verified": True,
+             "problems": {"error_count": 0, "wrong_answer_count": 0, "unissued_count": 0, "examples": []}}]
+    records["schedule"] = [{"schedule": {
+        "steady_time": 0, "join_time": 10, "end_time": 60, "new_servers": new_servers,
+        "rebalance": [{"unix_time": 60, "moved_bytes": 10**10, "remaining_bytes": 0, "state": "idle", "epoch": 2,
+                       "moved_file_count": 1}]}}]
+    for name, lines in records.items():
+        (directory / f"{name}.jsonl").write_text("\n".join(map(json.dumps, lines)))
+    breakdown = run_report(directory)[1]["breakdown"]
+
+    assert breakdown["duration_limit"] == {"mb_per_new_server": 3000, "mb_per_second": 100, "seconds": 30}
+    assert {name: [phase[f"{label}_seconds"] for label in ("half", "p90", "last")]
+            for name, phase in breakdown["phases"].items()} == {
+                "precopy": [14, 18, 30], "publication": [32, 32, 32], "moves": [40, 45, 45]}
+    precopy = breakdown["phases"]["precopy"]
+    assert [(address, figures["stolen_percent"]) for address, figures in precopy["last_machines"].items()] == [
+        ("new9", 50), ("new8", 5), ("new7", 5)]
+    assert precopy["machines"]["new"] == pytest.approx(
+        {"stolen_percent": 9.5, "received_mb_per_second": 500 / 18, "server_run_queue_percent": 25})
+    growth = breakdown["windows"]["growth"]
+    # Three echoes are all fast with a probability of 72.9%, and at most one is slow with 97.2%.
+    assert growth["mutation_limit"] == {"p50_ms": 3 * 1.024, "p99_ms": 1.024 + 2 * 8.192}
+    assert growth["clients"]["median_p99_ms"] == 7 and list(growth["clients"]["slowest"]) == ["old2", "old1", "old0"]
+    assert growth["leaders"]["requests_per_call"] == pytest.approx(13 * 50 / 300)
+    assert growth["leaders"]["operations"]["link"] == pytest.approx(
+        {"per_second": 130, "per_call": 130 / 300, "mean_ms": 3, "time_percent": 75, "busiest_time_percent": 100 / 13})
+
+    text = subprocess.check_output([REPOSITORY / "benchmarks/run.py", "workflow-report", directory], text=True)
+    assert "growth, s 50 30 1.67" in [" ".join(line.split()) for line in text.splitlines()]
+
+
+def test_sampled_metrics_count_requests():
+    """The sampler's patterns match the text of a real server."""
+    sys.path.insert(0, str(REPOSITORY / "benchmarks"))
+    parse_metrics = importlib.import_module("harness.server_metrics").parse_metrics
+    with create_local_cluster(3, shards_per_server=2) as cluster:
+        cluster.run("mkdir", "/directory")
+        cluster.wait_until_healthy()
+        texts = [cluster.run("metrics", server_id).stdout for server_id in range(3)]
+    metrics = parse_metrics("".join(texts))
+    assert metrics["request_count"]["create"] >= 1 and "create" in metrics["request_seconds"]
+    assert metrics["layout_epoch"] == 1 and metrics["misplaced_file_count"] == 0
+    assert metrics["events"] and all(metrics["events"].values())
+
+
 @pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/fuse"), reason="needs root and /dev/fuse")
 def test_growth_on_limited_links(directory):
     status, report = run_benchmark(
@@ -147,4 +217,7 @@ def test_growth_on_limited_links(directory):
     assert report["move"]["is_complete"] and report["move"]["moved_bytes"] > 0
     assert 0 < report["move"]["min_link_share"] < 1.05
     assert report["growth"]["round_trip_ms"] > 0 and report["growth"]["latency"]["mutations"]["count"] > 0
+    breakdown = report["breakdown"]
+    assert breakdown["windows"]["growth"]["machines"]["old"]["server_run_queue_percent"] >= 0
+    assert breakdown["duration_limit"]["seconds"] < report["move"]["seconds"]
     assert list(directory.iterdir()) == []
