@@ -26,9 +26,10 @@ FileLock decode_lock(const proto::FileLock& lock) {
   return {lock.mode(), lock.owner(), lock.is_flock(), lock.first_offset(), lock.last_offset(), lock.process_id()};
 }
 
-// Processes share an flock, so any of them may rely on it. So they do with a lock that the close of a handle releases.
+// Processes share an flock and an OFD lock, so any of them may rely on it. So they do with a lock that the close of a
+// handle releases.
 std::optional<uint32_t> find_process(const FileLock& lock) {
-  return lock.is_flock ? std::nullopt : std::optional(lock.process_id);
+  return lock.is_flock || lock.may_be_inherited ? std::nullopt : std::optional(lock.process_id);
 }
 
 bool covers_whole_file(const FileLock& lock) {

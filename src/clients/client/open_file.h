@@ -23,6 +23,7 @@ struct FileLock {
   uint64_t first_offset = 0;
   uint64_t last_offset = std::numeric_limits<uint64_t>::max();  // Inclusive.
   uint32_t process_id = 0;
+  bool may_be_inherited = false;  // A record lock of an open file description, on which other processes can rely too.
 };
 
 // A handle of a regular file. It keeps the file readable and writable after its last name is unlinked. All handles of
@@ -112,7 +113,7 @@ class OpenFile {
   // Takes, converts or releases a lock; a conflict gives kWouldBlock. Flushes first; taking a lock revalidates cached
   // content. If the client's locks expire, writes fail with kLockLost until every owner has called release_locks or
   // unlocked the whole file. A release or a conversion to a shared lock also follows the writes of the other files with
-  // a delegation: for a record lock those of its process_id, and otherwise all.
+  // a delegation: for the record lock of a process those of its process_id, and otherwise all.
   Task<Status> change_lock(FileLock lock);
   // Waits out conflicts, in the order of arrival. Fails with kCanceled, without the lock, within about a second after
   // `is_canceled` is true. A conversion of an flock that has to wait releases the lock first.

@@ -126,6 +126,11 @@ bool SystemCall::is_read() const {
 
 bool SystemCall::is_ftruncate() const { return number == SYS_ftruncate; }
 
+bool SystemCall::changes_process_lock() const {
+  const auto command = static_cast<int>(arguments[1]);
+  return number == SYS_fcntl && (command == F_SETLK || command == F_SETLKW);
+}
+
 bool SystemCall::is_seek() const { return number == SYS_lseek; }
 
 bool SystemCall::is_stat() const {

@@ -27,6 +27,8 @@ struct SystemCall {
   // Whether it reads the content of a file.
   bool is_read() const;
   bool is_ftruncate() const;
+  // Whether it is an fcntl with F_SETLK or F_SETLKW, and not with their OFD variants.
+  bool changes_process_lock() const;
   // lseek holds the inode's lock during its GETATTR.
   bool is_seek() const;
   // Whether it is a stat that sends GETATTR for the file at the end of its path.

@@ -27,13 +27,25 @@ void send_content(fuse_req_t request, BufferList& content) {
   context.reply_content.clear();
 }
 
-void start_lock_change(fuse_req_t request, const fuse_file_info* info, FileLock lock, bool may_wait) {
+Task<Status> change_lock(MountedFileSystem& file_system, FileHandle& handle, uint32_t thread_id, FileLock lock,
+                         std::function<bool()> is_canceled) {
+  OpenFileTable& open_files = file_system.get_open_files();
+  const bool may_weaken_record_lock =
+      !lock.is_flock && lock.mode != proto::LOCK_MODE_EXCLUSIVE && handle.file->holds_record_lock(lock.owner);
   // The kernel names no process in an unlock.
-  if (!lock.is_flock && lock.mode == proto::LOCK_MODE_UNLOCKED)
-    lock.process_id = read_process_id(fuse_req_ctx(request)->pid);
+  if (!lock.is_flock && lock.mode == proto::LOCK_MODE_UNLOCKED) lock.process_id = read_process_id(thread_id);
+  // It does not mark an OFD lock either. The caller is not in execve, whose FLUSH has released the owner's locks.
+  if (may_weaken_record_lock && open_files.get_writers().has_other_writer(lock.process_id))
+    lock.may_be_inherited = !(co_await file_system.get_state().processes.read_call(thread_id)).changes_process_lock();
+  co_return co_await open_files.change_lock(handle, lock, std::move(is_canceled));
+}
+
+void start_lock_change(fuse_req_t request, const fuse_file_info* info, FileLock lock, bool may_wait) {
   std::function<bool()> is_canceled;
   if (may_wait) is_canceled = [request] { return fuse_req_interrupted(request) != 0; };
-  start_request(request, get_open_files(request).change_lock(get_handle(info), lock, std::move(is_canceled)),
+  const uint32_t thread_id = fuse_req_ctx(request)->pid;
+  start_request(request,
+                change_lock(get_file_system(request), get_handle(info), thread_id, lock, std::move(is_canceled)),
                 send_success);
 }
 

@@ -32,4 +32,9 @@ bool WriterTracker::may_have_writes(FileId file_id, uint32_t process_id) const {
          });
 }
 
+bool WriterTracker::has_other_writer(uint32_t process_id) const {
+  return std::ranges::any_of(writers_ | std::views::keys,
+                             [&](FileId file_id) { return !may_have_writes(file_id, process_id); });
+}
+
 }  // namespace hlfs

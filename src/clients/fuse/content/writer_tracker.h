@@ -20,6 +20,8 @@ class WriterTracker {
   // Forgets the writers of a file that has no buffered writes.
   void prune_writers(const OpenFile& file);
   bool may_have_writes(FileId file_id, uint32_t process_id) const;
+  // Whether any file may have writes for which may_have_writes() is false with `process_id`.
+  bool has_other_writer(uint32_t process_id) const;
 
  private:
   struct Writer {
