@@ -16,8 +16,7 @@ Each write of a mount carries two times on the cluster's clock: when it was buff
 mount's latest renewal. A delegation or a lock expires after 15 s, so no write that outlasts one arrives in time. Both times are early if the mount's clocks
 have stopped, which is the safe direction.
 
-The inode lists the changed byte ranges with their clients and times, while another client than the writer has a delegation, and for ever after one has expired.
-A file that only one mount writes has no list. A truncation covers everything beyond its size, so it also fences an earlier append.
+A shared file [records the changed byte ranges](#the-record-of-changes) with their clients and times. A truncation covers everything beyond its size, so it also fences an earlier append.
 
 | Write | Its time |
 |---|---|
@@ -25,7 +24,7 @@ A file that only one mount writes has no list. A truncation covers everything be
 | A store through a mapping | The last renewal or known change before the lapse, until the mount has collected the stores. The kernel does not tell when a store happened |
 | A late write behind another late one | That of the first. A resumed job would otherwise damage the file with the very `write` that returns `EIO` |
 
-The list has 64 ranges. Beyond that, the neighbors merge whose times differ least in relation to their age. A mapped write with over 16 runs of bytes is one
+The oldest changes are merged into 64 ranges: those neighbors merge whose times differ least in relation to their age. A mapped write with over 16 runs of bytes is one
 such range. If a merged range has gaps, or changes from before the write, it fences only its allocated bytes, and only if the sender's delegation has expired since the write. Otherwise an outage of the cluster would fail the writers of interleaved records, who are all late.
 
 After the expiry of the sender's delegation, a refusal covers the whole request, of up to 4 MiB. The other requests of the file are still stored. The sender's own
@@ -44,6 +43,20 @@ None of these was built. The first version joined all consecutive writes of a cl
 A tester model then lost writes after an outage of 12 s: beside an appending mount, and in a matrix whose columns two mounts store.
 It also showed that one mount's expiry made the writes of all holders late.
 
+## The record of changes
+
+The record starts when a client changes a file that another one has changed or has a delegation of, and lasts as long as the file. A file that only one client writes has none.
+The inode has the latest 32 ranges, which then become a segment row. Beyond 2,048 segments the oldest one is merged. A truncation to 0 bytes erases the segments.
+Only a late write reads them, from the newest one back to its own time. They move with the file, and snapshots omit them.
+
+| Option | Result |
+|---|---|
+| 64 ranges in the inode, while another client has a delegation | The first version. It [refused overwrites between many changes](bugs/merged-ranges-refuse-disjoint-writes.md), and [a write without a delegation after any change](bugs/write-after-outage-is-refused.md) |
+| Exact rows only while a holder is silent | Not built. The home notices that seconds after the write |
+| One row for each range, by its offset | Not built. Each write would scan, and a truncation would have to erase an unbounded number |
+| Erase the segments after a minute | Not built. The home does not know of a paused writer without a delegation |
+| **A log of segments with a bounded length** | Chosen. It takes about 45 bytes for each change, and at most 3 MB for a file |
+
 ## Requests
 
 A home asks the sender of a change that another client's access has overtaken whether it is still running. The question now names the request, so
@@ -54,7 +67,7 @@ A home asks the sender of a change that another client's access has overtaken wh
 The client, and no longer each request handler, sends an unlock or a conversion to a shared lock after the buffered writes of other files. By default those are all
 of the mount's: processes share an `flock`, and neither a `RELEASE` nor the end of a mount names a process. An exit does not wait for its unlock.
 
-The unlock of a record lock by a process waits only for that process's writes, and those of unknown writers. We first deleted this exception. A tester model then measured
+The unlock of a record lock by a process, [unlike that of an OFD lock](bugs/ofd-unlock-precedes-child-write.md), waits only for that process's writes, and those of unknown writers. We first deleted this exception. A tester model then measured
 500 ms instead of 10 ms for a SQLite query beside `dd`, and one write to an unavailable shard blocked every unlock of the mount.
 
 ## Retention
@@ -81,7 +94,7 @@ The first two rows and the fourth are within the noise.
 
 ## Limits
 
-- With over 64 changed ranges, a write that arrives before its delegation has expired is not fenced by the merged ones.
-  After an expiry, those [can refuse an overwrite](bugs/merged-ranges-refuse-disjoint-writes.md) of bytes between them.
+- The merged ranges, which are over 65,536 changes old or stem from a mapped write with over 16 runs, do not fence a write that arrives before its delegation has expired.
+  After an expiry, they can refuse an overwrite of bytes between them.
 - An append whose reply is missing for over 20 minutes is reported as lost if the home has dropped its record meanwhile. It may have been stored.
 - Library clients have no delegations, so their writes are neither fenced nor retained.

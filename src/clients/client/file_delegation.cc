@@ -63,6 +63,22 @@ bool FileState::holds_delegation() const {
          session_.get_runtime().get_time() < delegation_.confirmation_time + get_delegation_lifetime();
 }
 
+Task<Timestamp> FileState::read_call_time(bool is_append) {
+  HybridClock& clock = session_.get_router().get_clock();
+  const Timestamp call_time = clock.generate_timestamp();
+  const Instant start_time = session_.get_runtime().get_time();
+  const Instant recall_limit = start_time - 2 * session_.get_options().handle_renewal_interval;
+  const bool is_shared = delegation_.recall_time > recall_limit ||
+                         has_foreign_delegation(session_, attributes_, proto::DELEGATION_MODE_BUFFERING);
+  // Otherwise only an open or a truncation can lead to a change that fences the write, and their recall closes the
+  // connection of a paused holder. A write behind a late one gets the time of that one anyway.
+  const bool needs_probe = is_shared && !is_append && !has_writes();
+  PauseDetector& detector = session_.get_pause_detector();
+  Task<> check = needs_probe ? detector.probe_for_pause() : detector.check_for_pause();
+  co_await check;
+  co_return std::max(call_time, clock.generate_timestamp() - (session_.get_runtime().get_time() - start_time).count());
+}
+
 void FileState::handle_pause(Duration duration) {
   if (!holds_delegation()) return;
   delegation_.confirmation_time -= duration;

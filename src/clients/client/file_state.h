@@ -72,6 +72,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Task<Status> confirm_delegation();
   // False as soon as the delegation may have expired at the home.
   bool holds_delegation() const;
+  void record_recall() { delegation_.recall_time = session_.get_runtime().get_time(); }
   // The client's clocks have been stopped for `duration`.
   void handle_pause(Duration duration);
   void send_last_write();
@@ -111,7 +112,8 @@ class FileState : public std::enable_shared_from_this<FileState> {
     // The contact before a lapse, until the mappings have no stores that may predate its end.
     std::optional<Timestamp> lapsed_contact_time;
     Notifier lapse_ended;
-    Timestamp known_change_time = 0;  // The latest change_time that was observed outside a lapse.
+    Timestamp known_change_time = 0;       // The latest change_time that was observed outside a lapse.
+    Instant recall_time = Instant::min();  // Only a later renewal shows whether that client has taken a delegation.
     bool is_requested = false;
     Notifier answered;
     uint64_t released_sequence = 0;  // For the next write request.
@@ -140,6 +142,8 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Task<Status> wait_for_changes();
   Task<Status> wait_for_protected_changes(std::optional<uint32_t> process_id);
   Duration get_delegation_lifetime() const;
+  // Returns the time of this call, corrected for a pause that has stopped the clock before it.
+  Task<Timestamp> read_call_time(bool is_append);
   WriteFence make_fence(Timestamp now, bool is_mapped) const;
   void record_known_change();
   void record_contact(const proto::ShardReply& reply);

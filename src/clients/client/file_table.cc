@@ -59,6 +59,7 @@ Task<> FileTable::answer_recall(proto::HolderRecallRequest request, IncomingCall
 Task<> FileTable::run_recall(proto::HolderRecallRequest request, RecallId recall_id) {
   const ScopeGuard on_end([&] { recalls_.extract(recall_id).mapped().set_value(false); });
   const FileId file_id = get_file_id(request.attributes());
+  if (const std::shared_ptr<FileState> file = find_file(file_id)) file->record_recall();
   if (request.kind() == proto::RECALL_KIND_OUTDATED_PAGES) {
     observe_attributes(request.attributes());
     if (observer_ != nullptr) co_await observer_->drop_outdated_pages(file_id);

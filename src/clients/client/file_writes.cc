@@ -33,14 +33,12 @@ Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data
   const bool proves_time = has_fence && byte_mask.empty();
   HybridClock& clock = session_.get_router().get_clock();
   std::optional<WriteFence> fence;
-  if (has_fence) fence = make_fence(clock.generate_timestamp(), /*is_mapped=*/!byte_mask.empty());
-  // The home records the changes that fence a write only while it knows of a delegation.
+  Timestamp call_time = clock.generate_timestamp();
+  if (proves_time) call_time = co_await read_call_time(/*is_append=*/!offset);
+  if (has_fence) fence = make_fence(call_time, /*is_mapped=*/!byte_mask.empty());
   if (proves_time && delegation_.is_released) {
-    const uint64_t foreign_count = changes_.get_foreign_count();
+    fence->lacks_delegation = true;
     HLFS_CO_TRY(co_await acquire_delegation());
-    const Duration wait_duration(clock.generate_timestamp() - fence->buffer_time);
-    if (offset && wait_duration >= get_delegation_lifetime() && foreign_count != changes_.get_foreign_count())
-      co_return make_error(ErrorCode::kWriteFenced, "another client changed file_id={} during the write", file_id_);
   }
   // The home ignores masked bytes beyond the size, so they must not overtake the write that extends the file.
   if (!byte_mask.empty() && offset.value_or(0) + data.size() > attributes_.size())
@@ -141,6 +139,7 @@ Task<ShardResult> FileState::call_write(const PendingWrite& write, bool has_pred
   if (const std::optional<WriteFence>& fence = write.properties.fence) {
     request.mutable_fence()->set_buffer_time(fence->buffer_time);
     request.mutable_fence()->set_lapse_time(fence->lapse_time);
+    request.mutable_fence()->set_lacks_delegation(fence->lacks_delegation);
   }
   call.extend_deadline = [&] {
     if (!retain_after_timeout(write)) return;

@@ -102,7 +102,6 @@ Task<Status> OpenFile::buffer_write(std::optional<uint64_t> offset, Buffer data,
   has_written_ = true;
   const proto::PrivilegeRemoval removal = byte_mask.empty() ? privilege_removal_ : proto::PRIVILEGE_REMOVAL_NONE;
   const bool must_be_recallable = requires_delegation_ && byte_mask.empty();
-  if (must_be_recallable) co_await file_->get_session().get_pause_detector().check_for_pause();
   const Status status =
       co_await file_->buffer_write(offset, std::move(data), std::move(byte_mask), removal, requires_delegation_);
   const bool needs_commit = status && must_be_recallable && !file_->holds_delegation();

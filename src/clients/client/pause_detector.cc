@@ -43,6 +43,8 @@ Task<> PauseDetector::check_for_pause() {
   if (!has_probe_failed_) co_await probe_.wait_until_empty();
 }
 
+Task<> PauseDetector::probe_for_pause() { return has_probe_failed_ ? check_for_pause() : send_probe(); }
+
 void PauseDetector::start_probe_unless_checked() {
   if (unchecked_time_ && probe_.empty()) probe_.spawn(send_probe());
 }

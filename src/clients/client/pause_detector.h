@@ -18,6 +18,8 @@ class PauseDetector {
   void record_reply(Instant request_time, const proto::ShardReply& reply);
   // Waits briefly for a server, except during an outage. After a recent reply, that check follows in the background.
   Task<> check_for_pause();
+  // The same with a probe of its own, which shows each pause that has preceded this call.
+  Task<> probe_for_pause();
 
  private:
   void start_probe_unless_checked();

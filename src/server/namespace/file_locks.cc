@@ -50,7 +50,7 @@ Task<> record_own_expiry(NamespaceShard& shard, uint64_t client_id, FileId file_
   Batch rows(shard.store);
   // Most files need no record, and their renewals must not wait for the write lock.
   std::optional<Inode> unlocked = Inode::find(rows, file_id);
-  if (!unlocked || unlocked->row.changed_ranges().empty()) co_return;
+  if (!unlocked || !has_unrecorded_expiry(shard, client_id, *unlocked)) co_return;
   Result<Inode> inode = co_await wait_for_writable_inode(shard, rows, file_id);
   if (!inode || !restart_expired_delegation(shard, client_id, *inode)) co_return;
   inode->save(rows);

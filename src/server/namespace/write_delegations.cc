@@ -97,13 +97,19 @@ void remove_expired_delegations(NamespaceShard& shard, uint64_t client_id, Inode
   record_expiry(shard, inode);
 }
 
-bool restart_expired_delegation(NamespaceShard& shard, uint64_t client_id, Inode& inode) {
+bool has_unrecorded_expiry(NamespaceShard& shard, uint64_t client_id, const Inode& inode) {
   if (inode.row.changed_ranges().empty()) return false;  // Only the fence depends on it.
-  auto& delegations = *inode.get_attributes().mutable_write_delegations();
+  const auto& delegations = inode.row.attributes().write_delegations();
   const auto stored = std::ranges::find(delegations, client_id, &proto::WriteDelegation::client_id);
-  if (stored == delegations.end() || is_holder_alive(shard, inode.get_id(), *stored)) return false;
+  return stored != delegations.end() && !is_holder_alive(shard, inode.get_id(), *stored);
+}
+
+bool restart_expired_delegation(NamespaceShard& shard, uint64_t client_id, Inode& inode) {
+  if (!has_unrecorded_expiry(shard, client_id, inode)) return false;
   record_expiry(shard, inode);
-  stored->set_grant_time(inode.row.delegation_expiry_time());
+  auto& delegations = *inode.get_attributes().mutable_write_delegations();
+  std::ranges::find(delegations, client_id, &proto::WriteDelegation::client_id)
+      ->set_grant_time(inode.row.delegation_expiry_time());
   return true;
 }
 

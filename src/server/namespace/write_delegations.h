@@ -19,8 +19,10 @@ bool apply_delegation_change(const proto::WriteDelegation& change, Inode& inode)
 // Removes the delegations of other clients than `client_id` that have expired.
 void remove_expired_delegations(NamespaceShard& shard, uint64_t client_id, Inode& inode);
 
-// Records it in `inode` if the delegation of `client_id` has expired and is still listed, and starts it again. Returns
-// whether `inode` has changed. Call it before a renewal hides the expiry.
+// Returns whether the delegation of `client_id` has expired and is still listed, in a file with recorded changes.
+bool has_unrecorded_expiry(NamespaceShard& shard, uint64_t client_id, const Inode& inode);
+// Records such an expiry in `inode`, and starts the delegation again. Returns whether `inode` has changed. Call it
+// before a renewal hides the expiry.
 bool restart_expired_delegation(NamespaceShard& shard, uint64_t client_id, Inode& inode);
 
 // Returns once each other holder has answered or expired. Fails with kConflict if that takes over a second.

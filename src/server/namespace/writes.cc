@@ -4,6 +4,7 @@
 
 #include "common/byte_mask.h"
 #include "common/event_counter.h"
+#include "namespace/change_history.h"
 #include "namespace/content.h"
 #include "namespace/file_locks.h"
 #include "namespace/masked_write.h"
@@ -66,7 +67,7 @@ void record_content_change(NamespaceShard& shard, Request& request, Inode& inode
 }
 
 // For a write at `write_time`, or without one for a removal.
-void fence_earlier_writes(NamespaceShard& shard, const Request& request, Inode& inode, uint64_t begin, uint64_t end,
+void fence_earlier_writes(NamespaceShard& shard, Request& request, Inode& inode, uint64_t begin, uint64_t end,
                           std::optional<Timestamp> write_time = {}) {
   remove_expired_delegations(shard, request.message.client_id(), inode);
   proto::ChangedRange change;
@@ -78,7 +79,7 @@ void fence_earlier_writes(NamespaceShard& shard, const Request& request, Inode& 
   } else {
     change.set_removal_time(shard.router.get_clock().generate_timestamp());
   }
-  record_changed_range(std::move(change), request.message.write().byte_mask(), inode.row);
+  record_changed_range(shard.options, request.rows, inode, std::move(change), request.message.write().byte_mask());
 }
 
 // The shard's clock has observed that of the client, so it limits only a client whose clock is far ahead.
@@ -238,7 +239,7 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
     HLFS_CO_TRY(validate_write(offset, data.size()));
     restart_expired_delegation(shard, request.message.client_id(), inode);
     HLFS_CO_TRY_ASSIGN(std::string remaining_mask,
-                       apply_write_fence(request.rows, inode.row, request.message, offset, data.size(),
+                       apply_write_fence(request.rows, inode, request.message, offset, data.size(),
                                          shard.router.get_clock().generate_timestamp()));
     if (!remaining_mask.empty()) {
       data = request.call.get_payload();

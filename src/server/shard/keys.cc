@@ -69,6 +69,10 @@ std::string make_block_key(FileId file_id, uint64_t block_index) {
   return join_file_fields(file_id, FileRow::kBlock, block_index);
 }
 
+std::string make_change_segment_key(FileId file_id, uint64_t segment_index) {
+  return join_file_fields(file_id, FileRow::kChanges, segment_index);
+}
+
 std::string make_xattr_key(FileId file_id, std::string_view name) {
   return join_file_fields(file_id, FileRow::kXattr, name);
 }

@@ -7,6 +7,7 @@
 //   'F' file_id:8 'N' directory_id:8 name empty: one member of the name set
 //   'F' file_id:8 'G' shard:4             BucketRuns: a directory's grant
 //   'F' file_id:8 'B' block_index:8       Block
+//   'F' file_id:8 'C' segment_index:8     ChangeSegment
 //   'F' file_id:8 'X' name                the bytes of an extended attribute
 //   'F' file_id:8 'L'                     FileLocks: the main row
 //   'F' file_id:8 'L' client_id:8         FileLocks: the shared locks of that client
@@ -44,7 +45,15 @@ namespace hlfs {
 
 inline constexpr uint64_t kBlockBytes = 4 << 20;
 
-enum class FileRow : char { kBlock = 'B', kGrant = 'G', kInode = 'I', kLocks = 'L', kName = 'N', kXattr = 'X' };
+enum class FileRow : char {
+  kBlock = 'B',
+  kChanges = 'C',
+  kGrant = 'G',
+  kInode = 'I',
+  kLocks = 'L',
+  kName = 'N',
+  kXattr = 'X'
+};
 
 // The order of an item is the log index that queued it, except where noted.
 enum class Queue : uint8_t {
@@ -94,6 +103,7 @@ std::string make_file_key(FileId file_id, FileRow kind);
 std::string make_name_key(FileId file_id, FileId directory_id, std::string_view name);
 std::string make_grant_key(FileId directory_id, ShardId shard);
 std::string make_block_key(FileId file_id, uint64_t block_index);
+std::string make_change_segment_key(FileId file_id, uint64_t segment_index);
 std::string make_xattr_key(FileId file_id, std::string_view name);
 std::string make_shared_locks_key(FileId file_id, uint64_t client_id);
 std::string make_placement_key(FileId file_id);

@@ -35,6 +35,8 @@ struct ShardOptions {
   // A bucket with this many entries accepts no further .NAME.XXXXXX name, and with an eighth more no name at all.
   // A handoff moves a bucket in one log entry.
   size_t maximum_bucket_entry_count = 16384;
+  // Of one file: 65,536 exact ranges in about 3 MB, which the check of a late write may have to read.
+  size_t maximum_change_segment_count = 2048;
   size_t listing_page_size = 1024;
   size_t batch_row_count = 256;       // For one handoff, one staging request and one deletion step.
   size_t row_cache_bytes = 32 << 20;  // On the leader. Divided by n with 4n shards per server.

@@ -18,7 +18,10 @@ constexpr size_t kFirstScanPageSize = 4;
 constexpr size_t kMaximumScanPageSize = 256;
 
 bool is_versioned(std::string_view key) {
-  if (is_file_key(key)) return parse_file_row_kind(key) != FileRow::kLocks;
+  if (is_file_key(key)) {
+    const FileRow kind = parse_file_row_kind(key);
+    return kind != FileRow::kLocks && kind != FileRow::kChanges;
+  }
   return key.starts_with('E') || key.starts_with('R') || key.starts_with('W');
 }
 

@@ -185,6 +185,10 @@ bool ShardChecker::add_file_row(std::string_view key, std::string_view value) {
   switch (key[9]) {
     case 'B':
       return suffix.size() == 8 && add_block(decode_integer(suffix, 0, 8), value);
+    case 'C': {
+      proto::ChangeSegment segment;
+      return suffix.size() == 8 && parse_message(value, segment);
+    }
     case 'G': {
       proto::BucketRuns runs;
       if (suffix.size() != 4 || !parse_message(value, runs) || !is_well_formed(runs)) return false;

@@ -1,6 +1,5 @@
-"""Writes that the fence or an unlock still treats wrongly."""
+"""Writes at the limits of the fence, and of the wait of an unlock."""
 import contextlib
-import errno
 import fcntl
 import os
 import struct
@@ -11,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import pause_processes
 from mount_support import requires_fuse
 
@@ -27,9 +25,9 @@ input("written\\n")
 
 
 @contextlib.contextmanager
-def open_on_both_mounts(cluster, name):
+def open_on_both_mounts(cluster, name, access_mode=os.O_WRONLY):
     """Ignores the errors of the closes."""
-    descriptors = [os.open(cluster.get_mount(index) / name, os.O_CREAT | os.O_WRONLY) for index in range(2)]
+    descriptors = [os.open(cluster.get_mount(index) / name, os.O_CREAT | access_mode) for index in range(2)]
     try:
         yield descriptors
     finally:
@@ -42,24 +40,25 @@ def change_ofd_lock(descriptor, lock_type):
     fcntl.fcntl(descriptor, fcntl.F_OFD_SETLKW, struct.pack("hhqqi4x", lock_type, os.SEEK_SET, 0, 0, 0))
 
 
-def test_ofd_unlock_follows_the_write_of_a_child(start_cluster):
+@pytest.mark.parametrize("lock_types", [(fcntl.F_UNLCK, fcntl.F_WRLCK), (fcntl.F_RDLCK, fcntl.F_RDLCK)],
+                         ids=["unlock", "conversion"])
+def test_ofd_unlock_follows_the_write_of_a_child(start_cluster, lock_types):
     cluster = start_cluster(1, 2)
     path = cluster.get_mount(1) / "state"
     path.write_bytes(b"...")
-    with open_on_both_mounts(cluster, "lock") as locks, open(path, "r+b", buffering=0) as state, \
+    with open_on_both_mounts(cluster, "lock", os.O_RDWR) as locks, open(path, "r+b", buffering=0) as state, \
             subprocess.Popen([sys.executable, "-uc", WRITER_SCRIPT, cluster.get_mount(0) / "state"], bufsize=0,
                              stdin=subprocess.PIPE, stdout=subprocess.PIPE, pass_fds=locks[:1]) as child:
         assert child.stdout.readline() == b"opened\n"
         change_ofd_lock(locks[0], fcntl.F_WRLCK)
         child.stdin.write(b"\n")
         assert child.stdout.readline() == b"written\n"
-        change_ofd_lock(locks[0], fcntl.F_UNLCK)
-        change_ofd_lock(locks[1], fcntl.F_WRLCK)
+        change_ofd_lock(locks[0], lock_types[0])
+        change_ofd_lock(locks[1], lock_types[1])
         state.write(b"new")
         os.fsync(state.fileno())
         child.communicate(b"\n")
-    with expect_failure("ofd-unlock-precedes-child-write", is_intermittent=True):
-        assert path.read_bytes() == b"new"
+    assert path.read_bytes() == b"new"
 
 
 def test_write_after_an_outage_succeeds_beside_a_disjoint_writer(start_cluster):
@@ -73,10 +72,9 @@ def test_write_after_an_outage_succeeds_beside_a_disjoint_writer(start_cluster):
         with pause_processes(cluster.get_server_pid(0)):
             write = executor.submit(os.write, first, b"record\n")
             time.sleep(12)
-        with expect_failure("write-after-outage-is-refused", errno.EIO, is_intermittent=True):
-            write.result()
-            os.fsync(first)
-            assert (cluster.get_mount(1) / "result").read_bytes()[:14] == b"header\nrecord\n"
+        write.result()
+        os.fsync(first)
+        assert (cluster.get_mount(1) / "result").read_bytes()[:14] == b"header\nrecord\n"
 
 
 def test_write_after_a_pause_with_stopped_clocks_is_stored(pause_machine, start_cluster):
@@ -89,7 +87,6 @@ def test_write_after_a_pause_with_stopped_clocks_is_stored(pause_machine, start_
             os.pwrite(other, b"2", 0)
             os.fsync(other)
             time.sleep(1)
-        with expect_failure("write-after-stopped-clocks-is-refused", errno.EIO, is_intermittent=True):
-            os.pwrite(paused, b"3", 0)
-            os.fsync(paused)
-            assert (cluster.get_mount(1) / "record").read_bytes() == b"3"
+        os.pwrite(paused, b"3", 0)
+        os.fsync(paused)
+        assert (cluster.get_mount(1) / "record").read_bytes() == b"3"

@@ -10,7 +10,6 @@ import sys
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import HLFS_BINARY, pause_processes, wait_until
 from mount_support import expect_errno, requires_fuse
 from test_faults_killed_jobs import RETRY_CONTENT, WORKER_USER_ID, isolate_worker, start_job
@@ -106,8 +105,7 @@ def test_late_overwrites_between_many_changed_records_are_stored(private_network
         mount.communicate(timeout=120)
     content = path.read_bytes()
     assert content[1::2] == b"2" * 200
-    with expect_failure("merged-ranges-refuse-disjoint-writes"):
-        assert content[::10] == b"1" * 40
+    assert content[::10] == b"1" * 40
 
 
 @pytest.fixture

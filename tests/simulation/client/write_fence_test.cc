@@ -1,5 +1,5 @@
 // `first_` buffers writes as a mount does, and is cut off while `second_` changes the file.
-#include "namespace/write_fence.h"
+#include "namespace/change_history.h"
 #include "simulation/client/client_fixture.h"
 
 namespace hlfs {
@@ -10,7 +10,9 @@ class WriteFenceTest : public ClientFixture, public FileObserver {
   static constexpr Duration kTimeout = 1min;
   static constexpr int kRecordCount = 2 * kMaximumChangedRangeCount;
 
-  WriteFenceTest() : ClientFixture({.server = {.cluster_id = 1}, .client = {.operation_timeout = kTimeout}}) {
+  explicit WriteFenceTest(ShardOptions shard = {})
+      : ClientFixture(
+            {.server = {.cluster_id = 1, .shard = std::move(shard)}, .client = {.operation_timeout = kTimeout}}) {
     first_.get_client().set_file_observer(this);
   }
 
@@ -44,6 +46,27 @@ class WriteFenceTest : public ClientFixture, public FileObserver {
     ASSERT_OK(run_task(other_file_->write(offset, Buffer(content))));
     ASSERT_OK(run_task(other_file_->flush()));
   }
+  // As the close of a duplicate descriptor does.
+  void release_delegation_early() {
+    buffer_write(0, "header");
+    file_->send_last_write();
+    ASSERT_OK(run_task(file_->flush()));
+  }
+  // Returns the result of a write whose acquisition of the delegation waits for 20 s, and for `change_file`.
+  Status write_across_partition(uint64_t offset, const char* content, const std::function<void()>& change_file) {
+    start_partition();
+    std::optional<Status> status;
+    TaskScope scope;
+    scope.spawn(store_result(file_->write(offset, Buffer(content)), status));
+    change_file();
+    simulator_.run_for(20s);
+    cluster_.heal_faults();
+    simulator_.run_for(kTimeout);
+    return status.value();
+  }
+  void commit_other_records() {
+    for (uint64_t index = 0; index < kRecordCount; ++index) commit_other_write(2 * index, "2");
+  }
   Status heal_and_flush() {
     cluster_.heal_faults();
     return run_task(file_->flush());
@@ -53,6 +76,12 @@ class WriteFenceTest : public ClientFixture, public FileObserver {
   std::unique_ptr<OpenFile> file_;
   std::unique_ptr<OpenFile> other_file_;
   std::string stores_;
+};
+
+// The log of a file's changes keeps no segment, so they are merged.
+class MergedRangeFenceTest : public WriteFenceTest {
+ protected:
+  MergedRangeFenceTest() : WriteFenceTest({.maximum_change_segment_count = 0}) {}
 };
 
 TEST_F(WriteFenceTest, RewrittenFileKeepsItsContent) {
@@ -109,7 +138,7 @@ TEST_F(WriteFenceTest, LaterChangeSupersedesOnlyItsBytesWhileNoDelegationHasExpi
   EXPECT_EQ(read_file(), "122111");
 }
 
-TEST_F(WriteFenceTest, MergedRangesFenceAHolderThatNobodyHasRemoved) {
+TEST_F(MergedRangeFenceTest, MergedRangesFenceAHolderThatNobodyHasRemoved) {
   create_file("");
   start_partition();
   buffer_write(0, "old");
@@ -120,7 +149,7 @@ TEST_F(WriteFenceTest, MergedRangesFenceAHolderThatNobodyHasRemoved) {
   EXPECT_EQ(read_file().substr(0, 3), "new");
 }
 
-TEST_F(WriteFenceTest, ExpiryOfAnotherHolderFencesNothing) {
+TEST_F(MergedRangeFenceTest, ExpiryOfAnotherHolderFencesNothing) {
   create_file(std::string(2 * kRecordCount, '.'));
   SimulatedClient& third_machine = cluster_.add_client();
   PathClient third(third_machine.get_client());
@@ -128,7 +157,7 @@ TEST_F(WriteFenceTest, ExpiryOfAnotherHolderFencesNothing) {
   cluster_.get_network().isolate(third_machine.get_process());
   simulator_.run_for(20s);
   buffer_write(1, "1");
-  for (uint64_t index = 0; index < kRecordCount; ++index) commit_other_write(2 * index, "2");
+  commit_other_records();
   ASSERT_EQ(count_new_events("delegation.expired"), 1);
   ASSERT_TRUE(file_->has_writes());
   EXPECT_OK(heal_and_flush());
@@ -137,22 +166,81 @@ TEST_F(WriteFenceTest, ExpiryOfAnotherHolderFencesNothing) {
 
 TEST_F(WriteFenceTest, WriteThatWaitsForItsDelegationIsFenced) {
   create_file("");
-  buffer_write(0, "header");
-  file_->send_last_write();
-  ASSERT_OK(run_task(file_->flush()));
-  start_partition();
-  std::optional<Status> status;
-  TaskScope scope;
-  scope.spawn(store_result(file_->write(0, Buffer("first")), status));
-  ASSERT_OK(run_task(second_.write_file("/file", Buffer("retry"))));
-  simulator_.run_for(20s);
-  cluster_.heal_faults();
-  simulator_.run_for(kTimeout);
-  EXPECT_ERROR(status.value(), ErrorCode::kWriteFenced);
+  release_delegation_early();
+  const auto rewrite_file = [this] { ASSERT_OK(run_task(second_.write_file("/file", Buffer("retry")))); };
+  EXPECT_ERROR(write_across_partition(0, "first", rewrite_file), ErrorCode::kWriteFenced);
   EXPECT_EQ(read_file(), "retry");
 }
 
-TEST_F(WriteFenceTest, LaterRecordsDoNotFenceAnEarlierOne) {
+TEST_F(MergedRangeFenceTest, WriteThatWaitsForItsDelegationIsFenced) {
+  create_file("");
+  release_delegation_early();
+  EXPECT_ERROR(write_across_partition(0, "1", [this] { commit_other_records(); }), ErrorCode::kWriteFenced);
+  EXPECT_EQ(read_file().substr(0, 2), "2e");
+}
+
+TEST_F(WriteFenceTest, WriteThatWaitsForItsDelegationIsStoredBetweenLaterChanges) {
+  create_file("");
+  release_delegation_early();
+  commit_other_write(1, "0");
+  simulator_.run_for(3s);
+  EXPECT_OK(write_across_partition(1, "1", [this] { commit_other_records(); }));
+  EXPECT_OK(run_task(file_->flush()));
+  EXPECT_EQ(read_file().substr(0, 4), "212d");
+}
+
+TEST_F(WriteFenceTest, ManyChangesFenceExactlyTheirBytesAfterAnExpiry) {
+  create_file(std::string(2 * kRecordCount, '.'));
+  start_partition();
+  for (uint64_t offset = 0; offset < 2 * kRecordCount; offset += 5) buffer_write(offset, "1");
+  simulator_.run_for(20s);
+  commit_other_records();
+  EXPECT_ERROR(heal_and_flush(), ErrorCode::kWriteFenced);
+  std::string expected;
+  for (int offset = 0; offset < 2 * kRecordCount; ++offset) expected += offset % 2 == 0 ? '2' : ".1"[offset % 5 == 0];
+  EXPECT_EQ(read_file(), expected);
+  EXPECT_OK(cluster_.check_convergence());
+}
+
+TEST_F(WriteFenceTest, TruncationStillFencesAfterManyChanges) {
+  create_file("");
+  commit_other_records();
+  start_partition();
+  buffer_write(1, "1");
+  ASSERT_OK(run_task(other_file_->truncate(0)));
+  commit_other_records();
+  EXPECT_ERROR(heal_and_flush(), ErrorCode::kWriteFenced);
+  EXPECT_EQ(read_file()[1], '\0');
+}
+
+TEST_F(WriteFenceTest, WriteAfterAPauseWithStoppedClocksReplacesAChangeDuringThePause) {
+  create_file("");
+  other_file_ = open_with_delegation(second_, "/file");
+  buffer_write(0, "1");
+  ASSERT_OK(run_task(file_->flush()));
+  first_machine_.get_process().pause(PauseMode::kStoppedClocks);
+  simulator_.run_for(11s);
+  commit_other_write(0, "2");
+  simulator_.run_for(1s);
+  first_machine_.get_process().resume();
+  buffer_write(0, "3");
+  EXPECT_OK(run_task(file_->flush()));
+  EXPECT_EQ(read_file(), "3");
+}
+
+TEST_F(WriteFenceTest, WriteBeforeAPauseWithStoppedClocksIsFenced) {
+  create_file("");
+  other_file_ = open_with_delegation(second_, "/file");
+  buffer_write(0, "1");
+  first_machine_.get_process().pause(PauseMode::kStoppedClocks);
+  simulator_.run_for(11s);
+  commit_other_write(0, "2");
+  first_machine_.get_process().resume();
+  std::ignore = run_task(file_->flush());
+  EXPECT_EQ(read_file(), "2");
+}
+
+TEST_F(MergedRangeFenceTest, LaterRecordsDoNotFenceAnEarlierOne) {
   create_file("");
   commit_other_write(0, "header");
   simulator_.run_for(5s);
@@ -166,7 +254,7 @@ TEST_F(WriteFenceTest, LaterRecordsDoNotFenceAnEarlierOne) {
   EXPECT_EQ(read_file(), "HEADER" + std::string(kRecordCount, '2'));
 }
 
-TEST_F(WriteFenceTest, MergedRangesFenceOnlyTheirAllocatedBytes) {
+TEST_F(MergedRangeFenceTest, MergedRangesFenceOnlyTheirAllocatedBytes) {
   create_file("");
   start_partition();
   buffer_write(10'000, "hole");
@@ -179,14 +267,14 @@ TEST_F(WriteFenceTest, MergedRangesFenceOnlyTheirAllocatedBytes) {
   EXPECT_EQ(content.substr(40'000, 4), "kept");
 }
 
-TEST_F(WriteFenceTest, InterleavedRecordsSurviveAnOutageOfTheCluster) {
+TEST_F(MergedRangeFenceTest, InterleavedRecordsSurviveAnOutageOfTheCluster) {
   create_file(std::string(2 * kRecordCount, '.'));
   for (size_t index = 0; index < cluster_.get_server_count(); ++index) cluster_.get_server(index).crash();
   buffer_write(1, "1");
   simulator_.run_for(30s);
   cluster_.heal_faults();
   first_machine_.get_process().pause();
-  for (uint64_t index = 0; index < kRecordCount; ++index) commit_other_write(2 * index, "2");
+  commit_other_records();
   first_machine_.get_process().resume();
   EXPECT_OK(run_task(file_->flush()));
   EXPECT_EQ(read_file().substr(0, 4), "212.");
@@ -247,6 +335,7 @@ TEST_F(WriteFenceTest, ErrorOutlastsTheHandlesOfItsFile) {
 TEST_F(WriteFenceTest, WritesOutlastTheirTimeoutWhileCallsFail) {
   create_file("");
   for (const Duration outage : {3 * kTimeout, Duration(2 * kClientRecordLifetime)}) {
+    ASSERT_OK(run_task(file_->confirm_delegation()));  // The write would otherwise wait for its commit.
     start_partition();
     const std::string content = std::to_string(outage / 1s);
     buffer_write(0, content.c_str());
