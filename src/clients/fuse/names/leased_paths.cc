@@ -262,7 +262,8 @@ Task<bool> LeasedPaths::is_missing_target(uint32_t thread_id, Walk& walk, const 
     lease = std::find_if(lease, leases.end(), [&](const DirectoryLease& candidate) {
       return step.matches(candidate.attributes) && (!is_lookup || step.name == candidate.name);
     });
-    if (lease++ == leases.end()) co_return false;
+    if (lease == leases.end()) co_return false;
+    ++lease;
   }
   co_await read_paths(thread_id, walk);
   co_return walk.paths == target->get_paths() && co_await target->is_missing();
