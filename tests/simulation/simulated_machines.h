@@ -29,6 +29,9 @@ class SimulatedWitness final : public Witness, public MapIdentity {
     if (creation_id == 0 || creation_id != last_update.creation_id || server != last_update.server) return std::nullopt;
     return last_update.progress;
   }
+  Result<ReplacedLog> read_replaced_log(uint64_t creation_id, ServerId server) override {
+    return read_progress(creation_id, server).value() ? last_update.replaced_log : ReplacedLog{};
+  }
   void start_update(const WitnessUpdate& update) override { last_update = update; }
   std::optional<bool> is_writable() const override { return true; }
   // Lets the next start accept an old drive, as if the whole machine had returned to an image.

@@ -12,6 +12,16 @@ namespace {
 // A copy that lacks only the writes of the last such interval is not recognized.
 constexpr Duration kWitnessInterval = 100ms;
 
+// Returns the replicas that have had neither a leader nor an entry.
+std::vector<ShardId> list_unused_replicas(const ReplicaHost& host) {
+  std::vector<ShardId> shards = host.list_replicas();
+  std::erase_if(shards, [&host](ShardId shard) {
+    const proto::ReplicaStatus status = host.get_status(shard).value();
+    return status.has_leader() || status.last_written().index() > 0;
+  });
+  return shards;
+}
+
 }  // namespace
 
 Task<Status> HistoryService::start() {
@@ -25,7 +35,11 @@ Task<Status> HistoryService::start() {
   } else {
     const bool is_pending = identity_.get_pending_history_id() != 0;
     if (is_pending || identity_.is_restored()) co_await host_.suspend_replicas();
-    if (identity_.is_restored()) HLFS_CO_TRY(co_await host_.apply_restore_plan({}));
+    if (identity_.is_restored()) {
+      proto::RestorePlan plan;
+      for (const ShardId shard : identity_.get_current_shards()) plan.add_current_shards(shard);
+      HLFS_CO_TRY(co_await host_.apply_restore_plan(std::move(plan)));
+    }
     if (!is_pending) host_.resume_replicas();
     handlers_.on_history_started();
   }
@@ -39,7 +53,7 @@ Task<> HistoryService::follow_history() {
     if (maps_.get_successor_map() && !is_excluded_) co_await leave_abandoned_history();
     // The command may have ended after its commit.
     if (identity_.get_restore_plan().history_id() != 0) maps_.start_refresh(std::nullopt);
-    if (identity_.awaits_leader() && host_.knows_leader()) identity_.record_leader_contact();
+    if (identity_.awaits_leader() && host_.knows_leader()) identity_.record_leader_contact(list_unused_replicas(host_));
     co_await identity_.update_witness(host_.get_durable_log_sequence(), runtime_.get_wall_time());
   }
 }

@@ -198,6 +198,11 @@ void ServerIdentity::compare_with_witness(uint64_t log_sequence) {
   // The witness follows a change of the history with a delay.
   const bool has_progress = progress && !has_abandoned(*stored_map_, progress->history_id);
   witnessed_history_id_ = has_progress ? progress->history_id : get_history_id();
+  const ReplacedLog replaced_log = ignore_read_error(witness_.read_replaced_log(get_creation_id(), *get_server_id()));
+  if (progress && progress->history_id == get_history_id() && replaced_log.progress.history_id == get_history_id() &&
+      replaced_log.progress.log_sequence <= record_.log_sequence_offset() + log_sequence) {
+    replaced_log_ = replaced_log;
+  }
   const char* evidence = nullptr;
   if (witnessed_history_id_ != get_history_id()) {
     evidence = "names another history";
@@ -221,10 +226,24 @@ void ServerIdentity::compare_with_witness(uint64_t log_sequence) {
 void ServerIdentity::record_abandonment(uint64_t history_id) {
   is_restored_ = true;
   witnessed_history_id_ = history_id;
+  replaced_log_ = {};
 }
 
 // A later backup of the log from before the restore must not look current.
-void ServerIdentity::record_leader_contact() {
+void ServerIdentity::record_leader_contact(std::vector<ShardId> unused_shards) {
+  if (is_log_unused_ && !is_restored_) {
+    // After several new logs in a row, only the log before the first one has entries of these groups.
+    const uint64_t creation_id = stored_map_->creation_id();
+    replaced_log_ = ignore_read_error(witness_.read_replaced_log(creation_id, *get_server_id()));
+    const auto progress = ignore_read_error(witness_.read_progress(creation_id, *get_server_id()));
+    if (!progress) {
+      replaced_log_ = {};
+    } else if (replaced_log_.current_shards.empty()) {
+      replaced_log_ = {*progress, unused_shards};
+    }
+  }
+  std::erase_if(replaced_log_.current_shards, [&](ShardId shard) { return !contains_id(unused_shards, shard); });
+  if (replaced_log_.current_shards.empty()) replaced_log_ = {};
   needs_sequence_offset_ |= std::exchange(is_restored_, false);
   is_log_unused_ = false;
 }
@@ -249,7 +268,8 @@ Task<> ServerIdentity::update_witness(uint64_t durable_log_sequence, Timestamp w
   // The log of a restored directory grows too, so only a sequence that it never reaches preserves the evidence.
   const uint64_t sequence = is_restored_ ? UINT64_MAX : record_.log_sequence_offset() + durable_log_sequence;
   const LogProgress progress{witnessed_history_id_, sequence};
-  witness_.start_update({options_.listen_address, get_creation_id(), *get_server_id(), last_map_, progress});
+  witness_.start_update(
+      {options_.listen_address, get_creation_id(), *get_server_id(), last_map_, progress, replaced_log_});
   const bool has_witness = witness_.is_writable().value_or(record_.has_witness());
   if (has_witness == record_.has_witness()) co_return;
   // The next call repeats a write that has failed.
@@ -282,6 +302,7 @@ Task<Status> ServerIdentity::finish_history_change() {
     next.clear_has_witness();
   }));
   needs_sequence_offset_ |= std::exchange(is_restored_, false);
+  replaced_log_ = {};
   co_return Status();
 }
 

@@ -66,10 +66,13 @@ class ServerIdentity {
   void compare_with_witness(uint64_t log_sequence);
   // Whether the data directory is known to be older than an earlier one of this server. Survives a restart.
   bool is_restored() const { return is_restored_; }
-  // Whether the witness keeps describing an earlier log, because this one is restored or new.
-  bool awaits_leader() const { return is_restored_ || is_log_unused_; }
-  // Ends that state. Each replica remembers by itself whether it has caught up.
-  void record_leader_contact();
+  // Returns the shards in which a restored directory is current, because its successor has taken no part in them.
+  const std::vector<ShardId>& get_current_shards() const { return replaced_log_.current_shards; }
+  // Whether the witness keeps describing an earlier log, because this one is restored, or new in some group.
+  bool awaits_leader() const { return is_restored_ || is_log_unused_ || !replaced_log_.current_shards.empty(); }
+  // Ends that state, except for `unused_shards`, whose replicas have had neither a leader nor an entry. Each replica
+  // remembers by itself whether it has caught up.
+  void record_leader_contact(std::vector<ShardId> unused_shards);
   // Treats the directory as restored, because a restore without this server has started `history_id`.
   void record_abandonment(uint64_t history_id);
   // Records the stored map and `durable_log_sequence` in the witness, with a delay. Call it periodically.
@@ -103,6 +106,7 @@ class ServerIdentity {
   MapIdentity minimum_map_;
   MapIdentity last_map_;
   uint64_t witnessed_history_id_ = 0;
+  ReplacedLog replaced_log_;
 
   bool is_restored_ = false;
   bool is_log_unused_ = false;  // No replica of a new log has had a leader, so the earlier log is still current.

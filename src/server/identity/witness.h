@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "common/ids.h"
 #include "common/result.h"
@@ -17,12 +18,22 @@ struct LogProgress {
   bool operator==(const LogProgress&) const = default;
 };
 
+// A log that a new one has replaced, as after a start with an empty data directory by mistake.
+struct ReplacedLog {
+  LogProgress progress;
+  // The server has taken no part in these groups since, so that log is still current in them. Empty if there is none.
+  std::vector<ShardId> current_shards;
+
+  bool operator==(const ReplacedLog&) const = default;
+};
+
 struct WitnessUpdate {
   Address listen_address;
   uint64_t creation_id = 0;
   ServerId server;
   MapIdentity last_map;
   LogProgress progress;
+  ReplacedLog replaced_log;
 
   bool operator==(const WitnessUpdate&) const = default;
 };
@@ -43,7 +54,8 @@ class Witness {
   // The address finds this record while the data directory is empty. Returns version 0 if none was written.
   virtual Result<MapIdentity> read_last_map(const Address& listen_address) = 0;
   virtual Result<std::optional<LogProgress>> read_progress(uint64_t creation_id, ServerId server) = 0;
-  // Writes both records in the background, if they have changed. Has no effect while an earlier write is in progress.
+  virtual Result<ReplacedLog> read_replaced_log(uint64_t creation_id, ServerId server) = 0;
+  // Writes the three records in the background, if they have changed. No effect while an earlier write is in progress.
   virtual void start_update(const WitnessUpdate& update) = 0;
   // Whether the last finished update has succeeded; nullopt before the first one.
   virtual std::optional<bool> is_writable() const = 0;

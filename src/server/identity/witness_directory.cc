@@ -12,7 +12,8 @@ namespace hlfs {
 namespace {
 
 // Returns no number if the file does not exist.
-Result<std::vector<uint64_t>> read_numbers(const std::filesystem::path& path, size_t expected_count) {
+Result<std::vector<uint64_t>> read_numbers(const std::filesystem::path& path, size_t expected_count,
+                                           bool allows_more = false) {
   const Result<std::string> text = read_text_file(path);
   std::vector<uint64_t> numbers;
   if (has_error(text, ErrorCode::kNotFound)) return numbers;
@@ -21,6 +22,7 @@ Result<std::vector<uint64_t>> read_numbers(const std::filesystem::path& path, si
   for (const TextLine& line : lines) {
     if (const std::optional<uint64_t> number = parse_unsigned(line.text)) numbers.push_back(*number);
   }
+  if (allows_more) expected_count = std::max(expected_count, lines.size());
   if (lines.size() == expected_count && numbers.size() == expected_count) return numbers;
   return make_error(ErrorCode::kInvalidArgument, "{} must contain {} lines of one decimal number each", path.string(),
                     expected_count);
@@ -49,6 +51,23 @@ Status write_progress(const std::filesystem::path& path, const LogProgress& prog
   return write_private_file(path, text);
 }
 
+Result<ReplacedLog> read_replaced_log_file(const std::filesystem::path& path) {
+  HLFS_TRY_ASSIGN(const std::vector<uint64_t> numbers, read_numbers(path, 2, /*allows_more=*/true));
+  if (numbers.empty()) return ReplacedLog{};
+  ReplacedLog log{{numbers[0], numbers[1]}, {}};
+  for (size_t index = 2; index < numbers.size(); ++index) log.current_shards.emplace_back(numbers[index]);
+  return log;
+}
+
+// The file is replaced instead of deleted, because that is durable.
+Status write_replaced_log(const std::filesystem::path& path, const ReplacedLog& log) {
+  if (const Result<ReplacedLog> stored = read_replaced_log_file(path); stored && *stored == log) return {};
+  return write_private_file(
+      path, fmt::format("# The history id and the sequence of a replaced log.\n{}\n{}\n"
+                        "# The shards in which that log is still current.\n{}\n",
+                        log.progress.history_id, log.progress.log_sequence, fmt::join(log.current_shards, "\n")));
+}
+
 }  // namespace
 
 std::filesystem::path WitnessDirectory::get_version_path(ServerId server) const {
@@ -62,6 +81,10 @@ std::filesystem::path WitnessDirectory::get_last_map_path(const Address& listen_
 
 std::filesystem::path WitnessDirectory::get_progress_path(uint64_t creation_id, ServerId server) const {
   return directory_ / fmt::format("{:016x}-{:016x}-{}.progress", cluster_id_, creation_id, server);
+}
+
+std::filesystem::path WitnessDirectory::get_replaced_log_path(uint64_t creation_id, ServerId server) const {
+  return get_progress_path(creation_id, server).replace_extension(".replaced-log");
 }
 
 Result<MapIdentity> WitnessDirectory::read_version(ServerId server) {
@@ -84,8 +107,13 @@ Result<std::optional<LogProgress>> WitnessDirectory::read_progress(uint64_t crea
   return LogProgress{numbers[0], numbers[1]};
 }
 
+Result<ReplacedLog> WitnessDirectory::read_replaced_log(uint64_t creation_id, ServerId server) {
+  return read_replaced_log_file(get_replaced_log_path(creation_id, server));
+}
+
 // A sync can take seconds, during which the progress is not recorded. So it syncs only what differs from the files.
 Status WitnessDirectory::write_update(const WitnessUpdate& update) const {
+  HLFS_TRY(write_replaced_log(get_replaced_log_path(update.creation_id, update.server), update.replaced_log));
   HLFS_TRY(write_progress(get_progress_path(update.creation_id, update.server), update.progress));
   const std::filesystem::path path = get_last_map_path(update.listen_address);
   if (read_map_identity(path).value_or(MapIdentity{}) == update.last_map) return {};

@@ -94,6 +94,7 @@ LogSequence SharedLog::raise_replayed_term(ShardId shard, Term minimum_term) {
 
 void SharedLog::apply_restore_plan(const proto::RestorePlan& plan) {
   for (auto& [shard, state] : replayed_states_) {
+    if (contains_id(plan.current_shards(), shard)) continue;
     const auto group = std::ranges::find(plan.groups(), shard.value, &proto::RestorePlan::Group::shard);
     state.has_lost_log = group == plan.groups().end();
     set_lost_log(shard, state.has_lost_log);

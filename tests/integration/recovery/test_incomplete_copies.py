@@ -173,6 +173,27 @@ def test_start_with_empty_directories_keeps_the_witness(machines, is_backup):
     machines.verify_files(contents)
 
 
+def test_directories_return_after_an_empty_start_beside_a_serving_cluster(machines):
+    def has_replaced_log(index):
+        return any(machines.get_witness_directory(index).glob("*.replaced-log"))
+
+    machines.create_cluster(0, 1, 2, 3)
+    contents = machines.write_files("/data")
+    machines.kill_machines(1, 2)
+    copy_machines(machines, 1, 2)
+    for index in (1, 2):
+        shutil.rmtree(machines.get_data_directory(index))
+    machines.start_machines(1, 2)
+    wait_until(lambda: "SHARD_LOGS_LOST" in machines.get_problem_codes())
+    wait_until(lambda: has_replaced_log(1) and has_replaced_log(2))
+    machines.run("status", "--wait", 1, check=False)
+    machines.kill_machines(1, 2)
+    replace_directories(machines, 1, 2)
+    machines.start_machines(1, 2)
+    machines.wait_until_healthy()
+    machines.verify_files(contents)
+
+
 def test_backup_from_before_a_rebuild_of_each_server_counts_as_restored(machines):
     machines.create_cluster(0, 1, 2)
     contents = machines.write_files("/data", 200)

@@ -618,6 +618,78 @@ TEST_F(RestoreTest, LossOfTwoDisksSoonAfterTheCreationIsReported) {
   }
 }
 
+// Two of four servers run with empty directories, and catch up in the groups that have only one of them.
+class EmptyStartTest : public RestoreTest {
+ protected:
+  void SetUp() override {
+    create_cluster(4);
+    run_for(1s);
+    backup_images_ = save_images();
+    create_recorded_files();
+    run_for(1s);
+    for (const size_t index : {1, 2}) get_server(index).crash();
+    latest_images_ = save_images();
+    start_with_empty_drives();
+  }
+  void start_with_empty_drives() {
+    for (const size_t index : {1, 2}) {
+      get_server(index).crash();
+      get_server(index).get_drive().wipe();
+    }
+    cluster_->heal_faults();
+    run_for(10s);
+    for (const size_t index : {1, 2}) ASSERT_TRUE(get_server(index).find_server()->find_replica_host()->knows_leader());
+    ASSERT_TRUE(are_logs_lost());
+  }
+  void start_with_images(const Images& images) {
+    for (const size_t index : {1, 2}) {
+      get_server(index).crash();
+      get_server(index).get_drive().restore_image(*images[index]);
+    }
+    cluster_->heal_faults();
+  }
+  bool are_logs_lost() {
+    const ClusterStatus status = cluster_->run_task(cluster_->get_admin().get_status()).value();
+    return std::ranges::count(status.problems, "SHARD_LOGS_LOST", &Problem::code) > 0;
+  }
+
+  Images backup_images_;
+  Images latest_images_;
+};
+
+TEST_F(EmptyStartTest, LatestDirectoriesReturnWithoutACommand) {
+  start_with_images(latest_images_);
+  EXPECT_OK(cluster_->check_final_state());
+}
+
+TEST_F(EmptyStartTest, LatestDirectoriesReturnAfterRestartsAndASecondEmptyStart) {
+  start_with_images(save_images());
+  run_for(10s);
+  ASSERT_NO_FATAL_FAILURE(start_with_empty_drives());
+  for (const size_t index : {0, 3}) get_server(index).crash();
+  start_with_images(latest_images_);
+  for (const size_t index : {0, 3}) get_server(index).crash();
+  run_for(10s);
+  start_with_images(save_images());
+  EXPECT_OK(cluster_->check_final_state());
+}
+
+TEST_F(EmptyStartTest, BackupsCountAsRestored) {
+  start_with_images(backup_images_);
+  run_for(20s);
+  EXPECT_TRUE(are_logs_lost());
+}
+
+TEST_F(EmptyStartTest, LatestDirectoriesCountAsRestoredAfterARecovery) {
+  ASSERT_OK(cluster_->run_task(cluster_->get_admin().recover_without({ServerId{1}, ServerId{2}})));
+  ASSERT_OK(cluster_->run_task(cluster_->rebuild_rows()));
+  create_recorded_files();
+  run_for(1s);
+  start_with_images(latest_images_);
+  run_for(20s);
+  EXPECT_TRUE(are_logs_lost());
+}
+
 TEST_F(RestoreTest, ServersThatJoinedAfterTheCopiesStopServing) {
   const ExpectedEvents events{"server.excluded_by_restore"};
   create_cluster(3);
