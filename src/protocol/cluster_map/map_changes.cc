@@ -420,6 +420,7 @@ Status apply_change(proto::ClusterMap& map, const proto::ChangeClusterRequest& r
   for (const uint32_t id : request.shards_to_rebuild()) HLFS_TRY(set_awaits_rebuild(map, id, true));
   for (const uint32_t id : request.rebuilt_shards()) HLFS_TRY(set_awaits_rebuild(map, id, false));
   raise_epoch(map, request.minimum_epoch());
+  map.set_recovery_count(std::max(map.recovery_count(), request.minimum_recovery_count()));
   if (request.has_server_change()) HLFS_TRY(change_server(map, request.server_change(), statuses));
   HLFS_TRY(change_maintenance(map, request.maintenance_change()));
   if (request.has_is_paused()) map.mutable_rebalance()->set_is_paused(request.is_paused());

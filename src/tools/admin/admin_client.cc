@@ -544,6 +544,7 @@ Task<Result<std::vector<ShardId>>> AdminClient::recover_without(std::vector<Serv
   request.mutable_lost_servers()->Assign(lost_servers.begin(), lost_servers.end());
   const Instant empty_server_deadline = runtime_.get_time() + std::min(timeout, kEmptyServerTimeout);
   std::set<ShardId> unblocked_groups;
+  proto::ChangeClusterRequest change;
   for (Backoff backoff = create_backoff(runtime_);; co_await backoff.wait()) {
     HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await confirm_lost_servers(lost_servers, deadline));
     if (unblocked_groups.empty() && has_only_restored_logs(snapshot)) {
@@ -552,9 +553,14 @@ Task<Result<std::vector<ShardId>>> AdminClient::recover_without(std::vector<Serv
     }
     // A server that has lost only its disk is not replaced.
     std::erase_if(lost_servers, [&](ServerId id) { return snapshot.servers[id].has_value(); });
+    const bool has_map_leader = find_leader(snapshot.map->map_group(), index_statuses(snapshot)).replica != nullptr;
+    // An old disk need not look old, so any recovery can lose data versions. The map without a leader can be old too.
+    if (has_map_leader && change.minimum_recovery_count() == 0)
+      change.set_minimum_recovery_count(snapshot.map->recovery_count() + 1);
+    if (snapshot.map->recovery_count() < change.minimum_recovery_count())
+      std::ignore = co_await send_change(change, kQueryTimeout);
     HLFS_CO_TRY(co_await force_recovery(snapshot, request, unblocked_groups));
     const ClusterStatus status = summarize_cluster(snapshot);
-    const bool has_map_leader = find_leader(snapshot.map->map_group(), index_statuses(snapshot)).replica != nullptr;
     const auto is_recovering = [&snapshot](uint32_t id) { return is_server_recovering(snapshot, id); };
     const bool awaits_server =
         runtime_.get_time() < empty_server_deadline && std::ranges::any_of(request.lost_servers(), is_recovering);
@@ -565,7 +571,6 @@ Task<Result<std::vector<ShardId>>> AdminClient::recover_without(std::vector<Serv
     if (runtime_.get_time() >= empty_server_deadline) HLFS_CO_TRY(check_surviving_majorities(snapshot, named_servers));
     if (runtime_.get_time() >= deadline) co_return make_timeout_error(status);
   }
-  proto::ChangeClusterRequest change;
   change.mutable_lost_servers()->Assign(lost_servers.begin(), lost_servers.end());
   HLFS_CO_TRY(co_await change_cluster(change, deadline - runtime_.get_time()));
   co_return std::vector(unblocked_groups.begin(), unblocked_groups.end());

@@ -93,27 +93,47 @@ void recover_from_lagging_server(SimulatedCluster& cluster, size_t lagging_index
 
 std::string make_path(const char* prefix, int index) { return fmt::format("/{}{}", prefix, index); }
 
+// Returns the new data versions of 20 files.
+std::vector<uint64_t> overwrite_files(SimulatedCluster& cluster) {
+  PathClient paths(cluster.add_client().get_client());
+  std::vector<uint64_t> versions;
+  for (int index = 0; index < 20; ++index) {
+    const auto file = cluster.run_task(paths.open_file(make_path("a", index), {.may_create = true})).value();
+    EXPECT_OK(cluster.run_task(file->write(0, Buffer("x"))));
+    EXPECT_OK(cluster.run_task(file->close()));
+    versions.push_back(cluster.run_task(paths.get_attributes(make_path("a", index))).value().data_version());
+  }
+  return versions;
+}
+
 // A client caches content by that version, and may never ask the shard again that has lost it.
 TEST(ForcedRecoveryTest, LostDataVersionDoesNotRepeat) {
-  constexpr int kFileCount = 20;
   SimulatedCluster cluster({.server_count = 4});
-  const auto append_to_files = [&cluster] {
-    SimulatedClient& client = cluster.add_client();
-    PathClient paths(client.get_client());
-    std::vector<uint64_t> versions;
-    for (int index = 0; index < kFileCount; ++index) {
-      const auto file = cluster.run_task(paths.open_file(make_path("a", index), {.may_create = true})).value();
-      EXPECT_OK(cluster.run_task(file->write(0, Buffer("x"))));
-      EXPECT_OK(cluster.run_task(file->close()));
-      versions.push_back(cluster.run_task(paths.get_attributes(make_path("a", index))).value().data_version());
-    }
-    return versions;
-  };
-  append_to_files();
+  overwrite_files(cluster);
   std::vector<uint64_t> lost_versions;
-  recover_from_lagging_server(cluster, 2, {ServerId{0}, ServerId{1}}, [&] { lost_versions = append_to_files(); });
+  recover_from_lagging_server(cluster, 2, {ServerId{0}, ServerId{1}},
+                              [&] { lost_versions = overwrite_files(cluster); });
   ASSERT_OK(cluster.run_task(cluster.rebuild_rows()));
-  EXPECT_THAT(append_to_files(), testing::Pointwise(testing::Gt(), lost_versions));
+  EXPECT_THAT(overwrite_files(cluster), testing::Pointwise(testing::Gt(), lost_versions));
+}
+
+// The command cannot tell that the disk of server 1 is old, so no shard awaits a rebuild.
+TEST(ForcedRecoveryTest, DataVersionDoesNotRepeatAfterAnUnrecognizedLoss) {
+  SimulatedCluster cluster({.server_count = 3});
+  overwrite_files(cluster);
+  cluster.get_simulator().run_for(1s);
+  const auto image = cluster.get_server(1).get_drive().save_image();
+  cluster.get_server(2).crash();
+  const std::vector<uint64_t> lost_versions = overwrite_files(cluster);
+  cluster.get_server(1).crash();
+  cluster.destroy_server(0);
+  cluster.get_server(1).get_drive().restore_image(*image);
+  cluster.get_server(1).get_witness().erase_progress();
+  cluster.heal_faults();
+  cluster.get_simulator().run_for(5s);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().recover_without({ServerId{0}})));
+  ASSERT_TRUE(std::ranges::none_of(cluster.fetch_map().value()->shards(), &proto::ShardRecord::awaits_rebuild));
+  EXPECT_THAT(overwrite_files(cluster), testing::Pointwise(testing::Gt(), lost_versions));
 }
 
 TEST(ForcedRecoveryTest, RepairRevivesNoFileThatWasUnlinkedAfterTheRecovery) {
