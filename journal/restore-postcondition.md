@@ -19,7 +19,18 @@ The servers do not know when their copies were taken. A cold backup after a slow
 | Merge the logs file by file | Not built. It would also have to undo renames and rewrite snapshots |
 
 The price of the rule is a false alarm: a rolling backup across a change of members can need `--accept-data-loss` and lose nothing old.
-A gap remains. The quorum is that of each log's latest configuration, so it misses a time of two voters that has ended between the copies.
+
+## Which copies have every write from before the backup
+
+Three rules answered this differently: a quorum of a log's latest voters, a majority of the copies, and all copies. Each failed beside servers that were down
+([bug](bugs/lagging-copy-counts-as-current.md)).
+
+| Option | Result |
+|---|---|
+| Each log reports its smallest set of voters since some index | Not built. The logs are compacted, so it needs a new row |
+| Keep every name that an entry still has | Not built. Every rename during a backup could leave two names |
+| Compare the file's change time with the time of the entry's range | Not built. It tells which of the two is later, but not whether a new entry has replaced an old one |
+| **Ask whether the voters of the shorter log could have committed an entry after its end** | Chosen. The first missing entry needs a quorum of that configuration, whatever follows. It needs no stored state, so a repeated command gets the same answer or a more cautious one |
 
 ## How a recovery elects a learner
 

@@ -1,5 +1,7 @@
 #include "daemon/older_copies.h"
 
+#include "layout/bucket_set.h"
+#include "layout/name_hash.h"
 #include "shard/keys.h"
 #include "shard/shard_store.h"
 
@@ -52,6 +54,27 @@ std::optional<proto::Inode> find_inode(const LoggedRows& rows, FileId file_id) {
   return residue.retained_inode();
 }
 
+// Returns nullopt if the rows cannot tell, and 0 if the name does not exist.
+std::optional<uint64_t> find_file_id(const LoggedRows& rows, const proto::NameReference& name) {
+  const FileId directory_id{name.directory_id()};
+  if (const auto value = rows.get_value(make_entry_key(directory_id, name.name())))
+    return parse_row<proto::Entry>(*value).file_id();
+  const auto range = parse_row<proto::Range>(rows.get_value(make_range_key(directory_id)).value_or(""));
+  if (!contains_bucket(range.buckets(), get_bucket(hash_name(directory_id, name.name())))) return std::nullopt;
+  return 0;
+}
+
+proto::LogSummary summarize_log(const ReplicaHost& host, ShardId shard) {
+  const proto::ReplicaStatus status = host.get_status(shard).value();
+  proto::LogSummary log;
+  log.set_shard(shard);
+  *log.mutable_last() = status.last_written();
+  *log.mutable_configuration()->mutable_voters() = status.voters();
+  *log.mutable_configuration()->mutable_learners() = status.learners();
+  log.set_has_lost_entries(host.has_lost_entries(shard));
+  return log;
+}
+
 }  // namespace
 
 Result<proto::FindOlderCopiesReply> find_older_copies(const ReplicaHost& host,
@@ -60,14 +83,14 @@ Result<proto::FindOlderCopiesReply> find_older_copies(const ReplicaHost& host,
   for (const ShardId shard : host.list_replicas()) {
     const std::optional<LoggedRows> rows = LoggedRows::open(host, shard);
     if (!rows) continue;
+    if (proto::LogSummary log = summarize_log(host, shard); log.last().index() > 0) *reply.add_logs() = std::move(log);
     for (int index = 0; index < request.names_size(); ++index) {
-      const proto::NameReference& name = request.names(index);
-      const std::optional<std::string> value =
-          rows->get_value(make_entry_key(FileId{name.directory_id()}, name.name()));
-      if (!value) continue;
+      const std::optional<uint64_t> file_id = find_file_id(*rows, request.names(index));
+      if (!file_id) continue;
       proto::FindOlderCopiesReply::Entry& entry = *reply.add_entries();
       entry.set_name_index(index);
-      entry.set_file_id(parse_row<proto::Entry>(*value).file_id());
+      entry.set_file_id(*file_id);
+      entry.set_shard(shard);
     }
     for (const uint64_t file_id : request.file_ids()) {
       std::optional<proto::Inode> inode = find_inode(*rows, FileId{file_id});

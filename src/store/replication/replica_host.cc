@@ -97,6 +97,7 @@ class LocalReplicaHost final : public ReplicaHost {
   std::optional<Term> attest_term(ShardId shard) override;
   std::vector<ShardId> list_replicas() const override;
   std::optional<proto::ReplicaStatus> get_status(ShardId shard) const override;
+  bool has_lost_entries(ShardId shard) const override { return log_->has_lost_entries(shard); }
   const KeyValueReader* find_rows(ShardId shard) const override;
   RowOverlay read_unapplied_writes(ShardId shard) const override;
   std::shared_ptr<const KeyValueReader> pin_rows(ShardId shard) const override;

@@ -139,6 +139,8 @@ class ReplicaHost {
   // Whether any replica leads or follows a leader.
   virtual bool knows_leader() const = 0;
   virtual std::optional<proto::ReplicaStatus> get_status(ShardId shard) const = 0;
+  // See ReplicaRecord.has_lost_entries.
+  virtual bool has_lost_entries(ShardId shard) const = 0;
   // Returns the applied rows of the local replica, which may be outdated, or nullptr. The pointer, and any snapshot of
   // it, is valid until the return to the event loop.
   virtual const KeyValueReader* find_rows(ShardId shard) const = 0;

@@ -26,6 +26,11 @@ bool can_commit(const proto::Configuration& configuration, const std::function<b
   return voter_count > 1 || std::ranges::any_of(configuration.learners(), is_included);
 }
 
+bool lacks_intact_log(const GroupLogs& logs, uint32_t server) {
+  const auto log = logs.find(ServerId{server});
+  return log == logs.end() || log->second.has_lost_entries();
+}
+
 void start_history(proto::ClusterMap& map, const RestoreReplies& replies, uint64_t history_id) {
   std::set<uint64_t> abandoned_ids(map.abandoned_history_ids().begin(), map.abandoned_history_ids().end());
   abandoned_ids.insert(get_history_id(map));
@@ -70,34 +75,47 @@ proto::Configuration start_move(proto::ShardRecord& group, const std::vector<Ser
 
 }  // namespace
 
+bool may_predate_backup(const proto::LogSummary& log, const GroupLogs& logs) {
+  return can_commit(log.configuration(), [&](uint32_t server) {
+    return lacks_intact_log(logs, server) || get_last(logs.at(ServerId{server})) > get_last(log);
+  });
+}
+
 GroupCopies find_group_copies(const RestoreReplies& replies, ShardId group) {
   std::map<std::pair<Term, LogIndex>, LogCandidate, std::greater<>> candidates;
-  std::map<uint32_t, std::pair<Term, LogIndex>> intact_logs;
+  GroupLogs logs;
   for (const auto& [server, reply] : replies) {
     const auto log = std::ranges::find(reply.logs(), group.value, &proto::LogSummary::shard);
     if (log == reply.logs().end() || log->last().index() == 0) continue;
-    if (!log->has_lost_entries()) intact_logs[server] = get_last(*log);
+    logs[server] = *log;
     LogCandidate& candidate = candidates[get_last(*log)];
     if (candidate.servers.empty() || rank_role(*log) > rank_role(candidate.log)) candidate = {*log, {}};
     if (rank_role(*log) == rank_role(candidate.log)) candidate.servers.push_back(server);
   }
   GroupCopies copies;
   if (candidates.empty()) return copies;
-  const proto::Configuration& newest_configuration = candidates.begin()->second.log.configuration();
-  const auto lacks_log = [&intact_logs](uint32_t server) { return !intact_logs.contains(server); };
-  for (const uint32_t voter : newest_configuration.voters()) {
-    if (lacks_log(voter)) copies.voters_without_log.emplace_back(voter);
+  const proto::LogSummary& longest_log = candidates.begin()->second.log;
+  for (const uint32_t voter : longest_log.configuration().voters()) {
+    if (lacks_intact_log(logs, voter)) copies.voters_without_log.emplace_back(voter);
   }
-  copies.may_lack_writes = can_commit(newest_configuration, lacks_log);
+  copies.may_lack_writes = may_predate_backup(longest_log, logs);
   // An entry that was acknowledged before the first copy is in the copies of a quorum.
   bool has_passed_quorum = false;
-  for (const auto& item : candidates) {
-    const proto::LogSummary& log = item.second.log;
-    copies.candidates.emplace_back(item.second).may_be_outdated = has_passed_quorum;
-    const auto may_have_entry = [&](uint32_t server) { return lacks_log(server) || intact_logs[server] >= item.first; };
-    has_passed_quorum |= can_commit(log.configuration(), may_have_entry);
+  for (auto item = candidates.begin(); item != candidates.end(); ++item) {
+    const proto::LogSummary& log = item->second.log;
+    copies.candidates.emplace_back(item->second).may_be_outdated = has_passed_quorum;
+    has_passed_quorum |= can_commit(log.configuration(), [&](uint32_t server) {
+      return lacks_intact_log(logs, server) || get_last(logs.at(ServerId{server})) >= item->first;
+    });
+    bool has_exclusion = !log.configuration().excluded_learners().empty();
+    // The group may have had fewer voters between the ends of the two logs.
+    if (const auto next = std::next(item);
+        !has_passed_quorum && next != candidates.end() && may_predate_backup(next->second.log, logs)) {
+      has_passed_quorum = true;
+      has_exclusion |= !next->second.log.configuration().excluded_learners().empty();
+    }
     // What a blob holder's log lacks is then due to damage, and an excluded member's log can be of any age.
-    if (has_passed_quorum && (rank_role(log) == 2 || !log.configuration().excluded_learners().empty())) break;
+    if (has_passed_quorum && (rank_role(log) == 2 || has_exclusion)) break;
   }
   return copies;
 }

@@ -11,6 +11,14 @@ namespace hlfs {
 
 using RestoreReplies = std::map<ServerId, proto::RestoreReply>;
 
+// The logs of one group.
+using GroupLogs = std::map<ServerId, proto::LogSummary>;
+
+// Whether the group may have committed an entry after the end of `log` before the first copy. Such an entry is in the
+// copies of a quorum of the voters of `log`, whatever voters the later logs have. A server without an intact log
+// counts as having it.
+bool may_predate_backup(const proto::LogSummary& log, const GroupLogs& logs);
+
 // A log from which a group can continue.
 struct LogCandidate {
   proto::LogSummary log;

@@ -4,6 +4,7 @@
 #include <array>
 #include <set>
 
+#include "admin/restore_plan.h"
 #include "cluster_map/inspection_methods.h"
 #include "cluster_map/map_queries.h"
 #include "fsck/blob_import.h"
@@ -25,28 +26,27 @@ struct OlderCopy {
   ShardId shard;
   proto::Inode inode;
   bool is_retained = false;
+  bool is_current = false;  // See SearchResult::current_copies.
 };
 
-// Whether a majority of a shard's `copy_count` copies predate the move that has ended `generation`. That move and all
-// later changes then follow the first copy. One copy proves nothing, since its server may have been down.
-bool is_move_after_first_copy(const std::vector<OlderCopy>& copies, uint32_t generation, size_t copy_count) {
-  const auto is_before_move = [generation](const OlderCopy& copy) {
-    return copy.inode.generation() == generation && !copy.is_retained;
-  };
-  return std::cmp_greater(2 * std::ranges::count_if(copies, is_before_move), copy_count);
+struct SearchResult {
+  std::map<ServerId, proto::FindOlderCopiesReply> replies;
+  // They have every write from before the first copy. Any other one may be of a server that was down.
+  std::set<std::pair<ServerId, ShardId>> current_copies;
+};
+
+auto get_version(const OlderCopy& copy) {
+  const proto::Attributes& attributes = copy.inode.attributes();
+  return std::tuple(copy.inode.generation(), attributes.change_time(), attributes.data_version());
 }
 
-// Returns the number of copies of the shard that has the fewest.
-size_t count_fewest_copies(const ClusterSnapshot& snapshot) {
-  std::map<uint32_t, size_t> counts;
-  for (const Result<proto::ServerStatus>& status : snapshot.servers) {
-    if (!status) continue;
-    for (const proto::ReplicaStatus& replica : status->replicas()) {
-      if (replica.last_written().index() > 0) ++counts[replica.shard()];
-    }
-  }
-  return counts.empty() ? 0
-                        : std::ranges::min_element(counts, {}, [](const auto& item) { return item.second; })->second;
+// Whether the file was still on the shard of `generation` at the first copy, and `imported`, if that is not null, has
+// all of its changes until then. The move and all later changes then follow the first copy.
+bool has_version_of_first_copy(const std::vector<OlderCopy>& copies, uint32_t generation, const OlderCopy* imported) {
+  return std::ranges::any_of(copies, [&](const OlderCopy& copy) {
+    return copy.is_current && !copy.is_retained && copy.inode.generation() == generation &&
+           (imported == nullptr || get_version(*imported) >= get_version(copy));
+  });
 }
 
 // Returns the suspect names, with their files. It omits those that two files claim, since one of them gets the entry.
@@ -67,13 +67,9 @@ using LostContent = std::vector<LostBlob>;
 
 class FileImporter {
  public:
-  FileImporter(AdminClient& admin, std::map<uint64_t, SuspectFile>& suspects, size_t copy_count,
+  FileImporter(AdminClient& admin, std::map<uint64_t, SuspectFile>& suspects,
                const std::function<void(const std::string&)>& report_line)
-      : router_(admin.get_router()),
-        rpc_(admin.get_rpc()),
-        suspects_(suspects),
-        report_line_(report_line),
-        copy_count_(copy_count) {}
+      : router_(admin.get_router()), rpc_(admin.get_rpc()), suspects_(suspects), report_line_(report_line) {}
 
   Task<Status> import_batch(std::span<const FileId> file_ids) {
     std::map<FileId, std::vector<OlderCopy>> copies = co_await find_copies(file_ids);
@@ -97,7 +93,7 @@ class FileImporter {
     co_return Status{};
   }
 
-  // A name may have been replaced if a copy has it with another file, or if no copy of its shard lacks it.
+  // A name may have been replaced if a copy has it with another file, or if no current copy lacks it.
   Task<> find_replaced_names(std::span<const std::pair<ReportedName, uint64_t>> names) {
     proto::FindOlderCopiesRequest request;
     for (const auto& [name, file_id] : names) {
@@ -105,13 +101,22 @@ class FileImporter {
       reference.set_directory_id(name.directory_id);
       reference.set_name(name.name);
     }
-    std::vector<size_t> entry_counts(names.size());
-    for (const auto& [server, reply] : co_await search_servers(std::move(request))) {
+    const SearchResult result = co_await search_servers(std::move(request));
+    std::vector<bool> was_absent(names.size());
+    std::vector<bool> had_other_file(names.size());
+    for (const auto& [server, reply] : result.replies) {
       for (const proto::FindOlderCopiesReply::Entry& entry : reply.entries()) {
-        const bool is_in_all_copies = ++entry_counts.at(entry.name_index()) >= copy_count_;
-        const auto& [name, file_id] = names[entry.name_index()];
-        if (is_in_all_copies || entry.file_id() != file_id) suspects_.at(file_id).replaced_names.insert(name);
+        const size_t index = entry.name_index();
+        if (entry.file_id() == 0) {
+          if (result.current_copies.contains({server, ShardId{entry.shard()}})) was_absent.at(index) = true;
+        } else if (entry.file_id() != names[index].second) {
+          had_other_file.at(index) = true;
+        }
       }
+    }
+    for (size_t index = 0; index < names.size(); ++index) {
+      const auto& [name, file_id] = names[index];
+      if (had_other_file[index] || !was_absent[index]) suspects_.at(file_id).replaced_names.insert(name);
     }
   }
 
@@ -131,7 +136,7 @@ class FileImporter {
  private:
   Address get_address(ServerId server) const { return find_server(*map_, server)->address(); }
 
-  Task<std::map<ServerId, proto::FindOlderCopiesReply>> search_servers(proto::FindOlderCopiesRequest request) {
+  Task<SearchResult> search_servers(proto::FindOlderCopiesRequest request) {
     std::vector<ServerId> servers;
     std::vector<Task<Result<proto::FindOlderCopiesReply>>> calls;
     for (const proto::ServerRecord& server : map_->servers()) {
@@ -139,26 +144,36 @@ class FileImporter {
       servers.emplace_back(server.id());
       calls.push_back(rpc_.call(server.address(), kFindOlderCopiesMethod, request, {.timeout = kReadTimeout}));
     }
-    std::map<ServerId, proto::FindOlderCopiesReply> replies;
+    SearchResult result;
+    std::map<ShardId, GroupLogs> logs;
     for (size_t index = 0; auto& reply : co_await wait_for_all(std::move(calls))) {
       const ServerId server = servers[index++];
       if (reply) {
-        replies[server] = std::move(*reply);
+        for (const proto::LogSummary& log : reply->logs()) logs[ShardId{log.shard()}][server] = log;
+        result.replies[server] = std::move(*reply);
       } else {
         absent_servers_.insert(server);
       }
     }
-    co_return replies;
+    for (const auto& [shard, group_logs] : logs) {
+      for (const auto& [server, log] : group_logs) {
+        if (!may_predate_backup(log, group_logs)) result.current_copies.emplace(server, shard);
+      }
+    }
+    co_return result;
   }
 
   Task<std::map<FileId, std::vector<OlderCopy>>> find_copies(std::span<const FileId> file_ids) {
     proto::FindOlderCopiesRequest request;
     for (const FileId file_id : file_ids) request.add_file_ids(file_id);
     std::map<FileId, std::vector<OlderCopy>> copies;
-    for (const auto& [server, reply] : co_await search_servers(std::move(request))) {
-      for (const proto::FindOlderCopiesReply::Copy& copy : reply.copies())
+    const SearchResult result = co_await search_servers(std::move(request));
+    for (const auto& [server, reply] : result.replies) {
+      for (const proto::FindOlderCopiesReply::Copy& copy : reply.copies()) {
+        const ShardId shard{copy.shard()};
         copies[FileId{copy.inode().attributes().file_id()}].push_back(
-            {server, ShardId{copy.shard()}, copy.inode(), copy.is_retained()});
+            {server, shard, copy.inode(), copy.is_retained(), result.current_copies.contains({server, shard})});
+      }
     }
     co_return copies;
   }
@@ -172,10 +187,8 @@ class FileImporter {
     const bool has_home = birth.has_forward() && std::cmp_less(birth.forward().home(), map_->shards_size());
     const ShardId home = has_home ? ShardId{birth.forward().home()} : birth_shard;
     suspect.copy_shards.insert({birth_shard, home});
-    std::ranges::sort(copies, std::greater(), [](const OlderCopy& copy) {
-      const proto::Attributes& attributes = copy.inode.attributes();
-      return std::tuple(copy.inode.generation(), attributes.change_time(), attributes.data_version(), copy.server);
-    });
+    std::ranges::sort(copies, std::greater(),
+                      [](const OlderCopy& copy) { return std::pair(get_version(copy), copy.server); });
     bool is_moved = birth.has_forward();
     std::optional<uint32_t> retained_generation;
     std::set<uint32_t> retaining_shards;
@@ -206,6 +219,7 @@ class FileImporter {
   Task<Status> import_latest_copy(FileId file_id, const std::vector<OlderCopy>& copies, ShardId destination,
                                   std::optional<uint32_t> generation) {
     std::string cause;
+    const OlderCopy* imported = nullptr;
     for (const OlderCopy& copy : copies) {
       if (copy.inode.attributes().link_count() == 0) continue;  // From before the link of an anonymous file.
       if (generation && copy.inode.generation() <= *generation) break;
@@ -214,14 +228,15 @@ class FileImporter {
         report_line_(fmt::format("import file={:#x} from server={} shard={}: done", file_id, copy.server, copy.shard));
         suspects_.at(file_id).copy_shards.insert(destination);
         generation = copy.inode.generation();
-        if (generation == copies.front().inode.generation()) cause.clear();
+        imported = &copy;
+        if (get_version(copy) == get_version(copies.front())) cause.clear();
         break;
       }
       if (std::ranges::count(kErrorsOfOneCopy, status.error().code) == 0) co_return status;
       cause = fmt::format("its import from server {} failed: {}", copy.server, describe_error(status.error()));
     }
     if (cause.empty() && !generation) cause = "it was moved or deleted between the copies, and none has it";
-    if (generation && is_move_after_first_copy(copies, *generation, copy_count_)) co_return Status{};
+    if (generation && has_version_of_first_copy(copies, *generation, imported)) co_return Status{};
     // It may have changed on its next shard before the backup, and have left that one before its copies.
     if (cause.empty()) cause = "the copies have only its version from before a move, which may predate the backup";
     co_return co_await report_missing_file(file_id, suspects_.at(file_id).names, std::move(cause));
@@ -339,7 +354,6 @@ class FileImporter {
   const std::function<void(const std::string&)>& report_line_;
   std::set<ServerId> absent_servers_;
   uint64_t missing_count_ = 0;
-  const size_t copy_count_;  // See count_fewest_copies().
 };
 
 }  // namespace
@@ -349,8 +363,7 @@ Task<Status> import_missing_files(AdminClient& admin, FsckReport& report, bool a
                                   const std::function<void(const std::string&)>& report_line) {
   const bool is_restore =
       std::ranges::any_of(admin.get_maps().get_map()->shards(), &proto::ShardRecord::keeps_older_copies);
-  HLFS_CO_TRY_ASSIGN(const ClusterSnapshot first_snapshot, co_await admin.collect_snapshot());
-  FileImporter importer(admin, report.suspects, count_fewest_copies(first_snapshot), report_line);
+  FileImporter importer(admin, report.suspects, report_line);
   std::map<std::pair<uint64_t, uint32_t>, LostContent> contents_by_file;
   for (LostBlob& lost : report.lost_blobs) contents_by_file[{lost.file_id, lost.shard}].push_back(std::move(lost));
   for (auto next = contents_by_file.begin(); next != contents_by_file.end();) {

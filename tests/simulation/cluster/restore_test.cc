@@ -75,6 +75,21 @@ class RestoreTest : public testing::Test {
     ASSERT_OK(cluster_->run_task(cluster_->rebuild_rows()));
     ASSERT_OK(cluster_->check_convergence());
   }
+  // The rebuild accepts missing files, and stores its output in `report_`.
+  void restore_with_report(const Images& images) {
+    restore_images(images);
+    ASSERT_OK(cluster_->run_task(start_command()));
+    ASSERT_OK(cluster_->run_task(rebuild_derived_rows(admins_.back(), {.accepts_missing_files = true},
+                                                      [this](const std::string& line) { report_ += line + "\n"; })));
+  }
+  bool is_reported(const std::string& text) const { return report_.find(text) != std::string::npos; }
+  // Leaves two of five voters.
+  void exclude_three_servers(const std::array<uint32_t, 3>& ids) {
+    for (size_t index = 0; index < 3; ++index) {
+      get_server(ids[index]).crash();
+      if (index > 0) run_for(15s);
+    }
+  }
   // All copies in these tests are from one instant, so the rebuild changes nothing.
   void finish_restore() {
     ASSERT_OK(cluster_->run_task(cluster_->get_admin().wait_until_serving(1min)));
@@ -92,6 +107,7 @@ class RestoreTest : public testing::Test {
   std::optional<SimulatedCluster> cluster_;
   std::deque<AdminClient> admins_;
   uint64_t file_count_ = 0;
+  std::string report_;
 };
 
 TEST_F(RestoreTest, CopiesElectNoLeaderBeforeTheCommand) {
@@ -206,6 +222,30 @@ TEST_F(RestoreTest, NewerCopyOfNewBlobHolderDoesNotReferenceMissingBlobs) {
   EXPECT_OK(cluster_->check_convergence());
 }
 
+// The latest configuration has five voters again, of which the two with the files are no quorum.
+TEST_F(RestoreTest, WritesOfTwoVotersSurviveTheReturnOfTheOthersBetweenTheCopies) {
+  constexpr int kFileCount = 60;
+  create_cluster(5);
+  const proto::ShardRecord shard = cluster_->fetch_map().value()->shards(0);
+  run_for(1s);
+  exclude_three_servers({shard.members(0), shard.members(1), shard.members(2)});
+  PathClient writer(cluster_->add_client().get_client());
+  for (int index = 0; index < kFileCount; ++index)
+    ASSERT_OK(cluster_->run_task(writer.write_file(fmt::format("/old{}", index), Buffer("inline"))));
+  Images images = save_images();
+  cluster_->heal_faults();
+  ASSERT_OK(cluster_->run_task(cluster_->get_admin().wait_until_healthy(1min)));
+  for (int index = 0; index < kFileCount; ++index)
+    ASSERT_OK(cluster_->run_task(writer.write_file(fmt::format("/new{}", index), Buffer(std::string(2000, 'x')))));
+  run_for(1s);
+  for (const uint32_t id : shard.metadata_members()) images[id] = get_server(id).get_drive().save_image();
+  ASSERT_NO_FATAL_FAILURE(restore_with_report(images));
+  PathClient reader(cluster_->add_client().get_client());
+  for (int index = 0; index < kFileCount; ++index)
+    EXPECT_OK(cluster_->run_task(reader.read_file(fmt::format("/old{}", index))));
+  EXPECT_TRUE(is_reported("path='/new")) << report_;
+}
+
 TEST_F(RestoreTest, InterruptedCommandLosesNothing) {
   const ExpectedEvents events{"server.history_change_resumed"};
   for (uint64_t seed = 1; seed <= 100; ++seed) {
@@ -317,6 +357,46 @@ TEST_F(RestoreTest, ImportedFilesKeepTheirBlocksHolesAndAttributes) {
   }
 }
 
+TEST_F(RestoreTest, ImportFromALaggingCopyIsListed) {
+  constexpr int kFileCount = 100;
+  cluster_.emplace(SimulatedClusterOptions{.server_count = 4});
+  PathClient writer(cluster_->add_client().get_client());
+  const auto write_files = [&](char byte) {
+    for (int index = 0; index < kFileCount; ++index)
+      ASSERT_OK(cluster_->run_task(writer.write_file(fmt::format("/a{}", index), Buffer(std::string(2000, byte)))));
+    run_for(1s);
+  };
+  write_files('o');
+  for (int index = 0; index < kFileCount; ++index)
+    ASSERT_OK(cluster_->run_task(writer.link(fmt::format("/a{}", index), fmt::format("/b{}", index))));
+  get_server(0).crash();
+  write_files('n');
+  Images images = save_images();
+  for (int index = 0; index < kFileCount; ++index)
+    ASSERT_OK(cluster_->run_task(writer.unlink(fmt::format("/a{}", index))));
+  run_for(3min);  // The sources release their retained copies.
+  images[3] = save_images()[3];
+  restore_images(images);
+  for (const size_t index : {1, 2}) {
+    SimulatedDrive& drive = get_server(index).get_drive();
+    for (const std::string& path : drive.list_paths(kReplicasDirectory)) {
+      if (path.find("/blobs/") != std::string::npos) drive.corrupt_file(path, 100);
+    }
+  }
+  ASSERT_NO_FATAL_FAILURE(restore_with_report(save_images()));
+  PathClient reader(cluster_->add_client({.operation_timeout = 1s}).get_client());
+  int outdated_count = 0;
+  for (int index = 0; index < kFileCount; ++index) {
+    const std::string path = fmt::format("/b{}", index);
+    const Result<Buffer> content = cluster_->run_task(reader.read_file(path));
+    if (!content || content->get_view().starts_with('n')) continue;
+    ++outdated_count;
+    const uint64_t file_id = cluster_->run_task(reader.get_attributes(path)).value().file_id();
+    EXPECT_TRUE(is_reported(fmt::format("missing file={:#x}", file_id))) << path;
+  }
+  EXPECT_GT(outdated_count, 0);
+}
+
 // The files move before the first copy and again before the last one, which has released their second retained copies.
 TEST_F(RestoreTest, RetainedCopyOfAnEarlierMoveDoesNotReplaceALaterVersion) {
   constexpr int kFileCount = 200;
@@ -355,10 +435,14 @@ TEST_F(RestoreTest, RetainedCopyOfAnEarlierMoveDoesNotReplaceALaterVersion) {
   }
 }
 
-TEST_F(RestoreTest, NameThatWasReplacedBetweenTheCopiesKeepsOneOfItsFiles) {
+class ReplacedNameTest : public RestoreTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(HasExcludedServer, ReplacedNameTest, testing::Bool());
+
+TEST_P(ReplacedNameTest, NameThatWasReplacedBetweenTheCopiesKeepsOneOfItsFiles) {
   constexpr int kFileCount = 100;
   create_cluster(6);
   use_three_voters(*cluster_);
+  if (GetParam()) get_server(1).crash();
   PathClient writer(cluster_->add_client().get_client());
   const auto get_path = [](const char* prefix, int index) { return fmt::format("/{}{}", prefix, index); };
   for (int index = 0; index < kFileCount; ++index) {
@@ -419,11 +503,11 @@ class DisjointCopiesTest : public RestoreTest {
     SimulatedClusterOptions options{.server_count = 9};
     options.server.shard.retention_interval = 1min;
     cluster_.emplace(options);
-    use_three_voters(*cluster_);
+    if (!has_five_voters()) use_three_voters(*cluster_);
     writer_.emplace(cluster_->add_client().get_client());
   }
+  virtual bool has_five_voters() const { return false; }
   static std::string get_path(const char* prefix, int index) { return fmt::format("/{}{}", prefix, index); }
-  bool is_reported(const std::string& text) const { return report_.find(text) != std::string::npos; }
   // The members of shard 0 have copies from before `change_files`.
   void restore_around(const std::function<void()>& change_files) {
     run_for(1s);
@@ -432,21 +516,20 @@ class DisjointCopiesTest : public RestoreTest {
     run_for(3min);
     Images images = save_images();
     const ClusterMapHandle map = cluster_->fetch_map().value();
-    for (const uint32_t id : map->shards(0).members()) images[id] = early_images[id];
-    restore_images(images);
-    ASSERT_OK(cluster_->run_task(start_command()));
-    ASSERT_OK(cluster_->run_task(rebuild_derived_rows(admins_.back(), {.accepts_missing_files = true},
-                                                      [this](const std::string& line) { report_ += line + "\n"; })));
+    for (const uint32_t id : list_voters(map->shards(0))) images[id] = early_images[id];
+    ASSERT_NO_FATAL_FAILURE(restore_with_report(images));
     ASSERT_OK(cluster_->check_convergence());
     writer_.emplace(cluster_->add_client().get_client());
   }
 
   std::optional<PathClient> writer_;
-  std::string report_;
 };
 
-class OutdatedVersionTest : public DisjointCopiesTest, public testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(HasExcludedServer, OutdatedVersionTest, testing::Bool());
+class OutdatedVersionTest : public DisjointCopiesTest, public testing::WithParamInterface<int> {
+ protected:
+  bool has_five_voters() const override { return GetParam() == 3; }
+};
+INSTANTIATE_TEST_SUITE_P(ExcludedServerCount, OutdatedVersionTest, testing::Values(0, 1, 3));
 
 TEST_P(OutdatedVersionTest, VersionFromBeforeTheBackupIsListed) {
   for (int index = 0; index < kFileCount; ++index) {
@@ -454,7 +537,9 @@ TEST_P(OutdatedVersionTest, VersionFromBeforeTheBackupIsListed) {
     ASSERT_OK(cluster_->run_task(writer_->link(get_path("a", index), get_path("b", index))));
   }
   run_for(1s);
-  if (GetParam()) get_server(cluster_->fetch_map().value()->shards(0).members(2)).crash();
+  const proto::ShardRecord shard = cluster_->fetch_map().value()->shards(0);
+  if (GetParam() == 1) get_server(shard.members(2)).crash();
+  if (GetParam() == 3) exclude_three_servers({shard.members(2), shard.metadata_members(0), shard.metadata_members(1)});
   for (int index = 0; index < kFileCount; ++index) ASSERT_OK(cluster_->run_task(writer_->unlink(get_path("a", index))));
   run_for(10s);
   std::vector<uint64_t> file_ids;
