@@ -186,8 +186,9 @@ def summarize_phases(results: Results) -> Json:
     old_servers = [address for address in results.samples if address not in new_servers]
     epoch = results.schedule["rebalance"][-1].get("epoch", 0)
     precopy = summarize_phase(results, new_servers, join_time, count_precopied_blobs)
+    # A server that leads no shard has a layout_epoch of 0.
     publication = summarize_phase(results, old_servers, join_time + (precopy["p90_seconds"] if precopy else 0),
-                                  lambda before, after: before["layout_epoch"] < epoch <= after["layout_epoch"])
+                                  lambda before, after: 0 < before["layout_epoch"] < epoch <= after["layout_epoch"])
     moves = summarize_phase(results, old_servers, join_time + (publication["half_seconds"] - 1 if publication else 0),
                             count_handoffs_and_moves)
     return {name: phase for name, phase in (("precopy", precopy), ("publication", publication), ("moves", moves))

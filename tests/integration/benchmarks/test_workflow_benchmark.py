@@ -140,13 +140,16 @@ def test_figures_of_a_known_run(directory):
 
 
 def make_machine_records(address, stolen_percent, precopy_end=0, move_end=0):
-    """The join is in second 10, and an old server adopts the table in second 42. `*_end` is the last second of work."""
+    """The join is in second 10, and `*_end` is the last second of work.
+
+    The server adopts the table in second 42, and leads no shard in second 50.
+    """
     for second in range(61):
         events = {"precopy.blob_added": max(min(second, precopy_end) - 10, 0), "move.committed": second}
         yield {"address": address, "sample": {
             "unix_time": second, "total_ticks": 100 * second, "steal_ticks": stolen_percent * second,
             "received_bytes": 1e8 * min(max(second - 10, 0), 5), "server_run_queue_seconds": 0.25 * second,
-            "metrics": {"events": events, "refusals": {}, "layout_epoch": 1 + (second >= 42),
+            "metrics": {"events": events, "refusals": {}, "layout_epoch": 0 if second == 50 else 1 + (second >= 42),
                         "misplaced_file_count": int(42 <= second < move_end),
                         "request_count": {"link": 10 * second, "lookup": 40 * second},
                         "request_seconds": {"link": 0.03 * second, "lookup": 0.01 * second}}}}
