@@ -23,6 +23,7 @@ struct Refusal {
   EntryName source_name;                          // For kLink.
   std::optional<std::vector<std::string>> paths;  // For kLink: the call's arguments, if they are readable.
   SystemCall call;                                // For kLink.
+  bool has_outdated_path = false;                 // For kLink: the source's name has not been checked.
   Instant expiry;
 };
 

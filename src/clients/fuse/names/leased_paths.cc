@@ -91,6 +91,7 @@ Task<> LeasedPaths::identify_call(uint32_t thread_id, Walk& walk) {
   if (thread_id == 0) co_return;
   const SystemCall call = co_await processes_.read_call(thread_id);
   if (call != walk.call) walk = {.call = call, .request_time = walk.request_time};
+  walk.is_repetition = call.changes_name() && refused_calls_.has_refusal(thread_id);
   // This may be another call with the same registers.
   walk.paths.reset();
   walk.walked_names.clear();
@@ -272,7 +273,7 @@ Task<bool> LeasedPaths::is_missing_target(uint32_t thread_id, Walk& walk, const 
 Task<Result<Attributes>> LeasedPaths::lookup_with_leases(uint32_t thread_id, Walk& walk, const Node& parent,
                                                          const EntryName& name, LookupOptions options) {
   LeaseUse ignored_use;
-  if (client_.use_lease(name, ignored_use) != nullptr &&
+  if (!walk.is_repetition && client_.use_lease(name, ignored_use) != nullptr &&
       (walk.call.sends_request_for_directory() || co_await is_intermediate_name(thread_id, walk, name.name))) {
     if (const DirectoryLease* lease = client_.use_lease(name, walk.use)) {
       count_event<"fuse.lookup_from_lease">();
@@ -322,8 +323,8 @@ Task<Result<Attributes>> LeasedPaths::get_directory_attributes(const Caller& cal
     co_await read_paths(caller.thread_id, *walk);
     if (found_id != directory.file_id) is_search = co_await is_search_check(caller.thread_id, *walk, directory);
   }
-  const DirectoryLease* lease =
-      is_search && !walk->is_outdated ? client_.use_lease(directory.file_id, walk->use) : nullptr;
+  const bool may_use_lease = is_search && !walk->is_outdated && !walk->is_repetition;
+  const DirectoryLease* lease = may_use_lease ? client_.use_lease(directory.file_id, walk->use) : nullptr;
   Attributes attributes;
   // A denial would end the call without a confirmation.
   if (lease != nullptr && check_access(caller.without_kernel_checks(), lease->attributes, X_OK)) {

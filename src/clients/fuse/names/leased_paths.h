@@ -18,6 +18,7 @@
 #include "fuse/caller/caller.h"
 #include "fuse/caller/path_arguments.h"
 #include "fuse/caller/process_inspector.h"
+#include "fuse/caller/refused_calls.h"
 #include "fuse/names/early_target_lookup.h"
 #include "fuse/names/lease_prefetcher.h"
 #include "fuse/names/path_monitor.h"
@@ -34,8 +35,9 @@ class LeasedPaths {
     uint64_t removal_count = 0;  // NodeTable::get_removal_count() before the request for `attributes`.
   };
 
-  LeasedPaths(Client& client, NodeTable& nodes, PathMonitor& monitor, ProcessInspector& processes)
-      : client_(client), nodes_(nodes), monitor_(monitor), processes_(processes) {}
+  LeasedPaths(Client& client, NodeTable& nodes, PathMonitor& monitor, ProcessInspector& processes,
+              const RefusedCalls& refused_calls)
+      : client_(client), nodes_(nodes), monitor_(monitor), processes_(processes), refused_calls_(refused_calls) {}
 
   // Serves a LOOKUP.
   Task<Result<Attributes>> lookup(uint32_t thread_id, const Node& parent, EntryName name, LookupOptions options);
@@ -91,6 +93,7 @@ class LeasedPaths {
     std::vector<NodeId> descent_ids;         // The directories that the consecutive lookups have searched.
     size_t pending_search_count = 0;         // This many of those are searched next, from the last one upward.
     std::shared_ptr<EarlyTargetLookup> target_lookup;  // Only leases have answered a request since it was sent.
+    bool is_repetition = false;  // The kernel repeats a call only once, so no step may remain unconfirmed.
     bool has_found_link_target = false;
     bool may_have_crossed_mount = false;
     bool is_outdated = false;
@@ -129,6 +132,7 @@ class LeasedPaths {
   NodeTable& nodes_;
   PathMonitor& monitor_;
   ProcessInspector& processes_;
+  const RefusedCalls& refused_calls_;
   LeasePrefetcher prefetcher_{client_, nodes_};
   boost::unordered_flat_map<uint32_t, std::shared_ptr<Walk>> walks_;  // By thread id.
   Instant next_cleanup_time_;

@@ -112,20 +112,26 @@ Task<Result<NodeEntry>> NameChanges::create_node(Caller caller, NodeId parent_id
 Task<Result<NodeEntry>> NameChanges::link(Caller caller, NodeId node_id, NodeId parent_id, std::string name) {
   Node& source = mount_.nodes.get_node(node_id);
   Node& parent = mount_.nodes.get_node(parent_id);
-  HLFS_CO_TRY(mount_.leased_paths.admit_change(caller.thread_id));
+  const bool has_outdated_path = !mount_.leased_paths.admit_change(caller.thread_id);
   for (Node* node : {&source, &parent}) mount_.observe_request(caller, *node);
   const EntryName target{parent.file_id, name};
   auto refusal = mount_.refused_calls.take_refusal(caller.thread_id, Refusal::Kind::kLink, target);
   const ThreadState thread = mount_.threads.take_state(caller.thread_id, source.file_id);
   // A symbolic link has several if a path leads through another of its names.
   const std::vector<EntryName> resolved_names = thread.find_resolved_names(node_id, target);
+  if (has_outdated_path) {
+    co_return co_await refuse_link(caller, {.name = target, .node_ids = {node_id}, .has_outdated_path = true});
+  }
   HLFS_CO_TRY(co_await authorize_link(caller, source));
   if (parent.permissions.has_changed()) HLFS_CO_TRY(co_await mount_.authorize_directory(caller, parent, W_OK | X_OK));
 
   const bool is_name_known = resolved_names.empty() ? source.kernel_link_count == 1 : resolved_names.size() == 1;
   const EntryName source_name = resolved_names.empty() ? source.name : resolved_names.front();
   if (refusal && !co_await is_repeated_link(mount_, caller, *refusal, node_id, source_name, target)) refusal.reset();
-  const bool may_be_name = is_name_known && (!refusal || refusal->node_ids[0] != node_id);
+  // After an outdated path, the repetition of link has the same node too, but has looked it up.
+  const bool is_descriptor =
+      refusal && (refusal->has_outdated_path ? resolved_names.empty() : refusal->node_ids[0] == node_id);
+  const bool may_be_name = is_name_known && !is_descriptor;
   const auto start_link = [&] {
     if (!may_be_name) return mount_.client.link(source.file_id, target);
     if (refusal) {
@@ -163,10 +169,14 @@ Task<Result<NodeEntry>> NameChanges::link(Caller caller, NodeId node_id, NodeId 
   const bool has_name_changed = has_error(file, ErrorCode::kUnexpectedFile) || is_missing(file);
   if (refusal || !has_name_changed) co_return Failure(std::move(file.error()));
   count_event<"fuse.link_source_changed">();
-  const SystemCall call = co_await mount_.processes.read_call(caller.thread_id);
-  auto paths = co_await read_call_paths(mount_, caller, call);
-  co_return mount_.refused_calls.add_refusal(
-      caller.thread_id, {Refusal::Kind::kLink, target, {node_id}, source_name, std::move(paths), call});
+  co_return co_await refuse_link(caller, {.name = target, .node_ids = {node_id}, .source_name = source_name});
+}
+
+Task<Failure> NameChanges::refuse_link(const Caller& caller, Refusal refusal) {
+  refusal.kind = Refusal::Kind::kLink;
+  refusal.call = co_await mount_.processes.read_call(caller.thread_id);
+  refusal.paths = co_await read_call_paths(mount_, caller, refusal.call);
+  co_return mount_.refused_calls.add_refusal(caller.thread_id, std::move(refusal));
 }
 
 Task<Status> NameChanges::authorize_link(const Caller& caller, const Node& source) {

@@ -34,6 +34,7 @@ class NameChanges {
   };
 
   Operand find_operand(const ThreadState& thread, NodeId parent_id, const std::string& name);
+  Task<Failure> refuse_link(const Caller& caller, Refusal refusal);
   Task<Status> authorize_link(const Caller& caller, const Node& source);
   Task<Result<Attributes>> link_current_file(const Caller& caller, FileId resolved_id, const EntryName& source,
                                              const EntryName& target, bool excludes_symlink);

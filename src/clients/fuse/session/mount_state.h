@@ -68,7 +68,7 @@ struct MountState {
   OwnerMonitor owners{client, nodes, references, kernel_cache};
   PathRepair path_repair{client, nodes, references, kernel_cache};
   PathMonitor paths{client, nodes, references, path_repair};
-  LeasedPaths leased_paths{client, nodes, paths, processes};
+  LeasedPaths leased_paths{client, nodes, paths, processes, refused_calls};
   EntryEviction eviction{client, nodes, references, kernel_cache, options.maximum_node_count};
   OrphanKeeper orphans{client, nodes, kernel_cache};
 };
