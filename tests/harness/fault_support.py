@@ -62,16 +62,23 @@ class CheckedLoad:
     def get_record_command(self, path):
         return [HISTORY_TOOL, "record", path, "--config", self.cluster.client_config, "--timeout", "300"]
 
-    def wait_until(self, predicate):
+    def wait_until(self, predicate, description="the predicate"):
         def check_processes_and_predicate():
             assert all(process.poll() is None for process in self.processes), "a load process has failed"
             return predicate()
-        wait_until(check_processes_and_predicate, timeout=240)
+        wait_until(check_processes_and_predicate, timeout=240, description=description)
 
     def wait_for_progress(self):
         """Returns once every recorder has completed further operations."""
         sizes = {path: path.stat().st_size + PROGRESS_BYTES for path in self.histories}
-        self.wait_until(lambda: all(path.stat().st_size >= size for path, size in sizes.items()))
+        self.wait_until(lambda: all(path.stat().st_size >= size for path, size in sizes.items()),
+                        "the progress of all recorders")
+
+    def wait_for_preload(self):
+        """The preload has thousands of serial calls, so the timeouts apply to each call and to the recorders."""
+        self.wait_until(lambda: all(path.exists() for path in self.histories), "the start of all recorders")
+        while not (self.directory / "ready").exists():
+            self.wait_for_progress()
 
     def start_rebalance(self, change_cluster):
         """Calls `change_cluster`, and returns at the instant at which 5% of all files are being moved."""
@@ -118,7 +125,7 @@ def run_checked_load(cluster, directory, mount_count=2, expected_errors=()):
     """Yields a CheckedLoad. Afterwards no client may have seen a wrong answer or an error, and fsck must be clean."""
     load = CheckedLoad(cluster, directory, mount_count)
     try:
-        load.wait_until(lambda: all(path.exists() for path in [*load.histories, directory / "ready"]))
+        load.wait_for_preload()
         load.wait_for_progress()
         yield load
         load.stop_and_check(expected_errors)

@@ -27,7 +27,8 @@ struct CampaignOptions {
   std::string directed_counter_file;
   size_t job_count = std::thread::hardware_concurrency();
   size_t maximum_failure_count = 20;
-  rlim_t cpu_seconds_per_seed = 120;
+  // Ends an infinite loop. The sanitizers slow a seed down tenfold.
+  rlim_t cpu_seconds_per_seed = __has_feature(address_sanitizer) ? 1200 : 120;
   bool prints_counters = false;
 };
 
