@@ -100,10 +100,13 @@ class SimulatedFile final : public File {
     const uint64_t size = std::max(get_allocated_bytes(inode_), round_up_to_block(offset + bytes.size()));
     HLFS_TRY(files_.resize_allocation(get_allocated_bytes(inode_), size));
     inode_->blocks.resize(size / kDiskBlockBytes);
+    const bool is_sparse = trim_block(bytes.get_slice(bytes.size() / 2, kDiskBlockBytes)).empty();
     for (size_t position = 0; position < bytes.size(); position += kDiskBlockBytes) {
       const size_t index = (offset + position) / kDiskBlockBytes;
       inode_->durable_versions.try_emplace(index, inode_->blocks[index]);
-      inode_->blocks[index] = trim_block(bytes.get_slice(position, kDiskBlockBytes));
+      Inode::Block block = trim_block(bytes.get_slice(position, kDiskBlockBytes));
+      // A slice would keep the memory of the omitted zeros.
+      inode_->blocks[index] = is_sparse && !block.empty() ? Buffer(std::string(block.get_view())) : std::move(block);
     }
     return {};
   }

@@ -234,6 +234,11 @@ void SimulatedNetwork::limit_bandwidth(const SimulatedProcess& process, int64_t 
   limited_interfaces_[process.get_index()].bytes_per_second = bytes_per_second;
 }
 
+void SimulatedNetwork::limit_total_bandwidth(const SimulatedProcess& process, int64_t bytes_per_second) {
+  limit_bandwidth(process, bytes_per_second);
+  limited_interfaces_[process.get_index()].is_half_duplex = true;
+}
+
 void SimulatedNetwork::send_packet(Socket& destination, Packet packet) {
   if (destination.is_closed) return;
   destination.incoming_bytes += packet.message.get_size();
@@ -262,7 +267,7 @@ void SimulatedNetwork::start_segment(Socket& destination) {
   const auto reserve_interface = [&](const SimulatedProcess& process, Instant Interface::* direction) {
     const auto entry = limited_interfaces_.find(process.get_index());
     if (entry == limited_interfaces_.end()) return;
-    Instant& time = entry->second.*direction;
+    Instant& time = entry->second.is_half_duplex ? entry->second.send_end_time : entry->second.*direction;
     time = std::max(time, now) + Duration(1s) * static_cast<int64_t>(byte_count) / entry->second.bytes_per_second;
     if (byte_count > kSparsePacketBytes) end_time = std::max(end_time, time);
   };

@@ -59,6 +59,8 @@ class SimulatedNetwork {
 
   // Limits what `process` sends, and what it receives. Its connections share each direction equally.
   void limit_bandwidth(const SimulatedProcess& process, int64_t bytes_per_second);
+  // Limits the sum of both directions, as on a machine whose processors are the limit.
+  void limit_total_bandwidth(const SimulatedProcess& process, int64_t bytes_per_second);
   // Adds `delay` to every later message that `process` sends.
   void set_send_delay(const SimulatedProcess& process, Duration delay) { send_delays_[&process] = delay; }
 
@@ -85,6 +87,7 @@ class SimulatedNetwork {
 
   struct Interface {
     int64_t bytes_per_second = 0;
+    bool is_half_duplex = false;  // Both directions use send_end_time.
     Instant send_end_time;
     Instant receive_end_time;
   };

@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "bench/bench.h"
+#include "client/path_client.h"
 #include "common/event_counter.h"
 #include "simulation/simulated_cluster.h"
 #include "simulation/simulation_log.h"
@@ -14,6 +15,8 @@ namespace {
 constexpr Duration kWarmupDuration = 2s;
 constexpr Duration kSteadyDuration = 3s;
 constexpr DriveOptions kSlowDrive{.log_latency = 30ms, .job_latency = 200ms};
+constexpr size_t kFilesPerArchiveDirectory = 8;
+constexpr int64_t kMaximumArchiveFileBytes = 4 << 20;
 
 struct GrowthOptions {
   uint64_t seed = 1;
@@ -22,6 +25,11 @@ struct GrowthOptions {
   uint32_t shards_per_server = 8;
   size_t client_count = 100;
   size_t slow_server_count = 0;
+  int64_t archive_mb = 0;
+  int64_t machine_mb_per_second = 0;
+  std::vector<size_t> starved_server_indexes;
+  NetworkOptions network;
+  ClusterOptions cluster;
   ShardOptions shard;
   bench::BenchOptions bench{.worker_count = 10'000,
                             .duration = 1h,
@@ -64,7 +72,8 @@ class GrowthRun {
         cluster_({.seed = options.seed,
                   .server_count = options.server_count,
                   .shards_per_server = options.shards_per_server,
-                  .server = {.cluster_id = 1, .shard = options.shard},
+                  .server = {.cluster_id = 1, .shard = options.shard, .cluster = options.cluster},
+                  .network = options.network,
                   .creates_wide_directories = options.shard.creates_wide_directories}),
         coordinator_(cluster_.get_simulator().add_process("coordinator", {.role = Role::kClient})) {}
 
@@ -75,6 +84,7 @@ class GrowthRun {
       usage = {usage.total + duration, std::max(usage.longest_event, duration),
                usage.received_message_count + message_count - std::exchange(observed_message_count_, message_count)};
     });
+    HLFS_TRY(create_archive());
     HLFS_TRY_ASSIGN(bench_, bench::Bench::create(options_.bench, options_.client_count));
     for (size_t index = 0; index < options_.client_count; ++index) start_generator(index);
     bench::BenchHooks hooks;
@@ -88,6 +98,7 @@ class GrowthRun {
     HLFS_TRY(growth_status_.value_or(make_error(ErrorCode::kTimeout, "the rebalance outlasted the load")));
     print_window("before", report, steady_start_, join_start_);
     print_window("during", report, join_start_, rebalance_end_);
+    print_phases();
     fmt::print("whole run:\n{}", describe_report(report));
     for (const auto& [name, count] : rebalance_end_.event_counts) {
       if (name.starts_with("race.")) fmt::print("{} {}\n", name, count - join_start_.event_counts[name]);
@@ -97,6 +108,50 @@ class GrowthRun {
   }
 
  private:
+  struct Sample {
+    double seconds;  // Since the join.
+    RebalanceStatus status;
+  };
+
+  // The files contain zeros, which take no memory on a simulated drive.
+  Task<Status> create_archive_part(PathClient& client, std::string root, Buffer zeros) {
+    HLFS_CO_TRY(co_await client.create_directory(root));
+    for (int index = 0; archive_bytes_ < options_.archive_mb * 1'000'000; ++index) {
+      HLFS_CO_TRY(co_await client.create_directory(fmt::format("{}/{}", root, index)));
+      for (size_t file_index = 0; file_index < kFilesPerArchiveDirectory; ++file_index) {
+        const int64_t size =
+            cluster_.get_simulator().generate_integer(kMaximumArchiveFileBytes / 4, kMaximumArchiveFileBytes);
+        archive_bytes_ += size;
+        const std::string path = fmt::format("{}/{}/{}", root, index, file_index);
+        HLFS_CO_TRY(co_await client.create_file(path, zeros.get_slice(0, size)));
+      }
+    }
+    co_return Status{};
+  }
+
+  Status create_archive() {
+    if (options_.archive_mb == 0) return {};
+    PathClient client(cluster_.add_client().get_client());
+    const Buffer zeros(std::string(kMaximumArchiveFileBytes, '\0'));
+    std::vector<Task<Status>> parts;
+    parts.reserve(options_.server_count);
+    for (size_t index = 0; index < options_.server_count; ++index) {
+      parts.push_back(create_archive_part(client, fmt::format("/archive{}", index), zeros));
+    }
+    for (const Status& status : cluster_.run_task(wait_for_all(std::move(parts)))) HLFS_TRY(status);
+    return {};
+  }
+
+  void limit_machines() {
+    for (size_t index = 0; options_.machine_mb_per_second > 0 && index < cluster_.get_server_count(); ++index) {
+      const SimulatedProcess& process = cluster_.get_server(index).get_process();
+      const bool is_starved = std::ranges::count(options_.starved_server_indexes, index) > 0;
+      cluster_.get_network().limit_total_bandwidth(process,
+                                                   options_.machine_mb_per_second * (is_starved ? 500'000 : 1'000'000));
+      if (is_starved) cluster_.get_network().set_send_delay(process, 2 * options_.network.maximum_delay);
+    }
+  }
+
   // Unlike those of SimulatedCluster::add_client, these processes have exact clocks, which the bench requires.
   void start_generator(size_t index) {
     SimulatedProcess& process =
@@ -125,22 +180,46 @@ class GrowthRun {
 
   Task<Status> grow_cluster() {
     const Status setup_status = co_await cluster_.get_admin().wait_for_rebalance(5min);
+    limit_machines();
     may_start_ = true;
     HLFS_CO_TRY(setup_status);
     co_await sleep_for(coordinator_, kWarmupDuration);
     steady_start_ = co_await wait_for_next_second();
     co_await sleep_for(coordinator_, kSteadyDuration - 500ms);
     join_start_ = co_await wait_for_next_second();
-    HLFS_CO_TRY(co_await cluster_.add_servers(options_.added_server_count));
+    const Instant join_time = coordinator_.get_time();
+    std::optional<Status> join_status;
+    TaskScope join;
+    join.spawn(store_result(cluster_.add_servers(options_.added_server_count), join_status));
+    limit_machines();
+    co_await join.wait_until_empty();
+    HLFS_CO_TRY(*join_status);
     for (size_t index = 0; index < std::min(options_.slow_server_count, options_.added_server_count); ++index) {
       cluster_.get_server(options_.server_count + index).get_drive().get_options() = kSlowDrive;
     }
     for (bool is_idle = false; !is_idle;) {
       HLFS_CO_TRY_ASSIGN(const RebalanceStatus status, co_await cluster_.get_admin().get_rebalance_status());
+      samples_.push_back({to_seconds(coordinator_.get_time() - join_time), status});
       is_idle = status.state == "idle";
     }
     rebalance_end_ = co_await wait_for_next_second();
     co_return Status();
+  }
+
+  void print_phases() const {
+    const auto find_seconds = [this](auto predicate) {
+      return std::ranges::find_if(samples_, predicate, &Sample::status)->seconds;
+    };
+    const RebalanceStatus& last = samples_.back().status;
+    const double tail_start = find_seconds([&last](const RebalanceStatus& status) {
+      return status.precopied_bytes + (status.is_precopying ? 0 : status.moved_bytes) >= last.moved_bytes / 100 * 95;
+    });
+    fmt::print(
+        "growth: {} files and {} MB; table published after {:.1f} s, 95% of the bytes after {:.1f} s, idle after "
+        "{:.1f} s\n\n",
+        last.moved_file_count, last.moved_bytes / 1'000'000,
+        find_seconds([&last](const RebalanceStatus& status) { return status.epoch == last.epoch; }), tail_start,
+        samples_.back().seconds);
   }
 
   static void print_window(std::string_view name, bench::BenchReport report, const Checkpoint& begin,
@@ -186,6 +265,8 @@ class GrowthRun {
   std::unique_ptr<bench::Bench> bench_;
   bool may_start_ = false;
   std::optional<Status> growth_status_;
+  int64_t archive_bytes_ = 0;
+  std::vector<Sample> samples_;
   Checkpoint steady_start_;
   Checkpoint join_start_;
   Checkpoint rebalance_end_;
@@ -206,10 +287,21 @@ int run_command(int argument_count, char** arguments) {
   application.add_option("--preload", options.bench.preload_count, "Archived files");
   application.add_option("--preload-bytes", options.bench.preload_size.minimum, "The size of an archived file");
   application.add_option("--slow-servers", options.slow_server_count, "Added servers with a 100 times slower disk");
+  application.add_option("--archive-mb", options.archive_mb, "Further archived files, of 1-4 MiB");
+  application.add_option("--large-share", options.bench.large_share, "Of the new files, which then have 1-4 MiB");
+  application.add_option("--minimum-precopy-bytes", options.cluster.minimum_precopy_bytes);
+  application.add_option("--machine-mb-per-second", options.machine_mb_per_second,
+                         "What a server sends plus what it receives; 0 is unlimited");
+  application.add_option("--starved-servers", options.starved_server_indexes,
+                         "The indexes of servers with half of that rate, and longer delays");
+  std::pair<int64_t, int64_t> delay_us{options.network.minimum_delay / 1us, options.network.maximum_delay / 1us};
+  application.add_option("--delay-us", delay_us, "The minimum and the maximum one-way delay of a message");
   application.add_option("--grant-all-shards", options.shard.grant_all_shard_count);
   application.add_flag("--wide-directories", options.shard.creates_wide_directories);
   CLI11_PARSE(application, argument_count, arguments);
   options.bench.preload_size.maximum = options.bench.preload_size.minimum;
+  options.network.minimum_delay = delay_us.first * 1us;
+  options.network.maximum_delay = delay_us.second * 1us;
 
   enable_simulation_log(spdlog::level::warn);
   const Status status = GrowthRun(options).execute();
