@@ -33,7 +33,8 @@ class LinkSchedulerTest : public testing::Test {
       const Instant now = simulator_.get_time();
       queue_delays_.push_back(std::max<Duration>(link_end_time_ - now, 0s));
       background_bytes_ += byte_count;
-      const Instant time = transmit_bytes(byte_count) + round_trip + simulator_.generate_duration(0s, maximum_jitter);
+      Instant time = transmit_bytes(byte_count) + round_trip + simulator_.generate_duration(0s, maximum_jitter);
+      for (int index = 0; index < noisy_hop_count_; ++index) time += simulator_.generate_duration(0s, 3ms);
       peer.last_completion_time = std::max(peer.last_completion_time + 1ns, time);
       simulator_.start_timer(peer.last_completion_time - now,
                              [&peer, byte_count] { EXPECT_TRUE(peer.flow->complete_bytes(byte_count)); });
@@ -58,6 +59,7 @@ class LinkSchedulerTest : public testing::Test {
 
   Simulator simulator_{1};
   int64_t bytes_per_second_ = 125'000'000;
+  int noisy_hop_count_ = 0;  // The sum of their delays is rarely near its minimum.
   Instant link_end_time_;
   size_t background_bytes_ = 0;
   std::vector<Duration> queue_delays_;
@@ -86,6 +88,23 @@ TEST_F(LinkSchedulerTest, PeersThatStartOneAfterAnotherDoNotLengthenTheQueue) {
 TEST_F(LinkSchedulerTest, JitterOfThePeersIsNotTakenForAQueue) {
   for (int index = 0; index < 12; ++index) add_peer(2ms, 6ms);
   EXPECT_GT(measure_link().link_share, 0.7);
+}
+
+TEST_F(LinkSchedulerTest, NoiseOfSeveralHopsIsNotTakenForAQueue) {
+  noisy_hop_count_ = 4;
+  for (int index = 0; index < 12; ++index) add_peer(1ms);
+  const Measurement measurement = measure_link();
+  EXPECT_GT(measurement.link_share, 0.8);
+  EXPECT_LT(measurement.queue_delay, 6ms);
+  noisy_hop_count_ = 0;
+  EXPECT_LT(measure_link().queue_delay, 6ms);
+}
+
+TEST_F(LinkSchedulerTest, QueueOfOtherPayloadsIsNotTakenForNoise) {
+  noisy_hop_count_ = 4;
+  for (int index = 0; index < 100; ++index) send_foreground_payloads(64 << 10);
+  for (int index = 0; index < 12; ++index) add_peer(1ms);
+  EXPECT_NEAR(measure_link().link_share, 0.2, 0.05);
 }
 
 TEST_F(LinkSchedulerTest, PrecopyDestinationHasABoundedQueueUntilItServesClients) {
