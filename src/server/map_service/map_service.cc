@@ -8,6 +8,7 @@
 #include "cluster_map/map_queries.h"
 #include "cluster_map/methods.h"
 #include "common/check.h"
+#include "map_service/precopy_plan.h"
 
 namespace hlfs {
 namespace {
@@ -17,6 +18,8 @@ constexpr std::string_view kMapKey = "map";
 constexpr Duration kMinimumRoundInterval = 10ms;
 // A round does not wait longer than this for a slow server, whose answer counts in a later round.
 constexpr Duration kRoundTimeout = 200ms;
+// A precopy doubles the rate of polls at most: each of these rounds polls this part of maximum_poll_count.
+constexpr int kPrecopyRoundsPerPollInterval = 4;
 
 void log_server_changes(const proto::ClusterMap& previous, const proto::ClusterMap& next) {
   for (const proto::ServerRecord& server : previous.servers()) {
@@ -70,7 +73,8 @@ Task<> MapService::supervise_servers() {
     });
     if (!status) spdlog::error("cannot change the cluster map: {}", describe_error(status.error()));
     if (maps_.get_map()->version() == version) co_await wait_with_timeout(runtime_, map_changed_, interval);
-    interval = std::min(interval * 5 / 4, options_.poll_interval);
+    const int round_count = maps_.get_map()->has_planned_table() ? kPrecopyRoundsPerPollInterval : 1;
+    interval = std::min(interval * 5 / 4, options_.poll_interval / round_count);
     if (maps_.get_map()->version() == version) continue;
     // The pause lets the broadcast arrive, and bounds the rate of versions that every server must store.
     interval = kMinimumRoundInterval;
@@ -86,6 +90,7 @@ void MapService::start_polls() {
     if (!group->needs_bootstrap() && !group->is_moving() && !is_draining(*group)) continue;
     for (const ServerId id : list_hosts(*group)) start_poll(id);
   }
+  if (map->has_planned_table()) start_precopy_polls(*map);
   if (runtime_.get_time() < next_idle_poll_time_) return;
   next_idle_poll_time_ = runtime_.get_time() + options_.poll_interval;
   for (const proto::ServerRecord& server : map->servers()) {
@@ -95,6 +100,20 @@ void MapService::start_polls() {
   for (int count = 0; count < std::min(map->servers_size(), options_.maximum_poll_count); ++count) {
     const uint32_t id = next_idle_server_++ % servers_.size();
     if (!is_removed(map->servers(id))) start_poll(ServerId{id});
+  }
+}
+
+// The turn of an idle server comes every few seconds in a large cluster, which would delay the planned table.
+void MapService::start_precopy_polls(const proto::ClusterMap& map) {
+  if (runtime_.get_time() < next_precopy_poll_time_) return;
+  next_precopy_poll_time_ = runtime_.get_time() + options_.poll_interval / kPrecopyRoundsPerPollInterval;
+  StatusIndex statuses;
+  for (const ServerState& server : servers_) statuses.push_back(server.status ? &*server.status : nullptr);
+  std::set<ServerId> ids = list_precopying_servers(map, statuses);
+  for (int count = 0; !ids.empty() && count * kPrecopyRoundsPerPollInterval < options_.maximum_poll_count; ++count) {
+    const auto next = ids.upper_bound(last_precopy_server_);
+    last_precopy_server_ = ids.extract(next == ids.end() ? ids.begin() : next).value();
+    start_poll(last_precopy_server_);
   }
 }
 

@@ -35,6 +35,7 @@ class MapService : public LeaderService {
 
   Task<> supervise_servers();
   void start_polls();
+  void start_precopy_polls(const proto::ClusterMap& map);
   void start_poll(ServerId id);
   Task<> poll_server(ServerId id);
   Task<> bootstrap_shards(ServerId id, uint64_t incarnation);
@@ -55,6 +56,8 @@ class MapService : public LeaderService {
   std::deque<ServerState> servers_;  // Indexed by id.
   uint32_t next_idle_server_ = 0;
   Instant next_idle_poll_time_;
+  ServerId last_precopy_server_;
+  Instant next_precopy_poll_time_;
   Instant last_observation_time_;
   size_t running_poll_count_ = 0;
   Notifier polls_finished_;

@@ -70,6 +70,18 @@ void advance_precopy(proto::ClusterMap& map, const StatusIndex& statuses) {
   }
 }
 
+std::set<ServerId> list_precopying_servers(const proto::ClusterMap& map, const StatusIndex& statuses) {
+  std::set<ServerId> servers;
+  for (const proto::ShardRecord& shard : map.shards()) {
+    const LeaderView leader = find_leader(shard, statuses);
+    if (shard.needs_bootstrap() || has_finished_precopy(map, leader)) continue;
+    for (const ServerId id : list_hosts(shard)) {
+      if (leader.server == nullptr || leader.server == statuses[id]) servers.insert(id);
+    }
+  }
+  return servers;
+}
+
 LinkRole select_link_role(const proto::ClusterMap& map, ServerId server) {
   if (!map.has_planned_table()) return LinkRole::kDefault;
   const bool serves_clients = std::ranges::any_of(map.shards(), [&](const proto::ShardRecord& shard) {

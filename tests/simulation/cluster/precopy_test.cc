@@ -29,7 +29,7 @@ class PrecopyTest : public testing::Test {
   }
 
   // The first directory widens, and the others stay narrow.
-  PrecopyTest() {
+  explicit PrecopyTest(SimulatedClusterOptions options = make_options()) : cluster_(std::move(options)) {
     for (int directory = 0; directory < 40; ++directory) {
       EXPECT_OK(cluster_.run_task(client_.create_directory(fmt::format("/{}", directory))));
       for (int index = 0; index < (directory == 0 ? 120 : 3); ++index)
@@ -82,7 +82,7 @@ class PrecopyTest : public testing::Test {
   bool holds_claims_ = false;
   int held_claim_count_ = 0;
   Notifier released_;
-  SimulatedCluster cluster_{make_options()};
+  SimulatedCluster cluster_;
   PathClient client_{cluster_.add_client().get_client()};
   std::map<std::string, std::string> contents_;  // By path.
   int next_content_id_ = 0;
@@ -240,6 +240,26 @@ TEST_F(PrecopyTest, FullDestinationDeletesCopiesThatMovesAreAboutToClaim) {
   wait_for_status([](const RebalanceStatus& status) { return status.precopied_bytes == 0; });
   holds_claims_ = false;
   released_.notify_all();
+  check_final_state();
+}
+
+// As in a large cluster, the map's leader polls each idle server only every 9 s.
+class RarePollPrecopyTest : public PrecopyTest {
+ protected:
+  static SimulatedClusterOptions make_rare_poll_options() {
+    SimulatedClusterOptions options = make_options();
+    options.server.cluster.maximum_poll_count = 1;
+    return options;
+  }
+
+  RarePollPrecopyTest() : PrecopyTest(make_rare_poll_options()) {}
+};
+
+TEST_F(RarePollPrecopyTest, TableIsPublishedSoonAfterTheLastBlock) {
+  start_partial_precopy();
+  cluster_.get_simulator().run_for(10s);
+  release_blocks();
+  wait_for_status([](const RebalanceStatus& status) { return status.epoch == 2; }, 3s);
   check_final_state();
 }
 
