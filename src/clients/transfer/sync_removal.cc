@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <filesystem>
 
 namespace hlfs {
@@ -63,7 +62,7 @@ Status SyncRemover::check_replacement(const SyncName& name, const TreeEntry& sou
   if (!run_.options.deletes_extra_entries) return make_deletion_error();
   const CopyPaths paths = name.make_paths();
   const std::string& text = source.attributes.symlink_target();
-  if (is_symlink(source.attributes) && !protect_symlink_target(paths.source, text) &&
+  if (is_symlink(source.attributes) && !symlinks_.is_resolvable(paths.source, text) &&
       may_lead_to_namesake(get_relative_path(run_.root_paths.source, paths.source), text)) {
     return make_error(ErrorCode::kBusy,
                       "the source is a symlink that does not resolve on this machine, and may lead to the target on "
@@ -133,157 +132,7 @@ Status SyncRemover::check_removal(const SyncVisit& visit, uint64_t parent_inode_
   if (visit.is_on_other_mount) {
     return make_error(ErrorCode::kBusy, "{} is below a mount point, whose files are not deleted", path);
   }
-  std::call_once(scan_flag_, [this] { scan_source(); });
-  const std::lock_guard lock(mutex_);
-  HLFS_TRY(scan_status_);
-  std::vector<EntryKey> keys = {{parent_inode_number, get_last_name(path)}, {run_.target.get_inode_number(entry), ""}};
-  // In an export or a revert, an absolute symlink into the target usually means the source's own directory.
-  if (run_.source_cluster.empty()) {
-    for (const SyncVisit* ancestor = &visit; ancestor != nullptr; ancestor = ancestor->parent) {
-      keys.emplace_back(ancestor->target_inode_number, "");
-    }
-    for (const uint64_t inode_number : ancestor_inode_numbers_) keys.emplace_back(inode_number, "");
-  }
-  for (const EntryKey& key : keys) {
-    const auto found = protected_entries_.find(key);
-    if (found == protected_entries_.end()) continue;
-    return make_error(ErrorCode::kBusy, "{} is not deleted, because a symlink of the source leads to it: {}", path,
-                      found->second);
-  }
-  return {};
-}
-
-Status SyncRemover::list_target_ancestors() {
-  uint64_t child_number = run_.target.get_inode_number(run_.target_root.value());
-  for (std::string path = join_path(run_.root_paths.target, "..");; path = join_path(path, "..")) {
-    HLFS_TRY_ASSIGN(const TreeEntry ancestor, run_.target.get_entry(path, FinalSymlink::kFollow));
-    const uint64_t inode_number = run_.target.get_inode_number(ancestor);
-    if (std::exchange(child_number, inode_number) == inode_number) return {};
-    const std::lock_guard lock(mutex_);
-    ancestor_inode_numbers_.push_back(inode_number);
-  }
-}
-
-// A symlink or mount anywhere in the source can lead to any entry of the target.
-void SyncRemover::scan_source() {
-  std::atomic<bool> is_finished = false;
-  JobPool pool(run_.options.thread_count);  // The jobs of the run's pool wait for this scan.
-  const auto record_failure = [&](const Failure& failure) {
-    const std::lock_guard lock(mutex_);
-    if (!is_finished.exchange(true)) scan_status_ = failure;
-  };
-  const auto visit_directory = [&](const TreeDirectory& directory, const TreeEntry& entry,
-                                   const std::vector<DirectoryEntry>& children) {
-    if (is_stopped()) return record_failure(make_error(ErrorCode::kCanceled));
-    if (run_.is_shared_mount(run_.source, directory.path, entry)) {
-      return record_failure(make_error(ErrorCode::kBusy,
-                                       "nothing is deleted, because the source's {} is a mount of the target's cluster",
-                                       directory.path));
-    }
-    for (auto child = children.begin(); child != children.end();) {
-      std::vector<std::string> names;
-      for (; child != children.end() && names.size() < kLookupBatchSize; ++child) {
-        if (child->type == proto::FILE_TYPE_SYMLINK) names.push_back(child->name);
-      }
-      if (names.empty()) return;
-      pool.add_job([&, directory, names = std::move(names)] {
-        const Status status = is_stopped() ? make_error(ErrorCode::kCanceled) : scan_symlinks(directory, names);
-        if (!status) record_failure(Failure(status.error()));
-      });
-    }
-  };
-  // The main walk reports a directory that cannot be read.
-  const auto on_error = [&](const std::string& /*path*/, const Error& error) {
-    if (!is_permanent(error.code)) record_failure(Failure(error));
-  };
-  if (const Status status = run_.target.is_local() ? Status() : list_target_ancestors(); !status) {
-    return record_failure(Failure(status.error()));
-  }
-  walk_directories(run_.source, run_.root_paths.source, {visit_directory, on_error}, pool, is_finished);
-}
-
-Status SyncRemover::scan_symlinks(const TreeDirectory& directory, const std::vector<std::string>& names) {
-  const auto symlinks = run_.source.get_child_entries(directory, names);
-  for (size_t index = 0; index < names.size(); ++index) {
-    if (symlinks[index]) {
-      protect_symlink_target(join_path(directory.path, names[index]), symlinks[index]->attributes.symlink_target());
-    } else if (!is_permanent(symlinks[index].error().code)) {
-      return Failure(symlinks[index].error());
-    }
-  }
-  return {};
-}
-
-bool SyncRemover::protect_symlink_target(const std::string& path, const std::string& text) {
-  if (run_.source.is_local()) return protect_local_path(path, path);
-  // The kernel resolves an absolute symlink of the cluster from the local root.
-  if (text.starts_with('/')) return protect_local_path(text, path);
-  const Result<TreeEntry> file = run_.source.get_entry(path, FinalSymlink::kFollow);
-  const std::lock_guard lock(mutex_);
-  if (!file && !is_permanent(file.error().code)) scan_status_ = Failure(file.error());
-  if (file && run_.source_cluster == run_.target_cluster) {
-    protected_entries_.emplace(EntryKey(run_.source.get_inode_number(*file), ""), path);
-  }
-  return file.has_value();
-}
-
-bool SyncRemover::protect_local_path(const fs::path& path, const std::string& symlink_path) {
-  std::error_code error;
-  const fs::path resolved = fs::canonical(path, error);
-  if (error) {
-    constexpr std::array kDanglingErrors = {ENOENT, ENOTDIR, ELOOP, ENAMETOOLONG, EACCES};
-    const std::lock_guard lock(mutex_);
-    if (std::ranges::count(kDanglingErrors, error.value()) == 0) {
-      scan_status_ =
-          make_error(ErrorCode::kBusy, "nothing is deleted, because the source's symlink {} cannot be resolved: {}",
-                     symlink_path, error.message());
-    }
-    return false;
-  }
-  // The root of a bind mount has its parent on another file system, so a directory is protected by its own number.
-  protect_canonical_path(fs::is_directory(resolved, error) ? resolved / "" : resolved, symlink_path);
-  int count = 0;
-  protect_traversed_symlinks(path, symlink_path, count);
-  return true;
-}
-
-void SyncRemover::protect_traversed_symlinks(const fs::path& path, const std::string& symlink_path, int& count) {
-  fs::path prefix = path.is_absolute() ? "/" : ".";
-  for (const fs::path& name : path.relative_path()) {
-    std::error_code error;
-    const fs::path text = fs::read_symlink(prefix / name, error);
-    const fs::path directory = error ? "" : fs::canonical(prefix, error);
-    if (!error && ++count <= kMaximumFinalSymlinkCount) {
-      protect_canonical_path(directory / name, symlink_path);
-      protect_traversed_symlinks(directory / text, symlink_path, count);
-    }
-    prefix /= name;
-  }
-}
-
-// Protects the last name of `path`, and its ancestors.
-void SyncRemover::protect_canonical_path(fs::path path, const std::string& symlink_path) {
-  FileTree& local = run_.source.is_local() ? run_.source : run_.target;
-  const auto is_on_target_file_system = [&](const std::string& entry_path, const TreeEntry& entry) {
-    if (run_.target_cluster.empty())
-      return run_.target.is_local() && entry.device_id == run_.target_root.value().device_id;
-    return local.get_cluster_identity(entry_path, entry) == run_.target_cluster;
-  };
-  for (; path.has_relative_path(); path = path.parent_path()) {
-    const std::string parent_path = path.parent_path();
-    std::unique_lock lock(mutex_);
-    if (!inode_numbers_.contains(parent_path)) {  // The stat of a directory on a mount can ask every shard.
-      lock.unlock();
-      const Result<TreeEntry> parent = local.get_entry(parent_path, FinalSymlink::kNoFollow);
-      const bool is_relevant = parent && is_on_target_file_system(parent_path, *parent);
-      lock.lock();
-      if (!parent && !is_missing(parent)) scan_status_ = Failure(parent.error());
-      inode_numbers_.emplace(parent_path, is_relevant ? std::optional(local.get_inode_number(*parent)) : std::nullopt);
-    }
-    const std::optional<uint64_t> inode_number = inode_numbers_.at(parent_path);
-    if (!inode_number) break;
-    protected_entries_.emplace(EntryKey(*inode_number, path.filename()), symlink_path);
-  }
+  return symlinks_.check_removal(visit, parent_inode_number, path, entry);
 }
 
 }  // namespace hlfs

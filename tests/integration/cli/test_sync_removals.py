@@ -6,7 +6,6 @@ import subprocess
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import kill_process, wait_until
 from test_sync import Sync, sync  # noqa: F401
 
@@ -67,15 +66,84 @@ def test_import_deletes_nothing_if_a_symlink_leads_to_a_failed_mount(start_clust
     assert "runs" in cluster.run("ls", "hlfs:/archive").stdout.split()
 
 
-def test_sync_keeps_the_file_behind_a_symlink_in_a_kept_directory(sync):  # noqa: F811
-    (sync.source / "runs/indirect").symlink_to("../references/genome")
+@pytest.mark.parametrize("is_bind_mount", [False, True])
+def test_sync_keeps_the_file_behind_a_symlink_in_a_kept_directory(sync, tmp_path, mount_directory,  # noqa: F811
+                                                                  is_bind_mount):
+    for name, text in {"runs/1/indirect": "../../empty", "empty/genome": "../references/genome",
+                       "empty/loop": "../runs", "references/missing": "../missing"}.items():
+        (sync.source / name).symlink_to(sync.target / "empty" if name == "runs/1/indirect" and is_bind_mount else text)
     sync.run()
-    for name in ("runs", "references"):
+    for name in ("runs", "references", "empty"):
         shutil.rmtree(sync.source / name)
-    (sync.source / "migrated").symlink_to(sync.target / "runs")
-    sync.run("--delete", check=False)
-    with expect_failure("sync-deletes-behind-kept-symlink"):
-        assert (sync.source / "migrated/indirect").exists()
+    (sync.source / "sparse").unlink()
+    if is_bind_mount:
+        mount_directory("--bind", sync.target / "runs", tmp_path / "bound")
+    (sync.source / "migrated").symlink_to(tmp_path / "bound" if is_bind_mount else sync.target / "runs")
+    assert sync.run("--delete", check=False).returncode == 1
+    assert (sync.source / "migrated/1/indirect/genome").exists()
+    assert not (sync.target / "sparse").exists()
+
+
+def test_export_to_a_mount_keeps_the_file_behind_two_relative_symlinks(mounted_cluster, directories):
+    root = directories[0]
+    for name in ("source", "target/runs"):
+        (root / name).mkdir(parents=True)
+    for name in ("genome", "extra"):
+        (root / "target" / name).touch()
+    (root / "target/runs/indirect").symlink_to("../genome")
+    (root / "source/migrated").symlink_to("../target/runs")
+    result = mounted_cluster.run("sync", "--delete", f"hlfs:/{root.name}/source", root / "target", check=False)
+    assert (result.returncode, sorted(os.listdir(root / "target"))) == (1, ["genome", "migrated", "runs"])
+
+
+def test_export_deletes_behind_the_symlinks_of_a_directory_that_the_source_has(mounted_cluster, directories, tmp_path):
+    export = Sync(mounted_cluster, tmp_path, directories[0], is_import=False)
+    (export.source / "runs").mkdir(parents=True)
+    (export.source / "old").touch()
+    (export.source / "runs/link").symlink_to("../old")
+    (export.source / "latest").symlink_to(export.target / "runs")
+    export.run()
+    (export.source / "old").unlink()
+    export.run("--delete")
+    export.check_trees()
+
+
+def run_without_file_capabilities(command):
+    """Root then has only the permissions of a file's mode."""
+    return subprocess.run(["setpriv", "--bounding-set=-dac_override,-dac_read_search", *command], capture_output=True,
+                          text=True)
+
+
+def create_private_symlink(sync, directory, referent):  # noqa: F811
+    """The source's `migrated` leads to `referent` through the new `directory`, which only another user may search."""
+    directory.mkdir(0o700)
+    (directory / "link").symlink_to(referent)
+    os.chown(directory, 2000, 2000)
+    (sync.source / "migrated").symlink_to(directory / "link")
+
+
+@pytest.mark.parametrize("is_import, is_in_target", [(True, True), (True, False), (False, True)])
+def test_sync_keeps_the_file_behind_a_symlink_that_it_may_not_follow(mounted_cluster, directories, tmp_path, is_import,
+                                                                     is_in_target):
+    command = Sync(mounted_cluster, tmp_path, directories[0], is_import)
+    for root in (command.source, command.target):
+        root.mkdir()
+    (command.target / "genome").write_text("only copy")
+    parent = command.target if is_in_target else tmp_path
+    create_private_symlink(command, parent / "private", command.target / "genome")
+    result = run_without_file_capabilities(command.get_command("--delete"))
+    assert (result.returncode, "cannot be resolved: Permission denied" in result.stderr) == (1, True)
+    assert (command.source / "migrated").read_text() == "only copy"
+
+
+def test_export_deletes_beside_a_symlink_into_a_private_directory_elsewhere(mounted_cluster, directories, tmp_path):
+    export = Sync(mounted_cluster, tmp_path, directories[0], is_import=False)
+    for root in (export.source, export.target):
+        root.mkdir()
+    (export.target / "extra").touch()
+    create_private_symlink(export, tmp_path / "private", "elsewhere")
+    assert run_without_file_capabilities(export.get_command("--delete")).returncode == 0
+    export.check_trees()
 
 
 @pytest.mark.parametrize("referent, kept_names", [
