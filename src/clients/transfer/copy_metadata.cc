@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
 #include <charconv>
 #include <cstring>
 
@@ -71,6 +72,31 @@ uint32_t restrict_mode_to_acl(uint32_t mode, std::string_view acl) {
     if (tag == ACL_USER || tag == ACL_GROUP) other_bits &= bits;
   }
   return (mode & ~(S_IRWXG | S_IRWXO)) | group_bits << kGroupShift | other_bits;
+}
+
+// The value is the XDR array of RFC 7530: a count, and for each entry a type, flags, an access mask and a principal.
+// The first entry that names a permission decides it, and any user may be one whom a denying entry names.
+uint32_t restrict_mode_to_nfs4_acl(uint32_t mode, std::string_view acl) {
+  constexpr uint32_t kAllowType = 0, kDenyType = 1, kInheritOnlyFlag = 0x8;
+  constexpr uint32_t kReadMask = 0x1, kWriteMask = 0x2, kExecuteMask = 0x20;
+  std::array<uint32_t, 4> fields{};
+  if (acl.size() <= sizeof(uint32_t)) return mode;
+  uint32_t allowed_bits = 0;
+  uint32_t denied_bits = 0;
+  for (size_t offset = sizeof(uint32_t); offset + sizeof(fields) <= acl.size();) {
+    std::memcpy(fields.data(), acl.data() + offset, sizeof(fields));
+    for (uint32_t& field : fields) field = be32toh(field);
+    const auto [type, flags, mask, length] = fields;
+    const std::string_view principal = acl.substr(offset + sizeof(fields), length);
+    offset += sizeof(fields) + (size_t{length} + 3) / 4 * 4;
+    if ((flags & kInheritOnlyFlag) != 0 || principal == "OWNER@") continue;
+    const uint32_t other_bits = ((mask & kReadMask) != 0 ? S_IROTH : 0) | ((mask & kWriteMask) != 0 ? S_IWOTH : 0) |
+                                ((mask & kExecuteMask) != 0 ? S_IXOTH : 0);
+    const uint32_t bits = other_bits << kGroupShift | (principal == "GROUP@" ? 0 : other_bits);
+    if (type == kDenyType) denied_bits |= bits;
+    if (type == kAllowType && (principal == "GROUP@" || principal == "EVERYONE@")) allowed_bits |= bits & ~denied_bits;
+  }
+  return mode & (allowed_bits | ~(S_IRWXG | S_IRWXO));
 }
 
 bool depends_on_group(const Attributes& source) {

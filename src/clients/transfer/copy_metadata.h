@@ -8,6 +8,7 @@ namespace hlfs {
 
 inline constexpr const char* kAccessAclName = "system.posix_acl_access";
 inline constexpr const char* kDefaultAclName = "system.posix_acl_default";
+inline constexpr const char* kNfs4AclName = "system.nfs4_acl";
 
 // Unlike umask(2), does not change the mask for other threads. Returns 077 without /proc.
 uint32_t read_umask();
@@ -17,6 +18,8 @@ uint32_t restrict_mode_for_any_group(uint32_t mode);
 
 // Returns `mode` without the permissions that the value `acl` of system.posix_acl_access denies to any user of a class.
 uint32_t restrict_mode_to_acl(uint32_t mode, std::string_view acl);
+// The same for system.nfs4_acl. A truncated value leaves the group and others what its complete entries grant.
+uint32_t restrict_mode_to_nfs4_acl(uint32_t mode, std::string_view acl);
 
 enum class MetadataRule : uint8_t {
   kPreserve,  // The source's mode, times and hard links, as with cp -a.

@@ -105,11 +105,20 @@ Result<std::string> read_xattr_bytes(const std::function<ssize_t(char*, size_t)>
 // With an ACL, the group's bits of st_mode are its mask. Uses `descriptor` unless that is negative, and otherwise
 // `path`.
 Status apply_acl(TreeEntry& entry, int descriptor, const std::string& path = {}) {
-  HLFS_TRY_ASSIGN(const std::string acl, read_xattr_bytes([&](char* buffer, size_t size) {
-                    return descriptor < 0 ? getxattr(path.c_str(), kAccessAclName, buffer, size)
-                                          : fgetxattr(descriptor, kAccessAclName, buffer, size);
-                  }));
+  bool is_supported = true;
+  const auto read_acl = [&](const char* name) {
+    return read_xattr_bytes([&](char* buffer, size_t size) {
+      const ssize_t result =
+          descriptor < 0 ? getxattr(path.c_str(), name, buffer, size) : fgetxattr(descriptor, name, buffer, size);
+      is_supported = result >= 0 || errno != EOPNOTSUPP;
+      return result;
+    });
+  };
+  HLFS_TRY_ASSIGN(const std::string acl, read_acl(kAccessAclName));
   entry.attributes.set_mode(restrict_mode_to_acl(entry.attributes.mode(), acl));
+  if (is_supported) return {};
+  HLFS_TRY_ASSIGN(const std::string nfs4_acl, read_acl(kNfs4AclName));
+  entry.attributes.set_mode(restrict_mode_to_nfs4_acl(entry.attributes.mode(), nfs4_acl));
   return {};
 }
 

@@ -19,6 +19,9 @@ FileMetadata make_expected_metadata(Attributes source, const Xattrs& source_xatt
   if (const auto acl = source_xattrs.find(kAccessAclName); acl != source_xattrs.end()) {
     source.set_mode(restrict_mode_to_acl(source.mode(), acl->second));
   }
+  if (const auto acl = source_xattrs.find(kNfs4AclName); acl != source_xattrs.end()) {
+    source.set_mode(restrict_mode_to_nfs4_acl(source.mode(), acl->second));
+  }
   FileMetadata metadata = make_copy_metadata(source, std::nullopt, MetadataRule::kArchive, 0);
   metadata.xattrs = source_xattrs;
   remove_unsupported_xattrs(metadata.xattrs);

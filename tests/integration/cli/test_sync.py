@@ -1,6 +1,7 @@
 """hlfs sync and hlfs du."""
 import json
 import os
+import pathlib
 import random
 import shutil
 import signal
@@ -217,6 +218,41 @@ def test_sync_reports_an_acl_and_grants_nothing_that_it_denies(mounted_cluster, 
     os.setxattr(sync.source / "file", "system.posix_acl_access", acl)
     assert "lacks an ACL" in sync.run().stderr
     assert (stat.S_IMODE((sync.target / "file").stat().st_mode), sync.count_actions()) == (0o600, (0, 0, 0, 2))
+
+
+def encode_nfs4_acl(text):
+    """`text` has the entries of nfs4_getfacl, with spaces between them."""
+    value = struct.pack(">I", len(text.split()))
+    for entry in text.split():
+        kind, flags, principal, permissions = entry.split(":")
+        mask = sum({"r": 0x1, "w": 0x2, "x": 0x20}[letter] for letter in permissions)
+        value += struct.pack(">4I", "AD".index(kind), 0x8 * ("i" in flags), mask, len(principal))
+        value += principal.encode() + bytes(-len(principal) % 4)
+    return value
+
+
+@pytest.mark.parametrize("command", [["sync"], ["put", "-r"]])
+def test_import_grants_nothing_that_an_nfs4_acl_denies(mounted_cluster, directories, tmp_path, monkeypatch, command):
+    importer = Sync(mounted_cluster, tmp_path, directories[0], is_import=True)
+    importer.source.mkdir()
+    cases = [("A::OWNER@:rw A::GROUP@:r A::EVERYONE@:r", 0o644, 0o644),
+             ("A::OWNER@:rw A::2009:rw A::GROUP@: A::EVERYONE@:", 0o660, 0o600),  # The group's bits are a mask.
+             ("A::OWNER@:rw D::2009:r A::GROUP@:r A::EVERYONE@:r", 0o644, 0o600),
+             ("A::OWNER@:rw A::GROUP@:r D:g:guests:r A::EVERYONE@:r", 0o644, 0o640),
+             ("D::OWNER@:x D:i:2009:rx A::GROUP@:rx D::GROUP@:w A::EVERYONE@:rw", 0o676, 0o656)]
+    for index, (acl, mode, _) in enumerate(cases):
+        for path, create in [(importer.source / f"file{index}", pathlib.Path.touch),
+                             (importer.source / f"directory{index}", pathlib.Path.mkdir)]:
+            create(path)
+            path.chmod(mode)
+            os.setxattr(path, "user.mock_nfs4a", encode_nfs4_acl(acl))
+    monkeypatch.setenv("LD_PRELOAD", str(pathlib.Path(HLFS_BINARY).with_name("libnfs4_acl.so")), prepend=":")
+    mounted_cluster.run(*command, *importer.operands)
+    for index, (acl, _, expected_mode) in enumerate(cases):
+        for name in (f"file{index}", f"directory{index}"):
+            assert stat.S_IMODE((importer.target / name).stat().st_mode) == expected_mode, (name, acl)
+    if command == ["sync"]:
+        assert importer.count_actions()[:2] == (0, 0)
 
 
 def test_user_exports_into_a_read_only_directory(mounted_cluster, directories, unprivileged_directory):  # noqa: F811
