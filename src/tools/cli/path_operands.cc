@@ -196,7 +196,7 @@ Result<std::string> PathOperands::translate_path(const std::string& local_path, 
   if (is_dot_name(path.filename().native())) {
     HLFS_TRY_ASSIGN(const struct statx status, get_local_status(path));
     const bool has_missing_parent = status.stx_mode == 0 && path.filename() == "." && path.has_parent_path();
-    HLFS_TRY_ASSIGN(const fs::path translated, has_missing_parent ? translate_path(directory, SymlinkRule::kAlways)
+    HLFS_TRY_ASSIGN(const fs::path translated, has_missing_parent ? translate_path(directory / "", SymlinkRule::kAlways)
                                                                   : translate_existing_path(path));
     return translated / ".";
   }
@@ -211,12 +211,17 @@ Result<std::string> PathOperands::translate_path(const std::string& local_path, 
         (rule == SymlinkRule::kToDirectory && target && S_ISDIR(target->stx_mode))) {
       HLFS_TRY(target);  // ELOOP bounds the recursion.
       HLFS_TRY_ASSIGN(const std::string text, read_local_symlink(path));
-      return translate_path((directory / text).native() + slash, rule);
+      Result<std::string> referent = translate_path((directory / text).native() + slash, rule);
+      // mkdir would create the referent.
+      if (referent && !slash.empty() && target->stx_mode == 0) {
+        return make_error(ErrorCode::kNotFound, "{} is a dangling symlink", path.native());
+      }
+      return referent;
     }
   }
   HLFS_TRY_ASSIGN(const struct statx parent, get_local_status(directory));
   HLFS_TRY_ASSIGN(fs::path translated, parent.stx_mode != 0 ? translate_existing_path(directory)
-                                                            : translate_path(directory, SymlinkRule::kAlways));
+                                                            : translate_path(directory / "", SymlinkRule::kAlways));
   translated /= path.filename().native() + slash;
   if (S_ISLNK(status.stx_mode) && rule == SymlinkRule::kToDirectory) {
     HLFS_TRY_ASSIGN(const std::optional<FileId> directory_id, find_directory(translated));

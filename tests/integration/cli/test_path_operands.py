@@ -174,6 +174,14 @@ def test_put_into_a_directory_follows_a_symlink_as_the_kernel_does(mounted_clust
     assert (home / "inside").is_symlink() and (home / "inside").read_text() == "new"
 
 
+@pytest.mark.parametrize("path", ["dangling/a", "dangling/a/.", "dangling/.", "dangling/a/b", "dangling/"])
+def test_mkdir_creates_nothing_behind_a_dangling_symlink(mounted_cluster, home, path):
+    (home / "dangling").symlink_to("missing")
+    assert mounted_cluster.run("mkdir", "-p", path, cwd=home, check=False).returncode == 1
+    mounted_cluster.run("rm", "-f", "dangling/a", cwd=home)
+    assert not (home / "missing").exists()
+
+
 def test_get_refuses_its_source_as_standard_output(mounted_cluster, home):
     (home / "all").write_text("reads")
     with open(home / "all", "ab") as output:
