@@ -94,7 +94,7 @@ class _InstanceCache(fsspec.spec._Cached):
         snapshot = options.get("snapshot")
         if isinstance(snapshot, str) and not snapshot.startswith("@"):
             # A later snapshot can take the name, so the cache and the pickles use the id.
-            with Client(config, snapshot=snapshot) as client:
+            with Client(config, timeout=options.get("timeout", 300), snapshot=snapshot) as client:
                 options["snapshot"] = client.snapshot
         return super().__call__(config=config and os.path.abspath(config), **options)
 

@@ -12,6 +12,7 @@ import pickle
 import random
 import subprocess
 import sys
+import unittest.mock
 
 import fsspec
 import numpy
@@ -394,6 +395,14 @@ def test_fsspec_transaction_covers_every_write(filesystem, directory):
         unclosed_file = filesystem.open(f"{directory}/text.gz", "w", compression="infer")
         unclosed_file.write("text")
     assert filesystem.open(f"{directory}/text.gz", "r", compression="infer").read() == "text"
+
+
+def test_fsspec_resolves_a_snapshot_within_its_timeout(start_cluster):
+    cluster = start_cluster(1)
+    cluster.run("snapshot", "create", "daily")
+    with unittest.mock.patch("hlfs.filesystem.Client", wraps=hlfs.Client) as client_type:
+        fsspec.filesystem("hlfs", config=str(cluster.client_config), timeout=77, snapshot="daily")
+    assert [call.kwargs.get("timeout") for call in client_type.call_args_list] == [77, 77]
 
 
 def test_fsspec_reports_every_error_of_an_outage(start_cluster):
