@@ -1,5 +1,6 @@
 """Repeated and interrupted syncs and restores of random trees with hard links, against a model of the source."""
 import concurrent.futures
+import contextlib
 import dataclasses
 import os
 import pathlib
@@ -167,12 +168,35 @@ def run_with_interruption(cluster, generator, *arguments):
         list(executor.map(subprocess.check_output, parts))
 
 
+def restore_with_interruption(cluster, generator, snapshot_name, source, target):
+    """Signals a restore after its first change, and repeats it unless the target exists, which must then be whole."""
+    command = [HLFS_BINARY, "--config", cluster.client_config, "snapshot", "restore", snapshot_name, source,
+               f"hlfs:/{target.parent.name}/{target.name}"]
+
+    def list_temporary_paths():
+        return [target.with_name(name) for name in os.listdir(target.parent) if name.startswith(f".{target.name}.")]
+
+    signal_number = generator.choice([signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
+        while process.poll() is None and not list_temporary_paths():
+            time.sleep(0.001)
+        time.sleep(generator.choice([0, 0.002, 0.01]))
+        process.send_signal(signal_number)
+    assert process.returncode in (0, -signal_number)
+    for path in list_temporary_paths():
+        assert process.returncode == -signal.SIGKILL
+        with contextlib.suppress(FileNotFoundError):  # The killed command may have sent its final rename.
+            path.rename(target.with_name(f"abandoned-{target.name}"))
+    if process.returncode != 0 and not target.exists():
+        subprocess.check_output(command)
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_copies_of_a_changing_tree_match_its_model(mounted_cluster, directories, tmp_path, seed):
     cluster, generator, name = mounted_cluster, random.Random(seed), directories[0].name
     model = TreeModel(tmp_path / "source", generator)
     imported, exported, operand = directories[0] / "tree", tmp_path / "export", f"hlfs:/{name}/tree"
-    previous, inode_numbers = {}, {}
+    previous, inode_numbers, restore_generator = {}, {}, random.Random(seed)
     for round_index in range(ROUND_COUNT):
         model.apply_changes(25 if round_index else 80)
         expected = model.describe()
@@ -187,7 +211,8 @@ def test_copies_of_a_changing_tree_match_its_model(mounted_cluster, directories,
         cluster.run("snapshot", "create", f"{name}-{round_index}")
         if round_index > 0:
             earlier_snapshot, restored = f"{name}-{round_index - 1}", f"restored{round_index}"
-            cluster.run("snapshot", "restore", earlier_snapshot, operand, f"hlfs:/{name}/{restored}")
+            restore_with_interruption(cluster, restore_generator, earlier_snapshot, operand, directories[0] / restored)
+            assert describe_files(imported) == expected
             live_inode_numbers = {path.lstat().st_ino for path in imported.rglob("*")}
             check_restored_tree(directories[0] / restored, previous, live_inode_numbers)
             # Its files have links to `imported`, which must not change.
