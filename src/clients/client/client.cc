@@ -337,7 +337,9 @@ Task<Result<std::string>> Client::get_xattr(FileId file_id, std::string name) {
 }
 
 Task<Result<std::vector<std::string>>> Client::list_xattrs(FileId file_id) {
-  return state_->read_xattr(file_id, std::nullopt);
+  HLFS_CO_TRY_ASSIGN(std::vector<std::string> names, co_await state_->read_xattr(file_id, std::nullopt));
+  std::erase(names, kSyncOriginXattr);
+  co_return names;
 }
 
 Task<Status> Client::State::change_xattr(FileId file_id, std::string name, std::optional<std::string> value,

@@ -4,6 +4,7 @@
 #include "client/mount_identity.h"
 #include "client/path_walker.h"
 #include "client/tree_removal.h"
+#include "client/xattr_names.h"
 #include "common/check.h"
 #include "runtime/synchronization.h"
 #include "transfer/file_tree.h"
@@ -224,6 +225,22 @@ class ClusterTree final : public FileTree {
   bool may_have_xattrs(const TreeEntry& entry) const override { return entry.attributes.xattr_count() > 0; }
 
   Status check_write_access(const std::string& /*path*/) override { return {}; }
+
+  Result<std::string> read_origin_record(const TreeEntry& directory) override {
+    if (!may_have_xattrs(directory)) return std::string();
+    const Result<std::string> value = client_.get_thread().run(
+        [&] { return get_client().get_xattr(get_file_id(directory.attributes), kSyncOriginXattr); });
+    return has_error(value, ErrorCode::kNoAttribute) ? std::string() : value;
+  }
+
+  Status write_origin_record(const TreeEntry& directory, const std::string& value) override {
+    const FileId directory_id = get_file_id(directory.attributes);
+    const Status status = client_.get_thread().run([&] {
+      return value.empty() ? get_client().remove_xattr(directory_id, kSyncOriginXattr)
+                           : get_client().set_xattr(directory_id, kSyncOriginXattr, value);
+    });
+    return has_error(status, ErrorCode::kNoAttribute) ? Status() : status;
+  }
 
   Result<std::unique_ptr<TreeFile>> create_open_file(const TargetPath& target, uint32_t mode) override {
     HLFS_TRY_ASSIGN(Attributes attributes, create_entry(target, {}, {.mode = mode}, {}));

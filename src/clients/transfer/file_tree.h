@@ -118,6 +118,12 @@ class FileTree {
   // False if the attributes of `entry` show that it has none.
   virtual bool may_have_xattrs(const TreeEntry& entry) const = 0;
   virtual Status check_write_access(const std::string& path) = 0;
+  // The hidden value in which a sync notes the source of `directory`. It is empty if it does not exist, and writing an
+  // empty one removes it. Only the cluster stores these.
+  virtual Result<std::string> read_origin_record(const TreeEntry& /*directory*/) { return std::string(); }
+  virtual Status write_origin_record(const TreeEntry& /*directory*/, const std::string& /*value*/) {
+    return make_error(ErrorCode::kNotSupported);
+  }
 
   virtual Result<std::unique_ptr<TreeFile>> create_open_file(const TargetPath& target, uint32_t mode) = 0;
   virtual Result<OpenEntry> create_directory(const TargetPath& target, uint32_t mode) = 0;

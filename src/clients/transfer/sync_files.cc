@@ -128,10 +128,22 @@ bool FileSynchronizer::may_differ_in_content(const SyncVisit& parent, const Tree
     return run_.source.get_inode_number(source) != run_.target.get_inode_number(target) ||
            change_time != target.attributes.change_time();
   }
-  // A chmod can resemble a directory's rename, and must not make the sync read a whole archive.
-  if (source.attributes.size() <= kTransferBlockBytes) change_time = std::max(change_time, parent.rename_time);
+  change_time = std::max(change_time, parent.rename_time);
   return Duration(change_time) >=
          Duration(target.attributes.change_time()) - run_.source.get_time_granularity(change_time);
+}
+
+// Like may_differ_in_content, for a target whose change time another program has advanced. Only its creation then tells
+// when it was current.
+bool FileSynchronizer::may_be_replaced_since_copy(const SyncVisit& parent, const TreeEntry& source,
+                                                  const TreeEntry& target) const {
+  const Attributes& file = source.attributes;
+  if (!is_regular_file(file) || file.size() == 0 || is_revert()) return false;
+  // A file whose last change is a write has not got its name since.
+  const Timestamp name_time =
+      std::max(file.change_time() == file.modify_time() ? 0 : file.change_time(), parent.rename_time);
+  const Timestamp copy_time = std::max(target.birth_time, parent.first_copy_time);
+  return name_time != 0 && Duration(name_time) >= Duration(copy_time) - run_.source.get_time_granularity(name_time);
 }
 
 // ---- Groups of names ----
@@ -144,6 +156,7 @@ void FileSynchronizer::add_name(const SyncName& name, const TreeEntry& source, c
     candidate.link_count = target->attributes.link_count();
     candidate.is_source_inode =
         is_revert() && run_.source.get_inode_number(source) == run_.target.get_inode_number(*target);
+    candidate.may_be_replaced = may_be_replaced_since_copy(*name.parent, source, *target);
     if (seems_unchanged(source.attributes, target->attributes)) {
       candidate.state = is_current ? State::kUsable : State::kUnknown;
     }
@@ -211,6 +224,7 @@ Result<bool> FileSynchronizer::examine_candidate(const LinkGroup& group, LinkCan
     HLFS_TRY_ASSIGN(const bool is_kept,
                     select_update(group, candidate, source, target->attributes, std::move(metadata)));
     if (!is_kept) return false;
+    if (candidate.may_be_replaced) candidate.needs_comparison = true;
   }
   if (!source.file) return true;
   const bool is_suspect = std::ranges::any_of(

@@ -25,6 +25,7 @@ class FileSynchronizer {
   Result<bool> is_known_current(const SyncName& name, const TreeEntry& source, const TreeEntry& target);
   bool is_revert() const;
   bool may_differ_in_content(const SyncVisit& parent, const TreeEntry& source, const TreeEntry& target) const;
+  bool may_be_replaced_since_copy(const SyncVisit& parent, const TreeEntry& source, const TreeEntry& target) const;
 
   void add_name(const SyncName& name, const TreeEntry& source, const TreeEntry* target, bool is_current);
   void select_candidate(LinkGroup& group);

@@ -35,6 +35,7 @@ std::optional<LinkGroup> LinkGroupTable::add_name(const TreeEntry& source, LinkC
   } else {
     found->second.names.push_back(std::move(candidate.names.front()));
     found->second.link_count = std::max(found->second.link_count, candidate.link_count);
+    found->second.may_be_replaced |= candidate.may_be_replaced;
     if (found->second.state != candidate.state) found->second.state = LinkCandidate::State::kUnknown;
   }
   const auto has_all_names = [](const auto& entry) { return entry.second.names.size() >= entry.second.link_count; };
@@ -56,6 +57,8 @@ std::vector<LinkGroup> LinkGroupTable::take_groups() {
   for (LinkGroup& group : groups) {
     for (LinkCandidate& candidate : group.candidates) {
       if (candidate.identity) candidates.push_back(&candidate);
+      // Another program's link has advanced the change time.
+      if (candidate.may_be_replaced && candidate.link_count > candidate.names.size()) candidate.require_comparison();
     }
   }
   std::ranges::sort(candidates, {}, &LinkCandidate::identity);

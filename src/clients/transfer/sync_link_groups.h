@@ -15,6 +15,7 @@ struct LinkCandidate {
   bool is_contested = false;     // Names of another source file lead to it too.
   // It has a rival, so an interrupted sync may have found it outdated, and renewed its change time by replacing a name.
   bool needs_comparison = false;
+  bool may_be_replaced = false;  // Only its change time shows that no other source file has taken a name since.
   State state = State::kUnknown;
   std::vector<SyncName> names;
 

@@ -19,8 +19,9 @@ struct SyncVisit {
   const SyncVisit* parent = nullptr;  // It outlives this one.
   bool is_on_other_mount = false;
   uint64_t target_inode_number = 0;
-  Timestamp source_modify_time = 0;
-  Timestamp rename_time = 0;  // The latest apparent rename of the source or of an ancestor.
+  Timestamp source_change_time = 0;
+  Timestamp rename_time = 0;      // Earlier copies may be those of another directory with the source's path.
+  Timestamp first_copy_time = 0;  // No copy in the target is older. Only imports know it.
   std::atomic<bool> is_modified = false;
 };
 
@@ -76,11 +77,12 @@ class SyncRun {
       .on_error = [this](const CopyPaths& paths, const Error& error) { record_status(paths, Failure(error)); }};
   FileCopier files{source, target, copy_options, progress};
 
-  // These four are set before the first job. See FileTree::get_cluster_identity.
+  // These five are set before the first job. See FileTree::get_cluster_identity.
   std::optional<TreeEntry> source_root;
   std::optional<TreeEntry> target_root;
   std::string source_cluster;
   std::string target_cluster;
+  Timestamp ancestor_rename_time = 0;  // The latest one of the directories above a source in the cluster.
 
   std::atomic<bool> has_source_changed = false;
   std::atomic<bool> is_aborted = false;

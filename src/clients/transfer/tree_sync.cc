@@ -8,6 +8,7 @@
 #include <set>
 
 #include "transfer/sync_comparison.h"
+#include "transfer/sync_directory_origin.h"
 #include "transfer/sync_files.h"
 #include "transfer/sync_parts.h"
 
@@ -19,13 +20,6 @@ std::optional<std::string> get_temporary_stem(const std::string& name) {
   if (!name.starts_with('.') || name.size() < kTemporarySuffixLength + 3) return std::nullopt;
   std::string stem = name.substr(0, name.size() - kTemporarySuffixLength + kSyncTemporaryMarker.size());
   return stem.ends_with("." + std::string(kSyncTemporaryMarker)) ? std::optional(std::move(stem)) : std::nullopt;
-}
-
-// A rename gives a directory a change time that is later than its own modification time, but not than its parent's.
-bool seems_renamed(const Attributes& directory, Timestamp parent_modify_time) {
-  constexpr Duration kClockTick = 10ms;
-  return directory.change_time() > directory.modify_time() &&
-         Duration(directory.change_time()) - kClockTick <= Duration(parent_modify_time);
 }
 
 Failure make_shared_mount_error() {
@@ -143,6 +137,7 @@ class TreeSynchronizer {
       const Result<TreeEntry> ancestor = source_.get_entry(path, FinalSymlink::kFollow);
       if (!ancestor) return is_permanent(ancestor.error().code) ? Status() : Failure(ancestor.error());
       if (std::exchange(child_identity, ancestor->get_identity()) == ancestor->get_identity()) return {};
+      run_.ancestor_rename_time = std::max(run_.ancestor_rename_time, ancestor->attributes.rename_time());
       HLFS_TRY(run_.check_distinct({path, run_.root_paths.target}, *ancestor, target));
     }
   }
@@ -209,14 +204,8 @@ class TreeSynchronizer {
                                        const Result<OpenEntry>& target, bool is_new) {
     HLFS_TRY_ASSIGN(FileMetadata metadata, read_expected_metadata(run_, paths.source, source));
     auto visit = std::make_unique<SyncVisit>(make_directory_handle(paths.source, source), TreeDirectory{paths.target});
-    visit->source_modify_time = source.attributes.modify_time();
-    if (parent) {
-      visit->parent = parent.get();
-      visit->rename_time = parent->rename_time;
-      if (seems_renamed(source.attributes, parent->source_modify_time)) {
-        visit->rename_time = std::max(visit->rename_time, source.attributes.change_time());
-      }
-    }
+    visit->parent = parent.get();
+    HLFS_TRY(resolve_directory_origin(run_, *visit, source, target, is_new));
     SyncAction action = is_new ? SyncAction::kCopy : SyncAction::kKeep;
     if (target) {
       HLFS_TRY_ASSIGN(const bool needs_update, prepare_target(*visit, *target, metadata));

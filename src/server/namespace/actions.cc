@@ -32,6 +32,7 @@ void apply_change_names(NamespaceShard& shard, const proto::Action::ChangeNames&
   apply_delegation_change(change.delegation_change(), inode);
   if (change.has_target()) add_name(rows, inode, change.target());
   if (change.has_target() && change.removes_source()) {
+    if (inode.is_directory()) inode.get_attributes().set_rename_time(inode.get_attributes().change_time());
     count_renamed_bytes(rows, change.source(), change.target(), inode.get_attributes().allocated_bytes());
   }
   change.removes_source() ? remove_name(shard, rows, inode, change.source()) : inode.save(rows);

@@ -3,6 +3,7 @@ import json
 import os
 import shutil
 import time
+from contextlib import nullcontext
 
 import pytest
 
@@ -163,21 +164,77 @@ def test_sync_notices_exchanged_files_of_equal_size_and_time(sync, suffix):  # n
     sync.check_trees()
 
 
-def test_sync_notices_exchanged_directories_that_have_changed_since(sync):  # noqa: F811
+def create_similar_directories(root, size=5):
+    """Their files `nested/checksum` differ only in content, and are clearly older than any later copy."""
     for name in ("first", "other"):
-        (sync.source / name).mkdir()
-        (sync.source / name / "checksum").write_text(name)
-        os.utime(sync.source / name / "checksum", ns=(0, 10**18 + 1))
-    change_time = (sync.source / "other/checksum").stat().st_ctime_ns
-    wait_until(lambda: time.time_ns() > change_time + 10**8)
+        path = root / name / "nested/checksum"
+        path.parent.mkdir(parents=True)
+        path.write_text(name.ljust(size))
+        os.utime(path, ns=(0, 10**18 + 1))
+    wait_until(lambda: time.time_ns() > path.stat().st_ctime_ns + 10**8)
+
+
+@pytest.mark.parametrize("size", [5, 5 * MIB])
+@pytest.mark.parametrize("parts", [["1/1"], ["1/2", "2/2"]])
+def test_sync_notices_exchanged_directories_that_have_changed_since(sync, size, parts):  # noqa: F811
+    create_similar_directories(sync.source, size)
+    sync.run()
+    for round_index in range(2):
+        exchange_names(sync.source / "first", sync.source / "other")
+        (sync.source / f"first/log{round_index}").touch()
+        assert sync.run("--dry-run").stdout.count("/nested/checksum") == 2
+        for part in parts:
+            sync.run("--delete", "--part", part)
+        sync.check_trees()
+
+
+@pytest.mark.parametrize("suffix", ["", "/nested"])
+def test_sync_notices_an_exchange_at_or_above_its_source(sync, suffix):  # noqa: F811
+    create_similar_directories(sync.source)
+    sync.operands[0] += f"/first{suffix}"
     sync.run()
     exchange_names(sync.source / "first", sync.source / "other")
-    (sync.source / "first/log").touch()
     sync.run()
-    content = (sync.target / "first/checksum").read_text()
-    sync.run("--verify")
+    assert next(sync.target.rglob("checksum")).read_text() == "other"
+
+
+def test_import_notices_exchanged_directories_that_another_program_has_copied(mounted_cluster, directories, tmp_path):
+    importer = Sync(mounted_cluster, tmp_path, directories[0], is_import=True)
+    create_similar_directories(importer.source)
+    shutil.copytree(importer.source, importer.target)
+    exchange_names(importer.source / "first", importer.source / "other")
+    (importer.source / "first/log").touch()
+    importer.run()
+    importer.check_trees()
+
+
+def test_sync_compares_no_file_below_directories_with_new_entries(sync):  # noqa: F811
+    """A comparison would renew the copy's change time."""
+    create_similar_directories(sync.source)
+    sync.run()
+    change_time = (sync.target / "first/nested/checksum").stat().st_ctime_ns
+    for name in ("../log", "first/nested/log", "first/log", "log"):
+        (sync.source / name).touch()
+    (sync.source / "first").chmod(0o700)
+    sync.run()
+    assert (sync.target / "first/nested/checksum").stat().st_ctime_ns == change_time
+
+
+@pytest.mark.parametrize("change", ["link", "mode", "removed_link"])
+def test_sync_notices_a_replacement_after_a_change_of_the_copy(sync, change):  # noqa: F811
+    create_similar_directories(sync.source)
+    sync.run()
+    source, copy = sync.source / "first/nested/checksum", sync.target / "first/nested/checksum"
+    os.rename(sync.source / "other/nested/checksum", source)
+    wait_until(lambda: time.time_ns() > source.stat().st_ctime_ns + 10**8)
+    copy.chmod(0o400) if change == "mode" else os.link(copy, sync.target.with_name("outside"))
+    if change == "removed_link":
+        sync.target.with_name("outside").unlink()
+    sync.run()
+    content = copy.read_text()
+    sync.run("--verify", "--delete")
     sync.check_trees()
-    with expect_failure("sync-misses-exchanged-directories"):
+    with expect_failure("sync-misses-replacement-behind-change-time") if change == "removed_link" else nullcontext():
         assert content == "other"
 
 
