@@ -22,7 +22,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 At first a part recorded nothing while no part had seen different names, so that a redundant part would leave no file. A tester model showed that a rename after such a part went unnoticed.
 A redundant part cannot be told from the first one of a new sync, so every part now records.
 
-That tester also found three costs of the first version: it compared a busy reference again for each new link, read the holes of a sparse file after a `chmod`, and resolved symlinks on one thread. One deletion beside 3,000 symlinks onto a mount now takes about 2 to 3 s, against 0.4 s before the design.
+That tester also found three costs of the first version: it compared a busy reference again for each new link, read the holes of a sparse file after a `chmod`, and resolved symlinks on one thread. One deletion beside 3,000 symlinks onto a mount then took about 2 to 3 s, against 0.4 s before the design; see [below](#symlinks-onto-a-mount).
 
 A wrong guess: renewing the copy's `ctime` directly after a comparison. Another source file with names on that copy would then have taken it for current. The renewal now follows the decision, and rival candidates are always compared.
 
@@ -51,3 +51,37 @@ The disk was the machine's virtual one, with ext4, which other programs used mea
 
 So small files export at 1,000 to 1,400 per second to that disk, instead of 1,400 to 2,800. A new name of a linked file is looked up twice, and an unchanged one is no longer opened.
 An import of 20,000 directories, each with a link to a reference outside the source, used 73 MiB instead of 57, in one run each.
+
+## Renamed directories
+
+The first version guessed a rename from a directory's times, and [missed it](bugs/sync-misses-exchanged-directories.md) after any new entry. Only the chosen options were built.
+
+| Option | Verdict |
+|---|---|
+| Suspect a directory if it and its parent have both changed | Never misses, but reads a whole project after two new files. Used only once, for a target directory without a record |
+| The change time of the directory's own row in the cluster | A wrong guess: that row also takes the times of the entries |
+| A cache file in the user's home directory | Outdated after a sync from another machine |
+| The source's identity in the target directory's `atime` | A listing overwrites it on a local disk |
+| An extended attribute on each target directory | Chosen for imports, where the cluster can hide it. A local target would show it |
+| `Attributes.rename_time` | Chosen for exports. It costs one field in the row of a renamed directory |
+
+The record is written when a visit begins, with the time at which the source was found replaced. So it needs no coordination with an interrupted run or with other parts.
+
+## Symlinks onto a mount
+
+Each symlink was resolved three times from the root, and each directory on the way got a `stat`, which can ask every shard. `LocalPathResolver` looks up each name once, and asks only for its type and inode number.
+
+The table has milliseconds of 3 alternating runs, before and after both changes. Three servers on tmpfs, a mount and the command shared two CPUs of a 32-core machine with a load of 100 to 200, so only the last two rows differ by more than the noise.
+
+| Command | Before | After |
+|---|---|---|
+| 10,000 files in 100 directories: import | 4779, 5313, 17048 | 4155, 3737, 3141 |
+| The same, unchanged | 672, 1128, 2106 | 992, 645, 780 |
+| Their export | 3573, 6566, 6640 | 5496, 2941, 3936 |
+| The same, unchanged | 775, 792, 1134 | 1041, 638, 661 |
+| 3,000 directories with one file: import | 4336, 3825, 13853 | 4581, 3631, 4020 |
+| The same, unchanged | 1764, 1371, 5499 | 1506, 1872, 1419 |
+| Their export | 3620, 2516, 11139 | 4159, 2831, 2984 |
+| The same, unchanged | 2428, 1698, 7295 | 5704, 1875, 2495 |
+| One deletion beside 3,000 symlinks into 30 directories of a mount | 10861, 6677, 12258 | 2334, 1101, 1463 |
+| The same, into 3,000 directories | 14636, 7274, 5911 | 1519, 1557, 1270 |
