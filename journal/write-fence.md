@@ -92,9 +92,19 @@ Median and p99 in ms, in three alternating runs: three servers, two mounts and o
 
 The first two rows and the fourth are within the noise.
 
+With the log of segments, the probe and the fence of library clients, on four processors and tmpfs at a load average of 170, in the same notation:
+
+| Calls | Before | After |
+|---|---|---|
+| Create, write 4 KiB, close, rename, link (1,500 times) | 5.6/12.2, 5.4/12.1, 5.1/11.4 | 5.7/12.7, 5.0/10.1, 5.0/11.8 |
+| Two mounts take turns to overwrite 100 random bytes and `fsync` (2,000) | 0.99/24, 0.88/21, 0.91/27 | 1.08/23, 1.03/23, 1.04/23 |
+| One mount does that in a file of another mount (2,000) | 0.72/25, 0.61/23, 0.67/20 | 0.67/21, 0.66/21, 0.69/21 |
+
+Only the second row is outside the noise: each of its writes waits for a probe.
+
 ## Limits
 
 - The merged ranges, which are over 65,536 changes old or stem from a mapped write with over 16 runs, do not fence a write that arrives before its delegation has expired.
   After an expiry, they can refuse an overwrite of bytes between them.
 - An append whose reply is missing for over 20 minutes is reported as lost if the home has dropped its record meanwhile. It may have been stored.
-- Library clients have no delegations, so their writes are neither fenced nor retained.
+- The writes of a library client are [fenced](bugs/late-library-write-overwrites-synced-file.md), but not retained.

@@ -184,6 +184,7 @@ Task<Result<Attributes>> Client::create(EntryName name, NewFile file, Buffer con
   HLFS_CO_TRY_ASSIGN(proto::ShardReply reply, co_await state_->session.call_holder(request.name(), call, lease_use));
   state_->leases.accept_lease(name, reply.attributes(), reply.create().lease_ms(), request_time);
   state_->names.cache_entry(name, get_file_id(reply.attributes()));
+  if (is_regular_file(reply.attributes())) state_->files.record_own_change(reply.attributes());
   co_return std::move(*reply.mutable_attributes());
 }
 

@@ -22,9 +22,21 @@ WriteFence FileState::make_fence(Timestamp now, bool is_mapped) const {
   const WriteFence fence{is_mapped ? std::max(contact_time, delegation_.known_change_time + 1) : now,
                          contact_time + get_delegation_lifetime().count()};
   // A writer that continues after a pause learns of a refusal only from the late writes that precede this one.
-  const WriteFence first = writes_.find_first_fence().value_or(fence);
+  const WriteFence first = has_writes() ? writes_.find_first_properties()->fence : fence;
   const bool are_both_late = std::max(first.lapse_time, fence.lapse_time) <= now;
   return are_both_late && first.buffer_time < fence.buffer_time ? first : fence;
+}
+
+// No recall orders a truncation after the writes of a library client, so one that is only slow may follow it. Returns
+// false if the client has been silent since `write`.
+bool FileState::renew_fence(const PendingWrite& write) {
+  const Timestamp now = session_.get_router().get_clock().generate_timestamp();
+  const Timestamp lapse_time = delegation_.contact_time + get_delegation_lifetime().count();
+  if (write.properties.is_retained || now >= lapse_time ||
+      delegation_.lapse_end_time >= write.properties.fence.buffer_time)
+    return false;
+  writes_.replace_fence(write.sequence, {now, lapse_time, /*lacks_delegation=*/true});
+  return true;
 }
 
 void FileState::record_known_change() {
@@ -37,10 +49,9 @@ void FileState::record_known_change() {
 void FileState::record_contact(const proto::ShardReply& reply) {
   const Timestamp previous_time = delegation_.contact_time;
   delegation_.contact_time = std::max(previous_time, reply.time());
-  if (Duration(reply.time() - previous_time) < get_delegation_lifetime() || delegation_.lapsed_contact_time ||
-      get_required_mode() != proto::DELEGATION_MODE_MAPPING) {
-    return;
-  }
+  if (Duration(reply.time() - previous_time) < get_delegation_lifetime()) return;
+  delegation_.lapse_end_time = reply.time();
+  if (delegation_.lapsed_contact_time || get_required_mode() != proto::DELEGATION_MODE_MAPPING) return;
   delegation_.lapsed_contact_time = previous_time;
   table_.recall_tasks_.spawn(end_lapse(shared_from_this()));
 }

@@ -143,8 +143,10 @@ Task<ShardResult> FileState::send_change(ShardCall& call) {
     shared_change_version_ = std::max(shared_change_version_, reply->attributes().data_version());
   if (reply) data_versions.assign(reply->produced_data_versions().begin(), reply->produced_data_versions().end());
   end_change.reset();
-  if (reply) table_.lost_writes_.observe_change(call.request);
-  if (reply) observe_attributes(reply->attributes());
+  if (!reply) co_return reply;
+  table_.lost_writes_.observe_change(call.request);
+  observe_attributes(reply->attributes());
+  if (!data_versions.empty()) table_.record_own_change(attributes_);
   co_return reply;
 }
 

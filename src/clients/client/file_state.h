@@ -39,9 +39,11 @@ class FileState : public std::enable_shared_from_this<FileState> {
   void remove_handle(uint64_t handle_id);
 
   Task<Result<BufferList>> read(uint64_t offset, size_t length, uint64_t readahead_bytes);
-  // An absent `offset` appends. For `byte_mask` and the fence, see WriteProperties.
+  // An absent `offset` appends. For `byte_mask`, see WriteProperties. A write that `requires_delegation` is retained.
   Task<Status> buffer_write(std::optional<uint64_t> offset, Buffer data, std::string byte_mask,
-                            proto::PrivilegeRemoval privilege_removal, bool has_fence);
+                            proto::PrivilegeRemoval privilege_removal, bool requires_delegation);
+  // Whether this client has created or changed the file, after which the home records the changes of all others.
+  bool has_own_change() { return table_.written_versions_.find(file_id_) != nullptr; }
   // Makes the waiting calls of buffer_write() check the buffer space again.
   void notify_writers() { write_advanced_.notify_all(); }
   // Sends a Write, a PunchHole or a change of the size. A later unlock waits for it.
@@ -107,8 +109,9 @@ class FileState : public std::enable_shared_from_this<FileState> {
     proto::DelegationMode held_mode = proto::DELEGATION_MODE_NONE;
     uint64_t sequence = 0;  // Of the latest acquisition, or 0 after a release.
     std::vector<uint64_t> earlier_sequences;
-    Instant confirmation_time;   // When the latest acquisition or renewal whose reply has listed it was sent.
-    Timestamp contact_time = 0;  // The home's time at the latest such request, listed or not, or at a lock request.
+    Instant confirmation_time;     // When the latest acquisition or renewal whose reply has listed it was sent.
+    Timestamp contact_time = 0;    // The home's time at the latest such request, listed or not, or at a lock request.
+    Timestamp lapse_end_time = 0;  // The latest contact that has followed a lapse.
     // The contact before a lapse, until the mappings have no stores that may predate its end.
     std::optional<Timestamp> lapsed_contact_time;
     Notifier lapse_ended;
@@ -145,6 +148,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
   // Returns the time of this call, corrected for a pause that has stopped the clock before it.
   Task<Timestamp> read_call_time(bool is_append);
   WriteFence make_fence(Timestamp now, bool is_mapped) const;
+  bool renew_fence(const PendingWrite& write);
   void record_known_change();
   void record_contact(const proto::ShardReply& reply);
   Task<> wait_for_end_of_lapse();

@@ -41,6 +41,8 @@ class FileTable {
   Task<Status> flush_all();
   // Passes the attributes from a reply on to the open file, so that its reads are at least as new.
   void observe_attributes(const Attributes& attributes);
+  // After this client has created a regular file, or changed its content.
+  void record_own_change(const Attributes& file) { written_versions_.insert(get_file_id(file), file.data_version()); }
   // Whether this client has accepted a write that `attributes` may not include.
   bool has_newer_write(const Attributes& attributes);
 
@@ -73,7 +75,7 @@ class FileTable {
   std::set<FileId> written_file_ids_;                      // Of the files with buffered writes.
   LostWrites lost_writes_;
   WriteTimeProver write_times_{session_};
-  bool retains_writes_ = true;  // See WriteProperties::fence.
+  bool retains_writes_ = true;  // See WriteProperties::is_retained.
   size_t buffered_bytes_ = 0;
   bool has_unsealed_writes_ = false;
   bool is_write_limit_suspended_ = false;

@@ -24,32 +24,32 @@ Task<> collect_held_writes(FileObserver& observer, Future<bool> has_ended) {
 }  // namespace
 
 Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data, std::string byte_mask,
-                                     proto::PrivilegeRemoval privilege_removal, bool has_fence) {
+                                     proto::PrivilegeRemoval privilege_removal, bool requires_delegation) {
   if (offset && *offset > kMaximumFileBytes - data.size()) {
     co_return make_error(ErrorCode::kFileTooLarge, "offset={} and length={} exceed the maximum file size", *offset,
                          data.size());
   }
   uint64_t error_count = error_count_;
-  const bool proves_time = has_fence && byte_mask.empty();
+  const bool is_mapped = !byte_mask.empty();
+  const bool proves_time = requires_delegation && !is_mapped;
   HybridClock& clock = session_.get_router().get_clock();
-  std::optional<WriteFence> fence;
   Timestamp call_time = clock.generate_timestamp();
-  if (proves_time) call_time = co_await read_call_time(/*is_append=*/!offset);
-  if (has_fence) fence = make_fence(call_time, /*is_mapped=*/!byte_mask.empty());
-  if (proves_time && delegation_.is_released) {
-    fence->lacks_delegation = true;
-    HLFS_CO_TRY(co_await acquire_delegation());
-  }
+  const bool is_overwrite = offset && *offset < attributes_.size();
+  if (proves_time || (is_overwrite && !is_mapped)) call_time = co_await read_call_time(/*is_append=*/!offset);
+  WriteFence fence = make_fence(call_time, is_mapped);
+  const bool acquires_delegation = proves_time && delegation_.is_released;
+  fence.lacks_delegation |= acquires_delegation || !requires_delegation;
+  if (acquires_delegation) HLFS_CO_TRY(co_await acquire_delegation());
   // The home ignores masked bytes beyond the size, so they must not overtake the write that extends the file.
-  if (!byte_mask.empty() && offset.value_or(0) + data.size() > attributes_.size())
-    HLFS_CO_TRY(co_await wait_for_writes());
+  if (is_mapped && offset.value_or(0) + data.size() > attributes_.size()) HLFS_CO_TRY(co_await wait_for_writes());
   while (!data.empty()) {
     HLFS_CO_TRY(co_await wait_for_buffer_space());
     HLFS_CO_TRY(take_error_since(error_count));
     if (locks_.is_lost()) co_return make_lock_lost_error();
     table_.buffered_bytes_ -= writes_.get_byte_count();
-    const WriteProperties properties{locks_.holds_lock(), clock.generate_timestamp(), std::exchange(byte_mask, {}),
-                                     privilege_removal, fence};
+    const WriteProperties properties{
+        locks_.holds_lock(), clock.generate_timestamp(),          std::exchange(byte_mask, {}),
+        privilege_removal,   /*is_retained=*/requires_delegation, fence};
     if (!has_writes()) table_.written_file_ids_.insert(file_id_);
     const size_t length = writes_.add_write(offset, data, properties);
     table_.buffered_bytes_ += writes_.get_byte_count();
@@ -136,11 +136,9 @@ Task<ShardResult> FileState::call_write(const PendingWrite& write, bool has_pred
   const std::optional<LaterChanges> later = std::exchange(later_changes_, {});
   if (later) *request.mutable_later_changes() = later->changes;
   request.set_has_predecessor(has_predecessor);
-  if (const std::optional<WriteFence>& fence = write.properties.fence) {
-    request.mutable_fence()->set_buffer_time(fence->buffer_time);
-    request.mutable_fence()->set_lapse_time(fence->lapse_time);
-    request.mutable_fence()->set_lacks_delegation(fence->lacks_delegation);
-  }
+  request.mutable_fence()->set_buffer_time(write.properties.fence.buffer_time);
+  request.mutable_fence()->set_lapse_time(write.properties.fence.lapse_time);
+  request.mutable_fence()->set_lacks_delegation(write.properties.fence.lacks_delegation);
   call.extend_deadline = [&] {
     if (!retain_after_timeout(write)) return;
     if (later) later->result.set_value(make_overdue_error(file_id_));
@@ -180,7 +178,7 @@ Task<ShardResult> FileState::write_in_order(const PendingWrite& write) {
 
 // Returns whether `write` is repeated, and then marks it as overdue.
 bool FileState::retain_after_timeout(const PendingWrite& write) {
-  if (!write.properties.fence || !table_.retains_writes_) return false;
+  if (!write.properties.is_retained || !table_.retains_writes_) return false;
   count_event<"client.overdue_write_retained">();
   overdue_sequences_.insert(write.sequence);
   write_advanced_.notify_all();
@@ -188,8 +186,11 @@ bool FileState::retain_after_timeout(const PendingWrite& write) {
 }
 
 Task<ShardResult> FileState::repeat_write(const PendingWrite& write) {
+  const Instant deadline = session_.compute_deadline();
   while (true) {
     ShardResult reply = co_await write_in_order(write);
+    if (has_error(reply, ErrorCode::kWriteFenced) && session_.get_runtime().get_time() < deadline && renew_fence(write))
+      continue;
     // The outcome is unknown once the home's client records have expired. An append could then be stored twice.
     const bool may_repeat =
         has_error(reply, ErrorCode::kUnreachable) || (has_error(reply, ErrorCode::kOutcomeUnknown) && write.offset);
@@ -207,7 +208,7 @@ void FileState::record_write_error(const PendingWrite& write, const Error& error
   // The call that reports the error also covers the writes that have succeeded.
   last_error_ = mark_partial_effect(error);
   ++error_count_;
-  if (write.properties.fence) record_lost_write(error);
+  if (write.properties.is_retained) record_lost_write(error);
   // The observer may have cached the bytes.
   if (table_.observer_ != nullptr) table_.observer_->handle_foreign_change(file_id_);
   if (error.code == ErrorCode::kWriteFenced || write.sequence <= failed_sequence_) return;
@@ -220,11 +221,7 @@ Task<> FileState::send_write(std::shared_ptr<FileState> /*self*/, const PendingW
   ++sent_write_count_;
   const ShardResult reply = co_await repeat_write(write);
   --sent_write_count_;
-  if (reply) {
-    table_.written_versions_.insert(file_id_, attributes_.data_version());
-  } else {
-    record_write_error(write, reply.error());
-  }
+  if (!reply) record_write_error(write, reply.error());
   table_.buffered_bytes_ -= write.get_size();
   overdue_sequences_.erase(write.sequence);
   writes_.remove_write(write.sequence);
@@ -264,7 +261,7 @@ Task<Status> FileState::wait_for_protected_changes(std::optional<uint32_t> proce
   std::vector<Task<Status>> waits;
   for (const FileId file_id : table_.written_file_ids_) {
     std::shared_ptr<FileState> file = table_.find_file(file_id);
-    if (!file->writes_.find_first_fence()) continue;  // A library client's.
+    if (!file->writes_.find_first_properties()->is_retained) continue;  // A library client's.
     if (process_id && table_.observer_ != nullptr && !table_.observer_->may_have_writes(file_id, *process_id)) continue;
     waits.push_back(files.emplace_back(std::move(file))->wait_for_writes());
   }

@@ -104,7 +104,9 @@ Task<Status> OpenFile::buffer_write(std::optional<uint64_t> offset, Buffer data,
   const bool must_be_recallable = requires_delegation_ && byte_mask.empty();
   const Status status =
       co_await file_->buffer_write(offset, std::move(data), std::move(byte_mask), removal, requires_delegation_);
-  const bool needs_commit = status && must_be_recallable && !file_->holds_delegation();
+  // Without a delegation, only a committed change makes the home record the changes that would fence this write.
+  const bool needs_commit = status && (requires_delegation_ ? must_be_recallable && !file_->holds_delegation()
+                                                            : offset && !file_->has_own_change());
   if (needs_commit) HLFS_CO_TRY(co_await file_->wait_for_writes());
   if (!status || needs_commit) HLFS_CO_TRY(take_write_error());
   co_return status;

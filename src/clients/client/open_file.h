@@ -59,8 +59,7 @@ class OpenFile {
   // ---- Write delegations, with which other clients' opens see the buffered writes. A mount uses them. ----
 
   // From now on, a write through this handle returns only if it is committed or the home can recall it. Each change
-  // of the content also requests the delegation if that is missing. A buffered write is repeated after each timeout,
-  // and fails with kWriteFenced instead of replacing a later change of another client (journal/write-fence.md).
+  // of the content also requests the delegation if that is missing. A buffered write is repeated after each timeout.
   void require_delegation(proto::DelegationMode mode);
   // Takes the delegation of NewFile::delegation_mode. No suspension may lie between Client::create and this call.
   void adopt_delegation(const Attributes& created);
@@ -86,6 +85,8 @@ class OpenFile {
   // The same without a copy, which for a large range would stall the event loop.
   Task<Result<BufferList>> read_buffers(uint64_t offset, size_t length);
   // Buffers `data`, and waits only while the client's write buffer is full. May report the error of an earlier write.
+  // A write that is over 10 s late replaces no later change of another client, and may then fail with kWriteFenced
+  // (journal/write-fence.md). For that, a client's first write of an existing file needs a delegation, or a commit.
   Task<Status> write(uint64_t offset, Buffer data);
   // Writes only the bytes that `byte_mask` selects (common/byte_mask.h). `data` lies within one transfer block.
   Task<Status> write_masked(uint64_t offset, Buffer data, std::string byte_mask);

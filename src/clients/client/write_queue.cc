@@ -62,6 +62,7 @@ size_t WriteQueue::add_write(std::optional<uint64_t> offset, const Buffer& data,
   PendingWrite* write = find_merge_target(offset, piece.size(), has_mask);
   if (write == nullptr) {
     write = &writes_.emplace_back(PendingWrite{.sequence = ++last_sequence_, .offset = offset, .data = piece});
+    write->properties.fence = properties.fence;
   } else {
     byte_count_ -= write->get_size();
     merge_data(*write, offset ? *offset - *write->offset : write->get_size(), piece.get_view());
@@ -70,8 +71,8 @@ size_t WriteQueue::add_write(std::optional<uint64_t> offset, const Buffer& data,
   write->properties.requires_lock |= properties.requires_lock;
   write->properties.privilege_removal = std::max(write->properties.privilege_removal, properties.privilege_removal);
   write->properties.time = properties.time;
-  std::optional<WriteFence>& fence = write->properties.fence;
-  if (!fence || (properties.fence && properties.fence->buffer_time < fence->buffer_time)) fence = properties.fence;
+  write->properties.is_retained |= properties.is_retained;
+  if (properties.fence.buffer_time < write->properties.fence.buffer_time) write->properties.fence = properties.fence;
   write->properties.byte_mask += properties.byte_mask;
   if ((write->offset.value_or(0) + write->get_size()) % kTransferBlockBytes == 0) seal_write(*write);
   return piece.size();
@@ -92,6 +93,10 @@ std::vector<const PendingWrite*> WriteQueue::take_sendable_writes(uint64_t file_
     sendable_writes.push_back(&*write);
   }
   return sendable_writes;
+}
+
+void WriteQueue::replace_fence(uint64_t sequence, const WriteFence& fence) {
+  std::ranges::find(writes_, sequence, &PendingWrite::sequence)->properties.fence = fence;
 }
 
 void WriteQueue::remove_write(uint64_t sequence) {

@@ -25,8 +25,8 @@ struct WriteProperties {
   // Unless it is empty, only the bytes that it selects are written (common/byte_mask.h). They lie within one block.
   std::string byte_mask;
   proto::PrivilegeRemoval privilege_removal = proto::PRIVILEGE_REMOVAL_NONE;
-  // A write with a fence is retained: it is repeated after each timeout. Merged writes keep their first fence.
-  std::optional<WriteFence> fence;
+  bool is_retained = false;  // It is repeated after each timeout, and its loss is logged.
+  WriteFence fence;          // Merged writes keep the earliest one.
 };
 
 // Contiguous bytes within one block, or for the end of the file, that become one Write request.
@@ -53,15 +53,16 @@ class WriteQueue {
   void seal_writes();
   // Marks as sent, and returns, the sealed writes that overlap no earlier one. They are valid until remove_write.
   std::vector<const PendingWrite*> take_sendable_writes(uint64_t file_size);
+  void replace_fence(uint64_t sequence, const WriteFence& fence);
   void remove_write(uint64_t sequence);
 
   uint64_t get_last_sequence() const { return last_sequence_; }
   bool has_write_up_to(uint64_t sequence) const { return !writes_.empty() && writes_.front().sequence <= sequence; }
   // Returns an earlier write that is not open and ends where `write` begins, or null.
   const PendingWrite* find_predecessor(const PendingWrite& write) const;
-  // Returns the fence of the oldest write, if that has one.
-  std::optional<WriteFence> find_first_fence() const {
-    return writes_.empty() ? std::nullopt : writes_.front().properties.fence;
+  // Returns the properties of the oldest write, or null.
+  const WriteProperties* find_first_properties() const {
+    return writes_.empty() ? nullptr : &writes_.front().properties;
   }
   size_t get_write_count() const { return writes_.size(); }
   size_t get_byte_count() const { return byte_count_; }

@@ -92,6 +92,10 @@ Task<Status> handle_create(NamespaceShard& shard, Request& request) {
     inode.get_attributes().set_access_time(message.attributes().access_time());
     inode.get_attributes().set_modify_time(message.attributes().modify_time());
   }
+  if (inode.get_attributes().type() == proto::FILE_TYPE_REGULAR) {
+    inode.row.set_writer_id(request.message.client_id());
+    inode.row.set_writer_base_version(inode.get_attributes().data_version());
+  }
   apply_delegation_change(get_delegation_change(request), inode);
   add_name(request.rows, inode, message.name());
   if (inode.is_directory()) initialize_layout(shard, request.rows, address, message.expects_entries(), inode);

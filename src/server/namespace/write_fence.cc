@@ -35,7 +35,9 @@ Result<std::string> apply_write_fence(Batch& rows, const Inode& inode, const pro
   const Timestamp buffer_time = write.fence().buffer_time();
   const bool follows_expiry = has_expired_since(inode.row, request.client_id(), buffer_time);
   std::string mask;
-  if (!write.has_fence() || (now < write.fence().lapse_time() && !follows_expiry)) return mask;
+  // The expiry of another holder says nothing about a sender without a delegation.
+  const bool is_late = now >= write.fence().lapse_time() || (follows_expiry && !write.fence().lacks_delegation());
+  if (!write.has_fence() || !is_late) return mask;
   const bool may_be_overtaken = follows_expiry || write.fence().lacks_delegation();
   boost::dynamic_bitset<uint8_t> selected = decode_mask(write.byte_mask(), length);
   bool has_superseded_bytes = false;
@@ -52,7 +54,7 @@ Result<std::string> apply_write_fence(Batch& rows, const Inode& inode, const pro
     count_event<"delegation.write_fenced">();
     if (follows_expiry || range.removal_time() != 0 || range.first_time() <= write.write_time()) {
       return make_error(ErrorCode::kWriteFenced,
-                        "another client changed the bytes [{}, {}) while this mount could not store its earlier write",
+                        "another client changed the bytes [{}, {}) while this client could not store its earlier write",
                         begin, end);
     }
     selected.reset(begin - offset, end - begin);

@@ -237,6 +237,11 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
     }
     uint64_t offset = message.is_append() ? inode.get_attributes().size() : message.offset();
     HLFS_CO_TRY(validate_write(offset, data.size()));
+    const bool awaits_predecessor = message.has_predecessor() && offset > inode.get_attributes().size();
+    // A predecessor that has not started may need this request's transfer budget, or never arrive.
+    if (awaits_predecessor && shard.running_writes.find_write(inode.get_id(), offset) == nullptr) {
+      co_return make_error(ErrorCode::kPastEndOfFile);
+    }
     restart_expired_delegation(shard, request.message.client_id(), inode);
     HLFS_CO_TRY_ASSIGN(std::string remaining_mask,
                        apply_write_fence(request.rows, inode, request.message, offset, data.size(),
@@ -252,11 +257,6 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
     if (data.empty() && !message.has_later_changes()) {
       *request.reply.mutable_attributes() = inode.get_attributes();
       co_return Status{};
-    }
-    const bool awaits_predecessor = message.has_predecessor() && offset > inode.get_attributes().size();
-    // A predecessor that has not started may need this request's transfer budget, or never arrive.
-    if (awaits_predecessor && shard.running_writes.find_write(inode.get_id(), offset) == nullptr) {
-      co_return make_error(ErrorCode::kPastEndOfFile);
     }
     if (const auto block_index = find_fragmented_block(compactor, request.rows, inode, offset, data.size())) {
       HLFS_CO_TRY(co_await compactor.compact_block(inode.get_id(), *block_index));

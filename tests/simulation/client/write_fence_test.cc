@@ -319,6 +319,51 @@ TEST_F(WriteFenceTest, LateStoreReplacesAChangeThatItsMappingHasSeen) {
   EXPECT_EQ(read_file(), "22......");
 }
 
+TEST_F(WriteFenceTest, RetryKeepsItsOutputAfterThePauseOfALibraryClient) {
+  for (const PauseMode mode : {PauseMode::kRunningClocks, PauseMode::kStoppedClocks}) {
+    // The first round creates the file, and the second one truncates it.
+    ASSERT_OK_AND_ASSIGN(file_, run_task(first_.open_file("/file", {.may_create = true, .truncates = true})));
+    buffer_write(0, "first attempt");
+    ASSERT_TRUE(file_->has_writes());
+    first_machine_.get_process().pause(mode);
+    simulator_.run_for(20s);
+    ASSERT_OK(run_task(second_.write_file("/file", Buffer("retry"))));
+    first_machine_.get_process().resume();
+    EXPECT_ERROR(run_task(file_->flush()), ErrorCode::kWriteFenced);
+    EXPECT_EQ(read_file(), "retry");
+  }
+}
+
+TEST_F(WriteFenceTest, LateWritesOfALibraryClientKeepOnlyTheLaterChanges) {
+  ASSERT_OK(run_task(second_.write_file("/file", Buffer(std::string(2 * kRecordCount, '.')))));
+  ASSERT_OK_AND_ASSIGN(file_, run_task(first_.open_file("/file")));
+  ASSERT_OK_AND_ASSIGN(other_file_, run_task(second_.open_file("/file")));
+  buffer_write(0, "1");
+  EXPECT_FALSE(file_->has_writes());
+  buffer_write(2, "1111");
+  ASSERT_OK(run_task(file_->append(Buffer("1"))));
+  start_partition();
+  simulator_.run_for(20s);
+  commit_other_records();
+  EXPECT_OK(heal_and_flush());
+  EXPECT_EQ(read_file().substr(0, 8), "2.21212.");
+  EXPECT_TRUE(read_file().ends_with("2.1"));
+}
+
+TEST_F(WriteFenceTest, LibraryWriteAfterAPauseWithStoppedClocksIsStored) {
+  ASSERT_OK(run_task(first_.write_file("/file", Buffer("1"))));
+  ASSERT_OK_AND_ASSIGN(file_, run_task(first_.open_file("/file")));
+  simulator_.run_for(100ms);
+  first_machine_.get_process().pause(PauseMode::kStoppedClocks);
+  simulator_.run_for(20s);
+  ASSERT_OK(run_task(second_.write_file("/file", Buffer("2"))));
+  simulator_.run_for(1s);
+  first_machine_.get_process().resume();
+  buffer_write(0, "3");
+  EXPECT_OK(run_task(file_->flush()));
+  EXPECT_EQ(read_file(), "3");
+}
+
 TEST_F(WriteFenceTest, ErrorOutlastsTheHandlesOfItsFile) {
   create_file("");
   start_partition();

@@ -20,7 +20,7 @@ class OpenFileTableTest : public ClientFixture {
 
   Node& create_file(const std::string& name, NewFile file = {}) {
     const Buffer content(file.type == proto::FILE_TYPE_REGULAR ? "...." : "");
-    const Attributes attributes = run_task(second_.get_client().create({kRootId, name}, file, content)).value();
+    const Attributes attributes = run_task(first_.get_client().create({kRootId, name}, file, content)).value();
     Node& node = nodes_.add_lookup(nodes_.get_node(kRootNodeId), name, attributes);
     node.content.size_bounds = SizeBounds(attributes.size());
     return node;
