@@ -20,10 +20,11 @@ constexpr uint32_t kThreadId = 100;
 
 class NameRaceTest : public testing::Test {
  protected:
+  explicit NameRaceTest(SimulatedClusterOptions options = {}) : cluster_(add_hooks(std::move(options))) {}
+
   void SetUp() override { active_file_system_ = &file_system_; }
 
-  SimulatedClusterOptions make_options() {
-    SimulatedClusterOptions options;
+  SimulatedClusterOptions add_hooks(SimulatedClusterOptions options) {
     MountedFileSystem::set_client_hooks(options.client, active_file_system_);
     return options;
   }
@@ -101,7 +102,7 @@ class NameRaceTest : public testing::Test {
   }
 
   MountedFileSystem* active_file_system_ = nullptr;
-  SimulatedCluster cluster_{make_options()};
+  SimulatedCluster cluster_;
   FakeKernelCache kernel_cache_;
   FakeProcessInspector processes_;
   Client& other_ = cluster_.add_client().get_client();
@@ -589,6 +590,34 @@ TEST_F(NameRaceTest, RemoteRenameReturnsAfterTheEntryHasMoved) {
   kernel_cache_.resolve_names = [this](std::vector<std::string> names) { return resolve_for_repair(names.at(0)); };
   rename_remotely("run", "done");
   EXPECT_EQ(resolve_name("done"), node_id);
+}
+
+// As with the defaults, a lease outlasts an election.
+class HomeFailoverTest : public NameRaceTest {
+ protected:
+  HomeFailoverTest() : NameRaceTest(make_options()) {}
+
+  static SimulatedClusterOptions make_options() {
+    SimulatedClusterOptions options;
+    options.server.shard.directory_lease_duration = ShardOptions().directory_lease_duration;
+    return options;
+  }
+};
+
+TEST_F(HomeFailoverTest, RemoteRenameReturnsAfterTheEntryHasMoved) {
+  kernel_cache_.resolve_names = [this](std::vector<std::string> names) { return resolve_for_repair(names.at(0)); };
+  for (int index = 0; index < 12; ++index) {
+    const std::string name = "run" + std::to_string(index);
+    const FileId directory_id{create_remotely(name)};
+    const NodeId node_id = resolve_name(name);
+    change_directory(node_id);
+    cluster_.get_simulator().run_for(index * 70ms);
+    cluster_.get_server(get_birth_shard(directory_id)).get_process().pause();
+    rename_remotely(name, name + "-done");
+    EXPECT_EQ(file_system_.get_state().nodes.get_node(node_id).name.name, name + "-done");
+    cluster_.heal_faults();
+    cluster_.get_simulator().run_for(30s);  // The server leads its shard again.
+  }
 }
 
 TEST_F(NameRaceTest, UnmountEndsTheWaitOfARemoteRename) {

@@ -11,6 +11,12 @@ namespace {
 
 // A lease is renewed if it was used during its latest second.
 constexpr Duration kMaintenanceInterval = 500ms;
+// A new leader announces a move only to the mounts that have asked it before the inherited leases expired. So a check
+// starts before the expiry, if the renewal is overdue.
+constexpr Duration kMaximumExpiryMargin = 400ms;
+constexpr int kLeaseDurationPerMargin = 4;
+// Bounds the rate of start_checks() while many leases expire.
+constexpr Duration kMinimumCheckDelay = 50ms;
 // A check polls at this fraction of its age.
 constexpr int kAgePerPollInterval = 8;
 constexpr Duration kMinimumPollInterval = 200us;
@@ -91,8 +97,17 @@ bool PathMonitor::is_confirmed(const Node& node) {
   if (node.id == kRootNodeId || node.is_deleted) return true;
   const std::optional<DirectoryLease> lease = client_.find_lease(node.name, get_time());
   if (!lease || lease->attributes.file_id() != node.file_id) return false;
-  confirmed_until_ = std::min(confirmed_until_, lease->expiry);
+  longest_lease_duration_ = std::max<Duration>(longest_lease_duration_, lease->expiry - get_time());
+  const Instant end_time =
+      lease->expiry - std::min(kMaximumExpiryMargin, longest_lease_duration_ / kLeaseDurationPerMargin);
+  if (end_time <= get_time()) return false;
+  if (end_time < confirmed_until_) schedule_checks(end_time);
   return true;
+}
+
+void PathMonitor::schedule_checks(Instant time) {
+  confirmed_until_ = time;
+  expiry_timer_.start(std::max<Duration>(time - get_time(), kMinimumCheckDelay), [this] { check_expired_leases(); });
 }
 
 // The home issues no lease between a recall and the decision of the change.

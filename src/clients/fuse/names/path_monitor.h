@@ -67,6 +67,7 @@ class PathMonitor {
   Task<> detect_mutual_wait(bool& is_detected);
   // Whether a lease confirms the node's name. Schedules the checks for its expiry.
   bool is_confirmed(const Node& node);
+  void schedule_checks(Instant time);
   // Whether the repair of a detected move can still be expected to succeed.
   bool is_repair_expected(const Check& check);
   Instant get_time() { return runtime_.get_time(); }
@@ -79,7 +80,9 @@ class PathMonitor {
   std::map<NodeId, std::shared_ptr<Check>> checks_;
   std::map<uint64_t, NodeId> own_changes_;  // By a sequence number.
   uint64_t last_change_sequence_ = 0;
-  Instant confirmed_until_ = Instant::max();  // The earliest expiry of a lease that start_checks has relied on.
+  Instant confirmed_until_ = Instant::max();  // The earliest end of a confirmation that start_checks has relied on.
+  Duration longest_lease_duration_{};
+  Timer expiry_timer_{runtime_};
   TaskScope tasks_;
 };
 
