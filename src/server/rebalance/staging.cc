@@ -1,5 +1,7 @@
 #include "rebalance/staging.h"
 
+#include "cluster_map/map_queries.h"
+#include "common/copy_count.h"
 #include "common/event_counter.h"
 #include "namespace/content.h"
 #include "namespace/extents.h"
@@ -54,12 +56,8 @@ Task<Result<BlobCopy>> copy_blob(Shard& shard, ShardId source_shard, proto::Blob
   if (std::optional<proto::BlobReference> copy = find_precopied_blob(rows, source_shard, blob)) {
     co_return BlobCopy{std::move(blob), {.blob = std::move(*copy)}, /*is_precopied=*/true};
   }
-  ShardCall call = shard.router.make_call(kFetchTimeout, Delivery::kAtMostOnce);
-  call.lane = Lane::kBulk;
-  *call.request.mutable_fetch_blob()->mutable_blob() = blob;
-  HLFS_CO_TRY(co_await shard.router.call_shard(source_shard, call));
-  HLFS_CO_TRY_ASSIGN(Upload upload,
-                     co_await shard.leadership.upload_blob(std::move(call.reply_payload), /*is_move=*/true));
+  HLFS_CO_TRY_ASSIGN(Buffer content, co_await fetch_moving_blob(shard, source_shard, blob));
+  HLFS_CO_TRY_ASSIGN(Upload upload, co_await shard.leadership.upload_blob(std::move(content), /*is_move=*/true));
   if (upload.blob.checksum() != blob.checksum() || upload.blob.size() != blob.size()) {
     co_return make_error(ErrorCode::kCorruption, "the copy of blob {}.{} of shard {} has another checksum",
                          blob.id().term(), blob.id().sequence(), source_shard);
@@ -314,7 +312,27 @@ Task<Status> handle_precopy_blobs(Shard& shard, RebalanceLimits& limits, Request
   co_return Status{};
 }
 
+Task<Result<Buffer>> fetch_moving_blob(Shard& shard, ShardId source_shard, proto::BlobReference blob) {
+  ShardCall call = shard.router.make_call(kFetchTimeout, Delivery::kAtMostOnce);
+  call.lane = Lane::kBulk;
+  proto::FetchBlob& message = *call.request.mutable_fetch_blob();
+  *message.mutable_blob() = std::move(blob);
+  const std::vector<ServerId> voters = list_voters(shard.get_record());
+  const std::vector<ServerId> full_voters = shard.leadership.list_full_voters();
+  const auto full_count = std::ranges::count_if(voters, [&](ServerId id) { return contains_id(full_voters, id); });
+  if (full_count > 0 && std::ssize(voters) - full_count < kBlobCopyCount)
+    message.mutable_full_destination_voters()->Assign(voters.begin(), voters.end());
+  HLFS_CO_TRY(co_await shard.router.call_shard(source_shard, call));
+  co_return std::move(call.reply_payload);
+}
+
 Task<Status> handle_fetch_blob(Shard& shard, Request& request) {
+  if (const auto& voters = request.message.fetch_blob().full_destination_voters();
+      !voters.empty() &&
+      std::ranges::all_of(shard.leadership.list_full_voters(), [&](ServerId id) { return contains_id(voters, id); })) {
+    co_return make_error(ErrorCode::kNoSpace, "one of servers {} has no free space for its copy",
+                         fmt::join(voters, ", "));
+  }
   Result<Buffer> content = co_await shard.leadership.export_blob(request.message.fetch_blob().blob());
   HLFS_CO_TRY_ASSIGN(request.reply_payload, convert_blob_deletion(std::move(content)));
   co_return Status{};

@@ -8,6 +8,10 @@
 
 namespace hlfs {
 
+// Returns the content of a blob that moves to `shard`. The source deletes three copies afterwards, so this fails with
+// kNoSpace while `shard` can store fewer, unless the move gives space to another full server.
+Task<Result<Buffer>> fetch_moving_blob(Shard& shard, ShardId source_shard, proto::BlobReference blob);
+
 Task<Status> handle_stage_rows(Shard& shard, Reclaimer& reclaimer, RebalanceLimits& limits, StagingSpace& space,
                                Request& request);
 Task<Status> handle_import_rows(NamespaceShard& shard, Reclaimer& reclaimer, Request& request);

@@ -6,12 +6,12 @@
 #include "layout/name_hash.h"
 #include "namespace/content.h"
 #include "namespace/extents.h"
+#include "rebalance/staging.h"
 
 namespace hlfs {
 namespace {
 
-constexpr Duration kFetchTimeout = 30s;
-constexpr Duration kCopyTimeout = 2 * kFetchTimeout;
+constexpr Duration kCopyTimeout = 1min;  // Twice the timeout of a fetch.
 
 // A deleted file has no name, so its id alone selects the bucket of its retained blobs.
 ShardId find_blob_owner(const proto::LayoutTable& table, FileId file_id, bool selects_ordinal) {
@@ -171,14 +171,10 @@ Task<Status> BlobRelocator::copy_blobs(Request& request) {
   std::vector<std::pair<int, Upload>> uploads;
   for (int index = 0; index < message.blobs_size(); ++index) {
     const proto::BlobReference& original = message.blobs(index).blob();
-    ShardCall call = shard_.router.make_call(kFetchTimeout, Delivery::kAtMostOnce);
-    call.lane = Lane::kBulk;
-    *call.request.mutable_fetch_blob()->mutable_blob() = original;
-    const ShardResult fetched = co_await shard_.router.call_shard(ShardId{message.source_shard()}, call);
+    Result<Buffer> fetched = co_await fetch_moving_blob(shard_, ShardId{message.source_shard()}, original);
     if (has_error(fetched, ErrorCode::kCorruption)) continue;  // A damaged blob must not block the drain.
     HLFS_CO_TRY(fetched);
-    HLFS_CO_TRY_ASSIGN(Upload upload,
-                       co_await shard_.leadership.upload_blob(std::move(call.reply_payload), /*is_move=*/true));
+    HLFS_CO_TRY_ASSIGN(Upload upload, co_await shard_.leadership.upload_blob(std::move(*fetched), /*is_move=*/true));
     if (upload.blob.size() == original.size() && upload.blob.checksum() == original.checksum())
       uploads.emplace_back(index, std::move(upload));
   }

@@ -78,6 +78,14 @@ bool RaftNode::is_full(ServerId member, Instant now) const {
   return member == self_ ? is_full_ : is_replicating_to(member, now) && get_progress(member).is_full;
 }
 
+std::vector<ServerId> RaftNode::list_full_voters(Instant now) const {
+  std::vector<ServerId> voters;
+  for (const uint32_t voter : get_configuration().voters()) {
+    if (is_leader() && is_full(ServerId{voter}, now)) voters.emplace_back(voter);
+  }
+  return voters;
+}
+
 std::vector<ServerId> RaftNode::list_planned_blob_holders() const {
   std::vector<ServerId> holders = placement_.members;
   std::erase_if(holders, [this](ServerId member) { return contains_id(placement_.metadata_members, member); });

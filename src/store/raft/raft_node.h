@@ -156,6 +156,8 @@ class RaftNode {
   // Whether this replica and `confirmed_followers` are a quorum.
   bool has_quorum_with(std::span<const uint32_t> confirmed_followers) const;
   bool is_majority_full() const;
+  // Returns nothing unless this replica leads.
+  std::vector<ServerId> list_full_voters(Instant now) const;
   // On a leader: whether `follower` is a member that has answered recently and is not waiting for a snapshot.
   bool is_replicating_to(ServerId follower, Instant now) const;
   // Like is_replicating_to(), and `follower` is confirmed and has what was committed one or two heartbeat intervals

@@ -54,6 +54,9 @@ class LeaderTerm final : public Leadership {
   Instant get_availability_start() const override;
   bool is_overloaded() const override;
   bool is_full() const override { return node_.is_majority_full(); }
+  std::vector<ServerId> list_full_voters() const override {
+    return node_.list_full_voters(context_.runtime.get_time());
+  }
   bool is_short_of_space() const override { return blobs_.is_short_of_space() || is_full(); }
   void require_leader_space(uint64_t byte_count) override { required_bytes_ = byte_count; }
   Task<Result<Upload>> upload_blob(Buffer content, bool is_move) override {

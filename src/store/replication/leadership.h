@@ -84,6 +84,7 @@ class Leadership {
   virtual bool is_overloaded() const = 0;
   // Whether a majority of the replicas has only its reserved space left. Commands that free space still commit.
   virtual bool is_full() const = 0;
+  virtual std::vector<ServerId> list_full_voters() const = 0;
   // Whether this server should not wait for a regular flush to free space. See SpaceTrend.
   virtual bool is_short_of_space() const = 0;
   // Lets another member lead, if one can, until this server has `byte_count` available for blobs.

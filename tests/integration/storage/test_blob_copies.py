@@ -4,7 +4,6 @@ import contextlib
 import os
 import shutil
 
-from known_issues import expect_failure
 from local_cluster import import_hlfs, wait_until
 from separate_servers import SeparateServers
 
@@ -157,5 +156,4 @@ def test_file_keeps_three_copies_while_a_holder_of_its_next_shard_is_full(tmp_pa
             for path in cluster.get_data_directory(server_id).glob("replicas/*/blobs/??/*"):
                 with contextlib.suppress(FileNotFoundError):
                     servers_by_content[path.read_bytes()[4096:4097]].add(server_id)
-        with expect_failure("file-move-leaves-two-copies", is_intermittent=True):
-            assert min(len(servers_by_content[bytes([index])]) for index in range(60)) >= 3
+        assert min(len(servers_by_content[bytes([index])]) for index in range(60)) >= 3
