@@ -135,9 +135,15 @@ class RoundTripTest : public testing::Test {
   int64_t rename(const std::string& source_path, const std::string& target_path) {
     begin_call({SYS_renameat2}, {source_path, target_path});
     const Operand source = resolve_parent(source_path);
-    const Operand target = resolve_parent(target_path);
-    for (const Operand& operand : {source, target}) resolve_name(operand);
+    return finish_rename(source, resolve_parent(target_path));
+  }
+  // The part of a rename for which the kernel holds its locks.
+  int64_t finish_rename(const Operand& source, const Operand& target) {
+    const NodeId node_id = resolve_name(source).node_id;
+    resolve_name(target);
     for (const Operand& operand : {source, target}) check_permission(operand.parent_id);
+    if (source.parent_id != target.parent_id && file_system_.get_state().nodes.get_node(node_id).is_directory())
+      check_permission(node_id);
     EXPECT_OK(
         cluster_.run_task(changes_.rename(caller_, source.parent_id, source.name, target.parent_id, target.name, 0)));
     return count_round_trips();
@@ -317,6 +323,19 @@ TEST_F(RoundTripTest, PredictionDoesNotAnswerAResolutionThatHasRestarted) {
   EXPECT_NE(resolve_path("/work/task/genome").node_id, 0);
 }
 
+// The target's path has no lease at the lookup of the source, and another thread then takes them.
+TEST_F(RoundTripTest, PredictionWithoutLeasesDoesNotAnswerALeasedPath) {
+  begin_call({SYS_linkat}, {"/references/genome", "/work/task/input"});
+  const Operand source = resolve_parent("/references/genome");
+  Client& client = mount_.get_client();
+  client.expire_leases();
+  resolve_name(source);
+  ASSERT_OK(cluster_.run_task(other_.create(get_entry_name("/work/task/input"), {})));
+  ASSERT_OK(cluster_.run_task(client.get_directory_attributes(kRootId)));
+  for (const char* path : {"/work", "/work/task"}) ASSERT_OK(cluster_.run_task(client.lookup(get_entry_name(path))));
+  EXPECT_NE(resolve_path("/work/task/input").node_id, 0);
+}
+
 // The first rename ends between its two lookups, and the source of the second is the first one's target.
 TEST_F(RoundTripTest, PredictionDoesNotAnswerALaterRename) {
   create_file("/work/task/first");
@@ -439,6 +458,114 @@ TEST_F(RoundTripTest, LinkChecksItsSourceAgainAfterALocalChange) {
   resolve_path("/work/task/target");
   ASSERT_OK(cluster_.run_task(changes_.unlink({.user_id = 1000, .thread_id = 101}, source.parent_id, "other")));
   EXPECT_EQ(get_attributes(source.node_id).value().link_count(), 1);
+}
+
+class RenameMutexTest : public RoundTripTest {
+ protected:
+  void SetUp() override {
+    RoundTripTest::SetUp();
+    create_node("/work/task/scratch", proto::FILE_TYPE_DIRECTORY);
+    create_file(kSource);
+  }
+
+  // Returns the operands once the call has waited `wait_duration` for the mutex. The count of round trips starts then.
+  std::pair<Operand, Operand> begin_rename(const std::string& source_path, const std::string& target_path,
+                                           Duration wait_duration = 0s) {
+    begin_call({SYS_renameat2}, {source_path, target_path});
+    const Operand source = resolve_parent(source_path);
+    const Operand target = resolve_parent(target_path);
+    cluster_.get_simulator().run_for(wait_duration);
+    start_time_ = cluster_.get_simulator().get_time();
+    return {source, target};
+  }
+  int64_t count_locked_round_trips(const std::string& source_path, const std::string& target_path,
+                                   Duration wait_duration = 0s) {
+    const auto [source, target] = begin_rename(source_path, target_path, wait_duration);
+    return finish_rename(source, target);
+  }
+
+  static inline const std::string kSource = "/work/task/scratch/file";
+  static inline const std::string kTarget = "/work/task/output";
+  const Caller other_caller_{.user_id = 1000, .thread_id = 101};
+};
+
+TEST_F(RenameMutexTest, OnlyTheRenameRequestHoldsTheMutex) {
+  const ExpectedEvents events{"fuse.rename_operand_looked_up_early"};
+  // Opens the connections, and lets the leases of the other client expire.
+  rename("/work/task", "/references/task");
+  rename("/references/task", "/work/task");
+  cluster_.get_simulator().run_for(2s);
+  // The leases of the paths expire during the longer wait.
+  for (const Duration wait_duration : {0s, 5s}) {
+    EXPECT_EQ(count_locked_round_trips(kSource, kTarget, wait_duration), 2);
+    EXPECT_EQ(count_locked_round_trips(kTarget, kSource, wait_duration), 2);
+    EXPECT_EQ(count_locked_round_trips("/work/task", "/references/task", wait_duration), 3);
+    EXPECT_EQ(count_locked_round_trips("/references/task", "/work/task", wait_duration), 3);
+  }
+}
+
+TEST_F(RenameMutexTest, ExistingTargetTakesOneMoreRoundTrip) {
+  create_file(kTarget);
+  const auto [source, target] = begin_rename(kSource, kTarget, 5s);
+  for (const Operand& operand : {source, target}) EXPECT_NE(resolve_name(operand).node_id, 0);
+  EXPECT_EQ(count_round_trips(), 1);
+}
+
+TEST_F(RenameMutexTest, RenameThatEndsInTheKernelStopsItsRenewals) {
+  begin_rename(kSource, kTarget, 10s);
+  EXPECT_EQ(count_idle_renewals(), 0);
+}
+
+TEST_F(RenameMutexTest, LookupsSeeWhatThisMountHasChangedDuringTheWait) {
+  const ExpectedEvents events{"fuse.rename_operand_overtaken"};
+  const Operand file = resolve_path(kSource);
+  const auto expect_source = [&](const std::function<void()>& change) {
+    const auto [source, target] = begin_rename(kSource, kTarget);
+    change();
+    const auto entry = cluster_.run_task(file_system_.get_name_lookup().lookup(caller_, source.parent_id, source.name));
+    const Result<Attributes> expected = cluster_.run_task(other_.lookup(get_entry_name(kSource)));
+    ASSERT_EQ(entry.has_value(), expected.has_value());
+    if (entry) EXPECT_EQ(entry->attributes.change_time(), expected->change_time());
+    EXPECT_EQ(resolve_name(target).node_id, 0);
+  };
+  const auto rename_file = [&](const std::string& name, const std::string& new_name) {
+    EXPECT_OK(cluster_.run_task(changes_.rename(other_caller_, file.parent_id, name, file.parent_id, new_name, 0)));
+  };
+  expect_source([&] {
+    EXPECT_OK(cluster_.run_task(
+        file_system_.get_attribute_operations().set_attributes(other_caller_, file.node_id, {.mode = 0600}, false)));
+  });
+  expect_source([&] { EXPECT_OK(cluster_.run_task(changes_.link(other_caller_, file.node_id, file.parent_id, "a"))); });
+  expect_source([&] { EXPECT_OK(cluster_.run_task(changes_.unlink(other_caller_, file.parent_id, "a"))); });
+  expect_source([&] { rename_file(file.name, "b"); });
+  expect_source([&] { rename_file("b", file.name); });
+}
+
+// The kernel would fail with EEXIST or EISDIR, although both names never existed together.
+TEST_F(RenameMutexTest, SourceIsLookedUpAgainIfTheTargetHasAppeared) {
+  const auto [source, target] = begin_rename(kSource, kTarget);
+  ASSERT_OK(cluster_.run_task(other_.unlink(get_entry_name(kSource))));
+  ASSERT_OK(cluster_.run_task(
+      changes_.create_node(other_caller_, target.parent_id, target.name, {.type = proto::FILE_TYPE_DIRECTORY})));
+  EXPECT_EQ(resolve_name(source).node_id, 0);
+}
+
+// The first rename ends in the kernel before its lookups, as with EXDEV.
+TEST_F(RenameMutexTest, LookupsDoNotAnswerALaterCall) {
+  const auto [source, target] = begin_rename(kSource, kTarget);
+  ASSERT_OK(cluster_.run_task(other_.rename(get_entry_name(kSource), get_entry_name(kTarget))));
+  check_permission(source.parent_id);
+  EXPECT_EQ(resolve_name(source).node_id, 0);
+  EXPECT_NE(resolve_name(target).node_id, 0);
+}
+
+TEST_F(RenameMutexTest, ServersDecideIfAnotherClientHasRemovedTheSource) {
+  const auto [source, target] = begin_rename(kSource, kTarget);
+  ASSERT_OK(cluster_.run_task(other_.unlink(get_entry_name(kSource))));
+  for (const Operand& operand : {source, target}) resolve_name(operand);
+  EXPECT_ERROR(
+      cluster_.run_task(changes_.rename(caller_, source.parent_id, source.name, target.parent_id, target.name, 0)),
+      ErrorCode::kNotFound);
 }
 
 // The kernel needs a round trip to resolve kDirectory.

@@ -32,6 +32,8 @@ size_t count_relative_starts(const std::vector<std::string>& paths, const std::v
   return used_descriptors.size();
 }
 
+bool is_readable_rename(const SystemCall& call) { return call.changes_name() && call.may_rename(); }
+
 }  // namespace
 
 void LeasedPaths::Walk::begin_request() {
@@ -201,6 +203,7 @@ Task<Result<Attributes>> LeasedPaths::lookup(uint32_t thread_id, const Node& par
   };
   if (std::exchange(walk->refused_name, {}) == name) co_return make_refusal();
   walk->refuses_creation = false;
+  if (is_readable_rename(walk->call)) walk->rename_parents.record_lookup(name.name);
   walk->has_found_link_target = walk->call.is_link() && co_await is_new_name(thread_id, *walk, name.name);
 
   co_await prefetcher_.wait_for_lease(name);
@@ -272,6 +275,8 @@ Task<bool> LeasedPaths::is_missing_target(uint32_t thread_id, Walk& walk, const 
 
 Task<Result<Attributes>> LeasedPaths::lookup_with_leases(uint32_t thread_id, Walk& walk, const Node& parent,
                                                          const EntryName& name, LookupOptions options) {
+  if (auto operand = walk.rename_operands ? walk.rename_operands->take_result(parent, name.name) : std::nullopt)
+    co_return std::move(*operand);
   LeaseUse ignored_use;
   if (!walk.is_repetition && client_.use_lease(name, ignored_use) != nullptr &&
       (walk.call.sends_request_for_directory() || co_await is_intermediate_name(thread_id, walk, name.name))) {
@@ -311,6 +316,7 @@ Task<Result<Attributes>> LeasedPaths::get_directory_attributes(const Caller& cal
     walk->refused_name.reset();
   }
   if (!walk->call.is_link()) walk->target_lookup.reset();  // No GETATTR separates the lookups of a rename.
+  walk->rename_operands.reset();
   const FileId found_id = std::exchange(walk->found_directory_id, {});
   bool is_search = std::exchange(walk->searched_directory_id, {}) == directory.file_id && found_id == directory.file_id;
   const size_t search_count = std::exchange(walk->pending_search_count, 0);
@@ -365,7 +371,26 @@ Task<Result<Attributes>> LeasedPaths::get_directory_attributes(const Caller& cal
   }
   if (walk->call.may_leave_hidden_reference()) monitor_.mark_possible(directory);
   walk->add_confirmed_directory(attributes);
+  if (is_readable_rename(walk->call) && check_access(caller.without_kernel_checks(), attributes, X_OK))
+    co_await lookup_rename_operands(*walk, directory);
   co_return attributes;
+}
+
+Task<> LeasedPaths::lookup_rename_operands(Walk& walk, const Node& directory) {
+  // A repetition cannot be refused, so its lookups must be as recent as possible.
+  if (!walk.paths || walk.is_repetition) co_return;
+  const std::vector<std::string>& paths = *walk.paths;
+  const Node* source_parent = nodes_.find_node(walk.rename_parents.record_search(paths, directory.id));
+  if (source_parent == nullptr || walk.is_outdated) co_return;
+  const auto get_name = [](const std::string& path) { return std::string(split_path(path).back()); };
+  auto operands = std::make_shared<RenameOperands>(client_, nodes_, *source_parent, get_name(paths[0]), directory,
+                                                   get_name(paths[1]));
+  while (!co_await operands->send_lookups(walk.use)) {
+    co_await verify_steps(walk);
+    if (walk.is_outdated) co_return;  // The source's LOOKUP is refused.
+  }
+  walk.steps.clear();
+  walk.rename_operands = std::move(operands);
 }
 
 Task<Result<Attributes>> LeasedPaths::read_confirmed_directory(Walk& walk, FileId directory_id, bool needs_times) {
@@ -398,7 +423,7 @@ Task<> LeasedPaths::verify_steps(Walk& walk) {
     const Result<Attributes> directory = co_await request;
     co_return directory.has_value() && step.matches(*directory);
   };
-  // In parallel, because a rename whose leases have expired while it waited for the kernel's mutex now holds it.
+  // In parallel, because the caller may hold the kernel's rename mutex.
   std::vector<Task<bool>> verifications;
   for (PathStep& step : std::exchange(walk.steps, {})) verifications.push_back(verify_step(std::move(step)));
   if (std::ranges::count(co_await wait_for_all(std::move(verifications)), false) == 0) co_return;

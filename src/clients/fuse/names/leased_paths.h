@@ -23,6 +23,8 @@
 #include "fuse/names/lease_prefetcher.h"
 #include "fuse/names/path_monitor.h"
 #include "fuse/names/path_step.h"
+#include "fuse/names/rename_operands.h"
+#include "fuse/names/rename_parents.h"
 
 namespace hlfs {
 
@@ -94,6 +96,8 @@ class LeasedPaths {
     size_t pending_search_count = 0;         // This many of those are searched next, from the last one upward.
     std::shared_ptr<EarlyTargetLookup> target_lookup;  // Only leases have answered a request since it was sent.
     bool is_repetition = false;  // The kernel repeats a call only once, so no step may remain unconfirmed.
+    RenameParents rename_parents;
+    std::shared_ptr<RenameOperands> rename_operands;  // No GETATTR has followed its lookups.
     bool has_found_link_target = false;
     bool may_have_crossed_mount = false;
     bool is_outdated = false;
@@ -124,6 +128,8 @@ class LeasedPaths {
   Task<bool> is_missing_target(uint32_t thread_id, Walk& walk, const EntryName& name);
   Task<Result<Attributes>> lookup_with_leases(uint32_t thread_id, Walk& walk, const Node& parent, const EntryName& name,
                                               LookupOptions options);
+  // For the GETATTR of `directory` by a rename. Waits for the lookups if the kernel takes its locks next.
+  Task<> lookup_rename_operands(Walk& walk, const Node& directory);
   Task<Result<Attributes>> read_confirmed_directory(Walk& walk, FileId directory_id, bool needs_times);
   // Replaces a failed confirmation: asks the servers about each step, and sets walk.is_outdated if one was wrong.
   Task<> verify_steps(Walk& walk);
