@@ -28,6 +28,10 @@ const ClockWitnesses::Reading* ClockWitnesses::Witness::find_reading(Instant tim
   return next == readings.begin() ? nullptr : &*std::prev(next);
 }
 
+bool ClockWitnesses::is_slow(const Witness& witness) const {
+  return router_.get_maps().get_slow_servers().is_slow(witness.server, runtime_.get_time());
+}
+
 // A server on the client's machine stops with it. That does no harm only if the whole cluster does.
 bool ClockWitnesses::record_machine(ServerId server, const proto::ShardReply& reply) {
   if (reply.machine_id() != runtime_.get_machine_id()) {
@@ -52,7 +56,7 @@ void ClockWitnesses::record_reply(ServerId server, Instant request_time, const p
   const Instant now = runtime_.get_time();
   Witness& witness = witnesses_[ShardId{reply.shard()}];
   std::deque<Reading>& readings = witness.readings;
-  if (witness.term != reply.term()) witness = {.term = reply.term()};
+  if (witness.term != reply.term()) witness = {.term = reply.term(), .server = server};
   witness.reply_time = now;
   if (!reply.may_be_outdated()) {
     witness.request_time = request_time;
@@ -123,13 +127,14 @@ Task<Status> ClockWitnesses::confirm_leases(LeaseUse& use) {
   // The witness that has answered last is the most likely to answer again.
   ShardCall call = router_.make_call(kCheckTimeout);
   std::optional<ShardId> selected_shard;
-  Instant reply_time = Instant::min();
+  std::pair best_rank(false, Instant::min());
   for (const auto& [shard, witness] : witnesses_) {
-    if (witness.reply_time <= reply_time) continue;
+    const std::pair rank(!is_slow(witness), witness.reply_time);
+    if (rank <= best_rank) continue;
     const std::optional<int64_t> limit_ns = compute_clock_limit(witness, use, 0ns);
     if (!limit_ns) continue;
     selected_shard = shard;
-    reply_time = witness.reply_time;
+    best_rank = rank;
     call.request.set_clock_limit_term(witness.term);
     call.request.set_clock_limit_ns(*limit_ns);
   }
@@ -156,7 +161,7 @@ Task<ShardResult> ClockWitnesses::call_with_pending_use(LeaseUse& use, ShardId s
   const auto witness = call.payload.size() > kMetadataPayloadBytes ? witnesses_.end() : witnesses_.find(shard);
   const Duration delay = (use.expiry - use.request_time) / kLeasePerReserve / 2;
   std::optional<int64_t> limit_ns;
-  if (witness != witnesses_.end()) {
+  if (witness != witnesses_.end() && !is_slow(witness->second)) {
     limit_ns = compute_clock_limit(witness->second, use, delay);
     if (!limit_ns) limit_ns = compute_chained_clock_limit(witness->second, use, delay);
   }

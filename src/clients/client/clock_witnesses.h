@@ -43,6 +43,7 @@ class ClockWitnesses {
   };
   struct Witness {
     Term term = 0;
+    ServerId server;
     Instant reply_time;  // Of the latest reply.
     // Of the latest reply that has proved the term.
     Instant request_time = Instant::min();
@@ -53,6 +54,8 @@ class ClockWitnesses {
     const Reading* find_reading(Instant time) const;
   };
 
+  // Its check would be late, or be refused by its successor.
+  bool is_slow(const Witness& witness) const;
   // Returns whether the server may be a witness.
   bool record_machine(ServerId server, const proto::ShardReply& reply);
   // Returns nothing unless a request that takes `delay` to reach the witness would pass the check.

@@ -29,7 +29,7 @@ inline constexpr Method<proto::ClusterMap, proto::EmptyReply> kAnnounceHistoryMe
 // To the map leader.
 inline constexpr Method<proto::GetSnapshotCatalogRequest, proto::SnapshotCatalog> kGetSnapshotCatalogMethod{
     70, Role::kClient};
-inline constexpr Method<proto::GetLatenciesRequest, proto::ServerLatencies> kGetLatenciesMethod{50, Role::kServer};
+inline constexpr Method<proto::GetLatenciesRequest, proto::GetLatenciesReply> kGetLatenciesMethod{50, Role::kServer};
 inline constexpr Method<proto::GetMetricsRequest, proto::ServerMetrics> kGetMetricsMethod{
     60, Role::kClient, /*allows_other_history=*/true};
 

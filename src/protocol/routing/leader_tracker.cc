@@ -10,6 +10,8 @@ namespace {
 // The other members are probed at this interval while a request has been unanswered for at least as long.
 constexpr Duration kProbeInterval = 200ms;
 constexpr Duration kMapRefreshDelay = 1s;
+// A guess that names a slow server is used for this long. It exceeds the delay of the retry after a redirect.
+constexpr Duration kSlowLeaderGuessLifetime = 250ms;
 
 // The leader confirms the other replies itself, usually by the commitment of the request's log entry.
 bool is_read(const proto::ShardRequest& request) {
@@ -38,7 +40,7 @@ Task<Status> LeaderTracker::send_request(proto::ShardRequest& request, proto::Sh
   }
   ShardState& state = shards_[shard];
   Attempt attempt;
-  attempt.server = state.leader ? *state.leader : get_host(map->shards(shard), state.next_member_index);
+  attempt.server = select_server(map->shards(shard), state);
   attempt.start_time = runtime_.get_time();
   attempt.progress_time = options.progress_time;
   state.attempts.push_back(attempt);
@@ -61,6 +63,7 @@ Task<Status> LeaderTracker::send_request(proto::ShardRequest& request, proto::Sh
     co_return std::move(*result);
   }
   state.leader = state.replying_server = attempt.server;
+  state.guess_time = runtime_.get_time();
   if (reply.map_version() > maps_.get_map()->version()) maps_.start_refresh(address);
   attempt.unlink();
   if (reply_hook_) co_await reply_hook_();
@@ -71,6 +74,21 @@ Task<Status> LeaderTracker::send_request(proto::ShardRequest& request, proto::Sh
   }
   if (observe_reply_) observe_reply_(attempt.server, attempt.start_time, reply);
   co_return Status{};
+}
+
+ServerId LeaderTracker::select_server(const proto::ShardRecord& group, ShardState& state) {
+  const ServerId guess = state.leader ? *state.leader : get_host(group, state.next_member_index);
+  const Instant now = runtime_.get_time();
+  const auto get_expiry = [&](ServerId server) { return maps_.get_slow_servers().get_expiry(server, now); };
+  const Instant expiry = get_expiry(guess);
+  if (std::min(now, expiry) <= state.guess_time + kSlowLeaderGuessLifetime) return guess;
+  // A transfer prefers the members in this order too. Any other member redirects.
+  const ServerId member = std::ranges::min(list_hosts(group), {}, get_expiry);
+  if (get_expiry(member) >= std::min(now, expiry)) return guess;
+  count_event<"routing.slow_server_bypassed">();
+  state.leader = member;
+  state.guess_time = now;
+  return member;
 }
 
 // Succeeds if `shard` had no leader after that of `term` when `attestations` were requested.
@@ -103,6 +121,7 @@ void LeaderTracker::record_failure(ShardId shard, ServerId server, const Error& 
   const std::vector<ServerId> members = list_hosts(map.shards(shard));
   if (state.leader.value_or(server) != server) return;  // Another request has already found a better guess.
   state.leader.reset();
+  state.guess_time = runtime_.get_time();
   state.next_member_index = std::ranges::find(members, server) - members.begin() + 1;
   if (error.code == ErrorCode::kNotLeader && error.redirect && has_server(map, error.redirect->target) &&
       error.redirect->target != server) {
@@ -154,9 +173,12 @@ Task<> LeaderTracker::probe_member(ShardId shard, ServerId server) {
   const Address address = maps_.get_map()->servers(server).address();
   if (!co_await rpc_.call(address, kShardMethod, request, {.timeout = 5 * kProbeInterval})) co_return;
   state.leader = server;
+  state.guess_time = runtime_.get_time();
   for (Attempt& attempt : state.attempts) {
     if (attempt.server == server) continue;
     count_event<"routing.request_interrupted_by_new_leader">();
+    if (state.guess_time - attempt.start_time >= kProbeInterval)
+      maps_.get_slow_servers().record_report(attempt.server, state.guess_time);
     attempt.finished.notify_all();
   }
 }

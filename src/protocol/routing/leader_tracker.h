@@ -12,6 +12,7 @@ namespace hlfs {
 
 // Sends a request to the presumed leader of a shard. While requests stay unanswered, it asks the other members who
 // leads, and interrupts those requests as soon as another server does. So a silent leader costs no request timeout.
+// A slow server gives up all of its shards, so a guess that names one is first checked at another member.
 class LeaderTracker {
  public:
   using ReplyObserver = std::function<void(ServerId, Instant request_time, const proto::ShardReply&)>;
@@ -38,6 +39,7 @@ class LeaderTracker {
   struct ShardState {
     std::optional<ServerId> leader;
     size_t next_member_index = 0;
+    Instant guess_time = Instant::min();  // Of the latest evidence about the leader.
     Instant next_refresh_time;
     std::optional<ServerId> replying_server;  // It has answered as the leader since the last check for probes.
     bool is_watched = false;
@@ -45,6 +47,7 @@ class LeaderTracker {
     boost::intrusive::list<Attempt, boost::intrusive::constant_time_size<false>> attempts;
   };
 
+  ServerId select_server(const proto::ShardRecord& group, ShardState& state);
   Task<Status> confirm_term(ShardId shard, Term term, Attestations attestations, Duration reply_latency,
                             Duration timeout);
   void record_failure(ShardId shard, ServerId server, const Error& error);

@@ -8,6 +8,7 @@
 #include "common/ids.h"
 #include "proto/cluster_map.pb.h"
 #include "routing/map_change_index.h"
+#include "routing/slow_servers.h"
 #include "rpc/rpc.h"
 #include "runtime/synchronization.h"
 
@@ -36,6 +37,7 @@ class MapCache {
   // Returns null if the map has no such table yet, or no longer.
   const proto::LayoutTable* find_table(LayoutEpoch epoch) const;
   LayoutEpoch get_newest_epoch() const { return LayoutEpoch{static_cast<uint32_t>(map_->tables_size())}; }
+  SlowServers& get_slow_servers() { return parent_ != nullptr ? parent_->slow_servers_ : slow_servers_; }
 
   // A newer map is installed only if `filter` succeeds.
   void set_map_filter(std::function<Status(const proto::ClusterMap&)> filter) { map_filter_ = std::move(filter); }
@@ -82,6 +84,7 @@ class MapCache {
   ClusterMapHandle map_ = std::make_shared<proto::ClusterMap>();
   ClusterMapHandle successor_map_;
   MapChangeIndex changes_;
+  SlowServers slow_servers_;  // Unused in a view.
   std::function<Status(const proto::ClusterMap&)> map_filter_;
   Notifier changed_;
   Status last_status_;

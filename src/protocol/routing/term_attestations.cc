@@ -49,20 +49,23 @@ void TermAttestations::extend_penalty(ServerId follower, Duration duration) {
   end_time = std::max(end_time, runtime_.get_time() + std::min(duration, kMaximumPenalty));
 }
 
-// Returns the member whose penalty ends first, or has. Among equals, it is the first one after `leader`.
+// Returns the member whose penalty ends first, or has. Among equals, it is the first one after `leader`. Slow servers
+// come last.
 ServerId TermAttestations::select_follower(const proto::ShardRecord& group, ServerId leader,
                                            const Attestations& selected) {
   boost::container::small_vector<uint32_t, kDefaultVoterCount> members(group.members().begin(), group.members().end());
   members.insert(members.end(), group.metadata_members().begin(), group.metadata_members().end());
   const size_t leader_index = std::ranges::find(members, leader) - members.begin();
   ServerId follower;
-  Instant earliest_time = Instant::max();
+  std::pair best_rank(true, Instant::max());
+  const Instant now = runtime_.get_time();
   for (size_t offset = 1; offset <= members.size(); ++offset) {
     const ServerId member{members[(leader_index + offset) % members.size()]};
-    if (member == leader || penalties_[member].end_time >= earliest_time) continue;
+    const std::pair rank(maps_.get_slow_servers().is_slow(member, now), penalties_[member].end_time);
+    if (member == leader || rank >= best_rank) continue;
     if (std::ranges::count(selected, member, &Attestation::follower) > 0) continue;
     follower = member;
-    earliest_time = penalties_[member].end_time;
+    best_rank = rank;
   }
   return follower;
 }
@@ -79,6 +82,8 @@ Task<> TermAttestations::fetch_terms(ServerId follower, RequestedTerms terms, ui
   if (penalties_[follower].miss_time > start_time) {
     extend_penalty(follower, kPenaltyFactor * (runtime_.get_time() - start_time));
   }
+  for (const uint32_t server : reply.slow_servers())
+    maps_.get_slow_servers().record_report(ServerId{server}, runtime_.get_time());
   const bool is_answered = status && reply.terms_size() == request.shards_size();
   if (is_answered)
     mean_latency_ += (std::min(runtime_.get_time() - start_time, kMaximumLatencySample) - mean_latency_) / 8;

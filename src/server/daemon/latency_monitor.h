@@ -1,5 +1,5 @@
-// Measures a server's reply and sync latencies, exchanges them with the other members of its groups, and makes its
-// replicas avoid leadership while it is an outlier.
+// Measures a server's reply, sync and wakeup latencies, and exchanges them with the other members of its groups. While
+// it is an outlier, its replicas avoid leadership and it announces that to those members.
 #pragma once
 
 #include <map>
@@ -37,9 +37,16 @@ class LatencyMonitor {
   };
 
   Task<> run_probe_rounds();
+  // `round` may be null.
   Task<> probe_peer(ServerId peer, std::shared_ptr<ProbeRound> round);
+  // Follows a late wakeup, which was scheduled for `due_time`.
+  Task<> sample_wakeups(Instant due_time);
+  std::vector<proto::ServerLatencies> list_peer_latencies(Duration maximum_age) const;
   void update_own_latencies();
   void finish_window();
+  // Follows each input of the detector.
+  void apply_slowness();
+  void announce_slowness();
 
   Runtime& runtime_;
   RpcEndpoint& rpc_;
@@ -51,7 +58,10 @@ class LatencyMonitor {
   Window window_;
   SyncStatistics previous_syncs_;
   proto::ServerLatencies own_latencies_;  // Of the latest finished window.
+  ServerActivity activity_;               // The same.
   SlownessDetector detector_;
+  bool is_slow_ = false;  // As last applied.
+  TaskScope wakeup_sampler_;
   TaskScope tasks_;
 };
 

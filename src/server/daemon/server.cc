@@ -92,7 +92,7 @@ class Server::Implementation {
     if (!supervisor_) return status;
     status.set_is_restored(identity_.is_restored());
     status.set_is_suspended(host_->is_suspended());
-    if (const SlownessDetector& detector = latency_monitor_->get_detector(); detector.is_slow()) {
+    if (const SlownessDetector& detector = latency_monitor_->get_detector(); detector.is_persistently_slow()) {
       *status.mutable_slowness() = detector.get_report();
     }
     for (const ShardId shard : host_->list_replicas()) {
@@ -293,6 +293,7 @@ class Server::Implementation {
     proto::AttestTermsReply reply;
     for (const uint32_t shard : request.shards())
       reply.add_terms(host_ ? host_->attest_term(ShardId{shard}).value_or(0) : 0);
+    maps_.get_slow_servers().add_announced_servers(*reply.mutable_slow_servers(), runtime_.get_time());
     call.send_reply(reply);
   }
 

@@ -2,6 +2,7 @@
 #include <set>
 
 #include "bench/bench.h"
+#include "cluster_map/map_queries.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
 #include "support/expected_events.h"
@@ -15,6 +16,8 @@ constexpr DriveOptions kSlowDrive{.log_latency = 13ms, .job_latency = 13ms};  //
 
 class SlowServerTest : public testing::Test {
  protected:
+  explicit SlowServerTest(uint32_t shards_per_server = 1) : shards_per_server_(shards_per_server) {}
+
   // Returns once the load is steady.
   void start_load() {
     bench_ = *bench::Bench::create({.worker_count = 40,
@@ -90,9 +93,25 @@ class SlowServerTest : public testing::Test {
   void set_send_delay(size_t index, Duration delay) {
     cluster_.get_network().set_send_delay(cluster_.get_server(index).get_process(), delay);
   }
+  // Withholds 56% of the processor time, in stalls of 0.5 to 1.5 times `mean_stall`.
+  Task<> starve_server(size_t index, Duration mean_stall) {
+    SimulatedProcess& process = cluster_.get_server(index).get_process();
+    const ScopeGuard resumption([&process] {
+      if (process.is_paused()) process.resume();
+    });
+    while (true) {
+      const Duration stall = simulator_.generate_duration(mean_stall / 2, 3 * mean_stall / 2);
+      process.pause();
+      co_await sleep_for(simulator_, stall);
+      process.resume();
+      co_await sleep_for(simulator_, stall * 44 / 56);
+    }
+  }
   DriveOptions& get_drive_options(size_t index) { return cluster_.get_server(index).get_drive().get_options(); }
 
+  const uint32_t shards_per_server_;
   SimulatedCluster cluster_{{.server_count = kServerCount,
+                             .shards_per_server = shards_per_server_,
                              .server = {.cluster_id = 1},
                              .network = {.minimum_delay = 900us, .maximum_delay = 1100us}}};
   Simulator& simulator_ = cluster_.get_simulator();
@@ -131,6 +150,94 @@ TEST_F(SlowServerTest, SlowLinkAndSlowDiskAreNamedAndBypassedUntilTheyRecover) {
   EXPECT_TRUE(leads_own_shard(kDelayedIndex) && leads_own_shard(disk_index));
   ASSERT_NO_FATAL_FAILURE(stop_load());
   expect_similar_latencies(healthy, degraded);
+}
+
+class SeveralShardsTest : public SlowServerTest {
+ protected:
+  SeveralShardsTest() : SlowServerTest(/*shards_per_server=*/4) {}
+
+  bool leads_any_shard(size_t index) {
+    const proto::ServerStatus status = cluster_.get_server(index).find_server()->get_status(false);
+    return std::ranges::any_of(status.replicas(), &proto::ReplicaStatus::is_serving);
+  }
+};
+
+class StarvedServerTest : public SeveralShardsTest, public testing::WithParamInterface<Duration> {};
+INSTANTIATE_TEST_SUITE_P(MeanStall, StarvedServerTest, testing::Values(56ms, 280ms));
+
+TEST_P(StarvedServerTest, StarvedServerLosesAllItsTrafficWithinSeconds) {
+  const ExpectedEvents events{"server.slowness_detected", "routing.slow_server_bypassed"};
+  constexpr size_t kStarvedIndex = 2;
+  const auto count_refusals = [&] {
+    uint64_t refusal_count = 0;
+    const proto::ServerMetrics metrics = cluster_.get_server(kStarvedIndex).find_server()->get_metrics();
+    for (const proto::NamedCount& error : metrics.errors()) refusal_count += error.count();
+    return refusal_count;
+  };
+  start_load();
+  const auto healthy = run_window(5s);
+  TaskScope starvation;
+  starvation.spawn(starve_server(kStarvedIndex, GetParam()));
+  const Instant start_time = simulator_.get_time();
+  while (leads_any_shard(kStarvedIndex) && simulator_.get_time() < start_time + 10s) simulator_.run_for(10ms);
+  const Duration duration = simulator_.get_time() - start_time;
+  RecordProperty("transfer_ms", static_cast<int>(duration / 1ms));
+  EXPECT_LT(duration, 3s);
+  EXPECT_EQ(get_slowness_cause(), "");
+  simulator_.run_for(2s);
+
+  const uint64_t refusal_count = count_refusals();
+  const auto initial_counts = get_event_counts();
+  const auto degraded = run_window(10s);
+  EXPECT_EQ(count_refusals(), refusal_count);
+  for (const char* name :
+       {"raft.leader_elected", "routing.attestation_missed", "routing.request_interrupted_by_new_leader"}) {
+    EXPECT_EQ(get_event_counts().at(name), initial_counts.at(name)) << name;
+  }
+  EXPECT_NE(get_slowness_cause().find(fmt::format("server {} ", kStarvedIndex)), std::string::npos);
+  starvation.cancel_all();
+  ASSERT_NO_FATAL_FAILURE(stop_load());
+  expect_similar_latencies(healthy, degraded);
+}
+
+TEST_F(SlowServerTest, UniformStarvationAndSingleStallsMoveNoLeadership) {
+  start_load();
+  const auto initial_counts = get_event_counts();
+  for (size_t round = 0; round < 5; ++round) {
+    TaskScope starvation;
+    for (size_t index = 0; index < kServerCount; ++index) starvation.spawn(starve_server(index, 56ms));
+    simulator_.run_for(4s);
+    starvation.cancel_all();
+    simulator_.run_for(2s);
+    cluster_.get_server(round).get_process().pause();
+    simulator_.run_for(600ms);
+    cluster_.get_server(round).get_process().resume();
+    simulator_.run_for(2s);
+  }
+  ASSERT_NO_FATAL_FAILURE(stop_load());
+  for (const char* name : {"server.slowness_detected", "raft.leader_elected"}) {
+    EXPECT_EQ(get_event_counts().at(name), initial_counts.at(name)) << name;
+  }
+}
+
+TEST_F(SeveralShardsTest, ClientWaitsOnceForAllShardsOfASilentServer) {
+  constexpr size_t kSilentIndex = 2;
+  Router& router = cluster_.add_client().get_client().get_router();
+  const std::vector<ShardId> shards = list_shards_by_server(*cluster_.fetch_map().value())[kSilentIndex];
+  ASSERT_GT(shards.size(), 1);
+  const auto count_late_pings = [&] {
+    return std::ranges::count_if(shards, [&](ShardId shard) {
+      const Instant start_time = simulator_.get_time();
+      ShardCall call = router.make_call(10s);
+      call.request.mutable_ping();
+      EXPECT_OK(cluster_.run_task(router.call_shard(shard, call)));
+      return simulator_.get_time() - start_time >= 200ms;
+    });
+  };
+  EXPECT_EQ(count_late_pings(), 0);
+  cluster_.get_network().isolate(cluster_.get_server(kSilentIndex).get_process());
+  simulator_.run_for(3s);
+  EXPECT_EQ(count_late_pings(), 1);
 }
 
 TEST_F(SlowServerTest, NoisyNetworkAndUniformlySlowDisksMoveNoLeadership) {

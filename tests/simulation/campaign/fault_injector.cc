@@ -14,6 +14,7 @@ constexpr size_t kMaximumServerCount = 10;
 constexpr size_t kMaximumCrashedClientCount = 2;
 constexpr Duration kStopDuration = 500ms;  // Typical. An earlier start kills the stopping server.
 constexpr Duration kMaximumMachinePause = 4s;
+constexpr Duration kStarvationDuration = 4s;
 constexpr Duration kDiskDetectionDelay = 1s;  // Until the status shows that a blob disk was replaced.
 
 uint64_t get_server_failure_count() { return get_event_counts().at("cluster.server_failed"); }
@@ -113,6 +114,8 @@ Task<> FaultInjector::inject_fault(Fault fault, size_t server_index) {
       co_return co_await crash_servers(indexes, CrashMode::kPowerLoss);
     case Fault::kPause:
       co_return co_await pause_process(server.get_process());
+    case Fault::kStarvation:
+      co_return co_await starve_process(server.get_process());
     case Fault::kMachinePause:
       if (simulator_.generate_boolean(0.5)) co_return co_await depose_leader(server_index);
       co_return co_await pause_machine(server.get_process());
@@ -198,6 +201,18 @@ Task<> FaultInjector::pause_process(SimulatedProcess& process) {
   process.pause();
   co_await wait_for_fault_duration();
   if (process.is_paused()) process.resume();
+}
+
+// Pauses `process` for half of the time, for long enough that it gives up its leaderships and is bypassed.
+Task<> FaultInjector::starve_process(SimulatedProcess& process) {
+  const Duration maximum_stall = simulator_.generate_duration(50ms, 500ms);
+  for (const Instant end_time = simulator_.get_time() + kStarvationDuration; simulator_.get_time() < end_time;) {
+    if (process.is_crashed() || process.is_paused()) co_return;
+    process.pause();
+    co_await sleep_for(simulator_, simulator_.generate_duration(0s, maximum_stall));
+    if (process.is_paused()) process.resume();
+    co_await sleep_for(simulator_, simulator_.generate_duration(0s, maximum_stall));
+  }
 }
 
 // Stops the clocks of one machine at a time. Its links to the other servers fail one by one before the pause, and

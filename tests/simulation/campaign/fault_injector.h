@@ -40,6 +40,7 @@ class FaultInjector {
 
   Task<> crash_servers(std::vector<size_t> indexes, CrashMode mode);
   Task<> pause_process(SimulatedProcess& process);
+  Task<> starve_process(SimulatedProcess& process);
   Task<> pause_machine(SimulatedProcess& server);
   Task<> depose_leader(size_t server_index);
   Task<> pause_client_machine(SimulatedProcess& client);

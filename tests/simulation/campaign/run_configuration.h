@@ -46,6 +46,7 @@ enum class Fault : uint8_t {
   kSubstituteCrash,
   kSlowShutdown,
   kTwoEmptyServers,
+  kStarvation,
 };
 
 struct RunConfiguration {

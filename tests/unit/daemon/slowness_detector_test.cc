@@ -24,6 +24,15 @@ class SlownessDetectorTest : public testing::Test {
     return detector_.is_slow();
   }
 
+  bool add_wakeup_windows(int window_count, Duration delay, Duration duration = 250ms) {
+    for (int index = 0; index < window_count; ++index)
+      detector_.add_wakeup_window(delay, duration, peers_, {}, now_ += duration);
+    return detector_.is_slow();
+  }
+  void set_peer_wakeup_delay(Duration delay) {
+    for (proto::ServerLatencies& peer : peers_) peer.set_wakeup_ns(delay.count());
+  }
+
   SlownessDetector detector_;
   std::vector<proto::ServerLatencies> peers_{4, make_latencies(2ms, 500us)};
   Instant now_;
@@ -35,6 +44,25 @@ TEST_F(SlownessDetectorTest, ShortStallsAreIgnored) {
     EXPECT_FALSE(add_windows(2, 2ms, 500us));
   }
   EXPECT_TRUE(add_windows(5, 100ms, 500us));
+}
+
+TEST_F(SlownessDetectorTest, OneSecondOfLateWakeupsIsSlowButNotPersistent) {
+  set_peer_wakeup_delay(100us);
+  EXPECT_FALSE(add_wakeup_windows(3, 15ms));
+  EXPECT_TRUE(add_wakeup_windows(1, 15ms));
+  EXPECT_TRUE(add_windows(14, 2ms, 500us));
+  EXPECT_FALSE(detector_.is_persistently_slow());
+  EXPECT_FALSE(add_windows(1, 2ms, 500us));
+}
+
+TEST_F(SlownessDetectorTest, SingleStallsAndUniformlyLateWakeupsAreIgnored) {
+  set_peer_wakeup_delay(100us);
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_FALSE(add_wakeup_windows(2, 5s, 10s));
+    EXPECT_FALSE(add_wakeup_windows(2, 1ms));
+  }
+  set_peer_wakeup_delay(15ms);
+  EXPECT_FALSE(add_wakeup_windows(100, 50ms));
 }
 
 TEST_F(SlownessDetectorTest, OneSlowPeerDoesNotHideAnOutlier) {
