@@ -67,3 +67,24 @@ version sustained the load with the fault.
 
 The first version of the test chose two slow servers that shared a shard. Its p99 was 26 ms, and 54 ms for mutations, because every
 majority of that shard contains a slow server. Only a change of its replica set would help.
+
+## Starved servers
+
+The hosts of the 160 virtual machines withheld up to 56% of one machine's processor time. The detector above needed at least 5 s, and missed stalls of 56 ms in every 100: their mean of 16 ms
+is about its limit at a round trip of 2 ms. Afterwards each router [waited once for each former shard](bugs/slow-server-stays-guessed-leader.md).
+
+**The signal is the delay of a timer.** It has no noise from the network or the disk, so one second of it suffices. A probe round that starts 3 ms late starts a timer of 5 ms, which runs until
+two windows are normal again, so an idle server has no further wakeups. A window holds the mean wait of an event that arrives at a random time; a mean over the samples would count a stall only once.
+
+| Against needless transfers | Reason |
+|---|---|
+| The limit is 4 times the peers' median, from reports of the last half second | When all servers become slow together, reports of the previous second would make each one an outlier |
+| Three windows are required | One stall of any duration fills one |
+| The minimum duration and its doubling apply as before | A server that is late only because of its own load |
+| The status needs the former five of six seconds | A starvation of one second is no problem for an operator |
+
+The first version required consecutive windows, and stopped its timer after one normal window. With stalls of 280 ms, a window often lay between two of them, and the transfer came after 5.4 s. One normal window is now tolerated.
+
+**Routers learn it from others.** The slow server is the worst source of that news, so it tells the other voters of its groups, and they add it to their attestations and latency reports. Those
+are not forwarded, so a report ends 6 s after the last announcement. A new cluster map for each change was rejected as above. Probing all of the server's shards at once was rejected without being built: every client
+would cause a round of heartbeats for each shard, also for those that it never uses.

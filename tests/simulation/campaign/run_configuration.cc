@@ -134,6 +134,7 @@ RunConfiguration generate_configuration(uint64_t seed) {
   if (!configuration.faults.empty() && generator.generate_one_in(4)) {
     configuration.faults.push_back(Fault::kVoterCountChange);
   }
+  if (seed % 12 == 6) configuration.faults.insert(configuration.faults.end(), 2, Fault::kStarvation);
   return configuration;
 }
 
