@@ -339,7 +339,13 @@ TEST_F(SnapshotTest, CanceledRestoreLeavesNothing) {
 
 class CutTimeoutTest : public SnapshotTest {
  protected:
-  CutTimeoutTest() : SnapshotTest(make_options([this](uint64_t snapshot_id) { marked_ids_.push_back(snapshot_id); })) {}
+  CutTimeoutTest() : SnapshotTest(make_options([this](uint64_t snapshot_id) { record_marker(snapshot_id); })) {}
+
+  // The hook precedes the requests of the last round.
+  void record_marker(uint64_t snapshot_id) {
+    if (marked_ids_.empty()) cluster_.get_network().isolate(*coordinator_);
+    marked_ids_.push_back(snapshot_id);
+  }
 
   static SimulatedClusterOptions make_options(std::function<void(uint64_t)> snapshot_hook) {
     SimulatedClusterOptions options;
@@ -347,6 +353,7 @@ class CutTimeoutTest : public SnapshotTest {
     return options;
   }
 
+  SimulatedProcess* coordinator_ = nullptr;
   std::vector<uint64_t> marked_ids_;  // Of the attempts in which every shard has proposed its marker.
 };
 
@@ -355,17 +362,15 @@ TEST_F(CutTimeoutTest, ShardThatResumesByItsTimeoutFailsTheAttempt) {
   const ExpectedEvents events{"snapshot.pause_timed_out", "snapshot.attempt_failed"};
   write_files(8);
   const ClusterSnapshot status = cluster_.run_task(admin_.collect_snapshot()).value();
-  SimulatedProcess& coordinator =
-      cluster_.get_server(find_leader(status.map->map_group(), index_statuses(status)).server->server_id())
-          .get_process();
+  coordinator_ = &cluster_.get_server(find_leader(status.map->map_group(), index_statuses(status)).server->server_id())
+                      .get_process();
   std::optional<Status> result;
   TaskScope tasks;
   tasks.spawn(store_result(create_snapshot(admin_, "first"), result));
   ASSERT_TRUE(simulator_.run_until([&] { return !marked_ids_.empty(); }, 1min));
   // The requests of the last round are delayed by more than the timeout, and by less than that of an election.
-  coordinator.pause();
   simulator_.run_for(get_snapshot_pause_timeout(0) + 20ms);
-  coordinator.resume();
+  cluster_.heal_faults();
   ASSERT_TRUE(simulator_.run_until([&] { return result.has_value(); }, 1min));
   ASSERT_OK(*result);
   ASSERT_EQ(marked_ids_.size(), 2);
